@@ -1,0 +1,52 @@
+//! The operations that change a disk, which are all that a faulty one needs to intercept.
+
+use std::fmt::Debug;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::Path;
+use std::{fs, io};
+
+pub(crate) trait Device: Debug + Send + Sync {
+    /// Opens a file for reading and writing, creating it if it is missing.
+    fn open_or_create(&self, path: &Path) -> io::Result<fs::File>;
+    fn write_at(&self, file: &fs::File, offset: u64, bytes: &[u8]) -> io::Result<()>;
+    fn set_len(&self, file: &fs::File, len: u64) -> io::Result<()>;
+    fn sync(&self, file: &fs::File) -> io::Result<()>;
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
+    fn remove(&self, path: &Path) -> io::Result<()>;
+    fn sync_dir(&self, folder: &Path) -> io::Result<()>;
+}
+
+/// The operating system's file system, as it is.
+#[derive(Debug)]
+pub(crate) struct Plain;
+
+impl Device for Plain {
+    fn open_or_create(&self, path: &Path) -> io::Result<fs::File> {
+        // Some files hold keys, so none is readable by other users.
+        fs::File::options().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+    }
+
+    fn write_at(&self, file: &fs::File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        file.write_all_at(bytes, offset)
+    }
+
+    fn set_len(&self, file: &fs::File, len: u64) -> io::Result<()> {
+        file.set_len(len)
+    }
+
+    fn sync(&self, file: &fs::File) -> io::Result<()> {
+        file.sync_data()
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::rename(from, to)
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        fs::remove_file(path)
+    }
+
+    fn sync_dir(&self, folder: &Path) -> io::Result<()> {
+        fs::File::open(folder)?.sync_all()
+    }
+}

@@ -1,0 +1,24 @@
+//! The operating system's errors name no file and no remedy. These do, and keep their kind.
+
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+pub(crate) trait Explain<T> {
+    fn explain(self, action: &str, path: &Path) -> io::Result<T>;
+}
+
+impl<T> Explain<T> for io::Result<T> {
+    fn explain(self, action: &str, path: &Path) -> io::Result<T> {
+        self.map_err(|error| {
+            let problem = match error.kind() {
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
+                    "the disk is full; free some space or move the folder to a larger disk, then start again"
+                        .to_owned()
+                }
+                ErrorKind::PermissionDenied => format!("{error}; run as the user who owns the folder"),
+                _ => error.to_string(),
+            };
+            io::Error::new(error.kind(), format!("cannot {action} {}: {problem}", path.display()))
+        })
+    }
+}

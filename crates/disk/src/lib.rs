@@ -1,0 +1,16 @@
+//! The only way to durable files.
+//!
+//! Killing a process loses nothing that it wrote, since the kernel still holds it, so a missing fsync passes
+//! every ordinary crash test. All durable writes therefore go through a [`Disk`], whose device can be swapped
+//! for one that really forgets.
+//!
+//! The rules are those of POSIX: a file's bytes are durable after [`File::sync`], and its name after
+//! [`Disk::sync_dir`]. Every call blocks.
+
+mod device;
+mod error;
+mod file;
+mod folder;
+
+pub use file::File;
+pub use folder::Disk;
