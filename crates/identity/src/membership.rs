@@ -1,0 +1,51 @@
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Name, PublicKey, Statement, Time};
+
+/// The offline root's word that a key belongs to a party. Only the root can make one, so a coordinator can invent no site.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Membership {
+    pub name: Name,
+    pub role: Role,
+    pub key: PublicKey,
+    /// Committees are spread over regions, so that one outage takes few holders.
+    pub region: Option<Name>,
+    pub not_after: Time,
+}
+
+/// What a member may do.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// A hospital, which trains and holds shares.
+    Site,
+    /// Reads saved models.
+    Reader,
+    /// Reads the audit log.
+    Auditor,
+    /// Starts studies and keeps the roster.
+    Operator,
+    /// One coordinator process.
+    Node { id: u64 },
+    /// The key that all nodes share, which renews certificates and signs audit checkpoints.
+    Cluster,
+}
+
+impl Statement for Membership {
+    const DOMAIN: &'static str = "wardround membership v1";
+}
+
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Site => f.write_str("site"),
+            Self::Reader => f.write_str("reader"),
+            Self::Auditor => f.write_str("auditor"),
+            Self::Operator => f.write_str("operator"),
+            Self::Node { id } => write!(f, "node {id}"),
+            Self::Cluster => f.write_str("cluster"),
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Ed25519 signatures over typed statements.
+
+use std::fmt;
+
+use ed25519_dalek::Signer;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::Digest;
+use crate::fixed_bytes::fixed_bytes;
+
+/// Something that can be signed.
+pub trait Statement: Serialize {
+    /// Unique to the type, so that a signature over one kind of statement never passes for another.
+    const DOMAIN: &'static str;
+}
+
+/// A statement and a signature that may or may not be valid: call [`Signed::verify`].
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Signed<T> {
+    pub body: T,
+    pub signature: Signature,
+}
+
+/// A party's identity key. It is wiped when dropped.
+#[derive(Clone)]
+pub struct SigningKey(ed25519_dalek::SigningKey);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct PublicKey([u8; 32]);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Signature([u8; 64]);
+
+fixed_bytes!(PublicKey, 32);
+fixed_bytes!(Signature, 64);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+#[error("the signature does not match the statement and the signer's key")]
+pub struct BadSignature;
+
+impl SigningKey {
+    pub fn generate() -> Self {
+        Self::from_seed(*Zeroizing::new(rand::random()))
+    }
+
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(ed25519_dalek::SigningKey::from_bytes(&seed))
+    }
+
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().to_bytes())
+    }
+
+    pub fn sign<T: Statement>(&self, body: T) -> Signed<T> {
+        let signature = Signature(self.0.sign(&message(&body)).to_bytes());
+        Signed { body, signature }
+    }
+}
+
+impl<T: Statement> Signed<T> {
+    /// Strict: weak keys and malleable signatures are refused, so every verifier gives the same answer.
+    pub fn verify(&self, signer: &PublicKey) -> Result<&T, BadSignature> {
+        let signature = ed25519_dalek::Signature::from_bytes(&self.signature.0);
+        ed25519_dalek::VerifyingKey::from_bytes(&signer.0)
+            .and_then(|key| key.verify_strict(&message(&self.body), &signature))
+            .map_err(|_| BadSignature)?;
+        Ok(&self.body)
+    }
+}
+
+impl fmt::Debug for SigningKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "SigningKey(redacted, public {:.16}..)", self.public())
+    }
+}
+
+/// The same key signs TLS 1.3 handshakes, which begin with a space, and certificates, which begin with 0x30.
+const PREFIX: &[u8] = b"wardround statement v1\0";
+
+fn message<T: Statement>(body: &T) -> Vec<u8> {
+    [PREFIX, Digest::of_value(T::DOMAIN, body).as_bytes()].concat()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize)]
+    struct Yes(u8);
+    #[derive(Debug, PartialEq, Serialize)]
+    struct No(u8);
+
+    impl Statement for Yes {
+        const DOMAIN: &'static str = "yes";
+    }
+    impl Statement for No {
+        const DOMAIN: &'static str = "no";
+    }
+
+    #[test]
+    fn a_signature_binds_the_signer_the_body_and_the_type() {
+        let key = SigningKey::generate();
+        let signed = key.sign(Yes(1));
+        let signature = signed.signature;
+        assert_eq!(signed.verify(&key.public()), Ok(&Yes(1)));
+        assert_eq!(signed.verify(&SigningKey::generate().public()), Err(BadSignature));
+        assert_eq!(Signed { body: Yes(2), signature }.verify(&key.public()), Err(BadSignature));
+        assert_eq!(Signed { body: No(1), signature }.verify(&key.public()), Err(BadSignature));
+    }
+
+    #[test]
+    fn the_neutral_key_that_would_verify_everything_verifies_nothing() {
+        let neutral_point = std::array::from_fn(|index| u8::from(index == 0));
+        let signature = Signature(std::array::from_fn(|index| u8::from(index == 0)));
+        assert_eq!(Signed { body: Yes(1), signature }.verify(&PublicKey(neutral_point)), Err(BadSignature));
+    }
+
+    #[test]
+    fn a_key_prints_redacted() {
+        let printed = format!("{:?}", SigningKey::from_seed([0xab; 32]));
+        assert!(!printed.contains("abab") && !printed.contains("171"));
+    }
+}
