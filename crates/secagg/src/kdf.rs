@@ -1,0 +1,63 @@
+//! Every hash and key derivation, each under its own label so that no output can stand in for another.
+
+use curve25519_dalek::Scalar;
+use zeroize::Zeroizing;
+
+/// What a derived value is for.
+#[derive(Clone, Copy)]
+pub(crate) enum Label {
+    MaskSecret,
+    ShareSecret,
+    SelfSeed,
+    Dealing,
+    EphemeralKey,
+    Ownership,
+    Polynomial,
+    SelfSeedCommitment,
+    ShareCommitment,
+    ParcelKey,
+    ParcelDigest,
+    SelfMask,
+    PairMask,
+}
+
+impl Label {
+    /// BLAKE3 in key-derivation mode over the concatenated `parts`.
+    ///
+    /// No lengths are needed: under each label, every part but a final list has a fixed size.
+    pub(crate) fn stream(self, parts: &[&[u8]]) -> blake3::OutputReader {
+        let mut hasher = Zeroizing::new(blake3::Hasher::new_derive_key(self.text()));
+        for part in parts {
+            hasher.update(part);
+        }
+        hasher.finalize_xof()
+    }
+
+    pub(crate) fn bytes<const N: usize>(self, parts: &[&[u8]]) -> [u8; N] {
+        let mut bytes = [0; N];
+        Zeroizing::new(self.stream(parts)).fill(&mut bytes);
+        bytes
+    }
+
+    pub(crate) fn scalar(self, parts: &[&[u8]]) -> Zeroizing<Scalar> {
+        Zeroizing::new(Scalar::from_bytes_mod_order_wide(&Zeroizing::new(self.bytes(parts))))
+    }
+
+    fn text(self) -> &'static str {
+        match self {
+            Self::MaskSecret => "wardround secagg v1 mask secret",
+            Self::ShareSecret => "wardround secagg v1 share secret",
+            Self::SelfSeed => "wardround secagg v1 self seed",
+            Self::Dealing => "wardround secagg v1 dealing",
+            Self::EphemeralKey => "wardround secagg v1 ephemeral key",
+            Self::Ownership => "wardround secagg v1 ownership",
+            Self::Polynomial => "wardround secagg v1 polynomial",
+            Self::SelfSeedCommitment => "wardround secagg v1 self seed commitment",
+            Self::ShareCommitment => "wardround secagg v1 share commitment",
+            Self::ParcelKey => "wardround secagg v1 parcel key",
+            Self::ParcelDigest => "wardround secagg v1 parcel digest",
+            Self::SelfMask => "wardround secagg v1 self mask",
+            Self::PairMask => "wardround secagg v1 pair mask",
+        }
+    }
+}

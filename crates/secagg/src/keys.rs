@@ -1,0 +1,83 @@
+//! The two public keys that a site announces for a round.
+//!
+//! They are separate because an absent site's mask key is opened, which must not open the shares that it holds.
+
+use std::fmt;
+
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use curve25519_dalek::ristretto::CompressedRistretto;
+use curve25519_dalek::traits::IsIdentity;
+use curve25519_dalek::{EdwardsPoint, RistrettoPoint, Scalar};
+use serde::{Deserialize, Serialize};
+
+/// The key from which a site and each neighbour agree on their pairwise mask: a ristretto255 point.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MaskKey([u8; 32]);
+
+/// The key to which dealers encrypt a holder's shares: an edwards25519 point.
+///
+/// It lives on the curve of Ed25519 so that a dealer's ephemeral key can prove its ownership by signing.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ShareKey([u8; 32]);
+
+impl MaskKey {
+    /// Wraps bytes without checking them; see [`Self::is_valid`].
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(bytes)
+    }
+
+    /// The point's encoding.
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0
+    }
+
+    /// Whether this encodes a point with which agreement gives a secret.
+    pub fn is_valid(&self) -> bool {
+        self.point().is_some()
+    }
+
+    pub(crate) fn of(secret: &Scalar) -> Self {
+        Self(RistrettoPoint::mul_base(secret).compress().0)
+    }
+
+    pub(crate) fn point(&self) -> Option<RistrettoPoint> {
+        CompressedRistretto(self.0).decompress().filter(|point| !point.is_identity())
+    }
+}
+
+impl ShareKey {
+    /// Wraps bytes without checking them; see [`Self::is_valid`].
+    pub fn from_bytes(bytes: [u8; 32]) -> Self {
+        Self(bytes)
+    }
+
+    /// The point's encoding.
+    pub fn as_bytes(&self) -> &[u8; 32] {
+        &self.0
+    }
+
+    /// Whether this encodes a point with which agreement gives a secret.
+    pub fn is_valid(&self) -> bool {
+        self.point().is_some()
+    }
+
+    pub(crate) fn of(secret: &Scalar) -> Self {
+        Self(EdwardsPoint::mul_base(secret).compress().0)
+    }
+
+    pub(crate) fn point(&self) -> Option<EdwardsPoint> {
+        CompressedEdwardsY(self.0).decompress().filter(|point| !point.is_small_order())
+    }
+}
+
+impl fmt::Debug for MaskKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "MaskKey({})", hex::encode(self.0))
+    }
+}
+
+impl fmt::Debug for ShareKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "ShareKey({})", hex::encode(self.0))
+    }
+}

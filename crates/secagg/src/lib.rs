@@ -1,0 +1,31 @@
+//! The mathematics of dropout-tolerant secure aggregation, with no I/O, clock or source of randomness.
+//!
+//! Each site derives its [`Secrets`] for one round, deals shares of them to a committee of holders, and adds
+//! [`Masks`] to its update: one of its own, and one for each neighbour on the [`Ring`]. Masks between counted
+//! sites cancel in the sum. From the shares that the holders release, [`unmask`] rebuilds those that do not.
+//! `docs/protocol.md` specifies every derivation.
+//!
+//! The masks follow Bonawitz et al. (CCS 2017), and the ring Bell et al. (CCS 2020).
+
+mod committee;
+mod deal;
+mod kdf;
+mod keys;
+mod masks;
+mod parcel;
+pub mod retry;
+mod ring;
+mod secrets;
+mod shamir;
+mod sizing;
+mod unmask;
+
+pub use committee::{MAX_HOLDERS, default_colluders, threshold};
+pub use deal::{DealError, DealTerms};
+pub use keys::{MaskKey, ShareKey};
+pub use masks::{InvalidMaskKey, Masks};
+pub use parcel::{OpenError, Parcel};
+pub use ring::Ring;
+pub use secrets::{Secret, Secrets};
+pub use shamir::Share;
+pub use unmask::{Dealer, UnmaskError, unmask};

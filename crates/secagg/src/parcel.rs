@@ -1,0 +1,103 @@
+//! What one dealer sends one holder: two encrypted shares, and a public commitment to each.
+
+use std::fmt;
+
+use aes_gcm::aead::{Aead, Payload};
+use aes_gcm::{Aes256Gcm, KeyInit};
+use curve25519_dalek::EdwardsPoint;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use crate::kdf::Label;
+use crate::{Secret, Share};
+
+/// One holder's two shares of one dealer's secrets, which only that holder can open.
+///
+/// Two commitments, then the AES-GCM ciphertext of two shares. It is one byte string, which serializes as a single
+/// copy: a large round logs hundreds of thousands.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Parcel(#[serde(with = "serde_bytes")] [u8; Parcel::BYTES]);
+
+/// Why a holder got no share from a parcel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OpenError {
+    /// The parcel was damaged, or made for another holder, seat or binding.
+    #[error("the parcel does not decrypt for this holder, seat and round; release no share for its dealer")]
+    Unreadable,
+    /// The dealer encrypted one share and committed to another.
+    #[error("the parcel holds a share that its dealer did not commit to; release no share for that dealer")]
+    BrokenCommitment,
+}
+
+/// Framing an honest dealer takes a second preimage. A collision only lets a dealer get itself named.
+const COMMITMENT_BYTES: usize = 16;
+const HEADER_BYTES: usize = 2 * COMMITMENT_BYTES;
+const TAG_BYTES: usize = 16;
+/// Each key encrypts one plaintext.
+const NONCE: [u8; 12] = [0; 12];
+
+impl Parcel {
+    /// The size of every parcel.
+    pub const BYTES: usize = HEADER_BYTES + 2 * Share::BYTES + TAG_BYTES;
+
+    /// Wraps bytes without checking them.
+    pub fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {
+        Self(bytes)
+    }
+
+    /// The parcel's encoding.
+    pub fn as_bytes(&self) -> &[u8; Self::BYTES] {
+        &self.0
+    }
+
+    /// Whether the dealer gave `seat` this share. If not, the holder who released it is at fault.
+    pub fn commits_to(&self, binding: &[u8; 32], seat: u32, which: Secret, share: &Share) -> bool {
+        self.0.as_chunks().0[which as usize] == commitment(binding, seat, which, share)
+    }
+
+    /// `shares` is indexed by [`Secret`]; `agreed` is the Diffie-Hellman point of dealer and holder.
+    pub(crate) fn pack(binding: &[u8; 32], seat: u32, agreed: &EdwardsPoint, shares: &[Share; 2]) -> Self {
+        let header = [Secret::SelfSeed, Secret::MaskKey]
+            .map(|which| commitment(binding, seat, which, &shares[which as usize]));
+        let plaintext = Zeroizing::new(shares.each_ref().map(|share| *share.as_bytes()));
+        let payload = Payload { msg: plaintext.as_flattened(), aad: header.as_flattened() };
+        let ciphertext =
+            cipher(binding, seat, agreed).encrypt(&NONCE.into(), payload).expect("two shares are short");
+        let mut bytes = [0; Self::BYTES];
+        bytes[..HEADER_BYTES].copy_from_slice(header.as_flattened());
+        bytes[HEADER_BYTES..].copy_from_slice(&ciphertext);
+        Self(bytes)
+    }
+
+    pub(crate) fn open(
+        &self,
+        binding: &[u8; 32],
+        seat: u32,
+        agreed: &EdwardsPoint,
+        which: Secret,
+    ) -> Result<Share, OpenError> {
+        let (aad, msg) = self.0.split_at(HEADER_BYTES);
+        let plaintext = cipher(binding, seat, agreed).decrypt(&NONCE.into(), Payload { msg, aad });
+        let plaintext = Zeroizing::new(plaintext.map_err(|_| OpenError::Unreadable)?);
+        let share = Share::from_bytes(plaintext.as_chunks().0[which as usize]);
+        self.commits_to(binding, seat, which, &share).then_some(share).ok_or(OpenError::BrokenCommitment)
+    }
+}
+
+impl fmt::Debug for Parcel {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Parcel({}..)", hex::encode(&self.0[..4]))
+    }
+}
+
+fn commitment(binding: &[u8; 32], seat: u32, which: Secret, share: &Share) -> [u8; COMMITMENT_BYTES] {
+    Label::ShareCommitment.bytes(&[binding, &seat.to_le_bytes(), &[which as u8], share.as_bytes()])
+}
+
+/// Clearing the cofactor keeps a key with a small-order component from probing the other side's secret.
+fn cipher(binding: &[u8; 32], seat: u32, agreed: &EdwardsPoint) -> Aes256Gcm {
+    let agreed = Zeroizing::new(agreed.mul_by_cofactor().compress());
+    let key =
+        Zeroizing::new(Label::ParcelKey.bytes::<32>(&[binding, &seat.to_le_bytes(), agreed.as_bytes()]));
+    Aes256Gcm::new((&*key).into())
+}

@@ -1,0 +1,115 @@
+//! One site's secrets for one round, and all that a site does with them.
+
+use std::fmt;
+
+use curve25519_dalek::Scalar;
+use serde::{Deserialize, Serialize};
+use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
+
+use crate::deal::Dealing;
+use crate::kdf::Label;
+use crate::masks::{End, Mask};
+use crate::{DealError, DealTerms, InvalidMaskKey, MaskKey, Masks, OpenError, Parcel, Share, ShareKey};
+
+/// One site's secrets for one round. All follow from one seed, so a site that stores it survives a reboot.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
+pub struct Secrets {
+    seed: [u8; 32],
+}
+
+/// The two secrets that a site deals. Opening both would bare its update, so a holder releases only one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Secret {
+    /// The seed of the self mask, opened when the site is counted.
+    SelfSeed = 0,
+    /// The secret half of the mask key, opened when the site is absent.
+    MaskKey = 1,
+}
+
+impl Secret {
+    /// The secret that may be opened for a site, given whether the seal counts it.
+    pub fn to_release(counted: bool) -> Self {
+        if counted { Self::SelfSeed } else { Self::MaskKey }
+    }
+}
+
+impl Secrets {
+    /// The seed must be uniformly random and serve one round only.
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self { seed }
+    }
+
+    /// The public key for pairwise masks.
+    pub fn mask_key(&self) -> MaskKey {
+        MaskKey::of(&self.mask_secret())
+    }
+
+    /// The public key for receiving shares.
+    pub fn share_key(&self) -> ShareKey {
+        ShareKey::of(&self.share_secret())
+    }
+
+    /// Shares both secrets among `holders`, and returns a parcel for each seat. The same arguments give the same
+    /// bytes.
+    ///
+    /// `binding` must name the study, round, committee and dealer. Deal to one committee only: two committees
+    /// could each release a different secret.
+    pub fn deal(
+        &self,
+        binding: &[u8; 32],
+        holders: &[ShareKey],
+        threshold: u32,
+    ) -> Result<(DealTerms, Vec<Parcel>), DealError> {
+        Dealing::new(&self.seed, binding, holders, threshold)?.deal(&self.self_seed(), &self.mask_secret())
+    }
+
+    /// As the holder in `seat`, takes one share out of a dealer's parcel. The share matches its commitment.
+    pub fn open(
+        &self,
+        binding: &[u8; 32],
+        terms: &DealTerms,
+        seat: u32,
+        parcel: &Parcel,
+        which: Secret,
+    ) -> Result<Share, OpenError> {
+        let ephemeral = terms.ephemeral_key.point().ok_or(OpenError::Unreadable)?;
+        parcel.open(binding, seat, &Zeroizing::new(ephemeral * *self.share_secret()), which)
+    }
+
+    /// The masks that the site at `place` adds to its update: its own, and one for each neighbour.
+    ///
+    /// `context` must name all that sites have to agree on. Those shown different contexts sum to noise. One set
+    /// of masks covers one update: two updates masked alike reveal their difference.
+    pub fn masks(
+        &self,
+        context: &[u8; 32],
+        place: u32,
+        neighbours: &[(u32, MaskKey)],
+    ) -> Result<Masks, InvalidMaskKey> {
+        let (secret, own) = (self.mask_secret(), End { place, key: self.mask_key() });
+        let pairwise =
+            neighbours.iter().map(|&(place, key)| Mask::pairwise(context, &secret, own, End { place, key }));
+        std::iter::once(Ok(Mask::own(context, place, &self.self_seed())))
+            .chain(pairwise)
+            .collect::<Result<_, _>>()
+            .map(Masks)
+    }
+
+    fn mask_secret(&self) -> Zeroizing<Scalar> {
+        Label::MaskSecret.scalar(&[&self.seed])
+    }
+
+    fn share_secret(&self) -> Zeroizing<Scalar> {
+        Label::ShareSecret.scalar(&[&self.seed])
+    }
+
+    fn self_seed(&self) -> Zeroizing<Scalar> {
+        Label::SelfSeed.scalar(&[&self.seed])
+    }
+}
+
+impl fmt::Debug for Secrets {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Secrets(redacted)")
+    }
+}

@@ -1,0 +1,134 @@
+//! From released shares to the masks that remain in the sum of the counted uploads.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use curve25519_dalek::Scalar;
+use rayon::prelude::*;
+
+use crate::masks::{End, Mask};
+use crate::shamir::Weights;
+use crate::{DealTerms, InvalidMaskKey, MaskKey, Masks, Ring, Share};
+
+/// What is known about one site of the cohort once the holders have answered.
+#[derive(Clone, Debug)]
+pub struct Dealer {
+    /// The key that it announced.
+    pub mask_key: MaskKey,
+    /// The terms that it signed.
+    pub terms: DealTerms,
+    /// The binding under which it dealt.
+    pub binding: [u8; 32],
+    /// Whether its upload is in the sum.
+    pub counted: bool,
+    /// Shares by seat, in any order: of its self seed if it is counted, and of its mask key if not.
+    ///
+    /// Pass only those that [`Parcel::commits_to`](crate::Parcel::commits_to) accepts, or a holder's lie is
+    /// blamed on the dealer.
+    pub shares: Vec<(u32, Share)>,
+}
+
+/// Why the sum cannot be unmasked. If several sites are at fault, it names the same one every time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum UnmaskError {
+    /// The caller did not pass one dealer for each place.
+    #[error("got {dealers} dealers for a ring of {places} places; pass one for each place, in order")]
+    WrongCohortSize { dealers: usize, places: u32 },
+    /// A secret that is needed has too few shares so far.
+    #[error("the site at place {place} has {shares} of the {threshold} shares needed; wait for more holders")]
+    TooFewShares { place: u32, shares: usize, threshold: u32 },
+    /// The dealer's shares are not of the secret that it committed to.
+    #[error(
+        "the site at place {place} dealt shares of a wrong secret; abort the round and shut that site out"
+    )]
+    WrongSecret { place: u32 },
+    /// A counted site's key fails [`MaskKey::is_valid`].
+    #[error(transparent)]
+    InvalidMaskKey(#[from] InvalidMaskKey),
+}
+
+/// The masks whose [`Masks::apply`] turns the sum of the counted uploads into the sum of their updates.
+///
+/// `dealers` lists the whole cohort by place. An absent site with no counted neighbour left nothing in the sum,
+/// and needs no shares.
+pub fn unmask(
+    context: &[u8; 32],
+    ring: Ring,
+    threshold: u32,
+    dealers: &[Dealer],
+) -> Result<Masks, UnmaskError> {
+    if dealers.len() != ring.size() as usize {
+        return Err(UnmaskError::WrongCohortSize { dealers: dealers.len(), places: ring.size() });
+    }
+    let cohort = Cohort { context, ring, dealers };
+    let quorums: Vec<_> = (0..ring.size())
+        .filter(|&place| cohort.left_masks(place))
+        .map(|place| Quorum::choose(place, cohort.dealer(place), threshold))
+        .collect::<Result<_, _>>()?;
+    let seats: BTreeSet<_> = quorums.iter().map(|quorum| &quorum.seats).collect();
+    let weights: BTreeMap<_, _> = seats.into_par_iter().map(|seats| (seats, Weights::of(seats))).collect();
+    let masks: Vec<_> = quorums
+        .par_iter()
+        .map(|quorum| {
+            cohort.cancel(quorum.place, &weights[&quorum.seats].combine(quorum.shares.iter().copied()))
+        })
+        .collect();
+    let masks: Vec<_> = masks.into_iter().collect::<Result<_, _>>()?;
+    Ok(Masks(masks.concat()))
+}
+
+/// The shares from which one dealer's secret is rebuilt.
+struct Quorum<'a> {
+    place: u32,
+    seats: Vec<u32>,
+    shares: Vec<&'a Share>,
+}
+
+impl<'a> Quorum<'a> {
+    /// Takes the lowest seats, so that as many dealers as possible use the same weights.
+    fn choose(place: u32, dealer: &'a Dealer, threshold: u32) -> Result<Self, UnmaskError> {
+        let by_seat: BTreeMap<_, _> = dealer.shares.iter().map(|(seat, share)| (*seat, share)).collect();
+        if by_seat.len() < threshold as usize {
+            return Err(UnmaskError::TooFewShares { place, shares: by_seat.len(), threshold });
+        }
+        let (seats, shares) = by_seat.into_iter().take(threshold as usize).unzip();
+        Ok(Self { place, seats, shares })
+    }
+}
+
+struct Cohort<'a> {
+    context: &'a [u8; 32],
+    ring: Ring,
+    dealers: &'a [Dealer],
+}
+
+impl Cohort<'_> {
+    fn left_masks(&self, place: u32) -> bool {
+        self.dealer(place).counted || self.counted_neighbours(place).next().is_some()
+    }
+
+    /// Checks a rebuilt secret, and returns the masks that cancel what it left in the sum.
+    fn cancel(&self, place: u32, secret: &Scalar) -> Result<Vec<Mask>, UnmaskError> {
+        let dealer = self.dealer(place);
+        if dealer.counted && dealer.terms.commits_to(&dealer.binding, secret) {
+            Ok(vec![Mask::own(self.context, place, secret).negated()])
+        } else if !dealer.counted && MaskKey::of(secret) == dealer.mask_key {
+            // Each counted neighbour's mask is cancelled by the one that the absent site would have added.
+            let edge = |other| Mask::pairwise(self.context, secret, self.end(place), self.end(other));
+            Ok(self.counted_neighbours(place).map(edge).collect::<Result<_, _>>()?)
+        } else {
+            Err(UnmaskError::WrongSecret { place })
+        }
+    }
+
+    fn counted_neighbours(&self, place: u32) -> impl Iterator<Item = u32> {
+        self.ring.neighbours(place).filter(|&other| self.dealer(other).counted)
+    }
+
+    fn end(&self, place: u32) -> End {
+        End { place, key: self.dealer(place).mask_key }
+    }
+
+    fn dealer(&self, place: u32) -> &Dealer {
+        &self.dealers[place as usize]
+    }
+}
