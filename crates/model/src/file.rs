@@ -1,0 +1,152 @@
+//! A model as a safetensors file.
+
+use std::fmt;
+use std::ops::Range;
+
+use bytes::Bytes;
+use safetensors::tensor::TensorView;
+use safetensors::{Dtype, SafeTensorError, SafeTensors};
+
+use crate::{DType, Layout, Tensor};
+
+/// A parsed safetensors file. It shares the file's bytes, so parsing and cloning copy no weights.
+#[derive(Clone)]
+pub struct Model {
+    bytes: Bytes,
+    layout: Layout,
+    /// Where each tensor lies in the file, in layout order.
+    ranges: Vec<Range<usize>>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ModelError {
+    #[error(
+        "the model is not a whole safetensors file ({0}); write it with `safetensors.numpy.save_file` or \
+         `safetensors.torch.save_file`, not with pickle or `torch.save`"
+    )]
+    Format(#[from] SafeTensorError),
+    #[error("tensor `{name}` has type {dtype}, which cannot be averaged; convert it to float32")]
+    UnsupportedType { name: String, dtype: String },
+    #[error("the model has no parameters; save it with at least one tensor that is not empty")]
+    NoParameters,
+    #[error("two tensors are called `{name}`; give each its own name")]
+    DuplicateName { name: String },
+    #[error("tensor `{name}` needs {expected} bytes but has {found}; check its shape and type")]
+    WrongSize { name: String, expected: usize, found: usize },
+    #[error(
+        "tensor `{name}` holds NaN or infinity; initialize it with finite values, or leave it out of the \
+         model if it is a constant such as an attention mask"
+    )]
+    NotFinite { name: String },
+}
+
+impl Model {
+    /// Reads the header and checks it against the file's length. It does not look at the values.
+    pub fn parse(bytes: impl Into<Bytes>) -> Result<Self, ModelError> {
+        let bytes = bytes.into();
+        let (header_len, metadata) = SafeTensors::read_metadata(&bytes)?;
+        let data_start = size_of::<u64>() + header_len;
+        let mut entries: Vec<_> = metadata.tensors().into_iter().collect();
+        entries.sort_by(|(a, _), (b, _)| a.cmp(b));
+        let (mut tensors, mut ranges) = (Vec::new(), Vec::new());
+        for (name, info) in entries {
+            let Some(&(dtype, _)) = TYPES.iter().find(|(_, theirs)| *theirs == info.dtype) else {
+                return Err(ModelError::UnsupportedType { name, dtype: info.dtype.to_string() });
+            };
+            tensors.push(Tensor::new(name, info.shape.clone(), dtype));
+            ranges.push(data_start + info.data_offsets.0..data_start + info.data_offsets.1);
+        }
+        let layout = Layout::new(tensors);
+        if layout.parameters() == 0 {
+            return Err(ModelError::NoParameters);
+        }
+        Ok(Self { bytes, layout, ranges })
+    }
+
+    /// Writes a file from tensors and their little-endian bytes. Their order does not affect its bytes.
+    pub fn from_tensors<B: AsRef<[u8]>>(
+        tensors: impl IntoIterator<Item = (Tensor, B)>,
+    ) -> Result<Self, ModelError> {
+        let mut tensors: Vec<_> = tensors.into_iter().collect();
+        tensors.sort_by(|(a, _), (b, _)| a.name.cmp(&b.name));
+        if let Some(pair) = tensors.windows(2).find(|pair| pair[0].0.name == pair[1].0.name) {
+            return Err(ModelError::DuplicateName { name: pair[0].0.name.clone() });
+        }
+        let views = tensors.iter().map(|(tensor, data)| Ok((&tensor.name, view(tensor, data.as_ref())?)));
+        Self::parse(safetensors::serialize(views.collect::<Result<Vec<_>, ModelError>>()?, None)?)
+    }
+
+    /// Refuses NaN and infinity. Only a study's first model needs this: a step never makes either.
+    pub fn check_finite(&self) -> Result<(), ModelError> {
+        match self.tensors().find(|(tensor, data)| !tensor.dtype.all_finite(data)) {
+            Some((tensor, _)) => Err(ModelError::NotFinite { name: tensor.name.clone() }),
+            None => Ok(()),
+        }
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// The whole file.
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Each tensor with its little-endian bytes, in layout order.
+    pub fn tensors(&self) -> impl ExactSizeIterator<Item = (&Tensor, &[u8])> {
+        self.layout.tensors().iter().zip(self.ranges.iter().map(|range| &self.bytes[range.clone()]))
+    }
+
+    /// The tensor called `name`, with its little-endian bytes.
+    pub fn tensor(&self, name: &str) -> Option<(&Tensor, &[u8])> {
+        let index = self.layout.position(name)?;
+        Some((&self.layout.tensors()[index], &self.bytes[self.ranges[index].clone()]))
+    }
+
+    /// Copies the header into `file`, which is as long as this one, and returns the room for each
+    /// tensor's bytes in layout order.
+    pub(crate) fn lay_out<'a>(&self, file: &'a mut [u8]) -> Vec<&'a mut [u8]> {
+        let header_len = file.len() - self.ranges.iter().map(Range::len).sum::<usize>();
+        let (header, mut rest) = file.split_at_mut(header_len);
+        header.copy_from_slice(&self.bytes[..header_len]);
+        let mut file_order: Vec<usize> = (0..self.ranges.len()).collect();
+        file_order.sort_by_key(|&index| self.ranges[index].start);
+        let mut rooms: Vec<&mut [u8]> = self.ranges.iter().map(|_| Default::default()).collect();
+        for index in file_order {
+            (rooms[index], rest) = rest.split_at_mut(self.ranges[index].len());
+        }
+        rooms
+    }
+}
+
+impl fmt::Debug for Model {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Model").field("layout", &self.layout).finish_non_exhaustive()
+    }
+}
+
+const TYPES: [(DType, Dtype); 13] = [
+    (DType::F32, Dtype::F32),
+    (DType::F64, Dtype::F64),
+    (DType::F16, Dtype::F16),
+    (DType::BF16, Dtype::BF16),
+    (DType::I8, Dtype::I8),
+    (DType::I16, Dtype::I16),
+    (DType::I32, Dtype::I32),
+    (DType::I64, Dtype::I64),
+    (DType::U8, Dtype::U8),
+    (DType::U16, Dtype::U16),
+    (DType::U32, Dtype::U32),
+    (DType::U64, Dtype::U64),
+    (DType::Bool, Dtype::BOOL),
+];
+
+fn view<'a>(tensor: &Tensor, data: &'a [u8]) -> Result<TensorView<'a>, ModelError> {
+    let (expected, found) = (tensor.byte_len(), data.len());
+    if expected != found {
+        return Err(ModelError::WrongSize { name: tensor.name.clone(), expected, found });
+    }
+    let &(_, dtype) = TYPES.iter().find(|(ours, _)| *ours == tensor.dtype).expect("every type is listed");
+    Ok(TensorView::new(dtype, tensor.shape.clone(), data)?)
+}

@@ -1,0 +1,19 @@
+//! What a study trains: the model's file, how a mean update moves it, and how good it is.
+//!
+//! An *update* is a flat `Vec<f32>` in [`Layout`] order: a site's new weights minus the old ones.
+
+mod dtype;
+mod evaluation;
+mod file;
+mod layout;
+mod metrics;
+mod optimizer;
+mod step;
+
+pub use dtype::DType;
+pub use evaluation::{Evaluation, EvaluationError};
+pub use file::{Model, ModelError};
+pub use layout::{Layout, Tensor};
+pub use metrics::Metrics;
+pub use optimizer::{Adaptive, Optimizer, OptimizerError, OptimizerSettings, Real};
+pub use step::{Next, StepError};

@@ -1,0 +1,157 @@
+//! One optimizer step: from a version and the mean update to the next version.
+//!
+//! Each element depends only on its own inputs, through operations that IEEE 754 rounds exactly, so any
+//! machine with any number of threads makes the same bytes.
+
+use std::fmt;
+
+use rayon::prelude::*;
+
+use crate::{Adaptive, Model, Optimizer, Real, Tensor};
+
+/// The next version's file, and the optimizer's state that must be saved with it.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Next {
+    pub model: Vec<u8>,
+    /// Each parameter's moments as little-endian `f32`, in layout order. FedAvg has none.
+    pub state: Option<Vec<u8>>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StepError {
+    #[error("the update has {found} values but the model has {expected}; use the model that it came from")]
+    UpdateLength { expected: usize, found: usize },
+    #[error("the optimizer's state has {found} bytes, not {expected}; use the state saved with this version")]
+    StateLength { expected: usize, found: usize },
+    #[error("tensor `{name}` would hold NaN or infinity; check the first model and the optimizer's settings")]
+    NotFinite { name: String },
+}
+
+impl Optimizer {
+    /// Applies `mean_update` to `base`. `state` is what the step that made `base` returned, or `None` to
+    /// start from rest. Tensors that are not [trained](Tensor::is_trained) get the plain mean.
+    pub fn step(&self, base: &Model, state: Option<&[u8]>, mean_update: &[f32]) -> Result<Next, StepError> {
+        let parameters = base.layout().parameters();
+        if mean_update.len() != parameters {
+            return Err(StepError::UpdateLength { expected: parameters, found: mean_update.len() });
+        }
+        let state_len = parameters * self.state_size();
+        if let Some(state) = state.filter(|state| state.len() != state_len) {
+            return Err(StepError::StateLength { expected: state_len, found: state.len() });
+        }
+        let (mut model, mut next_state) = (vec![0; base.bytes().len()], vec![0; state_len]);
+        let rest = Rest { mean: mean_update, old_state: state, state: &mut next_state };
+        let pieces = rest.cut(base, &mut model, self.state_size());
+        let fault = pieces.into_par_iter().map(|piece| piece.step(self)).find_map_first(Result::err);
+        fault.map_or(Ok(Next { model, state: (state_len > 0).then_some(next_state) }), Err)
+    }
+
+    /// Bytes of state for each parameter.
+    fn state_size(&self) -> usize {
+        match self {
+            Self::FedAvg { .. } => 0,
+            Self::FedAvgM { .. } => 4,
+            Self::FedAdam(_) | Self::FedYogi(_) => 8,
+        }
+    }
+
+    /// Turns the mean update in `change` into the change of the weights, and advances `state`.
+    fn advance(&self, change: &mut [f64], state: &mut [u8]) {
+        let moments = state.as_chunks_mut().0;
+        match *self {
+            Self::FedAvg { learning_rate: Real(rate) } => change.iter_mut().for_each(|mean| *mean *= rate),
+            Self::FedAvgM { learning_rate: Real(rate), momentum: Real(momentum) } => {
+                for (mean, velocity) in change.iter_mut().zip(moments) {
+                    *mean = rate * revise(velocity, |velocity| momentum * velocity + *mean);
+                }
+            }
+            Self::FedAdam(adaptive) => adaptive.advance(change, moments, |second, square| second - square),
+            Self::FedYogi(adaptive) => adaptive.advance(change, moments, |second, square| {
+                if second == square { 0.0 } else { square.copysign(second - square) }
+            }),
+        }
+    }
+}
+
+impl fmt::Debug for Next {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Next").field("model_bytes", &self.model.len()).finish_non_exhaustive()
+    }
+}
+
+/// A stored moment: a little-endian `f32`.
+type Moment = [u8; 4];
+
+impl Adaptive {
+    /// `excess` says how far the second moment is above the squared update: all that Adam and Yogi differ in.
+    fn advance(self, change: &mut [f64], moments: &mut [Moment], excess: impl Fn(f64, f64) -> f64) {
+        let Self { learning_rate: Real(rate), beta1: Real(beta1), beta2: Real(beta2), tau: Real(tau) } = self;
+        for (mean, [first, second]) in change.iter_mut().zip(moments.as_chunks_mut().0) {
+            let first = revise(first, |first| beta1 * first + (1.0 - beta1) * *mean);
+            let second = revise(second, |second| second - (1.0 - beta2) * excess(second, *mean * *mean));
+            *mean = rate * first / (second.sqrt() + tau);
+        }
+    }
+}
+
+fn revise(moment: &mut Moment, rule: impl Fn(f64) -> f64) -> f64 {
+    let revised = rule(f32::from_le_bytes(*moment).into());
+    *moment = (revised as f32).clamp(f32::MIN, f32::MAX).to_le_bytes();
+    revised
+}
+
+/// Elements in a piece: few enough to stay in a core's cache from one pass to the next.
+const PIECE: usize = 8192;
+
+/// The inputs and outputs that run in layout order, less what has been handed to pieces.
+struct Rest<'a> {
+    mean: &'a [f32],
+    old_state: Option<&'a [u8]>,
+    state: &'a mut [u8],
+}
+
+/// A run of one tensor's elements, which a thread steps alone.
+struct Piece<'a> {
+    tensor: &'a Tensor,
+    old: &'a [u8],
+    new: &'a mut [u8],
+    mean: &'a [f32],
+    old_state: Option<&'a [u8]>,
+    state: &'a mut [u8],
+}
+
+impl<'a> Rest<'a> {
+    fn cut(mut self, base: &'a Model, file: &'a mut [u8], state_size: usize) -> Vec<Piece<'a>> {
+        let mut pieces = Vec::new();
+        for ((tensor, old), new) in base.tensors().zip(base.lay_out(file)) {
+            let size = tensor.dtype.size();
+            for (old, new) in old.chunks(PIECE * size).zip(new.chunks_mut(PIECE * size)) {
+                let elements = old.len() / size;
+                let mean = self.mean.split_off(..elements).expect("the length was checked");
+                let state = self.state.split_off_mut(..elements * state_size).expect("sized to fit");
+                let old_state = self.old_state.as_mut().and_then(|old| old.split_off(..state.len()));
+                pieces.push(Piece { tensor, old, new, mean, old_state, state });
+            }
+        }
+        pieces
+    }
+}
+
+impl Piece<'_> {
+    fn step(self, optimizer: &Optimizer) -> Result<(), StepError> {
+        let mut change: Vec<f64> = self.mean.iter().map(|&mean| mean.into()).collect();
+        if let Some(old_state) = self.old_state {
+            self.state.copy_from_slice(old_state);
+        }
+        if self.tensor.is_trained() {
+            optimizer.advance(&mut change, self.state);
+        }
+        self.tensor.dtype.add(self.old, &change, self.new);
+        let change_is_finite = change.iter().fold(true, |finite, change| finite & change.is_finite());
+        if change_is_finite && self.tensor.dtype.all_finite(self.new) {
+            Ok(())
+        } else {
+            Err(StepError::NotFinite { name: self.tensor.name.clone() })
+        }
+    }
+}
