@@ -1,0 +1,92 @@
+//! A node's copy of the audit log.
+//!
+//! The replicated log can replay every line since the last snapshot, so appending needs no fsync: it is enough
+//! to [`Store::sync`] before each snapshot and to [`Store::rewind`] to that snapshot at the next start. Only
+//! the tree's right edge is kept in memory, and all that is read from disk is checked before it is served.
+
+mod files;
+mod index;
+mod read;
+mod repair;
+mod rewind;
+
+use std::io::{self, ErrorKind};
+use std::sync::{Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard};
+
+use wardround_disk::Disk;
+
+use self::files::Files;
+use self::index::{Index, Position};
+pub use self::repair::{Damage, Damaged};
+pub use self::rewind::Rewound;
+use crate::line::MAX_LINE_BYTES;
+
+/// The log's lines and hashes on disk, for one writer and any number of readers. Every call may block.
+#[derive(Debug)]
+pub struct Store {
+    files: Files,
+    /// The end of the log. Readers copy it and stay below it, so they never hold up an append.
+    tip: Mutex<Position>,
+    /// Readers share this, and a rewind excludes them, since it takes lines away. Taken before `tip`.
+    reading: RwLock<()>,
+    _folder_lock: Disk,
+}
+
+impl Store {
+    /// Reads and checks the whole log, and goes on from its last sound line.
+    pub fn open(disk: Disk) -> io::Result<Self> {
+        let files = Files::open(&disk)?;
+        let tip = files.sound_until(&Position::default(), u64::MAX)?;
+        Ok(Self { files, tip: Mutex::new(tip), reading: RwLock::new(()), _folder_lock: disk })
+    }
+
+    /// Adds lines, given without their newlines: all of them or, on an error, none. There is no fsync.
+    pub fn append(&self, lines: &[String]) -> io::Result<()> {
+        if lines.is_empty() {
+            return Ok(());
+        }
+        let mut tip = self.tip();
+        let (mut next, mut bytes, mut records) = (tip.clone(), Vec::new(), Vec::new());
+        for line in lines {
+            if line.len() > MAX_LINE_BYTES || line.contains('\n') {
+                let message = format!("audit line {} is too long or holds a newline", next.seq());
+                return Err(io::Error::new(ErrorKind::InvalidInput, message));
+            }
+            next.advance(line.as_bytes(), &mut records);
+            bytes.extend(line.as_bytes());
+            bytes.push(b'\n');
+        }
+        self.files.write(&tip, &bytes, &records)?;
+        *tip = next;
+        Ok(())
+    }
+
+    /// Makes every line so far durable.
+    pub fn sync(&self) -> io::Result<()> {
+        self.files.sync()
+    }
+
+    /// The number of lines, which is also the next `seq`.
+    pub fn len(&self) -> u64 {
+        self.tip().seq()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// The tip is only ever replaced whole, so a panic elsewhere cannot have spoiled it.
+    fn tip(&self) -> MutexGuard<'_, Position> {
+        self.tip.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The lines below the returned position stay for as long as the guard does.
+    fn begin_reading(&self) -> (RwLockReadGuard<'_, ()>, Position) {
+        let guard = self.reading.read().unwrap_or_else(PoisonError::into_inner);
+        (guard, self.tip().clone())
+    }
+
+    fn index(&self) -> Index<'_> {
+        Index::new(&self.files.index)
+    }
+}

@@ -1,0 +1,74 @@
+//! Finding and mending damage while the node runs.
+
+use std::io::{self, ErrorKind};
+
+use super::Store;
+use super::index::{Index, Position};
+use super::read::leads_to;
+use crate::line::read_line;
+
+/// The cause inside the `io::Error` of a read that met wrong bytes. Follow it with [`Store::find_damage`].
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("this node's copy of the audit log is damaged; read from another node until it is repaired")]
+pub struct Damaged;
+
+impl Damaged {
+    pub fn caused(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|cause| cause.is::<Self>())
+    }
+}
+
+impl From<Damaged> for io::Error {
+    fn from(damaged: Damaged) -> Self {
+        Self::new(ErrorKind::InvalidData, damaged)
+    }
+}
+
+/// The first place where the files are wrong.
+#[derive(Clone, Debug)]
+pub struct Damage(Position);
+
+impl Damage {
+    /// The first line to fetch from a peer.
+    pub fn seq(&self) -> u64 {
+        self.0.seq()
+    }
+}
+
+impl Store {
+    /// Reads and checks the whole log. Appends and reads go on meanwhile.
+    pub fn find_damage(&self) -> io::Result<Option<Damage>> {
+        let (_reading, tip) = self.begin_reading();
+        let sound = self.files.sound_until(&Position::default(), tip.seq())?;
+        Ok(match sound.seq() {
+            _ if sound == tip => None,
+            // The lines and their records were replaced together, from a point that nothing here can tell.
+            seq if seq == tip.seq() => Some(Damage(Position::default())),
+            _ => Some(Damage(sound)),
+        })
+    }
+
+    /// Durably overwrites the log from the damage on with a peer's [`Store::lines`]. More damage may follow, so
+    /// look again.
+    ///
+    /// Nothing is written unless the lines are proved to belong under the root in memory, which is the
+    /// ledger's. The proof uses a few hashes of later lines; if those are damaged too, offer more lines.
+    pub fn repair(&self, Damage(start): &Damage, peer_lines: &[u8]) -> io::Result<()> {
+        let (_reading, tip) = self.begin_reading();
+        let (mut end, mut records) = (start.clone(), Vec::new());
+        let (mut unread, mut line) = (peer_lines, Vec::new());
+        while end.seq() < tip.seq() && read_line(&mut unread, &mut line)? {
+            end.advance(&line, &mut records);
+        }
+        let repaired = Index { patch_from_seq: start.seq(), patch: &records, ..self.index() };
+        if end == *start || !leads_to(&repaired, end.seq(), &end.frontier.root(), &tip)? {
+            let message = format!(
+                "cannot prove that the audit lines offered from seq {} are right; fetch more, or ask another node",
+                start.seq()
+            );
+            return Err(io::Error::new(ErrorKind::InvalidInput, message));
+        }
+        self.files.write(start, &peer_lines[..(end.offset - start.offset) as usize], &records)?;
+        self.files.sync()
+    }
+}
