@@ -1,16 +1,33 @@
 //! Who is who in an alliance, and how anything is named, hashed and signed.
+//!
+//! The offline [`Root`] signs each party's [`Membership`]. A short-lived [`Certificate`] carries that membership into
+//! TLS, where it makes a [`Caller`]. A [`Kit`] is the folder that holds one party's credentials.
 
+mod caller;
+mod certificate;
+mod cluster;
 pub mod codec;
 mod digest;
+mod enrolment;
+mod files;
 mod fixed_bytes;
+mod kit;
 mod membership;
 mod name;
+mod root;
 mod signing;
 mod time;
 
+pub use caller::Caller;
+pub use certificate::{BadCertificate, Certificate};
+pub use cluster::{ClusterKey, NodeAddress};
 pub use digest::Digest;
+pub use enrolment::{Admission, EnrolmentRequest};
+pub use files::KitError;
 pub use fixed_bytes::BadHex;
+pub use kit::Kit;
 pub use membership::{Membership, Role};
 pub use name::{BadName, Name};
+pub use root::{Root, Terms};
 pub use signing::{BadSignature, PublicKey, Signature, Signed, SigningKey, Statement};
 pub use time::Time;

@@ -53,18 +53,36 @@ impl SigningKey {
     }
 
     pub fn sign<T: Statement>(&self, body: T) -> Signed<T> {
-        let signature = Signature(self.0.sign(&message(&body)).to_bytes());
+        let signature = self.sign_bytes(&message(&body));
         Signed { body, signature }
+    }
+
+    /// The private key in the form that TLS libraries read.
+    pub fn to_pkcs8(&self) -> Zeroizing<Vec<u8>> {
+        Zeroizing::new([PKCS8_HEADER, self.0.as_bytes()].concat())
+    }
+
+    pub(crate) fn from_pkcs8(der: &[u8]) -> Option<Self> {
+        der.strip_prefix(PKCS8_HEADER)?.try_into().ok().map(Self::from_seed)
+    }
+
+    pub(crate) fn sign_bytes(&self, bytes: &[u8]) -> Signature {
+        Signature(self.0.sign(bytes).to_bytes())
+    }
+}
+
+impl PublicKey {
+    pub(crate) fn verify_bytes(&self, bytes: &[u8], signature: &Signature) -> Result<(), BadSignature> {
+        ed25519_dalek::VerifyingKey::from_bytes(&self.0)
+            .and_then(|key| key.verify_strict(bytes, &ed25519_dalek::Signature::from_bytes(&signature.0)))
+            .map_err(|_| BadSignature)
     }
 }
 
 impl<T: Statement> Signed<T> {
     /// Strict: weak keys and malleable signatures are refused, so every verifier gives the same answer.
     pub fn verify(&self, signer: &PublicKey) -> Result<&T, BadSignature> {
-        let signature = ed25519_dalek::Signature::from_bytes(&self.signature.0);
-        ed25519_dalek::VerifyingKey::from_bytes(&signer.0)
-            .and_then(|key| key.verify_strict(&message(&self.body), &signature))
-            .map_err(|_| BadSignature)?;
+        signer.verify_bytes(&message(&self.body), &self.signature)?;
         Ok(&self.body)
     }
 }
@@ -74,6 +92,9 @@ impl fmt::Debug for SigningKey {
         write!(f, "SigningKey(redacted, public {:.16}..)", self.public())
     }
 }
+
+/// What precedes the seed in an Ed25519 private key (RFC 8410, section 10.3).
+const PKCS8_HEADER: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 /// The same key signs TLS 1.3 handshakes, which begin with a space, and certificates, which begin with 0x30.
 const PREFIX: &[u8] = b"wardround statement v1\0";

@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 pub struct Time(pub u64);
 
 impl Time {
+    /// The last second of the year 9999, past which dates cannot be written.
+    pub(crate) const END_OF_CALENDAR: Self = Self(253_402_300_799_000);
+
     pub fn now() -> Self {
         Self(0) + SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
     }
@@ -39,8 +42,7 @@ impl Sub<Duration> for Time {
 /// RFC 3339 in UTC, to the second.
 impl fmt::Display for Time {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        const END_OF_YEAR_9999_S: u64 = 253_402_300_799;
-        let time = UNIX_EPOCH + Duration::from_secs((self.0 / 1000).min(END_OF_YEAR_9999_S));
+        let time = UNIX_EPOCH + Duration::from_millis(self.0.min(Self::END_OF_CALENDAR.0));
         humantime::format_rfc3339_seconds(time).fmt(f)
     }
 }

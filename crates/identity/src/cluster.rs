@@ -1,0 +1,92 @@
+//! What the coordinator nodes share: a key, and a list of their addresses.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::files::{Folder, KitError};
+use crate::{Certificate, Membership, PublicKey, Role, Signed, SigningKey, Time};
+
+/// The online key. It renews members' certificates, but can admit nobody.
+#[derive(Debug, Clone)]
+pub struct ClusterKey {
+    pub key: SigningKey,
+    pub membership: Signed<Membership>,
+}
+
+/// Where to find a node. An address needs no trust, since the node proves its id in the handshake.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeAddress {
+    pub id: u64,
+    /// Such as `https://one.example.org:443`.
+    pub url: String,
+    /// A node that does not vote still takes uploads and serves models.
+    pub voter: bool,
+}
+
+impl ClusterKey {
+    /// The certificate ends early if the member's membership does, or the cluster key's own.
+    pub fn issue(&self, member: &Signed<Membership>, now: Time, lifetime: Duration) -> Certificate {
+        Certificate::issue(&self.key, Some(&self.membership), member, now, lifetime)
+    }
+
+    pub(crate) fn load(folder: Folder, root: &PublicKey) -> Result<Self, KitError> {
+        let key = folder.read_key(KEY)?;
+        let membership: Signed<Membership> = folder.read(MEMBERSHIP, |text| serde_json::from_str(text))?;
+        match membership.verify(root) {
+            Ok(body) if body.role == Role::Cluster && body.key == key.public() => {
+                Ok(Self { key, membership })
+            }
+            _ => Err(folder.damaged(MEMBERSHIP, format!("it is not the root's certification of {KEY}"))),
+        }
+    }
+
+    pub(crate) fn save(&self, folder: Folder) -> Result<(), KitError> {
+        folder.write_key(KEY, &self.key)?;
+        folder
+            .write(MEMBERSHIP, &serde_json::to_string_pretty(&self.membership).expect("a membership is JSON"))
+    }
+}
+
+impl NodeAddress {
+    /// Says what is wrong with a list of nodes, if anything.
+    pub fn check_all(nodes: &[Self]) -> Result<(), String> {
+        let mut ids = BTreeSet::new();
+        for Self { id, url, .. } in nodes {
+            if !ids.insert(id) {
+                return Err(format!("node {id} is listed twice"));
+            }
+            if url.strip_prefix("https://").is_none_or(|host| host.is_empty() || host.contains(['/', ' '])) {
+                return Err(format!("node {id} has the url {url:?}, which should be https://HOST:PORT"));
+            }
+        }
+        if nodes.iter().any(|node| node.voter) { Ok(()) } else { Err("no voting node is listed".into()) }
+    }
+
+    pub(crate) fn load_all(folder: Folder) -> Result<Vec<Self>, KitError> {
+        folder.read(ADDRESSES, |text| {
+            let Addresses { nodes } = toml::from_str(text).map_err(|error| error.to_string())?;
+            Self::check_all(&nodes).map(|()| nodes)
+        })
+    }
+
+    pub(crate) fn save_all(nodes: &[Self], folder: Folder) -> Result<(), KitError> {
+        let table = toml::to_string(&Addresses { nodes: nodes.to_vec() }).expect("addresses are TOML");
+        folder.write(
+            ADDRESSES,
+            &format!("# Where the coordinator's nodes are. Edit this if they move.\n\n{table}"),
+        )
+    }
+}
+
+const KEY: &str = "cluster.key";
+const MEMBERSHIP: &str = "cluster-membership.json";
+const ADDRESSES: &str = "cluster.toml";
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Addresses {
+    nodes: Vec<NodeAddress>,
+}

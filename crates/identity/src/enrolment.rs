@@ -1,0 +1,64 @@
+//! How a hospital joins without its private key leaving it: a request goes out, and an admission comes back.
+//! Neither holds a secret.
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::files::Folder;
+use crate::kit::IDENTITY_KEY;
+use crate::{
+    BadSignature, Certificate, Kit, KitError, Name, NodeAddress, PublicKey, Role, Root, Signed, SigningKey,
+    Statement, Terms, Time,
+};
+
+/// Signed by the key that it names, so that nobody enrols another's key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EnrolmentRequest {
+    pub name: Name,
+    pub key: PublicKey,
+}
+
+/// All that a kit needs but the private key.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Admission {
+    pub root: PublicKey,
+    pub certificate: Certificate,
+    pub nodes: Vec<NodeAddress>,
+}
+
+impl Statement for EnrolmentRequest {
+    const DOMAIN: &'static str = "wardround enrolment request v1";
+}
+
+impl EnrolmentRequest {
+    /// Makes an identity key in the future kit's folder, or uses the one there, as when a membership is extended.
+    pub fn create(kit_dir: &Path, name: Name) -> Result<Signed<Self>, KitError> {
+        let folder = Folder::at(kit_dir);
+        let key =
+            if folder.has(IDENTITY_KEY) { folder.read_key(IDENTITY_KEY)? } else { SigningKey::generate() };
+        folder.write_key(IDENTITY_KEY, &key)?;
+        Ok(key.sign(Self { name, key: key.public() }))
+    }
+}
+
+impl Admission {
+    /// Admits the requester as a site.
+    pub fn grant(
+        root: &Root,
+        request: &Signed<EnrolmentRequest>,
+        terms: &Terms,
+    ) -> Result<Self, BadSignature> {
+        let EnrolmentRequest { name, key } = request.verify(&request.body.key)?;
+        let membership = root.admit(name.clone(), Role::Site, *key, terms);
+        let certificate = root.issue(&membership, Time::now(), terms.certificate_lifetime);
+        Ok(Self { root: root.public(), certificate, nodes: root.nodes.clone() })
+    }
+
+    /// Completes the kit in the folder where the request was made.
+    pub fn accept(self, kit_dir: &Path) -> Result<Kit, KitError> {
+        let key = Folder::at(kit_dir).read_key(IDENTITY_KEY)?;
+        Kit::new(self.root, key, self.certificate, self.nodes)?.save(kit_dir)?;
+        Kit::load(kit_dir)
+    }
+}

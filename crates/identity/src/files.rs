@@ -1,0 +1,98 @@
+//! The small text files in a kit's or a root's folder.
+
+use std::fmt::Display;
+use std::fs;
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+
+use zeroize::Zeroizing;
+
+use crate::{BadCertificate, SigningKey};
+
+#[derive(Debug, thiserror::Error)]
+pub enum KitError {
+    #[error("cannot read {path}: {cause}; check the path, and that this user may read the whole folder")]
+    Unreadable { path: PathBuf, cause: io::Error },
+    #[error("cannot write {path}: {cause}; check the folder's permissions and free space")]
+    Unwritable { path: PathBuf, cause: io::Error },
+    #[error(
+        "{path} is not usable: {problem}; correct it, restore it from a copy, or ask the alliance for a new kit"
+    )]
+    Damaged { path: PathBuf, problem: String },
+    #[error("{path} already holds another key, which would be lost; choose a new folder")]
+    Occupied { path: PathBuf },
+    #[error("the certificate does not fit this kit: {0}; ask the alliance for one that does")]
+    Unfit(BadCertificate),
+    #[error("the certificate is for another key or member; use the folder in which the request was made")]
+    NotOurs,
+}
+
+/// Each file is replaced whole or not at all, and only its owner can read it.
+#[derive(Clone, Copy)]
+pub(crate) struct Folder<'a> {
+    path: &'a Path,
+    durable: bool,
+}
+
+impl<'a> Folder<'a> {
+    pub fn at(path: &'a Path) -> Self {
+        Self { path, durable: true }
+    }
+
+    pub fn unsynced(self) -> Self {
+        Self { durable: false, ..self }
+    }
+
+    pub fn has(self, name: &str) -> bool {
+        self.path.join(name).exists()
+    }
+
+    pub fn read<T, E: Display>(
+        self,
+        name: &str,
+        parse: impl FnOnce(&str) -> Result<T, E>,
+    ) -> Result<T, KitError> {
+        let path = self.path.join(name);
+        let text =
+            Zeroizing::new(fs::read_to_string(&path).map_err(|cause| KitError::Unreadable { path, cause })?);
+        parse(text.trim()).map_err(|problem| self.damaged(name, problem))
+    }
+
+    pub fn read_key(self, name: &str) -> Result<SigningKey, KitError> {
+        self.read(name, |text| {
+            let der = pem::parse(text).ok().map(|pem| Zeroizing::new(pem.into_contents()));
+            der.and_then(|der| SigningKey::from_pkcs8(&der))
+                .ok_or("it is not an Ed25519 private key in PEM form")
+        })
+    }
+
+    pub fn write(self, name: &str, text: &str) -> Result<(), KitError> {
+        let path = self.path.join(name);
+        self.replace(&path, text).map_err(|cause| KitError::Unwritable { path, cause })
+    }
+
+    /// Never replaces a key, since nothing could bring it back.
+    pub fn write_key(self, name: &str, key: &SigningKey) -> Result<(), KitError> {
+        if !self.has(name) {
+            self.write(name, &Zeroizing::new(pem::encode(&pem::Pem::new("PRIVATE KEY", &key.to_pkcs8()[..]))))
+        } else if self.read_key(name)?.public() == key.public() {
+            Ok(())
+        } else {
+            Err(KitError::Occupied { path: self.path.join(name) })
+        }
+    }
+
+    pub fn damaged(self, name: &str, problem: impl Display) -> KitError {
+        KitError::Damaged { path: self.path.join(name), problem: problem.to_string().trim_end().into() }
+    }
+
+    fn replace(self, path: &Path, text: &str) -> io::Result<()> {
+        fs::create_dir_all(self.path)?;
+        let sync = |file: &fs::File| if self.durable { file.sync_all() } else { Ok(()) };
+        let mut draft = tempfile::NamedTempFile::new_in(self.path)?;
+        draft.write_all(text.as_bytes())?;
+        sync(draft.as_file())?;
+        draft.persist(path)?;
+        sync(&fs::File::open(self.path)?)
+    }
+}
