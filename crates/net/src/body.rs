@@ -1,0 +1,112 @@
+//! Request bodies that are neither endless nor sent a byte a second.
+
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use tokio::time::{Instant, timeout};
+
+/// The least that a sender must keep up. Only time spent waiting for the sender counts against it.
+#[derive(Debug, Clone, Copy)]
+pub struct Pace {
+    pub min_bytes_per_s: u32,
+    /// How far it may fall behind. Sending fast earns no more than this, so a stall is noticed as soon.
+    pub slack: Duration,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Self { min_bytes_per_s: 2048, slack: Duration::from_secs(30) }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum BodyError {
+    #[error("the body is longer than the {max_bytes} bytes that this request may have")]
+    TooLarge { max_bytes: usize },
+    #[error("the body came too slowly; send it again when the link is better")]
+    TooSlow,
+    #[error("the connection broke before the body ended; send it again")]
+    Broken,
+}
+
+/// Reads a whole body. Memory grows with the bytes received, not with the length declared.
+pub async fn read_body(body: Body, max_bytes: usize, pace: Pace) -> Result<Bytes, BodyError> {
+    let (mut body, mut whole) = (PacedBody::new(body, max_bytes, pace), Vec::new());
+    while let Some(piece) = body.next().await? {
+        whole.extend_from_slice(&piece);
+    }
+    Ok(whole.into())
+}
+
+/// A body read piece by piece, for those too large to copy about.
+pub struct PacedBody {
+    body: Body,
+    max_bytes: usize,
+    received: usize,
+    pace: Pace,
+    slack_left: Duration,
+}
+
+impl PacedBody {
+    pub fn new(body: Body, max_bytes: usize, pace: Pace) -> Self {
+        Self { body, max_bytes, received: 0, pace, slack_left: pace.slack }
+    }
+
+    /// The next piece, or none at the end.
+    pub async fn next(&mut self) -> Result<Option<Bytes>, BodyError> {
+        self.check_size()?;
+        let start = Instant::now();
+        let frame = timeout(self.slack_left, self.body.frame()).await.map_err(|_| BodyError::TooSlow)?;
+        let Some(frame) = frame.transpose().map_err(|_| BodyError::Broken)? else { return Ok(None) };
+        let piece = frame.into_data().unwrap_or_default();
+        self.received += piece.len();
+        self.check_size()?;
+        let earned = Duration::from_secs(piece.len() as u64) / self.pace.min_bytes_per_s.max(1);
+        self.slack_left = (self.slack_left.saturating_sub(start.elapsed()) + earned).min(self.pace.slack);
+        Ok(Some(piece))
+    }
+
+    fn check_size(&self) -> Result<(), BodyError> {
+        let at_least = self.body.size_hint().lower().saturating_add(self.received as u64);
+        if at_least > self.max_bytes as u64 {
+            Err(BodyError::TooLarge { max_bytes: self.max_bytes })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{StreamExt, stream};
+
+    use super::*;
+
+    /// One piece a second, of these sizes.
+    async fn read(sizes: impl Iterator<Item = usize> + Send + 'static) -> Result<usize, BodyError> {
+        let pieces = stream::iter(sizes).then(|size| async move {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            Ok::<_, std::io::Error>(vec![0; size])
+        });
+        read_body(Body::from_stream(pieces), 1 << 20, Pace::default()).await.map(|body| body.len())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_steady_body_may_take_many_times_the_slack() {
+        assert_eq!(read(std::iter::repeat_n(2048, 512)).await, Ok(1 << 20));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_endless_body_is_cut_off() {
+        assert_eq!(read(std::iter::repeat(9999)).await, Err(BodyError::TooLarge { max_bytes: 1 << 20 }));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_byte_a_second_is_cut_off_however_fast_it_began() {
+        let start = Instant::now();
+        assert_eq!(read([1_000_000].into_iter().chain(std::iter::repeat(1))).await, Err(BodyError::TooSlow));
+        assert!(start.elapsed() < 2 * Pace::default().slack);
+    }
+}

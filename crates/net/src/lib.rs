@@ -1,0 +1,18 @@
+//! HTTP/1.1 over mutual TLS: a bounded server loop, and a client.
+//!
+//! One connection carries one request at a time, so an 80 MB upload never delays a heartbeat, and there are no
+//! flow-control windows to tune. Both ends know each other by membership, never by host name.
+
+mod body;
+mod client;
+mod connection;
+mod limits;
+mod pool;
+mod server;
+mod tls;
+
+pub use body::{BodyError, Pace, PacedBody, read_body};
+pub use client::{Client, client};
+pub use limits::{Limits, raise_open_file_limit};
+pub use reqwest;
+pub use server::{listen, serve};

@@ -1,0 +1,56 @@
+use std::time::Duration;
+
+/// Bounds on what callers can make a server hold. Handshakes, strangers and members each have their own pool of
+/// connections, so that no number of strangers displaces a member.
+#[derive(Debug, Clone)]
+pub struct Limits {
+    /// Connections of all members together.
+    pub members: usize,
+    /// One more closes that member's oldest, which is likely the remnant of a dropped link.
+    pub per_member: usize,
+    /// A node relays many callers' requests at once.
+    pub per_node: usize,
+    /// Connections that have not yet said who they are.
+    pub handshakes: usize,
+    /// Connections of callers from outside the alliance, each good for one request.
+    pub strangers: usize,
+    pub handshake_timeout: Duration,
+    /// How long a handshake is safe from newer ones. Without it, a crowd would evict itself and nobody would finish.
+    pub handshake_grace: Duration,
+    /// The whole life of a stranger's connection.
+    pub stranger_timeout: Duration,
+    /// The longest wait for a request's complete headers, or for a caller to take more of a response.
+    pub idle_timeout: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            members: 32_768,
+            per_member: 64,
+            per_node: 4096,
+            handshakes: 1024,
+            strangers: 256,
+            handshake_timeout: Duration::from_secs(20),
+            handshake_grace: Duration::from_millis(500),
+            stranger_timeout: Duration::from_secs(15),
+            idle_timeout: Duration::from_secs(75),
+        }
+    }
+}
+
+impl Limits {
+    /// Shrinks the pools if need be, so that connections never take the descriptors that the log and the models need.
+    pub(crate) fn within_open_files(mut self, open_files: u64) -> Self {
+        let budget = usize::try_from(open_files / 4 * 3).unwrap_or(usize::MAX);
+        self.handshakes = self.handshakes.min(budget / 8);
+        self.strangers = self.strangers.min(budget / 8);
+        self.members = self.members.min(budget - self.handshakes - self.strangers);
+        self
+    }
+}
+
+/// Raises this process's limit as far as the system allows, and returns it. The usual 1,024 is too few for 400 sites.
+pub fn raise_open_file_limit() -> u64 {
+    rlimit::increase_nofile_limit(1 << 20).unwrap_or(1024)
+}

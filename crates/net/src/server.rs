@@ -1,0 +1,73 @@
+//! The accept loop.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::task::JoinSet;
+use wardround_identity::{Kit, Time};
+
+use crate::connection::Server;
+use crate::{Limits, raise_open_file_limit};
+
+/// Binds with a backlog for every site dialling at once, and even if a crashed predecessor's connections linger.
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(4096)
+}
+
+/// Serves `router` until dropped, which closes every connection. Meanwhile it renews the node's own certificate.
+///
+/// Every request has a [`wardround_identity::Caller`] among its extensions. Anyone at all reaches the router, so
+/// every route must check it.
+pub fn serve(
+    listener: TcpListener,
+    kit: &Kit,
+    router: Router,
+    limits: Limits,
+) -> impl Future<Output = ()> + Send + use<> {
+    let server = Arc::new(Server::new(kit, router, limits.within_open_files(raise_open_file_limit())));
+    let kit = kit.clone();
+    async move {
+        renew(&kit).await;
+        tokio::join!(accept(listener, server), keep_renewed(&kit));
+    }
+}
+
+async fn accept(listener: TcpListener, server: Arc<Server>) {
+    let mut connections = JoinSet::new();
+    loop {
+        while connections.try_join_next().is_some() {}
+        match listener.accept().await {
+            Ok((socket, peer)) => drop(connections.spawn(server.clone().admit(socket, peer).await)),
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection; trying again");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+/// Looks often instead of sleeping until the due time, since the wall clock may jump.
+async fn keep_renewed(kit: &Kit) {
+    loop {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        renew(kit).await;
+    }
+}
+
+async fn renew(kit: &Kit) {
+    if kit.cluster.is_some() && kit.renewal_due(Time::now()) {
+        let kit = kit.clone();
+        if let Ok(Err(error)) =
+            tokio::task::spawn_blocking(move || kit.renew_with_cluster_key(Time::now())).await
+        {
+            tracing::error!(%error, "this node cannot renew its certificate");
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! TLS 1.3 between members. Sessions are never resumed: a resumed session would carry the certificate of the first.
+
+use std::sync::{Arc, LazyLock};
+
+use rustls::client::Resumption;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::aws_lc_rs::{self, cipher_suite};
+use rustls::crypto::{CryptoProvider, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
+use rustls::sign::{CertifiedKey, SigningKey, SingleCertAndKey};
+use rustls::version::TLS13;
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible,
+    ServerConfig, SignatureScheme,
+};
+use wardround_identity::{Certificate, Kit, PublicKey, Role, Time};
+
+pub fn server_config(kit: &Kit) -> ServerConfig {
+    let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+        .with_protocol_versions(&[&TLS13])
+        .expect("the provider has TLS 1.3")
+        .with_client_cert_verifier(Arc::new(AnyKeyHolder))
+        .with_cert_resolver(Arc::new(CurrentCertificate { kit: kit.clone(), key: tls_key(kit) }));
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    config.send_tls13_tickets = 0;
+    config.ignore_client_order = true;
+    config
+}
+
+pub fn client_config(kit: &Kit, certificate: &Certificate, expect_node: Option<u64>) -> ClientConfig {
+    let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
+        .with_protocol_versions(&[&TLS13])
+        .expect("the provider has TLS 1.3")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(NodeOfAlliance { root: kit.root, id: expect_node }))
+        .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(certified(certificate, tls_key(kit)))));
+    config.resumption = Resumption::disabled();
+    config
+}
+
+/// AES-128-GCM first, since it is the fastest on servers.
+static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    let cipher_suites = vec![
+        cipher_suite::TLS13_AES_128_GCM_SHA256,
+        cipher_suite::TLS13_AES_256_GCM_SHA384,
+        cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+    ];
+    Arc::new(CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() })
+});
+
+fn tls_key(kit: &Kit) -> Arc<dyn SigningKey> {
+    let der = PrivateKeyDer::Pkcs8(kit.key.to_pkcs8().to_vec().into());
+    PROVIDER.key_provider.load_private_key(der).expect("the provider reads Ed25519 keys")
+}
+
+fn certified(certificate: &Certificate, key: Arc<dyn SigningKey>) -> CertifiedKey {
+    CertifiedKey::new(vec![certificate.der().to_vec().into()], key)
+}
+
+/// Checks that the peer holds its certificate's key, read by the same parser that reads the membership.
+fn holds_key(
+    message: &[u8],
+    certificate: &CertificateDer,
+    signature: &DigitallySignedStruct,
+) -> Result<HandshakeSignatureValid, Error> {
+    let (_, parsed) =
+        x509_parser::parse_x509_certificate(certificate).map_err(|_| CertificateError::BadEncoding)?;
+    let algorithms = &PROVIDER.signature_verification_algorithms;
+    verify_tls13_signature_with_raw_key(message, &parsed.public_key().raw.into(), signature, algorithms)
+}
+
+#[derive(Debug)]
+struct CurrentCertificate {
+    kit: Kit,
+    key: Arc<dyn SigningKey>,
+}
+
+impl ResolvesServerCert for CurrentCertificate {
+    fn resolve(&self, _: ClientHello) -> Option<Arc<CertifiedKey>> {
+        Some(Arc::new(certified(&self.kit.certificate(), self.key.clone())))
+    }
+}
+
+/// Lets every client finish the handshake, because a refusal can be audited and explained only on a request.
+#[derive(Debug)]
+struct AnyKeyHolder;
+
+impl ClientCertVerifier for AnyKeyHolder {
+    fn client_auth_mandatory(&self) -> bool {
+        false
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        _: &CertificateDer,
+        _: &[CertificateDer],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        Ok(ClientCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Err(PeerIncompatible::Tls12NotOfferedOrEnabled.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        holds_key(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        PROVIDER.signature_verification_algorithms.supported_schemes()
+    }
+}
+
+/// Host names prove nothing here, so nodes can move, or sit behind a load balancer, without new certificates.
+#[derive(Debug)]
+struct NodeOfAlliance {
+    root: PublicKey,
+    id: Option<u64>,
+}
+
+impl NodeOfAlliance {
+    fn check(&self, der: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
+        let certificate = Certificate::from_der(der)?;
+        let role = certificate.verify(&self.root)?.role;
+        certificate.check_time(Time::now())?;
+        match role {
+            Role::Node { id } if self.id.is_none_or(|expected| expected == id) => Ok(()),
+            _ => Err(format!("it has the role {role}; check the addresses in the kit's cluster.toml").into()),
+        }
+    }
+}
+
+impl ServerCertVerifier for NodeOfAlliance {
+    fn verify_server_cert(
+        &self,
+        der: &CertificateDer,
+        _: &[CertificateDer],
+        _: &ServerName,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        self.check(der)
+            .map_err(|why| Error::General(format!("the server's certificate is refused: {why}")))?;
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        _: &[u8],
+        _: &CertificateDer,
+        _: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        Err(PeerIncompatible::Tls12NotOfferedOrEnabled.into())
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, Error> {
+        holds_key(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        vec![SignatureScheme::ED25519]
+    }
+}
