@@ -1,0 +1,63 @@
+//! The agent's handle on a trainer that runs as a child process.
+
+use std::ffi::OsString;
+use std::io;
+
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::Instant;
+
+use crate::job::Job;
+use crate::supervisor::{Declared, Supervisor};
+use crate::{Failure, Patience, Task, Trained, Trainer};
+
+/// Runs a hospital's command, and keeps it running. Dropping this kills it.
+pub struct ChildTrainer {
+    /// Closed to say that the study is over.
+    jobs: Option<mpsc::Sender<Job>>,
+    declared: watch::Receiver<Declared>,
+    supervisor: JoinSet<()>,
+}
+
+impl ChildTrainer {
+    /// Starts `command`, a program and its arguments. Must be called inside a Tokio runtime.
+    pub fn spawn(command: &[impl Into<OsString> + Clone], patience: Patience) -> io::Result<Self> {
+        let mut words = command.iter().cloned().map(Into::into);
+        let program = words.next().ok_or_else(|| {
+            io::Error::new(io::ErrorKind::InvalidInput, "no trainer; add one, as in `-- python train.py`")
+        })?;
+        let (jobs, queue) = mpsc::channel(1);
+        let (report, declared) = watch::channel(None);
+        let state = Supervisor::new(program, words.collect(), patience, queue, report);
+        let first = state.spawn()?;
+        let mut supervisor = JoinSet::new();
+        supervisor.spawn(state.run(first));
+        Ok(Self { jobs: Some(jobs), declared, supervisor })
+    }
+}
+
+impl Trainer for ChildTrainer {
+    async fn samples(&mut self) -> Result<u64, Failure> {
+        if let Some(Ok(samples)) = *self.declared.borrow() {
+            return Ok(samples);
+        }
+        self.declared.changed().await.map_err(|_| stopped())?;
+        self.declared.borrow_and_update().clone().ok_or_else(stopped)?
+    }
+
+    async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
+        let (reply, mut result) = mpsc::channel(1);
+        let job = Job { task, given: Instant::now(), reply };
+        self.jobs.as_ref().ok_or_else(stopped)?.send(job).await.map_err(|_| stopped())?;
+        result.recv().await.ok_or_else(stopped)?
+    }
+
+    async fn finish(&mut self) {
+        self.jobs = None;
+        self.supervisor.join_next().await;
+    }
+}
+
+fn stopped() -> Failure {
+    Failure::Crashed("has been stopped".into())
+}

@@ -1,0 +1,74 @@
+//! The trainer's processes, tied to the agent's life.
+
+use std::ffi::OsString;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::process::Stdio;
+use std::time::Duration;
+
+use tokio::net::UnixStream;
+use tokio::process::{Child, Command};
+
+use crate::Failure;
+use crate::wire::PROTOCOL;
+
+/// A running trainer. Dropping this kills it, and everything that it started.
+pub(crate) struct Process {
+    child: Child,
+    /// Leads the trainer's process group, and kills the group when its input closes. The kernel closes that
+    /// however the agent ends, so even a trainer stuck in native code cannot outlive a killed agent.
+    _watchdog: Child,
+}
+
+impl Process {
+    /// Starts `program` with a socket as its standard input, which wrappers such as shell scripts pass on.
+    pub fn spawn(program: &OsString, args: &[OsString]) -> io::Result<(Self, UnixStream)> {
+        let watchdog = Command::new("/bin/sh")
+            .args(["-c", "trap '' HUP INT TERM; read _; kill -s KILL 0"])
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .process_group(0)
+            .spawn()?;
+        let group = watchdog.id().and_then(|id| i32::try_from(id).ok()).ok_or(io::ErrorKind::NotFound)?;
+        let (ours, theirs) = std::os::unix::net::UnixStream::pair()?;
+        ours.set_nonblocking(true)?;
+        let child = Command::new(program)
+            .args(args)
+            .env("WARDROUND_TRAINER", PROTOCOL.to_string())
+            .stdin(OwnedFd::from(theirs))
+            .process_group(group)
+            .kill_on_drop(true)
+            .spawn()?;
+        Ok((Self { child, _watchdog: watchdog }, UnixStream::from_std(ours)?))
+    }
+
+    /// Runs `talk` unless the trainer exits first. The socket alone would not show that, because the
+    /// trainer's own children may hold it open.
+    pub async fn during<T>(&mut self, talk: impl Future<Output = io::Result<T>>) -> Result<T, Failure> {
+        tokio::pin!(talk);
+        let trouble = tokio::select! {
+            result = &mut talk => match result {
+                Ok(value) => return Ok(value),
+                Err(error) => error,
+            },
+            exit = self.exit() => {
+                // It may have answered just before it exited.
+                return tokio::time::timeout(LAST_WORDS, talk).await.ok().and_then(Result::ok).ok_or(exit);
+            }
+        };
+        let exit = tokio::time::timeout(LAST_WORDS, self.exit()).await;
+        Err(exit.unwrap_or_else(|_| Failure::Crashed(format!("broke its link to the agent ({trouble})"))))
+    }
+
+    /// Waits for the trainer to exit.
+    pub async fn exit(&mut self) -> Failure {
+        Failure::Crashed(match self.child.wait().await {
+            Ok(status) => format!("ended before the study did ({status})"),
+            Err(error) => format!("could not be waited for ({error})"),
+        })
+    }
+}
+
+/// How far apart a process's exit and the end of its socket may be seen.
+const LAST_WORDS: Duration = Duration::from_secs(2);

@@ -1,0 +1,236 @@
+//! Keeps one trainer alive: starts it, hands it tasks, and replaces it when it crashes or will not stop.
+
+use std::ffi::OsString;
+use std::future::pending;
+use std::io;
+use std::time::Duration;
+
+use tokio::sync::{mpsc, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tracing::{info, warn};
+
+use crate::Failure;
+use crate::job::{Inbox, Job, StudyOver};
+use crate::process::Process;
+use crate::wire::{self, Answer, Reader, Writer};
+
+/// How long the agent waits for a trainer before it gives up on that process.
+#[derive(Clone, Copy, Debug)]
+pub struct Patience {
+    /// For the first start. Later starts get ten times what the last took, and at least a minute.
+    pub first_start: Duration,
+    /// The least that cancelled work may run on. It gets as long as a restart would take, if that is more:
+    /// waiting first and restarting then costs at most twice what the better choice would have.
+    pub least_grace: Duration,
+    /// The pause after a crash, which doubles until an update is submitted, up to 64 times this.
+    pub first_pause: Duration,
+    /// For the script to exit once the study is over.
+    pub wind_up: Duration,
+}
+
+impl Default for Patience {
+    fn default() -> Self {
+        Self {
+            first_start: Duration::from_secs(3600),
+            least_grace: Duration::from_secs(2),
+            first_pause: Duration::from_millis(250),
+            wind_up: Duration::from_secs(10),
+        }
+    }
+}
+
+/// The samples that the trainer last declared or, if it never has, why it last failed to start.
+pub(crate) type Declared = Option<Result<u64, Failure>>;
+
+pub(crate) struct Supervisor {
+    program: OsString,
+    args: Vec<OsString>,
+    patience: Patience,
+    inbox: Inbox,
+    declared: watch::Sender<Declared>,
+    /// How long the last successful start took.
+    start_took: Option<Duration>,
+    crashes_in_a_row: u32,
+}
+
+pub(crate) struct Running {
+    process: Process,
+    reader: Reader,
+    writer: Writer,
+}
+
+/// Why a process is no longer of use.
+enum End {
+    StudyOver,
+    Unresponsive,
+    Crashed(Failure),
+    FailedToStart(Failure),
+}
+
+impl From<StudyOver> for End {
+    fn from(_: StudyOver) -> Self {
+        Self::StudyOver
+    }
+}
+
+impl Supervisor {
+    pub fn new(
+        program: OsString,
+        args: Vec<OsString>,
+        patience: Patience,
+        jobs: mpsc::Receiver<Job>,
+        declared: watch::Sender<Declared>,
+    ) -> Self {
+        let inbox = Inbox::new(jobs);
+        Self { program, args, patience, inbox, declared, start_took: None, crashes_in_a_row: 0 }
+    }
+
+    pub fn spawn(&self) -> io::Result<Running> {
+        let (process, socket) = Process::spawn(&self.program, &self.args).map_err(|error| {
+            let program = self.program.display();
+            let message = format!("cannot run `{program}`: {error}; check the command after `--`");
+            io::Error::new(error.kind(), message)
+        })?;
+        let (reader, writer) = wire::split(socket);
+        Ok(Running { process, reader, writer })
+    }
+
+    pub async fn run(mut self, first: Running) {
+        let mut running = Ok(first);
+        loop {
+            let end = match running {
+                Ok(running) => self.use_up(running).await,
+                Err(error) => End::FailedToStart(Failure::Crashed(format!("did not start ({error})"))),
+            };
+            let Some(pause) = self.pause_after(end) else { return };
+            if self.inbox.during(sleep(pause)).await.is_err() {
+                return;
+            }
+            running = self.spawn();
+        }
+    }
+
+    /// Reports the end of a process, and says when to start the next, if ever.
+    fn pause_after(&mut self, end: End) -> Option<Duration> {
+        let pause = self.patience.first_pause * (1 << self.crashes_in_a_row.min(6));
+        match end {
+            _ if self.inbox.is_study_over() => return None,
+            End::StudyOver => return None,
+            End::Unresponsive => {
+                info!(
+                    "replacing the trainer, which is still busy with an old task; it can watch task.cancelled"
+                );
+                return Some(Duration::ZERO);
+            }
+            End::Crashed(failure) => warn!("{failure}; restarting it in {pause:?}"),
+            End::FailedToStart(failure) => {
+                warn!("{failure}; it never reached its loop over wardround.connect(); retrying in {pause:?}");
+                self.inbox.fail(&failure);
+                if self.start_took.is_none() {
+                    self.declared.send_replace(Some(Err(failure)));
+                }
+            }
+        }
+        self.crashes_in_a_row = self.crashes_in_a_row.saturating_add(1);
+        Some(pause)
+    }
+
+    /// Serves jobs with one process for as long as it lasts.
+    async fn use_up(&mut self, mut running: Running) -> End {
+        let mut step = self.start(&mut running).await;
+        let end = loop {
+            match step {
+                Ok(samples) => self.declared.send_replace(Some(Ok(samples))),
+                Err(end) => break end,
+            };
+            step = self.serve(&mut running).await;
+        };
+        if matches!(end, End::StudyOver) {
+            let wind_up = async {
+                let _ = running.writer.finish().await;
+                running.process.exit().await
+            };
+            if timeout(self.patience.wind_up, wind_up).await.is_err() {
+                warn!("the study is over but the trainer has not exited; ending it");
+            }
+        }
+        end
+    }
+
+    /// Waits for a new process to ask for its first task, and returns the samples that it declares.
+    async fn start(&mut self, Running { process, reader, .. }: &mut Running) -> Result<u64, End> {
+        let began = Instant::now();
+        let limit = self.start_took.map_or(self.patience.first_start, |took| (took * 10).max(MINUTE));
+        let ready = self.inbox.during(timeout(limit, process.during(reader.ready()))).await?;
+        let hung = |_| Err(Failure::Crashed(format!("took more than {limit:?} to start")));
+        let samples = ready.unwrap_or_else(hung).map_err(End::FailedToStart)?;
+        self.start_took = Some(began.elapsed());
+        Ok(samples)
+    }
+
+    /// Takes one job, and returns the samples that the trainer declares when it asks for the next.
+    async fn serve(&mut self, running: &mut Running) -> Result<u64, End> {
+        let Job { task, given, reply } = tokio::select! {
+            biased;
+            exit = running.process.exit() => return Err(End::Crashed(exit)),
+            job = self.inbox.next() => job?,
+        };
+        let layout = task.model.layout().clone();
+        let answer = running.reader.answer(&layout, task.spare_words);
+        let instruct = async {
+            // If a write fails, the reading side finds out why.
+            let _ = running.writer.task(task, given).await;
+            reply.closed().await;
+            let _ = running.writer.cancel().await;
+            pending().await
+        };
+        let answer = tokio::select! {
+            answer = running.process.during(answer) => answer,
+            () = async { reply.closed().await; self.grace_period().await } => return Err(End::Unresponsive),
+            never = instruct => never,
+        };
+        let (result, next) = match answer {
+            Ok(Answer::Given(result)) => (result, None),
+            Ok(Answer::Skipped { samples }) => (Err(Failure::Skipped), Some(Ok(samples))),
+            Err(failure) => (Err(failure.clone()), Some(Err(End::Crashed(failure)))),
+        };
+        if result.is_ok() {
+            self.crashes_in_a_row = 0;
+        }
+        let _ = reply.try_send(result);
+        // A result that nobody takes lives as long as its channel.
+        drop(reply);
+        match next {
+            Some(next) => next,
+            None => self.between_tasks(running).await,
+        }
+    }
+
+    /// After it submits, a script may do as it likes, until that has cost it a whole round.
+    async fn between_tasks(&mut self, Running { process, reader, .. }: &mut Running) -> Result<u64, End> {
+        let earliest = Instant::now() + self.grace();
+        let give_up = async {
+            self.inbox.missed().await?;
+            self.inbox.during(sleep_until(earliest)).await?;
+            Err(End::Unresponsive)
+        };
+        tokio::select! {
+            ready = process.during(reader.ready()) => ready.map_err(End::Crashed),
+            end = give_up => end,
+        }
+    }
+
+    /// Lasts as long as cancelled work may run on. The study's last task gets longer, as no other is waiting.
+    async fn grace_period(&self) {
+        sleep(self.grace()).await;
+        if self.inbox.is_study_over() {
+            sleep(self.patience.wind_up).await;
+        }
+    }
+
+    fn grace(&self) -> Duration {
+        self.start_took.unwrap_or_default().max(self.patience.least_grace)
+    }
+}
+
+const MINUTE: Duration = Duration::from_secs(60);

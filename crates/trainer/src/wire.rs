@@ -1,0 +1,170 @@
+//! The messages between agent and trainer, as `docs/trainers.md` specifies them.
+//!
+//! Each is a line of JSON, which says how many bytes follow it. Tensors go straight between the socket and
+//! their final place, so neither a model nor an update is ever held twice.
+
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::UnixStream;
+use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::time::Instant;
+use tracing::warn;
+use wardround_model::{Evaluation, Layout};
+
+use crate::{Failure, Task, Trained};
+
+/// The version of these messages. The trainer finds it in `WARDROUND_TRAINER`.
+pub(crate) const PROTOCOL: u32 = 1;
+
+pub(crate) fn split(socket: UnixStream) -> (Reader, Writer) {
+    let (read, write) = socket.into_split();
+    (Reader(BufReader::new(read)), Writer(write))
+}
+
+/// How a trainer ends a task.
+pub(crate) enum Answer {
+    Given(Result<Trained, Failure>),
+    /// It asked for the next task instead.
+    Skipped {
+        samples: u64,
+    },
+}
+
+pub(crate) struct Writer(OwnedWriteHalf);
+
+impl Writer {
+    /// Consumes the task, so that the model is not held while the trainer works.
+    pub async fn task(&mut self, task: Task, given: Instant) -> io::Result<()> {
+        let Task { version, round, model, settings_json, time_left, .. } = task;
+        let time_left = time_left.map(|left| left.saturating_sub(given.elapsed()).as_secs_f64());
+        let bytes = model.bytes().len();
+        self.send(&ToTrainer::Task { version, round, settings: &settings_json, time_left, bytes }).await?;
+        self.0.write_all(model.bytes()).await
+    }
+
+    pub async fn cancel(&mut self) -> io::Result<()> {
+        self.send(&ToTrainer::Cancel).await
+    }
+
+    pub async fn finish(&mut self) -> io::Result<()> {
+        self.send(&ToTrainer::Finish).await
+    }
+
+    async fn send(&mut self, message: &ToTrainer<'_>) -> io::Result<()> {
+        let mut line = serde_json::to_vec(message)?;
+        line.push(b'\n');
+        self.0.write_all(&line).await
+    }
+}
+
+pub(crate) struct Reader(BufReader<OwnedReadHalf>);
+
+impl Reader {
+    /// Waits for the trainer to ask for a task, and returns the samples that it declares.
+    pub async fn ready(&mut self) -> io::Result<u64> {
+        loop {
+            match self.receive().await? {
+                FromTrainer::Ready { samples } => return Ok(samples),
+                // Raised between tasks. The exit that follows is what counts.
+                FromTrainer::Exception { .. } => {}
+                _ => return Err(invalid("it answered when it had no task")),
+            }
+        }
+    }
+
+    pub async fn answer(&mut self, layout: &Layout, spare_words: usize) -> io::Result<Answer> {
+        let mut evaluation = None;
+        let result = loop {
+            match self.receive().await? {
+                FromTrainer::Ready { samples } => return Ok(Answer::Skipped { samples }),
+                FromTrainer::Evaluation(head) => evaluation = self.evaluation(head).await?,
+                FromTrainer::WrongShape { message } => break Err(Failure::WrongShape(message)),
+                FromTrainer::Exception { message } => break Err(Failure::Exception(message)),
+                FromTrainer::Update { values } if values == layout.parameters() => {
+                    let update = self.floats(values, spare_words).await?;
+                    break check_finite(&update, layout).map(|()| Trained { update, evaluation });
+                }
+                FromTrainer::Update { .. } => return Err(invalid("its update is not as long as the model")),
+            }
+        };
+        Ok(Answer::Given(result))
+    }
+
+    /// A bad evaluation is left out with a warning: it is no reason to waste the training.
+    async fn evaluation(&mut self, head: EvaluationHead) -> io::Result<Option<Evaluation>> {
+        let mut evaluation = Evaluation::new(head.records, head.loss.map(|mean| mean * head.records as f64));
+        for (mut left, positive) in [(head.positives, true), (head.negatives, false)] {
+            while left > 0 {
+                let scores = self.floats(left.min(SCORES_AT_ONCE), 0).await?;
+                left -= scores.len();
+                let labelled = scores.into_iter().map(|score| (f64::from(score), positive));
+                evaluation = evaluation.and_then(|so_far| so_far.with_scores(labelled));
+            }
+        }
+        Ok(evaluation.inspect_err(|error| warn!("ignoring the trainer's evaluation: {error}")).ok())
+    }
+
+    /// Reads floats in this machine's byte order, which is also the trainer's.
+    async fn floats(&mut self, count: usize, spare: usize) -> io::Result<Vec<f32>> {
+        let mut floats = vec![0.0; count + spare];
+        floats.truncate(count);
+        self.0.read_exact(bytemuck::cast_slice_mut(&mut floats)).await?;
+        Ok(floats)
+    }
+
+    async fn receive(&mut self) -> io::Result<FromTrainer> {
+        let mut line = Vec::new();
+        if (&mut self.0).take(LONGEST_LINE).read_until(b'\n', &mut line).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        Ok(serde_json::from_slice(&line)?)
+    }
+}
+
+#[derive(Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+enum ToTrainer<'a> {
+    Task { version: u64, round: u64, settings: &'a str, time_left: Option<f64>, bytes: usize },
+    Cancel,
+    Finish,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+enum FromTrainer {
+    Ready { samples: u64 },
+    Evaluation(EvaluationHead),
+    Update { values: usize },
+    WrongShape { message: String },
+    Exception { message: String },
+}
+
+#[derive(Deserialize)]
+struct EvaluationHead {
+    records: u64,
+    /// The mean over the records.
+    loss: Option<f64>,
+    positives: usize,
+    negatives: usize,
+}
+
+const LONGEST_LINE: u64 = 1 << 16;
+const SCORES_AT_ONCE: usize = 1 << 16;
+
+fn check_finite(mut update: &[f32], layout: &Layout) -> Result<(), Failure> {
+    for tensor in layout.tensors() {
+        let values;
+        (values, update) = update.split_at(tensor.elements());
+        // No early exit, so that the loop uses vector instructions.
+        if !values.iter().fold(true, |finite, value| finite & value.is_finite()) {
+            return Err(Failure::NotFinite(format!("`{}` holds NaN or infinity", tensor.name)));
+        }
+    }
+    Ok(())
+}
+
+fn invalid(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
+}
