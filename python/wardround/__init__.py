@@ -1,0 +1,17 @@
+"""Join a wardround study from a training script.
+
+    for task in wardround.connect(samples=len(records)):
+        task.submit(train(task.weights))
+
+Run the script under the site agent, which masks what it submits:
+
+    wardround site --kit KIT --state DIR -- python train.py
+"""
+
+from ._connect import connect
+from ._file import load_model, save_model
+from ._link import AgentError
+from ._task import Task
+from ._tensors import Weights, to_state_dict
+
+__all__ = ["AgentError", "Task", "Weights", "connect", "load_model", "save_model", "to_state_dict"]

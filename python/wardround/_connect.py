@@ -1,0 +1,67 @@
+"""The loop over tasks."""
+
+from __future__ import annotations
+
+import contextlib
+import functools
+import json
+import numbers
+import os
+import sys
+import time
+from collections.abc import Iterator
+from types import TracebackType
+
+from ._file import parse
+from ._link import AgentError, Link
+from ._task import Task
+
+
+def connect(*, samples: int) -> Iterator[Task]:
+    """Yields a task for each round that invites this site, until the study ends.
+
+    `samples` is this site's weight in the average, usually its number of training records. The
+    coordinator sees it. Load the records first: the site counts as ready once the loop starts.
+    """
+    if not isinstance(samples, numbers.Integral) or not 0 < samples < 2**64:
+        raise ValueError(f"samples is {samples!r}; pass a whole number above 0, such as len(records)")
+    return _tasks(_link(), int(samples))
+
+
+def _tasks(link: Link, samples: int) -> Iterator[Task]:
+    while task := _next_task(link, samples):
+        yield task
+        task._close()
+
+
+def _next_task(link: Link, samples: int) -> Task | None:
+    link.send("ready", samples=samples)
+    # A cancellation can cross the answer to its task.
+    while (message := link.receive())["kind"] == "cancel":
+        pass
+    if message["kind"] == "finish":
+        return None
+    deadline = None if message["time_left"] is None else time.monotonic() + message["time_left"]
+    model = parse(link.read(message["bytes"]))
+    settings = json.loads(message["settings"] or "{}")
+    return Task(link, model, message["version"], message["round"], settings, deadline)
+
+
+@functools.cache
+def _link() -> Link:
+    link = Link.inherit()
+    _report_exceptions(link)
+    return link
+
+
+def _report_exceptions(link: Link) -> None:
+    """An exception in a loop's body never reaches its iterator, so catch it on its way out of the script."""
+    print_traceback, process = sys.excepthook, os.getpid()
+
+    def hook(kind: type[BaseException], error: BaseException, traceback: TracebackType | None) -> None:
+        print_traceback(kind, error, traceback)
+        if os.getpid() == process:
+            with contextlib.suppress(AgentError):
+                link.send("exception", message=f"{kind.__name__}: {error}"[:1000])
+
+    sys.excepthook = hook

@@ -1,0 +1,115 @@
+"""Model files, in the safetensors format.
+
+The `safetensors` package cannot give bfloat16 to NumPy, and forgets the order of the tensors, on which a
+Flower client depends. The format is a JSON header and raw bytes, so it is read and written here.
+"""
+
+from __future__ import annotations
+
+import json
+import os
+import re
+from collections.abc import Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._tensors import Weights, is_bfloat16, to_array
+
+
+def load_model(path: str | os.PathLike[str]) -> Weights:
+    """Reads a model, such as one from `wardround model get`. bfloat16 tensors come as float32."""
+    try:
+        return parse(Path(path).read_bytes()).copy()
+    except (ValueError, KeyError, TypeError, AttributeError) as error:
+        raise ValueError(
+            f"{path} is not a whole safetensors file; fetch one with `wardround model get`"
+        ) from error
+
+
+def save_model(weights: Mapping[str, Any], path: str | os.PathLike[str]) -> None:
+    """Writes NumPy arrays or a PyTorch `state_dict` as a study's first model.
+
+    Every later version keeps these names, shapes and types, and this order.
+    """
+    header: dict[str, Any] = {"__metadata__": {_ORDER: json.dumps(list(weights))}}
+    stored = {name: _store(name, value) for name, value in weights.items()}
+    # The widest types go first, so that every tensor is aligned.
+    names = sorted(stored, key=lambda name: -stored[name][1].itemsize)
+    end = 0
+    for name in names:
+        dtype, array = stored[name]
+        header[name] = {"dtype": dtype, "shape": array.shape, "data_offsets": [end, end + array.nbytes]}
+        end += array.nbytes
+    text = json.dumps(header).encode()
+    text += b" " * (-len(text) % 8)
+    with open(path, "wb") as file:
+        file.write(len(text).to_bytes(8, "little") + text)
+        for name in names:
+            file.write(stored[name][1].tobytes())
+
+
+@dataclass(frozen=True)
+class Model:
+    """A parsed file, whose arrays may be views of its bytes."""
+
+    tensors: Weights
+    has_order: bool
+    """Whether the file records the order of `tensors`. If not, they are sorted by name, 2 before 10."""
+
+    def copy(self) -> Weights:
+        return {name: array.copy() for name, array in self.tensors.items()}
+
+
+def parse(file: bytes | bytearray) -> Model:
+    start = 8 + int.from_bytes(file[:8], "little")
+    header = json.loads(file[8:start])
+    order = json.loads((header.pop("__metadata__", None) or {}).get(_ORDER, "[]"))
+    has_order = sorted(order) == sorted(header)
+    data = memoryview(file)[start:]
+    names = order if has_order else sorted(header, key=_numbers_by_value)
+    return Model({name: _view(header[name], data) for name in names}, has_order)
+
+
+_ORDER = "wardround.order"
+_TYPES = {
+    "F64": "<f8",
+    "F32": "<f4",
+    "F16": "<f2",
+    "I64": "<i8",
+    "I32": "<i4",
+    "I16": "<i2",
+    "I8": "|i1",
+    "U64": "<u8",
+    "U32": "<u4",
+    "U16": "<u2",
+    "U8": "|u1",
+    "BOOL": "|b1",
+}
+
+
+def _view(entry: Mapping[str, Any], data: memoryview) -> NDArray[Any]:
+    begin, end = entry["data_offsets"]
+    if entry["dtype"] == "BF16":
+        # A bfloat16 is the upper half of a float32.
+        flat = (np.frombuffer(data[begin:end], "<u2").astype(np.uint32) << 16).view(np.float32)
+    else:
+        flat = np.frombuffer(data[begin:end], _TYPES[entry["dtype"]])
+    return flat.reshape(entry["shape"])
+
+
+def _store(name: str, value: Any) -> tuple[str, NDArray[Any]]:
+    array = to_array(value)
+    if is_bfloat16(value):
+        return "BF16", np.asarray(array.view(np.uint32) >> 16, "<u2")
+    for dtype, code in _TYPES.items():
+        if array.dtype.newbyteorder("<") == code:
+            return dtype, array.astype(code, copy=False)
+    raise ValueError(f"`{name}` has type {array.dtype}, which cannot be averaged; convert it to float32")
+
+
+def _numbers_by_value(name: str) -> list[str | int]:
+    return [int(part) if index % 2 else part for index, part in enumerate(re.split(r"([0-9]+)", name))]

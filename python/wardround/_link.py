@@ -1,0 +1,88 @@
+"""The socket to the site agent. docs/trainers.md specifies the messages."""
+
+from __future__ import annotations
+
+import json
+import os
+import socket
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+PROTOCOL = "1"
+
+
+class AgentError(RuntimeError):
+    """The site agent is absent, has gone, or is of another release."""
+
+
+class Link:
+    """Blocking, and without threads or read-ahead, so that a script may fork as it likes."""
+
+    def __init__(self, agent: socket.socket) -> None:
+        agent.setblocking(True)
+        self._socket = agent
+
+    @classmethod
+    def inherit(cls) -> Link:
+        """Takes over standard input, where the agent put its socket, and hides it from subprocesses."""
+        protocol = os.environ.pop("WARDROUND_TRAINER", None)
+        if protocol is None:
+            raise AgentError(
+                "this script was not started by a site agent; "
+                "run it as `wardround site --kit KIT --state DIR -- python SCRIPT`"
+            )
+        if protocol != PROTOCOL:
+            raise AgentError(
+                f"the agent speaks protocol {protocol} and this package speaks {PROTOCOL}; "
+                "install the command and the package from the same release"
+            )
+        try:
+            agent = socket.socket(fileno=os.dup(0))
+        except OSError as error:
+            raise AgentError(
+                "standard input is not the agent's socket; whatever starts this script must pass its input on"
+            ) from error
+        with open(os.devnull) as nothing:
+            os.dup2(nothing.fileno(), 0)
+        return cls(agent)
+
+    def send(self, kind: str, *payload: NDArray[np.float32], **fields: Any) -> None:
+        try:
+            self._socket.sendall(json.dumps({"kind": kind, **fields}, allow_nan=False).encode() + b"\n")
+            for values in payload:
+                self._socket.sendall(values.reshape(-1).data)
+        except OSError as error:
+            raise AgentError(_GONE) from error
+
+    def receive(self) -> dict[str, Any]:
+        line = bytearray()
+        while not line.endswith(b"\n"):
+            waiting = self._socket.recv(4096, socket.MSG_PEEK)
+            if not waiting:
+                raise AgentError(_GONE)
+            line += self.read(waiting.find(b"\n") + 1 or len(waiting))
+        message: dict[str, Any] = json.loads(line)
+        return message
+
+    def read(self, length: int) -> bytearray:
+        data = bytearray(length)
+        rest = memoryview(data)
+        while rest:
+            count = self._socket.recv_into(rest)
+            if count == 0:
+                raise AgentError(_GONE)
+            rest = rest[count:]
+        return data
+
+    def has_news(self) -> bool:
+        """Whether the agent has said something, or gone."""
+        try:
+            self._socket.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+        except BlockingIOError:
+            return False
+        return True
+
+
+_GONE = "the site agent has gone; see its log, and start it again"

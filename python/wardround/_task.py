@@ -1,0 +1,131 @@
+"""One round's work."""
+
+from __future__ import annotations
+
+import logging
+import math
+import time
+from collections.abc import Mapping
+from typing import TYPE_CHECKING, Any
+
+import numpy as np
+
+from ._file import Model
+from ._link import Link
+from ._tensors import Weights, to_array, to_state_dict
+from ._update import WrongShapeError, update
+
+if TYPE_CHECKING:
+    import torch
+
+log = logging.getLogger("wardround")
+
+
+class Task:
+    """One round's work: train from `weights`, then `submit`. Made by `wardround.connect`."""
+
+    weights: Weights
+    """The model, as arrays that are yours to change. NumPy has no bfloat16, so that comes as float32."""
+    version: int
+    """The saved version that `weights` come from."""
+    round: int
+    """The attempt. A round that aborts is followed by another from the same version."""
+    settings: dict[str, Any]
+    """What the study tells every trainer, such as a learning rate."""
+
+    def __init__(
+        self,
+        link: Link,
+        model: Model,
+        version: int,
+        round: int,
+        settings: dict[str, Any],
+        deadline: float | None,
+    ) -> None:
+        self.weights = model.copy()
+        self.version = version
+        self.round = round
+        self.settings = settings
+        self._link = link
+        self._model = model
+        self._deadline = deadline
+        self._open = True
+
+    def __repr__(self) -> str:
+        return f"Task(version={self.version}, round={self.round})"
+
+    @property
+    def time_left(self) -> float | None:
+        """Seconds until the round would like the weights, or `None` if it sets no time."""
+        return None if self._deadline is None else max(0.0, self._deadline - time.monotonic())
+
+    @property
+    def cancelled(self) -> bool:
+        """Whether the round has gone on without this site, so that nothing submitted can count."""
+        return self._open and self._link.has_news()
+
+    @property
+    def should_stop(self) -> bool:
+        """Whether to stop training and submit what there is. Cheap enough to ask after every batch."""
+        return self.time_left == 0 or self.cancelled
+
+    def state_dict(self) -> dict[str, torch.Tensor]:
+        """`weights` as PyTorch tensors: `model.load_state_dict(task.state_dict())`."""
+        return to_state_dict(self.weights)
+
+    def evaluate(
+        self, labels: Any = None, scores: Any = None, loss: Any = None, *, records: int | None = None
+    ) -> None:
+        """Reports how `weights` do on this site's records, before training. Call it before `submit`.
+
+        `labels` are 0 or 1, `scores` are probabilities, and `loss` is the mean over the records. To report
+        only a loss, say how many `records` it covers. The figures leave the site under the update's mask, so
+        the alliance learns only their sum over the round's sites.
+        """
+        self._require_open()
+        if (labels is None) != (scores is None) or (labels is None and records is None):
+            raise ValueError("pass labels and scores, or a loss with the number of its records")
+        truth = to_array([] if labels is None else labels).reshape(-1)
+        guesses = to_array([] if scores is None else scores).reshape(-1).astype(np.float32)
+        if len(truth) != len(guesses) or not np.isin(truth, (0, 1)).all():
+            raise ValueError("pass one label, 0 or 1, for each score")
+        mean = None if loss is None else float(to_array(loss).item())
+        if mean is not None and not math.isfinite(mean):
+            log.warning("leaving out the loss of round %d, which is not finite", self.round)
+            mean = None
+        positives, negatives = guesses[truth == 1], guesses[truth == 0]
+        self._link.send(
+            "evaluation",
+            positives,
+            negatives,
+            records=len(truth) if records is None else int(records),
+            loss=mean,
+            positives=len(positives),
+            negatives=len(negatives),
+        )
+
+    def submit(self, weights: Mapping[str, Any], *, partial: bool = False) -> None:
+        """Hands in the new weights, not the difference: NumPy arrays or a PyTorch `state_dict`.
+
+        With `partial`, tensors that are left out, such as frozen ones, count as unchanged.
+
+        If the weights have the wrong shape or are not finite, the agent logs why and withdraws from this
+        round, and the script goes on to the next. Weights that come too late are dropped.
+        """
+        self._require_open()
+        try:
+            if not self.cancelled:
+                tensors = update(self._model.tensors, weights, partial=partial)
+                self._link.send("update", *tensors, values=sum(tensor.size for tensor in tensors))
+        except WrongShapeError as error:
+            self._link.send("wrong_shape", message=str(error)[:1000])
+        self._close()
+
+    def _close(self) -> None:
+        self._open = False
+        # A script's loop variable keeps this task alive while the next one's model arrives.
+        self._model.tensors.clear()
+
+    def _require_open(self) -> None:
+        if not self._open:
+            raise RuntimeError(f"round {self.round}'s task is over; evaluate first, then submit once")

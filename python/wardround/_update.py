@@ -1,0 +1,50 @@
+"""From a script's new weights to an update: new minus old, as float32, with tensors sorted by name."""
+
+from __future__ import annotations
+
+from collections.abc import Iterable, Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._tensors import Weights, to_array
+
+
+class WrongShapeError(Exception):
+    """The weights are not those of the study's model."""
+
+
+def update(old: Weights, new: object, *, partial: bool) -> list[NDArray[np.float32]]:
+    if not isinstance(new, Mapping):
+        raise WrongShapeError(f"they are a {type(new).__name__}, not a mapping from names to tensors")
+    problems = []
+    if unknown := new.keys() - old.keys():
+        problems.append(f"the model has no {_some(unknown)}")
+    if (missing := old.keys() - new.keys()) and not partial:
+        problems.append(f"they lack {_some(missing)} (partial=True keeps absent tensors as they were)")
+    if problems:
+        raise WrongShapeError(", and ".join(problems))
+    return [_difference(name, old[name], new.get(name, old[name])) for name in sorted(old)]
+
+
+def _difference(name: str, old: NDArray[Any], value: object) -> NDArray[np.float32]:
+    try:
+        new = to_array(value)
+    except (TypeError, ValueError) as error:
+        raise WrongShapeError(f"`{name}` is not a dense tensor ({error})") from error
+    if new.dtype.kind not in "fiub":
+        raise WrongShapeError(f"`{name}` holds {new.dtype}, not real numbers")
+    if new.shape != old.shape:
+        raise WrongShapeError(f"`{name}` has shape {new.shape}, not {old.shape}")
+    # Subtract before narrowing, or a small step of a large counter or a float64 would be lost.
+    integers = new.dtype.kind != "f" and old.dtype.kind != "f"
+    wide = np.dtype(np.int64) if integers else np.result_type(new.dtype, old.dtype, np.float32)
+    # The agent refuses what is not finite, and names the tensor.
+    with np.errstate(all="ignore"):
+        return np.ascontiguousarray(np.subtract(new, old, dtype=wide, casting="unsafe"), np.float32)
+
+
+def _some(names: Iterable[object]) -> str:
+    quoted = sorted(f"`{name}`" for name in names)
+    return ", ".join(quoted[:3]) + (f" and {len(quoted) - 3} more" if len(quoted) > 3 else "")
