@@ -9,6 +9,7 @@ mod layout;
 mod metrics;
 mod optimizer;
 mod step;
+mod upload;
 
 pub use dtype::DType;
 pub use evaluation::{Evaluation, EvaluationError};

@@ -9,6 +9,7 @@
 
 mod committee;
 mod deal;
+pub mod encoding;
 mod kdf;
 mod keys;
 mod masks;

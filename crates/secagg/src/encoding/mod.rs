@@ -1,0 +1,138 @@
+//! Real-valued updates as words modulo 2^32, whose sum decodes to the weighted mean.
+//!
+//! Each tensor has its own scale and norm bound, which follow from the cohort's [`Weights`] and the
+//! [`Calibration`] learned in earlier rounds. A site appends *control words* that say how large its tensors
+//! were. From their sum the coordinator judges the round and learns the next calibration, as in adaptive
+//! clipping (Andrew et al., 2021). `docs/encoding.md` specifies every word.
+//!
+//! Only operations that IEEE 754 rounds exactly are used, in a fixed order, so all machines agree.
+
+mod calibration;
+mod census;
+mod decode;
+mod encode;
+mod grid;
+mod review;
+
+use serde::{Deserialize, Serialize};
+
+pub use calibration::Calibration;
+pub use decode::Verdict;
+pub use encode::{Clipped, EncodeError, Encoded};
+
+use census::Census;
+use grid::Grid;
+
+/// How one round's updates become words. The coordinator and every site derive the same one.
+#[derive(Clone, Debug)]
+pub struct Encoding {
+    grids: Vec<Grid>,
+    calibration: Calibration,
+    cohort: Weights,
+    extra_words: usize,
+}
+
+/// All that the encoding needs to know about a tensor.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Extent {
+    pub len: usize,
+    /// The study's signed limit on each element of an update. No calibration loosens it.
+    pub limit: f64,
+}
+
+/// A set of sites, as far as the encoding cares.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Weights {
+    pub sites: u32,
+    pub total: u64,
+    pub heaviest: u32,
+}
+
+#[derive(Debug, PartialEq, thiserror::Error)]
+pub enum EncodingError {
+    #[error("the limit on an update is {0}; set `max_abs_update` between 1e-30 and 1e30")]
+    Limit(f64),
+    #[error("{0:?} is not a cohort; it needs 1 to {max} sites, some with samples", max = Encoding::MAX_SITES)]
+    Cohort(Weights),
+}
+
+impl Encoding {
+    /// Each site adds at most 2^15 to a control word or a low limb, so this many cannot wrap one.
+    pub const MAX_SITES: u32 = 65_535;
+
+    /// `extra_words` follow the control words and are summed as they are. Any `calibration` is safe to pass.
+    pub fn new(
+        tensors: &[Extent],
+        calibration: &Calibration,
+        cohort: Weights,
+        extra_words: usize,
+    ) -> Result<Self, EncodingError> {
+        if let Some(tensor) = tensors.iter().find(|tensor| !(1e-30..=1e30).contains(&tensor.limit)) {
+            return Err(EncodingError::Limit(tensor.limit));
+        }
+        if !cohort.is_possible() {
+            return Err(EncodingError::Cohort(cohort));
+        }
+        let slots = grid::slots(tensors).into_iter().enumerate();
+        let grids = slots.map(|(index, slot)| slot.grid(calibration.tensor(index), cohort)).collect();
+        Ok(Self { grids, calibration: calibration.clone(), cohort, extra_words })
+    }
+
+    /// The length of an upload, which is the same for every cohort and calibration.
+    pub fn words_for(tensors: &[Extent], extra_words: usize) -> usize {
+        let value_words: usize = grid::slots(tensors).iter().map(grid::Slot::words).sum();
+        value_words + Census::words(tensors.len()) + extra_words
+    }
+
+    /// The length of an upload.
+    pub fn words(&self) -> usize {
+        self.value_words() + Census::words(self.grids.len()) + self.extra_words
+    }
+
+    /// The length of an update. The first words of an upload stand for its elements, one for one.
+    pub fn parameters(&self) -> usize {
+        self.grids.iter().map(|grid| grid.slot.len()).sum()
+    }
+
+    /// The L2 norm to which each tensor of an update is clipped.
+    pub fn norm_bounds(&self) -> Vec<f64> {
+        self.grids.iter().map(Grid::norm_bound).collect()
+    }
+
+    /// The update that one site's unmasked `words` stand for, honest or not. This is for checking a
+    /// simulation: nobody else ever has such words. `None` if there are too few or too many.
+    pub fn site_update(&self, words: &[u32], weight: u32) -> Option<Vec<f64>> {
+        let share = self.cohort.share(weight.max(1).into());
+        let values = self
+            .grids
+            .iter()
+            .flat_map(|grid| grid.slot.steps(words).map(move |steps| steps as f64 / (grid.scale * share)));
+        (words.len() == self.words()).then(|| values.collect())
+    }
+
+    fn value_words(&self) -> usize {
+        self.grids.iter().map(|grid| grid.slot.words()).sum()
+    }
+}
+
+impl Weights {
+    /// Sums up the sites that have these weights.
+    pub fn of(weights: impl IntoIterator<Item = u32>) -> Self {
+        weights.into_iter().fold(Self::default(), |so_far, weight| Self {
+            sites: so_far.sites.saturating_add(1),
+            total: so_far.total.saturating_add(weight.into()),
+            heaviest: so_far.heaviest.max(weight),
+        })
+    }
+
+    fn is_possible(self) -> bool {
+        let heaviest = u64::from(self.heaviest);
+        self.sites <= Encoding::MAX_SITES
+            && heaviest > 0
+            && (heaviest..=heaviest * u64::from(self.sites)).contains(&self.total)
+    }
+
+    fn share(self, weight: u64) -> f64 {
+        weight as f64 / self.total as f64
+    }
+}
