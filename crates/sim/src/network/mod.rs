@@ -1,0 +1,7 @@
+//! Slow, broken and cut links, as TCP proxies on loopback. They need no privileges and see only TLS records.
+
+mod proxy;
+mod rate;
+
+pub use proxy::{Direction, Path, Proxy};
+pub use rate::Rate;

@@ -1,0 +1,187 @@
+use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{ReadHalf, WriteHalf};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{Notify, mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Rate;
+
+/// Listens until it is dropped, which also ends its connections.
+pub struct Proxy {
+    pub address: SocketAddr,
+    _accepting: JoinSet<()>,
+}
+
+/// What lies between a caller and the party that it calls.
+#[derive(Clone, Default)]
+pub struct Path {
+    pub outbound: Direction,
+    pub inbound: Direction,
+    /// Each notification resets the connections open at the time.
+    pub resets: Arc<Notify>,
+}
+
+#[derive(Clone, Default)]
+pub struct Direction {
+    pub rates: Vec<Rate>,
+    pub delay: Duration,
+    /// While true nothing gets through, not even a close. Afterwards it all does, as TCP would send it again.
+    pub cut: Option<watch::Receiver<bool>>,
+}
+
+/// Bytes in flight are bounded as by a TCP window: this many pieces.
+const WINDOW: usize = 256;
+const LARGEST_PIECE: usize = 64 * 1024;
+/// Loopback buffers grow to megabytes, which would hide a slow link from its sender.
+const RECEIVE_BUFFER: u32 = 256 * 1024;
+
+impl Proxy {
+    pub fn start(to: SocketAddr, path: Path) -> io::Result<Self> {
+        let socket = TcpSocket::new_v4()?;
+        socket.set_recv_buffer_size(RECEIVE_BUFFER)?;
+        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
+        let listener = socket.listen(4096)?;
+        let address = listener.local_addr()?;
+        let mut accepting = JoinSet::new();
+        accepting.spawn(accept(listener, to, path));
+        Ok(Self { address, _accepting: accepting })
+    }
+}
+
+impl Direction {
+    async fn uncut(&self) {
+        if let Some(mut cut) = self.cut.clone() {
+            let _ = cut.wait_for(|cut| !cut).await;
+        }
+    }
+
+    /// Carries bytes until the sender closes. A close or a reset travels behind the bytes before it.
+    async fn carry(&self, mut from: ReadHalf<'_>, mut to: WriteHalf<'_>) -> io::Result<()> {
+        let (departures, mut arrivals) = mpsc::channel::<(Instant, io::Result<Bytes>)>(WINDOW);
+        let send = async {
+            loop {
+                let piece = self.next_piece(&mut from).await;
+                let last = !piece.as_ref().is_ok_and(|piece| !piece.is_empty());
+                if departures.send((Instant::now() + self.delay, piece)).await.is_err() || last {
+                    return std::future::pending().await;
+                }
+            }
+        };
+        let deliver = async {
+            while let Some((due, piece)) = arrivals.recv().await {
+                wait_until(due).await;
+                self.uncut().await;
+                match piece? {
+                    piece if piece.is_empty() => break,
+                    piece => to.write_all(&piece).await?,
+                }
+            }
+            to.shutdown().await
+        };
+        tokio::select! {
+            never = send => never,
+            done = deliver => done,
+        }
+    }
+
+    async fn next_piece(&self, from: &mut ReadHalf<'_>) -> io::Result<Bytes> {
+        from.readable().await?;
+        let size = self.rates.iter().map(Rate::piece_bytes).min().unwrap_or(LARGEST_PIECE);
+        let mut piece = BytesMut::with_capacity(size);
+        from.read_buf(&mut piece).await?;
+        let now = Instant::now();
+        wait_until(self.rates.iter().map(|rate| rate.reserve(piece.len(), now)).max().unwrap_or(now)).await;
+        Ok(piece.freeze())
+    }
+}
+
+async fn accept(listener: TcpListener, to: SocketAddr, path: Path) {
+    let (path, mut connections) = (Arc::new(path), JoinSet::new());
+    loop {
+        match listener.accept().await {
+            Ok((caller, _)) => drop(connections.spawn(connection(caller, to, path.clone()))),
+            Err(_out_of_files) => sleep(Duration::from_millis(50)).await,
+        }
+        while connections.try_join_next().is_some() {}
+    }
+}
+
+async fn connection(mut caller: TcpStream, to: SocketAddr, path: Arc<Path>) {
+    let closed_cleanly = tokio::select! {
+        result = relay(&mut caller, to, &path) => result.is_ok(),
+        () = path.resets.notified() => false,
+    };
+    if !closed_cleanly {
+        let _ = caller.set_zero_linger();
+    }
+}
+
+async fn relay(caller: &mut TcpStream, to: SocketAddr, path: &Path) -> io::Result<()> {
+    // TCP's own handshake takes a round trip, and needs both directions.
+    wait_until(Instant::now() + path.outbound.delay + path.inbound.delay).await;
+    path.outbound.uncut().await;
+    path.inbound.uncut().await;
+    let mut callee = TcpStream::connect(to).await?;
+    caller.set_nodelay(true)?;
+    callee.set_nodelay(true)?;
+    let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
+    let inbound = path.inbound.carry(from_callee, to_caller);
+    // A node may answer and hang up while its caller is still sending, and that answer must still arrive.
+    let outbound = async { path.outbound.carry(from_caller, to_callee).await.or(Ok(())) };
+    tokio::pin!(inbound);
+    tokio::select! {
+        done = &mut inbound => done,
+        done = outbound => inbound.await.and(done),
+    }
+}
+
+/// Skips the timer, and its millisecond, when the time has come already.
+async fn wait_until(due: Instant) {
+    if due > Instant::now() {
+        sleep_until(due).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn connect(path: Path) -> (TcpStream, TcpStream, Proxy) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let proxy = Proxy::start(listener.local_addr().unwrap(), path).unwrap();
+        let caller = TcpStream::connect(proxy.address).await.unwrap();
+        (caller, listener.accept().await.unwrap().0, proxy)
+    }
+
+    #[tokio::test]
+    async fn a_one_way_cut_is_silent_and_loses_nothing_once_healed() {
+        let (cut, is_cut) = watch::channel(false);
+        let inbound = Direction { cut: Some(is_cut), ..Direction::default() };
+        let (mut caller, mut callee, _proxy) = connect(Path { inbound, ..Path::default() }).await;
+        cut.send_replace(true);
+        caller.write_u8(1).await.unwrap();
+        assert_eq!(callee.read_u8().await.unwrap(), 1);
+        callee.write_u8(2).await.unwrap();
+        drop(callee);
+        assert!(tokio::time::timeout(Duration::from_millis(200), caller.read_u8()).await.is_err());
+        cut.send_replace(false);
+        assert_eq!(caller.read_u8().await.unwrap(), 2);
+    }
+
+    #[tokio::test]
+    async fn a_reset_reaches_the_caller_as_an_error() {
+        let path = Path::default();
+        let (mut caller, mut callee, _proxy) = connect(path.clone()).await;
+        callee.write_u8(1).await.unwrap();
+        caller.read_u8().await.unwrap();
+        path.resets.notify_waiters();
+        assert_eq!(caller.read_u8().await.unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    }
+}

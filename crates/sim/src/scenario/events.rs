@@ -1,0 +1,240 @@
+//! The tables of a scenario that make something go wrong.
+
+use serde::{Deserialize, Serialize};
+
+use super::fields::{Fields, Parsed};
+use super::{Until, When};
+
+#[derive(Clone, Debug)]
+pub struct CoordinatorFault {
+    pub when: When,
+    pub target: Target,
+    pub action: FaultAction,
+    pub disk: DiskOnReturn,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Target {
+    Leader,
+    Follower,
+    LeaderAndOneFollower,
+    ThreeFollowers,
+    Aggregator,
+    All,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultAction {
+    Kill,
+    Pause,
+    PowerLoss,
+    Partition,
+    PartitionOneWay,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskOnReturn {
+    Kept,
+    Wiped,
+    /// As it was when sites were first invited to make this version.
+    Old(u64),
+}
+
+#[derive(Clone, Debug)]
+pub struct SiteEvent {
+    pub when: When,
+    pub pick: Pick,
+    pub action: SiteAction,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum SiteAction {
+    Offline,
+    Reboot(DiskOnReturn),
+    SlowTraining { factor: f64 },
+    DelayUpload(Until),
+}
+
+/// Which sites an event hits.
+#[derive(Clone, Debug)]
+pub struct Pick {
+    pub count: Option<usize>,
+    pub fraction: Option<f64>,
+    pub region: Option<String>,
+    pub among: Among,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Among {
+    Invited,
+    Enrolled,
+    Uploaded,
+    Giants,
+}
+
+#[derive(Clone, Debug)]
+pub struct CredentialEvent {
+    pub when: When,
+    pub pick: Pick,
+    pub action: CredentialAction,
+    pub renew_after_s: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CredentialAction {
+    Expire,
+    Revoke,
+    RotateAndUseBoth,
+    RevokeAndEnrolNewSite,
+}
+
+#[derive(Clone, Debug)]
+pub struct ValueEvent {
+    pub when: When,
+    pub pick: Pick,
+    /// `None` means every tensor.
+    pub tensors: Option<Vec<String>>,
+    pub change: ValueChange,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum ValueChange {
+    Multiply(f64),
+    SetAllSitesTo(f64),
+}
+
+#[derive(Clone, Debug)]
+pub struct Garbage {
+    pub when: When,
+    pub kinds: Vec<GarbageKind>,
+    /// Senders of each kind.
+    pub count: usize,
+    pub requests_per_s_each: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum GarbageKind {
+    UnknownCredential,
+    EnrolledButNotInvited,
+    ClaimsOtherSitesId,
+    ReplayPreviousRound,
+    FutureRound,
+    SameUpdateToEveryReplica,
+    TwoDifferentUpdates,
+    OneElementShort,
+    EndlessBody,
+    RandomProtocolBytes,
+    OneBytePerSecond,
+    TrainerNan,
+    #[serde(rename = "trainer_times_1e9")]
+    TrainerTimes1e9,
+    #[serde(rename = "sample_count_2_pow_40")]
+    SampleCount2Pow40,
+    SignFlippedUpdate,
+    RandomMaskedPayload,
+    OneMaskedElementCorruptedBeforeSigning,
+    BoostedUpdate,
+    InconsistentKeySharesThenDrop,
+    WrongUnmaskingHelp,
+}
+
+impl CoordinatorFault {
+    pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
+        let (when, target, action) =
+            (When::parse(table)?, table.required("target")?, table.required("action")?);
+        let disk = DiskOnReturn::parse(table)?;
+        if disk != DiskOnReturn::Kept && !matches!(action, FaultAction::Kill | FaultAction::PowerLoss) {
+            return Err(
+                table.bad("disk", "only a node that was killed or lost power comes back on another disk")
+            );
+        }
+        Ok(Self { when, target, action, disk })
+    }
+}
+
+impl DiskOnReturn {
+    fn parse(table: &mut Fields) -> Parsed<Self> {
+        match table.optional::<String>("disk")?.as_deref() {
+            None | Some("kept") => Ok(Self::Kept),
+            Some("wiped") => Ok(Self::Wiped),
+            Some("old") => table.required("disk_from_round").map(Self::Old),
+            Some(other) => Err(table.bad("disk", &format!("unknown disk `{other}`"))),
+        }
+    }
+}
+
+impl SiteEvent {
+    pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
+        let action = match table.required::<String>("action")?.as_str() {
+            "offline" => SiteAction::Offline,
+            "reboot" => SiteAction::Reboot(DiskOnReturn::parse(table)?),
+            "slow_training" => SiteAction::SlowTraining {
+                factor: table.amount("factor")?.ok_or_else(|| table.bad("factor", "is missing"))?,
+            },
+            "delay_upload" => SiteAction::DelayUpload(table.required("until")?),
+            other => return Err(table.bad("action", &format!("unknown action `{other}`"))),
+        };
+        Ok(Self { when: When::parse(table)?, pick: Pick::parse(table)?, action })
+    }
+}
+
+impl Pick {
+    /// With no count and no fraction, an event hits every candidate.
+    pub fn how_many(&self, candidates: usize) -> usize {
+        let by_fraction = self.fraction.map(|fraction| (fraction * candidates as f64).round() as usize);
+        self.count.or(by_fraction).unwrap_or(candidates)
+    }
+
+    fn parse(table: &mut Fields) -> Parsed<Self> {
+        Ok(Self {
+            count: table.optional("count")?,
+            fraction: table.share("fraction")?,
+            region: table.optional("region")?,
+            among: table.or("among", Among::Invited)?,
+        })
+    }
+}
+
+impl CredentialEvent {
+    pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
+        Ok(Self {
+            when: When::parse(table)?,
+            pick: Pick::parse(table)?,
+            action: table.required("action")?,
+            renew_after_s: table.amount("renew_after_s")?,
+        })
+    }
+}
+
+impl ValueEvent {
+    pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
+        let change = match (table.optional("multiply")?, table.optional("set_all_sites_to")?) {
+            (Some(factor), None) => ValueChange::Multiply(factor),
+            (None, Some(value)) => ValueChange::SetAllSitesTo(value),
+            _ => return Err(table.bad("multiply", "give either `multiply` or `set_all_sites_to`")),
+        };
+        Ok(Self {
+            when: When::parse(table)?,
+            pick: Pick::parse(table)?,
+            tensors: table.optional("tensors")?,
+            change,
+        })
+    }
+}
+
+impl Garbage {
+    pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
+        Ok(Self {
+            when: When::parse(table)?,
+            kinds: table.required("kinds")?,
+            count: table.or("count", 1)?,
+            requests_per_s_each: table.amount("requests_per_s_each")?,
+        })
+    }
+}

@@ -1,0 +1,195 @@
+//! A scenario file, parsed. It describes the world, never the system's settings. See `docs/simulator.md`.
+
+mod events;
+mod fields;
+mod timing;
+mod world;
+
+pub use events::{
+    Among, CoordinatorFault, CredentialAction, CredentialEvent, DiskOnReturn, FaultAction, Garbage,
+    GarbageKind, Pick, SiteAction, SiteEvent, Target, ValueChange, ValueEvent,
+};
+use fields::{Fields, Parsed};
+pub use timing::{Moment, Rounds, Until, When};
+pub use world::{Declared, Dist, Dropouts, Network, Readers, Region, Samples, Study, Task, Tensor, Training};
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub name: String,
+    pub seed: u64,
+    pub study: Study,
+    pub declared: Declared,
+    /// Sorted by name, as in a model's layout.
+    pub tensors: Vec<Tensor>,
+    pub training: Training,
+    pub samples: Samples,
+    pub network: Network,
+    pub dropouts: Dropouts,
+    pub readers: Readers,
+    pub task: Option<Task>,
+    pub coordinator_faults: Vec<CoordinatorFault>,
+    pub site_events: Vec<SiteEvent>,
+    pub credential_events: Vec<CredentialEvent>,
+    pub value_events: Vec<ValueEvent>,
+    pub garbage: Vec<Garbage>,
+    pub expect: Expect,
+    /// What the file asks for that the simulator does not know or cannot inject.
+    pub not_run: Vec<String>,
+}
+
+/// What a run must show, beyond the promises.
+#[derive(Clone, Debug)]
+pub struct Expect {
+    pub saved_versions: Option<u64>,
+    pub max_rel_l2_error: Option<f64>,
+    pub max_abs_error_on_zero_tensors: Option<f64>,
+    pub max_auroc_gap_to_plain_replay: Option<f64>,
+    pub no_save_during_fault_in_rounds: Vec<u64>,
+    pub give_up_after_s: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadScenario {
+    #[error("the scenario is not valid TOML: {0}")]
+    Syntax(String),
+    #[error("{key}: {problem}")]
+    Key { key: String, problem: String },
+}
+
+impl Scenario {
+    pub fn parse(text: &str) -> Result<Self, BadScenario> {
+        let table = text.parse().map_err(|error: toml::de::Error| BadScenario::Syntax(error.to_string()))?;
+        let mut file = Fields::new(String::new(), table);
+        let mut scenario = Self::from_fields(&mut file)?;
+        scenario.not_run = file.into_unknown();
+        scenario.not_run.extend(scenario.beyond_the_simulator());
+        Ok(scenario)
+    }
+
+    /// The timing of every event.
+    pub fn whens(&self) -> impl Iterator<Item = &When> {
+        let faults = self.coordinator_faults.iter().map(|event| &event.when);
+        faults
+            .chain(self.site_events.iter().map(|event| &event.when))
+            .chain(self.credential_events.iter().map(|event| &event.when))
+            .chain(self.value_events.iter().map(|event| &event.when))
+            .chain(self.garbage.iter().map(|event| &event.when))
+    }
+
+    pub fn parameters(&self) -> usize {
+        self.tensors.iter().map(Tensor::elements).sum()
+    }
+
+    fn from_fields(file: &mut Fields) -> Parsed<Self> {
+        file.ignore("report");
+        let study = file.table("study", Study::parse)?;
+        Ok(Self {
+            name: file.or("name", "scenario".into())?,
+            seed: file.or("seed", 0)?,
+            declared: file.table("declared", Declared::parse)?,
+            tensors: file.table("model", |model| Tensor::parse_all(model, &study))?,
+            training: file.table("training", Training::parse)?,
+            samples: file.table("samples", Samples::parse)?,
+            network: file.table("network", |network| Network::parse(network, &study))?,
+            dropouts: file.table("dropouts", Dropouts::parse)?,
+            readers: file.table("readers", Readers::parse)?,
+            task: file.has("task").then(|| file.table("task", Task::parse)).transpose()?,
+            coordinator_faults: file.events("coordinator_fault", CoordinatorFault::parse)?,
+            site_events: file.events("site_event", SiteEvent::parse)?,
+            credential_events: file.events("credential_event", CredentialEvent::parse)?,
+            value_events: file.events("value_event", ValueEvent::parse)?,
+            garbage: file.events("garbage", Garbage::parse)?,
+            expect: file.table("expect", Expect::parse)?,
+            not_run: Vec::new(),
+            study,
+        })
+    }
+
+    /// The words of the vocabulary that this file uses and that nothing acts on.
+    fn beyond_the_simulator(&self) -> impl Iterator<Item = String> + use<> {
+        let used = [
+            ("training.interruptible", self.training.interruptible),
+            ("task", self.task.is_some() || self.tensors.iter().any(|tensor| tensor.dist == Dist::Trained)),
+            ("expect.max_auroc_gap_to_plain_replay", self.expect.max_auroc_gap_to_plain_replay.is_some()),
+            ("credential_event", !self.credential_events.is_empty()),
+            ("value_event", !self.value_events.is_empty()),
+            ("garbage", !self.garbage.is_empty()),
+        ];
+        used.into_iter().filter(|(_, used)| *used).map(|(key, _)| format!("{key}: not supported"))
+    }
+}
+
+impl Expect {
+    fn parse(table: &mut Fields) -> Parsed<Self> {
+        table.ignore("report");
+        Ok(Self {
+            saved_versions: table.optional("saved_versions")?,
+            max_rel_l2_error: table.amount("max_rel_l2_error")?,
+            max_abs_error_on_zero_tensors: table.amount("max_abs_error_on_zero_tensors")?,
+            max_auroc_gap_to_plain_replay: table.amount("max_auroc_gap_to_plain_replay")?,
+            no_save_during_fault_in_rounds: table.or("no_save_during_fault_in_rounds", Vec::new())?,
+            give_up_after_s: table.amount("give_up_after_s")?.unwrap_or(3600.0),
+        })
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use super::*;
+
+    /// The smallest scenario, with `more` after it.
+    pub fn scenario(more: &str) -> Scenario {
+        Scenario::parse(&format!("{SMALLEST}\n{more}")).unwrap()
+    }
+
+    const SMALLEST: &str = r#"
+        [study]
+        enrolled = 400
+        invited = 300
+        quorum = 200
+        rounds = 9
+        [model]
+        tensors = [
+          { name = "witness", shape = [400], dist = "witness", scale = 0.02 },
+          { name = "dense", shape = [250, 200], dist = "laplace", scale = 2e-3 },
+          { name = "rows", shape = [500, 30], dist = "sparse_rows", scale = 0.9 },
+        ]"#;
+
+    #[test]
+    fn every_word_of_the_shipped_scenarios_is_known() {
+        for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios")).unwrap() {
+            let text = std::fs::read_to_string(file.unwrap().path()).unwrap();
+            let scenario = Scenario::parse(&text).unwrap();
+            assert_eq!(scenario.not_run, scenario.beyond_the_simulator().collect::<Vec<_>>());
+        }
+    }
+
+    #[test]
+    fn unknown_words_are_listed_and_the_rest_is_kept() {
+        let scenario = scenario(
+            r#"[weather]
+            [readers]
+            count = 1
+            colour = "red"
+            [[coordinator_fault]]
+            round = 1
+            target = "leader"
+            action = "flood"
+            [[coordinator_fault]]
+            round = 2
+            at = "uploads:7"
+            target = "all"
+            action = "kill""#,
+        );
+        let listed: Vec<_> = scenario.not_run.iter().map(|line| line.split(':').next().unwrap()).collect();
+        assert_eq!(listed, ["readers.colour", "coordinator_fault[0].action", "weather"]);
+        assert_eq!(scenario.coordinator_faults.len(), 1);
+        assert_eq!(scenario.coordinator_faults[0].when.at, Moment::Uploads(7));
+    }
+
+    #[test]
+    fn a_wrong_total_of_parameters_is_an_error() {
+        let error = Scenario::parse(&format!("{SMALLEST}\nparameters = 5")).unwrap_err();
+        assert_eq!(error.to_string(), "model.parameters: the tensors hold 65400");
+    }
+}

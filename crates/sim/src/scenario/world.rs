@@ -1,0 +1,271 @@
+//! The tables of a scenario that hold for the whole run.
+
+use serde::Deserialize;
+
+use super::Moment;
+use super::fields::{Fields, Parsed};
+
+#[derive(Clone, Debug)]
+pub struct Study {
+    pub enrolled: usize,
+    pub invited: usize,
+    pub quorum: usize,
+    /// Versions to save.
+    pub rounds: u64,
+    pub replicas: u64,
+    pub aggregators: u64,
+    pub colluders: Option<u32>,
+}
+
+/// What an operator knows beforehand. Drawn values are clamped to it.
+#[derive(Clone, Debug)]
+pub struct Declared {
+    pub median_training_s: f64,
+    pub max_abs_update: f32,
+    pub max_samples: u32,
+}
+
+#[derive(Clone, Debug)]
+pub struct Tensor {
+    pub name: String,
+    pub shape: Vec<usize>,
+    pub dist: Dist,
+    pub scale: f32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Dist {
+    Normal,
+    Laplace,
+    Student3,
+    Positive,
+    SparseRows,
+    Zero,
+    Witness,
+    Trained,
+}
+
+#[derive(Clone, Debug)]
+pub struct Training {
+    pub median_s: f64,
+    pub p99_over_median: f64,
+    pub persistent_share: f64,
+    pub samples_correlation: f64,
+    pub interruptible: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct Samples {
+    pub median: f64,
+    pub sigma: f64,
+    pub min: u64,
+    pub giants: Vec<u64>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Network {
+    pub coordinator_mbit: Option<f64>,
+    pub replica_rtt_ms: f64,
+    pub contiguous_regions: bool,
+    /// Sites that these leave over have a perfect link.
+    pub regions: Vec<Region>,
+}
+
+/// Rates are each site's own.
+#[derive(Clone, Debug)]
+pub struct Region {
+    pub name: String,
+    pub sites: usize,
+    pub up_mbit: Option<f64>,
+    pub down_mbit: Option<f64>,
+    pub rtt_ms: f64,
+    pub connection_reset_mean_gap_s: Option<f64>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Dropouts {
+    pub fractions: Vec<(Moment, f64)>,
+    pub independent: bool,
+    pub off_in_rounds: Vec<u64>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Readers {
+    pub count: usize,
+    pub poll_s: f64,
+}
+
+/// Real training of a small network, `binary_mlp_tanh`.
+#[derive(Clone, Debug)]
+pub struct Task {
+    pub initial_weight_sd: f64,
+    pub feature_mean_shift_per_site_sd: f64,
+    pub positive_rate_range: Option<[f64; 2]>,
+    pub label_noise: f64,
+    pub local_steps: usize,
+    pub batch: usize,
+    pub learning_rate: f64,
+    pub held_out_records: usize,
+}
+
+impl Study {
+    pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
+        let enrolled = table.required("enrolled")?;
+        let study = Self {
+            enrolled,
+            invited: table.or("invited", enrolled)?,
+            quorum: table.required("quorum")?,
+            rounds: table.required("rounds")?,
+            replicas: table.or("replicas", 3)?,
+            aggregators: table.or("aggregators", 0)?,
+            colluders: table.optional("colluders")?,
+        };
+        if study.replicas == 0 {
+            return Err(table.bad("replicas", "must be at least 1"));
+        }
+        if !(1..=study.invited.min(enrolled)).contains(&study.quorum) {
+            return Err(table.bad("quorum", "must be from 1 to the number of sites invited"));
+        }
+        Ok(study)
+    }
+}
+
+impl Declared {
+    pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
+        Ok(Self {
+            median_training_s: table.amount("median_training_s")?.unwrap_or(1.0),
+            max_abs_update: table.amount("max_abs_update")?.unwrap_or(1.0) as f32,
+            max_samples: table.or("max_samples", 1_000_000)?,
+        })
+    }
+}
+
+impl Tensor {
+    pub fn elements(&self) -> usize {
+        self.shape.iter().product()
+    }
+
+    pub(super) fn parse_all(model: &mut Fields, study: &Study) -> Parsed<Vec<Self>> {
+        let mut tensors = model.tables("tensors", |table| Self::parse(table, study))?;
+        tensors.sort_by(|a, b| a.name.cmp(&b.name));
+        let total: usize = tensors.iter().map(Self::elements).sum();
+        if total == 0 {
+            return Err(model.bad("tensors", "list at least one tensor"));
+        }
+        if model.or("parameters", total)? != total {
+            return Err(model.bad("parameters", &format!("the tensors hold {total}")));
+        }
+        Ok(tensors)
+    }
+
+    fn parse(table: &mut Fields, study: &Study) -> Parsed<Self> {
+        let dist = table.required("dist").unwrap_or_else(|unknown| {
+            table.set_aside(&unknown);
+            Dist::Zero
+        });
+        let scale = table.amount("scale")?.unwrap_or(1.0) as f32;
+        let tensor = Self { name: table.required("name")?, shape: table.required("shape")?, dist, scale };
+        let elements =
+            tensor.shape.iter().try_fold(1u32, |all, side| all.checked_mul((*side).try_into().ok()?));
+        if elements.unwrap_or(0) == 0 {
+            return Err(table.bad("shape", "must hold from 1 to 2^32 - 1 elements"));
+        }
+        if dist == Dist::Witness && tensor.elements() < study.enrolled {
+            return Err(table.bad("shape", "a witness needs an element for each enrolled site"));
+        }
+        Ok(tensor)
+    }
+}
+
+impl Training {
+    pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
+        Ok(Self {
+            median_s: table.amount("median_s")?.unwrap_or(0.0),
+            p99_over_median: table.within("p99_over_median", 1.0, 1e9)?.unwrap_or(1.0),
+            persistent_share: table.share("persistent_share")?.unwrap_or(0.0),
+            samples_correlation: table.within("samples_correlation", -1.0, 1.0)?.unwrap_or(0.0),
+            interruptible: table.or("interruptible", false)?,
+        })
+    }
+}
+
+impl Samples {
+    pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
+        Ok(Self {
+            median: table.amount("median")?.unwrap_or(1000.0),
+            sigma: table.amount("sigma")?.unwrap_or(0.0),
+            min: table.or("min", 1)?,
+            giants: table.or("giants", Vec::new())?,
+        })
+    }
+}
+
+impl Network {
+    pub(super) fn parse(table: &mut Fields, study: &Study) -> Parsed<Self> {
+        let regions = table.tables("regions", Region::parse)?;
+        if regions.iter().fold(0, |all, region| region.sites.saturating_add(all)) > study.enrolled {
+            return Err(table.bad("regions", "hold more sites than are enrolled"));
+        }
+        Ok(Self {
+            coordinator_mbit: above_zero(table, "coordinator_mbit")?,
+            replica_rtt_ms: table.amount("replica_rtt_ms")?.unwrap_or(0.0),
+            contiguous_regions: table.or("contiguous_regions", false)?,
+            regions,
+        })
+    }
+}
+
+impl Region {
+    fn parse(table: &mut Fields) -> Parsed<Self> {
+        Ok(Self {
+            name: table.required("name")?,
+            sites: table.required("sites")?,
+            up_mbit: above_zero(table, "up_mbit")?,
+            down_mbit: above_zero(table, "down_mbit")?,
+            rtt_ms: table.amount("rtt_ms")?.unwrap_or(0.0),
+            connection_reset_mean_gap_s: table
+                .amount("connection_reset_mean_gap_s")?
+                .filter(|gap| *gap > 0.0),
+        })
+    }
+}
+
+impl Dropouts {
+    pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
+        let fractions = Moment::OF_A_SITE.map(|(key, moment)| Ok((moment, table.share(key)?.unwrap_or(0.0))));
+        Ok(Self {
+            fractions: fractions.into_iter().collect::<Parsed<_>>()?,
+            independent: table.or("independent", false)?,
+            off_in_rounds: table.or("off_in_rounds", Vec::new())?,
+        })
+    }
+}
+
+impl Readers {
+    pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
+        Ok(Self { count: table.or("count", 0)?, poll_s: table.amount("poll_s")?.unwrap_or(0.5) })
+    }
+}
+
+impl Task {
+    pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
+        if table.required::<String>("kind")? != "binary_mlp_tanh" {
+            table.set_aside(&table.bad("kind", "only `binary_mlp_tanh` is known"));
+        }
+        Ok(Self {
+            initial_weight_sd: table.amount("initial_weight_sd")?.unwrap_or(0.1),
+            feature_mean_shift_per_site_sd: table.amount("feature_mean_shift_per_site_sd")?.unwrap_or(0.0),
+            positive_rate_range: table.optional("positive_rate_range")?,
+            label_noise: table.share("label_noise")?.unwrap_or(0.0),
+            local_steps: table.or("local_steps", 10)?,
+            batch: table.or("batch", 32)?,
+            learning_rate: table.amount("learning_rate")?.unwrap_or(0.1),
+            held_out_records: table.or("held_out_records", 10_000)?,
+        })
+    }
+}
+
+fn above_zero(table: &mut Fields, key: &str) -> Parsed<Option<f64>> {
+    table.within(key, 1e-6, 1e9)
+}

@@ -1,0 +1,128 @@
+//! What a scenario's seed decides: each site's size, speed and link, its updates, and its part in each attempt.
+//!
+//! Every process builds the same world from the same file. A site is known here by its index.
+
+mod cast;
+mod draws;
+mod updates;
+
+use std::time::Duration;
+
+pub use cast::{Cast, Part};
+pub use draws::Draws;
+pub use updates::{Update, Updates};
+use wardround_identity::Name;
+
+use crate::scenario::{Region, Scenario};
+
+pub struct World {
+    pub scenario: Scenario,
+    pub draws: Draws,
+    /// The sites that `[samples] giants` describes, largest first.
+    pub giants: Vec<usize>,
+    /// By site, an index into the scenario's regions.
+    regions: Vec<Option<usize>>,
+}
+
+/// The 99th percentile of the standard normal distribution.
+const Z_99: f64 = 2.326_347_874;
+
+impl World {
+    pub fn new(scenario: Scenario) -> Self {
+        let draws = Draws::new(scenario.seed);
+        let mut by_size: Vec<_> =
+            (0..scenario.study.enrolled).map(|site| (size(draws, site), site)).collect();
+        by_size.sort_by(|a, b| b.0.total_cmp(&a.0));
+        let giants = by_size.iter().take(scenario.samples.giants.len()).map(|(_, site)| *site).collect();
+        Self { regions: place_in_regions(&scenario, draws), scenario, draws, giants }
+    }
+
+    pub fn samples(&self, site: usize) -> u64 {
+        let samples = &self.scenario.samples;
+        let giant = self.giants.iter().position(|giant| *giant == site).map(|rank| samples.giants[rank]);
+        let drawn = || (samples.median * (samples.sigma * size(self.draws, site)).exp()).round() as u64;
+        giant.unwrap_or_else(drawn).max(samples.min).min(self.scenario.declared.max_samples.into()).max(1)
+    }
+
+    pub fn region(&self, site: usize) -> Option<&Region> {
+        Some(&self.scenario.network.regions[(*self.regions.get(site)?)?])
+    }
+
+    pub fn training_s(&self, site: usize, version: u64, attempt: u64) -> f64 {
+        let training = &self.scenario.training;
+        let (share, correlation) = (training.persistent_share, training.samples_correlation);
+        let own = self.draws.of("speed").site(site).normal();
+        let fixed = correlation * size(self.draws, site) + (1.0 - correlation * correlation).sqrt() * own;
+        let fresh = self.draws.of("training").site(site).at(version).at(attempt).normal();
+        let sigma = training.p99_over_median.ln() / Z_99;
+        training.median_s * (sigma * (share.sqrt() * fixed + (1.0 - share).sqrt() * fresh)).exp()
+    }
+
+    pub fn upload_s(&self, site: usize, bytes: u64) -> f64 {
+        transfer_s(bytes, self.region(site).and_then(|region| region.up_mbit))
+    }
+
+    /// The time that the site's link needs to fetch the model and to send an update of the same size.
+    pub fn transfers_s(&self, site: usize) -> f64 {
+        let bytes = 4 * self.scenario.parameters() as u64;
+        transfer_s(bytes, self.region(site).and_then(|region| region.down_mbit)) + self.upload_s(site, bytes)
+    }
+}
+
+pub fn site_name(site: usize) -> Name {
+    format!("site-{site}").parse().expect("a letter, then letters, digits and a dash")
+}
+
+pub fn site_index(name: &Name) -> Option<usize> {
+    name.as_str().strip_prefix("site-")?.parse().ok()
+}
+
+/// A drawn time can be absurdly long, which must not overflow a clock.
+pub fn seconds(seconds: f64) -> Duration {
+    Duration::from_secs_f64(seconds.clamp(0.0, 1e9))
+}
+
+/// The site's log sample count, in standard deviations.
+fn size(draws: Draws, site: usize) -> f64 {
+    draws.of("samples").site(site).normal()
+}
+
+fn transfer_s(bytes: u64, mbit: Option<f64>) -> f64 {
+    mbit.map_or(0.0, |mbit| bytes as f64 * 8.0 / (mbit * 1e6))
+}
+
+fn place_in_regions(scenario: &Scenario, draws: Draws) -> Vec<Option<usize>> {
+    let (sites, network) = (0..scenario.study.enrolled, &scenario.network);
+    let mut regions = vec![None; sites.len()];
+    let order = if network.contiguous_regions { sites.collect() } else { draws.of("region").shuffled(sites) };
+    let places = network.regions.iter().enumerate().flat_map(|(index, region)| vec![index; region.sites]);
+    for (site, region) in order.into_iter().zip(places) {
+        regions[site] = Some(region);
+    }
+    regions
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::tests::scenario;
+
+    #[test]
+    fn training_times_have_the_median_and_the_tail_that_were_asked_for() {
+        let world =
+            World::new(scenario("[training]\nmedian_s = 3\np99_over_median = 20\npersistent_share = 0.5"));
+        let mut times: Vec<_> = (0..50_000).map(|site| world.training_s(site, 1, 0)).collect();
+        times.sort_by(f64::total_cmp);
+        assert!((times[25_000] / 3.0 - 1.0).abs() < 0.03);
+        assert!((times[49_500] / 60.0 - 1.0).abs() < 0.08);
+    }
+
+    #[test]
+    fn giants_replace_the_largest_draws_and_are_clamped_to_what_was_declared() {
+        let samples = "[declared]\nmax_samples = 200000\n[samples]\nmedian = 100\nsigma = 1\n";
+        let plain = World::new(scenario(samples));
+        let world = World::new(scenario(&format!("{samples}giants = [300000, 120000]")));
+        assert_eq!(Some(world.giants[0]), (0..400).max_by_key(|site| plain.samples(*site)));
+        assert_eq!([world.samples(world.giants[0]), world.samples(world.giants[1])], [200_000, 120_000]);
+    }
+}
