@@ -1,0 +1,150 @@
+//! The coordinator's routes, and the messages that belong to no round.
+//!
+//! `POST` bodies and their replies are in the canonical binary encoding. `GET` replies are JSON, or raw bytes.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Membership, Name, Signed};
+use wardround_model::Metrics;
+
+use crate::{Charter, Receipt, Settings, Stage};
+
+pub mod route {
+    /// `POST` a `Poll`, get `News`.
+    pub const POLL: &str = "/v1/poll";
+    /// `POST` a `SiteMessage`.
+    pub const MESSAGE: &str = "/v1/message";
+    /// `POST` a `Signed<Upload>`, get an `Offer`.
+    pub const OFFER: &str = "/v1/offer";
+    /// `PUT` the rest of an offered upload with an `UploadQuery`, get a `Receipt`.
+    pub const UPLOAD: &str = "/v1/upload";
+    /// `GET` with a `ModelQuery`.
+    pub const MODEL: &str = "/v1/model";
+    /// `GET` a `Version`, or null, with a `VersionQuery`.
+    pub const VERSION: &str = "/v1/version";
+    /// `GET` the `Status`.
+    pub const STATUS: &str = "/v1/status";
+    /// `GET` the newest round's `Progress`, or null.
+    pub const ROUND: &str = "/v1/round";
+    /// `GET` JSON lines with an `AuditQuery`.
+    pub const AUDIT: &str = "/v1/audit";
+    /// `GET` an RFC 6962 consistency proof with a `ConsistencyQuery`.
+    pub const CONSISTENCY: &str = "/v1/audit/consistency";
+    /// `POST` nothing, get a fresh `Certificate` for the caller's key.
+    pub const RENEW: &str = "/v1/renew";
+    /// `POST` an `Operation`.
+    pub const OPERATE: &str = "/v1/operate";
+    /// `POST` a `NewStudy`.
+    pub const STUDY: &str = "/v1/study";
+}
+
+/// A node's answer to a site that has an upload ready.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Offer {
+    /// These very bytes were accepted before.
+    Accepted(Box<Receipt>),
+    /// Send the bytes from this offset on, to this node. It may be their length.
+    SendFrom(u64),
+    /// The node has no room yet, and has held the request for up to [`OFFER_HOLD_MS`]. Offer again at once.
+    Wait,
+}
+
+pub const OFFER_HOLD_MS: u64 = 2_000;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct UploadQuery {
+    pub round: u64,
+    pub offset: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ModelQuery {
+    pub version: u64,
+    #[serde(default)]
+    pub offset: u64,
+}
+
+/// Without a number: the newest version that the node knows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct VersionQuery {
+    pub number: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AuditQuery {
+    #[serde(default)]
+    pub from: u64,
+    /// Take the lines as they stand, instead of ending on a checkpoint.
+    #[serde(default)]
+    pub unsigned: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ConsistencyQuery {
+    pub old_size: u64,
+    pub new_size: u64,
+}
+
+/// An operator's act. Each is audited, and doing one twice is harmless.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Operation {
+    Enrol(Vec<Signed<Membership>>),
+    Revoke(Name),
+    /// Start no round once this version is saved. The round under way goes on.
+    Pause {
+        at_version: u64,
+    },
+    Resume,
+    AbortRound {
+        round: u64,
+    },
+    AllowRetry,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NewStudy {
+    pub charter: Signed<Charter>,
+    pub settings: Settings,
+    pub first_model: Bytes,
+}
+
+/// One node's view, which may be stale.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub study: Option<Name>,
+    /// The newest saved version; 0 before any study too.
+    pub version: u64,
+    /// Versions to save.
+    pub rounds: u64,
+    pub round: u64,
+    pub stage: Stage,
+    pub invited: u32,
+    pub accepted: u32,
+    pub quorum: u32,
+    pub finished: bool,
+    pub paused: bool,
+    /// The retry rule has stopped the study until the operator decides.
+    pub retry_blocked: bool,
+    /// The sites' latest evaluation.
+    pub metrics: Option<Metrics>,
+    pub sites_enrolled: u32,
+    pub sites_online: u32,
+    /// The node that answered.
+    pub node: u64,
+    pub leader: Option<u64>,
+    /// Whether the node hears from a majority. If not, all the rest may be old.
+    pub in_touch: bool,
+}
+
+/// Who has got how far in a round.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub round: u64,
+    pub base_version: u64,
+    pub stage: Stage,
+    pub invited: Vec<Name>,
+    pub holders: Vec<Name>,
+    pub dealt: Vec<Name>,
+    pub accepted: Vec<Name>,
+    pub withdrawn: Vec<Name>,
+}

@@ -1,0 +1,206 @@
+//! The cluster as one thing, for readers and operators.
+
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout};
+use wardround_identity::{Digest, Kit, Time};
+
+use super::{Error, Node};
+use crate::{ModelQuery, NewStudy, Operation, Refusal, Status, Version};
+
+/// How long a node may be silent before the next is tried.
+const SILENCE: Duration = Duration::from_secs(5);
+/// How long a cut-off node's view is held back in the hope of a current one.
+const BETTER_VIEW: Duration = Duration::from_secs(1);
+const PAUSE: Duration = Duration::from_millis(100);
+
+/// Tries node after node until one answers, renews its certificate as needed, and never reads a version older than
+/// one that it has seen.
+pub struct Client {
+    kit: Kit,
+    nodes: Vec<Node>,
+    patience: Duration,
+    preferred: AtomicUsize,
+    highest_version: AtomicU64,
+}
+
+impl Client {
+    pub fn new(kit: &Kit) -> Self {
+        let (nodes, patience) = (Node::all(kit), Duration::from_secs(30));
+        Self { kit: kit.clone(), nodes, patience, preferred: 0.into(), highest_version: 0.into() }
+    }
+
+    /// How long to go on trying while no node answers.
+    pub fn with_patience(self, patience: Duration) -> Self {
+        Self { patience, ..self }
+    }
+
+    /// Carries over what an earlier client saw.
+    pub fn having_seen(self, version: u64) -> Self {
+        Self { highest_version: version.into(), ..self }
+    }
+
+    pub fn highest_version(&self) -> u64 {
+        self.highest_version.load(Relaxed)
+    }
+
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.retry(SILENCE, |_| self.best_status()).await
+    }
+
+    /// Without a number, the newest.
+    pub async fn version(&self, number: Option<u64>) -> Result<Version, Error> {
+        let status = self.status().await?;
+        let number = number.unwrap_or(status.version);
+        if status.study.is_none() {
+            return Err(Error::Rejected("no study has been started, so there is no model yet".into()));
+        }
+        if number > status.version {
+            let newest = status.version;
+            return Err(Error::Rejected(format!(
+                "version {number} is not saved yet; the newest is {newest}"
+            )));
+        }
+        self.retry(SILENCE, |node| async move {
+            node.version(Some(number)).await?.ok_or_else(|| node.unavailable("it has not caught up yet"))
+        })
+        .await
+    }
+
+    /// The bytes of a version, checked against its hash. A broken download goes on at another node.
+    pub async fn model(&self, version: Version) -> Result<Vec<u8>, Error> {
+        let bytes = &tokio::sync::Mutex::new(Vec::new());
+        self.retry(Duration::MAX, |node| async move {
+            let mut bytes = bytes.lock().await;
+            download(node, version, &mut bytes).await?;
+            if Digest::of(&bytes) != version.hash {
+                bytes.clear();
+                return Err(node.unavailable("the model does not match its hash"));
+            }
+            Ok(std::mem::take(&mut *bytes))
+        })
+        .await
+    }
+
+    pub async fn operate(&self, operation: &Operation) -> Result<(), Error> {
+        self.retry(2 * SILENCE, |node| node.operate(operation)).await
+    }
+
+    pub async fn start_study(&self, study: &NewStudy) -> Result<(), Error> {
+        const SLOW_LINK_BYTES_PER_S: usize = 1 << 20;
+        let sending = Duration::from_secs((study.first_model.len() / SLOW_LINK_BYTES_PER_S) as u64);
+        self.retry(2 * SILENCE + sending, |node| node.start_study(study)).await
+    }
+
+    /// Makes `attempt` at each node in turn, each for at most `limit`, until there is a verdict or patience runs out.
+    pub async fn retry<'a, T, F>(
+        &'a self,
+        limit: Duration,
+        attempt: impl Fn(&'a Node) -> F,
+    ) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        let deadline = Instant::now() + self.patience;
+        let mut renew = self.kit.renewal_due(Time::now());
+        for (tries, index) in (0..self.nodes.len()).cycle().skip(self.preferred.load(Relaxed)).enumerate() {
+            let node = &self.nodes[index];
+            renew = renew && !self.renew(node).await?;
+            let trouble = match within(limit, node, attempt(node)).await {
+                Err(Error::Unavailable(trouble)) => trouble,
+                Err(expired @ Error::Refused { reason: Refusal::CertificateExpired, .. }) => {
+                    renew = true;
+                    expired.to_string()
+                }
+                verdict => {
+                    self.preferred.store(index, Relaxed);
+                    return verdict;
+                }
+            };
+            if (tries + 1) % self.nodes.len() == 0 {
+                if Instant::now() >= deadline {
+                    return Err(Error::Unavailable(format!(
+                        "the coordinator is unavailable ({trouble}); check that a majority of its replicas is running"
+                    )));
+                }
+                sleep(PAUSE.mul_f64(0.5 + rand::random::<f64>())).await;
+            }
+        }
+        Err(Error::Rejected("the kit lists no nodes; add them to its cluster.toml".into()))
+    }
+
+    /// Whether it succeeded. Trouble is no error, since the old certificate may still do.
+    async fn renew(&self, node: &Node) -> Result<bool, Error> {
+        match within(SILENCE, node, node.renew()).await {
+            Ok(certificate) => Ok(self.kit.renewed(certificate).is_ok()),
+            Err(Error::Unavailable(_)) => Ok(false),
+            Err(verdict) => Err(verdict),
+        }
+    }
+
+    /// Asks all nodes at once, so that a frozen one costs nothing, and prefers the leader's view.
+    async fn best_status(&self) -> Result<Status, Error> {
+        let mut answers: FuturesUnordered<_> =
+            self.nodes.iter().map(|node| self.current_status(node)).collect();
+        let mut best = Err(Error::Unavailable("no node answered".into()));
+        let mut wait = SILENCE;
+        while let Ok(Some(answer)) = timeout(wait, answers.next()).await {
+            match (answer, &best) {
+                (Err(verdict @ Error::Refused { .. }), _) => return Err(verdict),
+                (Err(trouble), Err(_)) => best = Err(trouble),
+                (Ok(status), _) if status.in_touch && status.leader == Some(status.node) => {
+                    best = Ok(status);
+                    break;
+                }
+                (Ok(status), Ok(other)) if rank(&status) <= rank(other) => {}
+                (Ok(status), _) => {
+                    (wait, best) = (if status.in_touch { PAUSE } else { BETTER_VIEW }, Ok(status))
+                }
+                (Err(_), Ok(_)) => {}
+            }
+        }
+        best.inspect(|status| _ = self.highest_version.fetch_max(status.version, Relaxed))
+    }
+
+    async fn current_status(&self, node: &Node) -> Result<Status, Error> {
+        let status = node.status().await?;
+        let seen = self.highest_version();
+        if status.version < seen {
+            return Err(
+                node.unavailable(format_args!("it is behind version {seen}, which this kit has seen"))
+            );
+        }
+        Ok(status)
+    }
+}
+
+fn rank(status: &Status) -> (u64, bool, u64) {
+    (status.version, status.in_touch, status.round)
+}
+
+async fn download(node: &Node, version: Version, bytes: &mut Vec<u8>) -> Result<(), Error> {
+    let query = ModelQuery { version: version.number, offset: bytes.len() as u64 };
+    let mut download = within(SILENCE, node, node.model(query)).await?;
+    while let Some(piece) = within(SILENCE, node, download.next()).await? {
+        bytes.extend_from_slice(&piece);
+        if bytes.len() as u64 > version.bytes {
+            break;
+        }
+    }
+    Ok(())
+}
+
+async fn within<T>(
+    limit: Duration,
+    node: &Node,
+    work: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    timeout(limit, work).await.unwrap_or_else(|_| Err(node.unavailable("it does not answer")))
+}

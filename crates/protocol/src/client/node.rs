@@ -1,0 +1,170 @@
+//! One attempt at one node. Nothing here has a time limit: callers know how long they can wait.
+
+use std::error::Error as _;
+use std::{fmt, iter};
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use wardround_identity::{Certificate, Kit, NodeAddress, Signed, codec};
+use wardround_merkle::Hash;
+use wardround_net::reqwest::{self, Body, RequestBuilder, Response, StatusCode};
+
+use super::Error;
+use crate::{
+    AuditQuery, ConsistencyQuery, ModelQuery, NewStudy, News, Offer, Operation, Poll, Problem, Progress,
+    Receipt, SiteMessage, Status, Upload, UploadQuery, Version, VersionQuery, route,
+};
+
+/// Bounds what a lying node can make a client hold. The largest honest reply is the news of a huge cohort.
+const MAX_REPLY_BYTES: usize = 64 << 20;
+
+#[derive(Clone)]
+pub struct Node {
+    address: NodeAddress,
+    http: wardround_net::Client,
+}
+
+/// A long reply, read piece by piece.
+pub struct Download {
+    node: Node,
+    response: Response,
+}
+
+impl Node {
+    /// One for each address in the kit. Any node of the alliance may answer there, as behind a load balancer.
+    pub fn all(kit: &Kit) -> Vec<Self> {
+        let http = wardround_net::client(kit, None);
+        kit.nodes.iter().map(|address| Self { address: address.clone(), http: http.clone() }).collect()
+    }
+
+    pub fn id(&self) -> u64 {
+        self.address.id
+    }
+
+    pub fn url(&self) -> &str {
+        self.address.url.trim_end_matches('/')
+    }
+
+    pub async fn poll(&self, poll: &Poll) -> Result<News, Error> {
+        self.post(route::POLL, poll).await
+    }
+
+    /// Succeeds once the log has the message, or if it came too late to matter.
+    pub async fn send(&self, message: &SiteMessage) -> Result<(), Error> {
+        self.post(route::MESSAGE, message).await
+    }
+
+    pub async fn offer(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
+        self.post(route::OFFER, upload).await
+    }
+
+    /// Sends the rest of the upload that was just offered here, and waits until its batch is accepted.
+    pub async fn upload(&self, query: UploadQuery, rest: impl Into<Body>) -> Result<Receipt, Error> {
+        let request = self.http.put(self.at(route::UPLOAD)).query(&query).body(rest);
+        codec::decode(&self.start(request).await?.whole().await?).map_err(|error| self.unavailable(error))
+    }
+
+    pub async fn model(&self, query: ModelQuery) -> Result<Download, Error> {
+        self.start(self.http.get(self.at(route::MODEL)).query(&query)).await
+    }
+
+    /// Without a number, the newest that this node knows.
+    pub async fn version(&self, number: Option<u64>) -> Result<Option<Version>, Error> {
+        self.get(route::VERSION, &VersionQuery { number }).await
+    }
+
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.get(route::STATUS, &()).await
+    }
+
+    pub async fn progress(&self) -> Result<Option<Progress>, Error> {
+        self.get(route::ROUND, &()).await
+    }
+
+    pub async fn audit(&self, query: AuditQuery) -> Result<Download, Error> {
+        self.start(self.http.get(self.at(route::AUDIT)).query(&query)).await
+    }
+
+    pub async fn consistency(&self, query: ConsistencyQuery) -> Result<Vec<Hash>, Error> {
+        self.get(route::CONSISTENCY, &query).await
+    }
+
+    /// Works with an expired certificate too.
+    pub async fn renew(&self) -> Result<Certificate, Error> {
+        self.post(route::RENEW, &()).await
+    }
+
+    pub async fn operate(&self, operation: &Operation) -> Result<(), Error> {
+        self.post(route::OPERATE, operation).await
+    }
+
+    pub async fn start_study(&self, study: &NewStudy) -> Result<(), Error> {
+        self.post(route::STUDY, study).await
+    }
+
+    /// Sends any request, and tells a verdict from trouble.
+    pub async fn start(&self, request: RequestBuilder) -> Result<Download, Error> {
+        let response = request.send().await.map_err(|error| self.broken(&error))?;
+        let status = response.status();
+        let download = Download { node: self.clone(), response };
+        if status.is_success() {
+            return Ok(download);
+        }
+        Err(match serde_json::from_slice(&download.whole().await?) {
+            Ok(Problem { reason: Some(reason), seq, .. }) => Error::Refused { reason, seq },
+            Ok(Problem { detail, .. }) if status == StatusCode::UNPROCESSABLE_ENTITY => {
+                Error::Rejected(detail)
+            }
+            Ok(Problem { detail, .. }) => self.unavailable(detail),
+            Err(_) => self.unavailable(status),
+        })
+    }
+
+    pub(super) fn unavailable(&self, why: impl fmt::Display) -> Error {
+        Error::Unavailable(format!("node {} at {}: {why}", self.id(), self.url()))
+    }
+
+    fn at(&self, route: &str) -> String {
+        format!("{}{route}", self.url())
+    }
+
+    async fn post<T: Serialize + DeserializeOwned>(
+        &self,
+        route: &str,
+        body: &impl Serialize,
+    ) -> Result<T, Error> {
+        let request = self.http.post(self.at(route)).body(codec::encode(body));
+        codec::decode(&self.start(request).await?.whole().await?).map_err(|error| self.unavailable(error))
+    }
+
+    async fn get<T: DeserializeOwned>(&self, route: &str, query: &impl Serialize) -> Result<T, Error> {
+        let request = self.http.get(self.at(route)).query(query);
+        serde_json::from_slice(&self.start(request).await?.whole().await?)
+            .map_err(|error| self.unavailable(error))
+    }
+
+    /// The innermost cause, such as "connection refused", is the one that tells people something.
+    fn broken(&self, error: &reqwest::Error) -> Error {
+        let cause = iter::successors(error.source(), |&cause| cause.source()).last();
+        self.unavailable(cause.unwrap_or(error))
+    }
+}
+
+impl Download {
+    /// The next piece, or `None` at the end.
+    pub async fn next(&mut self) -> Result<Option<Bytes>, Error> {
+        self.response.chunk().await.map_err(|error| self.node.broken(&error))
+    }
+
+    async fn whole(mut self) -> Result<Vec<u8>, Error> {
+        let mut bytes = Vec::new();
+        while let Some(piece) = self.next().await? {
+            if bytes.len() + piece.len() > MAX_REPLY_BYTES {
+                return Err(self.node.unavailable("the reply is too long"));
+            }
+            bytes.extend_from_slice(&piece);
+        }
+        Ok(bytes)
+    }
+}

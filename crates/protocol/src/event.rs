@@ -1,0 +1,137 @@
+//! The lines of the audit log. They hold no shares, no bodies and nothing about one site's update.
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Membership, Name, PublicKey, Signature, Signed, Time};
+use wardround_model::Metrics;
+
+use crate::{AbortReason, Charter, Checkpoint, Refusal, Settings, WithdrawalCause};
+
+/// One line of JSON, and one leaf of the audit tree.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Line {
+    /// Counts from 0, without gaps.
+    pub seq: u64,
+    /// By the proposing node's clock, so only `seq` gives the order.
+    pub at: Time,
+    #[serde(flatten)]
+    pub event: Event,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Event {
+    Enrolled {
+        site: Name,
+        membership: Signed<Membership>,
+        by: Name,
+    },
+    /// For good, whatever the role. The name can return only by being enrolled with a new key.
+    Revoked {
+        site: Name,
+        key: Option<PublicKey>,
+        by: Name,
+    },
+    /// Version 0 is the charter's first model.
+    StudyStarted {
+        charter: Signed<Charter>,
+        settings: Settings,
+        by: Name,
+    },
+    /// No round starts while the newest version is `at_version` or later.
+    Paused {
+        at_version: u64,
+        by: Name,
+    },
+    Resumed {
+        by: Name,
+    },
+    /// The retry rule left no set to seal, and no round starts until the operator decides.
+    RetryBlocked {
+        round: u64,
+    },
+    /// The operator lets the next seal ignore the sums opened so far on this model.
+    RetryAllowed {
+        by: Name,
+    },
+    Invited {
+        round: u64,
+        base_version: u64,
+        quorum: u32,
+        sites: Vec<Name>,
+    },
+    CohortFormed {
+        round: u64,
+        context: Digest,
+        sites: u32,
+        holders: u32,
+        threshold: u32,
+        neighbours: u32,
+    },
+    Withdrew {
+        round: u64,
+        site: Name,
+        cause: WithdrawalCause,
+    },
+    /// `signature` is the site's, over its [`Upload`](crate::Upload).
+    Accepted {
+        round: u64,
+        site: Name,
+        weight: u32,
+        context: Digest,
+        hash: Digest,
+        signature: Signature,
+    },
+    /// `site` is null for a caller without a credential. In a flood, one line stands for `count` requests.
+    Refused {
+        round: u64,
+        site: Option<Name>,
+        reason: Refusal,
+        count: u64,
+    },
+    /// These acceptances no longer stand, because every copy of their batch was lost. The sites may send again.
+    Voided {
+        round: u64,
+        sites: Vec<Name>,
+    },
+    Sealed {
+        round: u64,
+        sites: Vec<Name>,
+    },
+    /// Enough holders confirmed the seal, so from here on its sum counts as revealed.
+    Opened {
+        round: u64,
+    },
+    /// A holder released a share that its dealer had not committed to. It was not used.
+    BadShare {
+        round: u64,
+        site: Name,
+    },
+    /// `metrics` are the counted sites' evaluation of the parent, on which they trained.
+    Saved {
+        round: u64,
+        version: u64,
+        hash: Digest,
+        parent: Digest,
+        sites: Vec<Name>,
+        clipped_sites: u32,
+        metrics: Option<Metrics>,
+    },
+    Aborted {
+        round: u64,
+        reason: AbortReason,
+    },
+    StudyFinished {
+        version: u64,
+    },
+    /// The cluster's signature over all the lines before this one.
+    Checkpoint {
+        checkpoint: Signed<Checkpoint>,
+        signer: Signed<Membership>,
+    },
+}
+
+impl Line {
+    pub fn to_json(&self) -> String {
+        serde_json::to_string(self).expect("audit lines hold only strings and finite numbers")
+    }
+}

@@ -1,0 +1,22 @@
+//! What sites, readers, operators and the coordinator say to each other, and a client that says it.
+
+mod api;
+pub mod client;
+mod cohort;
+mod event;
+mod news;
+mod receipt;
+mod refusal;
+mod round;
+mod study;
+mod study_file;
+
+pub use api::*;
+pub use cohort::{Cohort, Member, Placed, weights_of};
+pub use event::{Event, Line};
+pub use news::{Cursor, Holding, News, Notice, Placement, Poll, Stage};
+pub use receipt::{BadReceipt, Checkpoint, Receipt};
+pub use refusal::{AbortReason, Problem, Refusal};
+pub use round::*;
+pub use study::{Charter, Graph, InvalidStudy, MAX_INVITED, Settings, Target, Version};
+pub use study_file::{Definition, StudyFile, StudyFileError, TargetTable};

@@ -1,0 +1,83 @@
+//! How a site, which only dials out, hears of a round: it says how far it has got, and waits for what follows.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use wardround_secagg::Parcel;
+
+use crate::{Cohort, Committee, Context, Endorsement, Invitation, Placed, Seal};
+
+/// How far a site has heard. Cursors only grow, so a node that lags has nothing to say rather than something old.
+///
+/// The default cursor is before everything: a site that reboots hears its whole round again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cursor {
+    pub round: u64,
+    pub stage: Stage,
+    /// How many batches this round has lost. When it grows, a site offers its accepted upload again.
+    pub voidings: u32,
+}
+
+/// What a round is waiting for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    Keys,
+    Deal,
+    Upload,
+    Confirm,
+    Unmask,
+    #[default]
+    Ended,
+}
+
+/// A long poll. It also tells the coordinator that the site is online.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Poll {
+    pub after: Cursor,
+    /// The node answers by then even if nothing happened, so that silence means trouble.
+    pub hold_ms: u32,
+}
+
+/// What a site has not heard yet. A later round, or [`Stage::Ended`], ends the round that it was in.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct News {
+    pub cursor: Cursor,
+    /// About `cursor.round`, in order. A site that is not invited gets none.
+    pub notices: Vec<Notice>,
+    /// The study has saved its last version.
+    pub finished: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Notice {
+    Invited(Invitation),
+    /// Deal to these holders.
+    Committee(Arc<Committee>),
+    /// For a member of the cohort: mask with these neighbours.
+    Placement(Placement),
+    /// For a holder: the whole cohort, and the shares dealt to it.
+    Holding(Holding),
+    /// No upload from this site can be accepted any more, so it should stop training and sending.
+    Closed,
+    /// For a holder: confirm this set.
+    Sealed(Arc<Seal>),
+    /// For a holder: release the shares.
+    Endorsed(Arc<Endorsement>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Placement {
+    pub context: Context,
+    pub own: Placed,
+    /// In the order of `Ring::neighbours`.
+    pub neighbours: Vec<Placed>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Holding {
+    pub context: Context,
+    pub cohort: Arc<Cohort>,
+    /// By place.
+    pub parcels: Vec<Parcel>,
+}

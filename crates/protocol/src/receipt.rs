@@ -1,0 +1,68 @@
+//! A site's proof that the audit log holds its acceptance.
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Membership, PublicKey, Role, Signed, Statement};
+use wardround_merkle::Hash;
+
+use crate::{Event, Line, Upload};
+
+/// The root of the audit tree over its first `size` lines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub size: u64,
+    pub root: Hash,
+}
+
+/// An `accepted` line, proved to be the last under a signed checkpoint. Every node gives the same one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub line: String,
+    pub proof: Vec<Hash>,
+    pub checkpoint: Signed<Checkpoint>,
+    pub signer: Signed<Membership>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BadReceipt {
+    #[error("the checkpoint is not signed by this alliance's cluster key")]
+    Signature,
+    #[error("the line is not in the tree that the checkpoint signs")]
+    Proof,
+    #[error("the line does not accept this upload")]
+    OtherUpload,
+}
+
+impl Checkpoint {
+    /// Checks that the cluster key signed it, and that `root_key` certified that key.
+    pub fn verify<'a>(
+        signed: &'a Signed<Self>,
+        signer: &Signed<Membership>,
+        root_key: &PublicKey,
+    ) -> Result<&'a Self, BadReceipt> {
+        let signer = signer.verify(root_key).ok().filter(|signer| signer.role == Role::Cluster);
+        signer.and_then(|signer| signed.verify(&signer.key).ok()).ok_or(BadReceipt::Signature)
+    }
+}
+
+impl Statement for Checkpoint {
+    const DOMAIN: &'static str = "wardround checkpoint v1";
+}
+
+impl Receipt {
+    pub fn verify(&self, upload: &Upload, root_key: &PublicKey) -> Result<&Checkpoint, BadReceipt> {
+        let checkpoint = Checkpoint::verify(&self.checkpoint, &self.signer, root_key)?;
+        let Checkpoint { size, root } = checkpoint;
+        let seq = size.checked_sub(1).ok_or(BadReceipt::Proof)?;
+        if !wardround_merkle::verify_inclusion(self.line.as_bytes(), seq, *size, &self.proof, root) {
+            return Err(BadReceipt::Proof);
+        }
+        match serde_json::from_str(&self.line) {
+            Ok(Line { event: Event::Accepted { round, ref site, context, hash, .. }, .. })
+                if *upload == (Upload { round, site: site.clone(), context, hash }) =>
+            {
+                Ok(checkpoint)
+            }
+            _ => Err(BadReceipt::OtherUpload),
+        }
+    }
+}

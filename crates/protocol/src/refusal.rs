@@ -1,0 +1,87 @@
+//! The coordinator's stable reasons for saying no. Their names are part of the API and of the audit log.
+
+use serde::{Deserialize, Serialize};
+
+/// Why a request was refused. Each refusal is in the audit log before its sender hears of it.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error, Serialize, Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
+pub enum Refusal {
+    #[error("the alliance did not issue this credential; use a kit from this alliance")]
+    UnknownCredential,
+    #[error("the certificate has expired; renew it")]
+    CertificateExpired,
+    #[error("the membership has ended; ask the alliance for a new one")]
+    MembershipEnded,
+    #[error("the credential was revoked; contact the alliance's operator")]
+    Revoked,
+    #[error("the site is not on the roster; ask the operator to add it")]
+    NotEnrolled,
+    #[error("this kit's role may not do that; use a kit with the right role")]
+    Forbidden,
+    #[error("the message names another site than its sender")]
+    WrongSender,
+    #[error("the signature is not the sender's")]
+    BadSignature,
+    #[error("the request is not a valid message; check that agent and coordinator run the same release")]
+    Malformed,
+    #[error("the site is not invited to this round; wait for an invitation")]
+    NotInvited,
+    #[error("the site did not deal its shares in time for this round; wait for the next")]
+    NotInCohort,
+    #[error("no round of that number is taking uploads")]
+    WrongRound,
+    #[error("the round had closed; wait for the next")]
+    Late,
+    #[error("the upload was masked for another cohort, model or encoding")]
+    WrongContext,
+    #[error("the site has already sent something else in its place")]
+    Duplicate,
+    #[error("the site has withdrawn from this round")]
+    Withdrawn,
+    #[error("the body is shorter or longer than it must be")]
+    WrongSize,
+    #[error("the bytes do not match their signed hash")]
+    HashMismatch,
+    #[error("the body arrived too slowly; send it again on a better link")]
+    TooSlow,
+}
+
+/// Why a round ended without a version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AbortReason {
+    TooFewKeys,
+    TooFewDeals,
+    TooFewUploads,
+    /// The uploads left gaps on the ring that colluders could have used.
+    WindowRule,
+    /// Together with a sum opened earlier on this model, the set would have isolated a site.
+    RetryRule,
+    TooFewConfirmations,
+    TooFewShares,
+    /// A dealer's shares did not recover its secret.
+    BadShares,
+    /// A sealed batch was lost with all the nodes that kept it.
+    BatchLost,
+    /// The scales did not fit the updates. The next round uses better ones.
+    Recalibrate,
+    /// The sum is not one that honest sites could have made.
+    Garbage,
+    /// The operator's validation command rejected the model.
+    HeldBack,
+    Operator,
+}
+
+/// The body of every error response, as `application/problem+json`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Problem {
+    pub detail: String,
+    /// Set if this is a verdict. Without it the request may be tried again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reason: Option<Refusal>,
+    /// The audit line that records the refusal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seq: Option<u64>,
+}

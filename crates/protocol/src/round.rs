@@ -1,0 +1,232 @@
+//! What the parties of a round sign, in the order in which they sign it. `docs/protocol.md` is the specification.
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Membership, Name, Signature, Signed, Statement};
+use wardround_secagg::encoding::{Calibration, Weights};
+use wardround_secagg::{DealTerms, MaskKey, Parcel, Ring, Share, ShareKey};
+
+use crate::{Charter, Version};
+
+/// Asks a site to take part in a round.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Invitation {
+    pub round: u64,
+    pub charter: Signed<Charter>,
+    /// The version to train on.
+    pub base: Version,
+    /// At least the charter's least quorum.
+    pub quorum: u32,
+    pub expected_training_ms: u64,
+    /// A JSON object, handed to the trainer as it is.
+    pub trainer_settings: String,
+}
+
+/// A site's answer to an invitation: the fresh key to which shares may be encrypted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Keys {
+    pub study: Digest,
+    pub round: u64,
+    pub site: Name,
+    pub share_key: ShareKey,
+}
+
+/// The sites that hold a round's shares, sorted by name. A holder's index is its *seat*.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Committee {
+    pub holders: Vec<Holder>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Holder {
+    pub membership: Signed<Membership>,
+    pub keys: Signed<Keys>,
+}
+
+/// A site's word that it has dealt its secrets to this committee and no other.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Dealing {
+    pub study: Digest,
+    pub round: u64,
+    pub site: Name,
+    pub committee: Digest,
+    pub mask_key: MaskKey,
+    /// The site's sample count, capped by the charter.
+    pub weight: u32,
+    pub terms: DealTerms,
+}
+
+/// A dealing with its encrypted shares, by seat.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Deal {
+    pub dealing: Signed<Dealing>,
+    pub parcels: Vec<Parcel>,
+}
+
+/// Everything that a round's masks are bound to. Sites that were told different things produce noise.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Context {
+    pub study: Digest,
+    pub round: u64,
+    /// The hash of the model that was trained on.
+    pub base: Digest,
+    pub committee: Digest,
+    /// The root of the Merkle tree over the cohort's members, by place.
+    pub cohort: wardround_merkle::Hash,
+    pub ring: Ring,
+    pub quorum: u32,
+    /// Of the whole cohort.
+    pub weights: Weights,
+    pub calibration: Calibration,
+}
+
+/// A site's word that the bytes with this hash are its masked update in this context.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Upload {
+    pub round: u64,
+    pub site: Name,
+    pub context: Digest,
+    /// BLAKE3 of the masked words, little-endian.
+    pub hash: Digest,
+}
+
+/// The counted set: for each place on the ring, the signed upload if that site is counted.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Seal {
+    pub uploads: Vec<Option<Signed<Upload>>>,
+}
+
+/// A holder's word that this is the only counted set that it will help to unmask.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Confirmation {
+    pub round: u64,
+    pub context: Digest,
+    pub seal: Digest,
+}
+
+/// A threshold of holders' signatures, by ascending seat, over one [`Confirmation`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Endorsement {
+    pub signatures: Vec<(u32, Signature)>,
+}
+
+/// A holder's shares by place: of the self seed if that site is counted, and of the mask key if not.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Release {
+    pub round: u64,
+    pub context: Digest,
+    /// `None` where the dealer's parcel did not open.
+    pub shares: Vec<Option<Share>>,
+}
+
+/// A site's word that it will upload nothing more in this round. It goes on holding shares.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Withdrawal {
+    pub round: u64,
+    pub cause: WithdrawalCause,
+}
+
+/// Coarse on purpose: the details stay in the site's own log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WithdrawalCause {
+    TrainerFailed,
+    WrongShape,
+    NotFinite,
+    /// The site rebooted after masking an update, and may not mask another.
+    UpdateLost,
+    /// The site lost the keys that it had published.
+    KeysLost,
+    /// The coordinator said something that the protocol forbids.
+    CoordinatorMisbehaved,
+}
+
+/// All that a site sends in a round, other than its upload. Sending one twice is harmless.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SiteMessage {
+    Keys(Signed<Keys>),
+    Deal(Deal),
+    Confirm(Signed<Confirmation>),
+    Release(Signed<Release>),
+    Withdraw(Withdrawal),
+}
+
+impl Committee {
+    pub fn digest(&self) -> Digest {
+        Digest::of_value("wardround committee v1", self)
+    }
+
+    pub fn size(&self) -> u32 {
+        self.holders.len() as u32
+    }
+
+    /// How many holders must confirm, and how many shares recover a secret.
+    pub fn threshold(&self, colluders: u32) -> u32 {
+        wardround_secagg::threshold(self.size(), colluders)
+    }
+
+    pub fn seat_of(&self, site: &Name) -> Option<u32> {
+        let seat = self.holders.binary_search_by(|holder| holder.keys.body.site.cmp(site)).ok()?;
+        Some(seat as u32)
+    }
+}
+
+impl Dealing {
+    /// What each of this dealer's parcels is bound to.
+    pub fn binding(&self) -> Digest {
+        binding(&self.study, self.round, &self.committee, &self.site)
+    }
+}
+
+/// [`Dealing::binding`], for a dealer that has yet to deal.
+pub fn binding(study: &Digest, round: u64, committee: &Digest, dealer: &Name) -> Digest {
+    Digest::of_value("wardround binding v1", &(study, round, committee, dealer))
+}
+
+impl Context {
+    pub fn digest(&self) -> Digest {
+        Digest::of_value("wardround context v1", self)
+    }
+}
+
+impl Seal {
+    pub fn digest(&self) -> Digest {
+        Digest::of_value("wardround seal v1", self)
+    }
+
+    /// By place.
+    pub fn counted(&self) -> Vec<bool> {
+        self.uploads.iter().map(Option::is_some).collect()
+    }
+}
+
+impl SiteMessage {
+    pub fn round(&self) -> u64 {
+        match self {
+            Self::Keys(keys) => keys.body.round,
+            Self::Deal(deal) => deal.dealing.body.round,
+            Self::Confirm(confirmation) => confirmation.body.round,
+            Self::Release(release) => release.body.round,
+            Self::Withdraw(withdrawal) => withdrawal.round,
+        }
+    }
+}
+
+impl Statement for Keys {
+    const DOMAIN: &'static str = "wardround keys v1";
+}
+
+impl Statement for Dealing {
+    const DOMAIN: &'static str = "wardround dealing v1";
+}
+
+impl Statement for Upload {
+    const DOMAIN: &'static str = "wardround upload v1";
+}
+
+impl Statement for Confirmation {
+    const DOMAIN: &'static str = "wardround confirmation v1";
+}
+
+impl Statement for Release {
+    const DOMAIN: &'static str = "wardround release v1";
+}

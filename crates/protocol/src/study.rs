@@ -1,0 +1,131 @@
+//! A study: the limits that the alliance signs, and the settings that its operator chooses within them.
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Name, Statement, Time};
+use wardround_model::Optimizer;
+
+/// The most sites that one round may invite. It bounds every message.
+pub const MAX_INVITED: u32 = 10_000;
+
+/// Half of the largest committee, which then still unmasks with a quarter of its holders gone.
+const MAX_COLLUDERS: u32 = wardround_secagg::MAX_HOLDERS / 2;
+
+/// The limits of a study, signed by the offline root. Sites hold the coordinator to them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Charter {
+    pub name: Name,
+    /// Tells two studies of one name apart.
+    pub signed_at: Time,
+    pub first_model: Digest,
+    /// No sum of fewer sites is ever unmasked.
+    pub least_quorum: u32,
+    /// How many sites may side with a lying coordinator before privacy is lost.
+    pub colluders: u32,
+    /// A site with more samples weighs this much.
+    pub max_weight: u32,
+    /// No weight moves further than this in one round at one site.
+    pub max_abs_update: f32,
+}
+
+/// What the operator chooses.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Settings {
+    /// Versions to save.
+    pub rounds: u64,
+    pub invite: u32,
+    pub quorum: u32,
+    pub expected_training_ms: u64,
+    pub graph: Graph,
+    pub optimizer: Optimizer,
+    /// Stop early once the sites' evaluation reaches this.
+    pub target: Target,
+    /// A JSON object that every trainer gets.
+    pub trainer_settings: String,
+}
+
+/// Who masks with whom.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Graph {
+    /// As few neighbours as the colluders allow.
+    #[default]
+    Ring,
+    /// Everyone with everyone. No safer, and recovery is quadratic; kept for comparison.
+    Complete,
+}
+
+/// Reached when any of its figures is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Target {
+    pub auroc_millionths: Option<u32>,
+    pub auprc_millionths: Option<u32>,
+    pub loss_millionths: Option<u64>,
+}
+
+/// A saved model.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Version {
+    pub number: u64,
+    /// BLAKE3 of the safetensors file.
+    pub hash: Digest,
+    pub bytes: u64,
+}
+
+/// Why a study cannot run as it is defined.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum InvalidStudy {
+    #[error("rounds is 0; set it to the number of versions to save")]
+    NoRounds,
+    #[error("quorum ({quorum}) is more than invite ({invite}); invite more sites or lower the quorum")]
+    QuorumAboveInvite { quorum: u32, invite: u32 },
+    #[error("invite is above {MAX_INVITED}; invite fewer sites to each round")]
+    TooManyInvited,
+    #[error("quorum ({quorum}) is below the signed least quorum ({least}); raise it or sign a new study")]
+    QuorumBelowCharter { quorum: u32, least: u32 },
+    #[error(
+        "a quorum of {quorum} hides nobody from {colluders} colluding site(s); \
+         set quorum to at least colluders + 2"
+    )]
+    QuorumTooSmall { quorum: u32, colluders: u32 },
+    #[error("colluders must be from 1 to {MAX_COLLUDERS}; leave it out for the default")]
+    BadColluders,
+    #[error("max_abs_update must be a number above 0, such as 1.0")]
+    BadUpdateLimit,
+    #[error("max_samples is 0; set it to the most samples that one site may count for")]
+    NoWeight,
+}
+
+impl Charter {
+    /// Names the study in everything that sites sign.
+    pub fn digest(&self) -> Digest {
+        Digest::of_value("wardround study v1", self)
+    }
+
+    pub fn weight_of(&self, samples: u64) -> u32 {
+        samples.min(self.max_weight.into()).max(1) as u32
+    }
+}
+
+impl Statement for Charter {
+    const DOMAIN: &'static str = "wardround charter v1";
+}
+
+impl Settings {
+    pub fn check(&self, charter: &Charter) -> Result<(), InvalidStudy> {
+        let (quorum, least, colluders) = (self.quorum, charter.least_quorum, charter.colluders);
+        let rules = [
+            (self.rounds > 0, InvalidStudy::NoRounds),
+            (quorum <= self.invite, InvalidStudy::QuorumAboveInvite { quorum, invite: self.invite }),
+            (self.invite <= MAX_INVITED, InvalidStudy::TooManyInvited),
+            (quorum >= least, InvalidStudy::QuorumBelowCharter { quorum, least }),
+            (least >= colluders.saturating_add(2), InvalidStudy::QuorumTooSmall { quorum: least, colluders }),
+            (
+                charter.max_abs_update.is_normal() && charter.max_abs_update > 0.0,
+                InvalidStudy::BadUpdateLimit,
+            ),
+            ((1..=MAX_COLLUDERS).contains(&colluders), InvalidStudy::BadColluders),
+            (charter.max_weight > 0, InvalidStudy::NoWeight),
+        ];
+        rules.into_iter().try_for_each(|(holds, otherwise)| if holds { Ok(()) } else { Err(otherwise) })
+    }
+}
