@@ -9,8 +9,9 @@ use axum::Router;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader, Join};
 use tokio::net::TcpStream;
+use tokio::net::tcp::OwnedWriteHalf;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
@@ -65,12 +66,16 @@ impl Server {
 
     async fn handshake(&self, socket: TcpStream) -> Option<(Stream, Caller)> {
         socket.set_nodelay(true).ok()?;
-        let accept = self.tls.accept(BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket));
-        let stream = timeout(self.limits.handshake_timeout, accept).await.ok()?.ok()?;
+        let (reader, writer) = socket.into_split();
+        let accept = self.tls.accept(tokio::io::join(Box::new(reader) as Reader, writer));
+        let mut stream = timeout(self.limits.handshake_timeout, accept).await.ok()?.ok()?;
         let caller = match stream.get_ref().1.peer_certificates() {
             Some([certificate, ..]) => Caller::proved_by(certificate, &self.root, Time::now()),
             _ => Caller::Stranger,
         };
+        if caller.membership().is_some() {
+            enlarge_reads(stream.get_mut().0.reader_mut());
+        }
         Some((stream, caller))
     }
 
@@ -101,14 +106,20 @@ impl Server {
     }
 }
 
-type Stream = tokio_rustls::server::TlsStream<BufReader<TcpStream>>;
+type Reader = Box<dyn AsyncRead + Send + Sync + Unpin>;
+type Stream = tokio_rustls::server::TlsStream<Join<Reader, OwnedWriteHalf>>;
 
-/// By itself rustls reads a few kilobytes per system call.
 const SOCKET_BUFFER_BYTES: usize = 128 << 10;
 const MEMBER_BUFFER_BYTES: usize = 512 << 10;
 const STRANGER_BUFFER_BYTES: usize = 16 << 10;
 const LINGER: Duration = Duration::from_secs(5);
 const LINGER_BYTES: u64 = 32 << 20;
+
+/// By itself rustls reads a few kilobytes per system call. Only members are worth the memory to do better.
+fn enlarge_reads(reader: &mut Reader) {
+    let socket = std::mem::replace(reader, Box::new(tokio::io::empty()));
+    *reader = Box::new(BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket));
+}
 
 /// One IPv6 host commonly has a whole /64.
 fn source(address: IpAddr) -> IpAddr {

@@ -29,10 +29,10 @@ impl Default for Limits {
             members: 32_768,
             per_member: 64,
             per_node: 4096,
-            handshakes: 1024,
+            handshakes: 4096,
             strangers: 256,
             handshake_timeout: Duration::from_secs(20),
-            handshake_grace: Duration::from_millis(500),
+            handshake_grace: Duration::from_secs(2),
             stranger_timeout: Duration::from_secs(15),
             idle_timeout: Duration::from_secs(75),
         }

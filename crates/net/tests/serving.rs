@@ -110,12 +110,12 @@ async fn a_node_that_was_down_past_its_expiry_renews_itself_before_serving() {
     assert_eq!(who(&client(&kit, Some(1)), start(&node, Limits::default())).await, Ok(member(&kit)));
 }
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_refusal_reaches_a_caller_that_is_still_sending() {
     let (root, address) = alliance(Limits::default());
     for kit in [site(&root), outsider(&root)] {
         let client = client(&kit, None);
-        for _ in 0..10 {
+        for _ in 0..50 {
             let answer =
                 client.post(format!("https://{address}/refuse")).body(vec![0; 16 << 20]).send().await;
             assert_eq!(answer.unwrap().status(), StatusCode::FORBIDDEN);
