@@ -1,9 +1,12 @@
-//! The audit log outside the ledger.
+//! The audit log outside the ledger. `docs/audit.md` specifies it.
 //!
 //! The ledger emits the log as JSON lines and remembers only the right edge of their Merkle tree. A line
-//! without its newline is a leaf, and its `seq` is the leaf's index. Each node keeps the lines in a [`Store`].
+//! without its newline is a leaf, and its `seq` is the leaf's index. Each node keeps the lines in a [`Store`],
+//! and anyone who has the root's public key can [`verify`] an export of them.
 
 mod line;
 mod store;
+mod verify;
 
 pub use store::{Damage, Damaged, Rewound, Store};
+pub use verify::{Evidence, Flaw, Report, Tally, VerifyError, verify};

@@ -1,0 +1,122 @@
+//! Every way in which an export can be wrong.
+
+use std::io;
+
+use wardround_identity::Name;
+use wardround_protocol::InvalidStudy;
+
+#[derive(Debug, thiserror::Error)]
+pub enum VerifyError {
+    /// `line` counts from 1, as editors do, so in a sound export it is `seq + 1`.
+    #[error("line {line}: {flaw}")]
+    Rejected { line: u64, flaw: Flaw },
+    #[error("it holds no receipt and no checkpoint line; give a site's receipts or an earlier export")]
+    NoEvidence,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Flaw {
+    // The lines and their tree.
+    #[error("the line has no newline at its end, or is absurdly long")]
+    Unfinished,
+    #[error("this is not a line that this release can read: {0}")]
+    Unreadable(String),
+    #[error("the line is not spelled as the coordinator writes it, so it was edited or reformatted")]
+    NotCanonical,
+    #[error(
+        "seq is {found} where {expected} belongs, so lines were dropped, repeated, moved or filtered out"
+    )]
+    OutOfSequence { expected: u64, found: u64 },
+    #[error("its time is before that of the line above")]
+    TimeWentBack,
+    #[error(
+        "the checkpoint is not signed by a cluster key of this root; check that this is the right root key"
+    )]
+    CheckpointSignature,
+    #[error(
+        "the checkpoint does not match the lines above it: something from line {from_line} on was changed"
+    )]
+    CheckpointRoot { from_line: u64 },
+    #[error("the checkpoint does not repeat the time of the line above")]
+    CheckpointTime,
+    #[error(
+        "the export does not end with a checkpoint, so nobody vouches for its last lines; export it again"
+    )]
+    NoFinalCheckpoint,
+
+    // Evidence from elsewhere.
+    #[error("the receipt's line is not in the tree that its checkpoint signs")]
+    ReceiptProof,
+    #[error(
+        "the coordinator also signed another root for the first {size} lines: the log was rewritten or forked"
+    )]
+    Forked { size: u64 },
+    #[error("the export ends here, but the coordinator has signed for {size} lines: it is older, or was cut")]
+    Truncated { size: u64 },
+
+    // The roster.
+    #[error("the root did not sign this membership for the site {0}")]
+    ForgedMembership(Name),
+    #[error("{0} is enrolled with a key that was revoked")]
+    RevokedKey(Name),
+    #[error("{0} is not enrolled, or was revoked")]
+    NotEnrolled(Name),
+    #[error("the membership of {0} had ended")]
+    MembershipEnded(Name),
+    #[error("{0} did not sign this upload")]
+    ForgedUpload(Name),
+
+    // The study and its versions.
+    #[error("the root did not sign this charter")]
+    ForgedCharter,
+    #[error("the study breaks its charter: {0}")]
+    InvalidStudy(InvalidStudy),
+    #[error("no study is running")]
+    NoStudy,
+    #[error("the log already has a study, and a second would start the versions over")]
+    SecondStudy,
+    #[error("it names version {found} where version {expected} belongs")]
+    WrongVersion { expected: u64, found: u64 },
+    #[error("the version's parent is not the version before it")]
+    WrongParent,
+    #[error("the round's quorum is {found}, but the study's is {least}")]
+    QuorumLowered { least: u32, found: u32 },
+
+    // Rounds.
+    #[error("round {0} was neither saved nor aborted")]
+    RoundAbandoned(u64),
+    #[error("the number of round {0} is not above that of the round before")]
+    RoundReused(u64),
+    #[error("round {0} is not the open round")]
+    RoundNotOpen(u64),
+    #[error("this cannot happen in a round that is {0}")]
+    OutOfPhase(&'static str),
+    #[error("{0} was not invited to the round")]
+    NotInvited(Name),
+    #[error("the upload of {0} was made for another context than the round's")]
+    WrongContext(Name),
+    #[error("{0} was accepted twice in one round")]
+    AcceptedTwice(Name),
+    #[error("{0} has no standing acceptance in this round")]
+    NotAccepted(Name),
+    #[error("{0} is counted twice")]
+    CountedTwice(Name),
+    #[error("the accepted update of {0} is left out, though it was never voided")]
+    Dropped(Name),
+    #[error("only {sites} sites are counted, and the quorum is {quorum}")]
+    BelowQuorum { sites: usize, quorum: u32 },
+}
+
+impl From<serde_json::Error> for Flaw {
+    fn from(error: serde_json::Error) -> Self {
+        // The parser saw a single line, and may quote a hostile one.
+        let problem = error.to_string().replace(" at line 1 column ", " at column ");
+        Self::Unreadable(problem.chars().filter(|letter| !letter.is_control()).take(200).collect())
+    }
+}
+
+pub(super) fn ensure(holds: bool, otherwise: Flaw) -> Result<(), Flaw> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}

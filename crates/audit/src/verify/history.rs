@@ -1,0 +1,146 @@
+//! Replaying the events against the promises. It shares no logic with the ledger, so it can catch its bugs.
+
+use wardround_identity::{Digest, Name, PublicKey, Signed, Time};
+use wardround_protocol::{Charter, Event, Line, Settings, Upload};
+
+use super::flaw::{Flaw, ensure};
+use super::roster::Roster;
+use super::round::Round;
+
+/// What became of the rounds and the updates. `accepted` is the sum of the four counts that follow it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    pub saved: u64,
+    pub aborted: u64,
+    pub accepted: u64,
+    pub counted: u64,
+    pub in_aborted_rounds: u64,
+    pub voided: u64,
+    /// Accepted in a round that was still open at the end of the export.
+    pub pending: u64,
+    pub refused: u64,
+    /// The number and the hash of the newest version.
+    pub newest: Option<(u64, Digest)>,
+}
+
+#[derive(Default)]
+pub(super) struct History {
+    roster: Roster,
+    /// Set while a study is running.
+    quorum: Option<u32>,
+    last_round: Option<u64>,
+    open: Option<Round>,
+    tally: Tally,
+}
+
+impl History {
+    pub fn record(&mut self, line: Line, root_key: &PublicKey) -> Result<(), Flaw> {
+        match line.event {
+            Event::Enrolled { site, membership, .. } => self.roster.enrol(site, &membership, root_key)?,
+            Event::Revoked { site, key, .. } => self.roster.revoke(&site, key),
+            Event::StudyStarted { charter, settings, .. } => {
+                self.start_study(&charter, &settings, root_key)?
+            }
+            Event::Invited { round, base_version, quorum, sites } => {
+                self.invite(round, base_version, quorum, sites)?
+            }
+            Event::CohortFormed { round, context, .. } => self.round(round)?.form(context)?,
+            Event::Accepted { round, site, context, hash, signature, .. } => {
+                self.accept(&Signed { body: Upload { round, site, context, hash }, signature }, line.at)?;
+            }
+            Event::Refused { count, .. } => self.tally.refused = self.tally.refused.saturating_add(count),
+            Event::Voided { round, sites } => {
+                self.round(round)?.void(&sites)?;
+                self.tally.voided += sites.len() as u64;
+            }
+            Event::Sealed { round, sites } => self.round(round)?.seal(&sites)?,
+            Event::Opened { round } => self.round(round)?.open()?,
+            Event::Saved { round, version, hash, parent, sites, .. } => {
+                self.round(round)?.save(&sites)?;
+                self.extend_chain(version, hash, parent)?;
+                self.tally.counted += self.close_round();
+            }
+            Event::Aborted { round, .. } => {
+                self.round(round)?;
+                self.tally.aborted += 1;
+                self.tally.in_aborted_rounds += self.close_round();
+            }
+            Event::StudyFinished { version } => {
+                self.between_rounds(version)?;
+                self.quorum = None;
+            }
+            // These change neither who may be counted nor who was.
+            Event::Paused { .. }
+            | Event::Resumed { .. }
+            | Event::RetryBlocked { .. }
+            | Event::RetryAllowed { .. }
+            | Event::Withdrew { .. }
+            | Event::BadShare { .. }
+            | Event::Checkpoint { .. } => {}
+        }
+        Ok(())
+    }
+
+    pub fn into_tally(mut self) -> Tally {
+        Tally { pending: self.close_round(), ..self.tally }
+    }
+
+    fn start_study(
+        &mut self,
+        charter: &Signed<Charter>,
+        settings: &Settings,
+        root_key: &PublicKey,
+    ) -> Result<(), Flaw> {
+        ensure(self.tally.newest.is_none(), Flaw::SecondStudy)?;
+        let charter = charter.verify(root_key).or(Err(Flaw::ForgedCharter))?;
+        settings.check(charter).map_err(Flaw::InvalidStudy)?;
+        self.quorum = Some(settings.quorum);
+        self.tally.newest = Some((0, charter.first_model));
+        Ok(())
+    }
+
+    fn invite(&mut self, round: u64, base_version: u64, quorum: u32, sites: Vec<Name>) -> Result<(), Flaw> {
+        let least = self.between_rounds(base_version)?;
+        ensure(quorum >= least, Flaw::QuorumLowered { least, found: quorum })?;
+        // A number used twice would let the first round's signatures be replayed in the second.
+        ensure(self.last_round < Some(round), Flaw::RoundReused(round))?;
+        self.last_round = Some(round);
+        self.open = Some(Round::new(round, quorum, sites));
+        Ok(())
+    }
+
+    fn accept(&mut self, upload: &Signed<Upload>, at: Time) -> Result<(), Flaw> {
+        self.roster.authorize(upload, at)?;
+        self.round(upload.body.round)?.accept(&upload.body)?;
+        self.tally.accepted += 1;
+        Ok(())
+    }
+
+    fn extend_chain(&mut self, version: u64, hash: Digest, parent: Digest) -> Result<(), Flaw> {
+        let (newest, newest_hash) = self.tally.newest.ok_or(Flaw::NoStudy)?;
+        ensure(version == newest + 1, Flaw::WrongVersion { expected: newest + 1, found: version })?;
+        ensure(parent == newest_hash, Flaw::WrongParent)?;
+        self.tally.newest = Some((version, hash));
+        self.tally.saved += 1;
+        Ok(())
+    }
+
+    /// Checks that a study is running, at this version, with no round open. Returns its quorum.
+    fn between_rounds(&self, version: u64) -> Result<u32, Flaw> {
+        let (quorum, (newest, _)) = self.quorum.zip(self.tally.newest).ok_or(Flaw::NoStudy)?;
+        if let Some(round) = &self.open {
+            return Err(Flaw::RoundAbandoned(round.number));
+        }
+        ensure(version == newest, Flaw::WrongVersion { expected: newest, found: version })?;
+        Ok(quorum)
+    }
+
+    fn round(&mut self, number: u64) -> Result<&mut Round, Flaw> {
+        self.open.as_mut().filter(|round| round.number == number).ok_or(Flaw::RoundNotOpen(number))
+    }
+
+    /// Returns the number of acceptances that stood.
+    fn close_round(&mut self) -> u64 {
+        self.open.take().map_or(0, |round| round.standing())
+    }
+}

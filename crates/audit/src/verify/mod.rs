@@ -1,0 +1,139 @@
+//! Checking an export offline, trusting nothing but the alliance's root key.
+//!
+//! One pass does it, remembering only the tree's right edge, the roster and the open round. The signatures
+//! show that the coordinator wrote these lines; the rules show that what it wrote keeps its promises.
+
+mod evidence;
+mod flaw;
+mod history;
+mod roster;
+mod round;
+
+use std::fmt;
+use std::io::BufRead;
+
+use wardround_identity::{Membership, PublicKey, Signed, Time};
+use wardround_merkle::Frontier;
+use wardround_protocol::{Checkpoint, Event, Line};
+
+pub use self::evidence::Evidence;
+use self::flaw::ensure;
+pub use self::flaw::{Flaw, VerifyError};
+use self::history::History;
+pub use self::history::Tally;
+use crate::line::read_line;
+
+/// Checks a whole export, from `seq` 0 to a checkpoint.
+///
+/// An export that was cut right after a checkpoint is a true earlier export. Only `evidence` from later can
+/// show that it was cut, or that others were shown another log.
+pub fn verify(
+    export: impl BufRead,
+    root_key: &PublicKey,
+    evidence: &Evidence,
+) -> Result<Report, VerifyError> {
+    let mut verifier = Verifier {
+        root_key,
+        evidence,
+        frontier: Frontier::default(),
+        at: Time::default(),
+        signed: None,
+        history: History::default(),
+    };
+    for_each_line(export, |text| verifier.check(text))?;
+    let line = verifier.frontier.size().max(1);
+    verifier.finish().map_err(|flaw| VerifyError::Rejected { line, flaw })
+}
+
+/// What a sound export holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Report {
+    /// The last line, which signs all the others.
+    pub checkpoint: Checkpoint,
+    /// The time of the last line.
+    pub until: Time,
+    pub tally: Tally,
+}
+
+struct Verifier<'a> {
+    root_key: &'a PublicKey,
+    evidence: &'a Evidence,
+    frontier: Frontier,
+    at: Time,
+    signed: Option<Checkpoint>,
+    history: History,
+}
+
+impl Verifier<'_> {
+    fn check(&mut self, text: &[u8]) -> Result<(), Flaw> {
+        let line: Line = serde_json::from_slice(text)?;
+        // One spelling for each line, so that no other parser can read something else into it.
+        ensure(line.to_json().as_bytes() == text, Flaw::NotCanonical)?;
+        let expected = self.frontier.size();
+        ensure(line.seq == expected, Flaw::OutOfSequence { expected, found: line.seq })?;
+        ensure(line.at >= self.at, Flaw::TimeWentBack)?;
+        if let Event::Checkpoint { checkpoint, signer } = &line.event {
+            self.check_checkpoint(checkpoint, signer)?;
+            // Nothing signs an export's last line, so none of its fields may be free.
+            ensure(line.at == self.at, Flaw::CheckpointTime)?;
+        }
+        self.at = line.at;
+        self.history.record(line, self.root_key)?;
+        self.frontier.push(text);
+        self.evidence.check_prefix(&self.frontier)
+    }
+
+    fn check_checkpoint(
+        &mut self,
+        signed: &Signed<Checkpoint>,
+        signer: &Signed<Membership>,
+    ) -> Result<(), Flaw> {
+        let checkpoint =
+            *Checkpoint::verify(signed, signer, self.root_key).or(Err(Flaw::CheckpointSignature))?;
+        let truth = Checkpoint { size: self.frontier.size(), root: self.frontier.root() };
+        let from_line = self.signed.map_or(0, |signed| signed.size) + 1;
+        ensure(checkpoint == truth, Flaw::CheckpointRoot { from_line })?;
+        self.signed = Some(checkpoint);
+        Ok(())
+    }
+
+    fn finish(self) -> Result<Report, Flaw> {
+        let lines = self.frontier.size();
+        let checkpoint =
+            self.signed.filter(|signed| signed.size + 1 == lines).ok_or(Flaw::NoFinalCheckpoint)?;
+        self.evidence.check_length(lines)?;
+        Ok(Report { checkpoint, until: self.at, tally: self.history.into_tally() })
+    }
+}
+
+fn for_each_line(
+    mut input: impl BufRead,
+    mut check: impl FnMut(&[u8]) -> Result<(), Flaw>,
+) -> Result<(), VerifyError> {
+    let (mut text, mut line) = (Vec::new(), 1);
+    while read_line(&mut input, &mut text)? {
+        check(&text).map_err(|flaw| VerifyError::Rejected { line, flaw })?;
+        line += 1;
+    }
+    if text.is_empty() { Ok(()) } else { Err(VerifyError::Rejected { line, flaw: Flaw::Unfinished }) }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { checkpoint: Checkpoint { size, root }, until, tally } = self;
+        let Tally { saved, aborted, accepted, counted, in_aborted_rounds, voided, pending, refused, newest } =
+            tally;
+        writeln!(f, "lines     {}, until {until}", size + 1)?;
+        writeln!(f, "root      {root} over the first {size}")?;
+        writeln!(f, "rounds    {saved} saved, {aborted} aborted")?;
+        if let Some((version, hash)) = newest {
+            writeln!(f, "newest    version {version}, {hash}")?;
+        }
+        writeln!(
+            f,
+            "accepted  {accepted}: {counted} counted, {in_aborted_rounds} in aborted rounds, {voided} voided, \
+             {pending} in the open round"
+        )?;
+        write!(f, "refused   {refused}")
+    }
+}

@@ -1,0 +1,106 @@
+//! The open round: each acceptance must reach the seal and the version, once, unless it is voided.
+
+use std::collections::BTreeSet;
+
+use wardround_identity::{Digest, Name};
+use wardround_protocol::Upload;
+
+use super::flaw::{Flaw, ensure};
+
+pub(super) struct Round {
+    pub number: u64,
+    quorum: u32,
+    invited: BTreeSet<Name>,
+    phase: Phase,
+    /// Accepted and not voided.
+    standing: BTreeSet<Name>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Phase {
+    Forming,
+    Uploading { context: Digest },
+    Sealed,
+    Opened,
+}
+
+impl Round {
+    pub fn new(number: u64, quorum: u32, invited: Vec<Name>) -> Self {
+        let invited = invited.into_iter().collect();
+        Self { number, quorum, invited, phase: Phase::Forming, standing: BTreeSet::new() }
+    }
+
+    pub fn standing(&self) -> u64 {
+        self.standing.len() as u64
+    }
+
+    pub fn form(&mut self, context: Digest) -> Result<(), Flaw> {
+        self.require(Phase::Forming)?;
+        self.phase = Phase::Uploading { context };
+        Ok(())
+    }
+
+    pub fn accept(&mut self, Upload { site, context, .. }: &Upload) -> Result<(), Flaw> {
+        ensure(self.context()? == *context, Flaw::WrongContext(site.clone()))?;
+        ensure(self.invited.contains(site), Flaw::NotInvited(site.clone()))?;
+        ensure(self.standing.insert(site.clone()), Flaw::AcceptedTwice(site.clone()))
+    }
+
+    pub fn void(&mut self, sites: &[Name]) -> Result<(), Flaw> {
+        self.context()?;
+        sites.iter().try_for_each(|site| ensure(self.standing.remove(site), Flaw::NotAccepted(site.clone())))
+    }
+
+    pub fn seal(&mut self, sites: &[Name]) -> Result<(), Flaw> {
+        self.context()?;
+        self.phase = Phase::Sealed;
+        self.check_counted(sites)
+    }
+
+    pub fn open(&mut self) -> Result<(), Flaw> {
+        self.require(Phase::Sealed)?;
+        self.phase = Phase::Opened;
+        Ok(())
+    }
+
+    pub fn save(&self, sites: &[Name]) -> Result<(), Flaw> {
+        self.require(Phase::Opened)?;
+        self.check_counted(sites)
+    }
+
+    fn check_counted(&self, sites: &[Name]) -> Result<(), Flaw> {
+        let mut counted = BTreeSet::new();
+        for site in sites {
+            ensure(self.standing.contains(site), Flaw::NotAccepted(site.clone()))?;
+            ensure(counted.insert(site), Flaw::CountedTwice(site.clone()))?;
+        }
+        if let Some(site) = self.standing.iter().find(|site| !counted.contains(site)) {
+            return Err(Flaw::Dropped(site.clone()));
+        }
+        ensure(
+            sites.len() >= self.quorum as usize,
+            Flaw::BelowQuorum { sites: sites.len(), quorum: self.quorum },
+        )
+    }
+
+    /// Only a round that is taking uploads has one to give.
+    fn context(&self) -> Result<Digest, Flaw> {
+        match self.phase {
+            Phase::Uploading { context } => Ok(context),
+            _ => Err(self.out_of_phase()),
+        }
+    }
+
+    fn require(&self, phase: Phase) -> Result<(), Flaw> {
+        ensure(self.phase == phase, self.out_of_phase())
+    }
+
+    fn out_of_phase(&self) -> Flaw {
+        Flaw::OutOfPhase(match self.phase {
+            Phase::Forming => "forming its cohort",
+            Phase::Uploading { .. } => "taking uploads",
+            Phase::Sealed => "sealed",
+            Phase::Opened => "opened",
+        })
+    }
+}

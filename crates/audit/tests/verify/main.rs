@@ -1,0 +1,7 @@
+//! The verifier accepts a true log and rejects every other, naming the line and the reason.
+
+mod evidence;
+mod forgeries;
+mod scale;
+mod story;
+mod tampering;

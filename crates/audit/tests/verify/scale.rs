@@ -1,0 +1,84 @@
+//! A full study's log, through the store and the verifier. It prints the figures in `journal/audit-log.md`.
+
+use std::fs::{self, File};
+use std::io::BufReader;
+use std::time::Instant;
+
+use wardround_audit::{Evidence, Rewound, Store, verify};
+use wardround_disk::Disk;
+use wardround_identity::{Root, Time};
+use wardround_merkle::{Frontier, verify_inclusion};
+use wardround_protocol::{Checkpoint, Event, Line};
+
+use crate::story::*;
+
+const ROUNDS: u64 = 3_000;
+const SITES: u32 = 250;
+
+#[test]
+#[ignore = "writes 400 MB and takes minutes; run it with --release --ignored --nocapture"]
+fn three_thousand_rounds_are_stored_proved_and_verified() {
+    let (folder, root) = (tempfile::tempdir().unwrap(), Root::generate(Vec::new()));
+    let disk = Disk::open(folder.path()).unwrap();
+    let frontier = write_study(&Store::open(disk.clone()).unwrap(), &root);
+    let (size, path) = (frontier.size(), folder.path().join("audit.jsonl"));
+    println!("{size} lines, {} bytes", fs::metadata(&path).unwrap().len());
+
+    let store = timed("open", || Store::open(disk).unwrap());
+    assert_eq!(timed("rewind", || store.rewind(&frontier).unwrap()), Rewound::Complete);
+    timed("1,000 inclusion proofs", || {
+        for seq in (0..1_000).map(|step| step * size / 1_000) {
+            let (line, proof) = (store.line(seq).unwrap(), store.prove_inclusion(seq, size).unwrap());
+            assert!(verify_inclusion(line.as_bytes(), seq, size, &proof, &frontier.root()));
+        }
+    });
+    let export = BufReader::new(File::open(path).unwrap());
+    let report = timed("verify", || verify(export, &root.public(), &Evidence::default()).unwrap());
+    assert_eq!((report.tally.saved, report.tally.counted), (ROUNDS, ROUNDS * u64::from(SITES)));
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    println!("peak memory {:?}", status.lines().find(|line| line.starts_with("VmHWM")));
+}
+
+fn write_study(store: &Store, root: &Root) -> Frontier {
+    let sites: Vec<_> = (0..SITES).map(|site| format!("site-{site}")).collect();
+    let enrol = |site: &String| enrolled(root.sign(membership(site)));
+    let opening = sites.iter().map(enrol).chain([started(root.sign(charter()), 3)]).collect();
+    let (mut frontier, mut appending) = (Frontier::default(), std::time::Duration::ZERO);
+    let mut record = |frontier: &mut Frontier, event| {
+        let line = Line { seq: frontier.size(), at: Time(START), event }.to_json();
+        frontier.push(line.as_bytes());
+        let began = Instant::now();
+        store.append(&[line]).unwrap();
+        appending += began.elapsed();
+    };
+    for events in [opening].into_iter().chain((1..=ROUNDS).map(|round| round_events(round, &sites))) {
+        events.into_iter().for_each(|event| record(&mut frontier, event));
+        let checkpoint = root.cluster.key.sign(Checkpoint { size: frontier.size(), root: frontier.root() });
+        record(&mut frontier, Event::Checkpoint { checkpoint, signer: root.cluster.membership.clone() });
+    }
+    println!("append, a line at a time: {appending:.2?}");
+    store.sync().unwrap();
+    frontier
+}
+
+fn round_events(round: u64, sites: &[String]) -> Vec<Event> {
+    let (all, context) = (sites.join(" "), context(round));
+    let mut events = vec![
+        Event::Invited { round, base_version: round - 1, quorum: SITES, sites: names(&all) },
+        Event::CohortFormed { round, context, sites: SITES, holders: 128, threshold: 72, neighbours: 48 },
+    ];
+    events.extend(sites.iter().map(|site| accepted(round, site)));
+    events.extend([
+        Event::Sealed { round, sites: names(&all) },
+        Event::Opened { round },
+        saved(round, round, &all),
+    ]);
+    events
+}
+
+fn timed<T>(what: &str, work: impl FnOnce() -> T) -> T {
+    let began = Instant::now();
+    let result = work();
+    println!("{what}: {:.2?}", began.elapsed());
+    result
+}

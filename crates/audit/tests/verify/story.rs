@@ -1,0 +1,219 @@
+//! A true log to start from, and a coordinator that will sign anything.
+
+use wardround_audit::{Evidence, Flaw, Report, VerifyError, verify};
+use wardround_identity::{Digest, Membership, Name, Role, Root, Signed, SigningKey, Time};
+use wardround_merkle::Frontier;
+use wardround_protocol::{
+    AbortReason, Charter, Checkpoint, Event, Graph, Line, Refusal, Settings, Target, Upload,
+};
+
+pub const START: u64 = 1_000;
+
+/// Events with labels, by which tests edit them and say where the verifier must stop.
+#[derive(Clone)]
+pub struct Story {
+    pub root: Root,
+    pub events: Vec<(String, Step)>,
+}
+
+#[derive(Clone)]
+pub enum Step {
+    Record(Box<Event>),
+    Sign,
+}
+
+impl Story {
+    /// Round 1 saves after a voiding, 2 aborts, 3 saves a site that was revoked after its acceptance, and 4 is
+    /// open. The quorum is 3.
+    pub fn new() -> Self {
+        let mut story = Self { root: Root::generate(Vec::new()), events: Vec::new() };
+        for site in ["a", "b", "c", "d", "e"] {
+            story.add(format!("enrol {site}"), enrolled(story.root.sign(membership(site))));
+        }
+        story.add("start", started(story.root.sign(charter()), 3));
+        story.begin_round(1, 0, "a b c");
+        story.add("1 void", Event::Voided { round: 1, sites: names("b c") });
+        story.add("1 accept b again", accepted(1, "b"));
+        story.add("1 accept d", accepted(1, "d"));
+        story.end_round(1, 1, "a b d");
+        story
+            .add("late", Event::Refused { round: 1, site: Some(name("c")), reason: Refusal::Late, count: 2 });
+        story.begin_round(2, 1, "a e");
+        story.add("2 abort", Event::Aborted { round: 2, reason: AbortReason::TooFewUploads });
+        story.begin_round(3, 1, "a b c e");
+        story.add("revoke e", revoked("e"));
+        story.end_round(3, 2, "a b c e");
+        story.begin_round(4, 2, "c");
+        story
+    }
+
+    pub fn position(&self, label: &str) -> usize {
+        self.events.iter().position(|(known, _)| known == label).unwrap_or_else(|| panic!("no {label:?}"))
+    }
+
+    pub fn event(&mut self, label: &str) -> &mut Event {
+        let position = self.position(label);
+        let Step::Record(event) = &mut self.events[position].1 else { panic!("{label:?} is a checkpoint") };
+        event
+    }
+
+    /// Adds an event labelled "new".
+    pub fn insert_before(&mut self, label: &str, event: Event) {
+        self.events.insert(self.position(label), ("new".into(), Step::Record(Box::new(event))));
+    }
+
+    pub fn remove(&mut self, label: &str) {
+        self.events.remove(self.position(label));
+    }
+
+    pub fn lines(&self) -> Vec<String> {
+        self.lines_with(|_| {})
+    }
+
+    /// Lets `edit` change each line before it enters the tree.
+    pub fn lines_with(&self, edit: impl Fn(&mut Line)) -> Vec<String> {
+        let (cluster, mut frontier, mut at) = (&self.root.cluster, Frontier::default(), Time(START));
+        let write = |(_, step): &(String, Step)| {
+            let event = match step {
+                Step::Record(event) => {
+                    at.0 += 1;
+                    (**event).clone()
+                }
+                Step::Sign => Event::Checkpoint {
+                    checkpoint: cluster.key.sign(Checkpoint { size: frontier.size(), root: frontier.root() }),
+                    signer: cluster.membership.clone(),
+                },
+            };
+            let mut line = Line { seq: frontier.size(), at, event };
+            edit(&mut line);
+            let text = line.to_json();
+            frontier.push(text.as_bytes());
+            text
+        };
+        self.events.iter().map(write).collect()
+    }
+
+    pub fn verify(&self, export: &[u8]) -> Result<Report, (u64, Flaw)> {
+        rejection(verify(export, &self.root.public(), &Evidence::default()))
+    }
+
+    pub fn line_of(&self, label: &str) -> u64 {
+        self.position(label) as u64 + 1
+    }
+
+    fn add(&mut self, label: impl Into<String>, event: Event) {
+        self.events.push((label.into(), Step::Record(Box::new(event))));
+    }
+
+    fn begin_round(&mut self, round: u64, base_version: u64, uploaders: &str) {
+        self.add(format!("{round} invite"), invited(round, base_version, 3));
+        let context = context(round);
+        let cohort =
+            Event::CohortFormed { round, context, sites: 5, holders: 5, threshold: 4, neighbours: 4 };
+        self.add(format!("{round} cohort"), cohort);
+        for site in uploaders.split(' ') {
+            self.add(format!("{round} accept {site}"), accepted(round, site));
+        }
+        self.events.push((format!("{round} checkpoint"), Step::Sign));
+    }
+
+    fn end_round(&mut self, round: u64, version: u64, sites: &str) {
+        self.add(format!("{round} seal"), Event::Sealed { round, sites: names(sites) });
+        self.add(format!("{round} open"), Event::Opened { round });
+        self.add(format!("{round} save"), saved(round, version, sites));
+    }
+}
+
+pub fn rejection<T>(result: Result<T, VerifyError>) -> Result<T, (u64, Flaw)> {
+    result.map_err(|error| match error {
+        VerifyError::Rejected { line, flaw } => (line, flaw),
+        other => panic!("{other}"),
+    })
+}
+
+pub fn text(lines: &[String]) -> Vec<u8> {
+    lines.iter().flat_map(|line| format!("{line}\n").into_bytes()).collect()
+}
+
+pub fn name(text: &str) -> Name {
+    text.parse().unwrap()
+}
+
+pub fn names(text: &str) -> Vec<Name> {
+    text.split(' ').map(name).collect()
+}
+
+pub fn key(site: &str) -> SigningKey {
+    SigningKey::from_seed(*Digest::of(site.as_bytes()).as_bytes())
+}
+
+pub fn model(version: u64) -> Digest {
+    Digest::of_value("model", &version)
+}
+
+pub fn context(round: u64) -> Digest {
+    Digest::of_value("context", &round)
+}
+
+pub fn membership(site: &str) -> Membership {
+    Membership {
+        name: name(site),
+        role: Role::Site,
+        key: key(site).public(),
+        region: None,
+        not_after: Time(9_000),
+    }
+}
+
+pub fn charter() -> Charter {
+    Charter {
+        name: name("sepsis"),
+        signed_at: Time(START),
+        first_model: model(0),
+        least_quorum: 3,
+        colluders: 1,
+        max_weight: 1_000,
+        max_abs_update: 0.1,
+    }
+}
+
+pub fn enrolled(membership: Signed<Membership>) -> Event {
+    Event::Enrolled { site: membership.body.name.clone(), membership, by: name("operator") }
+}
+
+pub fn revoked(site: &str) -> Event {
+    Event::Revoked { site: name(site), key: Some(key(site).public()), by: name("operator") }
+}
+
+pub fn started(charter: Signed<Charter>, quorum: u32) -> Event {
+    let settings = Settings {
+        rounds: 10,
+        invite: 5,
+        quorum,
+        expected_training_ms: 600_000,
+        graph: Graph::Ring,
+        optimizer: wardround_model::Optimizer::default(),
+        target: Target::default(),
+        trainer_settings: "{\"note\":\n\"é\"}".into(),
+    };
+    Event::StudyStarted { charter, settings, by: name("operator") }
+}
+
+pub fn invited(round: u64, base_version: u64, quorum: u32) -> Event {
+    Event::Invited { round, base_version, quorum, sites: names("a b c d e") }
+}
+
+pub fn accepted(round: u64, site: &str) -> Event {
+    accepted_with(round, site, context(round), &key(site))
+}
+
+pub fn accepted_with(round: u64, site: &str, context: Digest, key: &SigningKey) -> Event {
+    let (site, hash) = (name(site), Digest::of_value("upload", &(round, site)));
+    let signature = key.sign(Upload { round, site: site.clone(), context, hash }).signature;
+    Event::Accepted { round, site, weight: 100, context, hash, signature }
+}
+
+pub fn saved(round: u64, version: u64, sites: &str) -> Event {
+    let (hash, parent) = (model(version), model(version - 1));
+    Event::Saved { round, version, hash, parent, sites: names(sites), clipped_sites: 0, metrics: None }
+}
