@@ -10,6 +10,7 @@
 mod committee;
 mod deal;
 pub mod encoding;
+mod expand;
 mod kdf;
 mod keys;
 mod masks;
@@ -19,6 +20,8 @@ mod ring;
 mod secrets;
 mod shamir;
 mod sizing;
+#[cfg(test)]
+mod tests;
 mod unmask;
 
 pub use committee::{MAX_HOLDERS, default_colluders, threshold};

@@ -39,7 +39,7 @@ impl<'a> Census<'a> {
         let (&clipped_sites, entries) = words.split_last()?;
         let tensors = entries.as_chunks::<TENSOR_WORDS>().0.iter().map(|[sites @ .., density]| {
             let total: u64 = sites.iter().copied().map(u64::from).sum();
-            (total == counted.into() && *density <= counted * FULL)
+            (total == u64::from(counted) && *density <= counted * FULL)
                 .then_some(Sizes { sites, density: *density })
         });
         (clipped_sites <= counted).then_some(Self { tensors: tensors.collect::<Option<_>>()?, clipped_sites })

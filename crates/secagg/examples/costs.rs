@@ -1,0 +1,132 @@
+//! What secure aggregation costs on one core: masking, dealing, and recovery as sites go absent.
+//!
+//! Run it with `cargo run --release -p wardround-secagg --example costs`.
+
+use std::collections::BTreeSet;
+use std::hint::black_box;
+use std::time::Instant;
+
+use rand::prelude::*;
+use rayon::prelude::*;
+use wardround_secagg::{
+    DealTerms, Dealer, MAX_HOLDERS, Parcel, Ring, Secret, Secrets, default_colluders, retry, threshold,
+    unmask,
+};
+
+const CONTEXT: [u8; 32] = [1; 32];
+const BINDING: [u8; 32] = [2; 32];
+const UPDATE_WORDS: usize = 20_000_000;
+
+fn main() {
+    let mask_s = masking();
+    steps();
+    println!("\nRecovery, on a ring sized for two thirds counted. Strip times are masks x the time above.\n");
+    println!(
+        "| sites | absent | neighbours | masks | rebuild s | strip s | complete graph: masks | strip s |"
+    );
+    println!("|---|---|---|---|---|---|---|---|");
+    for size in [100, 300, 1000, 3000] {
+        let cohort = Cohort::new(size);
+        for absent in [0, size / 10, size / 3] {
+            recovery(&cohort, absent, mask_s);
+        }
+    }
+}
+
+/// Returns the seconds that one mask of a full-size update takes.
+fn masking() -> f64 {
+    let neighbours: Vec<_> = (1..=48).map(|place| (place, site(place).mask_key())).collect();
+    let masks = site(0).masks(&CONTEXT, 0, &neighbours).expect("the keys are honest");
+    let mut update = vec![1; UPDATE_WORDS];
+    let mask_s = best_s(|| masks.apply(0, black_box(&mut update))) / masks.len() as f64;
+    println!(
+        "{:8.2} ms  one 80 MB mask: {:.1} GB/s",
+        mask_s * 1e3,
+        size_of_val(&update[..]) as f64 / mask_s / 1e9
+    );
+    mask_s
+}
+
+fn steps() {
+    let report = |what: &str, seconds: f64| println!("{:8.2} ms  {what}", seconds * 1e3);
+    let committee: Vec<_> = (0..MAX_HOLDERS).map(|seat| site(seat).share_key()).collect();
+    let deal =
+        || site(0).deal(&BINDING, &committee, threshold(MAX_HOLDERS, 15)).expect("the keys are honest");
+    let (terms, parcels) = deal();
+    let bytes = postcard::to_stdvec(&parcels).expect("parcels serialize");
+    report("deal to 128 holders", best_s(deal));
+    report("check that terms cover it", best_s(|| terms.covers(&BINDING, &parcels)));
+    report("open one parcel", best_s(|| site(0).open(&BINDING, &terms, 0, &parcels[0], Secret::SelfSeed)));
+    report("encode and decode 3,000 deals", best_s(|| (0..3000).for_each(|_| round_trip(&parcels, &bytes))));
+    report("size a ring for 3,000 sites", best_s(|| Ring::for_cohort(black_box(3000), 2000, 30)));
+    let mut rng = StdRng::seed_from_u64(1);
+    let sets: Vec<BTreeSet<_>> =
+        (0..13).map(|_| (0..3000).filter(|_| rng.random_ratio(2, 3)).collect()).collect();
+    report("retry rule, 3,000 sites and 12 opened sets", best_s(|| retry::is_safe(&sets[1..], &sets[0])));
+}
+
+fn round_trip(parcels: &[Parcel], bytes: &[u8]) {
+    let _ = black_box((postcard::to_stdvec(black_box(parcels)), postcard::from_bytes::<Vec<Parcel>>(bytes)));
+}
+
+fn recovery(cohort: &Cohort, absent: u32, mask_s: f64) {
+    let size = cohort.deals.len() as u32;
+    let ring = Ring::for_cohort(size, size - size / 3, default_colluders(size));
+    let dealers = cohort.release(absent);
+    let one_core = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread starts");
+    let rebuild = || one_core.install(|| unmask(&CONTEXT, ring, cohort.threshold, &dealers));
+    let masks = rebuild().expect("the dealers are honest").len();
+    let complete = (size - absent) * (1 + absent);
+    println!(
+        "| {size} | {absent} | {} | {masks} | {:.3} | {:.1} | {complete} | {:.1} |",
+        ring.degree(),
+        best_s(rebuild),
+        masks as f64 * mask_s,
+        f64::from(complete) * mask_s,
+    );
+}
+
+struct Cohort {
+    threshold: u32,
+    deals: Vec<(DealTerms, Vec<Parcel>)>,
+}
+
+impl Cohort {
+    fn new(size: u32) -> Self {
+        let holders = size.min(MAX_HOLDERS);
+        let threshold = threshold(holders, default_colluders(size));
+        let committee: Vec<_> = (0..holders).map(|seat| site(seat).share_key()).collect();
+        let deal = |place| site(place).deal(&BINDING, &committee, threshold).expect("the keys are honest");
+        Self { threshold, deals: (0..size).into_par_iter().map(deal).collect() }
+    }
+
+    fn release(&self, absent: u32) -> Vec<Dealer> {
+        let mut counted: Vec<_> = (0..self.deals.len() as u32).map(|place| place >= absent).collect();
+        counted.shuffle(&mut StdRng::seed_from_u64(1));
+        counted.into_par_iter().enumerate().map(|(place, counted)| self.dealer(place, counted)).collect()
+    }
+
+    fn dealer(&self, place: usize, counted: bool) -> Dealer {
+        let (terms, parcels) = &self.deals[place];
+        let open = |(seat, parcel)| {
+            let share = site(seat).open(&BINDING, terms, seat, parcel, Secret::to_release(counted));
+            (seat, share.expect("the dealer is honest"))
+        };
+        let shares = (0..self.threshold).zip(parcels).map(open).collect();
+        Dealer { mask_key: site(place as u32).mask_key(), terms: *terms, binding: BINDING, counted, shares }
+    }
+}
+
+fn site(place: u32) -> Secrets {
+    Secrets::from_seed(StdRng::seed_from_u64(place.into()).random())
+}
+
+/// The best of five runs, since other work on the machine only ever slows one down.
+fn best_s<T>(mut work: impl FnMut() -> T) -> f64 {
+    let once = |_| {
+        let start = Instant::now();
+        black_box(work());
+        start.elapsed().as_secs_f64()
+    };
+    (0..5).map(once).fold(f64::INFINITY, f64::min)
+}

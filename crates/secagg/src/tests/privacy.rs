@@ -1,0 +1,116 @@
+//! What a coordinator can and cannot do with the shares and uploads that it is given.
+
+use curve25519_dalek::Scalar;
+use vsss_rs::{PrimeFieldShare, ReadableShareSet};
+
+use super::{CONTEXT, Round, applied, assert_noise, plain_sum, sum, update};
+use crate::masks::{End, Mask};
+use crate::shamir::Weights;
+use crate::{Masks, Ring, Secret, Share};
+
+const VICTIM: u32 = 4;
+
+/// The value at `x` of the lowest polynomial through `points`, by the library rather than by our own weights.
+fn interpolate(points: &[(Scalar, Scalar)], x: Scalar) -> Scalar {
+    let shift = |(at, value): &(Scalar, Scalar)| (at - x, *value).into();
+    points.iter().map(shift).collect::<Vec<PrimeFieldShare<Scalar>>>().combine().unwrap().0
+}
+
+fn points(round: &Round, which: Secret, seats: std::ops::Range<u32>) -> Vec<(Scalar, Scalar)> {
+    let value = |seat| Scalar::from_canonical_bytes(*round.share(VICTIM, seat, which).as_bytes()).unwrap();
+    seats.map(|seat| (Scalar::from(seat + 1), value(seat))).collect()
+}
+
+fn secret(round: &Round, which: Secret) -> Scalar {
+    interpolate(&points(round, which, 0..round.threshold), Scalar::ZERO)
+}
+
+fn without_pairwise_masks(round: &Round, upload: Vec<u32>) -> Vec<u32> {
+    let secret = secret(round, Secret::MaskKey);
+    let end = |place| End { place, key: round.site(place).secrets.mask_key() };
+    let edge = |other| Mask::pairwise(&CONTEXT, &secret, end(VICTIM), end(other)).unwrap().negated();
+    applied(&Masks(round.ring.neighbours(VICTIM).map(edge).collect()), upload)
+}
+
+fn without_self_mask(round: &Round, upload: Vec<u32>) -> Vec<u32> {
+    applied(&Masks(vec![Mask::own(&CONTEXT, VICTIM, &secret(round, Secret::SelfSeed)).negated()]), upload)
+}
+
+#[test]
+fn one_share_short_of_the_threshold_recovers_nothing() {
+    let round = Round::new(Ring::complete(12), 12, 7);
+    let all_seats: Vec<_> = (0..7).collect();
+    for which in [Secret::SelfSeed, Secret::MaskKey] {
+        let truth = secret(&round, which);
+        for first in 0..=6 {
+            let known = points(&round, which, first..first + 6);
+            assert_ne!(interpolate(&known, Scalar::ZERO), truth, "the polynomial's degree is too low");
+        }
+        // Whatever the secret is guessed to be, some seventh share would confirm it.
+        let known = points(&round, which, 0..6);
+        for guess in (0..20u32).map(Scalar::from).chain([truth, -truth]) {
+            let seventh = interpolate(&[&known[..], &[(Scalar::ZERO, guess)]].concat(), Scalar::from(7u32));
+            let values = known.iter().map(|(_, value)| value).chain([&seventh]);
+            let shares: Vec<_> = values.map(|value| Share::from_bytes(value.to_bytes())).collect();
+            assert_eq!(*Weights::of(&all_seats).combine(shares.iter()), guess);
+        }
+    }
+}
+
+#[test]
+fn opening_one_secret_does_not_help_to_open_the_other() {
+    let round = Round::small();
+    let [seed, key] = [Secret::SelfSeed, Secret::MaskKey].map(|which| points(&round, which, 0..2));
+    assert_ne!(seed[0].1 - key[0].1, seed[1].1 - key[1].1, "the two polynomials share their coefficients");
+}
+
+#[test]
+fn an_upload_that_arrives_after_its_mask_key_was_opened_stays_masked() {
+    let round = Round::small();
+    let stripped = without_pairwise_masks(&round, round.upload(&CONTEXT, VICTIM));
+    assert_noise(&stripped, &update(VICTIM));
+    assert_eq!(without_self_mask(&round, stripped), update(VICTIM), "the attack works given both secrets");
+}
+
+#[test]
+fn a_counted_upload_stays_masked_once_its_self_seed_is_opened() {
+    let round = Round::small();
+    assert_noise(&without_self_mask(&round, round.upload(&CONTEXT, VICTIM)), &update(VICTIM));
+}
+
+#[test]
+fn the_window_rule_refuses_a_seal_that_would_bare_a_site() {
+    let (round, counted) = (Round::small(), [0, 1, VICTIM, 7, 8, 9]);
+    let flags: Vec<_> = (0..10).map(|place| counted.contains(&place)).collect();
+    assert!(!round.ring.window_rule_holds(&flags, 0));
+
+    // The shares for that seal include all that unmasking the victim alone needs.
+    let mut dealers = round.release(&counted);
+    for place in [0, 1, 7, 8, 9] {
+        dealers[place].counted = false;
+    }
+    assert_eq!(applied(&round.unmask(&dealers).unwrap(), round.upload(&CONTEXT, VICTIM)), update(VICTIM));
+}
+
+#[test]
+fn a_site_shown_another_context_turns_the_sum_into_noise() {
+    let (round, counted) = (Round::small(), [2, 3, VICTIM, 5]);
+    let masked = sum([round.masked_sum(&[2, 3, 5]), round.upload(&[0xc1; 32], VICTIM)]);
+    let stripped = applied(&round.unmask(&round.release(&counted)).unwrap(), masked);
+    assert_noise(&stripped, &plain_sum(&counted));
+
+    // The coordinator knows which context it showed, so it can correct the self mask, but not the pairwise ones.
+    let seed = secret(&round, Secret::SelfSeed);
+    let correction =
+        Masks(vec![Mask::own(&CONTEXT, VICTIM, &seed), Mask::own(&[0xc1; 32], VICTIM, &seed).negated()]);
+    assert_noise(&applied(&correction, stripped), &plain_sum(&counted));
+}
+
+#[test]
+fn secrets_print_redacted() {
+    let round = Round::small();
+    let secrets = &round.site(0).secrets;
+    let masks = secrets.masks(&CONTEXT, 0, &[]).unwrap();
+    let printed = format!("{secrets:?} {:?} {masks:?}", round.share(0, 0, Secret::SelfSeed));
+    assert_eq!(printed, "Secrets(redacted) Share(redacted) Masks(1 redacted)");
+}

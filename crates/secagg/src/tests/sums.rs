@@ -1,0 +1,104 @@
+//! The unmasked sum is exact, or the error names who is at fault.
+
+use rand::prelude::*;
+
+use super::{CONTEXT, Round, applied, plain_sum};
+use crate::{InvalidMaskKey, MaskKey, Ring, Secret, UnmaskError};
+
+#[test]
+fn the_sum_is_exact_for_every_set_of_dropouts() {
+    for ring in [Ring::with_reach(7, 1), Ring::with_reach(7, 2), Ring::complete(6), Ring::complete(5)] {
+        let round = Round::new(ring, 3, 2);
+        for pattern in 0..1u32 << ring.size() {
+            let counted: Vec<_> = (0..ring.size()).filter(|place| pattern >> place & 1 == 1).collect();
+            let masks = round.unmask(&round.release(&counted)).unwrap();
+            assert_eq!(
+                applied(&masks, round.masked_sum(&counted)),
+                plain_sum(&counted),
+                "{ring:?} {counted:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn any_threshold_of_holders_will_do_and_they_may_differ_between_dealers() {
+    let (round, counted) = (Round::small(), [0, 2, 3, 6, 7, 9]);
+    let mut rng = StdRng::seed_from_u64(1);
+    for _ in 0..20 {
+        let mut dealers = round.release(&counted);
+        for dealer in &mut dealers {
+            dealer.shares.shuffle(&mut rng);
+            dealer.shares.truncate(round.threshold as usize);
+        }
+        assert_eq!(
+            applied(&round.unmask(&dealers).unwrap(), round.masked_sum(&counted)),
+            plain_sum(&counted)
+        );
+    }
+}
+
+#[test]
+fn an_absent_site_with_no_counted_neighbour_needs_no_shares_and_costs_no_mask() {
+    let (round, counted) = (Round::small(), [0, 1, 2, 3, 4]);
+    let mut dealers = round.release(&counted);
+    dealers[7].shares.clear();
+    let masks = round.unmask(&dealers).unwrap();
+    assert_eq!(masks.len(), counted.len() + 6, "three edges cross each end of the gap");
+    assert_eq!(applied(&masks, round.masked_sum(&counted)), plain_sum(&counted));
+}
+
+#[test]
+fn a_seat_that_answers_twice_counts_once() {
+    let round = Round::small();
+    let mut dealers = round.release(&[0, 1, 2]);
+    dealers[2].shares.truncate(3);
+    dealers[2].shares.push((0, round.share(2, 0, Secret::SelfSeed)));
+    assert_eq!(
+        round.unmask(&dealers).unwrap_err(),
+        UnmaskError::TooFewShares { place: 2, shares: 3, threshold: 4 }
+    );
+}
+
+#[test]
+fn shares_of_the_wrong_secret_name_their_dealer() {
+    let round = Round::small();
+    for (place, wrong) in [(1, Secret::MaskKey), (3, Secret::SelfSeed)] {
+        let mut dealers = round.release(&[0, 1, 2]);
+        dealers[place as usize].shares = (0..4).map(|seat| (seat, round.share(place, seat, wrong))).collect();
+        assert_eq!(round.unmask(&dealers).unwrap_err(), UnmaskError::WrongSecret { place });
+    }
+}
+
+#[test]
+fn an_invalid_mask_key_names_its_site() {
+    let round = Round::small();
+    for key in [[0; 32], [0xff; 32]].map(MaskKey::from_bytes) {
+        assert!(!key.is_valid());
+        let refused = round.site(0).secrets.masks(&CONTEXT, 0, &[(2, key)]);
+        assert_eq!(refused.unwrap_err(), InvalidMaskKey { place: 2 });
+        let mut dealers = round.release(&[0, 1, 2]);
+        dealers[2].mask_key = key;
+        assert_eq!(round.unmask(&dealers).unwrap_err(), InvalidMaskKey { place: 2 }.into());
+    }
+}
+
+#[test]
+fn a_cohort_that_does_not_fill_the_ring_is_refused() {
+    let round = Round::small();
+    let refused = round.unmask(&round.release(&[0])[..9]);
+    assert_eq!(refused.unwrap_err(), UnmaskError::WrongCohortSize { dealers: 9, places: 10 });
+}
+
+#[test]
+fn a_vector_may_be_masked_in_pieces_cut_anywhere() {
+    let round = Round::small();
+    let masks = round.unmask(&round.release(&[0, 1])).unwrap();
+    let whole = applied(&masks, vec![0; 9000]);
+    let cuts = [0, 1, 2, 3, 4, 5, 7, 1023, 1024, 1025, 1027, 2049, 8999, 9000];
+    for (start, end) in cuts.iter().flat_map(|&start| cuts.map(|end| (start, end))).filter(|(a, b)| a <= b) {
+        let mut piece = vec![0; end - start];
+        masks.apply(start, &mut piece);
+        assert_eq!(piece, whole[start..end], "{start}..{end}");
+    }
+}

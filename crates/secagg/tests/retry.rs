@@ -1,0 +1,94 @@
+//! The retry rule, on stories and against brute force.
+
+use std::collections::BTreeSet;
+
+use rand::prelude::*;
+use wardround_secagg::retry::is_safe;
+
+type Set = BTreeSet<u32>;
+
+fn set(sites: impl IntoIterator<Item = u32>) -> Set {
+    sites.into_iter().collect()
+}
+
+fn random_set(rng: &mut StdRng, sites: u32, density: f64) -> Set {
+    (0..sites).filter(|_| rng.random_bool(density)).collect()
+}
+
+fn rank(sets: &[Set], sites: u32) -> usize {
+    let mut rows: Vec<Vec<i128>> =
+        sets.iter().map(|set| (0..sites).map(|site| set.contains(&site).into()).collect()).collect();
+    let mut rank = 0;
+    while let Some(row) = rows.pop() {
+        let Some(pivot) = row.iter().position(|&weight| weight != 0) else { continue };
+        for other in &mut rows {
+            *other =
+                other.iter().zip(&row).map(|(own, less)| own * row[pivot] - less * other[pivot]).collect();
+        }
+        rank += 1;
+    }
+    rank
+}
+
+/// The dimension of the combinations that are zero outside `pair`: the rank that is lost with those two sites.
+fn exposure(sets: &[Set], pair: &Set, sites: u32) -> usize {
+    rank(sets, sites) - rank(&sets.iter().map(|set| set - pair).collect::<Vec<_>>(), sites)
+}
+
+#[test]
+fn the_rule_agrees_with_trying_every_pair_of_sites() {
+    let mut rng = StdRng::seed_from_u64(1);
+    let mut verdicts = [0, 0];
+    for _ in 0..5000 {
+        let (sites, density) = (rng.random_range(2..=14), rng.random_range(0.3..0.9));
+        let sets: Vec<_> =
+            (0..rng.random_range(2..=6)).map(|_| random_set(&mut rng, sites, density)).collect();
+        let (candidate, opened) = sets.split_last().unwrap();
+        let mut pairs = (0..sites).flat_map(|a| (0..a).map(move |b| set([a, b])));
+        let safe = pairs.all(|pair| exposure(&sets, &pair, sites) == exposure(opened, &pair, sites));
+        assert_eq!(is_safe(opened, candidate), safe, "{opened:?} then {candidate:?}");
+        verdicts[usize::from(safe)] += 1;
+    }
+    assert!(verdicts.iter().all(|&count| count > 1000), "too one-sided to show much: {verdicts:?}");
+}
+
+#[test]
+fn the_first_set_and_a_repeated_set_are_safe() {
+    for sites in [set([1]), set(0..200)] {
+        assert!(is_safe(&[], &sites));
+        assert!(is_safe(std::slice::from_ref(&sites), &sites));
+    }
+}
+
+#[test]
+fn a_retry_must_differ_by_at_least_three_sites() {
+    let opened = [set(0..200)];
+    for too_close in [set(0..199), set(0..198), set(0..202), set(1..201)] {
+        assert!(!is_safe(&opened, &too_close));
+    }
+    assert!(is_safe(&opened, &set(0..197)));
+    assert!(is_safe(&opened, &set(1..202)));
+}
+
+#[test]
+fn three_sets_can_isolate_a_site_though_no_two_do() {
+    let (a, b, c) = (set(0..10), set(10..20), set(0..21));
+    assert!(is_safe(std::slice::from_ref(&a), &c) && is_safe(std::slice::from_ref(&b), &c));
+    assert!(!is_safe(&[a, b], &c));
+}
+
+#[test]
+fn what_an_operator_allowed_once_does_not_block_later_sets() {
+    let opened = [set(0..200), set(0..199)];
+    assert!(is_safe(&opened, &set(10..210)));
+    assert!(!is_safe(&opened, &set(0..198)));
+}
+
+#[test]
+fn one_site_is_found_behind_a_dozen_sets_of_thousands() {
+    let mut rng = StdRng::seed_from_u64(2);
+    let mut opened: Vec<_> = (0..11).map(|_| random_set(&mut rng, 3000, 0.67)).collect();
+    opened.push(&set(0..3000) - &opened[3]);
+    assert!(is_safe(&opened, &set(3..3000)));
+    assert!(!is_safe(&opened, &set(1..3000)));
+}
