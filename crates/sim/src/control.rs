@@ -1,0 +1,74 @@
+//! What the runner and its child processes say to each other: JSON lines on the child's standard input and output.
+//!
+//! Every decision is the runner's. A site stops at each [`Point`] until it is told to proceed, and any order that the
+//! point triggers arrives first. That is what makes a fault hit its moment exactly.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::NodeAddress;
+
+use crate::folder::RunFolder;
+use crate::record::Entry;
+use crate::world::Part;
+
+/// What a child process is, given as its one argument.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Role {
+    /// A coordinator node, which reaches the others at `peers`.
+    Node { folder: RunFolder, id: u64, listen: SocketAddr, peers: Vec<NodeAddress> },
+    /// A host for site agents.
+    Sites { folder: RunFolder },
+}
+
+/// From the runner to a host.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Order {
+    Site { site: usize, order: SiteOrder },
+    Proceed { ask: u64 },
+    /// Let delayed uploads arrive, then exit.
+    Finish,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SiteOrder {
+    Start,
+    /// Drop the agent on the spot. A site with a process to itself is killed instead.
+    Stop,
+    Play { round: u64, part: Part },
+    /// Nothing leaves or reaches a silent site, and its connections stay open.
+    Silence(bool),
+    /// The network holds this round's upload back, from wherever it has got to.
+    DelayUpload { round: u64 },
+    DeliverUpload { round: u64 },
+}
+
+/// From a host to the runner.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Word {
+    Note(Box<Entry>),
+    Reached { ask: u64, site: usize, round: u64, point: Point },
+    /// The agent is gone, and has let go of its files.
+    Stopped { site: usize },
+}
+
+/// A place in a site's round. The scenario's moments are worked out from these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Point {
+    Invited,
+    BeforeKeys,
+    /// The log has the site's deal.
+    Dealt,
+    MidUpload,
+    /// All but the end of the upload is out.
+    BeforeLastByte,
+    /// The site has its receipt.
+    Accepted,
+    /// The site has heard that the set is sealed.
+    Closed,
+    BeforeRelease,
+    /// The log has the site's shares.
+    Released,
+    /// The site has heard that the round is over.
+    Ended,
+}

@@ -1,0 +1,69 @@
+//! Where everything of one run lies. `docs/simulator.md` describes the files.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use wardround_identity::Name;
+
+use crate::scenario::Scenario;
+use crate::world::World;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RunFolder {
+    pub root: PathBuf,
+    /// Holds each site's state. It is inside `root`, unless there are so many sites that it lives in memory.
+    pub site_states: PathBuf,
+}
+
+impl RunFolder {
+    pub fn at(root: &Path) -> Self {
+        Self { root: root.into(), site_states: root.join("sites") }
+    }
+
+    pub fn world(&self) -> anyhow::Result<World> {
+        let text = fs::read_to_string(self.scenario()).context("cannot read the run's scenario")?;
+        Ok(World::new(Scenario::parse(&text)?))
+    }
+
+    pub fn scenario(&self) -> PathBuf {
+        self.root.join("scenario.toml")
+    }
+
+    pub fn record(&self) -> PathBuf {
+        self.root.join("record.jsonl")
+    }
+
+    pub fn audit(&self, node: u64) -> PathBuf {
+        self.root.join(format!("audit/node-{node}.jsonl"))
+    }
+
+    pub fn model(&self, version: u64) -> PathBuf {
+        self.root.join(format!("models/{version}.safetensors"))
+    }
+
+    pub fn kit(&self, party: &Name) -> PathBuf {
+        self.root.join("kits").join(party.as_str())
+    }
+
+    pub fn log(&self, process: &str) -> PathBuf {
+        self.root.join(format!("logs/{process}.log"))
+    }
+
+    pub fn node_data(&self, node: u64) -> PathBuf {
+        self.root.join(format!("nodes/node-{node}"))
+    }
+
+    pub fn site_state(&self, site: &Name) -> PathBuf {
+        self.site_states.join(site.as_str())
+    }
+
+    pub(crate) fn create(&self, scenario: &str) -> std::io::Result<()> {
+        for part in ["audit", "models", "kits", "logs", "nodes"] {
+            fs::create_dir_all(self.root.join(part))?;
+        }
+        fs::create_dir_all(&self.site_states)?;
+        fs::write(self.scenario(), scenario)
+    }
+}

@@ -1,0 +1,149 @@
+//! One request to one node, and what came of it.
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Name};
+use wardround_protocol::client::Error;
+use wardround_protocol::{
+    Cursor, News, Notice, Offer, Operation, Receipt, Refusal, SiteMessage, Upload, Version, WithdrawalCause,
+};
+
+use super::{Fact, Recorder, now_us};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exchange {
+    pub party: Name,
+    /// 0 if the party's client chose the node.
+    pub node: u64,
+    pub sent_us: u64,
+    pub request: Request,
+    pub reply: Reply,
+    /// The sizes of the bodies.
+    pub up_bytes: u64,
+    pub down_bytes: u64,
+    /// When the last byte of an upload's body left the site.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_byte_us: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Request {
+    Poll { after: Cursor },
+    Keys { round: u64 },
+    Deal { round: u64, weight: u32 },
+    Confirm { round: u64, context: Digest, seal: Digest },
+    /// `shares` names the shares without showing them, so that two different releases can be told apart.
+    Release { round: u64, context: Digest, shares: Digest },
+    Withdraw { round: u64, cause: WithdrawalCause },
+    Offer(Upload),
+    Upload { upload: Upload, offset: u64 },
+    /// Without a number, the newest.
+    Version { number: Option<u64> },
+    Model { version: u64, offset: u64 },
+    Audit { from: u64 },
+    Renew,
+    Operate { operation: Operation },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Reply {
+    Done,
+    /// `base` is the version to train on, if the news holds an invitation. `sealed` names the set to confirm.
+    News { cursor: Cursor, base: Option<Version>, sealed: Option<Digest>, finished: bool },
+    SendFrom { offset: u64 },
+    Wait,
+    Accepted { receipt: Box<Receipt> },
+    Version { version: Option<Version> },
+    /// The hash of the bytes that came, where the party worked it out for the record.
+    Model { hash: Option<Digest> },
+    Lines { lines: Vec<String> },
+    Refused { reason: Refusal, seq: Option<u64> },
+    /// No verdict.
+    Trouble { detail: String },
+    /// The party stopped waiting.
+    Abandoned,
+}
+
+/// An exchange under way. It is recorded when dropped, so a cancelled request is recorded too.
+pub struct Pending {
+    recorder: Recorder,
+    pub exchange: Exchange,
+}
+
+impl Recorder {
+    pub fn begin(&self, party: &Name, node: u64, request: Request) -> Pending {
+        let party = party.clone();
+        let sent_us = now_us();
+        if request.changes_something() {
+            self.note(Fact::Sent { party: party.clone(), node, request: request.clone() });
+        }
+        let reply = Reply::Abandoned;
+        let exchange = Exchange { party, node, sent_us, request, reply, up_bytes: 0, down_bytes: 0, last_byte_us: None };
+        Pending { recorder: self.clone(), exchange }
+    }
+}
+
+impl Pending {
+    pub fn end<T>(mut self, result: &Result<T, Error>, describe: impl FnOnce(&T) -> Reply) {
+        self.exchange.reply = match result {
+            Ok(value) => describe(value),
+            Err(Error::Refused { reason, seq }) => Reply::Refused { reason: *reason, seq: *seq },
+            Err(trouble) => Reply::Trouble { detail: trouble.to_string() },
+        };
+    }
+}
+
+impl Drop for Pending {
+    fn drop(&mut self) {
+        self.recorder.note(Fact::Exchange(self.exchange.clone()));
+    }
+}
+
+impl Request {
+    fn changes_something(&self) -> bool {
+        !matches!(self, Self::Poll { .. } | Self::Version { .. } | Self::Model { .. } | Self::Audit { .. })
+    }
+}
+
+impl From<&SiteMessage> for Request {
+    fn from(message: &SiteMessage) -> Self {
+        let round = message.round();
+        match message {
+            SiteMessage::Keys(_) => Self::Keys { round },
+            SiteMessage::Deal(deal) => Self::Deal { round, weight: deal.dealing.body.weight },
+            SiteMessage::Confirm(signed) => Self::Confirm { round, context: signed.body.context, seal: signed.body.seal },
+            SiteMessage::Release(signed) => {
+                let shares = Digest::of_value("wardround sim release", &signed.body.shares);
+                Self::Release { round, context: signed.body.context, shares }
+            }
+            SiteMessage::Withdraw(withdrawal) => Self::Withdraw { round, cause: withdrawal.cause },
+        }
+    }
+}
+
+impl Reply {
+    pub fn of_news(news: &News) -> Self {
+        let (mut base, mut sealed) = (None, None);
+        for notice in &news.notices {
+            match notice {
+                Notice::Invited(invitation) => base = Some(invitation.base),
+                Notice::Sealed(seal) => sealed = Some(seal.digest()),
+                _ => {}
+            }
+        }
+        Self::News { cursor: news.cursor, base, sealed, finished: news.finished }
+    }
+
+    pub fn of_offer(offer: &Offer) -> Self {
+        match offer {
+            Offer::Accepted(receipt) => Self::of_receipt(receipt),
+            Offer::SendFrom(offset) => Self::SendFrom { offset: *offset },
+            Offer::Wait => Self::Wait,
+        }
+    }
+
+    pub fn of_receipt(receipt: &Receipt) -> Self {
+        Self::Accepted { receipt: Box::new(receipt.clone()) }
+    }
+}

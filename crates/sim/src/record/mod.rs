@@ -1,0 +1,101 @@
+//! The record of a run: what each party sent and got back, and what was done to them. One JSON line for each entry.
+
+mod exchange;
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Write};
+use std::path::Path;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+pub use exchange::{Exchange, Reply, Request};
+use serde::{Deserialize, Serialize};
+use wardround_identity::Name;
+
+use crate::scenario::{DiskOnReturn, FaultAction};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Microseconds since the Unix epoch. All processes share one machine's clock.
+    pub at_us: u64,
+    #[serde(flatten)]
+    pub fact: Fact,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "fact", rename_all = "snake_case")]
+pub enum Fact {
+    /// A request that may change something is about to go out. Its sender may be killed before any exchange is noted.
+    Sent { party: Name, node: u64, request: Request },
+    Exchange(Exchange),
+    /// The simulator stopped holding back the first round of this version.
+    Started { version: u64 },
+    /// `attempt` counts from 0 for each version.
+    Attempt { round: u64, version: u64, attempt: u64, ideal_s: f64 },
+    Trained { site: Name, round: u64 },
+    Fault(Fault),
+    Healed { fault: usize },
+    /// An event or a dropout hit a site.
+    Struck { site: Name, round: u64, event: String, blow: String },
+    /// A site's silence or reboot is over.
+    Recovered { site: Name },
+    /// A process or an agent ended although nobody told it to.
+    Failed { party: String, detail: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    pub fault: usize,
+    pub event: String,
+    pub round: u64,
+    pub version: u64,
+    pub moment: String,
+    pub action: FaultAction,
+    pub nodes: Vec<u64>,
+    pub disk: DiskOnReturn,
+}
+
+/// Takes entries from any task. They reach the file at once, so a run that is killed leaves its record.
+#[derive(Clone)]
+pub struct Recorder(Arc<dyn Fn(Entry) + Send + Sync>);
+
+impl Recorder {
+    pub fn new(sink: impl Fn(Entry) + Send + Sync + 'static) -> Self {
+        Self(Arc::new(sink))
+    }
+
+    pub fn create(path: &Path) -> io::Result<Self> {
+        let file = File::options().append(true).create_new(true).open(path)?;
+        Ok(Self::new(move |entry| {
+            if let Err(error) = (&file).write_all(&json_line(&entry)) {
+                tracing::error!(%error, "the record is incomplete");
+            }
+        }))
+    }
+
+    pub fn note(&self, fact: Fact) {
+        self.add(Entry { at_us: now_us(), fact });
+    }
+
+    pub fn add(&self, entry: Entry) {
+        self.0(entry);
+    }
+}
+
+/// The entries in order of time.
+pub fn read(path: &Path) -> anyhow::Result<Vec<Entry>> {
+    let lines = BufReader::new(File::open(path)?).lines();
+    let mut entries = lines.map(|line| Ok(serde_json::from_str(&line?)?)).collect::<anyhow::Result<Vec<Entry>>>()?;
+    entries.sort_by_key(|entry| entry.at_us);
+    Ok(entries)
+}
+
+pub fn now_us() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as u64
+}
+
+pub(crate) fn json_line(value: &impl Serialize) -> Vec<u8> {
+    let mut line = serde_json::to_vec(value).expect("the simulator's messages have only strings for keys");
+    line.push(b'\n');
+    line
+}

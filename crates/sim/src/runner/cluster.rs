@@ -1,0 +1,148 @@
+//! The coordinator's processes, and the faults that hit them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use tokio::sync::Mutex;
+use wardround_disk::faulty;
+
+use super::process::{Process, Usage};
+use super::wiring::Cut;
+use super::{Stage, disks};
+use crate::control::Role;
+use crate::record::{Fact, Fault};
+use crate::scenario::{DiskOnReturn, FaultAction};
+
+pub struct Cluster {
+    stage: Arc<Stage>,
+    nodes: Mutex<BTreeMap<u64, Node>>,
+}
+
+/// Faults may overlap, so each kind is counted, and a node is whole again when all its counts are zero.
+#[derive(Default)]
+struct Node {
+    process: Option<Process>,
+    down: u32,
+    frozen: u32,
+    cut_off: u32,
+    /// By the processes that have been killed.
+    used: Usage,
+}
+
+impl Cluster {
+    pub fn start(stage: Arc<Stage>) -> anyhow::Result<Self> {
+        let ids = stage.wiring.direct().into_iter().map(|address| address.id);
+        let nodes = ids.map(|id| Ok((id, Node { process: Some(spawn(&stage, id)?), ..Node::default() })));
+        Ok(Self { nodes: Mutex::new(nodes.collect::<anyhow::Result<_>>()?), stage })
+    }
+
+    /// The nodes that no fault is on.
+    pub async fn whole(&self) -> Vec<u64> {
+        let nodes = self.nodes.lock().await;
+        nodes.iter().filter(|(_, node)| node.down + node.frozen + node.cut_off == 0).map(|(id, _)| *id).collect()
+    }
+
+    pub async fn inject(&self, fault: &Fault) -> anyhow::Result<()> {
+        let mut nodes = self.nodes.lock().await;
+        let mut dying = Vec::new();
+        for (id, node) in nodes.iter_mut().filter(|(id, _)| fault.nodes.contains(id)) {
+            *node.count(fault.action) += 1;
+            node.freeze_as_counted();
+            dying.extend(node.process.take_if(|_| node.down > 0).map(|process| (*id, process)));
+        }
+        self.set_cut(fault, true);
+        self.stage.recorder.note(Fact::Fault(fault.clone()));
+        for (id, used) in join_all(dying.into_iter().map(async |(id, process)| (id, process.kill().await))).await {
+            nodes.entry(id).or_default().used += used;
+        }
+        Ok(())
+    }
+
+    /// Damage to the disk is done here and not at the fault, where it would hold up the sites.
+    pub async fn heal(&self, fault: &Fault) -> anyhow::Result<()> {
+        let mut nodes = self.nodes.lock().await;
+        self.stage.recorder.note(Fact::Healed { fault: fault.fault });
+        self.set_cut(fault, false);
+        for (id, node) in nodes.iter_mut().filter(|(id, _)| fault.nodes.contains(id)) {
+            let (disk, action, on_return) = (self.stage.folder.node_data(*id), fault.action, fault.disk);
+            tokio::task::spawn_blocking(move || damage(&disk, action, on_return)).await??;
+            *node.count(fault.action) -= 1;
+            if node.down == 0 && node.process.is_none() {
+                node.process = Some(spawn(&self.stage, *id)?);
+            }
+            node.freeze_as_counted();
+        }
+        Ok(())
+    }
+
+    /// Each node is frozen while it is copied, so that the copy is a disk that it really had.
+    pub async fn remember_disks(&self, version: u64) -> anyhow::Result<()> {
+        for (id, node) in self.nodes.lock().await.iter() {
+            node.process.iter().for_each(|process| process.set_frozen(true));
+            let disk = self.stage.folder.node_data(*id);
+            tokio::task::spawn_blocking(move || disks::remember(&disk, version)).await??;
+            node.freeze_as_counted();
+        }
+        Ok(())
+    }
+
+    /// Fails if a node has exited by itself.
+    pub async fn check_alive(&self) -> anyhow::Result<()> {
+        for (id, node) in self.nodes.lock().await.iter_mut() {
+            if let Some(status) = node.process.as_mut().and_then(Process::exit_status) {
+                anyhow::bail!("node {id} ended by itself ({status}); see logs/node-{id}.log");
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn usage(&self) -> Usage {
+        let mut all = Usage::default();
+        for node in self.nodes.lock().await.values() {
+            all += node.used;
+            all += node.process.as_ref().map(Process::usage).unwrap_or_default();
+        }
+        all
+    }
+
+    pub async fn stop(&self) {
+        let mut nodes = self.nodes.lock().await;
+        join_all(nodes.values_mut().filter_map(|node| node.process.take()).map(Process::kill)).await;
+    }
+
+    fn set_cut(&self, fault: &Fault, in_place: bool) {
+        let one_way = fault.action == FaultAction::PartitionOneWay;
+        if one_way || fault.action == FaultAction::Partition {
+            self.stage.wiring.set_cut(Cut { side: fault.nodes.clone(), one_way }, in_place);
+        }
+    }
+}
+
+impl Node {
+    fn count(&mut self, action: FaultAction) -> &mut u32 {
+        match action {
+            FaultAction::Kill | FaultAction::PowerLoss => &mut self.down,
+            FaultAction::Pause => &mut self.frozen,
+            FaultAction::Partition | FaultAction::PartitionOneWay => &mut self.cut_off,
+        }
+    }
+
+    /// A node on its way down is frozen too, so that all of a fault's nodes stop at the same instant.
+    fn freeze_as_counted(&self) {
+        self.process.iter().for_each(|process| process.set_frozen(self.frozen + self.down > 0));
+    }
+}
+
+fn spawn(stage: &Stage, id: u64) -> anyhow::Result<Process> {
+    let (listen, peers) = (stage.wiring.listening(id), stage.wiring.for_node(id));
+    let role = Role::Node { folder: stage.folder.clone(), id, listen, peers };
+    stage.launcher.spawn(&role, &stage.folder.log(&format!("node-{id}")))
+}
+
+fn damage(disk: &std::path::Path, action: FaultAction, on_return: DiskOnReturn) -> anyhow::Result<()> {
+    if action == FaultAction::PowerLoss {
+        faulty::lose_power(disk)?;
+    }
+    disks::swap(disk, on_return)
+}

@@ -1,0 +1,55 @@
+//! Disks that come back empty or old.
+
+use std::io::ErrorKind::NotFound;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use anyhow::Context;
+use wardround_disk::faulty;
+
+use crate::scenario::DiskOnReturn;
+
+/// Copies a folder aside, for a later `disk = "old"`.
+pub fn remember(disk: &Path, version: u64) -> io::Result<()> {
+    copy(disk, &aside(disk, version))
+}
+
+/// No process may be using the folder.
+pub fn swap(disk: &Path, to: DiskOnReturn) -> anyhow::Result<()> {
+    if to == DiskOnReturn::Kept {
+        return Ok(());
+    }
+    unless_gone(fs::remove_dir_all(disk))?;
+    if let DiskOnReturn::Old(version) = to {
+        let old = aside(disk, version);
+        old.metadata().with_context(|| format!("round {version} has not come yet, so there is no disk from it"))?;
+        copy(&old, disk)?;
+    }
+    Ok(faulty::forget(disk)?)
+}
+
+/// The space that a folder's files take, which is less than their lengths if they are sparse.
+pub fn size_mb(path: &Path) -> f64 {
+    use std::os::unix::fs::MetadataExt;
+    match fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| size_mb(&entry.path())).sum(),
+        Err(_) => path.metadata().map_or(0.0, |file| file.blocks() as f64 * 512.0 / 1e6),
+    }
+}
+
+fn aside(disk: &Path, version: u64) -> PathBuf {
+    disk.with_added_extension(format!("at-{version}"))
+}
+
+fn copy(from: &Path, to: &Path) -> io::Result<()> {
+    if from.is_file() {
+        return unless_gone(fs::copy(from, to).map(drop));
+    }
+    fs::create_dir_all(to)?;
+    let mut entries = fs::read_dir(from).into_iter().flatten().flatten();
+    entries.try_for_each(|entry| copy(&entry.path(), &to.join(entry.file_name())))
+}
+
+fn unless_gone(result: io::Result<()>) -> io::Result<()> {
+    result.or_else(|error| if error.kind() == NotFound { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,126 @@
+//! The operator's view: every node's status, and the audit log as it grows.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use tokio::sync::{mpsc, watch};
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use wardround_protocol::client::{Error, Node};
+use wardround_protocol::{AuditQuery, Line, Status};
+
+use super::Stage;
+use crate::record::{Reply, Request};
+
+/// Each node is asked by a task of its own, so a frozen one delays nothing.
+pub struct Lookout {
+    view: Arc<Mutex<View>>,
+    hurry: watch::Sender<()>,
+    _tasks: JoinSet<()>,
+}
+
+#[derive(Default)]
+struct View {
+    /// Of the nodes that answered the last time they were asked.
+    statuses: BTreeMap<u64, Status>,
+    lines_seen: u64,
+}
+
+struct Watcher {
+    stage: Arc<Stage>,
+    node: Node,
+    view: Arc<Mutex<View>>,
+    lines: mpsc::UnboundedSender<Line>,
+}
+
+const SHORTEST_GAP: Duration = Duration::from_millis(2);
+const LONGEST_GAP: Duration = Duration::from_millis(100);
+const PATIENCE: Duration = Duration::from_secs(5);
+
+impl Lookout {
+    /// Each audit line comes out of the channel once, in order.
+    pub fn start(stage: &Arc<Stage>) -> (Self, mpsc::UnboundedReceiver<Line>) {
+        let (view, hurry, mut tasks) = (Arc::<Mutex<View>>::default(), watch::Sender::new(()), JoinSet::new());
+        let (lines, heard) = mpsc::unbounded_channel();
+        for node in stage.operator.nodes() {
+            let watcher = Watcher { stage: stage.clone(), node: node.clone(), view: view.clone(), lines: lines.clone() };
+            tasks.spawn(watcher.run(hurry.subscribe()));
+        }
+        (Self { view, hurry, _tasks: tasks }, heard)
+    }
+
+    /// Says that something has happened, so the nodes should be asked now.
+    pub fn hurry(&self) {
+        self.hurry.send_replace(());
+    }
+
+    pub fn hurrier(&self) -> watch::Sender<()> {
+        self.hurry.clone()
+    }
+
+    /// The one node among these that says it leads and hears from a majority.
+    pub fn leader(&self, among: &[u64]) -> Option<u64> {
+        let statuses = self.statuses(among).into_iter().flatten();
+        let leaders = statuses.filter(|status| status.in_touch && status.leader == Some(status.node));
+        <[Status; 1]>::try_from(leaders.collect::<Vec<_>>()).ok().map(|[leader]| leader.node)
+    }
+
+    /// The leader's status, if all these nodes follow it and have `version`.
+    pub fn agreement(&self, nodes: &[u64], version: u64) -> Option<Status> {
+        let leader = self.leader(nodes)?;
+        let agrees = |status: &Status| status.in_touch && status.leader == Some(leader) && status.version >= version;
+        let statuses = self.statuses(nodes).into_iter().map(|status| status.filter(agrees));
+        statuses.collect::<Option<Vec<_>>>()?.into_iter().find(|status| status.node == leader)
+    }
+
+    fn statuses(&self, nodes: &[u64]) -> Vec<Option<Status>> {
+        let view = lock(&self.view);
+        nodes.iter().map(|id| view.statuses.get(id).cloned()).collect()
+    }
+}
+
+impl Watcher {
+    async fn run(self, mut hurry: watch::Receiver<()>) {
+        let mut gap = LONGEST_GAP;
+        loop {
+            let _ = timeout(PATIENCE, self.read_new_lines()).await;
+            match timeout(PATIENCE, self.node.status()).await {
+                Ok(Ok(status)) => lock(&self.view).statuses.insert(self.node.id(), status),
+                _ => lock(&self.view).statuses.remove(&self.node.id()),
+            };
+            gap = if timeout(gap, hurry.changed()).await.is_ok() { SHORTEST_GAP } else { LONGEST_GAP.min(2 * gap) };
+        }
+    }
+
+    async fn read_new_lines(&self) -> Result<(), Error> {
+        let from = lock(&self.view).lines_seen;
+        let bytes = whole_audit(&self.node, AuditQuery { from, unsigned: true }).await?;
+        let texts: Vec<_> = String::from_utf8_lossy(&bytes).lines().map(String::from).collect();
+        let mut view = lock(&self.view);
+        let before = view.lines_seen;
+        for line in texts.iter().map_while(|text| serde_json::from_str::<Line>(text).ok()) {
+            if line.seq == view.lines_seen {
+                view.lines_seen += 1;
+                let _ = self.lines.send(line);
+            }
+        }
+        if view.lines_seen > before {
+            let exchange = self.stage.recorder.begin(&self.stage.operator_name, self.node.id(), Request::Audit { from });
+            exchange.end(&Ok(()), |()| Reply::Lines { lines: texts });
+        }
+        Ok(())
+    }
+}
+
+pub async fn whole_audit(node: &Node, query: AuditQuery) -> Result<Vec<u8>, Error> {
+    let (mut download, mut bytes) = (node.audit(query).await?, Vec::new());
+    while let Some(piece) = download.next().await? {
+        bytes.extend_from_slice(&piece);
+    }
+    Ok(bytes)
+}
+
+fn lock(view: &Mutex<View>) -> MutexGuard<'_, View> {
+    view.lock().expect("nothing panics under this lock")
+}

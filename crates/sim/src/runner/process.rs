@@ -1,0 +1,98 @@
+//! Child processes: starting, freezing and killing them, and what they cost.
+
+use std::ffi::OsString;
+use std::fs::{self, File};
+use std::ops::AddAssign;
+use std::path::{Path, PathBuf};
+use std::process::{ExitStatus, Stdio};
+
+use anyhow::Context;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::process::{Child, ChildStdin, ChildStdout, Command};
+
+use crate::control::Role;
+
+/// A command line that ends up in [`crate::run_child`], with one more argument appended.
+#[derive(Clone, Debug)]
+pub struct Launcher {
+    pub program: PathBuf,
+    pub arguments: Vec<OsString>,
+}
+
+/// Killed when dropped.
+pub struct Process(Child);
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Usage {
+    pub cpu_s: f64,
+    pub peak_rss_mb: f64,
+    pub disk_written_mb: f64,
+}
+
+impl Launcher {
+    pub fn spawn(&self, role: &Role, log: &Path) -> anyhow::Result<Process> {
+        let log = File::options().append(true).create(true).open(log)?;
+        let mut command = Command::new(&self.program);
+        command.args(&self.arguments).arg(serde_json::to_string(role)?).kill_on_drop(true);
+        let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).spawn();
+        child.map(Process).with_context(|| format!("cannot start {}", self.program.display()))
+    }
+}
+
+impl Process {
+    pub fn take_pipes(&mut self) -> Option<(ChildStdin, ChildStdout)> {
+        self.0.stdin.take().zip(self.0.stdout.take())
+    }
+
+    pub fn set_frozen(&self, frozen: bool) {
+        if let Some(pid) = self.0.id().and_then(|pid| Pid::from_raw(pid as i32)) {
+            let _ = kill_process(pid, if frozen { Signal::STOP } else { Signal::CONT });
+        }
+    }
+
+    /// Freezes it first, so that it does nothing more while its usage is read. Returns once it is gone.
+    pub async fn kill(mut self) -> Usage {
+        self.set_frozen(true);
+        let usage = self.usage();
+        let _ = self.0.kill().await;
+        usage
+    }
+
+    pub fn exit_status(&mut self) -> Option<ExitStatus> {
+        self.0.try_wait().ok().flatten()
+    }
+
+    pub fn usage(&self) -> Usage {
+        Usage {
+            cpu_s: self.cpu_s(),
+            peak_rss_mb: self.figure("status", "VmHWM:") * 1024.0 / 1e6,
+            disk_written_mb: self.figure("io", "write_bytes:") / 1e6,
+        }
+    }
+
+    pub fn cpu_s(&self) -> f64 {
+        let stat = self.read("stat");
+        // User and system time are fields 14 and 15. The name, field 2, may hold spaces.
+        let after_name = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
+        let ticks: f64 = after_name.skip(11).take(2).filter_map(|ticks| ticks.parse::<f64>().ok()).sum();
+        ticks / rustix::param::clock_ticks_per_second() as f64
+    }
+
+    fn figure(&self, file: &str, key: &str) -> f64 {
+        let text = self.read(file);
+        let rest = text.lines().find_map(|line| line.strip_prefix(key));
+        rest.and_then(|rest| rest.split_whitespace().next()?.parse().ok()).unwrap_or(0.0)
+    }
+
+    fn read(&self, file: &str) -> String {
+        self.0.id().and_then(|pid| fs::read_to_string(format!("/proc/{pid}/{file}")).ok()).unwrap_or_default()
+    }
+}
+
+impl AddAssign for Usage {
+    fn add_assign(&mut self, other: Self) {
+        self.cpu_s += other.cpu_s;
+        self.peak_rss_mb = self.peak_rss_mb.max(other.peak_rss_mb);
+        self.disk_written_mb += other.disk_written_mb;
+    }
+}

@@ -1,0 +1,62 @@
+//! Readers: each read goes to the next replica, whether or not it is cut off.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use wardround_identity::{Digest, Kit, Name};
+use wardround_protocol::ModelQuery;
+use wardround_protocol::client::{Error, Node};
+
+use super::Stage;
+use crate::record::{Recorder, Reply, Request};
+use crate::world::seconds;
+
+/// A frozen replica costs a reader this long.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Records every answer as it came. Like any reader, it fetches only versions above the highest that it holds.
+pub async fn read(stage: Arc<Stage>, kit: Kit, first_node: usize, saw_a_save: watch::Sender<()>) {
+    let (name, recorder) = (kit.name(), &stage.recorder);
+    let mut replicas = Node::all(&kit);
+    replicas.truncate(stage.world.scenario.study.replicas as usize);
+    let mut held = 0;
+    for node in replicas.iter().cycle().skip(first_node) {
+        sleep(seconds(stage.world.scenario.readers.poll_s)).await;
+        let exchange = recorder.begin(&name, node.id(), Request::Version { number: None });
+        let Ok(newest) = timeout(PATIENCE, node.version(None)).await else { continue };
+        exchange.end(&newest, |version| Reply::Version { version: *version });
+        if let Some(newest) = newest.ok().flatten().filter(|newest| newest.number > held) {
+            saw_a_save.send_replace(());
+            if fetch(recorder, &name, node, newest.number, |_| {}).await.is_ok() {
+                held = newest.number;
+            }
+        }
+    }
+}
+
+/// Downloads a version from one node, and records the hash of what came.
+pub async fn fetch(
+    recorder: &Recorder,
+    party: &Name,
+    node: &Node,
+    version: u64,
+    mut take: impl FnMut(&[u8]),
+) -> Result<Digest, Error> {
+    let mut exchange = recorder.begin(party, node.id(), Request::Model { version, offset: 0 });
+    let silent = |_| Error::Unavailable("the node went silent".into());
+    let download = async {
+        let mut download = timeout(PATIENCE, node.model(ModelQuery { version, offset: 0 })).await.map_err(silent)??;
+        let mut hasher = blake3::Hasher::new();
+        while let Some(piece) = timeout(PATIENCE, download.next()).await.map_err(silent)?? {
+            exchange.exchange.down_bytes += piece.len() as u64;
+            hasher.update(&piece);
+            take(&piece);
+        }
+        Ok(Digest::from(hasher.finalize()))
+    };
+    let hash = download.await;
+    exchange.end(&hash, |hash| Reply::Model { hash: Some(*hash) });
+    hash
+}
