@@ -2,10 +2,12 @@
 //!
 //! Killing a process loses nothing that it wrote, since the kernel still holds it, so a missing fsync passes
 //! every ordinary crash test. All durable writes therefore go through a [`Disk`], whose device can be swapped
-//! for one that really forgets.
+//! for one that really forgets: see [`faulty`].
 //!
 //! The rules are those of POSIX: a file's bytes are durable after [`File::sync`], and its name after
 //! [`Disk::sync_dir`]. Every call blocks.
+
+pub mod faulty;
 
 mod device;
 mod error;

@@ -1,0 +1,137 @@
+//! A disk that loses power and fills up, for tests and the simulator.
+//!
+//! It writes real files with real fsyncs, but before each change it notes how to undo it, in a journal beside the
+//! folder (`<folder>.undo`). A sync drops the notes that it covers. A note is always complete before its change
+//! begins, so the journal is right wherever the process is killed, and another process can then play it back.
+
+mod bytes;
+mod names;
+
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use self::bytes::ByteJournal;
+use self::names::NameJournal;
+use crate::Disk;
+use crate::device::{Device, Plain};
+use crate::error::Explain;
+
+const FULL: &str = "full";
+
+/// Like [`Disk::open`]. What an earlier process left unsynced stays unsynced, as it would in the kernel's cache.
+pub fn open(path: impl AsRef<Path>) -> io::Result<Disk> {
+    let path = path.as_ref();
+    if !path.exists() {
+        forget(path)?;
+    }
+    Disk::open_on(path, Arc::new(Faulty::beside(path)?))
+}
+
+/// Undoes every write, resize, creation, rename and removal that no sync has covered. The folder's owner must be
+/// dead, or have dropped its handles.
+pub fn lose_power(path: impl AsRef<Path>) -> io::Result<()> {
+    let disk = Disk::open(path)?;
+    Faulty::beside(disk.path())?.undo(disk.path()).explain("undo the writes to", disk.path())?;
+    forget(disk.path())
+}
+
+/// While a disk is full, every write, growth, creation and sync fails with `StorageFull`. Any process may call
+/// this at any time. It lasts until it is unset, or until [`lose_power`] or [`forget`].
+pub fn set_full(path: impl AsRef<Path>, full: bool) -> io::Result<()> {
+    let marker = Faulty::beside(path.as_ref())?.full_marker;
+    if full { fs::write(&marker, []) } else { unless_missing(fs::remove_file(&marker)) }
+        .explain("set", &marker)
+}
+
+/// Takes the folder as durable just as it is. Call it after wiping the folder or putting an old copy back.
+pub fn forget(path: impl AsRef<Path>) -> io::Result<()> {
+    let journal = journal_of(path.as_ref())?;
+    unless_missing(fs::remove_dir_all(&journal)).explain("remove", &journal)
+}
+
+#[derive(Debug)]
+struct Faulty {
+    bytes: ByteJournal,
+    names: NameJournal,
+    full_marker: PathBuf,
+}
+
+impl Faulty {
+    fn beside(path: &Path) -> io::Result<Self> {
+        let journal = journal_of(path)?;
+        Ok(Self {
+            bytes: ByteJournal::open(journal.join("bytes")).explain("create", &journal)?,
+            names: NameJournal::open(journal.join("names")).explain("create", &journal)?,
+            full_marker: journal.join(FULL),
+        })
+    }
+
+    fn undo(&self, folder: &Path) -> io::Result<()> {
+        self.names.undo(folder)?;
+        for entry in fs::read_dir(folder)? {
+            let path = entry?.path();
+            if path.is_dir() { self.undo(&path)? } else { self.bytes.undo(&path)? }
+        }
+        Ok(())
+    }
+
+    fn check_space(&self) -> io::Result<()> {
+        if self.full_marker.exists() { Err(ErrorKind::StorageFull.into()) } else { Ok(()) }
+    }
+}
+
+impl Device for Faulty {
+    fn open_or_create(&self, path: &Path) -> io::Result<fs::File> {
+        if !path.exists() {
+            self.check_space()?;
+            // The file may reuse a removed one's inode, so it gets its name only once that one's notes are gone.
+            self.names.create(path, |file| self.bytes.forget(file))?;
+        }
+        Plain.open_or_create(path)
+    }
+
+    fn write_at(&self, file: &fs::File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.check_space()?;
+        self.bytes.change(file, offset..offset + bytes.len() as u64, || Plain.write_at(file, offset, bytes))
+    }
+
+    fn set_len(&self, file: &fs::File, len: u64) -> io::Result<()> {
+        if len > file.metadata()?.len() {
+            self.check_space()?;
+        }
+        self.bytes.change(file, len..u64::MAX, || Plain.set_len(file, len))
+    }
+
+    fn sync(&self, file: &fs::File) -> io::Result<()> {
+        self.check_space()?;
+        Plain.sync(file)?;
+        self.bytes.forget(file)
+    }
+
+    fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.names.change(&[from, to], || Plain.rename(from, to))
+    }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        self.names.change(&[path], || Plain.remove(path))
+    }
+
+    fn sync_dir(&self, folder: &Path) -> io::Result<()> {
+        self.check_space()?;
+        Plain.sync_dir(folder)?;
+        self.names.forget(folder)
+    }
+}
+
+fn journal_of(path: &Path) -> io::Result<PathBuf> {
+    Ok(std::path::absolute(path).explain("find", path)?.with_added_extension("undo"))
+}
+
+fn unless_missing(result: io::Result<()>) -> io::Result<()> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result,
+    }
+}
