@@ -1,0 +1,58 @@
+//! Trouble, which callers retry, and failure, which stops the node.
+
+use std::path::PathBuf;
+
+use tokio::sync::watch;
+
+use crate::MAX_COMMAND_BYTES;
+
+/// No verdict: the command may or may not take effect, now or later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unavailable {
+    #[error("this node hears no leader that has a majority; try again, here or on another node")]
+    NoLeader,
+    #[error("the leader changed or did not answer; try again")]
+    LeaderLost,
+    #[error("this node has stopped; try another")]
+    Stopped,
+    /// Unlike the others, trying again does not help.
+    #[error("the command cannot be encoded in {MAX_COMMAND_BYTES} bytes; split it up")]
+    TooLarge,
+}
+
+/// Why a replica stopped for good.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("the list of nodes is wrong: {0}")]
+    Config(String),
+    #[error("the replicated log cannot be stored: {0}")]
+    Storage(String),
+    #[error(
+        "the only voter's log was damaged and is set aside as {}; restore the folder from a backup, \
+         or remove that file to start from nothing",
+        .0.display()
+    )]
+    Damaged(PathBuf),
+    #[error("the state machine failed: {0}")]
+    Machine(String),
+    #[error("consensus failed: {0}; start this node again, and report it")]
+    Raft(String),
+}
+
+/// Keeps the first fatal error, since later ones are its echoes.
+#[derive(Clone, Default)]
+pub(crate) struct Failure(watch::Sender<Option<Error>>);
+
+impl Failure {
+    pub fn report(&self, error: Error) {
+        self.0.send_modify(|first| {
+            first.get_or_insert(error);
+        });
+    }
+
+    pub async fn wait(&self) -> Error {
+        let mut receiver = self.0.subscribe();
+        let error = receiver.wait_for(Option::is_some).await.ok().and_then(|error| error.clone());
+        error.expect("the sender is borrowed, so the wait ends only with an error")
+    }
+}

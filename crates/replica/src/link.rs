@@ -1,0 +1,127 @@
+//! Calls to peers: timeouts, the gossip of lives, and the tally of what replies promise.
+
+use std::io;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use futures::future::BoxFuture;
+use openraft::LogIdOptionExt;
+
+use crate::lives::Lives;
+use crate::tally::Tally;
+use crate::types::{lock, term_of};
+use crate::wire::{self, Reply, Request};
+use crate::{Config, NodeId};
+
+/// Carries a request to [`crate::Replica::handle`] on another node, and its reply back.
+///
+/// It must authenticate both ends. It may lose, delay or reorder requests, and needs no timeout or retry of its
+/// own. Calls to one peer must not queue behind each other, since a heartbeat may follow a whole snapshot. They
+/// are polled on the replica's own runtime, and may be dropped at any point.
+pub trait Network: Send + Sync + 'static {
+    fn call(&self, to: NodeId, body: Vec<u8>) -> impl Future<Output = io::Result<Vec<u8>>> + Send;
+}
+
+/// Timeouts grow with a request's size, at the pace of a poor link.
+const SLOWEST_BYTES_PER_S: f64 = 1e6;
+
+pub(crate) struct Link {
+    config: Config,
+    network: Box<dyn BoxedNetwork>,
+    known: Mutex<Known>,
+}
+
+/// Under one lock, so that no reply is counted between learning of a restart and acting on it.
+struct Known {
+    lives: Lives,
+    tally: Tally,
+}
+
+impl Link {
+    pub fn new(config: Config, network: impl Network) -> Self {
+        let known = Known { lives: Lives::at_start(&config), tally: Tally::new(&config, 0) };
+        Self { config, network: Box::new(network), known: Mutex::new(known) }
+    }
+
+    pub fn lives(&self) -> Lives {
+        lock(&self.known).lives.clone()
+    }
+
+    pub fn learn(&self, heard: &Lives) {
+        lock(&self.known).learn(self.config.id, heard);
+    }
+
+    /// Works on the tally of `term`, unless this node has already stood in a later one.
+    pub fn tally<T>(&self, term: u64, work: impl FnOnce(&mut Tally) -> T) -> Option<T> {
+        lock(&self.known).tally_of(&self.config, term).map(work)
+    }
+
+    /// Returns the reply, and the lives that the peer knew of as it replied.
+    pub async fn call(
+        &self,
+        to: NodeId,
+        request: &Request,
+        patience: Duration,
+    ) -> io::Result<(Lives, Reply)> {
+        let body = wire::pack(&self.lives(), request)?;
+        let patience = patience + Duration::from_secs_f64(body.len() as f64 / SLOWEST_BYTES_PER_S);
+        let bytes = tokio::time::timeout(patience, self.network.call(to, body)).await??;
+        let (lives, reply) = wire::unpack(&bytes)?;
+
+        let mut known = lock(&self.known);
+        known.learn(self.config.id, &lives);
+        if self.config.voters.contains(&to) && lives.of(to) < known.lives.of(to) {
+            return Err(io::Error::other("the reply is from the peer's earlier life"));
+        }
+        if let Some(term) = term_at_stake(request, &reply) {
+            let tally = known.tally_of(&self.config, term).filter(|tally| !tally.given_up);
+            count(tally.ok_or_else(|| io::Error::other("the term was given up"))?, to, &reply);
+        }
+        Ok((lives, reply))
+    }
+}
+
+impl Known {
+    fn learn(&mut self, me: NodeId, heard: &Lives) {
+        for voter in self.lives.learn(me, heard) {
+            self.tally.voter_restarted(voter);
+        }
+    }
+
+    fn tally_of(&mut self, config: &Config, term: u64) -> Option<&mut Tally> {
+        if term > self.tally.term {
+            self.tally = Tally::new(config, term);
+        }
+        (term == self.tally.term).then_some(&mut self.tally)
+    }
+}
+
+/// The term that the reply supports this node in, if it does.
+fn term_at_stake(request: &Request, reply: &Reply) -> Option<u64> {
+    match (request, reply) {
+        (Request::Vote(ask), Reply::Voted(answer)) if answer.vote_granted => Some(term_of(&ask.vote)),
+        (Request::Append { append, .. }, Reply::Appended(_) | Reply::Conflict(_)) => {
+            Some(term_of(&append.vote))
+        }
+        (Request::Snapshot { vote, .. }, Reply::Installed(theirs)) if vote == theirs => Some(term_of(vote)),
+        _ => None,
+    }
+}
+
+fn count(tally: &mut Tally, peer: NodeId, reply: &Reply) {
+    match reply {
+        Reply::Voted(_) => tally.count_vote(peer),
+        Reply::Appended(last) => tally.count_ack(peer, last.index(), Instant::now()),
+        _ => tally.count_ack(peer, None, Instant::now()),
+    }
+}
+
+trait BoxedNetwork: Send + Sync {
+    fn call(&self, to: NodeId, body: Vec<u8>) -> BoxFuture<'_, io::Result<Vec<u8>>>;
+}
+
+impl<N: Network> BoxedNetwork for N {
+    fn call(&self, to: NodeId, body: Vec<u8>) -> BoxFuture<'_, io::Result<Vec<u8>>> {
+        Box::pin(Network::call(self, to, body))
+    }
+}

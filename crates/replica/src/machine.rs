@@ -1,0 +1,49 @@
+//! The owner's state machine.
+
+use std::io;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::wire::{decode, encode};
+
+/// State in memory, rebuilt at each start from a snapshot and the log. One method runs at a time, and an error
+/// or a panic in any of them stops the node. Commands and outcomes are encoded with `postcard`.
+pub trait Machine: Send + Sync + 'static {
+    type Command: Serialize + DeserializeOwned + Clone + Send + Sync;
+    type Outcome: Serialize + DeserializeOwned + Clone + Send + Sync;
+
+    /// Must be deterministic, and may block. `index` rises strictly from one command to the next, with gaps,
+    /// and is the same on every node.
+    fn apply(&self, index: u64, command: Self::Command) -> io::Result<Self::Outcome>;
+
+    /// All that has been applied. May block.
+    fn snapshot(&self) -> io::Result<Vec<u8>>;
+
+    /// Replaces the state. It runs on the runtime that started the replica, and may take long: if it needs
+    /// peers, it should keep trying them rather than fail.
+    fn restore(&self, snapshot: &[u8]) -> impl Future<Output = io::Result<()>> + Send;
+}
+
+/// A [`Machine`] that deals in bytes, so that nothing but [`crate::Replica`] is generic.
+pub(crate) trait ByteMachine: Send + Sync {
+    fn apply(&self, index: u64, command: &[u8]) -> io::Result<Bytes>;
+    fn snapshot(&self) -> io::Result<Vec<u8>>;
+    fn restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>>;
+}
+
+impl<M: Machine> ByteMachine for M {
+    fn apply(&self, index: u64, command: &[u8]) -> io::Result<Bytes> {
+        Ok(encode(&Machine::apply(self, index, decode(command)?)?)?.into())
+    }
+
+    fn snapshot(&self) -> io::Result<Vec<u8>> {
+        Machine::snapshot(self)
+    }
+
+    fn restore<'a>(&'a self, snapshot: &'a [u8]) -> BoxFuture<'a, io::Result<()>> {
+        Box::pin(Machine::restore(self, snapshot))
+    }
+}

@@ -1,0 +1,95 @@
+//! Watches Raft, publishes the status, and calls elections.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{ChangeMembers, EmptyNode, RaftMetrics, ServerState};
+
+use crate::node::Node;
+use crate::store::Store;
+use crate::types::{Raft, Types, lock, term_of};
+use crate::{Error, Status};
+
+const TICK: Duration = Duration::from_millis(20);
+const TOUCH: Duration = Duration::from_secs(1);
+
+/// The latest time at which the leader of `term` is known to have heard both this node and a majority.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Contact {
+    pub term: u64,
+    pub at: Instant,
+}
+
+pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) -> Error {
+    let mut metrics = raft.metrics();
+    loop {
+        let stand = {
+            let metrics = metrics.borrow_watched();
+            if let Err(fatal) = &metrics.running_state {
+                return Error::Raft(fatal.to_string());
+            }
+            publish(node, &metrics);
+            should_stand(node, &metrics, store)
+        };
+        if stand && let Err(fatal) = raft.trigger().elect(true).await {
+            return Error::Raft(fatal.to_string());
+        }
+        if let Ok(Err(_)) = tokio::time::timeout(TICK, metrics.changed()).await {
+            return Error::Raft("it stopped unasked".to_owned());
+        }
+    }
+}
+
+/// Ends `recovering` at the first barrier, which shows that the machine holds all that was committed before.
+pub(crate) async fn finish_recovery(node: Arc<Node>) {
+    while node.barrier().await.is_err() {
+        tokio::time::sleep(TICK).await;
+    }
+    node.status.send_modify(|status| status.recovering = false);
+}
+
+/// Whenever this node comes to lead, adds the configured learners that the cluster lacks.
+pub(crate) async fn add_learners(node: Arc<Node>, raft: Raft) {
+    let is_missing = |id: &_| !raft.learner_ids().any(|learner| learner == *id);
+    while node.config.learners.iter().any(is_missing) {
+        if node.status.borrow().is_leader {
+            let learners = node.config.learners.iter().map(|&id| (id, EmptyNode {})).collect();
+            if let Err(error) = raft.change_membership(ChangeMembers::AddNodes(learners), true).await {
+                tracing::debug!(%error, "could not add learners yet");
+            }
+        }
+        tokio::time::sleep(10 * TICK).await;
+    }
+}
+
+fn publish(node: &Node, metrics: &RaftMetrics<Types>) {
+    let (now, term) = (Instant::now(), term_of(&metrics.vote));
+    let leads = metrics.state == ServerState::Leader;
+    let heard_at = if leads {
+        node.link.tally(term, |tally| tally.majority_heard_at(now)).flatten()
+    } else {
+        lock(&node.contact).filter(|contact| contact.term == term).map(|contact| contact.at)
+    };
+    let leader = metrics.current_leader;
+    let in_touch = leader.is_some() && heard_at.is_some_and(|at| now.saturating_duration_since(at) < TOUCH);
+    let is_leader = leads && metrics.last_applied.is_some_and(|applied| applied.leader_id.term == term);
+    node.status.send_if_modified(|status| {
+        let recovering = status.recovering;
+        let fresh = Status { leader, term, is_leader, in_touch, recovering, waiting_for: Vec::new() };
+        std::mem::replace(status, fresh) != *status
+    });
+}
+
+fn should_stand(node: &Node, metrics: &RaftMetrics<Types>, store: &Store) -> bool {
+    let now = Instant::now();
+    let mut timer = lock(&node.election_timer);
+    if metrics.state == ServerState::Leader {
+        timer.heard_leader(metrics.current_term, now);
+        return false;
+    }
+    if metrics.state == ServerState::Candidate {
+        timer.voted(metrics.current_term, store.slack(), now);
+    }
+    node.gate.may_stand(store) && timer.fire(now)
+}

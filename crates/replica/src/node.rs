@@ -1,0 +1,155 @@
+//! One life of a node: its parts, and the order in which they start and stop.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use openraft::SnapshotPolicy;
+use tokio::runtime::Handle;
+use tokio::sync::{Notify, mpsc, watch};
+use wardround_disk::Disk;
+
+use crate::applier::Applier;
+use crate::elections::{ElectionTimer, HEARTBEAT_MS, LEASE_MS};
+use crate::error::Failure;
+use crate::gate::Gate;
+use crate::link::Link;
+use crate::machine::ByteMachine;
+use crate::monitor::{self, Contact};
+use crate::proposals::{self, Proposal};
+use crate::store::Store;
+use crate::transport::Transport;
+use crate::types::Raft;
+use crate::{Config, Error, Network, Status, compaction};
+
+const WAITING_REPORT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// What a replica's tasks share. It holds neither the disk nor the machine, so both are let go at shutdown.
+pub(crate) struct Node {
+    pub config: Config,
+    pub link: Arc<Link>,
+    pub gate: Gate,
+    pub store: OnceLock<Store>,
+    /// Set only once the gate is passed. Until then, nothing is there to vote or to acknowledge.
+    pub raft: OnceLock<Raft>,
+    pub election_timer: Mutex<ElectionTimer>,
+    pub contact: Mutex<Option<Contact>>,
+    pub applied_index: watch::Sender<Option<u64>>,
+    pub status: watch::Sender<Status>,
+    pub compaction_requests: Notify,
+    pub failure: Failure,
+}
+
+/// What only the running node holds.
+pub(crate) struct Parts {
+    pub disk: Disk,
+    pub machine: Arc<dyn ByteMachine>,
+    pub owner: Handle,
+    pub queue: mpsc::Receiver<Proposal>,
+}
+
+impl Node {
+    pub fn new(config: Config, network: impl Network) -> Self {
+        Self {
+            link: Arc::new(Link::new(config.clone(), network)),
+            gate: Gate::new(config.clone()),
+            config,
+            store: OnceLock::new(),
+            raft: OnceLock::new(),
+            election_timer: Mutex::default(),
+            contact: Mutex::default(),
+            applied_index: watch::Sender::default(),
+            status: watch::Sender::new(Status::not_running()),
+            compaction_requests: Notify::new(),
+            failure: Failure::default(),
+        }
+    }
+
+    /// Runs until it fails or is dropped. Its tasks end with the runtime.
+    pub async fn run(self: &Arc<Self>, parts: Parts) -> Result<Infallible, Error> {
+        tokio::spawn(proposals::run(self.clone(), parts.queue));
+        self.config.check()?;
+        let (store, _writer) =
+            Store::open(parts.disk, self.config.voters.len(), self.failure.clone()).await?;
+        let store = self.store.get_or_init(|| store);
+        self.pass_gate(store).await?;
+        let raft = self.start_raft(store, parts.machine, parts.owner).await?;
+        let raft = self.raft.get_or_init(|| raft);
+
+        tokio::spawn(monitor::finish_recovery(self.clone()));
+        tokio::spawn(monitor::add_learners(self.clone(), raft.clone()));
+        tokio::select! {
+            error = monitor::run(self, raft, store) => Err(error),
+            Err(fatal) = compaction::run(raft.clone(), store.clone(), &self.compaction_requests) => {
+                Err(Error::Raft(fatal.to_string()))
+            }
+            never = self.gate.keep_watch(&self.link, store) => never,
+        }
+    }
+
+    async fn pass_gate(&self, store: &Store) -> Result<(), Error> {
+        let mut passed = std::pin::pin!(self.gate.pass(&self.link, store));
+        loop {
+            let result = tokio::time::timeout(WAITING_REPORT_INTERVAL, &mut passed).await;
+            let silent = self.gate.waiting_for();
+            self.status
+                .send_if_modified(|now| std::mem::replace(&mut now.waiting_for, silent) != now.waiting_for);
+            if let Ok(result) = result {
+                return result.map_err(|error| Error::Storage(error.to_string()));
+            }
+        }
+    }
+
+    async fn start_raft(
+        &self,
+        store: &Store,
+        machine: Arc<dyn ByteMachine>,
+        owner: Handle,
+    ) -> Result<Raft, Error> {
+        let applier = Applier {
+            machine,
+            store: store.clone(),
+            owner,
+            reached: Default::default(),
+            applied_index: self.applied_index.clone(),
+            failure: self.failure.clone(),
+        };
+        let transport = Transport { link: self.link.clone(), store: store.clone() };
+        let raft =
+            Raft::new(self.config.id, Arc::new(raft_config()), transport, store.clone(), applier).await;
+        let raft = raft.map_err(|fatal| Error::Raft(fatal.to_string()))?;
+
+        let voters =
+            raft.with_raft_state(|state| state.membership_state.effective().voter_ids().collect()).await;
+        let voters: BTreeSet<_> = voters.map_err(|fatal| Error::Raft(fatal.to_string()))?;
+        if !voters.is_empty() && voters != self.config.voter_set() {
+            return Err(Error::Config(format!(
+                "this cluster was formed with the voters {voters:?}; list those"
+            )));
+        }
+        Ok(raft)
+    }
+}
+
+fn raft_config() -> openraft::Config {
+    openraft::Config {
+        cluster_name: "wardround".to_owned(),
+        heartbeat_interval: HEARTBEAT_MS,
+        backoff: Some("50ms".to_owned()),
+        // `elections` decides when to stand. The longest timeout still sets the lease.
+        enable_elect: false,
+        enable_leader_restore: Some(false),
+        enable_pre_vote: Some(true),
+        election_timeout_min: LEASE_MS - 1,
+        election_timeout_max: LEASE_MS,
+        // The gate makes it safe for a follower's log to go backwards.
+        allow_log_reversion: Some(true),
+        // Proposers bound the backlog, and a slow machine must not hold heartbeats up.
+        enable_unbounded_state_machine_buffer: Some(true),
+        // `compaction` decides when to snapshot and to purge.
+        snapshot_policy: SnapshotPolicy::Never,
+        max_in_snapshot_log_to_keep: u64::MAX,
+        ..Default::default()
+    }
+}

@@ -1,0 +1,101 @@
+//! Proposals and barriers: gathered here, ordered by the leader, and answered once applied here.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::sync::{Semaphore, mpsc, oneshot};
+
+use crate::node::Node;
+use crate::types::Commands;
+use crate::wire::{Reply, Request};
+use crate::{NodeId, Unavailable};
+
+/// The largest command, encoded.
+pub const MAX_COMMAND_BYTES: usize = 16 << 20;
+/// The indexes that a machine sees derive from this, so it is part of the disk format.
+pub(crate) const MAX_COMMANDS_PER_ENTRY: usize = 64;
+/// Beyond this, proposers wait their turn.
+pub(crate) const MAX_QUEUED: usize = 1024;
+
+/// An entry takes no more commands once it is this large.
+const FULL_ENTRY_BYTES: usize = 1 << 20;
+/// Enough to fill a long link. While all are out, proposals gather, which is all the batching there is.
+const MAX_ENTRIES_IN_FLIGHT: usize = 8;
+/// Only for a call that hangs although the leader is in touch. A lost leader is noticed much sooner.
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) struct Proposal {
+    pub command: Bytes,
+    pub outcome: oneshot::Sender<Result<Bytes, Unavailable>>,
+}
+
+pub(crate) async fn run(node: Arc<Node>, mut queue: mpsc::Receiver<Proposal>) {
+    let slots = Arc::new(Semaphore::new(MAX_ENTRIES_IN_FLIGHT));
+    while let Ok(slot) = slots.clone().acquire_owned().await
+        && let Some(first) = queue.recv().await
+    {
+        let (node, proposals) = (node.clone(), gather(first, &mut queue));
+        tokio::spawn(async move {
+            node.commit(proposals).await;
+            drop(slot);
+        });
+    }
+}
+
+fn gather(first: Proposal, queue: &mut mpsc::Receiver<Proposal>) -> Vec<Proposal> {
+    let mut bytes = first.command.len();
+    let mut proposals = vec![first];
+    while proposals.len() < MAX_COMMANDS_PER_ENTRY
+        && bytes < FULL_ENTRY_BYTES
+        && let Ok(next) = queue.try_recv()
+    {
+        bytes += next.command.len();
+        proposals.push(next);
+    }
+    proposals
+}
+
+impl Node {
+    pub async fn barrier(&self) -> Result<(), Unavailable> {
+        self.order(Request::Barrier).await.map(drop)
+    }
+
+    async fn commit(&self, proposals: Vec<Proposal>) {
+        let (commands, waiters): (_, Vec<_>) = proposals.into_iter().map(|p| (p.command, p.outcome)).unzip();
+        let outcomes = match self.order(Request::Propose(Commands(commands))).await {
+            Ok(outcomes) => outcomes.into_iter().map(Ok).collect(),
+            Err(unavailable) => vec![Err(unavailable); waiters.len()],
+        };
+        for (waiter, outcome) in waiters.into_iter().zip(outcomes) {
+            // The proposer may have stopped waiting.
+            let _ = waiter.send(outcome);
+        }
+    }
+
+    /// Has the leader order the request, and waits until this node has applied that far, or loses the leader.
+    async fn order(&self, request: Request) -> Result<Vec<Bytes>, Unavailable> {
+        let mut status = self.status.subscribe();
+        let seen = status.borrow().clone();
+        let leader = seen.leader.filter(|_| seen.in_touch).ok_or(Unavailable::NoLeader)?;
+        let lost = status.wait_for(|status| !status.in_touch || status.term != seen.term);
+        tokio::select! {
+            biased;
+            outcomes = self.order_through(leader, request) => outcomes.ok_or(Unavailable::LeaderLost),
+            _ = lost => Err(Unavailable::LeaderLost),
+        }
+    }
+
+    async fn order_through(&self, leader: NodeId, request: Request) -> Option<Vec<Bytes>> {
+        let reply = if leader == self.config.id {
+            self.serve(request).await
+        } else {
+            self.link.call(leader, &request, FORWARD_TIMEOUT).await.map(|(_, reply)| reply)
+        };
+        let reply = reply.inspect_err(|error| tracing::debug!(leader, %error, "the leader gave no answer"));
+        // The outcomes come from the leader, because this node may skip the entry by way of a snapshot.
+        let Ok(Reply::Ordered { index, outcomes }) = reply else { return None };
+        self.applied_index.subscribe().wait_for(|applied| *applied >= Some(index)).await.ok()?;
+        Some(outcomes)
+    }
+}

@@ -1,0 +1,128 @@
+//! The owner's handle.
+
+use std::io;
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use tokio::runtime::{self, Handle};
+use tokio::sync::{mpsc, oneshot, watch};
+use wardround_disk::Disk;
+
+use crate::node::{Node, Parts};
+use crate::proposals::{MAX_QUEUED, Proposal};
+use crate::wire::{decode, encode};
+use crate::{Config, Error, MAX_COMMAND_BYTES, Machine, Network, NodeId, Status, Unavailable};
+
+/// One node's share of a replicated [`Machine`]. Clones are cheap, and the node stops when the last is dropped.
+pub struct Replica<M> {
+    node: Arc<Node>,
+    queue: mpsc::Sender<Proposal>,
+    /// The node's thread holds the only receiver, until it has let go of everything else.
+    stop: watch::Sender<bool>,
+    machine: PhantomData<fn() -> M>,
+}
+
+impl<M: Machine> Replica<M> {
+    /// Returns at once; whatever then goes wrong comes out of [`Self::failed`]. Call it inside a Tokio runtime,
+    /// with a machine that is still empty and a folder that nothing else uses.
+    ///
+    /// A new cluster forms by itself, once all its voters are up and have had [`Self::allow_voting`] called.
+    pub fn start(config: Config, disk: Disk, machine: Arc<M>, network: impl Network) -> Self {
+        let node = Arc::new(Node::new(config, network));
+        let (queue, proposals) = mpsc::channel(MAX_QUEUED);
+        let (stop, stopping) = watch::channel(false);
+        let parts = Parts { disk, machine, owner: Handle::current(), queue: proposals };
+        let running = node.clone();
+        let thread = std::thread::Builder::new().name("replica".to_owned());
+        if let Err(error) = thread.spawn(move || live(&running, parts, stopping)) {
+            node.failure.report(Error::Raft(format!("cannot start a thread: {error}")));
+        }
+        Self { node, queue, stop, machine: PhantomData }
+    }
+
+    /// Lets this node vote and stand, as far as the recovery gate does. Call it once the node holds whatever
+    /// it should keep beside the log. It follows a leader meanwhile.
+    pub fn allow_voting(&self) {
+        self.node.gate.allow_voting();
+    }
+
+    /// Commits a command from any node, and returns its outcome once this node too has applied it. Proposals
+    /// that overlap in time may be ordered either way.
+    pub async fn propose(&self, command: M::Command) -> Result<M::Outcome, Unavailable> {
+        let turn = self.queue.reserve().await.map_err(|_| Unavailable::Stopped)?;
+        let command = encode(&command).ok().filter(|bytes| bytes.len() <= MAX_COMMAND_BYTES);
+        let (outcome, applied) = oneshot::channel();
+        turn.send(Proposal { command: command.ok_or(Unavailable::TooLarge)?.into(), outcome });
+        let outcome = self.unless_stopped(applied).await?.map_err(|_| Unavailable::Stopped)??;
+        decode(&outcome).map_err(|error| {
+            self.node.failure.report(Error::Machine(format!("cannot decode an outcome: {error}")));
+            Unavailable::Stopped
+        })
+    }
+
+    /// Returns once this node's machine holds every command that was committed before the call.
+    pub async fn barrier(&self) -> Result<(), Unavailable> {
+        self.unless_stopped(self.node.barrier()).await?
+    }
+
+    /// Answers a peer's [`Network::call`]. `from` must be authenticated. A body can be as large as a snapshot.
+    pub async fn handle(&self, from: NodeId, body: &[u8]) -> io::Result<Vec<u8>> {
+        self.unless_stopped(self.node.handle(from, body)).await.map_err(io::Error::other)?
+    }
+
+    pub fn status(&self) -> watch::Receiver<Status> {
+        self.node.status.subscribe()
+    }
+
+    /// Asks this node to take a snapshot, and a second later to drop the entries that it covers. Calls within that
+    /// second count as one.
+    pub fn compact(&self) {
+        self.node.compaction_requests.notify_one();
+    }
+
+    /// Resolves if the node stops by itself, as on a full disk. Nothing committed is lost by that.
+    pub fn failed(&self) -> impl Future<Output = Error> + Send + use<M> {
+        let failure = self.node.failure.clone();
+        async move { failure.wait().await }
+    }
+
+    /// Stops the node, and returns once it has let go of the disk.
+    pub async fn shutdown(&self) {
+        self.stop.send_replace(true);
+        self.stop.closed().await;
+    }
+
+    async fn unless_stopped<T>(&self, work: impl Future<Output = T>) -> Result<T, Unavailable> {
+        tokio::select! {
+            biased;
+            () = self.stop.closed() => Err(Unavailable::Stopped),
+            done = work => Ok(done),
+        }
+    }
+}
+
+impl<M> Clone for Replica<M> {
+    fn clone(&self) -> Self {
+        Self {
+            node: self.node.clone(),
+            queue: self.queue.clone(),
+            stop: self.stop.clone(),
+            machine: PhantomData,
+        }
+    }
+}
+
+/// Raft gets a runtime of its own, so that the owner's work cannot starve its timers.
+fn live(node: &Arc<Node>, parts: Parts, mut stopping: watch::Receiver<bool>) {
+    match runtime::Builder::new_multi_thread().worker_threads(2).thread_name("raft").enable_all().build() {
+        Err(error) => node.failure.report(Error::Raft(format!("cannot start a runtime: {error}"))),
+        Ok(runtime) => runtime.block_on(async {
+            tokio::select! {
+                Err(error) = node.run(parts) => node.failure.report(error),
+                _ = node.failure.wait() => {}
+                _ = stopping.wait_for(|&stop| stop) => {}
+            }
+        }),
+    }
+    node.status.send_modify(|status| *status = Status { term: status.term, ..Status::not_running() });
+}

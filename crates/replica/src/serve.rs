@@ -1,0 +1,113 @@
+//! Answers peers' requests.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::time::{Duration, Instant};
+
+use openraft::ReadPolicy;
+use openraft::raft::{AppendEntriesRequest, AppendError, VoteRequest, VoteResponse};
+
+use crate::NodeId;
+use crate::monitor::Contact;
+use crate::node::Node;
+use crate::store::Store;
+use crate::types::{NOBODY, Raft, Snapshot, Types, Vote, lock, term_of};
+use crate::wire::{self, Reply, Request};
+
+impl Node {
+    pub async fn handle(&self, from: NodeId, body: &[u8]) -> io::Result<Vec<u8>> {
+        let (lives, request) = wire::unpack(body)?;
+        let is_client_request = matches!(request, Request::Propose(_) | Request::Barrier);
+        let is_probe = matches!(request, Request::Probe { .. });
+        if !is_client_request && !self.config.voters.contains(&from) {
+            return Err(io::Error::other(format!("node {from} is no voter; give all nodes the same list")));
+        }
+        self.link.learn(&lives);
+        let reply = self.serve(request).await?;
+        // Read after the work is done: either a probe's answer includes that work, or this reply tells of the
+        // prober's new life.
+        let lives = self.link.lives();
+        if !is_probe && !self.gate.has_announced(&lives) {
+            return Err(starting());
+        }
+        wire::pack(&lives, &reply)
+    }
+
+    pub async fn serve(&self, request: Request) -> io::Result<Reply> {
+        match request {
+            Request::Probe { voters } => self.serve_probe(voters).await,
+            Request::PreVote(ask) | Request::Vote(ask) if !self.gate.may_vote_for(ask.last_log_id) => {
+                let store = self.store()?;
+                let vote = store.vote().unwrap_or(Vote::new(0, NOBODY));
+                Ok(Reply::Voted(VoteResponse::new(vote, store.durable().last, false)))
+            }
+            Request::PreVote(ask) => {
+                self.raft()?.pre_vote(ask).await.map(Reply::Voted).map_err(io::Error::other)
+            }
+            Request::Vote(ask) => self.serve_vote(ask).await,
+            Request::Append { append, heard_ago } => self.serve_append(append, heard_ago).await,
+            Request::Snapshot { vote, meta, state } => {
+                let installed = self.raft()?.install_full_snapshot(vote, Snapshot { meta, snapshot: state });
+                Ok(Reply::Installed(installed.await.map_err(io::Error::other)?.vote))
+            }
+            Request::Propose(commands) => {
+                let written = self.raft()?.client_write(commands).await.map_err(io::Error::other)?;
+                Ok(Reply::Ordered { index: written.log_id.index, outcomes: written.data })
+            }
+            Request::Barrier => {
+                let read = self.raft()?.get_read_log_id(ReadPolicy::ReadIndex).await;
+                Ok(Reply::Ordered { index: read.map_err(io::Error::other)?.0.index(), outcomes: Vec::new() })
+            }
+        }
+    }
+
+    async fn serve_probe(&self, theirs: BTreeSet<NodeId>) -> io::Result<Reply> {
+        let ours = self.config.voter_set();
+        if theirs != ours {
+            let message = format!("its voters are {ours:?}, not {theirs:?}; give all nodes the same list");
+            return Err(io::Error::other(message));
+        }
+        self.gate.answer(self.store()?).await.map(Reply::Probed)
+    }
+
+    async fn serve_vote(&self, ask: VoteRequest<Types>) -> io::Result<Reply> {
+        let response = self.raft()?.vote(ask).await.map_err(io::Error::other)?;
+        if response.vote_granted {
+            let slack = self.store()?.slack();
+            lock(&self.election_timer).voted(term_of(&response.vote), slack, Instant::now());
+        }
+        Ok(Reply::Voted(response))
+    }
+
+    async fn serve_append(
+        &self,
+        append: AppendEntriesRequest<Types>,
+        heard_ago: Option<Duration>,
+    ) -> io::Result<Reply> {
+        let (raft, term, now) = (self.raft()?, term_of(&append.vote), Instant::now());
+        // Noted on arrival, since the reply may wait long for the disk or for a restore.
+        if self.store()?.vote().is_none_or(|vote| term >= term_of(&vote)) {
+            lock(&self.election_timer).heard_leader(term, now);
+            let heard = heard_ago.and_then(|ago| now.checked_sub(ago)).map(|at| Contact { term, at });
+            let mut contact = lock(&self.contact);
+            *contact = heard.max(*contact);
+        }
+        Ok(match raft.append_entries(append).await.map_err(io::Error::other)? {
+            Ok(last) => Reply::Appended(last),
+            Err(AppendError::Conflict { log_id, .. }) => Reply::Conflict(log_id),
+            Err(AppendError::HigherVote(vote)) => Reply::HigherVote(vote),
+        })
+    }
+
+    fn raft(&self) -> io::Result<&Raft> {
+        self.raft.get().ok_or_else(starting)
+    }
+
+    fn store(&self) -> io::Result<&Store> {
+        self.store.get().ok_or_else(starting)
+    }
+}
+
+fn starting() -> io::Error {
+    io::Error::new(io::ErrorKind::NotConnected, "the replica is still starting")
+}

@@ -1,0 +1,32 @@
+//! What a replica knows of its own standing.
+
+use serde::Serialize;
+
+use crate::NodeId;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Status {
+    /// The leader of `term`, as far as this node knows. It may be dead: see `in_touch`.
+    pub leader: Option<NodeId>,
+    /// A term has one leader at most.
+    pub term: u64,
+    /// This node leads, and has applied all that earlier leaders committed.
+    pub is_leader: bool,
+    /// Within the last second, the leader heard both this node and a majority. Without that, proposals fail at
+    /// once.
+    pub in_touch: bool,
+    /// The machine may still lack what was committed before this node started, so serve no clients yet.
+    pub recovering: bool,
+    /// The voters whose silence keeps this node from starting.
+    pub waiting_for: Vec<NodeId>,
+}
+
+impl Status {
+    pub fn is_serving(&self) -> bool {
+        self.in_touch && !self.recovering
+    }
+
+    pub(crate) fn not_running() -> Self {
+        Self { recovering: true, ..Self::default() }
+    }
+}

@@ -1,0 +1,197 @@
+//! The store's file: a `redb` database whose every record carries a checksum.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind};
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
+
+use openraft::LogIdOptionExt;
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use wardround_disk::{Disk, File};
+
+use super::backend::Backend;
+use super::image::{Changes, Head, Image};
+use crate::Error;
+use crate::types::{Entry, Snapshot};
+use crate::wire::{decode, encode};
+
+pub(super) const CURRENT: &str = "log.redb";
+pub(super) const DAMAGED: &str = "log.redb.damaged";
+const FRESH: &str = "log.redb.fresh";
+
+const FORMAT: u8 = 1;
+const ENTRIES: TableDefinition<u64, &[u8]> = TableDefinition::new("entries");
+const HEAD: TableDefinition<(), &[u8]> = TableDefinition::new("head");
+const SNAPSHOT: TableDefinition<(), &[u8]> = TableDefinition::new("snapshot");
+/// Reads are served from the image, so the cache need only hold the tree's branches.
+const CACHE_BYTES: usize = 8 << 20;
+
+pub(super) struct LogFile {
+    /// `None` only while it is being replaced.
+    database: Option<Database>,
+    disk: Disk,
+}
+
+pub(super) enum Fault {
+    /// The file's bytes are wrong. Memory or peers can replace them.
+    Damage(String),
+    /// Such as a full disk. Only an operator can help.
+    Fatal(String),
+}
+
+impl LogFile {
+    pub fn open(disk: Disk) -> Result<(Self, Image), Fault> {
+        let mut this = Self { database: None, disk };
+        match this.disk.open_file(CURRENT) {
+            Err(error) if error.kind() == ErrorKind::NotFound => this.create(&Changes::default())?,
+            file => match guarded(|| this.load(file?)) {
+                Ok(image) => return Ok((this, image)),
+                Err(Fault::Damage(reason)) => {
+                    tracing::error!(reason, "the log's file is damaged; setting it aside, to start empty");
+                    this.replace(&Changes::default())?;
+                }
+                Err(fatal) => return Err(fatal),
+            },
+        }
+        Ok((this, Image::default()))
+    }
+
+    /// The last damaged file, if it is still there.
+    pub fn set_aside(&self) -> Option<PathBuf> {
+        Some(self.disk.path().join(DAMAGED)).filter(|path| path.exists())
+    }
+
+    pub fn commit(&self, changes: &Changes) -> Result<(), Fault> {
+        let database = self.database.as_ref().expect("a failed replacement closes the store");
+        guarded(|| commit(database, changes))
+    }
+
+    /// Sets the file aside, and starts another that holds `contents`.
+    pub fn replace(&mut self, contents: &Changes) -> Result<(), Fault> {
+        self.close();
+        self.disk.rename(CURRENT, DAMAGED)?;
+        self.create(contents)
+    }
+
+    /// Builds under another name, so that a crash cannot leave a half-made file that looks damaged.
+    fn create(&mut self, contents: &Changes) -> Result<(), Fault> {
+        self.database = Some(open_database(self.disk.create(FRESH)?)?);
+        self.commit(contents)?;
+        self.disk.rename(FRESH, CURRENT)?;
+        Ok(self.disk.sync_dir()?)
+    }
+
+    fn load(&mut self, file: File) -> Result<Image, Fault> {
+        // After a mere crash, what is read here may be in the kernel's cache alone, yet it is taken as durable.
+        file.sync()?;
+        self.disk.sync_dir()?;
+        let reading = self.database.insert(open_database(file)?).begin_read()?;
+        let head = reading.open_table(HEAD)?.get_owned(())?.ok_or_else(|| damage("the vote is missing"))?;
+        let head: Head = unseal(head.value())?;
+        let snapshot = reading.open_table(SNAPSHOT)?.get_owned(())?.map(|record| unseal(record.value()));
+        let snapshot = snapshot.transpose()?.map(|(meta, snapshot)| Snapshot { meta, snapshot });
+        let mut entries = BTreeMap::new();
+        for (index, record) in (head.purged.next_index()..).zip(reading.open_table(ENTRIES)?.iter()?) {
+            let entry: Entry = unseal(record?.1.value())?;
+            if entry.log_id.index != index {
+                return Err(damage("an entry is missing"));
+            }
+            entries.insert(index, entry);
+        }
+        Ok(Image::loaded(head, entries, snapshot))
+    }
+
+    /// Closing writes to the file, so on a damaged one it too may panic.
+    fn close(&mut self) {
+        let database = self.database.take();
+        drop(catch_unwind(AssertUnwindSafe(|| drop(database))));
+    }
+}
+
+impl Drop for LogFile {
+    fn drop(&mut self) {
+        self.close();
+    }
+}
+
+fn open_database(file: File) -> Result<Database, Fault> {
+    let mut builder = Database::builder();
+    Ok(builder
+        .set_cache_size(CACHE_BYTES)
+        .set_check_integrity_on_open(true)
+        .create_with_backend(Backend(file))?)
+}
+
+fn commit(database: &Database, changes: &Changes) -> Result<(), Fault> {
+    let writing = database.begin_write()?;
+    {
+        writing.open_table(HEAD)?.insert((), seal(&changes.head)?.as_slice())?;
+        let mut entries = writing.open_table(ENTRIES)?;
+        entries.retain_in(..changes.head.purged.next_index(), |_, _| false)?;
+        if let Some(from) = changes.from {
+            entries.retain_in(from.., |_, _| false)?;
+        }
+        for entry in &changes.entries {
+            entries.insert(entry.log_id.index, seal(entry)?.as_slice())?;
+        }
+        let mut snapshots = writing.open_table(SNAPSHOT)?;
+        if let Some(Snapshot { meta, snapshot }) = &changes.snapshot {
+            snapshots.insert((), seal(&(meta, snapshot))?.as_slice())?;
+        }
+    }
+    Ok(writing.commit()?)
+}
+
+/// A record is its format, its value, and a hash of both.
+fn seal(value: &impl Serialize) -> io::Result<Vec<u8>> {
+    let mut record = encode(&(FORMAT, value))?;
+    let checksum = blake3::hash(&record);
+    record.extend_from_slice(checksum.as_bytes());
+    Ok(record)
+}
+
+fn unseal<T: DeserializeOwned>(record: &[u8]) -> Result<T, Fault> {
+    let checked = record.split_last_chunk().filter(|(body, checksum)| blake3::hash(body) == **checksum);
+    match checked.and_then(|(body, _)| body.split_first()) {
+        Some((&FORMAT, value)) => Ok(decode(value)?),
+        Some((other, _)) => {
+            Err(Fault::Fatal(format!("it has format {other}; run the version that wrote it")))
+        }
+        None => Err(damage("a checksum is wrong")),
+    }
+}
+
+/// `redb` may panic on bytes that it did not write.
+fn guarded<T>(work: impl FnOnce() -> Result<T, Fault>) -> Result<T, Fault> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| Err(damage("the database panicked")))
+}
+
+fn damage(reason: &str) -> Fault {
+    Fault::Damage(reason.to_owned())
+}
+
+impl<E: Into<redb::Error>> From<E> for Fault {
+    fn from(error: E) -> Self {
+        match error.into() {
+            redb::Error::Io(error) => match error.kind() {
+                ErrorKind::UnexpectedEof | ErrorKind::InvalidData | ErrorKind::InvalidInput => {
+                    Self::Damage(error.to_string())
+                }
+                _ => Self::Fatal(error.to_string()),
+            },
+            error @ (redb::Error::PreviousIo | redb::Error::ValueTooLarge(_)) => {
+                Self::Fatal(error.to_string())
+            }
+            error => Self::Damage(error.to_string()),
+        }
+    }
+}
+
+impl From<Fault> for Error {
+    fn from(fault: Fault) -> Self {
+        let (Fault::Damage(reason) | Fault::Fatal(reason)) = fault;
+        Self::Storage(reason)
+    }
+}

@@ -1,0 +1,126 @@
+//! The store's contents in memory, and which of them the disk has yet to see.
+
+use std::collections::BTreeMap;
+use std::ops::RangeBounds;
+
+use serde::{Deserialize, Serialize};
+
+use super::Position;
+use crate::types::{Entry, LogId, Snapshot, Vote, term_of, weight_bytes};
+
+#[derive(Default)]
+pub(super) struct Image {
+    pub head: Head,
+    entries: BTreeMap<u64, Entry>,
+    snapshot: Option<Snapshot>,
+    written_head: Head,
+    /// Entries from this index on were added or removed.
+    changed_from: Option<u64>,
+    snapshot_changed: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Head {
+    pub vote: Option<Vote>,
+    pub purged: Option<LogId>,
+}
+
+/// What brings the disk up to the image.
+#[derive(Default)]
+pub(super) struct Changes {
+    pub head: Head,
+    /// `entries` replace all stored entries from this index on.
+    pub from: Option<u64>,
+    pub entries: Vec<Entry>,
+    pub snapshot: Option<Snapshot>,
+    pub position: Position,
+}
+
+impl Image {
+    pub fn loaded(head: Head, entries: BTreeMap<u64, Entry>, snapshot: Option<Snapshot>) -> Self {
+        Self { head, entries, snapshot, written_head: head, changed_from: None, snapshot_changed: false }
+    }
+
+    pub fn last_log_id(&self) -> Option<LogId> {
+        self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.head.purged)
+    }
+
+    /// A snapshot can be ahead of the log, between its arrival and the purge.
+    pub fn position(&self) -> Position {
+        Position {
+            term: self.head.vote.as_ref().map_or(0, term_of),
+            last: self.last_log_id().max(self.covered()),
+        }
+    }
+
+    pub fn entries(&self, range: impl RangeBounds<u64>) -> impl Iterator<Item = &Entry> {
+        // `BTreeMap::range` panics on an end before the start, so it gets only the start.
+        let from_start = self.entries.range((range.start_bound().cloned(), std::ops::Bound::Unbounded));
+        from_start.take_while(move |(index, _)| range.contains(index)).map(|(_, entry)| entry)
+    }
+
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        self.snapshot.clone()
+    }
+
+    /// The size of the entries that no snapshot covers.
+    pub fn log_bytes(&self) -> usize {
+        self.entries(self.covered().map_or(0, |covered| covered.index + 1)..).map(weight_bytes).sum()
+    }
+
+    pub fn append(&mut self, entries: impl IntoIterator<Item = Entry>) {
+        for entry in entries {
+            self.change_from(entry.log_id.index);
+            self.entries.insert(entry.log_id.index, entry);
+        }
+    }
+
+    pub fn truncate_from(&mut self, index: u64) {
+        self.change_from(index);
+        self.entries.split_off(&index);
+    }
+
+    pub fn purge(&mut self, last: LogId) {
+        self.head.purged = Some(last);
+        self.entries = self.entries.split_off(&(last.index + 1));
+    }
+
+    /// A snapshot that was slow to build must not replace a later one from the leader.
+    pub fn keep_snapshot(&mut self, snapshot: Snapshot) {
+        if self.snapshot.is_none() || snapshot.meta.last_log_id > self.covered() {
+            self.snapshot = Some(snapshot);
+            self.snapshot_changed = true;
+        }
+    }
+
+    pub fn take_changes(&mut self) -> Option<Changes> {
+        let changed = self.head != self.written_head || self.changed_from.is_some() || self.snapshot_changed;
+        changed.then(|| self.take())
+    }
+
+    pub fn take_all(&mut self) -> Changes {
+        self.change_from(0);
+        self.snapshot_changed = true;
+        self.take()
+    }
+
+    fn take(&mut self) -> Changes {
+        self.written_head = self.head;
+        let from = self.changed_from.take();
+        Changes {
+            head: self.head,
+            from,
+            entries: from.map_or_else(Vec::new, |from| self.entries(from..).cloned().collect()),
+            snapshot: std::mem::take(&mut self.snapshot_changed).then(|| self.snapshot()).flatten(),
+            position: self.position(),
+        }
+    }
+
+    fn change_from(&mut self, index: u64) {
+        self.changed_from = Some(self.changed_from.map_or(index, |from| from.min(index)));
+    }
+
+    fn covered(&self) -> Option<LogId> {
+        self.snapshot.as_ref()?.meta.last_log_id
+    }
+}

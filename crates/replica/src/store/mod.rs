@@ -1,0 +1,194 @@
+//! The log, the vote and the snapshot: in memory for reading, and on disk for the next life.
+//!
+//! Changes go to the `image` at once. One writer thread makes whatever has gathered durable, in one transaction,
+//! so a burst shares an fsync and the disk always holds a state that the image once had. The disk is read only at
+//! the start, when all of it is checked, so bytes that rot later can never be served.
+
+mod backend;
+mod file;
+mod image;
+mod log;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::task::spawn_blocking;
+use wardround_disk::Disk;
+
+use self::file::{Fault, LogFile};
+use self::image::Image;
+use crate::Error;
+use crate::error::Failure;
+use crate::types::{Entry, LogId, Snapshot, Vote, lock};
+
+/// An election takes about this many writes in a row, across the candidate and a voter.
+const WRITES_PER_ELECTION: u32 = 4;
+const MAX_SLACK: Duration = Duration::from_secs(5);
+
+#[derive(Clone)]
+pub(crate) struct Store(Arc<Shared>);
+
+/// The writer thread runs until this is dropped.
+pub(crate) struct Writer(Store);
+
+/// How far a node has come.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub term: u64,
+    pub last: Option<LogId>,
+}
+
+struct Shared {
+    state: Mutex<State>,
+    work: Condvar,
+    was_lost: bool,
+}
+
+#[derive(Default)]
+struct State {
+    image: Image,
+    durable: Position,
+    waiters: Vec<Waiter>,
+    write_time: Duration,
+    closed: bool,
+}
+
+type Waiter = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+impl Store {
+    /// A damaged file is set aside, and the store starts empty, unless there is no other voter to refill it.
+    pub async fn open(disk: Disk, voters: usize, failure: Failure) -> Result<(Self, Writer), Error> {
+        let opened = spawn_blocking(move || LogFile::open(disk)).await;
+        let (file, image) = opened.map_err(|panic| Error::Storage(panic.to_string()))??;
+        let set_aside = file.set_aside().filter(|_| image.position().last.is_none());
+        if let (Some(path), 1) = (&set_aside, voters) {
+            return Err(Error::Damaged(path.clone()));
+        }
+        let state = Mutex::new(State { durable: image.position(), image, ..State::default() });
+        let store = Self(Arc::new(Shared { state, work: Condvar::new(), was_lost: set_aside.is_some() }));
+        let writing = store.clone();
+        spawn_blocking(move || writing.write_until_closed(file, &failure));
+        Ok((store.clone(), Writer(store)))
+    }
+
+    /// Whether the store began empty because its file was damaged.
+    pub fn was_lost(&self) -> bool {
+        self.0.was_lost
+    }
+
+    pub fn durable(&self) -> Position {
+        self.state().durable
+    }
+
+    /// What to add to a timeout, for a disk as slow as this one has lately been.
+    pub fn slack(&self) -> Duration {
+        (self.state().write_time * WRITES_PER_ELECTION).min(MAX_SLACK)
+    }
+
+    pub fn vote(&self) -> Option<Vote> {
+        self.state().image.head.vote
+    }
+
+    pub fn purged(&self) -> Option<LogId> {
+        self.state().image.head.purged
+    }
+
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        self.state().image.snapshot()
+    }
+
+    pub fn log_bytes(&self) -> usize {
+        self.state().image.log_bytes()
+    }
+
+    pub fn set_vote(&self, vote: Vote) {
+        self.state().image.head.vote = Some(vote);
+    }
+
+    pub fn append(&self, entries: impl IntoIterator<Item = Entry>) {
+        self.state().image.append(entries);
+    }
+
+    pub fn keep_snapshot(&self, snapshot: Snapshot) {
+        self.state().image.keep_snapshot(snapshot);
+    }
+
+    /// Makes every change so far durable.
+    pub async fn flush(&self) -> io::Result<()> {
+        let (done, flushed) = oneshot::channel();
+        self.flush_then(|result| drop(done.send(result)));
+        flushed.await.map_err(|_| closed())?
+    }
+
+    fn flush_then(&self, waiter: impl FnOnce(io::Result<()>) + Send + 'static) {
+        let mut state = self.state();
+        if state.closed {
+            drop(state);
+            return waiter(Err(closed()));
+        }
+        state.waiters.push(Box::new(waiter));
+        self.0.work.notify_one();
+    }
+
+    fn write_until_closed(&self, mut file: LogFile, failure: &Failure) {
+        while let Some(waiters) = self.next_waiters() {
+            let result = self.write(&mut file);
+            if let Err(error) = &result {
+                failure.report(error.clone());
+                self.close();
+            }
+            waiters.into_iter().for_each(|waiter| waiter(result.clone().map_err(io::Error::other)));
+        }
+    }
+
+    fn next_waiters(&self) -> Option<Vec<Waiter>> {
+        let mut state =
+            self.0.work.wait_while(self.state(), |state| state.waiters.is_empty() && !state.closed).ok()?;
+        (!state.closed).then(|| std::mem::take(&mut state.waiters))
+    }
+
+    fn write(&self, file: &mut LogFile) -> Result<(), Error> {
+        let Some(mut changes) = self.state().image.take_changes() else { return Ok(()) };
+        let started = Instant::now();
+        match file.commit(&changes) {
+            Err(Fault::Damage(reason)) => {
+                tracing::error!(reason, "the log's file is damaged; writing it afresh from memory");
+                changes = self.state().image.take_all();
+                file.replace(&changes)?;
+            }
+            result => result?,
+        }
+        let mut state = self.state();
+        state.durable = changes.position;
+        state.write_time = started.elapsed();
+        Ok(())
+    }
+
+    fn close(&self) {
+        let mut state = self.state();
+        state.closed = true;
+        let unanswered = std::mem::take(&mut state.waiters);
+        drop(state);
+        self.0.work.notify_one();
+        drop(unanswered);
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        lock(&self.0.state)
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.0.close();
+    }
+}
+
+fn closed() -> io::Error {
+    io::Error::other("the log is closed")
+}

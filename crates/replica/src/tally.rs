@@ -1,0 +1,83 @@
+//! What this node is counting on, as a candidate or a leader.
+//!
+//! `openraft` counts votes and acknowledgements and cannot be told to forget one. So they are counted here as
+//! well, on their way in. If one that still matters came from a voter that has since started again, the term is
+//! given up: no more replies are let through, and the leader steps down.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use crate::{Config, NodeId};
+
+pub(crate) struct Tally {
+    pub term: u64,
+    pub given_up: bool,
+    other_voters: Vec<NodeId>,
+    leading_since: Option<Instant>,
+    committed: Option<u64>,
+    support: BTreeMap<NodeId, Support>,
+}
+
+/// A vote, and any acknowledgements after it.
+#[derive(Default)]
+struct Support {
+    index: Option<u64>,
+    heard_at: Option<Instant>,
+}
+
+impl Tally {
+    pub fn new(config: &Config, term: u64) -> Self {
+        Self {
+            term,
+            given_up: false,
+            other_voters: config.other_voters().collect(),
+            leading_since: None,
+            committed: None,
+            support: BTreeMap::new(),
+        }
+    }
+
+    pub fn count_vote(&mut self, voter: NodeId) {
+        self.support.entry(voter).or_default();
+    }
+
+    /// `index` is `None` for a reply that accepts the leader but holds no entry.
+    pub fn count_ack(&mut self, peer: NodeId, index: Option<u64>, now: Instant) {
+        let support = self.support.entry(peer).or_default();
+        support.index = support.index.max(index);
+        support.heard_at = Some(now);
+    }
+
+    /// Notes that the term is won, and how far it has committed.
+    pub fn lead(&mut self, committed: Option<u64>, now: Instant) {
+        self.leading_since.get_or_insert(now);
+        self.committed = self.committed.max(committed);
+    }
+
+    /// A majority that was complete before any of it knew of the restart is safe, because the voter's probe
+    /// meets it. One that is still forming must not include the earlier life.
+    pub fn voter_restarted(&mut self, voter: NodeId) {
+        if let Some(support) = self.support.remove(&voter) {
+            self.given_up |= self.leading_since.is_none() || support.index > self.committed;
+        }
+    }
+
+    /// Gives the term up if no majority has answered for too long. A leader that can send but not hear would
+    /// otherwise keep its followers from electing another for ever.
+    pub fn check_quorum(&mut self, patience: Duration, now: Instant) {
+        let since = self.majority_heard_at(now).or(self.leading_since);
+        self.given_up |= since.is_some_and(|since| now.saturating_duration_since(since) > patience);
+    }
+
+    pub fn heard_at(&self, peer: NodeId) -> Option<Instant> {
+        self.support.get(&peer)?.heard_at
+    }
+
+    /// The latest time since which a majority, with this node in it, has accepted it as leader.
+    pub fn majority_heard_at(&self, now: Instant) -> Option<Instant> {
+        let mut times: Vec<_> = self.other_voters.iter().map(|&voter| self.heard_at(voter)).collect();
+        times.push(Some(now));
+        times.sort();
+        times[(times.len() - 1) / 2].filter(|_| !self.given_up)
+    }
+}

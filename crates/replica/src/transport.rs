@@ -1,0 +1,132 @@
+//! `openraft`'s view of a peer.
+
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, SnapshotResponse, VoteRequest, VoteResponse,
+};
+use openraft::{EmptyNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
+
+use crate::NodeId;
+use crate::link::Link;
+use crate::store::Store;
+use crate::types::{NOBODY, Snapshot, Types, Vote, term_of};
+use crate::wire::{Reply, Request, mismatched};
+
+/// Longer than a follower waits before it stands, so that a leader never gives up first on a mere stall.
+const QUORUM_PATIENCE: Duration = Duration::from_millis(1500);
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
+/// For requests that wait on the peer's disk.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A restore that takes longer carries on, and the next attempt finds it done.
+const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone)]
+pub(crate) struct Transport {
+    pub link: Arc<Link>,
+    pub store: Store,
+}
+
+pub(crate) struct Peer {
+    id: NodeId,
+    transport: Transport,
+}
+
+impl RaftNetworkFactory<Types> for Transport {
+    type Network = Peer;
+
+    async fn new_client(&mut self, id: NodeId, _: &EmptyNode) -> Peer {
+        Peer { id, transport: self.clone() }
+    }
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(
+        &mut self,
+        append: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let Some(heard_ago) = self.standing(&append) else {
+            // The one way to make `openraft` step down.
+            return Ok(Err(AppendError::HigherVote(Vote::new(term_of(&append.vote) + 1, NOBODY))));
+        };
+        let timeout = if append.entries.is_empty() { HEARTBEAT_TIMEOUT } else { WRITE_TIMEOUT };
+        match self.call(Request::Append { append, heard_ago }, timeout).await? {
+            Reply::Appended(last) => Ok(Ok(last)),
+            Reply::Conflict(log_id) => Ok(Err(AppendError::Conflict { log_id, hint: None })),
+            Reply::HigherVote(vote) => Ok(Err(AppendError::HigherVote(vote))),
+            _ => Err(unreachable(mismatched()).into()),
+        }
+    }
+
+    async fn vote(
+        &mut self,
+        ask: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.canvass(Request::Vote(ask)).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        ask: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        self.canvass(Request::PreVote(ask)).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let request = Request::Snapshot { vote, meta: snapshot.meta, state: snapshot.snapshot };
+        tokio::select! {
+            closed = cancel => Err(closed.into()),
+            reply = self.call(request, SNAPSHOT_TIMEOUT) => match reply? {
+                Reply::Installed(vote) => Ok(SnapshotResponse::new(vote)),
+                _ => Err(unreachable(mismatched()).into()),
+            },
+        }
+    }
+}
+
+impl Peer {
+    /// `None` if the term is given up. Otherwise, how long ago both this peer and a majority were heard, if ever.
+    fn standing(&self, append: &AppendEntriesRequest<Types>) -> Option<Option<Duration>> {
+        let now = Instant::now();
+        let patience = QUORUM_PATIENCE + self.transport.store.slack();
+        self.transport.link.tally(term_of(&append.vote), |tally| {
+            tally.lead(append.leader_commit.index(), now);
+            tally.check_quorum(patience, now);
+            let heard_at = tally.majority_heard_at(now).min(tally.heard_at(self.id));
+            (!tally.given_up).then(|| heard_at.map(|at| now.saturating_duration_since(at)))
+        })?
+    }
+
+    async fn canvass(&self, request: Request) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        match self.call(request, WRITE_TIMEOUT).await? {
+            Reply::Voted(response) => Ok(response),
+            _ => Err(unreachable(mismatched()).into()),
+        }
+    }
+
+    async fn call(&self, request: Request, timeout: Duration) -> Result<Reply, Unreachable<Types>> {
+        let Transport { link, store } = &self.transport;
+        let (_, reply) = link.call(self.id, &request, timeout + store.slack()).await.map_err(unreachable)?;
+        Ok(reply)
+    }
+}
+
+fn unreachable(error: io::Error) -> Unreachable<Types> {
+    Unreachable::new(&error)
+}

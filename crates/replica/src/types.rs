@@ -1,0 +1,68 @@
+//! `openraft`'s types, as this crate fixes them.
+
+use std::fmt;
+use std::sync::{Mutex, MutexGuard};
+
+use bytes::Bytes;
+use openraft::{EntryPayload, alias};
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+
+openraft::declare_raft_types!(
+    pub(crate) Types:
+        D = Commands,
+        R = Vec<Bytes>,
+        Node = openraft::EmptyNode,
+        LeaderId = openraft::impls::leader_id_std::LeaderId<u64, NodeId>,
+);
+
+pub(crate) type Raft = openraft::Raft<Types, crate::applier::Applier>;
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type Membership = alias::MembershipOf<Types>;
+pub(crate) type Snapshot = alias::SnapshotOf<Types, Bytes>;
+pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
+
+/// A vote for nobody enters a term and spends the vote in it, which is always safe.
+pub(crate) const NOBODY: NodeId = NodeId::MAX;
+
+/// The encoded commands that share one log entry. They may hold secrets, so they print as a count.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Commands(pub Vec<Bytes>);
+
+impl Commands {
+    pub fn len_bytes(&self) -> usize {
+        self.0.iter().map(Bytes::len).sum()
+    }
+}
+
+impl fmt::Display for Commands {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} commands", self.0.len())
+    }
+}
+
+impl fmt::Debug for Commands {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}
+
+/// Roughly what an entry takes to hold or to send.
+pub(crate) fn weight_bytes(entry: &Entry) -> usize {
+    const OVERHEAD_BYTES: usize = 128;
+    match &entry.payload {
+        EntryPayload::Normal(commands) => OVERHEAD_BYTES + commands.len_bytes(),
+        _ => OVERHEAD_BYTES,
+    }
+}
+
+pub(crate) fn term_of(vote: &Vote) -> u64 {
+    vote.leader_id.term
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it holds a lock")
+}

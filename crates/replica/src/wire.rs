@@ -1,0 +1,85 @@
+//! What replicas say to each other.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::NodeId;
+use crate::lives::Lives;
+use crate::store::Position;
+use crate::types::{Commands, LogId, SnapshotMeta, Types, Vote};
+
+const FORMAT: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Request {
+    Probe {
+        voters: BTreeSet<NodeId>,
+    },
+    PreVote(VoteRequest<Types>),
+    Vote(VoteRequest<Types>),
+    Append {
+        append: AppendEntriesRequest<Types>,
+        /// How long ago the leader last heard both the receiver and a majority.
+        heard_ago: Option<Duration>,
+    },
+    Snapshot {
+        vote: Vote,
+        meta: SnapshotMeta,
+        state: Bytes,
+    },
+    Propose(Commands),
+    Barrier,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Probed(Answer),
+    Voted(VoteResponse<Types>),
+    Appended(Option<LogId>),
+    Conflict(LogId),
+    HigherVote(Vote),
+    Installed(Vote),
+    /// A proposal's or a barrier's place in the log.
+    Ordered {
+        index: u64,
+        outcomes: Vec<Bytes>,
+    },
+}
+
+/// A voter's answer to a probe.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    pub position: Position,
+    /// Whether the position is known to cover all that the voter did in its earlier lives.
+    pub caught_up: bool,
+}
+
+/// Every message carries the lives that its sender knows of.
+pub(crate) fn pack(lives: &Lives, message: &impl Serialize) -> io::Result<Vec<u8>> {
+    encode(&(FORMAT, lives, message))
+}
+
+pub(crate) fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<(Lives, T)> {
+    match bytes.split_first() {
+        Some((&FORMAT, rest)) => decode(rest),
+        _ => Err(io::Error::other("the peer speaks another format; run the same version on every node")),
+    }
+}
+
+pub(crate) fn mismatched() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "the peer's reply does not fit the request")
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
+    postcard::to_stdvec(value).map_err(io::Error::other)
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
+    postcard::from_bytes(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+}
