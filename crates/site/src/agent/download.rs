@@ -1,0 +1,93 @@
+//! Fetches the version to train on. A broken download goes on from where it broke, at any node.
+
+use std::collections::TryReserveError;
+use std::mem;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use tracing::warn;
+use wardround_identity::Digest;
+use wardround_protocol::client::Error;
+use wardround_protocol::{ModelQuery, Version};
+
+use super::nodes::Nodes;
+use super::route::{Activity, Outcome, Route};
+use super::{Link, Stopped};
+
+/// One version's bytes, in memory only. They outlive their round, whole or not, since an abort brings the same again.
+pub(super) struct Download {
+    version: Version,
+    so_far: Vec<u8>,
+    hasher: blake3::Hasher,
+    whole: Option<Bytes>,
+}
+
+impl Download {
+    /// The download of `version` in `slot`. Any other is freed first, so that two models are never held at once.
+    pub fn of(version: Version, slot: &mut Option<Self>) -> Result<&mut Self, TryReserveError> {
+        let kept = slot.take().filter(|download| download.version == version);
+        Ok(slot.insert(kept.map_or_else(|| Self::new(version), Ok)?))
+    }
+
+    /// The whole file, which matches the version's hash.
+    pub async fn finish(&mut self, nodes: &Nodes<impl Link>) -> Result<Bytes, Stopped> {
+        let mut route = Route::new(nodes);
+        loop {
+            if let Some(whole) = &self.whole {
+                return Ok(whole.clone());
+            }
+            if let Outcome::Refused(reason) =
+                route.attempt(|link, activity| self.resume(link, activity)).await?
+            {
+                warn!(version = self.version.number, "the model was refused: {reason}");
+                route.try_elsewhere().await;
+            }
+        }
+    }
+
+    fn new(version: Version) -> Result<Self, TryReserveError> {
+        let mut so_far = Vec::new();
+        so_far.try_reserve_exact(version.bytes.try_into().unwrap_or(usize::MAX))?;
+        Ok(Self { version, so_far, hasher: blake3::Hasher::new(), whole: None })
+    }
+
+    async fn resume(&mut self, link: &impl Link, activity: Activity) -> Result<(), Error> {
+        if self.missing() > 0 {
+            let mut pieces =
+                link.model(ModelQuery { version: self.version.number, offset: self.offset() }).await?;
+            // Reading to the end lets the connection be used again.
+            while let Some(piece) = pieces.try_next().await? {
+                if piece.len() as u64 > self.missing() {
+                    return Err(self.start_over(&activity));
+                }
+                self.hasher.update(&piece);
+                self.so_far.extend_from_slice(&piece);
+                activity.reached(self.offset());
+            }
+        }
+        if self.missing() > 0 {
+            return Err(Error::Unavailable("the model ended early".into()));
+        }
+        if Digest::from(self.hasher.finalize()) != self.version.hash {
+            return Err(self.start_over(&activity));
+        }
+        self.whole = Some(mem::take(&mut self.so_far).into());
+        Ok(())
+    }
+
+    fn start_over(&mut self, activity: &Activity) -> Error {
+        warn!(version = self.version.number, "a node sent other bytes than the version's; trying another");
+        self.so_far.clear();
+        self.hasher.reset();
+        activity.distrust();
+        Error::Unavailable("the model does not match its hash".into())
+    }
+
+    fn offset(&self) -> u64 {
+        self.so_far.len() as u64
+    }
+
+    fn missing(&self) -> u64 {
+        self.version.bytes - self.offset()
+    }
+}

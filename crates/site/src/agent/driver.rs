@@ -1,0 +1,246 @@
+//! The agent's loop: feeds the state machine, and runs each effect as a task whose result is the next input.
+
+use std::mem;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use tokio::sync::Mutex;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use tracing::{Instrument, error, info, warn};
+use wardround_identity::Time;
+use wardround_model::Layout;
+use wardround_protocol::{Invitation, SiteMessage, WithdrawalCause};
+use wardround_trainer::Trainer;
+
+use super::nodes::Nodes;
+use super::receipts::{Receipts, Witness};
+use super::route::Route;
+use super::store::Store;
+use super::training::{self, Bench};
+use super::upload::Uploader;
+use super::{Link, Stopped, blocking, pace};
+use crate::machine::{Effect, Input, MaskJob, Misbehaviour, Outgoing, Site};
+
+pub(super) struct Driver<T, L> {
+    nodes: Arc<Nodes<L>>,
+    store: Store,
+    receipts: Receipts,
+    bench: Arc<Mutex<Bench<T>>>,
+    tasks: JoinSet<TaskResult>,
+    round: RoundTasks,
+    hold: Duration,
+    longest_hold: Duration,
+}
+
+type TaskResult = Result<Option<Input>, Stopped>;
+
+/// Handles on the tasks of one round.
+#[derive(Default)]
+struct RoundTasks {
+    over: CancellationToken,
+    /// Also when the round is over.
+    work_stopped: CancellationToken,
+    /// Cancelled when the message last queued has its answer.
+    last_message: Option<CancellationToken>,
+    upload: Option<AbortHandle>,
+    layout: Layout,
+}
+
+/// How long the last receipt and its proof are waited for. The coordinator may be shutting down too.
+const WIND_UP: Duration = Duration::from_secs(2);
+
+impl<T: Trainer, L: Link> Driver<T, L> {
+    pub fn new(
+        nodes: Nodes<L>,
+        store: Store,
+        receipts: Receipts,
+        trainer: T,
+        longest_hold: Duration,
+    ) -> Self {
+        Self {
+            nodes: Arc::new(nodes),
+            store,
+            receipts,
+            bench: Arc::new(Mutex::new(Bench::new(trainer))),
+            tasks: JoinSet::new(),
+            round: RoundTasks::default(),
+            hold: pace::FIRST_HOLD,
+            longest_hold,
+        }
+    }
+
+    pub async fn run(mut self, site: Site, witness: Witness) -> Result<(), Stopped> {
+        let (nodes, store) = (self.nodes.clone(), self.store.clone());
+        self.spawn(async move { witness.run(&nodes, &store).await.map(|()| None) });
+        let nodes = self.nodes.clone();
+        tokio::select! {
+            result = self.take_part(site) => result?,
+            stopped = nodes.keep_renewing() => return Err(stopped),
+            never = nodes.keep_going_home() => never,
+        }
+        info!("the study has ended");
+        self.wind_up().await
+    }
+
+    async fn take_part(&mut self, mut site: Site) -> Result<(), Stopped> {
+        self.poll(&site);
+        while let Some(input) = next_input(&mut self.tasks).await? {
+            let was_news = matches!(input, Input::News(_));
+            if let Input::Trained { layout, .. } = &input {
+                self.round.layout = layout.clone();
+            }
+            let effects;
+            (site, effects) = self.step(site, input).await;
+            for effect in effects {
+                if self.perform(effect).await?.is_break() {
+                    return Ok(());
+                }
+            }
+            if was_news {
+                self.poll(&site);
+            }
+        }
+        unreachable!("a poll is always under way")
+    }
+
+    /// A holder checks hundreds of signatures in one step.
+    async fn step(&mut self, mut site: Site, input: Input) -> (Site, Vec<Effect>) {
+        let samples =
+            self.bench.try_lock().ok().and_then(|mut bench| bench.trainer.samples().now_or_never()?.ok());
+        blocking(move || {
+            let inputs = samples.map(Input::Samples).into_iter().chain([input]);
+            let effects = inputs.flat_map(|input| site.step(input, Time::now(), &mut rand::rng())).collect();
+            (site, effects)
+        })
+        .await
+    }
+
+    async fn perform(&mut self, effect: Effect) -> Result<ControlFlow<()>, Stopped> {
+        match effect {
+            Effect::Persist(memory) => {
+                let store = self.store.clone();
+                blocking(move || store.save(&memory)).await?;
+            }
+            Effect::Send(message) => self.send(message),
+            Effect::Train(invitation) => self.train(invitation),
+            Effect::Mask(job) => self.mask(job),
+            Effect::Upload(outgoing) => self.upload(outgoing),
+            Effect::StopWork => self.round.work_stopped.cancel(),
+            Effect::RoundOver => mem::take(&mut self.round).cancel(),
+            Effect::Caught { round, lie } => self.caught(round, &lie)?,
+            Effect::Finished => return Ok(ControlFlow::Break(())),
+        }
+        Ok(ControlFlow::Continue(()))
+    }
+
+    fn poll(&mut self, site: &Site) {
+        let (nodes, after, hold) = (self.nodes.clone(), site.cursor(), self.hold.min(self.longest_hold));
+        self.spawn(async move { Ok(Some(Input::News(nodes.news(after, hold).await?))) });
+    }
+
+    fn send(&mut self, message: SiteMessage) {
+        if matches!(&message, SiteMessage::Withdraw(withdrawal) if withdrawal.cause == WithdrawalCause::KeysLost)
+        {
+            warn!(round = message.round(), "sitting the round out: its keys were lost with the state folder");
+        }
+        let (nodes, answered) = (self.nodes.clone(), CancellationToken::new());
+        let previous = self.round.last_message.replace(answered.clone());
+        self.spawn_until(self.round.over.clone(), async move {
+            let _answered = answered.drop_guard();
+            if let Some(previous) = previous {
+                previous.cancelled().await;
+            }
+            let verdict = Route::new(&nodes).insist(|link| link.send(&message)).await?;
+            let round = message.round();
+            let refusal = verdict.inspect_err(|reason| warn!(round, "a message was refused: {reason}")).err();
+            Ok(refusal.map(|reason| Input::Refused { round, reason }))
+        });
+    }
+
+    fn train(&mut self, invitation: Invitation) {
+        info!(round = invitation.round, version = invitation.base.number, "invited; training");
+        self.hold = pace::hold_for(Duration::from_millis(invitation.expected_training_ms));
+        let (nodes, bench) = (self.nodes.clone(), self.bench.clone());
+        self.spawn_until(self.round.work_stopped.clone(), async move {
+            bench.lock().await.train(&nodes, invitation).await.map(Some)
+        });
+    }
+
+    fn mask(&mut self, job: MaskJob) {
+        let layout = mem::take(&mut self.round.layout);
+        self.spawn(async move {
+            let masked = blocking(|| job.run()).await;
+            training::report(&masked, &layout);
+            Ok(Some(Input::Masked(masked)))
+        });
+    }
+
+    fn upload(&mut self, outgoing: Outgoing) {
+        let uploader = Uploader::new(self.nodes.clone(), self.receipts.clone(), outgoing);
+        let task = self.spawn(uploader.run(self.round.work_stopped.clone()));
+        if let Some(replaced) = self.round.upload.replace(task) {
+            replaced.abort();
+        }
+    }
+
+    fn caught(&self, round: u64, lie: &Misbehaviour) -> Result<(), Stopped> {
+        if lie.rewrites_history() {
+            return Err(self
+                .store
+                .keep_evidence(lie.to_string(), serde_json::json!({ "round": round, "lie": lie })));
+        }
+        error!(
+            round,
+            "the coordinator broke the protocol: {lie}. The site sits the round out; tell the alliance"
+        );
+        Ok(())
+    }
+
+    async fn wind_up(self) -> Result<(), Stopped> {
+        let Self { mut tasks, round, bench, receipts, .. } = self;
+        round.cancel();
+        drop(receipts);
+        let last_checks = timeout(WIND_UP, async {
+            while next_input(&mut tasks).await?.is_some() {}
+            Ok(())
+        });
+        let (checked, ()) = tokio::join!(last_checks, async { bench.lock().await.trainer.finish().await });
+        checked.unwrap_or(Ok(()))
+    }
+
+    fn spawn(&mut self, task: impl Future<Output = TaskResult> + Send + 'static) -> AbortHandle {
+        self.tasks.spawn(task.in_current_span())
+    }
+
+    fn spawn_until(
+        &mut self,
+        moot: CancellationToken,
+        task: impl Future<Output = TaskResult> + Send + 'static,
+    ) {
+        self.spawn(moot.run_until_cancelled_owned(task).map(|result| result.unwrap_or(Ok(None))));
+    }
+}
+
+impl RoundTasks {
+    fn cancel(self) {
+        self.over.cancel();
+        self.work_stopped.cancel();
+    }
+}
+
+/// `None` once no task is left.
+async fn next_input(tasks: &mut JoinSet<TaskResult>) -> TaskResult {
+    while let Some(ended) = tasks.join_next().await {
+        match ended {
+            Ok(Ok(None)) => {}
+            Ok(result) => return result,
+            Err(error) if error.is_cancelled() => {}
+            Err(error) => std::panic::resume_unwind(error.into_panic()),
+        }
+    }
+    Ok(None)
+}

@@ -1,0 +1,73 @@
+//! One node, as the agent sees it.
+
+use std::io;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream, StreamExt};
+use wardround_identity::{Certificate, Signed};
+use wardround_merkle::Hash;
+use wardround_net::reqwest::Body;
+use wardround_protocol::client::{Error, Node};
+use wardround_protocol::{
+    ConsistencyQuery, ModelQuery, News, Offer, Poll, Receipt, SiteMessage, Upload, UploadQuery,
+};
+
+/// A request's body. The agent takes each piece that is drawn as progress. An error breaks the connection.
+pub type UploadPieces = BoxStream<'static, io::Result<Bytes>>;
+
+/// A reply's body.
+pub type ModelPieces = BoxStream<'static, Result<Bytes, Error>>;
+
+/// Single attempts at one node, as [`Node`] makes them. A call may hang: the agent drops it when it has waited enough.
+pub trait Link: Send + Sync + 'static {
+    fn poll(&self, poll: &Poll) -> impl Future<Output = Result<News, Error>> + Send;
+
+    fn send(&self, message: &SiteMessage) -> impl Future<Output = Result<(), Error>> + Send;
+
+    fn offer(&self, upload: &Signed<Upload>) -> impl Future<Output = Result<Offer, Error>> + Send;
+
+    fn upload(
+        &self,
+        query: UploadQuery,
+        rest: UploadPieces,
+    ) -> impl Future<Output = Result<Receipt, Error>> + Send;
+
+    fn model(&self, query: ModelQuery) -> impl Future<Output = Result<ModelPieces, Error>> + Send;
+
+    fn consistency(&self, query: ConsistencyQuery) -> impl Future<Output = Result<Vec<Hash>, Error>> + Send;
+
+    fn renew(&self) -> impl Future<Output = Result<Certificate, Error>> + Send;
+}
+
+impl Link for Node {
+    async fn poll(&self, poll: &Poll) -> Result<News, Error> {
+        Node::poll(self, poll).await
+    }
+
+    async fn send(&self, message: &SiteMessage) -> Result<(), Error> {
+        Node::send(self, message).await
+    }
+
+    async fn offer(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
+        Node::offer(self, upload).await
+    }
+
+    async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Receipt, Error> {
+        Node::upload(self, query, Body::wrap_stream(rest)).await
+    }
+
+    async fn model(&self, query: ModelQuery) -> Result<ModelPieces, Error> {
+        let pieces = stream::try_unfold(Node::model(self, query).await?, |mut download| async move {
+            Ok(download.next().await?.map(|piece| (piece, download)))
+        });
+        Ok(pieces.boxed())
+    }
+
+    async fn consistency(&self, query: ConsistencyQuery) -> Result<Vec<Hash>, Error> {
+        Node::consistency(self, query).await
+    }
+
+    async fn renew(&self) -> Result<Certificate, Error> {
+        Node::renew(self).await
+    }
+}

@@ -1,0 +1,100 @@
+//! The shell around the state machine.
+
+mod download;
+mod driver;
+mod link;
+mod nodes;
+mod pace;
+mod receipts;
+mod renewal;
+mod route;
+mod stopped;
+mod store;
+mod training;
+mod upload;
+
+use std::time::Duration;
+
+use tracing::info;
+use wardround_disk::Disk;
+use wardround_identity::{Kit, Role};
+use wardround_protocol::client::Node;
+use wardround_trainer::Trainer;
+
+use self::driver::Driver;
+pub use self::link::{Link, ModelPieces, UploadPieces};
+use self::nodes::Nodes;
+use self::pace::Backoff;
+use self::receipts::Receipts;
+pub use self::stopped::Stopped;
+use self::store::Store;
+use crate::machine::{Identity, Site};
+
+/// One site, ready to run.
+pub struct Agent<T, L = Node> {
+    kit: Kit,
+    disk: Disk,
+    trainer: T,
+    links: Vec<L>,
+    longest_hold: Duration,
+}
+
+impl<T: Trainer> Agent<T> {
+    /// `disk` is the site's state folder, which it must find again after a reboot.
+    pub fn new(kit: Kit, disk: Disk, trainer: T) -> Self {
+        Self { links: Node::all(&kit), kit, disk, trainer, longest_hold: pace::LONGEST_HOLD }
+    }
+}
+
+impl<T: Trainer, L: Link> Agent<T, L> {
+    /// Wraps or replaces the link to each node.
+    pub fn map_links<M: Link>(self, wrap: impl FnMut(L) -> M) -> Agent<T, M> {
+        let Self { kit, disk, trainer, links, longest_hold } = self;
+        Agent { links: links.into_iter().map(wrap).collect(), kit, disk, trainer, longest_hold }
+    }
+
+    /// Keeps long polls shorter than a proxy's limit on silent connections.
+    pub fn with_longest_hold(self, longest_hold: Duration) -> Self {
+        Self { longest_hold, ..self }
+    }
+
+    /// Takes part in rounds until the study ends. Dropping the future is as safe as a power cut.
+    pub async fn run(self) -> Result<(), Stopped> {
+        let Self { kit, disk, mut trainer, links, longest_hold } = self;
+        if kit.role() != Role::Site {
+            return Err(Stopped::NotASite(kit.role()));
+        }
+        let me = Identity { name: kit.name(), key: kit.key.clone(), root: kit.root };
+        let nodes = Nodes::new(kit, links)?;
+        let (store, memory) = Store::open(disk.clone(), &me)?;
+        let (receipts, witness) = Receipts::open(disk, me.root)?;
+
+        // A site that polls counts as online, and would be invited to rounds that it cannot train for.
+        let samples = samples(&mut trainer).await;
+        info!(site = %me.name, "the trainer is ready; waiting for an invitation");
+        Driver::new(nodes, store, receipts, trainer, longest_hold)
+            .run(Site::new(me, memory, samples), witness)
+            .await
+    }
+}
+
+/// The trainer reports its own failures to start.
+async fn samples(trainer: &mut impl Trainer) -> u64 {
+    let mut backoff = Backoff::default();
+    loop {
+        match trainer.samples().await {
+            Ok(samples) => return samples,
+            Err(_) => backoff.wait().await,
+        }
+    }
+}
+
+/// Runs work that would hold up the timers by which nodes are judged.
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop this future too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

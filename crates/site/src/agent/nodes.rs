@@ -1,0 +1,198 @@
+//! Finds a working node. The long poll is the failure detector, and other requests follow it.
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{debug, info, warn};
+use wardround_identity::{Digest, Kit};
+use wardround_protocol::client::Error;
+use wardround_protocol::{Cursor, News, Poll, Refusal};
+
+use super::pace::{Backoff, Slack, jittered};
+use super::renewal::Renewal;
+use super::{Link, Stopped};
+
+/// The cluster's nodes, in this site's own order of preference.
+pub(super) struct Nodes<L> {
+    links: Vec<L>,
+    polled: watch::Sender<usize>,
+    learned: Mutex<Learned>,
+    pub renewal: Renewal,
+}
+
+/// What a failed request calls for, unless it is the end for this site.
+pub(super) enum Setback {
+    /// No verdict. Another node may do better.
+    Trouble(String),
+    /// The site's credential was at fault, and may not be any more.
+    Again,
+    /// A verdict on the request itself.
+    Refused(Refusal),
+}
+
+#[derive(Default)]
+struct Learned {
+    slack: Slack,
+    cursor: Cursor,
+}
+
+/// The node that a site polls whenever it can.
+const HOME: usize = 0;
+const HOMESICK: Duration = Duration::from_secs(10);
+/// An election is over sooner, and is not worth a hospital's attention.
+const WORTH_A_WARNING: Duration = Duration::from_secs(10);
+
+impl<L: Link> Nodes<L> {
+    /// Each site ranks the nodes by a hash, so that sites spread evenly, and so do those of a node that dies.
+    pub fn new(kit: Kit, links: Vec<L>) -> Result<Self, Stopped> {
+        if links.is_empty() {
+            return Err(Stopped::NoNodes);
+        }
+        let mut links: Vec<_> = (0u64..).zip(links).collect();
+        links.sort_by_cached_key(|(index, _)| {
+            Digest::of_value("wardround node rank v1", &(kit.name(), index))
+        });
+        Ok(Self {
+            links: links.into_iter().map(|(_, link)| link).collect(),
+            polled: watch::Sender::new(HOME),
+            learned: Mutex::default(),
+            renewal: Renewal::new(kit),
+        })
+    }
+
+    /// Polls until some node answers.
+    pub async fn news(&self, after: Cursor, hold: Duration) -> Result<News, Stopped> {
+        self.learned().cursor = after;
+        let (mut backoff, mut outage) = (Backoff::default(), Outage::default());
+        loop {
+            let node = self.polled();
+            let error = match self.poll(node, after, hold).await {
+                Ok(news) => {
+                    outage.end();
+                    return Ok(news);
+                }
+                Err(error) => error,
+            };
+            match self.judge(node, error, &mut backoff).await? {
+                Setback::Again => {}
+                Setback::Refused(reason) => {
+                    outage.note(&reason.to_string());
+                    self.leave(node);
+                    backoff.wait_after_refusal().await;
+                }
+                Setback::Trouble(trouble) => {
+                    outage.note(&trouble);
+                    self.leave(node);
+                    backoff.wait().await;
+                }
+            }
+        }
+    }
+
+    /// Returns to the home node once it answers again. Otherwise each failure would leave the load more uneven.
+    pub async fn keep_going_home(&self) -> ! {
+        loop {
+            self.until_away_from(HOME).await;
+            sleep(jittered(HOMESICK)).await;
+            if self.is_alive(HOME).await {
+                self.polled.send_replace(HOME);
+            }
+        }
+    }
+
+    /// Deals with refusals of the site itself, which any request may meet.
+    pub async fn judge(&self, node: usize, error: Error, backoff: &mut Backoff) -> Result<Setback, Stopped> {
+        match error {
+            Error::Unavailable(trouble) | Error::Rejected(trouble) => Ok(Setback::Trouble(trouble)),
+            Error::Refused { reason: Refusal::CertificateExpired, .. } => {
+                self.mend_expiry(node, backoff).await
+            }
+            Error::Refused { reason: reason @ Refusal::NotEnrolled, .. } => {
+                warn!("{reason}");
+                backoff.wait_after_refusal().await;
+                Ok(Setback::Again)
+            }
+            Error::Refused { reason, .. } => Stopped::unless_welcome(reason).map(Setback::Refused),
+        }
+    }
+
+    pub async fn is_alive(&self, node: usize) -> bool {
+        let poll = Poll { after: self.learned().cursor, hold_ms: 0 };
+        let answer = timeout(self.slack(), self.links[node].poll(&poll)).await;
+        matches!(answer, Ok(Ok(_) | Err(Error::Refused { .. })))
+    }
+
+    pub async fn until_away_from(&self, node: usize) {
+        // The sender lives in `self`, so this cannot fail.
+        let _ = self.polled.subscribe().wait_for(|&polled| polled != node).await;
+    }
+
+    pub fn link(&self, node: usize) -> &L {
+        &self.links[node]
+    }
+
+    pub fn polled(&self) -> usize {
+        *self.polled.borrow()
+    }
+
+    pub fn after(&self, node: usize) -> usize {
+        (node + 1) % self.links.len()
+    }
+
+    pub fn slack(&self) -> Duration {
+        self.learned().slack.get()
+    }
+
+    async fn poll(&self, node: usize, after: Cursor, hold: Duration) -> Result<News, Error> {
+        let poll = Poll { after, hold_ms: hold.as_millis().try_into().unwrap_or(u32::MAX) };
+        let (began, limit) = (Instant::now(), hold + self.slack().max(hold / 4));
+        let Ok(answer) = timeout(limit, self.links[node].poll(&poll)).await else {
+            self.learned().slack.missed();
+            return Err(Error::Unavailable(format!("a node was silent for {limit:.1?}")));
+        };
+        let news = answer?;
+        self.learned().slack.answered(began.elapsed().saturating_sub(hold));
+        // A node that keeps answering at once, with nothing new, must not make the site spin.
+        if news.cursor <= after && !news.finished && began.elapsed() < hold / 10 {
+            sleep(hold / 10).await;
+        }
+        Ok(news)
+    }
+
+    fn leave(&self, node: usize) {
+        self.polled.send_modify(|polled| {
+            if *polled == node {
+                *polled = self.after(node);
+            }
+        });
+    }
+
+    fn learned(&self) -> MutexGuard<'_, Learned> {
+        self.learned.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Tells the hospital about a lasting outage, once.
+#[derive(Default)]
+struct Outage {
+    since: Option<Instant>,
+    reported: bool,
+}
+
+impl Outage {
+    fn note(&mut self, trouble: &str) {
+        debug!("trying the next node: {trouble}");
+        if self.since.get_or_insert_with(Instant::now).elapsed() >= WORTH_A_WARNING && !self.reported {
+            warn!("no node of the coordinator answers ({trouble}); the site keeps trying");
+            self.reported = true;
+        }
+    }
+
+    fn end(self) {
+        if self.reported {
+            info!("the coordinator answers again");
+        }
+    }
+}

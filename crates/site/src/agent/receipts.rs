@@ -1,0 +1,140 @@
+//! Keeps the site's receipts, and checks that they all belong to one audit log that only grows.
+
+use std::sync::{Arc, Mutex, PoisonError};
+
+use tokio::sync::mpsc;
+use wardround_disk::{Disk, File};
+use wardround_identity::PublicKey;
+use wardround_merkle::verify_consistency;
+use wardround_protocol::{BadReceipt, Checkpoint, ConsistencyQuery, Receipt, Upload};
+
+use super::nodes::Nodes;
+use super::route::{Outcome, Route};
+use super::store::Store;
+use super::{Link, Stopped, blocking};
+
+/// `receipts.jsonl` in the state folder: one receipt a line, in the order in which they came.
+#[derive(Clone)]
+pub(super) struct Receipts {
+    root: PublicKey,
+    book: Arc<Mutex<Book>>,
+}
+
+/// Checks each kept receipt against the newest before it, off the round's critical path.
+pub(super) struct Witness {
+    unchecked: mpsc::UnboundedReceiver<Receipt>,
+}
+
+/// A receipt that proves the acceptance of this site's upload.
+pub(super) struct Verified(Receipt);
+
+struct Book {
+    file: File,
+    last: Option<Receipt>,
+    /// Grows by one receipt a round, and only while proofs are not to be had.
+    to_witness: mpsc::UnboundedSender<Receipt>,
+}
+
+const FILE: &str = "receipts.jsonl";
+/// How many receipts are checked again at a start, since a reboot may have cut their check short.
+const RECHECKED: usize = 8;
+
+impl Receipts {
+    pub fn open(disk: Disk, root: PublicKey) -> Result<(Self, Witness), Stopped> {
+        let file = disk.open_or_create(FILE)?;
+        disk.sync_dir()?;
+        let text = disk.read(FILE)?;
+        // A power cut may have torn the last line.
+        let whole = text.iter().rposition(|&byte| byte == b'\n').map_or(0, |newline| newline + 1);
+        file.set_len(whole as u64)?;
+
+        let lines = text[..whole].rsplit(|&byte| byte == b'\n');
+        let parsed = lines.filter_map(|line| serde_json::from_slice::<Receipt>(line).ok());
+        let is_genuine =
+            |receipt: &Receipt| Checkpoint::verify(&receipt.checkpoint, &receipt.signer, &root).is_ok();
+        let newest: Vec<_> = parsed.filter(is_genuine).take(RECHECKED).collect();
+        let (to_witness, unchecked) = mpsc::unbounded_channel();
+        let mut book = Book { file, last: None, to_witness };
+        newest.into_iter().rev().for_each(|receipt| book.pass_on(receipt));
+        Ok((Self { root, book: Arc::new(Mutex::new(book)) }, Witness { unchecked }))
+    }
+
+    pub fn verify(&self, receipt: Receipt, upload: &Upload) -> Result<Verified, BadReceipt> {
+        receipt.verify(upload, &self.root)?;
+        Ok(Verified(receipt))
+    }
+
+    pub async fn keep(&self, Verified(receipt): Verified) -> Result<(), Stopped> {
+        let book = self.book.clone();
+        blocking(move || book.lock().unwrap_or_else(PoisonError::into_inner).append(receipt)).await
+    }
+}
+
+impl Witness {
+    /// Ends when no more receipts can come, or with the evidence of a fork.
+    pub async fn run(mut self, nodes: &Nodes<impl Link>, store: &Store) -> Result<(), Stopped> {
+        let Some(mut newest) = self.unchecked.recv().await else { return Ok(()) };
+        while let Some(next) = self.unchecked.recv().await {
+            let is_newer = next.checkpoint.body.size >= newest.checkpoint.body.size;
+            let (older, newer) = if is_newer { (newest, next) } else { (next, newest) };
+            check(&older, &newer, nodes, store).await?;
+            newest = newer;
+        }
+        Ok(())
+    }
+}
+
+impl Book {
+    fn append(&mut self, receipt: Receipt) -> Result<(), Stopped> {
+        // Offering the same bytes again, as after a reboot, brings the same receipt.
+        if self.last.as_ref() != Some(&receipt) {
+            let line =
+                serde_json::to_string(&receipt).expect("a receipt holds only strings and numbers") + "\n";
+            self.file.write_at(self.file.len()?, line.as_bytes())?;
+            self.file.sync()?;
+            self.pass_on(receipt);
+        }
+        Ok(())
+    }
+
+    fn pass_on(&mut self, receipt: Receipt) {
+        // The witness is gone only if the agent is stopping, and the next start checks again.
+        let _ = self.to_witness.send(receipt.clone());
+        self.last = Some(receipt);
+    }
+}
+
+async fn check(
+    older: &Receipt,
+    newer: &Receipt,
+    nodes: &Nodes<impl Link>,
+    store: &Store,
+) -> Result<(), Stopped> {
+    let (old, new) = (older.checkpoint.body, newer.checkpoint.body);
+    let query = ConsistencyQuery { old_size: old.size, new_size: new.size };
+    let proof = if old.size == new.size { Vec::new() } else { proof(nodes, query).await? };
+    if verify_consistency(old.size, &old.root, new.size, &new.root, &proof) {
+        return Ok(());
+    }
+    let what =
+        format!("its audit log of {} lines does not extend the one of {} that it signed", new.size, old.size);
+    Err(store
+        .keep_evidence(what, serde_json::json!({ "older": older, "newer": newer, "consistency": proof })))
+}
+
+async fn proof(
+    nodes: &Nodes<impl Link>,
+    query: ConsistencyQuery,
+) -> Result<Vec<wardround_merkle::Hash>, Stopped> {
+    let mut route = Route::new(nodes);
+    loop {
+        match route.attempt(|link, _| link.consistency(query)).await? {
+            Outcome::Answered(proof) => return Ok(proof),
+            Outcome::Refused(reason) => {
+                tracing::warn!("a node refuses to prove that the audit log only grew: {reason}");
+                route.try_elsewhere().await;
+            }
+            Outcome::Again => {}
+        }
+    }
+}

@@ -1,0 +1,40 @@
+//! Why an agent stops before its study ends. Trouble that may pass is never among the reasons.
+
+use std::io;
+use std::path::PathBuf;
+
+use wardround_identity::Role;
+use wardround_protocol::Refusal;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Stopped {
+    #[error("this is a kit for the role of {0}; pass a site's kit")]
+    NotASite(Role),
+    #[error("the kit lists no nodes; add the coordinator's addresses to its cluster.toml")]
+    NoNodes,
+    #[error("the coordinator has shut this site out: {0}")]
+    ShutOut(Refusal),
+    #[error("the site cannot keep its state, and may not go on without: {0}")]
+    Disk(#[from] io::Error),
+    #[error("{0} belongs to another site or alliance; give each kit a state folder of its own")]
+    ForeignState(PathBuf),
+    #[error("{0} is damaged; remove it, and the site will sit out the round under way")]
+    DamagedState(PathBuf),
+    #[error(
+        "THE COORDINATOR REWROTE HISTORY: {what}. Give {} to the alliance's auditor; \
+         the site will not run again until that file is moved away",
+        evidence.display()
+    )]
+    HistoryRewritten { what: String, evidence: PathBuf },
+}
+
+impl Stopped {
+    /// Passes a refusal on, unless it is a last word on the site's credential.
+    pub(super) fn unless_welcome(reason: Refusal) -> Result<Refusal, Self> {
+        use Refusal::{Forbidden, MembershipEnded, Revoked, UnknownCredential};
+        match reason {
+            Revoked | MembershipEnded | UnknownCredential | Forbidden => Err(Self::ShutOut(reason)),
+            _ => Ok(reason),
+        }
+    }
+}

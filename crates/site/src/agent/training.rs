@@ -1,0 +1,93 @@
+//! From an invitation to an update: the download, and the trainer's turn.
+
+use std::fmt::Display;
+
+use tracing::{info, warn};
+use wardround_model::{Layout, Model};
+use wardround_protocol::{Invitation, WithdrawalCause};
+use wardround_trainer::{Failure, Task, Trainer};
+
+use super::download::Download;
+use super::nodes::Nodes;
+use super::{Link, Stopped};
+use crate::machine::{Input, Masked};
+
+/// The trainer, and the model that it was last given.
+pub(super) struct Bench<T> {
+    pub trainer: T,
+    download: Option<Download>,
+}
+
+impl<T: Trainer> Bench<T> {
+    pub fn new(trainer: T) -> Self {
+        Self { trainer, download: None }
+    }
+
+    /// Dropping the future cancels the download or the training.
+    pub async fn train(
+        &mut self,
+        nodes: &Nodes<impl Link>,
+        invitation: Invitation,
+    ) -> Result<Input, Stopped> {
+        let Invitation { round, base, trainer_settings, .. } = invitation;
+        let bytes = match Download::of(base, &mut self.download) {
+            Ok(download) => download.finish(nodes).await?,
+            Err(_) => {
+                let why = format!("a model of {} bytes does not fit in this machine's memory", base.bytes);
+                return Ok(withdraw(round, WithdrawalCause::TrainerFailed, why));
+            }
+        };
+        let model = match Model::parse(bytes) {
+            Ok(model) => model,
+            Err(why) => return Ok(withdraw(round, WithdrawalCause::CoordinatorMisbehaved, why)),
+        };
+        let layout = model.layout().clone();
+        let task = Task {
+            version: base.number,
+            round,
+            model,
+            settings_json: trainer_settings,
+            time_left: None,
+            spare_words: layout.upload_words() - layout.parameters(),
+        };
+        Ok(match self.trainer.train(task).await {
+            Ok(trained) => Input::Trained { round, layout, trained },
+            Err(failure) => withdraw(round, cause_of(&failure), failure),
+        })
+    }
+}
+
+/// Tells the site's own operator what was done to its update, by tensor names and never by values.
+pub(super) fn report(masked: &Masked, layout: &Layout) {
+    let clipped = match masked.report() {
+        Ok(clipped) => clipped,
+        Err(why) => return warn!("withdrawing from the round: {why}"),
+    };
+    let names = |tensors: &[usize]| -> Vec<&str> {
+        tensors.iter().filter_map(|&index| layout.tensors().get(index)).map(|t| t.name.as_str()).collect()
+    };
+    if !clipped.to_limit.is_empty() {
+        let tensors = names(&clipped.to_limit);
+        warn!(
+            ?tensors,
+            "weights moved further than the study's max_abs_update and were cut; train more gently"
+        );
+    }
+    if !clipped.to_norm.is_empty() {
+        let tensors = names(&clipped.to_norm);
+        info!(?tensors, "the update was larger than this round's bound, and was scaled down");
+    }
+}
+
+fn withdraw(round: u64, cause: WithdrawalCause, why: impl Display) -> Input {
+    warn!(round, "withdrawing from the round: {why}");
+    Input::Failed { round, cause }
+}
+
+fn cause_of(failure: &Failure) -> WithdrawalCause {
+    match failure {
+        Failure::WrongShape(_) => WithdrawalCause::WrongShape,
+        Failure::NotFinite(_) => WithdrawalCause::NotFinite,
+        Failure::Exception(_) | Failure::Crashed(_) | Failure::Skipped => WithdrawalCause::TrainerFailed,
+    }
+}

@@ -1,0 +1,125 @@
+//! Gets one masked update accepted. Every try starts with an offer, whose answer says what is left to send.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+use tracing::{info, warn};
+use wardround_protocol::{Offer, Receipt, Refusal, UploadQuery, WithdrawalCause};
+
+use super::nodes::Nodes;
+use super::receipts::Receipts;
+use super::route::{Activity, Outcome, Route};
+use super::{Link, Stopped, UploadPieces};
+use crate::machine::{Input, Outgoing};
+
+pub(super) struct Uploader<L> {
+    nodes: Arc<Nodes<L>>,
+    receipts: Receipts,
+    outgoing: Outgoing,
+    /// Whether some node may have every byte, and so may have accepted them.
+    all_sent: Arc<AtomicBool>,
+}
+
+enum Ending {
+    Accepted(Box<Receipt>),
+    Refused(Refusal),
+    BytesLost,
+}
+
+/// Small enough to show progress on a thin link.
+const PIECE_BYTES: usize = 64 * 1024;
+/// How long a receipt is waited for once its round has closed.
+const LAST_ANSWER: Duration = Duration::from_secs(10);
+
+impl<L: Link> Uploader<L> {
+    pub fn new(nodes: Arc<Nodes<L>>, receipts: Receipts, outgoing: Outgoing) -> Self {
+        let all_sent = Arc::new(outgoing.bytes.is_none().into());
+        Self { nodes, receipts, outgoing, all_sent }
+    }
+
+    /// Once `closed`, it sends no more bytes. But the last acceptances are what closes a round, and that news can
+    /// overtake their receipts.
+    pub async fn run(self, closed: CancellationToken) -> Result<Option<Input>, Stopped> {
+        let mut delivery = pin!(self.deliver(&closed));
+        match closed.run_until_cancelled(&mut delivery).await {
+            Some(result) => result,
+            None if self.all_sent.load(Relaxed) => timeout(LAST_ANSWER, delivery).await.unwrap_or(Ok(None)),
+            None => Ok(None),
+        }
+    }
+
+    async fn deliver(&self, closed: &CancellationToken) -> Result<Option<Input>, Stopped> {
+        let (upload, mut route) = (&self.outgoing.upload.body, Route::new(&self.nodes));
+        let round = upload.round;
+        loop {
+            match self.attempt(&mut route, closed).await? {
+                None => continue,
+                Some(Ending::Accepted(receipt)) => match self.receipts.verify(*receipt, upload) {
+                    Ok(receipt) => {
+                        info!(round, "the update was accepted");
+                        return self.receipts.keep(receipt).await.map(|()| None);
+                    }
+                    Err(why) => warn!(round, "a node gave a false receipt: {why}"),
+                },
+                Some(Ending::Refused(
+                    why @ (Refusal::TooSlow | Refusal::HashMismatch | Refusal::WrongSize),
+                )) => {
+                    warn!(round, "the upload will be sent again: {why}");
+                }
+                Some(Ending::Refused(why)) => {
+                    info!(round, "the update was refused: {why}");
+                    return Ok(None);
+                }
+                Some(Ending::BytesLost) if closed.is_cancelled() => return Ok(None),
+                Some(Ending::BytesLost) => {
+                    warn!(round, "withdrawing from the round: its update was lost in a reboot");
+                    return Ok(Some(Input::Failed { round, cause: WithdrawalCause::UpdateLost }));
+                }
+            }
+            route.try_elsewhere().await;
+        }
+    }
+
+    async fn attempt(
+        &self,
+        route: &mut Route<'_, L>,
+        closed: &CancellationToken,
+    ) -> Result<Option<Ending>, Stopped> {
+        let Outgoing { upload, .. } = &self.outgoing;
+        let offset = match route.attempt(|link, _| link.offer(upload)).await? {
+            Outcome::Answered(Offer::Accepted(receipt)) => return Ok(Some(Ending::Accepted(receipt))),
+            Outcome::Answered(Offer::SendFrom(0)) if route.turn_back() => return Ok(None),
+            Outcome::Answered(Offer::SendFrom(offset)) => offset,
+            Outcome::Answered(Offer::Wait) | Outcome::Again => return Ok(None),
+            Outcome::Refused(reason) => return Ok(Some(Ending::Refused(reason))),
+        };
+        let Some(rest) = self.outgoing.rest(offset).filter(|rest| rest.is_empty() || !closed.is_cancelled())
+        else {
+            return Ok(Some(Ending::BytesLost));
+        };
+        route.activity().reached(offset);
+        let query = UploadQuery { round: upload.body.round, offset };
+        Ok(match route.attempt(|link, activity| link.upload(query, self.pieces(rest, activity))).await? {
+            Outcome::Answered(receipt) => Some(Ending::Accepted(receipt.into())),
+            Outcome::Refused(reason) => Some(Ending::Refused(reason)),
+            Outcome::Again => None,
+        })
+    }
+
+    fn pieces(&self, mut rest: Bytes, activity: Activity) -> UploadPieces {
+        let all_sent = self.all_sent.clone();
+        let next = move || {
+            let piece = rest.split_to(rest.len().min(PIECE_BYTES));
+            all_sent.fetch_or(rest.is_empty(), Relaxed);
+            activity.sent();
+            (!piece.is_empty()).then_some(Ok(piece))
+        };
+        stream::iter(std::iter::from_fn(next)).boxed()
+    }
+}

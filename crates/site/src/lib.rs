@@ -1,0 +1,9 @@
+//! A hospital's agent. It only dials out, and trusts the coordinator with nothing but its time.
+//!
+//! [`machine`] decides: it checks all that the coordinator says, and keeps the site's pledges through reboots.
+//! [`Agent`] acts: it finds a working node, moves the bytes, runs the trainer and keeps the receipts.
+
+mod agent;
+pub mod machine;
+
+pub use agent::{Agent, Link, ModelPieces, Stopped, UploadPieces};

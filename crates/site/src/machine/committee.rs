@@ -1,0 +1,111 @@
+//! Phase 2: check the committee, and deal to it.
+//!
+//! A site deals to one committee only. A second could be made to release the secret that the first keeps back.
+
+use wardround_identity::{Digest, PublicKey};
+use wardround_protocol::{Committee, Deal, Dealing, Holder, SiteMessage, Stage, binding};
+use wardround_secagg::MAX_HOLDERS;
+
+use super::Misbehaviour;
+use super::invitation::Invited;
+use super::memory::only;
+use super::misbehaviour::require;
+use super::peers::{Peers, distinct};
+use super::round::{Round, SitOut, Turn};
+
+/// A committee of enough distinct, real sites, which all signed their keys for this round.
+pub(super) struct CheckedCommittee {
+    digest: Digest,
+    threshold: u32,
+    /// Identity keys, by seat.
+    signers: Vec<PublicKey>,
+    own_seat: Option<u32>,
+}
+
+impl Round {
+    pub fn committee(&mut self, turn: &mut Turn, committee: &Committee) -> Result<(), SitOut> {
+        let digest = committee.digest();
+        require(only(&mut turn.pledges.committee, &digest), Misbehaviour::SecondCommittee)?;
+        if self.committee.is_some() {
+            return Ok(());
+        }
+        let checked = CheckedCommittee {
+            digest,
+            signers: check(committee, &self.invited, turn.peers)?,
+            threshold: committee.threshold(self.invited.charter().colluders),
+            own_seat: committee.seat_of(&turn.me.name),
+        };
+        let own_keys = checked.own_seat.map(|seat| &committee.holders[seat as usize].keys.body);
+        if own_keys.is_some_and(|keys| keys.share_key != turn.pledges.secrets.share_key()) {
+            return Err(SitOut::KeysLost);
+        }
+        if turn.stage <= Stage::Deal && turn.pledges.contribution.is_none() {
+            let deal = self.deal(turn, committee, &checked)?;
+            turn.send(SiteMessage::Deal(deal));
+        }
+        self.committee = Some(checked);
+        Ok(())
+    }
+
+    fn deal(
+        &self,
+        turn: &Turn,
+        committee: &Committee,
+        checked: &CheckedCommittee,
+    ) -> Result<Deal, Misbehaviour> {
+        let (study, round, site) = (self.invited.study(), self.number(), turn.me.name.clone());
+        let binding = binding(&study, round, &checked.digest, &site);
+        let share_keys: Vec<_> = committee.holders.iter().map(|holder| holder.keys.body.share_key).collect();
+        let secrets = &turn.pledges.secrets;
+        let (terms, parcels) = secrets
+            .deal(binding.as_bytes(), &share_keys, checked.threshold)
+            .map_err(|_| Misbehaviour::UnusableCommittee)?;
+        let (mask_key, weight) = (secrets.mask_key(), turn.pledges.weight);
+        let dealing = Dealing { study, round, site, committee: checked.digest, mask_key, weight, terms };
+        Ok(Deal { dealing: turn.me.key.sign(dealing), parcels })
+    }
+}
+
+impl CheckedCommittee {
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn threshold(&self) -> u32 {
+        self.threshold
+    }
+
+    pub fn signer(&self, seat: u32) -> Option<&PublicKey> {
+        self.signers.get(seat as usize)
+    }
+
+    pub fn own_seat(&self) -> Option<u32> {
+        self.own_seat
+    }
+}
+
+/// Returns the holders' identity keys.
+fn check(
+    committee: &Committee,
+    invited: &Invited,
+    peers: &mut Peers,
+) -> Result<Vec<PublicKey>, Misbehaviour> {
+    let holders = &committee.holders;
+    let (size, least, most) = (holders.len(), invited.invitation().quorum.min(MAX_HOLDERS), MAX_HOLDERS);
+    require(
+        (least as usize..=most as usize).contains(&size),
+        Misbehaviour::CommitteeSize { size, least, most },
+    )?;
+    distinct(holders.iter().map(|holder| &holder.membership))?;
+    require(holders.is_sorted_by_key(|holder| &holder.keys.body.site), Misbehaviour::UnsortedCommittee)?;
+    holders.iter().map(|holder| check_holder(holder, invited, peers)).collect()
+}
+
+fn check_holder(holder: &Holder, invited: &Invited, peers: &mut Peers) -> Result<PublicKey, Misbehaviour> {
+    let site = &holder.keys.body.site;
+    let signer = peers.key_of(site, &holder.membership)?;
+    let here = (invited.study(), invited.invitation().round);
+    let signed = holder.keys.verify(&signer).is_ok_and(|keys| (keys.study, keys.round) == here);
+    require(signed, Misbehaviour::ForgedKeys { site: site.clone() })?;
+    Ok(signer)
+}

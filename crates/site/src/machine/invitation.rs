@@ -1,0 +1,54 @@
+//! Phase 1: hold the invitation to the charter, and answer with a fresh key.
+
+use wardround_identity::{Digest, PublicKey};
+use wardround_protocol::{Charter, Invitation, Keys, SiteMessage, Stage};
+
+use super::Misbehaviour;
+use super::misbehaviour::require;
+use super::round::{Round, Turn};
+
+/// An invitation within the limits that the root signed. Only [`check`] makes one.
+pub(super) struct Invited {
+    invitation: Invitation,
+    study: Digest,
+}
+
+pub(super) fn check(round: u64, invitation: Invitation, root: &PublicKey) -> Result<Invited, Misbehaviour> {
+    require(invitation.round == round, Misbehaviour::ReplayedRound { round: invitation.round })?;
+    let charter = invitation.charter.verify(root).map_err(|_| Misbehaviour::UnsignedCharter)?;
+    let (quorum, least, colluders) = (invitation.quorum, charter.least_quorum, charter.colluders);
+    require(quorum >= least, Misbehaviour::QuorumBelowCharter { quorum, least })?;
+    require(quorum.saturating_sub(colluders) >= 2, Misbehaviour::QuorumTooSmall { quorum, colluders })?;
+    let base = invitation.base;
+    require(base.number > 0 || base.hash == charter.first_model, Misbehaviour::WrongFirstModel)?;
+    Ok(Invited { study: charter.digest(), invitation })
+}
+
+impl Invited {
+    pub fn invitation(&self) -> &Invitation {
+        &self.invitation
+    }
+
+    pub fn charter(&self) -> &Charter {
+        &self.invitation.charter.body
+    }
+
+    pub fn study(&self) -> Digest {
+        self.study
+    }
+}
+
+impl Round {
+    /// Even once the committee is chosen, keys show the coordinator that a deal is worth waiting for.
+    pub fn announce(&self, turn: &mut Turn) {
+        if turn.stage <= Stage::Deal {
+            let keys = Keys {
+                study: self.invited.study(),
+                round: self.number(),
+                site: turn.me.name.clone(),
+                share_key: turn.pledges.secrets.share_key(),
+            };
+            turn.send(SiteMessage::Keys(turn.me.key.sign(keys)));
+        }
+    }
+}

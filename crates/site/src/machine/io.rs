@@ -1,0 +1,75 @@
+//! What goes into the state machine, and what comes out.
+
+use std::fmt;
+
+use bytes::Bytes;
+use wardround_identity::Signed;
+use wardround_model::Layout;
+use wardround_protocol::{Invitation, News, Refusal, SiteMessage, Upload, WithdrawalCause};
+use wardround_trainer::Trained;
+
+use super::{MaskJob, Masked, Memory, Misbehaviour};
+
+/// Something that happened. An input for a round that the site has left is ignored.
+pub enum Input {
+    /// The trainer's sample count changed. It takes effect with the next round.
+    Samples(u64),
+    /// The answer to the latest poll.
+    News(News),
+    /// The result of [`Effect::Train`]. `layout` is that of the model that was trained on.
+    Trained { round: u64, layout: Layout, trained: Trained },
+    /// The result of [`Effect::Mask`].
+    Masked(Masked),
+    /// Training gave no update, or a node asked for bytes that the site no longer has.
+    Failed { round: u64, cause: WithdrawalCause },
+    /// The coordinator refused a message.
+    Refused { round: u64, reason: Refusal },
+}
+
+/// Something for the shell to do.
+#[derive(Debug)]
+pub enum Effect {
+    /// Replace the stored memory, and fsync it before any later effect. It is always first in its list.
+    Persist(Memory),
+    /// Send this after the messages before it, and again until it is answered or the round is over.
+    Send(SiteMessage),
+    /// Fetch the invitation's base version, check its hash, and train on it.
+    Train(Invitation),
+    /// Run this job, which takes a while.
+    Mask(MaskJob),
+    /// Offer this until it is accepted or refused, in place of any offer under way.
+    Upload(Outgoing),
+    /// Cancel the download, the training and the upload.
+    StopWork,
+    /// Stop work as well, and drop the messages not yet answered.
+    RoundOver,
+    /// The coordinator lied. The site's answer to that is among the other effects.
+    Caught { round: u64, lie: Misbehaviour },
+    /// The study has saved its last version.
+    Finished,
+}
+
+/// A signed upload and its masked bytes.
+#[derive(Clone)]
+pub struct Outgoing {
+    pub upload: Signed<Upload>,
+    pub size: u64,
+    /// `None` after a reboot. If a node then asks for any, report [`WithdrawalCause::UpdateLost`].
+    pub bytes: Option<Bytes>,
+}
+
+impl Outgoing {
+    /// The bytes from `offset` on, if the site has them. It always has none at all.
+    pub fn rest(&self, offset: u64) -> Option<Bytes> {
+        if offset >= self.size {
+            return Some(Bytes::new());
+        }
+        self.bytes.as_ref().map(|bytes| bytes.slice(offset as usize..))
+    }
+}
+
+impl fmt::Debug for Outgoing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Outgoing").field("upload", &self.upload).finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,89 @@
+//! The one heavy computation of a round: encode, mask and hash the update, all in the trainer's buffer.
+
+use std::fmt;
+
+use bytes::Bytes;
+use wardround_identity::Digest;
+use wardround_model::Evaluation;
+use wardround_protocol::WithdrawalCause;
+use wardround_secagg::encoding::{Clipped, EncodeError, Encoded, Encoding};
+use wardround_trainer::Trained;
+
+use super::placement::CheckedMasks;
+
+/// An unmasked update with all that it takes to mask it, so that it can be run on any thread.
+pub struct MaskJob {
+    pub(super) round: u64,
+    pub(super) encoding: Encoding,
+    pub(super) masks: CheckedMasks,
+    pub(super) weight: u32,
+    pub(super) trained: Trained,
+}
+
+/// What [`MaskJob::run`] made. Its bytes are out of reach until the state machine has pledged them.
+pub struct Masked {
+    round: u64,
+    result: Result<Body, EncodeError>,
+}
+
+struct Body {
+    hash: Digest,
+    bytes: Bytes,
+    clipped: Clipped,
+}
+
+/// Each piece is hashed while masking has left it in the second-level cache.
+const PIECE_WORDS: usize = 64 * 1024;
+
+impl MaskJob {
+    pub fn run(self) -> Masked {
+        let Self { round, encoding, masks, weight, trained } = self;
+        let metrics = Evaluation::to_words(trained.evaluation.as_ref());
+        let encoded = encoding.encode(trained.update, weight, &metrics, masks.place());
+        Masked { round, result: encoded.map(|encoded| mask(encoded, &masks)) }
+    }
+}
+
+impl Masked {
+    /// The tensors that did not fit, or why the update could not be encoded. For the site's own log only.
+    pub fn report(&self) -> Result<&Clipped, &EncodeError> {
+        self.result.as_ref().map(|masked| &masked.clipped)
+    }
+
+    pub(super) fn round(&self) -> u64 {
+        self.round
+    }
+
+    pub(super) fn into_result(self) -> Result<(Digest, Bytes), WithdrawalCause> {
+        match self.result {
+            Ok(masked) => Ok((masked.hash, masked.bytes)),
+            Err(EncodeError::NotFinite { .. }) => Err(WithdrawalCause::NotFinite),
+            Err(_) => Err(WithdrawalCause::WrongShape),
+        }
+    }
+}
+
+impl fmt::Debug for MaskJob {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "MaskJob(round {}, redacted)", self.round)
+    }
+}
+
+fn mask(Encoded { mut words, clipped }: Encoded, masks: &CheckedMasks) -> Body {
+    let mut hasher = blake3::Hasher::new();
+    for (index, piece) in words.chunks_mut(PIECE_WORDS).enumerate() {
+        masks.apply(index * PIECE_WORDS, piece);
+        piece.iter_mut().for_each(|word| *word = word.to_le());
+        hasher.update(bytemuck::cast_slice(piece));
+    }
+    Body { hash: hasher.finalize().into(), bytes: Bytes::from_owner(Words(words)), clipped }
+}
+
+/// Lends words to [`Bytes`] without copying them.
+struct Words(Vec<u32>);
+
+impl AsRef<[u8]> for Words {
+    fn as_ref(&self) -> &[u8] {
+        bytemuck::cast_slice(&self.0)
+    }
+}

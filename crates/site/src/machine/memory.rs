@@ -1,0 +1,139 @@
+//! The little that a site must remember through a power cut. It holds nothing of a model or an update.
+
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Signed, Time};
+use wardround_protocol::{Confirmation, Cursor, Stage, Upload, Version, WithdrawalCause};
+use wardround_secagg::Secrets;
+use zeroize::Zeroizing;
+
+use super::Misbehaviour;
+use super::invitation::Invited;
+
+/// A site's durable state.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Memory {
+    /// The newest round that the site joined. It joins no round up to that one again.
+    joined: Option<Joined>,
+    /// Erased when the site leaves that round.
+    pledges: Option<Pledges>,
+}
+
+/// What a round's invitation fixed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Joined {
+    round: u64,
+    study: Digest,
+    chartered_at: Time,
+    base: Version,
+    quorum: u32,
+}
+
+/// The round's secrets, and each thing that may be done with them only once.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Pledges {
+    pub secrets: Secrets,
+    /// Fixed at the start, so that a deal made again after a reboot is the same deal.
+    pub weight: u32,
+    pub committee: Option<Digest>,
+    pub contribution: Option<Contribution>,
+    pub confirmation: Option<Confirmation>,
+}
+
+/// Either way, the site masks nothing more in this round.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Contribution {
+    Masked { upload: Signed<Upload>, size: u64 },
+    Withdrawn(WithdrawalCause),
+}
+
+impl Memory {
+    /// The secrets of the open round, as a site that sides with the coordinator would hand them over.
+    pub fn secrets(&self) -> Option<&Secrets> {
+        self.pledges.as_ref().map(|pledges| &pledges.secrets)
+    }
+
+    /// Just before an open round, to hear all of it again, and otherwise just after the last.
+    pub(super) fn cursor_at_boot(&self) -> Cursor {
+        let Some(Joined { round, .. }) = self.joined else { return Cursor::default() };
+        let round = round.saturating_sub(self.pledges.is_some().into());
+        Cursor { round, stage: Stage::Ended, voidings: u32::MAX }
+    }
+
+    /// Draws fresh secrets for a new round, and keeps those of the open one.
+    pub(super) fn join(
+        &mut self,
+        invited: &Invited,
+        samples: u64,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), Misbehaviour> {
+        let joined = Joined::by(invited);
+        match self.joined {
+            Some(last) if last == joined => return Ok(()),
+            Some(last) => joined.follows(&last)?,
+            None => {}
+        }
+        let mut seed = Zeroizing::new([0; 32]);
+        rng.fill_bytes(&mut *seed);
+        self.joined = Some(joined);
+        self.pledges = Some(Pledges {
+            secrets: Secrets::from_seed(*seed),
+            weight: invited.charter().weight_of(samples),
+            committee: None,
+            contribution: None,
+            confirmation: None,
+        });
+        Ok(())
+    }
+
+    pub(super) fn open_round(&self) -> Option<u64> {
+        self.joined.filter(|_| self.pledges.is_some()).map(|joined| joined.round)
+    }
+
+    pub(super) fn has_left(&self, round: u64) -> bool {
+        self.joined.is_some_and(|joined| round <= joined.round) && self.open_round() != Some(round)
+    }
+
+    pub(super) fn pledges_in(&mut self, round: u64) -> Option<&mut Pledges> {
+        let is_open = self.open_round() == Some(round);
+        self.pledges.as_mut().filter(|_| is_open)
+    }
+
+    pub(super) fn erase_pledges(&mut self) {
+        self.pledges = None;
+    }
+}
+
+impl Joined {
+    fn by(invited: &Invited) -> Self {
+        let invitation = invited.invitation();
+        Self {
+            round: invitation.round,
+            study: invited.study(),
+            chartered_at: invited.charter().signed_at,
+            base: invitation.base,
+            quorum: invitation.quorum,
+        }
+    }
+
+    fn follows(&self, last: &Self) -> Result<(), Misbehaviour> {
+        let (seen, told) = (last.base, self.base);
+        if self.round == last.round {
+            Err(Misbehaviour::SecondInvitation)
+        } else if self.study != last.study {
+            // The root's signature never expires, so an old charter could bring back limits since raised.
+            if self.chartered_at < last.chartered_at { Err(Misbehaviour::OlderCharter) } else { Ok(()) }
+        } else if told.number < seen.number {
+            Err(Misbehaviour::VersionWentBack { seen, told })
+        } else if told.number == seen.number && told != seen {
+            Err(Misbehaviour::VersionChanged { seen, told })
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Records `value` if it is the first, and says whether it agrees with the first.
+pub(super) fn only<T: PartialEq + Clone>(pledge: &mut Option<T>, value: &T) -> bool {
+    pledge.get_or_insert_with(|| value.clone()) == value
+}

@@ -1,0 +1,110 @@
+//! The ways in which a coordinator can be caught lying.
+
+use serde::Serialize;
+use wardround_identity::Name;
+use wardround_protocol::Version;
+
+/// Exactly how the coordinator broke the protocol. No crash, delay or lost message can cause any of these.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Misbehaviour {
+    #[error("it sent an invitation to round {round}, which is not the round under way")]
+    ReplayedRound { round: u64 },
+    #[error("it sent two different invitations to one round")]
+    SecondInvitation,
+    #[error("the study's charter is not signed by the alliance's root key")]
+    UnsignedCharter,
+    #[error("the study's charter is older than that of a study which this site has already joined")]
+    OlderCharter,
+    #[error("the round's quorum of {quorum} is below the charter's least, {least}")]
+    QuorumBelowCharter { quorum: u32, least: u32 },
+    #[error("a quorum of {quorum} hides nobody from {colluders} colluding site(s)")]
+    QuorumTooSmall { quorum: u32, colluders: u32 },
+    #[error("version 0 is not the charter's first model")]
+    WrongFirstModel,
+    #[error("it named version {} as the newest, after version {}", told.number, seen.number)]
+    VersionWentBack { seen: Version, told: Version },
+    #[error("version {} had the hash {}, and now has {}", seen.number, seen.hash, told.hash)]
+    VersionChanged { seen: Version, told: Version },
+
+    #[error("it sent a notice before the one that it builds on")]
+    OutOfOrder,
+    #[error("the root key did not certify {site} as a site")]
+    InventedSite { site: Name },
+    #[error("the membership of {site} has ended")]
+    FormerSite { site: Name },
+    #[error("{site} appears twice, by name or by key")]
+    RepeatedSite { site: Name },
+
+    #[error("the committee has {size} holders, and needs from {least} to {most}")]
+    CommitteeSize { size: usize, least: u32, most: u32 },
+    #[error("the committee is not in order of names")]
+    UnsortedCommittee,
+    #[error("{site} did not sign its keys for this study and round")]
+    ForgedKeys { site: Name },
+    #[error("no deal can be made to the committee: it has an invalid key, or too few holders")]
+    UnusableCommittee,
+    #[error("it named two different committees for one round")]
+    SecondCommittee,
+
+    #[error("the context names another study, round, model or quorum than the invitation")]
+    ContextAgainstInvitation,
+    #[error("the context names another committee than the one that this site was shown")]
+    ContextAgainstCommittee,
+    #[error("it named two different contexts for one round")]
+    SecondContext,
+    #[error("a cohort of {size} is below the quorum, or above what a round may invite")]
+    CohortSize { size: u32 },
+    #[error("the ring is neither complete nor the one that the quorum and the colluders call for")]
+    WrongRing,
+    #[error("the weights are not the cohort's, or not within the charter's cap")]
+    WrongWeights,
+    #[error("no encoding fits the model, the charter and the weights")]
+    UnusableEncoding,
+    #[error("{site} did not sign its dealing for this study and round")]
+    ForgedDealing { site: Name },
+    #[error("{site} dealt to another committee")]
+    DealtElsewhere { site: Name },
+
+    #[error("it gave this site the place of {site}")]
+    WrongPlace { site: Name },
+    #[error("the neighbours are not those of this site's place on the ring")]
+    WrongNeighbours,
+    #[error("place {place} is not proved to be in the cohort")]
+    NotInCohort { place: u32 },
+    #[error("the neighbour at place {place} has an invalid mask key")]
+    InvalidMaskKey { place: u32 },
+
+    #[error("it asked this site to hold shares without a seat on the committee")]
+    NotAHolder,
+    #[error("the cohort or its parcels are not those of the context")]
+    WrongCohort,
+    #[error("the cohort is not in the order that its own hash sets")]
+    ChosenOrder,
+
+    #[error("the seal does not have one entry for each place on the ring")]
+    SealSize,
+    #[error("the seal counts {counted} sites, which is below the quorum of {quorum}")]
+    SealBelowQuorum { counted: usize, quorum: u32 },
+    #[error("the seal counts an upload that {site} did not sign in this context")]
+    ForgedUpload { site: Name },
+    #[error("the absent sites leave gaps on the ring through which colluders could isolate others")]
+    WindowRule,
+    #[error("it asked this holder to confirm two different sets, which could open both shares of a site")]
+    SecondSeal,
+    #[error("it asked for shares on the word of {signed} distinct holders, and needs {threshold}")]
+    TooFewConfirmations { signed: usize, threshold: u32 },
+    #[error("the holder in seat {seat} did not confirm this set")]
+    ForgedConfirmation { seat: u32 },
+}
+
+impl Misbehaviour {
+    /// Whether it takes back a saved version. Sitting out one round does not mend that, so the agent stops.
+    pub fn rewrites_history(&self) -> bool {
+        matches!(self, Self::VersionWentBack { .. } | Self::VersionChanged { .. })
+    }
+}
+
+pub(super) fn require(holds: bool, otherwise: Misbehaviour) -> Result<(), Misbehaviour> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}

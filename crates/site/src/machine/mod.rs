@@ -1,0 +1,210 @@
+//! A site's part in the protocol, with no I/O: an [`Input`] goes in, and a list of [`Effect`]s comes out.
+//!
+//! Nothing that the coordinator says is trusted. Each phase has a file, which checks what it is told and only then
+//! makes the value that the next phase needs:
+//!
+//! ```text
+//!                          +-> placement -> update (mask, upload)     as a member of the cohort
+//! invitation -> committee -+
+//!                          +-> holding -> seal -> release             as a holder
+//! ```
+//!
+//! To crash a site, drop it and make another from the last [`Memory`] that it asked to have stored.
+
+mod committee;
+mod context;
+mod holding;
+mod invitation;
+mod io;
+mod mask;
+mod memory;
+mod misbehaviour;
+mod peers;
+mod placement;
+mod release;
+mod round;
+mod seal;
+mod update;
+
+use rand::CryptoRng;
+use wardround_identity::{Name, PublicKey, SigningKey, Time};
+use wardround_protocol::{
+    Cursor, Invitation, News, Notice, Refusal, SiteMessage, Stage, Withdrawal, WithdrawalCause,
+};
+
+pub use io::{Effect, Input, Outgoing};
+pub use mask::{MaskJob, Masked};
+pub use memory::Memory;
+pub use misbehaviour::Misbehaviour;
+use peers::Peers;
+use round::{Round, SitOut, Turn};
+
+/// One site's state machine.
+pub struct Site {
+    me: Identity,
+    peers: Peers,
+    memory: Memory,
+    samples: u64,
+    cursor: Cursor,
+    /// The round that `memory` has pledges for, once its invitation has been heard since the last boot.
+    round: Option<Round>,
+}
+
+/// Who a site is, and whose word it takes on who else is one.
+#[derive(Clone, Debug)]
+pub struct Identity {
+    pub name: Name,
+    pub key: SigningKey,
+    pub root: PublicKey,
+}
+
+impl Site {
+    /// A site that has just booted. One that has never run starts from [`Memory::default`].
+    pub fn new(me: Identity, memory: Memory, samples: u64) -> Self {
+        Self { peers: Peers::new(me.root), cursor: memory.cursor_at_boot(), me, memory, samples, round: None }
+    }
+
+    /// What to poll after.
+    pub fn cursor(&self) -> Cursor {
+        self.cursor
+    }
+
+    /// Carry out the effects in order. `now` serves only to tell whether a peer's membership has ended.
+    pub fn step(&mut self, input: Input, now: Time, rng: &mut impl CryptoRng) -> Vec<Effect> {
+        let stored = self.memory.clone();
+        let mut effects = Vec::new();
+        self.peers.set_time(now);
+        match input {
+            Input::Samples(samples) => self.samples = samples,
+            Input::News(news) => self.hear(news, rng, &mut effects),
+            Input::Trained { round, layout, trained } => {
+                self.act(round, &mut effects, |round, turn| round.trained(turn, layout, trained));
+            }
+            Input::Masked(masked) => self.act(masked.round(), &mut effects, |round, turn| {
+                round.masked(turn, masked);
+                Ok(())
+            }),
+            Input::Failed { round, cause } => self.act(round, &mut effects, |round, turn| {
+                round.withdraw(turn, cause);
+                Ok(())
+            }),
+            // All that a site sends follows from its memory, so only one that lost it can contradict itself.
+            Input::Refused { round, reason: Refusal::Duplicate } => {
+                self.act(round, &mut effects, |_, _| Err(SitOut::KeysLost));
+            }
+            Input::Refused { .. } => {}
+        }
+        // Done here, once, so that no phase can forget it.
+        if self.memory != stored {
+            effects.insert(0, Effect::Persist(self.memory.clone()));
+        }
+        effects
+    }
+
+    fn hear(&mut self, news: News, rng: &mut impl CryptoRng, effects: &mut Vec<Effect>) {
+        let News { cursor, notices, finished } = news;
+        let before = self.cursor;
+        self.cursor = before.max(cursor);
+        if before.stage != Stage::Ended && (cursor.round > before.round || self.cursor.stage == Stage::Ended)
+        {
+            effects.push(Effect::RoundOver);
+        }
+        if self.memory.open_round().is_some_and(|round| self.is_over(round)) {
+            self.leave_round();
+        }
+        if cursor.round == before.round && self.cursor.voidings > before.voidings {
+            self.act(cursor.round, effects, |round, _| {
+                round.doubt_acceptance();
+                Ok(())
+            });
+        }
+        if cursor.stage != Stage::Ended {
+            notices.into_iter().for_each(|notice| self.notice(cursor.round, notice, rng, effects));
+            self.act(cursor.round, effects, Round::proceed);
+        }
+        if finished {
+            self.leave_round();
+            effects.push(Effect::Finished);
+        }
+    }
+
+    fn notice(&mut self, round: u64, notice: Notice, rng: &mut impl CryptoRng, effects: &mut Vec<Effect>) {
+        match notice {
+            Notice::Invited(invitation) => self.invited(round, invitation, rng, effects),
+            Notice::Committee(committee) => self.act(round, effects, |r, turn| r.committee(turn, &committee)),
+            Notice::Placement(placement) => self.act(round, effects, |r, turn| r.placement(turn, &placement)),
+            Notice::Holding(holding) => self.act(round, effects, |r, turn| r.holding(turn, holding)),
+            Notice::Closed => self.act(round, effects, |r, turn| {
+                r.close(turn);
+                Ok(())
+            }),
+            Notice::Sealed(seal) => self.act(round, effects, |r, turn| r.sealed(turn, &seal)),
+            Notice::Endorsed(endorsement) => {
+                self.act(round, effects, |r, turn| r.endorsed(turn, &endorsement))
+            }
+        }
+    }
+
+    fn invited(
+        &mut self,
+        round: u64,
+        invitation: Invitation,
+        rng: &mut impl CryptoRng,
+        effects: &mut Vec<Effect>,
+    ) {
+        if self.is_over(round) || self.memory.has_left(round) {
+            let lie = Misbehaviour::ReplayedRound { round: invitation.round };
+            return effects.push(Effect::Caught { round, lie });
+        }
+        let joined = invitation::check(round, invitation, &self.me.root)
+            .and_then(|invited| self.memory.join(&invited, self.samples, rng).map(|()| invited));
+        match joined {
+            Ok(invited) if self.round.is_none() => {
+                self.round = Some(Round::new(invited));
+                self.act(round, effects, |round, turn| {
+                    round.announce(turn);
+                    Ok(())
+                });
+            }
+            Ok(_) => {}
+            Err(lie) => self.sit_out(round, lie.into(), effects),
+        }
+    }
+
+    /// Runs a phase of the open round, unless the input was meant for another.
+    fn act(
+        &mut self,
+        number: u64,
+        effects: &mut Vec<Effect>,
+        phase: impl FnOnce(&mut Round, &mut Turn) -> Result<(), SitOut>,
+    ) {
+        let (Some(round), Some(pledges)) = (&mut self.round, self.memory.pledges_in(number)) else { return };
+        let stage = self.cursor.stage;
+        let mut turn = Turn { me: &self.me, peers: &mut self.peers, pledges, stage, effects };
+        if let Err(why) = phase(round, &mut turn) {
+            self.sit_out(number, why, effects);
+        }
+    }
+
+    /// With its secrets gone, the site could not help with this round even if it were talked into it.
+    fn sit_out(&mut self, round: u64, why: SitOut, effects: &mut Vec<Effect>) {
+        self.leave_round();
+        let cause = match why {
+            SitOut::KeysLost => WithdrawalCause::KeysLost,
+            SitOut::Misbehaved(lie) => {
+                effects.push(Effect::Caught { round, lie });
+                WithdrawalCause::CoordinatorMisbehaved
+            }
+        };
+        effects.extend([Effect::StopWork, Effect::Send(SiteMessage::Withdraw(Withdrawal { round, cause }))]);
+    }
+
+    fn leave_round(&mut self) {
+        self.round = None;
+        self.memory.erase_pledges();
+    }
+
+    fn is_over(&self, round: u64) -> bool {
+        (self.cursor.round, self.cursor.stage) >= (round, Stage::Ended)
+    }
+}

@@ -1,0 +1,60 @@
+//! Which other sites are real: those that the offline root certified.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use wardround_identity::{Membership, Name, PublicKey, Role, Signed, Time};
+
+use super::Misbehaviour;
+use super::misbehaviour::require;
+
+/// Remembers the memberships that it has verified, since the same sites come back round after round.
+///
+/// It keeps one for each name, and only those that the root signed, so a coordinator cannot make it grow.
+pub(super) struct Peers {
+    root: PublicKey,
+    now: Time,
+    verified: BTreeMap<Name, Signed<Membership>>,
+}
+
+/// A membership may end while its last round is under way, and clocks differ.
+const GRACE: Duration = Duration::from_secs(24 * 3600);
+
+impl Peers {
+    pub fn new(root: PublicKey) -> Self {
+        Self { root, now: Time::default(), verified: BTreeMap::new() }
+    }
+
+    pub fn set_time(&mut self, now: Time) {
+        self.now = now;
+    }
+
+    /// The identity key of `site`, if `membership` proves it.
+    pub fn key_of(
+        &mut self,
+        site: &Name,
+        membership: &Signed<Membership>,
+    ) -> Result<PublicKey, Misbehaviour> {
+        if self.verified.get(site) != Some(membership) {
+            let certified =
+                membership.verify(&self.root).is_ok_and(|m| m.role == Role::Site && m.name == *site);
+            require(certified, Misbehaviour::InventedSite { site: site.clone() })?;
+            self.verified.insert(site.clone(), membership.clone());
+        }
+        require(
+            self.now <= membership.body.not_after + GRACE,
+            Misbehaviour::FormerSite { site: site.clone() },
+        )?;
+        Ok(membership.body.key)
+    }
+}
+
+/// One colluder must not count as two, under two keys or under two names.
+pub(super) fn distinct<'a>(
+    members: impl IntoIterator<Item = &'a Signed<Membership>>,
+) -> Result<(), Misbehaviour> {
+    let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
+    members.into_iter().try_for_each(|Signed { body: Membership { name, key, .. }, .. }| {
+        require(names.insert(name) && keys.insert(key), Misbehaviour::RepeatedSite { site: name.clone() })
+    })
+}

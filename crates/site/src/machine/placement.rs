@@ -1,0 +1,59 @@
+//! Phase 3, for a member of the cohort: check its place and its neighbours, and agree on masks with them.
+
+use wardround_protocol::{Placed, Placement};
+use wardround_secagg::Masks;
+
+use super::Misbehaviour;
+use super::context::check_member;
+use super::misbehaviour::require;
+use super::peers::distinct;
+use super::round::{Round, SitOut, Turn};
+
+/// Masks that were agreed with real neighbours. Nothing else may cover an update.
+pub(super) struct CheckedMasks {
+    masks: Masks,
+    place: u32,
+}
+
+impl Round {
+    pub fn placement(&mut self, turn: &mut Turn, placement: &Placement) -> Result<(), SitOut> {
+        let Placement { context, own, neighbours } = placement;
+        self.adopt(turn, context)?;
+        require(
+            *own.member.site() == turn.me.name,
+            Misbehaviour::WrongPlace { site: own.member.site().clone() },
+        )?;
+        let places = neighbours.iter().map(|neighbour| neighbour.place);
+        require(places.eq(context.ring.neighbours(own.place)), Misbehaviour::WrongNeighbours)?;
+
+        let everyone = || std::iter::once(own).chain(neighbours);
+        distinct(everyone().map(|placed| &placed.member.membership))?;
+        for placed in everyone() {
+            let is_in = placed.is_in(&context.cohort, context.ring.size());
+            require(is_in, Misbehaviour::NotInCohort { place: placed.place })?;
+            check_member(turn, context, &placed.member)?;
+        }
+        let (secrets, dealt) = (&turn.pledges.secrets, &own.member.dealing.body);
+        if (dealt.mask_key, dealt.weight) != (secrets.mask_key(), turn.pledges.weight) {
+            return Err(SitOut::KeysLost);
+        }
+
+        let key = |placed: &Placed| (placed.place, placed.member.dealing.body.mask_key);
+        let keys: Vec<_> = neighbours.iter().map(key).collect();
+        let masks = secrets
+            .masks(context.digest().as_bytes(), own.place, &keys)
+            .map_err(|invalid| Misbehaviour::InvalidMaskKey { place: invalid.place })?;
+        self.placed(CheckedMasks { masks, place: own.place });
+        Ok(())
+    }
+}
+
+impl CheckedMasks {
+    pub fn apply(&self, first_word: usize, words: &mut [u32]) {
+        self.masks.apply(first_word, words);
+    }
+
+    pub fn place(&self) -> u32 {
+        self.place
+    }
+}

@@ -1,0 +1,62 @@
+//! Phase 5, for a holder: check the counted set, and confirm it. A holder confirms one set in a round, for good.
+
+use wardround_protocol::{Confirmation, Seal, SiteMessage, Upload};
+
+use super::Misbehaviour;
+use super::holding::CheckedCohort;
+use super::memory::only;
+use super::misbehaviour::require;
+use super::round::{Round, SitOut, Turn};
+
+/// A set whose sum is safe to reveal, and the only one that this holder has confirmed.
+pub(super) struct CheckedSeal {
+    confirmation: Confirmation,
+    counted: Vec<bool>,
+}
+
+impl Round {
+    pub fn sealed(&mut self, turn: &mut Turn, seal: &Seal) -> Result<(), SitOut> {
+        let cohort = self.cohort.as_ref().ok_or(Misbehaviour::OutOfOrder)?;
+        let confirmation =
+            Confirmation { round: self.number(), context: cohort.context().digest(), seal: seal.digest() };
+        require(only(&mut turn.pledges.confirmation, &confirmation), Misbehaviour::SecondSeal)?;
+        let counted = seal.counted();
+        check_set(&counted, cohort, self.invited.charter().colluders)?;
+        check_uploads(seal, cohort, &confirmation)?;
+        turn.send(SiteMessage::Confirm(turn.me.key.sign(confirmation.clone())));
+        self.seal = Some(CheckedSeal { confirmation, counted });
+        Ok(())
+    }
+}
+
+impl CheckedSeal {
+    pub fn confirmation(&self) -> &Confirmation {
+        &self.confirmation
+    }
+
+    /// By place.
+    pub fn counted(&self) -> &[bool] {
+        &self.counted
+    }
+}
+
+fn check_set(set: &[bool], cohort: &CheckedCohort, colluders: u32) -> Result<(), Misbehaviour> {
+    let (ring, quorum) = (cohort.context().ring, cohort.context().quorum);
+    require(set.len() == cohort.members().len(), Misbehaviour::SealSize)?;
+    let counted = set.iter().filter(|&&counted| counted).count();
+    require(counted >= quorum as usize, Misbehaviour::SealBelowQuorum { counted, quorum })?;
+    require(ring.window_rule_holds(set, colluders), Misbehaviour::WindowRule)
+}
+
+/// A site that is counted without having uploaded would pad the set, and leave fewer than a quorum in the sum.
+fn check_uploads(seal: &Seal, cohort: &CheckedCohort, of: &Confirmation) -> Result<(), Misbehaviour> {
+    std::iter::zip(&seal.uploads, cohort.members()).try_for_each(|(upload, member)| {
+        let is_here = |upload: &Upload| {
+            (upload.round, upload.context, &upload.site) == (of.round, of.context, member.site())
+        };
+        let is_genuine = upload
+            .as_ref()
+            .is_none_or(|upload| upload.verify(&member.membership.body.key).is_ok_and(is_here));
+        require(is_genuine, Misbehaviour::ForgedUpload { site: member.site().clone() })
+    })
+}

@@ -1,0 +1,133 @@
+//! Phase 4, for a member of the cohort: train, mask once, and offer the same bytes until the round is sealed.
+//!
+//! Two updates under one set of masks would reveal their difference. So the signed upload is pledged before its
+//! first byte leaves, and a site that finds that pledge after a reboot trains no more in that round.
+
+use std::mem;
+
+use wardround_model::Layout;
+use wardround_protocol::{SiteMessage, Upload, Withdrawal, WithdrawalCause};
+use wardround_trainer::Trained;
+
+use super::memory::Contribution;
+use super::placement::CheckedMasks;
+use super::round::{Round, SitOut, Turn};
+use super::{Effect, MaskJob, Masked, Misbehaviour, Outgoing};
+
+/// Training runs while the cohort forms, so the update and its masks may come in either order.
+#[derive(Default)]
+pub(super) struct Update {
+    state: State,
+    masks: Option<CheckedMasks>,
+}
+
+#[derive(Default)]
+enum State {
+    #[default]
+    Unstarted,
+    Training,
+    Trained(Layout, Trained),
+    Masking,
+    ToOffer(Outgoing),
+    /// Kept even once accepted, because the batch that holds it may yet be lost.
+    Offered(Outgoing),
+    Done,
+}
+
+impl Round {
+    /// Takes the step that is now possible, if any.
+    pub fn proceed(&mut self, turn: &mut Turn) -> Result<(), SitOut> {
+        self.update.state = match mem::replace(&mut self.update.state, State::Done) {
+            State::Unstarted => self.start(turn),
+            State::Trained(layout, trained) => self.mask(turn, layout, trained)?,
+            State::ToOffer(outgoing) => offer(turn, outgoing),
+            waiting => waiting,
+        };
+        Ok(())
+    }
+
+    pub fn placed(&mut self, masks: CheckedMasks) {
+        self.update.masks = Some(masks);
+    }
+
+    pub fn trained(&mut self, turn: &mut Turn, layout: Layout, trained: Trained) -> Result<(), SitOut> {
+        if matches!(self.update.state, State::Training) {
+            self.update.state = self.mask(turn, layout, trained)?;
+        }
+        Ok(())
+    }
+
+    pub fn masked(&mut self, turn: &mut Turn, masked: Masked) {
+        let (State::Masking, Some(context)) = (&self.update.state, &self.context) else { return };
+        let (hash, bytes) = match masked.into_result() {
+            Ok(masked) => masked,
+            Err(cause) => return self.withdraw(turn, cause),
+        };
+        let (round, site, size) = (self.number(), turn.me.name.clone(), bytes.len() as u64);
+        let upload = turn.me.key.sign(Upload { round, site, context: context.digest(), hash });
+        turn.pledges.contribution = Some(Contribution::Masked { upload: upload.clone(), size });
+        self.update.state = offer(turn, Outgoing { upload, size, bytes: Some(bytes) });
+    }
+
+    /// A batch was lost. Only a node can tell whether this site's upload was in it.
+    pub fn doubt_acceptance(&mut self) {
+        self.update.state = match mem::take(&mut self.update.state) {
+            State::Offered(outgoing) => State::ToOffer(outgoing),
+            other => other,
+        };
+    }
+
+    pub fn withdraw(&mut self, turn: &mut Turn, cause: WithdrawalCause) {
+        if !matches!(self.update.state, State::Done) {
+            turn.pledges.contribution = Some(Contribution::Withdrawn(cause));
+            self.stop(turn);
+            turn.send(SiteMessage::Withdraw(Withdrawal { round: self.number(), cause }));
+        }
+    }
+
+    pub fn close(&mut self, turn: &mut Turn) {
+        let just_booted = matches!(self.update.state, State::Unstarted);
+        let may_be_owed_a_receipt = matches!(turn.pledges.contribution, Some(Contribution::Masked { .. }));
+        if !(just_booted && may_be_owed_a_receipt) {
+            self.stop(turn);
+        }
+    }
+
+    fn stop(&mut self, turn: &mut Turn) {
+        self.update = Update { state: State::Done, masks: None };
+        turn.effects.push(Effect::StopWork);
+    }
+
+    fn start(&self, turn: &mut Turn) -> State {
+        match turn.pledges.contribution.clone() {
+            None => {
+                turn.effects.push(Effect::Train(self.invited.invitation().clone()));
+                State::Training
+            }
+            Some(Contribution::Masked { upload, size }) => {
+                offer(turn, Outgoing { upload, size, bytes: None })
+            }
+            Some(Contribution::Withdrawn(cause)) => {
+                turn.send(SiteMessage::Withdraw(Withdrawal { round: self.number(), cause }));
+                State::Done
+            }
+        }
+    }
+
+    fn mask(&mut self, turn: &mut Turn, layout: Layout, trained: Trained) -> Result<State, Misbehaviour> {
+        let (Some(context), Some(masks)) = (&self.context, self.update.masks.take()) else {
+            return Ok(State::Trained(layout, trained));
+        };
+        let encoding = layout
+            .encoding(self.invited.charter().max_abs_update.into(), &context.calibration, context.weights)
+            .map_err(|_| Misbehaviour::UnusableEncoding)?;
+        let (round, weight) = (context.round, turn.pledges.weight);
+        turn.effects.push(Effect::Mask(MaskJob { round, encoding, masks, weight, trained }));
+        Ok(State::Masking)
+    }
+}
+
+fn offer(turn: &mut Turn, outgoing: Outgoing) -> State {
+    turn.effects.push(Effect::Upload(outgoing.clone()));
+    State::Offered(outgoing)
+}
