@@ -1,1 +1,80 @@
-fn main() {}
+//! The `wardround` command. Each group of subcommands has its own file.
+
+mod alliance;
+mod audit;
+mod dev;
+mod enrol;
+mod files;
+mod model;
+mod roster;
+mod session;
+mod status;
+mod study;
+
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+use tracing_subscriber::EnvFilter;
+
+/// Hospitals train one model together, and every patient record stays on site.
+#[derive(Parser)]
+#[command(name = "wardround", version, after_help = "Set WARDROUND_LOG=debug to see more of what happens.")]
+enum Command {
+    /// Run a whole local cluster with a study, until interrupted
+    Dev(dev::Args),
+    /// Show how far the study has got
+    Status(status::Args),
+    /// Fetch saved models
+    #[command(subcommand)]
+    Model(model::Command),
+    /// Read the audit log
+    #[command(subcommand)]
+    Audit(audit::Command),
+    /// Sign, start and steer a study
+    #[command(subcommand)]
+    Study(study::Command),
+    /// Add sites to the running cluster, and revoke members
+    #[command(subcommand)]
+    Roster(roster::Command),
+    /// At a hospital: join an alliance
+    #[command(subcommand)]
+    Enrol(enrol::Command),
+    /// On the offline machine: create the alliance and admit its members
+    #[command(subcommand)]
+    Alliance(alliance::Command),
+}
+
+#[tokio::main]
+async fn main() -> ExitCode {
+    let command = Command::parse();
+    start_logging();
+    match run(command).await {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+async fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Dev(args) => dev::run(args).await,
+        Command::Status(args) => status::run(args).await,
+        Command::Model(command) => model::run(command).await,
+        Command::Audit(command) => audit::run(command).await,
+        Command::Study(command) => study::run(command).await,
+        Command::Roster(command) => roster::run(command).await,
+        Command::Enrol(command) => enrol::run(command),
+        Command::Alliance(command) => alliance::run(command),
+    }
+}
+
+fn start_logging() {
+    let filter = EnvFilter::try_from_env("WARDROUND_LOG")
+        .unwrap_or_else(|_| "warn,openraft=off,wardround=info".into());
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
+    logs.with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
+}

@@ -1,0 +1,171 @@
+//! What the root key does. None of it needs a network.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use wardround_identity::{
+    Admission, EnrolmentRequest, Kit, Name, NodeAddress, PublicKey, Role, Root, Signed, Terms, Time,
+};
+
+use crate::files;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make the alliance's root key
+    Create {
+        /// A new folder, to be kept offline
+        #[arg(long, value_name = "DIR")]
+        root: PathBuf,
+        /// A replica's address, as https://HOST:PORT; give 3 or 5, which get the ids 1, 2, ...
+        #[arg(long = "node", value_name = "URL", required = true)]
+        nodes: Vec<String>,
+        /// The address of a further node, which takes uploads but does not vote
+        #[arg(long = "aggregator", value_name = "URL")]
+        aggregators: Vec<String>,
+    },
+    /// Make a whole kit for a node, an operator, an auditor or a reader
+    Issue {
+        #[arg(value_enum)]
+        role: Staff,
+        /// A node's id, or a name that nobody else in the alliance has
+        #[arg(value_name = "ID|NAME")]
+        name: Name,
+        #[command(flatten)]
+        grant: Grant,
+        /// A new folder for the kit
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
+    /// Answer a hospital's enrolment request
+    Admit {
+        /// Made by `wardround enrol request`
+        request: PathBuf,
+        /// The site's key, as the hospital told it to you by other means than the request
+        #[arg(long, value_name = "HEX")]
+        expect_key: Option<PublicKey>,
+        /// Sites that one outage could cut off together should share a region
+        #[arg(long, value_name = "NAME")]
+        region: Option<Name>,
+        #[command(flatten)]
+        grant: Grant,
+        /// The admission, for the hospital and the operator; it holds no secret
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+pub enum Staff {
+    /// A coordinator process
+    Node,
+    /// Starts and steers studies, and keeps the roster
+    Operator,
+    /// Reads the audit log
+    Auditor,
+    /// Reads saved models
+    Reader,
+}
+
+#[derive(clap::Args)]
+pub struct Grant {
+    /// The folder made by `wardround alliance create`
+    #[arg(long, value_name = "DIR")]
+    root: PathBuf,
+    /// How long the membership lasts; only the root can extend it
+    #[arg(long, default_value = "365days", value_parser = humantime::parse_duration, value_name = "TIME")]
+    member_for: Duration,
+    /// How long the first certificate lasts; it renews itself
+    #[arg(long, default_value = "24h", value_parser = certificate_lifetime, value_name = "TIME")]
+    certificate_lifetime: Duration,
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Create { root, nodes, aggregators } => create(&root, nodes, aggregators),
+        Command::Issue { role, name, grant, out } => {
+            let kit = issue(role, name, &grant)?;
+            kit.save(&out)?;
+            let (name, end) = (kit.name(), kit.membership().body.not_after);
+            println!("{} is the kit of {name}, a member until {end}. It holds a private key.", out.display());
+            Ok(())
+        }
+        Command::Admit { request, expect_key, region, grant, out } => {
+            let request: Signed<EnrolmentRequest> =
+                files::read_json(&request, "a request from `wardround enrol request`")?;
+            let key = request.body.key;
+            ensure!(
+                expect_key.is_none_or(|expected| expected == key),
+                "the request is for another key, {key}; do not admit it"
+            );
+            admit(&request, &grant.root, &Terms { region, ..grant.terms() }, &out)
+        }
+    }
+}
+
+/// Parses a lifetime in which there is time to renew.
+pub fn certificate_lifetime(text: &str) -> Result<Duration> {
+    let lifetime = humantime::parse_duration(text)?;
+    ensure!(lifetime >= Duration::from_secs(1), "a certificate must last at least a second");
+    Ok(lifetime)
+}
+
+fn create(dir: &Path, voters: Vec<String>, aggregators: Vec<String>) -> Result<()> {
+    let urls = voters.iter().map(|url| (url, true)).chain(aggregators.iter().map(|url| (url, false)));
+    let address = |(id, (url, voter)): (u64, (&String, bool))| NodeAddress {
+        id,
+        url: url.trim_end_matches('/').into(),
+        voter,
+    };
+    let nodes: Vec<_> = (1..).zip(urls).map(address).collect();
+    NodeAddress::check_all(&nodes).map_err(|problem| anyhow!(problem))?;
+    if voters.len() < 3 {
+        tracing::warn!("with fewer than 3 replicas, the loss of any one stops the study");
+    }
+    let root = Root::create(dir, nodes)?;
+    println!("The alliance's root key is {}.", root.public());
+    println!("Keep {} offline, with a copy in a second place: nothing can replace it.", dir.display());
+    Ok(())
+}
+
+fn issue(role: Staff, name: Name, grant: &Grant) -> Result<Kit> {
+    let (root, terms) = (Root::load(&grant.root)?, grant.terms());
+    Ok(match role {
+        Staff::Operator => root.kit(name, Role::Operator, &terms),
+        Staff::Auditor => root.kit(name, Role::Auditor, &terms),
+        Staff::Reader => root.kit(name, Role::Reader, &terms),
+        Staff::Node => {
+            let ids: Vec<u64> = root.nodes.iter().map(|node| node.id).collect();
+            let id = name.as_str().parse().ok().filter(|id| ids.contains(id));
+            root.node_kit(
+                id.with_context(|| format!("the alliance has no node {name}; choose one of {ids:?}"))?,
+                &terms,
+            )
+        }
+    })
+}
+
+fn admit(request: &Signed<EnrolmentRequest>, root: &Path, terms: &Terms, out: &Path) -> Result<()> {
+    let admission = Admission::grant(&Root::load(root)?, request, terms);
+    files::write_json(
+        out,
+        &admission.context("the request was altered; ask the hospital to send it again")?,
+    )?;
+    let EnrolmentRequest { name, key } = &request.body;
+    println!("Admitted {name}, with the key {key}, until {}.", terms.not_after);
+    println!(
+        "Give {} to the hospital for `enrol accept`, and to the operator for `roster add`.",
+        out.display()
+    );
+    Ok(())
+}
+
+impl Grant {
+    fn terms(&self) -> Terms {
+        Terms {
+            region: None,
+            not_after: Time::now() + self.member_for,
+            certificate_lifetime: self.certificate_lifetime,
+        }
+    }
+}

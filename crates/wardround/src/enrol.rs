@@ -1,0 +1,76 @@
+//! A hospital's side of joining. Its private key is made here and never leaves.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, anyhow, ensure};
+use wardround_identity::{Admission, EnrolmentRequest, Name, NodeAddress, PublicKey};
+
+use crate::files;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Make this hospital's key, and a request for the alliance
+    Request {
+        /// The folder that will be the hospital's kit; a key already there is kept
+        #[arg(long, value_name = "DIR")]
+        kit: PathBuf,
+        /// The hospital's name, as the audit log will show it
+        #[arg(long)]
+        name: Name,
+        /// The request; it holds no secret
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Complete the kit with the alliance's answer
+    Accept {
+        /// Made by `wardround alliance admit`
+        admission: PathBuf,
+        /// The folder in which the request was made
+        #[arg(long, value_name = "DIR")]
+        kit: PathBuf,
+        /// The alliance's root key, as you learned it by other means than the admission
+        #[arg(long, value_name = "HEX")]
+        expect_root: Option<PublicKey>,
+    },
+}
+
+pub fn run(command: Command) -> Result<()> {
+    match command {
+        Command::Request { kit, name, out } => {
+            let request = EnrolmentRequest::create(&kit, name)?;
+            files::write_json(&out, &request)?;
+            println!("This hospital's key is {}.", request.body.key);
+            println!("Send {} to the alliance, and keep {} here.", out.display(), kit.display());
+            Ok(())
+        }
+        Command::Accept { admission, kit, expect_root } => {
+            accept(read_admission(&admission)?, &kit, expect_root)
+        }
+    }
+}
+
+pub fn read_admission(path: &Path) -> Result<Admission> {
+    files::read_json(path, "an admission from `wardround alliance admit`")
+}
+
+fn accept(admission: Admission, dir: &Path, expect_root: Option<PublicKey>) -> Result<()> {
+    let root = admission.root;
+    ensure!(
+        expect_root.is_none_or(|expected| expected == root),
+        "the admission is from another root key, {root}; do not use it"
+    );
+    NodeAddress::check_all(&admission.nodes)
+        .map_err(|problem| anyhow!("{problem}; ask for a new admission"))?;
+    let kit = admission.accept(dir)?;
+    println!(
+        "{} is a member until {}, under the root key {root}.",
+        kit.name(),
+        kit.membership().body.not_after
+    );
+    if expect_root.is_none() {
+        println!(
+            "Check that key with the alliance before you train: all that this hospital trusts rests on it."
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,96 @@
+//! What every command that talks to the cluster shares: a kit, and a memory of the newest version seen with it.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use wardround_identity::Kit;
+use wardround_protocol::Operation;
+use wardround_protocol::client::Client;
+
+#[derive(clap::Args)]
+pub struct Session {
+    /// The folder with your credentials
+    #[arg(long, env = "WARDROUND_KIT", value_name = "DIR")]
+    kit: PathBuf,
+    /// Ask this node only
+    #[arg(long, value_name = "ID")]
+    replica: Option<u64>,
+    /// How long to keep trying while the cluster does not answer
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
+    patience: Duration,
+}
+
+impl Session {
+    fn kit(&self) -> Result<Kit> {
+        let mut kit = Kit::load(&self.kit)?;
+        if let Some(id) = self.replica {
+            let ids: Vec<u64> = kit.nodes.iter().map(|node| node.id).collect();
+            ensure!(ids.contains(&id), "the kit lists no replica {id}; choose one of {ids:?}");
+            kit.nodes.retain(|node| node.id == id);
+        }
+        Ok(kit)
+    }
+
+    /// It renews the kit's certificate as needed, and takes no answer older than one that this kit has been given.
+    pub fn client(&self) -> Result<Client> {
+        let path = self.kit.join(SEEN);
+        let seen = match fs::read_to_string(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
+            text => text.and_then(|text| parse_seen(&text)),
+        };
+        let kit = self.kit()?;
+        let seen = seen.with_context(|| format!("cannot read {}; delete it", path.display()))?;
+        Ok(Client::new(&kit).with_patience(self.patience).having_seen(seen))
+    }
+
+    /// Call it before showing what `client` saw, so that the next command cannot show anything older.
+    pub fn remember(&self, client: &Client) {
+        if let Err(error) = raise_seen(&self.kit.join(SEEN), client.highest_version()) {
+            tracing::warn!(%error, "the kit's folder cannot be written, so a later command may show an older version");
+        }
+    }
+
+    pub async fn operate(&self, operation: Operation) -> Result<()> {
+        Ok(self.client()?.operate(&operation).await?)
+    }
+}
+
+const SEEN: &str = "seen-version";
+
+/// Several commands may use one kit at once. The number has a fixed width, so that one small write replaces it.
+fn raise_seen(path: &Path, version: u64) -> io::Result<()> {
+    let mut file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+    file.lock()?;
+    let mut text = String::new();
+    file.read_to_string(&mut text)?;
+    if version > parse_seen(&text)? {
+        file.write_all_at(format!("{version:020}\n").as_bytes(), 0)?;
+        file.sync_all()?;
+    }
+    Ok(())
+}
+
+fn parse_seen(text: &str) -> io::Result<u64> {
+    if text.is_empty() { Ok(0) } else { text.trim().parse().map_err(io::Error::other) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_version_seen_only_rises_however_commands_interleave() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let path = file.path();
+        std::thread::scope(|scope| {
+            for version in (0..20).rev() {
+                scope.spawn(move || raise_seen(path, version).unwrap());
+            }
+        });
+        assert_eq!(parse_seen(&fs::read_to_string(path).unwrap()).unwrap(), 19);
+    }
+}

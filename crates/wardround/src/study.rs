@@ -1,0 +1,100 @@
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use wardround_identity::{Root, Signed, Time};
+use wardround_protocol::{Charter, Definition, NewStudy, Operation, StudyFile};
+
+use crate::files;
+use crate::session::Session;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// On the offline machine: sign the limits that sites will hold the coordinator to
+    Sign {
+        /// The study.toml, with its first model at hand
+        study: PathBuf,
+        /// The folder made by `wardround alliance create`
+        #[arg(long, value_name = "DIR")]
+        root: PathBuf,
+        /// The signed limits, called the charter
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
+    /// Start a signed study
+    Start {
+        study: PathBuf,
+        /// Made by `wardround study sign`
+        #[arg(long, value_name = "FILE")]
+        charter: PathBuf,
+        #[command(flatten)]
+        session: Session,
+    },
+    /// Start no more rounds; the one under way goes on
+    Pause {
+        /// Go on until this version is saved
+        #[arg(long, default_value_t = 0, hide_default_value = true, value_name = "N")]
+        at_version: u64,
+        #[command(flatten)]
+        session: Session,
+    },
+    /// End a pause
+    Resume(Session),
+    /// Abort a round; the next starts by itself
+    AbortRound {
+        round: u64,
+        #[command(flatten)]
+        session: Session,
+    },
+    /// Let a round be retried although that could expose a site
+    ///
+    /// Two sums over the same model, from nearly the same sites, differ by nearly one site's update. When no set of
+    /// sites avoids that, the study stops. This lets the next round go ahead regardless, and records who decided.
+    AllowRetry(Session),
+}
+
+pub async fn run(command: Command) -> Result<()> {
+    let (session, operation, done) = match command {
+        Command::Sign { study, root, out } => return sign(&study, &root, &out),
+        Command::Start { study, charter, session } => return start(&study, &charter, &session).await,
+        Command::Pause { at_version, session } => {
+            (session, Operation::Pause { at_version }, "The pause is set.")
+        }
+        Command::Resume(session) => (session, Operation::Resume, "The study goes on."),
+        Command::AbortRound { round, session } => {
+            (session, Operation::AbortRound { round }, "That round is over.")
+        }
+        Command::AllowRetry(session) => (session, Operation::AllowRetry, "The next round may go ahead."),
+    };
+    session.operate(operation).await?;
+    println!("{done}");
+    Ok(())
+}
+
+fn sign(study: &Path, root: &Path, out: &Path) -> Result<()> {
+    let charter = Root::load(root)?.sign(StudyFile::load(study)?.define(Time::now())?.charter);
+    files::write_json(out, &charter)?;
+    let Charter { name, least_quorum, colluders, .. } = charter.body;
+    println!(
+        "Signed {name}: no sum of fewer than {least_quorum} sites is opened, and {colluders} may collude."
+    );
+    println!("Give {} to the operator for `study start`.", out.display());
+    Ok(())
+}
+
+async fn start(study: &Path, charter_path: &Path, session: &Session) -> Result<()> {
+    let charter: Signed<Charter> = files::read_json(charter_path, "a charter from `wardround study sign`")?;
+    let Definition { charter: wanted, settings, first_model } =
+        StudyFile::load(study)?.define(charter.body.signed_at)?;
+    // A higher quorum than the signed one only adds privacy.
+    settings.check(&charter.body)?;
+    ensure!(
+        Charter { least_quorum: charter.body.least_quorum, ..wanted } == charter.body,
+        "the name, first model or limits in {} are not those signed in {}; undo the change, or sign it again",
+        study.display(),
+        charter_path.display(),
+    );
+    let study = NewStudy { charter, settings, first_model: first_model.bytes().to_vec().into() };
+    session.client()?.start_study(&study).await?;
+    println!("Started {}. Follow it with `wardround status`.", study.charter.body.name);
+    Ok(())
+}
