@@ -70,17 +70,18 @@ fn mean_loss(limbs: [u32; 3], records: u32) -> Option<f64> {
     (records > 0).then(|| sum as f64 / LOSS_UNIT / f64::from(records))
 }
 
-/// AUROC and average precision, lowering the threshold a bin at a time. Scores in one bin count as tied.
+/// AUROC and average precision, lowering the threshold a bin at a time. Records in one bin are in random order.
 fn areas(positives: &[u32], negatives: &[u32]) -> Option<(f64, f64)> {
     let (mut hits, mut false_alarms, mut ordered_pairs, mut precisions) = (0.0, 0.0, 0.0, 0.0);
     for (&positive, &negative) in positives.iter().zip(negatives).rev() {
         let (positive, negative) = (f64::from(positive), f64::from(negative));
         ordered_pairs += negative * (hits + positive / 2.0);
+        // The precision at the bin's middle record. That at its last would be biased low.
+        let (hits_there, ranked_there) =
+            (hits + positive / 2.0, hits + false_alarms + (positive + negative) / 2.0);
+        precisions += positive * (hits_there + 0.5) / (ranked_there + 0.5);
         hits += positive;
         false_alarms += negative;
-        if positive > 0.0 {
-            precisions += positive * hits / (hits + false_alarms);
-        }
     }
     (hits > 0.0 && false_alarms > 0.0).then(|| (ordered_pairs / (hits * false_alarms), precisions / hits))
 }

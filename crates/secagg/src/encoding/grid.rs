@@ -93,7 +93,8 @@ impl Slot {
         };
         let widest = learned.widest.clamp(1, TOP_CLASS);
         let narrowest = learned.narrowest.clamp(1, widest);
-        let needed = half_octaves(learned.fineness.into()) / f64::from(self.limit);
+        let needed =
+            half_octaves(learned.fineness.into()) / (f64::from(self.limit) * cohort.dependable_share());
         let heaviest = cohort.share(cohort.heaviest.into());
         let in_budget = |bound| self.steps_per_word() * self.budget / (heaviest * self.edge(bound));
         let is_roomy = |&bound: &Class| in_budget(bound).min(self.scale_in_range(bound)) >= 2.0 * needed;

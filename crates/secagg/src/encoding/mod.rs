@@ -132,6 +132,13 @@ impl Weights {
             && (heaviest..=heaviest * u64::from(self.sites)).contains(&self.total)
     }
 
+    /// The share of the weight that is likely to be counted even if the giants are not. Scales are fixed
+    /// before anyone drops, and a sum that lacks most of the weight is that much coarser.
+    fn dependable_share(self) -> f64 {
+        let rest = 1.0 - self.share(self.heaviest.into());
+        (rest * rest * rest).max(1.0 / 64.0)
+    }
+
     fn share(self, weight: u64) -> f64 {
         weight as f64 / self.total as f64
     }

@@ -61,7 +61,8 @@ impl Tally<'_> {
 
     /// The least fineness at which a round like this one would meet [`TARGET_ERROR`].
     fn fineness(&self, size: Class) -> u8 {
-        let share = self.cohort.share(self.counted.total);
+        // The next grid allows for its own cohort's giants, so leave out what this one's would explain.
+        let share = (self.cohort.share(self.counted.total) / self.cohort.dependable_share()).min(1.0);
         let scale = self.noise() / (TARGET_ERROR * share * self.honest_mean_norm(size));
         let steps = scale * f64::from(self.grid.slot.limit);
         (0..u8::MAX).find(|&fineness| half_octaves(fineness.into()) >= steps).unwrap_or(u8::MAX)

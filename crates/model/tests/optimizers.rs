@@ -1,0 +1,158 @@
+//! The server optimizers, and a whole round from sites' weights to the next version.
+
+use half::f16;
+use wardround_model::{DType, Evaluation, Metrics, Model, Optimizer, OptimizerSettings, StepError, Tensor};
+use wardround_secagg::encoding::{Calibration, Verdict, Weights};
+
+const NAMES: [&str; 4] = ["FedAvg", "FedAvgM", "FedAdam", "FedYogi"];
+
+fn named(name: &str) -> Optimizer {
+    OptimizerSettings { name: Some(name.into()), ..Default::default() }.validate().unwrap()
+}
+
+fn floats(name: &str, values: &[f32]) -> (Tensor, Vec<u8>) {
+    (Tensor::new(name, [values.len()], DType::F32), values.iter().flat_map(|v| v.to_le_bytes()).collect())
+}
+
+fn batch_norm(batches: i64, variance: f32, weight: f32) -> Model {
+    let counter = (Tensor::new("bn.num_batches_tracked", [], DType::I64), batches.to_le_bytes().to_vec());
+    Model::from_tensors([counter, floats("bn.running_var", &[variance]), floats("bn.weight", &[weight])])
+        .unwrap()
+}
+
+fn values(model: &Model) -> Vec<f64> {
+    model.tensors().flat_map(|(tensor, data)| tensor.dtype.values(data)).collect()
+}
+
+fn train(optimizer: Optimizer, mut model: Model, updates: &[&[f32]]) -> Model {
+    let mut state = None;
+    for update in updates {
+        let next = optimizer.step(&model, state.as_deref(), update).unwrap();
+        (model, state) = (Model::parse(next.model).unwrap(), next.state);
+    }
+    model
+}
+
+#[test]
+fn two_steps_match_the_papers_formulas() {
+    // The moments after updates of 0.5 and 0.01: first 0.05 and 0.046; second 0.0025, then Adam's or Yogi's.
+    let adaptive = |second: f64| 1.0 + 0.01 * (0.05 / (0.05 + 1e-3) + 0.046 / (second.sqrt() + 1e-3));
+    let expected = [1.51, 1.96, adaptive(0.99 * 0.0025 + 1e-6), adaptive(0.0025 - 1e-6)];
+    for (name, expected) in NAMES.into_iter().zip(expected) {
+        let model =
+            train(named(name), Model::from_tensors([floats("w", &[1.0])]).unwrap(), &[&[0.5], &[0.01]]);
+        assert!((values(&model)[0] - expected).abs() < 3e-7, "{name}");
+    }
+}
+
+#[test]
+fn counters_and_running_statistics_get_the_plain_mean_under_every_optimizer() {
+    for name in NAMES {
+        let model =
+            train(named(name), batch_norm(10, 1.0, 0.0), &[&[299.6, -0.75, 0.0], &[0.2, -0.125, 0.0]]);
+        assert_eq!(values(&model), [310.0, 0.125, 0.0], "{name}");
+    }
+}
+
+#[test]
+fn a_zero_update_changes_no_bit() {
+    let model = batch_norm(i64::MAX - 1, f32::from_bits(1), -0.0);
+    for name in NAMES {
+        assert_eq!(train(named(name), model.clone(), &[&[0.0; 3], &[-0.0; 3]]).bytes(), model.bytes());
+    }
+}
+
+#[test]
+fn a_step_never_makes_a_model_that_is_not_finite() {
+    let half = (Tensor::new("half", [1], DType::F16), f16::MAX.to_le_bytes().to_vec());
+    let model = Model::from_tensors([half, floats("w", &[f32::MIN])]).unwrap();
+    for name in NAMES {
+        train(named(name), model.clone(), &[&[f32::MAX, f32::MIN][..]; 3]).check_finite().unwrap();
+        let refused = named(name).step(&model, None, &[0.0, f32::NAN]);
+        assert_eq!(refused, Err(StepError::NotFinite { name: "w".into() }));
+    }
+}
+
+#[test]
+fn the_wrong_update_or_state_is_refused() {
+    let model = batch_norm(0, 1.0, 0.0);
+    assert!(matches!(named("FedAvg").step(&model, None, &[0.0]), Err(StepError::UpdateLength { .. })));
+    assert!(matches!(
+        named("FedAdam").step(&model, Some(&[0; 12]), &[0.0; 3]),
+        Err(StepError::StateLength { .. })
+    ));
+}
+
+#[test]
+fn every_element_gets_its_own_state_on_any_number_of_threads() {
+    let update: Vec<f32> = (0..50_000).map(|index| (index % 977) as f32 * 1e-4 - 0.05).collect();
+    let model =
+        Model::from_tensors([floats("a", &update[..20_001]), floats("b", &update[20_001..])]).unwrap();
+    for name in NAMES {
+        let on = |threads| {
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+            pool.install(|| train(named(name), model.clone(), &[&update, &update]))
+        };
+        assert_eq!(on(1).bytes(), on(7).bytes());
+        let values = values(&on(7));
+        assert_eq!(values[977..], values[..values.len() - 977]);
+    }
+}
+
+#[test]
+fn settings_parse_from_toml_and_name_their_mistakes() {
+    let parse = |text| toml::from_str::<OptimizerSettings>(text).unwrap().validate();
+    assert_eq!(parse(""), Ok(Optimizer::default()));
+    let yogi = parse("name = 'fedyogi'\nlearning_rate = 1\ntau = 1e-9").unwrap();
+    assert_eq!(postcard::from_bytes(&postcard::to_stdvec(&yogi).unwrap()), Ok(yogi));
+    for (text, hint) in [
+        ("name = 'adam'", "FedAdam"),
+        ("momentum = 0.5", "FedAvg has no `momentum`"),
+        ("name = 'FedAdam'\nbeta2 = 1.0", "below 1"),
+        ("learning_rate = nan", "`learning_rate`"),
+    ] {
+        assert!(parse(text).unwrap_err().to_string().contains(hint), "{text}");
+    }
+}
+
+#[test]
+fn a_round_gives_the_weighted_mean_though_counters_move_far_beyond_the_limit() {
+    let base = batch_norm(1000, 1.0, 0.0);
+    let sites = [
+        (1, batch_norm(1100, 0.5, 0.25)),
+        (1, batch_norm(1300, 1.5, 0.25)),
+        (2, batch_norm(1900, 2.0, -0.5)),
+    ];
+    let cohort = Weights::of(sites.iter().map(|&(weight, _)| weight));
+    let encoding = base.layout().encoding(1.0, &Calibration::default(), cohort).unwrap();
+    let evaluation = Evaluation::to_words(Some(&Evaluation::new(10, Some(5.0)).unwrap()));
+    let mut sum = vec![0u32; base.layout().upload_words()];
+    for (place, (weight, trained)) in (0..).zip(&sites) {
+        let mut update = vec![0.0; 3];
+        for (((tensor, new), (_, old)), update) in
+            trained.tensors().zip(base.tensors()).zip(update.chunks_mut(1))
+        {
+            tensor.dtype.difference(new, old, update);
+        }
+        let words = encoding.encode(update, *weight, &evaluation, place).unwrap().words;
+        sum.iter_mut().zip(words).for_each(|(sum, word)| *sum = sum.wrapping_add(word));
+    }
+    let Verdict::Good { mean, extra, clipped_sites: 0, .. } = encoding.decode(sum, cohort, 1) else {
+        panic!("the round was not saved");
+    };
+    assert_eq!(values(&train(Optimizer::default(), base, &[&mean])), [1550.0, 1.5, -0.125]);
+    assert_eq!(Metrics::from_sum(&extra).unwrap().loss(), Some(0.5));
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn time_to_step_twenty_million_parameters() {
+    let update = vec![1e-3; 20_000_000];
+    let model = Model::from_tensors([floats("w", &update)]).unwrap();
+    for name in NAMES {
+        let state = named(name).step(&model, None, &update).unwrap().state;
+        let start = std::time::Instant::now();
+        let _next = named(name).step(&model, state.as_deref(), &update).unwrap();
+        println!("{name}: {:.0?}", start.elapsed());
+    }
+}

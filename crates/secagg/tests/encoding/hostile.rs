@@ -1,0 +1,116 @@
+//! Buggy and hostile sites: noise is never saved, and a few liars can neither stall nor loosen a study.
+
+use rand::prelude::*;
+use wardround_secagg::encoding::Verdict;
+
+use crate::world::Dist::*;
+use crate::world::{Round, Study, tensor};
+
+const DENSE: usize = 20_000;
+const TENSOR_WORDS: usize = 97;
+
+fn study(seed: u64) -> Study {
+    Study::new(400, &[tensor(Normal, DENSE, 2e-3)], seed)
+}
+
+/// Moves as many sites as may collude from the fullest size class to `class`.
+fn forge_class(round: &mut Round, class: usize) {
+    let classes = &mut round.sum[DENSE..][..TENSOR_WORDS - 1];
+    *classes.iter_mut().max().unwrap() -= round.colluders;
+    classes[class] += round.colluders;
+}
+
+#[test]
+fn uniform_noise_is_garbage_from_the_first_round_even_with_honest_control_words() {
+    let mut rng = SmallRng::seed_from_u64(1);
+    for len in [100, DENSE] {
+        let mut study = Study::new(32, &[tensor(Constant, len, 4.0)], 1);
+        for _ in 0..3 {
+            let mut round = study.round();
+            for noisy in [len, round.sum.len()] {
+                rng.fill(&mut round.sum[..noisy]);
+                assert_eq!(round.decode(), Verdict::Garbage);
+            }
+            study.save_accurately();
+        }
+    }
+}
+
+#[test]
+fn a_flipped_top_bit_in_any_word_of_a_calibrated_round_is_garbage() {
+    let mut study = Study::new(400, &[tensor(Normal, DENSE, 2e-3), tensor(Normal, 10, 0.1)], 2);
+    study.save();
+    let mut round = study.round();
+    for index in (0..DENSE).step_by(997).chain(DENSE..round.sum.len()) {
+        round.sum[index] ^= 1 << 31;
+        assert_eq!(round.decode(), Verdict::Garbage, "word {index}");
+        round.sum[index] ^= 1 << 31;
+    }
+}
+
+#[test]
+fn noise_within_the_first_rounds_limits_is_not_saved() {
+    let mut round = study(3).round();
+    let mut rng = SmallRng::seed_from_u64(3);
+    round.sum[..DENSE]
+        .iter_mut()
+        .for_each(|word| *word = word.wrapping_add_signed(rng.random_range(-1 << 24..1 << 24)));
+    assert!(matches!(round.decode(), Verdict::Recalibrate { .. }));
+}
+
+#[test]
+fn trainers_that_multiply_by_a_billion_are_clipped_and_reported_and_cost_one_round() {
+    let mut study = study(4);
+    study.exaggerate = (3, 1e9);
+    let versions: Vec<_> = (0..25).map(|_| study.save()).collect();
+    assert_eq!(versions[0].aborts, 1);
+    assert!(versions[1..].iter().all(|saved| saved.aborts == 0));
+    assert!(versions.iter().all(|saved| saved.clipped_sites == 3));
+    assert!(study.round().encoding.norm_bounds()[0] < 50.0 * 2e-3 * (DENSE as f64).sqrt());
+}
+
+#[test]
+fn forged_classes_neither_loosen_nor_tighten_the_bound() {
+    for class in [0, 1, 95] {
+        let (mut honest, mut forged) = (study(5), study(5));
+        for _ in 0..3 {
+            honest.save();
+            let saved = forged.save_tampered(|round| forge_class(round, class));
+            assert!(saved.aborts == 0 && saved.error < 1e-3, "{saved:?}");
+        }
+        assert_eq!(forged.round().encoding.norm_bounds(), honest.round().encoding.norm_bounds());
+    }
+}
+
+#[test]
+fn liars_who_keep_asking_for_more_room_cost_at_most_one_round_in_sixteen() {
+    // A small mean leaves no precision to spare for the widest bound.
+    let mut study = Study::new(400, &[tensor(Unrelated, DENSE, 2e-3)], 6);
+    study.save();
+    let mut aborts = 0;
+    for _ in 0..16 {
+        aborts += study
+            .save_tampered(|round| {
+                let fullest = (0..TENSOR_WORDS - 1).max_by_key(|class| round.sum[DENSE + class]).unwrap();
+                forge_class(round, fullest + 9);
+            })
+            .aborts;
+        aborts += study.save_accurately();
+    }
+    assert_eq!(aborts, 2);
+}
+
+#[test]
+fn recalibration_stops_after_three_rounds_whatever_the_sites_do() {
+    let (mut study, mut verdicts) = (study(7), Vec::new());
+    study.save();
+    for factor in [1e3, 1e-6, 1e6, 1e-6] {
+        study.multiply(factor);
+        let verdict = study.round().decode();
+        if let Verdict::Recalibrate { next } = &verdict {
+            study.calibration = next.clone();
+        }
+        verdicts.push(matches!(verdict, Verdict::Good { .. }));
+    }
+    assert_eq!(verdicts, [false, false, false, true]);
+}

@@ -1,0 +1,240 @@
+//! A study without masks or a network: draw updates, encode them, add the words, decode.
+
+use rand::prelude::*;
+use rand_distr::{Exp1, LogNormal, StandardNormal, StudentT};
+use rayon::prelude::*;
+use wardround_secagg::default_colluders;
+use wardround_secagg::encoding::{Calibration, Encoding, Extent, Verdict, Weights};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Dist {
+    Normal,
+    Laplace,
+    Student3,
+    Positive,
+    SparseRows,
+    Zero,
+    Witness,
+    /// Every site has exactly `scale` in every element.
+    Constant,
+    /// Normal, with no part shared between sites, so that the mean is small.
+    Unrelated,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Tensor {
+    pub dist: Dist,
+    pub len: usize,
+    pub scale: f64,
+}
+
+pub struct Study {
+    pub tensors: Vec<Tensor>,
+    pub limit: f64,
+    pub weights: Vec<u32>,
+    pub invited: usize,
+    pub counted: usize,
+    /// The first few counted sites of each round multiply their updates by a factor.
+    pub exaggerate: (usize, f32),
+    pub calibration: Calibration,
+    rng: SmallRng,
+}
+
+/// The sum of one attempt, which a test may tamper with before it is decoded.
+pub struct Round {
+    pub encoding: Encoding,
+    pub sum: Vec<u32>,
+    pub counted: Weights,
+    pub colluders: u32,
+    exact: Vec<f64>,
+    heaviest_norm: f64,
+}
+
+#[derive(Debug)]
+pub struct Saved {
+    pub aborts: u32,
+    /// The worst tensor's relative L2 error.
+    pub error: f64,
+    pub clipped_sites: u32,
+    /// Of the words of the counted site for which that is largest.
+    pub heaviest_norm: f64,
+}
+
+const MEDIAN_SAMPLES: f64 = 2500.0;
+
+pub fn tensor(dist: Dist, len: usize, scale: f64) -> Tensor {
+    Tensor { dist, len, scale }
+}
+
+impl Study {
+    /// Three quarters of the sites are invited, two thirds of those are counted, and two sites are giants.
+    pub fn new(enrolled: usize, tensors: &[Tensor], seed: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let samples = LogNormal::new(MEDIAN_SAMPLES.ln(), 1.1).unwrap();
+        let mut weights: Vec<u32> =
+            (0..enrolled).map(|_| samples.sample(&mut rng).max(100.0) as u32).collect();
+        weights[..2].copy_from_slice(&[300_000, 120_000]);
+        Self {
+            tensors: tensors.to_vec(),
+            limit: 4.0,
+            weights,
+            invited: enrolled * 3 / 4,
+            counted: enrolled / 2,
+            exaggerate: (0, 1.0),
+            calibration: Calibration::default(),
+            rng,
+        }
+    }
+
+    pub fn multiply(&mut self, factor: f64) {
+        self.tensors.iter_mut().for_each(|tensor| tensor.scale *= factor);
+    }
+
+    /// Saves a version that must be accurate and unclipped, and returns the rounds that it cost in aborts.
+    #[track_caller]
+    pub fn save_accurately(&mut self) -> u32 {
+        let saved = self.save();
+        assert!(saved.error <= 1e-3 && saved.clipped_sites == 0, "{saved:?} for {:?}", self.tensors);
+        saved.aborts
+    }
+
+    pub fn save(&mut self) -> Saved {
+        self.save_tampered(|_| ())
+    }
+
+    /// Retries with the same updates from a fresh cohort until a version is saved.
+    pub fn save_tampered(&mut self, tamper: impl Fn(&mut Round)) -> Saved {
+        let values = self.rng.random();
+        for aborts in 0..10 {
+            let mut round = self.round_with(values);
+            tamper(&mut round);
+            match round.decode() {
+                Verdict::Good { mean, next, clipped_sites, .. } => {
+                    self.calibration = next;
+                    let error = self.worst_error(&mean, &round.exact);
+                    return Saved { aborts, error, clipped_sites, heaviest_norm: round.heaviest_norm };
+                }
+                Verdict::Recalibrate { next } => self.calibration = next,
+                Verdict::Garbage => panic!("the sum was taken for garbage: {:?}", self.tensors),
+            }
+        }
+        panic!("the study recalibrates without end");
+    }
+
+    pub fn round(&mut self) -> Round {
+        let values = self.rng.random();
+        self.round_with(values)
+    }
+
+    fn round_with(&mut self, values: u64) -> Round {
+        let mut cohort: Vec<usize> = (0..self.weights.len()).collect();
+        cohort.shuffle(&mut self.rng);
+        let weights = |count: usize| Weights::of(cohort[..count].iter().map(|&site| self.weights[site]));
+        let extents: Vec<_> = self.tensors.iter().map(|t| Extent { len: t.len, limit: self.limit }).collect();
+        let encoding = Encoding::new(&extents, &self.calibration, weights(self.invited), 0).unwrap();
+        let draws = Draws::new(self, values);
+        let empty = || Round {
+            sum: vec![0; encoding.words()],
+            exact: vec![0.0; encoding.parameters()],
+            encoding: encoding.clone(),
+            counted: weights(self.counted),
+            colluders: default_colluders(self.invited as u32),
+            heaviest_norm: 0.0,
+        };
+        let add = |mut round: Round, (place, &site): (usize, &usize)| {
+            let factor = if place < self.exaggerate.0 { self.exaggerate.1 } else { 1.0 };
+            round.add(draws.update(site), factor, self.weights[site], place);
+            round
+        };
+        let sites = cohort[..self.counted].par_iter().enumerate();
+        sites.fold_chunks(self.counted.div_ceil(8), empty, add).reduce_with(Round::merge).unwrap()
+    }
+
+    fn worst_error(&self, mut mean: &[f32], mut exact: &[f64]) -> f64 {
+        let errors = self.tensors.iter().map(|tensor| {
+            let (mean, exact) =
+                (mean.split_off(..tensor.len).unwrap(), exact.split_off(..tensor.len).unwrap());
+            let error = norm(mean.iter().zip(exact).map(|(&mean, exact)| f64::from(mean) - exact));
+            if error == 0.0 { 0.0 } else { error / norm(exact.iter().copied()) }
+        });
+        errors.max_by(f64::total_cmp).unwrap()
+    }
+}
+
+impl Round {
+    pub fn decode(&self) -> Verdict {
+        self.encoding.decode(self.sum.clone(), self.counted, self.colluders)
+    }
+
+    fn add(&mut self, mut update: Vec<f32>, factor: f32, weight: u32, place: usize) {
+        let share = f64::from(weight) / self.counted.total as f64;
+        self.exact.iter_mut().zip(&update).for_each(|(exact, &value)| *exact += share * f64::from(value));
+        update.iter_mut().for_each(|value| *value *= factor);
+        let words = self.encoding.encode(update, weight, &[], place as u32).unwrap().words;
+        self.heaviest_norm = self.heaviest_norm.max(norm(words.iter().map(|&word| f64::from(word as i32))));
+        add_words(&mut self.sum, &words);
+    }
+
+    fn merge(mut self, other: Self) -> Self {
+        add_words(&mut self.sum, &other.sum);
+        self.exact.iter_mut().zip(other.exact).for_each(|(exact, other)| *exact += other);
+        Self { heaviest_norm: self.heaviest_norm.max(other.heaviest_norm), ..self }
+    }
+}
+
+pub fn add_words(sum: &mut [u32], words: &[u32]) {
+    sum.iter_mut().zip(words).for_each(|(sum, &word)| *sum = sum.wrapping_add(word));
+}
+
+fn norm(values: impl Iterator<Item = f64>) -> f64 {
+    values.map(|value| value * value).sum::<f64>().sqrt()
+}
+
+/// One version's updates. Sites take their own parts from a pool, at different offsets.
+struct Draws<'a> {
+    study: &'a Study,
+    seed: u64,
+    pools: Vec<Vec<f32>>,
+}
+
+impl<'a> Draws<'a> {
+    const OFFSETS: usize = 1 << 15;
+
+    fn new(study: &'a Study, seed: u64) -> Self {
+        let (mut rng, student) = (SmallRng::seed_from_u64(seed), StudentT::new(3.0f32).unwrap());
+        let mut draw = |dist| match dist {
+            Dist::Laplace => (rng.sample::<f32, _>(Exp1) - rng.sample::<f32, _>(Exp1)) / 2f32.sqrt(),
+            Dist::Student3 => rng.sample(student) / 3f32.sqrt(),
+            Dist::Positive => rng.sample::<f32, _>(StandardNormal).abs(),
+            _ => rng.sample(StandardNormal),
+        };
+        let pool = |tensor: &Tensor| (0..2 * tensor.len + Self::OFFSETS).map(|_| draw(tensor.dist)).collect();
+        Self { study, seed, pools: study.tensors.iter().map(pool).collect() }
+    }
+
+    fn update(&self, site: usize) -> Vec<f32> {
+        let mut rng = SmallRng::seed_from_u64(self.seed ^ (site as u64 + 1));
+        let mut update = Vec::new();
+        for (&Tensor { dist, len, scale }, pool) in self.study.tensors.iter().zip(&self.pools) {
+            let own = &pool[len + rng.random_range(0..Self::OFFSETS)..][..len];
+            let (start, scale) = (update.len(), scale as f32);
+            update.extend(pool.iter().zip(own).map(|(shared, own)| scale * (0.6 * shared + 0.8 * own)));
+            let values = &mut update[start..];
+            match dist {
+                Dist::Zero | Dist::Witness => values.fill(0.0),
+                Dist::Constant => values.fill(scale),
+                Dist::Unrelated => values.iter_mut().zip(own).for_each(|(value, own)| *value = scale * own),
+                Dist::SparseRows => {
+                    values.chunks_mut(64).filter(|_| rng.random_bool(0.98)).for_each(|row| row.fill(0.0));
+                }
+                _ => (),
+            }
+            if dist == Dist::Witness {
+                values[site] = scale * MEDIAN_SAMPLES as f32 / self.study.weights[site] as f32;
+            }
+        }
+        let limit = self.study.limit as f32;
+        update.iter_mut().for_each(|value| *value = value.clamp(-limit, limit));
+        update
+    }
+}
