@@ -1,0 +1,237 @@
+//! `ChildTrainer` against shell scripts that speak its protocol, well or badly.
+//!
+//! Scripts signal by writing files, so no test depends on how long anything takes.
+
+use std::path::Path;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+use wardround_model::{DType, Evaluation, Model, Tensor};
+use wardround_trainer::{ChildTrainer, Failure, Patience, Task, Trained, Trainer};
+
+const PRELUDE: &str = r#"
+cd "$0"; echo $$ >> starts
+first_life() { [ "$(wc -l < starts)" -eq 1 ]; }
+say() { printf "$1" >&0; }
+next() {
+    say '{"kind":"ready","samples":7}\n'
+    while read -r line; do case $line in
+        *'"task"'*) bytes=${line##*:}; dd bs=1 count=${bytes%\}} of=model 2>/dev/null; return;;
+        *'"finish"'*) return 1;;
+    esac; done; exit 9
+}
+ONE='\000\000\200\077'; TWO='\000\000\000\100'; NAN='\000\000\300\177'
+submit() { say '{"kind":"update","values":1}\n'"$1"; }
+signal() { echo "${2:-yes}" > "$1.tmp"; mv "$1.tmp" "$1"; }
+await() { while [ ! -e "$1" ]; do sleep 0.01; done; }
+"#;
+
+const FOREVER: Duration = Duration::from_secs(3600);
+const PATIENT: Patience =
+    Patience { first_start: FOREVER, least_grace: FOREVER, first_pause: Duration::ZERO, wind_up: FOREVER };
+const HASTY: Patience = Patience { least_grace: Duration::ZERO, wind_up: Duration::ZERO, ..PATIENT };
+
+#[tokio::test]
+async fn a_task_reaches_the_trainer_and_its_update_comes_back_with_room_to_spare() {
+    let (mut trainer, dir) = start(r#"while next; do signal task "$line"; submit $ONE; done"#, PATIENT);
+    assert_eq!(trainer.samples().await, Ok(7));
+    let trained = train(&mut trainer).await.unwrap();
+    assert_eq!(trained.update, [1.0]);
+    assert!(trained.update.capacity() > task().spare_words);
+    assert_eq!(std::fs::read(dir.path().join("model")).unwrap(), task().model.bytes().to_vec());
+    assert!(signalled(&dir, "task").await.contains(r#""version":3,"round":5"#));
+}
+
+#[tokio::test]
+async fn scores_become_histograms_and_a_bad_evaluation_costs_only_itself() {
+    let script = r#"
+        head='{"kind":"evaluation","records":1,"loss":0.5,"positives":1,"negatives":0}\n'
+        next; say "$head$ONE"; submit $ONE
+        next; say "$head$TWO"; submit $TWO; next"#;
+    let (mut trainer, _dir) = start(script, PATIENT);
+    let expected = Evaluation::new(1, Some(0.5)).unwrap().with_scores([(1.0, true)]).unwrap();
+    assert_eq!(train(&mut trainer).await.unwrap().evaluation, Some(expected));
+    let second = train(&mut trainer).await.unwrap();
+    assert_eq!((second.update, second.evaluation), (vec![2.0], None));
+}
+
+#[tokio::test]
+async fn bad_answers_are_named_and_need_no_restart() {
+    let script = r#"
+        next; submit $NAN
+        next; say '{"kind":"wrong_shape","message":"too wide"}\n'
+        next
+        next; submit $ONE; next"#;
+    let (mut trainer, dir) = start(script, PATIENT);
+    assert_eq!(update(&mut trainer).await, Err(Failure::NotFinite("`w` holds NaN or infinity".into())));
+    assert_eq!(update(&mut trainer).await, Err(Failure::WrongShape("too wide".into())));
+    assert_eq!(update(&mut trainer).await, Err(Failure::Skipped));
+    assert_eq!(update(&mut trainer).await, Ok(vec![1.0]));
+    assert_eq!(starts(&dir), 1);
+}
+
+#[tokio::test]
+async fn a_trainer_that_dies_or_babbles_fails_one_task_and_is_restarted() {
+    for (fault, code) in [
+        ("kill -9 $$", "crashed"),
+        ("exec 3<&0; sleep 1000 & exit 1", "crashed"),
+        (r#"say '{"kind":"exception","message":"KeyError"}\n'; exit 1"#, "exception"),
+        (r#"say '{"kind":"update","values":1}\n\000'; exit 0"#, "crashed"),
+        (r#"say '{"kind":"update","values":99999999999999}\n'; sleep 1000"#, "crashed"),
+        ("cat /dev/zero >&0", "crashed"),
+    ] {
+        let script = format!("while next; do if first_life; then {fault}; fi; submit $ONE; done");
+        let (mut trainer, dir) = start(&script, PATIENT);
+        assert_eq!(update(&mut trainer).await.unwrap_err().code(), code, "{fault}");
+        assert_eq!(update(&mut trainer).await, Ok(vec![1.0]), "{fault}");
+        assert_eq!(starts(&dir), 2, "{fault}");
+    }
+}
+
+#[tokio::test]
+async fn an_answer_counts_though_the_trainer_exits_at_once() {
+    let (mut trainer, _dir) = start("next; submit $ONE", PATIENT);
+    assert_eq!(update(&mut trainer).await, Ok(vec![1.0]));
+}
+
+#[tokio::test]
+async fn a_trainer_that_cannot_start_fails_its_tasks_until_it_can() {
+    let patience = Patience { first_pause: Duration::from_millis(5), ..PATIENT };
+    let (mut trainer, dir) = start("[ -e mended ] || exit 3; while next; do submit $ONE; done", patience);
+    assert!(trainer.samples().await.unwrap_err().to_string().contains("exit status: 3"));
+    assert_eq!(update(&mut trainer).await.unwrap_err().code(), "crashed");
+    std::fs::write(dir.path().join("mended"), "").unwrap();
+    while soon(trainer.samples()).await.is_err() {}
+    assert_eq!(update(&mut trainer).await, Ok(vec![1.0]));
+}
+
+#[tokio::test]
+async fn a_trainer_that_never_connects_is_given_up_on() {
+    let (mut trainer, _dir) =
+        start("sleep 1000", Patience { first_start: Duration::from_millis(1), ..PATIENT });
+    assert!(soon(trainer.samples()).await.unwrap_err().to_string().contains("to start"));
+}
+
+#[tokio::test]
+async fn a_missing_program_is_named() {
+    let error = ChildTrainer::spawn(&["no-such-trainer"], PATIENT).err().unwrap();
+    assert!(error.to_string().contains("cannot run `no-such-trainer`"));
+}
+
+#[tokio::test]
+async fn a_cancelled_trainer_is_told_and_its_late_update_never_answers_the_next_task() {
+    let script = r#"next; signal busy; read -r line; signal told "$line"; await go; submit $TWO
+                    while next; do submit $ONE; done"#;
+    let (mut trainer, dir) = start(script, PATIENT);
+    cancel_when(&mut trainer, signalled(&dir, "busy")).await;
+    assert!(signalled(&dir, "told").await.contains("cancel"));
+    assert_eq!(trainer.samples().await, Ok(7));
+    let go = async { std::fs::write(dir.path().join("go"), "").unwrap() };
+    assert_eq!(tokio::join!(update(&mut trainer), go).0, Ok(vec![1.0]));
+    assert_eq!(starts(&dir), 1);
+}
+
+#[tokio::test]
+async fn a_hung_trainer_is_replaced_with_all_that_it_started() {
+    let script =
+        "while next; do if first_life; then sleep 1000 & signal busy $!; wait; fi; submit $ONE; done";
+    let (mut trainer, dir) = start(script, HASTY);
+    cancel_when(&mut trainer, signalled(&dir, "busy")).await;
+    assert_eq!(update(&mut trainer).await, Ok(vec![1.0]));
+    ended(&signalled(&dir, "busy").await).await;
+}
+
+#[tokio::test]
+async fn a_trainer_that_hangs_between_tasks_is_replaced_once_it_has_missed_one() {
+    let script = "while next; do submit $ONE; if first_life; then signal hung $$; sleep 1000; fi; done";
+    let (mut trainer, dir) = start(script, HASTY);
+    assert_eq!(update(&mut trainer).await, Ok(vec![1.0]));
+    let pid = signalled(&dir, "hung").await;
+    cancel_when(&mut trainer, sleep(Duration::from_millis(200))).await;
+    ended(&pid).await;
+    assert_eq!(update(&mut trainer).await, Ok(vec![1.0]));
+}
+
+#[tokio::test]
+async fn the_loop_ends_cleanly_with_the_study_even_in_the_middle_of_a_task() {
+    let script = "while next; do signal busy; read -r line; done; echo done > wound_up";
+    let (mut trainer, dir) = start(script, PATIENT);
+    cancel_when(&mut trainer, signalled(&dir, "busy")).await;
+    soon(trainer.finish()).await;
+    assert!(dir.path().join("wound_up").exists());
+    assert_eq!(starts(&dir), 1);
+}
+
+#[tokio::test]
+async fn a_trainer_outlives_neither_the_study_nor_its_handle() {
+    for finish in [true, false] {
+        let (mut trainer, dir) = start("trap '' TERM; signal up $$; sleep 1000", HASTY);
+        let pid = signalled(&dir, "up").await;
+        if finish {
+            soon(trainer.finish()).await;
+        } else {
+            drop(trainer);
+        }
+        ended(&pid).await;
+    }
+}
+
+fn start(script: &str, patience: Patience) -> (ChildTrainer, TempDir) {
+    let dir = TempDir::new().unwrap();
+    let command = ["sh", "-c", &format!("{PRELUDE}{script}"), dir.path().to_str().unwrap()];
+    (ChildTrainer::spawn(&command, patience).unwrap(), dir)
+}
+
+fn task() -> Task {
+    let model = Model::from_tensors([(Tensor::new("w", [1], DType::F32), [0; 4])]).unwrap();
+    Task { version: 3, round: 5, model, settings_json: "{}".into(), time_left: None, spare_words: 100 }
+}
+
+async fn train(trainer: &mut ChildTrainer) -> Result<Trained, Failure> {
+    soon(trainer.train(task())).await
+}
+
+async fn update(trainer: &mut ChildTrainer) -> Result<Vec<f32>, Failure> {
+    train(trainer).await.map(|trained| trained.update)
+}
+
+async fn cancel_when(trainer: &mut ChildTrainer, moment: impl Future) {
+    tokio::select! {
+        biased;
+        result = update(trainer) => panic!("the task ended by itself: {result:?}"),
+        _ = moment => {}
+    }
+}
+
+fn starts(dir: &TempDir) -> usize {
+    std::fs::read_to_string(dir.path().join("starts")).unwrap().lines().count()
+}
+
+async fn signalled(dir: &TempDir, name: &str) -> String {
+    eventually(|| std::fs::read_to_string(dir.path().join(name)).ok()).await.trim().to_owned()
+}
+
+/// An orphan stays a zombie until init collects it, which in a container may be never.
+async fn ended(pid: &str) {
+    let stat = Path::new("/proc").join(pid).join("stat");
+    eventually(|| std::fs::read_to_string(&stat).map_or(true, |stat| stat.contains(") Z ")).then_some(()))
+        .await;
+}
+
+async fn eventually<T>(look: impl Fn() -> Option<T>) -> T {
+    soon(async {
+        loop {
+            match look() {
+                Some(found) => return found,
+                None => sleep(Duration::from_millis(5)).await,
+            }
+        }
+    })
+    .await
+}
+
+/// Turns a hang into a failure.
+async fn soon<T>(work: impl Future<Output = T>) -> T {
+    timeout(Duration::from_secs(120), work).await.expect("the test hung")
+}
