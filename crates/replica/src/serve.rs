@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::time::{Duration, Instant};
 
+use futures::future::BoxFuture;
 use openraft::ReadPolicy;
 use openraft::raft::{AppendEntriesRequest, AppendError, VoteRequest, VoteResponse};
 
@@ -33,7 +34,12 @@ impl Node {
         wire::pack(&lives, &reply)
     }
 
-    pub async fn serve(&self, request: Request) -> io::Result<Reply> {
+    /// Boxed, since `openraft`'s futures nest deeply enough to overflow the compiler's limit in the owner's crate.
+    pub fn serve(&self, request: Request) -> BoxFuture<'_, io::Result<Reply>> {
+        Box::pin(self.dispatch(request))
+    }
+
+    async fn dispatch(&self, request: Request) -> io::Result<Reply> {
         match request {
             Request::Probe { voters } => self.serve_probe(voters).await,
             Request::PreVote(ask) | Request::Vote(ask) if !self.gate.may_vote_for(ask.last_log_id) => {

@@ -1,1 +1,178 @@
+use std::path::Path;
 
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use openraft::storage::RaftLogStorage;
+use openraft::testing::log::{StoreBuilder, Suite};
+use openraft::{EntryPayload, RaftLogReader, StorageError};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tempfile::TempDir;
+use tokio::runtime::Handle;
+use wardround_disk::faulty;
+
+use super::file::{CURRENT, DAMAGED};
+use super::*;
+use crate::applier::Applier;
+use crate::machine::ByteMachine;
+use crate::types::{Commands, SnapshotMeta, Types};
+use crate::wire::encode;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_store_passes_openrafts_suite() {
+    Suite::test_all(Builder).await.unwrap();
+}
+
+#[tokio::test]
+async fn all_that_was_flushed_survives_power_loss() {
+    let root = tempfile::tempdir().unwrap();
+    let path = root.path().join("node");
+    let (mut store, writer) = open(faulty::open(&path).unwrap(), 3).await.unwrap();
+    fill(&mut store).await;
+    store.truncate_after(Some(LogId::new_term_index(1, 29))).await.unwrap();
+    Store::append(&store, [entry(2, 30)]);
+    store.flush().await.unwrap();
+    let flushed = contents(&mut store).await;
+
+    // Keeps `redb` from closing the file tidily.
+    faulty::set_full(&path, true).unwrap();
+    close(writer, &path).await;
+    faulty::lose_power(&path).unwrap();
+    assert_eq!(reopened(&path).await, flushed);
+}
+
+#[tokio::test]
+async fn a_damaged_file_yields_a_state_that_the_store_once_had_or_nothing() {
+    let root = tempfile::tempdir().unwrap();
+    let empty = reopened(root.path()).await;
+    let (mut store, writer) = open(Disk::open(root.path()).unwrap(), 3).await.unwrap();
+    fill(&mut store).await;
+    let full = contents(&mut store).await;
+    close(writer, root.path()).await;
+    let healthy = std::fs::read(root.path().join(CURRENT)).unwrap();
+    let used: Vec<_> = (0..healthy.len()).filter(|&at| healthy[at] != 0).collect();
+
+    let (mut random, mut detected) = (StdRng::seed_from_u64(1), 0);
+    for trial in 0..300 {
+        let mut bytes = healthy.clone();
+        match trial % 4 {
+            0 => bytes[random.random_range(0..320)] ^= 1 << random.random_range(0..8),
+            1 => bytes[used[random.random_range(0..used.len())]] ^= 1 << random.random_range(0..8),
+            2 => bytes.truncate(random.random_range(0..healthy.len())),
+            _ => {
+                let at = used[random.random_range(0..used.len())];
+                bytes[at..].iter_mut().take(4096).for_each(|byte| *byte = random.random());
+            }
+        }
+        std::fs::write(root.path().join(CURRENT), bytes).unwrap();
+        let found = reopened(root.path()).await;
+        let was_set_aside = std::fs::remove_file(root.path().join(DAMAGED)).is_ok();
+        assert_eq!(&found, if was_set_aside { &empty } else { &full }, "trial {trial}");
+        detected += usize::from(was_set_aside);
+    }
+    assert!(detected > 150, "only {detected} trials hit anything that matters");
+}
+
+#[tokio::test]
+async fn damage_under_a_running_store_is_repaired_from_memory() {
+    let root = tempfile::tempdir().unwrap();
+    let (mut store, writer) = open(Disk::open(root.path()).unwrap(), 3).await.unwrap();
+    fill(&mut store).await;
+    // Enough to push the first entries out of the cache.
+    Store::append(&store, (40..4000).map(|index| entry(1, index)));
+    store.flush().await.unwrap();
+    let len = root.path().join(CURRENT).metadata().unwrap().len();
+    std::fs::write(root.path().join(CURRENT), vec![0x5a; len as usize]).unwrap();
+
+    store.purge(LogId::new_term_index(1, 3000)).await.unwrap();
+    store.flush().await.unwrap();
+    let expected = contents(&mut store).await;
+    close(writer, root.path()).await;
+    assert!(root.path().join(DAMAGED).exists());
+    assert_eq!(reopened(root.path()).await, expected);
+}
+
+#[tokio::test]
+async fn the_only_voter_refuses_to_start_empty_after_damage() {
+    let root = tempfile::tempdir().unwrap();
+    std::fs::write(root.path().join(CURRENT), [0x5a; 10_000]).unwrap();
+    for _ in 0..2 {
+        let refusal = open(Disk::open(root.path()).unwrap(), 1).await.err();
+        assert_eq!(refusal, Some(Error::Damaged(root.path().join(DAMAGED))));
+    }
+}
+
+async fn open(disk: Disk, voters: usize) -> Result<(Store, Writer), Error> {
+    Store::open(disk, voters, Failure::default()).await
+}
+
+/// Waits until the writer thread has let go of the folder.
+async fn close(writer: Writer, path: &Path) {
+    drop(writer);
+    while Disk::open(path).is_err() {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+}
+
+async fn reopened(path: &Path) -> blake3::Hash {
+    let (mut store, writer) = open(Disk::open(path).unwrap(), 3).await.unwrap();
+    let found = contents(&mut store).await;
+    close(writer, path).await;
+    found
+}
+
+async fn contents(store: &mut Store) -> blake3::Hash {
+    let entries = store.try_get_log_entries(..).await.unwrap();
+    let snapshot = store.snapshot().map(|snapshot| (snapshot.meta, snapshot.snapshot));
+    blake3::hash(&encode(&(store.vote(), store.purged(), entries, snapshot)).unwrap())
+}
+
+/// A vote, a snapshot, a purge and entries, in one write.
+async fn fill(store: &mut Store) {
+    let covered = LogId::new_term_index(1, 9);
+    let meta = SnapshotMeta { last_log_id: Some(covered), ..Default::default() };
+    store.set_vote(Vote::new(2, 1));
+    Store::append(store, (0..40).map(|index| entry(1, index)));
+    store.keep_snapshot(Snapshot { meta, snapshot: vec![7; 9000].into() });
+    store.purge(covered).await.unwrap();
+    store.flush().await.unwrap();
+}
+
+fn entry(term: u64, index: u64) -> Entry {
+    let commands = Commands(vec![vec![index as u8 | 1; 3000].into()]);
+    Entry { log_id: LogId::new_term_index(term, index), payload: EntryPayload::Normal(commands) }
+}
+
+struct Builder;
+
+impl StoreBuilder<Types, Store, Applier, (Writer, TempDir)> for Builder {
+    async fn build(&self) -> Result<((Writer, TempDir), Store, Applier), StorageError<Types>> {
+        let root = tempfile::tempdir().unwrap();
+        let (store, writer) = open(Disk::open(root.path()).unwrap(), 3).await.unwrap();
+        let applier = Applier {
+            machine: Arc::new(Stateless),
+            store: store.clone(),
+            owner: Handle::current(),
+            reached: Default::default(),
+            applied_index: Default::default(),
+            failure: Failure::default(),
+        };
+        Ok(((writer, root), store, applier))
+    }
+}
+
+struct Stateless;
+
+impl ByteMachine for Stateless {
+    fn apply(&self, _: u64, _: &[u8]) -> io::Result<Bytes> {
+        Ok(Bytes::new())
+    }
+
+    fn snapshot(&self) -> io::Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
+
+    fn restore<'a>(&'a self, _: &'a [u8]) -> BoxFuture<'a, io::Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
+}

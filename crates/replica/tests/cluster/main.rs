@@ -1,0 +1,8 @@
+//! Whole clusters in one process, on real files.
+
+mod elections;
+mod proposals;
+mod random_faults;
+mod recovery;
+mod rig;
+mod snapshots;

@@ -1,0 +1,176 @@
+//! Old, empty and damaged disks.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use wardround_replica::{Config, NodeId};
+
+use crate::rig::{Backup, Cluster, Command};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_voter_does_not_help_to_forget_a_command() {
+    only_a_remembers(|cluster, b, _| cluster.wipe(b)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rolled_back_voter_does_not_help_to_forget_a_command() {
+    only_a_remembers(Cluster::roll_back).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_voter_does_not_help_to_forget_a_command() {
+    only_a_remembers(|cluster, b, _| cluster.corrupt(b)).await;
+}
+
+/// Commits on A and B only, harms B, and cuts A off.
+async fn only_a_remembers(harm: impl FnOnce(&Cluster, NodeId, &Backup)) {
+    let cluster = Cluster::running(3).await;
+    let [a, b, c] = cluster.roles().await;
+    let backup = cluster.back_up(b);
+    cluster.network.cut(&[c], &[a, b]);
+    cluster.commit(a, 1).await;
+    cluster.kill(b).await;
+    harm(&cluster, b, &backup);
+    cluster.network.cut(&[a], &[b]);
+    cluster.network.mend(b, c);
+    cluster.start(b);
+
+    cluster.commits_nothing(&[b, c]).await;
+    cluster.until_status(b, |status| status.recovering && status.waiting_for == [a]).await;
+    cluster.network.heal();
+    cluster.commit(b, 2).await;
+    assert!(cluster.agree().await.contains(&1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_that_has_heard_of_a_better_log_elects_no_worse_one() {
+    let cluster = Cluster::running(3).await;
+    let [a, b, c] = cluster.roles().await;
+    cluster.network.cut(&[a], &[c]);
+    cluster.commit(a, 1).await;
+    cluster.kill(b).await;
+    cluster.wipe(b);
+    // With no vote for it, A answers B's probes but never leads again, so B stays behind.
+    cluster.kill(a).await;
+    cluster.start_without_voting(cluster.config(a));
+    cluster.start(b);
+    cluster.commits_nothing(&[b, c]).await;
+
+    cluster.network.heal();
+    cluster.replica(a).allow_voting();
+    assert!(cluster.agree().await.contains(&1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_wiped_voters_of_five_do_not_vouch_for_each_other() {
+    let cluster = Cluster::running(5).await;
+    let [a, b, c, d, e] = cluster.roles().await;
+    cluster.network.cut(&[a], &[d, e]);
+    cluster.commit(a, 1).await;
+    cluster.network.cut(&[a], &[b, c]);
+    for id in [b, c] {
+        cluster.kill(id).await;
+        cluster.wipe(id);
+    }
+    cluster.start(b);
+    cluster.start(c);
+    cluster.commits_nothing(&[b, c, d, e]).await;
+    cluster.network.heal();
+    assert!(cluster.agree().await.contains(&1));
+}
+
+/// The execution of Michael et al.: B acknowledges, forgets, and recovers from three voters that have yet to see
+/// the entry. If the leader then counts B and C, the other three go on to overwrite a committed command.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_does_not_count_an_acknowledgement_from_an_earlier_life() {
+    let cluster = Cluster::running(5).await;
+    let [a, b, c, d, e] = cluster.roles().await;
+    cluster.network.cut(&[a], &[c, d, e]);
+    let leader = cluster.replica(a);
+    let faults = async {
+        sleep(Duration::from_millis(100)).await;
+        cluster.network.cut(&[a], &[b]);
+        cluster.kill(b).await;
+        cluster.wipe(b);
+        cluster.start(b);
+        cluster.until_status(b, |status| status.term > 0).await;
+        cluster.network.cut(&[c], &[b, d, e]);
+        cluster.network.mend(a, c);
+    };
+    let _ = tokio::join!(leader.propose(Command::new(1)), faults);
+    cluster.commit(d, 2).await;
+    assert_eq!(cluster.witness.violations(), [""; 0]);
+    cluster.network.heal();
+    cluster.agree().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_floor_that_nobody_holds_any_more_does_not_stall_the_cluster() {
+    let cluster = Cluster::running(3).await;
+    let [a, b, c] = cluster.roles().await;
+    for id in [b, c] {
+        cluster.kill(id).await;
+    }
+    assert!(cluster.replica(a).propose(Command::new(1)).await.is_err());
+    cluster.kill(a).await;
+    // B and C hear of the entry that only A holds, and then A loses it.
+    cluster.start_without_voting(cluster.config(a));
+    for id in [b, c] {
+        cluster.start(id);
+    }
+    for id in [b, c] {
+        cluster.until_status(id, |status| status.term > 0).await;
+    }
+    cluster.kill(a).await;
+    cluster.wipe(a);
+    cluster.start(a);
+    cluster.commit(a, 2).await;
+    cluster.agree().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn power_loss_on_every_node_at_once_loses_nothing_and_needs_no_operator() {
+    for voters in [1, 3, 5] {
+        let cluster = Cluster::running(voters).await;
+        cluster.commit(1, 1).await;
+        futures::future::join_all(cluster.voters.iter().map(|&id| cluster.kill(id))).await;
+        cluster.voters.iter().for_each(|&id| cluster.lose_power(id));
+        cluster.start_all();
+        assert!(cluster.agree().await.contains(&1));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_one_of_five_gone_for_good_a_wiped_voter_still_rejoins() {
+    let cluster = Cluster::running(5).await;
+    cluster.kill(5).await;
+    cluster.kill(1).await;
+    cluster.wipe(1);
+    cluster.start(1);
+    cluster.commit(1, 1).await;
+    cluster.agree().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn with_one_of_three_gone_for_good_a_restart_waits_for_the_operators_word() {
+    let cluster = Cluster::running(3).await;
+    cluster.kill(3).await;
+    cluster.kill(1).await;
+    cluster.start(1);
+    cluster.commits_nothing(&[1, 2]).await;
+    cluster.kill(1).await;
+    cluster.start_without_voting(Config { trust_disk: true, ..cluster.config(1) }).allow_voting();
+    cluster.commit(1, 1).await;
+    cluster.agree().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_operators_word_does_not_cover_a_damaged_disk() {
+    let cluster = Cluster::running(3).await;
+    cluster.kill(3).await;
+    cluster.kill(1).await;
+    cluster.corrupt(1);
+    cluster.start_without_voting(Config { trust_disk: true, ..cluster.config(1) }).allow_voting();
+    cluster.commits_nothing(&[1, 2]).await;
+    assert!(cluster.folder(1).join("log.redb.damaged").exists());
+}

@@ -1,0 +1,218 @@
+//! Starts nodes, breaks them, and checks that they agree.
+
+mod machine;
+mod network;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures::FutureExt;
+use tempfile::TempDir;
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use wardround_disk::faulty;
+use wardround_replica::{Config, NodeId, Replica, Status};
+
+pub use self::machine::{Command, List, Witness};
+use self::network::{Port, Switch};
+
+/// Only turns a hang into a failure. No test measures time.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// Long enough for several elections, for tests that show that something does not happen.
+pub const A_WHILE: Duration = Duration::from_secs(4);
+
+pub struct Cluster {
+    pub voters: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+    pub network: Arc<Switch>,
+    pub witness: Arc<Witness>,
+    pub may_restore: watch::Sender<bool>,
+    machines: Mutex<BTreeMap<NodeId, Arc<List>>>,
+    root: TempDir,
+}
+
+/// A copy of a node's log file.
+pub struct Backup(Vec<u8>);
+
+impl Cluster {
+    pub fn stopped(voters: u64, learners: u64) -> Self {
+        let filter = tracing_subscriber::EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());
+        let _ = tracing_subscriber::fmt().with_env_filter(filter).try_init();
+        Self {
+            voters: (1..=voters).collect(),
+            learners: (voters + 1..=voters + learners).collect(),
+            network: Arc::default(),
+            witness: Arc::default(),
+            may_restore: watch::Sender::new(true),
+            machines: Mutex::default(),
+            root: tempfile::tempdir().unwrap(),
+        }
+    }
+
+    /// A cluster whose every voter has applied command 0.
+    pub async fn running(voters: u64) -> Self {
+        let cluster = Self::stopped(voters, 0);
+        cluster.start_all();
+        cluster.commit(1, 0).await;
+        cluster.agree().await;
+        cluster
+    }
+
+    pub fn config(&self, id: NodeId) -> Config {
+        Config { id, voters: self.voters.clone(), learners: self.learners.clone(), trust_disk: false }
+    }
+
+    pub fn start_all(&self) {
+        self.voters.iter().chain(&self.learners).for_each(|&id| self.start(id));
+    }
+
+    pub fn start(&self, id: NodeId) {
+        self.start_without_voting(self.config(id)).allow_voting();
+    }
+
+    pub fn start_without_voting(&self, config: Config) -> Replica<List> {
+        let id = config.id;
+        let machine = Arc::new(List::new(self.witness.clone(), self.may_restore.subscribe()));
+        let port = Port { id, switch: self.network.clone(), runtime: Handle::current() };
+        let replica = Replica::start(config, faulty::open(self.folder(id)).unwrap(), machine.clone(), port);
+        let mut machines = self.machines.lock().unwrap();
+        machines.insert(id, machine);
+        self.network.replicas.lock().unwrap().insert(id, replica.clone());
+        replica
+    }
+
+    /// Stops the node as a kill would: from this moment, nothing more that it writes reaches its disk.
+    pub async fn kill(&self, id: NodeId) {
+        let replica = self.network.replicas.lock().unwrap().remove(&id).unwrap();
+        let failure = replica.failed().now_or_never();
+        assert_eq!(failure, None, "node {id} had failed");
+        faulty::set_full(self.folder(id), true).unwrap();
+        replica.shutdown().await;
+        faulty::set_full(self.folder(id), false).unwrap();
+    }
+
+    pub fn lose_power(&self, id: NodeId) {
+        faulty::lose_power(self.folder(id)).unwrap();
+    }
+
+    pub fn wipe(&self, id: NodeId) {
+        fs::remove_dir_all(self.folder(id)).unwrap();
+    }
+
+    pub fn back_up(&self, id: NodeId) -> Backup {
+        Backup(fs::read(self.folder(id).join("log.redb")).unwrap_or_default())
+    }
+
+    pub fn roll_back(&self, id: NodeId, backup: &Backup) {
+        fs::write(self.folder(id).join("log.redb"), &backup.0).unwrap();
+        faulty::forget(self.folder(id)).unwrap();
+    }
+
+    pub fn corrupt(&self, id: NodeId) {
+        let mut copy = self.back_up(id);
+        copy.0.iter_mut().skip(4096).step_by(61).for_each(|byte| *byte ^= 0x10);
+        self.roll_back(id, &copy);
+    }
+
+    pub fn folder(&self, id: NodeId) -> PathBuf {
+        self.root.path().join(format!("node{id}"))
+    }
+
+    pub fn up(&self) -> Vec<NodeId> {
+        self.network.replicas.lock().unwrap().keys().copied().collect()
+    }
+
+    /// The node's replica and machine, from one and the same life.
+    pub fn node(&self, id: NodeId) -> Option<(Replica<List>, Arc<List>)> {
+        let machines = self.machines.lock().unwrap();
+        Some((self.network.replicas.lock().unwrap().get(&id)?.clone(), machines[&id].clone()))
+    }
+
+    pub fn replica(&self, id: NodeId) -> Replica<List> {
+        self.node(id).unwrap().0
+    }
+
+    pub fn machine(&self, id: NodeId) -> Arc<List> {
+        self.node(id).unwrap().1
+    }
+
+    pub fn status(&self, id: NodeId) -> Status {
+        self.replica(id).status().borrow().clone()
+    }
+
+    pub fn others(&self, id: NodeId) -> Vec<NodeId> {
+        self.voters.iter().copied().filter(|&other| other != id).collect()
+    }
+
+    pub async fn leader_among(&self, nodes: &[NodeId]) -> NodeId {
+        let leads = |&id: &NodeId| self.status(id).is_leader && self.status(id).in_touch;
+        self.until("a leader", async || nodes.iter().copied().find(leads)).await
+    }
+
+    /// The leader, and then the other voters.
+    pub async fn roles<const N: usize>(&self) -> [NodeId; N] {
+        let leader = self.leader_among(&self.voters).await;
+        [vec![leader], self.others(leader)].concat().try_into().unwrap()
+    }
+
+    /// Proposes until it is acknowledged.
+    pub async fn commit(&self, through: NodeId, id: u64) {
+        self.until("a commit", async || self.replica(through).propose(Command::new(id)).await.ok()).await;
+    }
+
+    pub async fn commits_nothing(&self, nodes: &[NodeId]) {
+        let (before, end) = (self.witness.ids(), Instant::now() + A_WHILE);
+        while Instant::now() < end {
+            for &id in nodes {
+                assert!(
+                    self.replica(id).propose(Command::new(u64::MAX)).await.is_err(),
+                    "node {id} committed"
+                );
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+        assert_eq!(self.witness.ids(), before);
+    }
+
+    /// Waits until every running node serves, and holds all that any node has ever applied. Returns that.
+    pub async fn agree(&self) -> Vec<u64> {
+        for id in self.up() {
+            self.until_status(id, Status::is_serving).await;
+            let applied_before = self.witness.ids();
+            self.until("a barrier", async || self.replica(id).barrier().await.ok()).await;
+            assert!(self.machine(id).ids().starts_with(&applied_before), "node {id} lost commands");
+        }
+        assert_eq!(self.witness.violations(), [""; 0]);
+        self.witness.ids()
+    }
+
+    pub async fn until_status(&self, id: NodeId, holds: impl Fn(&Status) -> bool) {
+        self.until("a status", async || holds(&self.status(id)).then_some(())).await;
+    }
+
+    async fn until<T>(&self, what: &str, attempt: impl AsyncFn() -> Option<T>) -> T {
+        let attempts = async {
+            loop {
+                match attempt().await {
+                    Some(found) => break found,
+                    None => sleep(Duration::from_millis(5)).await,
+                }
+            }
+        };
+        tokio::time::timeout(PATIENCE, attempts).await.unwrap_or_else(|_| {
+            let describe = |&id: &NodeId| (id, self.status(id), self.replica(id).failed().now_or_never());
+            panic!("waited in vain for {what}: {:#?}", self.up().iter().map(describe).collect::<Vec<_>>())
+        })
+    }
+}
+
+/// The replicas hold the switch, so they would outlive the test.
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        self.network.replicas.lock().unwrap().clear();
+    }
+}

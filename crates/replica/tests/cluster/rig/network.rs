@@ -1,0 +1,69 @@
+//! A network whose links can be cut, one way at a time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::runtime::Handle;
+use tokio::sync::watch;
+use wardround_replica::{Network, NodeId, Replica};
+
+use super::List;
+
+/// A cut link holds its messages and delivers them when it heals, even if their sender has given up or died
+/// meanwhile. That is harsher than losing them, which the sender's timeouts bring about anyway.
+#[derive(Default)]
+pub struct Switch {
+    pub replicas: Mutex<BTreeMap<NodeId, Replica<List>>>,
+    pub one_way_delay: Mutex<Duration>,
+    cuts: watch::Sender<BTreeSet<(NodeId, NodeId)>>,
+}
+
+impl Switch {
+    pub fn cut_one_way(&self, from: &[NodeId], to: &[NodeId]) {
+        let links = from.iter().flat_map(|&from| to.iter().map(move |&to| (from, to)));
+        self.cuts.send_modify(|cuts| cuts.extend(links));
+    }
+
+    pub fn cut(&self, these: &[NodeId], those: &[NodeId]) {
+        self.cut_one_way(these, those);
+        self.cut_one_way(those, these);
+    }
+
+    pub fn mend(&self, this: NodeId, that: NodeId) {
+        self.cuts.send_modify(|cuts| cuts.retain(|&link| link != (this, that) && link != (that, this)));
+    }
+
+    pub fn heal(&self) {
+        self.cuts.send_modify(BTreeSet::clear);
+    }
+
+    async fn carry(self: Arc<Self>, from: NodeId, to: NodeId, body: Vec<u8>) -> io::Result<Vec<u8>> {
+        self.cross(from, to).await;
+        let replica = self.replicas.lock().unwrap().get(&to).cloned();
+        let reply = replica.ok_or(io::ErrorKind::ConnectionRefused)?.handle(from, &body).await;
+        self.cross(to, from).await;
+        reply
+    }
+
+    async fn cross(&self, from: NodeId, to: NodeId) {
+        let delay = *self.one_way_delay.lock().unwrap();
+        if !delay.is_zero() {
+            tokio::time::sleep(delay).await;
+        }
+        self.cuts.subscribe().wait_for(|cuts| !cuts.contains(&(from, to))).await.unwrap();
+    }
+}
+
+pub struct Port {
+    pub id: NodeId,
+    pub switch: Arc<Switch>,
+    pub runtime: Handle,
+}
+
+impl Network for Port {
+    async fn call(&self, to: NodeId, body: Vec<u8>) -> io::Result<Vec<u8>> {
+        self.runtime.spawn(self.switch.clone().carry(self.id, to, body)).await?
+    }
+}

@@ -1,0 +1,58 @@
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use crate::rig::{Cluster, Command};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn after_compaction_a_wiped_node_is_filled_from_a_snapshot() {
+    let cluster = Cluster::running(3).await;
+    cluster.up().into_iter().for_each(|id| cluster.replica(id).compact());
+    until_refilled_by_snapshot(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_log_that_grows_large_is_compacted_unasked() {
+    let cluster = Cluster::running(3).await;
+    let replica = cluster.replica(1);
+    let propose = |id| replica.propose(Command { padding: vec![1; 1 << 20].into(), ..Command::new(id) });
+    assert!(join_all((1..=70).map(propose)).await.iter().all(Result::is_ok));
+    until_refilled_by_snapshot(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_answers_probes_while_its_restore_hangs() {
+    let cluster = Cluster::running(3).await;
+    cluster.up().into_iter().for_each(|id| cluster.replica(id).compact());
+    let slow = until_refilled_by_snapshot(&cluster).await;
+    cluster.kill(slow).await;
+    cluster.may_restore.send_replace(false);
+    cluster.start(slow);
+    cluster.machine(slow).restores_begun.subscribe().wait_for(|&begun| begun > 0).await.unwrap();
+
+    // A restore begins only after the gate, which needs the slow node's answer.
+    let [_, other] = cluster.others(slow).try_into().unwrap();
+    cluster.kill(other).await;
+    cluster.wipe(other);
+    cluster.start(other);
+    cluster.machine(other).restores_begun.subscribe().wait_for(|&begun| begun > 0).await.unwrap();
+    cluster.may_restore.send_replace(true);
+    cluster.agree().await;
+}
+
+/// Wipes a follower again and again, until the leader can no longer refill it from the log. Returns that node.
+async fn until_refilled_by_snapshot(cluster: &Cluster) -> u64 {
+    for _ in 0..60 {
+        sleep(Duration::from_millis(500)).await;
+        let [_, follower, _] = cluster.roles().await;
+        cluster.kill(follower).await;
+        cluster.wipe(follower);
+        cluster.start(follower);
+        cluster.agree().await;
+        if *cluster.machine(follower).restores_begun.borrow() > 0 {
+            return follower;
+        }
+    }
+    panic!("the log was never purged");
+}
