@@ -16,7 +16,7 @@ const ROUNDS: u64 = 3_000;
 const SITES: u32 = 250;
 
 #[test]
-#[ignore = "writes 400 MB and takes minutes; run it with --release --ignored --nocapture"]
+#[ignore = "writes 370 MB and takes over a minute; run it with --release --ignored --nocapture"]
 fn three_thousand_rounds_are_stored_proved_and_verified() {
     let (folder, root) = (tempfile::tempdir().unwrap(), Root::generate(Vec::new()));
     let disk = Disk::open(folder.path()).unwrap();

@@ -1,5 +1,7 @@
 //! The store serves the ledger's lines or nothing, and always finds its way back to them.
 
+mod power;
+
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::PathBuf;
