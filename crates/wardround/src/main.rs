@@ -29,7 +29,7 @@ enum Command {
     /// Fetch saved models
     #[command(subcommand)]
     Model(model::Command),
-    /// Read the audit log
+    /// Read or verify the audit log
     #[command(subcommand)]
     Audit(audit::Command),
     /// Sign, start and steer a study

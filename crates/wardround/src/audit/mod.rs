@@ -1,4 +1,5 @@
 mod export;
+mod verify;
 
 use anyhow::Result;
 
@@ -6,10 +7,13 @@ use anyhow::Result;
 pub enum Command {
     /// Print the audit log as JSON lines, byte for byte the same from every replica
     Export(export::Args),
+    /// Check an export offline: its signatures, its versions, and what became of every accepted update
+    Verify(verify::Args),
 }
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Export(args) => export::run(args).await,
+        Command::Verify(args) => verify::run(args),
     }
 }

@@ -1,0 +1,52 @@
+use std::fs::File;
+use std::io::BufReader;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use wardround_audit::{Evidence, verify};
+use wardround_identity::{Kit, PublicKey};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A whole, unfiltered export; /dev/stdin reads it from a pipe
+    file: PathBuf,
+    /// Any kit of the alliance, for the root key in it
+    #[arg(long, env = "WARDROUND_KIT", value_name = "DIR")]
+    kit: Option<PathBuf>,
+    /// The alliance's root key in hexadecimal, instead of a kit
+    #[arg(long, value_name = "KEY")]
+    root: Option<PublicKey>,
+    /// A site's receipts.jsonl, an earlier export or its last line, which FILE must bear out; may be repeated
+    #[arg(long, value_name = "EVIDENCE")]
+    against: Vec<PathBuf>,
+}
+
+pub fn run(Args { file, kit, root, against }: Args) -> Result<()> {
+    let root = match root {
+        Some(root) => root,
+        None => Kit::load(kit.context("say which alliance to trust, with --kit DIR or --root KEY")?)?.root,
+    };
+    let (mut evidence, mut checkpoints) = (Evidence::default(), 0);
+    for path in &against {
+        let added = evidence.add(open(path)?, &root);
+        checkpoints += added.with_context(|| format!("cannot check against {}", path.display()))?;
+    }
+    let report = verify(open(&file)?, &root, &evidence)
+        .with_context(|| format!("{} does not verify", file.display()))?;
+    println!("{} verifies under the root key {root}.\n\n{report}\n", file.display());
+    match checkpoints {
+        0 => println!(
+            "A log that was cut at a checkpoint, or rewritten and signed afresh, would verify too. To rule that \
+             out, check it --against a site's receipts or an earlier export."
+        ),
+        _ => println!(
+            "It bears out the {checkpoints} checkpoint(s) in the evidence. A cut or a rewrite after the last of \
+             them would not show."
+        ),
+    }
+    Ok(())
+}
+
+fn open(path: &Path) -> Result<BufReader<File>> {
+    File::open(path).map(BufReader::new).with_context(|| format!("cannot read {}", path.display()))
+}
