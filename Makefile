@@ -1,6 +1,39 @@
-.PHONY: test
+PYTHON ?= python3
+CARGO_TARGET_DIR ?= $(CURDIR)/target
 
-test:
+# Python code runs straight from the checkout.
+export PYTHONPATH := $(CURDIR)/python
+
+.PHONY: demo test lint test-rust test-python
+
+demo: .venv-demo/ready
+	cargo build --release --locked -p wardround
+	WARDROUND=$(CARGO_TARGET_DIR)/release/wardround .venv-demo/bin/python examples/sepsis/demo.py
+
+test: lint test-rust test-python
+
+lint: .venv/ready
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+	.venv/bin/ruff format --check
+	.venv/bin/ruff check
+	.venv/bin/mypy
+
+test-rust:
 	cargo test --workspace --locked
+
+# Building the tests builds the command too, without compiling any dependency a second time.
+test-python: .venv/ready .venv-flower/ready
+	cargo build --workspace --bins --tests --locked
+	WARDROUND=$(CARGO_TARGET_DIR)/debug/wardround .venv/bin/pytest
+
+# The demo needs no PyTorch, and Flower pins too many packages to share an environment.
+.venv-demo/ready: PACKAGES = 'numpy>=1.24'
+.venv-flower/ready: PACKAGES = 'flwr~=1.42'
+.venv/ready: PACKAGES = -r python/requirements-test.txt
+.venv/ready: python/requirements-test.txt
+
+.venv/ready .venv-demo/ready .venv-flower/ready:
+	$(PYTHON) -m venv $(@D)
+	$(@D)/bin/pip install --quiet $(PACKAGES)
+	touch $@

@@ -1,0 +1,141 @@
+"""A study on this machine, driven through the `wardround` command as an operator would."""
+
+import contextlib
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+import wardround
+
+T = TypeVar("T")
+
+
+class Cluster:
+    """Three coordinators and their sites. Leaving the `with` block stops them all; logs stay in `folder`."""
+
+    def __init__(self, folder: Path, study: Path, sites: int, options: Sequence[str] = ()) -> None:
+        self.folder = folder
+        self.sites: dict[int, subprocess.Popen] = {}
+        self._program = shutil.which(os.environ.get("WARDROUND", "wardround"))
+        if self._program is None:
+            raise SystemExit("there is no `wardround` command; run `pip install .` in the repository's root")
+        self._started: list[subprocess.Popen] = []
+        self._dev_options = ["--replicas", "3", "--sites", sites, "--study", study, *options]
+
+    def __enter__(self) -> "Cluster":
+        self.folder.mkdir(parents=True, exist_ok=True)
+        ready = self.folder / "cluster" / "cluster.json"
+        with contextlib.ExitStack() as on_failure:
+            on_failure.push(self)
+            dev = self._start("dev", [self._program, "dev", "--dir", ready.parent, *self._dev_options])
+            wait_for(lambda: ready.exists() or dev.poll() is not None, "the cluster to start")
+            if not ready.exists():
+                raise RuntimeError(f"the cluster did not start:\n{self.log('dev')}")
+            self._layout = json.loads(ready.read_text())
+            on_failure.pop_all()
+        return self
+
+    def __exit__(self, *_) -> None:
+        for process in self._started:
+            process.terminate()
+        for process in self._started:
+            try:
+                process.wait(20)
+            except subprocess.TimeoutExpired:
+                process.kill()
+
+    def start_site(self, number: int, trainer: Sequence[object]) -> None:
+        kit, state = self._layout["site_kits"][f"site-{number}"], self.folder / f"state-{number}"
+        command = [self._program, "site", "--kit", kit, "--state", state, "--", *trainer]
+        self.sites[number] = self._start(f"site-{number}", command)
+
+    def kill_site(self, number: int) -> None:
+        site = self.sites.pop(number)
+        site.kill()
+        site.wait()
+
+    def kill_leader(self) -> int:
+        leader = wait_for(lambda: self.status()["leader"], "a leader")
+        os.kill(self._replica(leader)["pid"], signal.SIGKILL)
+        return leader
+
+    def restart_replica(self, number: int) -> None:
+        replica = self._replica(number)
+        replica["pid"] = self._start(f"replica-{number}", replica["command"]).pid
+
+    def status(self) -> dict:
+        return json.loads(self._ask("status", "--json"))
+
+    def audit(self, kind: str) -> list[dict]:
+        lines = map(json.loads, self._ask("audit", "export").splitlines())
+        return [line for line in lines if line["kind"] == kind]
+
+    def fetch(self, version: int) -> Path:
+        path = self.folder / f"version-{version}.safetensors"
+        self._ask("model", "get", "--version", str(version), "--out", str(path))
+        return path
+
+    def model(self, version: int) -> wardround.Weights:
+        return wardround.load_model(self.fetch(version))
+
+    def versions(self) -> Iterator[int]:
+        """Each version's number as it is saved, until the study ends."""
+        seen = 0
+
+        def news() -> dict | None:
+            status = self.status()
+            return status if status["version"] > seen or status["finished"] else None
+
+        while True:
+            status = wait_for(news, f"version {seen + 1}; the logs are in {self.folder}")
+            yield from range(seen + 1, status["version"] + 1)
+            if status["finished"]:
+                return
+            seen = status["version"]
+
+    def wait_for_sites(self) -> None:
+        """Every running site should exit 0 by itself once the study has ended."""
+        for number, site in self.sites.items():
+            if site.wait(PATIENCE_S) != 0:
+                raise RuntimeError(f"site-{number} failed:\n{self.log(f'site-{number}')}")
+
+    def log(self, name: str) -> str:
+        return (self.folder / f"{name}.log").read_text()
+
+    def _replica(self, number: int) -> dict:
+        return next(replica for replica in self._layout["replicas"] if replica["id"] == number)
+
+    def _start(self, name: str, command: Sequence[object]) -> subprocess.Popen:
+        # Many trainers share this machine, so each gets one thread.
+        environment = {**os.environ, "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+        with open(self.folder / f"{name}.log", "ab") as log:
+            process = subprocess.Popen(
+                list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment
+            )
+        self._started.append(process)
+        return process
+
+    def _ask(self, *words: str) -> str:
+        command = [self._program, *words, "--kit", self._layout["operator_kit"]]
+        run = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+        if run.returncode != 0:
+            raise RuntimeError(f"`wardround {' '.join(words)}` failed: {run.stderr}")
+        return run.stdout
+
+
+PATIENCE_S = 300
+
+
+def wait_for(look: Callable[[], T | None], what: str) -> T:
+    deadline = time.monotonic() + PATIENCE_S
+    while not (found := look()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"waited {PATIENCE_S} s for {what}")
+        time.sleep(0.1)
+    return found

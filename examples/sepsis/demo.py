@@ -1,0 +1,90 @@
+"""Trains the sepsis model across hospitals on this machine, and kills the coordinators' leader on the way."""
+
+import argparse
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import network
+import records
+import score
+import study
+import wardround
+from cluster import Cluster
+
+HERE = Path(__file__).parent
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--data", type=Path, help="a folder of .psv files (default: synthetic records)")
+    parser.add_argument("--sites", type=int, default=30)
+    parser.add_argument("--rounds", type=int, default=24)
+    parser.add_argument("--trainer", choices=["numpy", "torch"], default="numpy")
+    parser.add_argument("--size", choices=network.SIZES, default="small")
+    parser.add_argument("--out", type=Path, help="where to keep the last model")
+    arguments = parser.parse_args()
+    if arguments.sites < 5:
+        parser.error("a sum needs a crowd to hide in; use at least 5 sites")
+    test = records.held_out(arguments.data) if arguments.data else records.synthetic_held_out()
+    folder = Path(tempfile.mkdtemp(prefix="wardround-demo-"))
+    print(f"Starting 3 coordinators and {arguments.sites} sites. Their logs are in {folder}.", flush=True)
+    with Cluster(folder, write_study(folder, arguments), arguments.sites) as cluster:
+        share = ["--data", arguments.data, "--sites", arguments.sites] if arguments.data else []
+        for site in range(arguments.sites):
+            trainer = HERE / f"train_{arguments.trainer}.py"
+            cluster.start_site(site, [sys.executable, trainer, "--site", site, *share])
+        auroc = follow(cluster, arguments.rounds, test)
+        cluster.wait_for_sites()
+        summarize(cluster)
+        if arguments.out:
+            shutil.copy(cluster.fetch(arguments.rounds), arguments.out)
+    shutil.rmtree(folder)
+    print(f"Final AUROC {auroc:.3f}, on patients that no site trained on.")
+
+
+def write_study(folder: Path, arguments: argparse.Namespace) -> Path:
+    wardround.save_model(network.initial(arguments.size), folder / study.DEFAULT["model"])
+    size = {
+        "rounds": arguments.rounds,
+        "invite": arguments.sites * 4 // 5,
+        "quorum": arguments.sites * 3 // 5,
+    }
+    pace = {"expected_training_s": 60} if arguments.size == "20m" else {}
+    return study.write(folder, study.DEFAULT | size | pace)
+
+
+def follow(cluster: Cluster, rounds: int, test: records.Records) -> float:
+    """Shows each version, with the leader dead for the middle third. Returns the last one's AUROC."""
+    began = time.monotonic()
+
+    def show(version: int) -> float:
+        auroc = score.auroc_of(cluster.model(version), test)
+        bar = "#" * round(80 * max(auroc - 0.5, 0))
+        print(f"{time.monotonic() - began:6.1f} s  version {version:3}  AUROC {auroc:.3f}  {bar}", flush=True)
+        return auroc
+
+    auroc, dead = show(0), None
+    for version in cluster.versions():
+        if version == max(rounds // 3, 1):
+            dead, status = cluster.kill_leader(), cluster.status()
+            print(f"Killed the leader, coordinator {dead}, in round {status['round']}.", flush=True)
+        elif version == 2 * rounds // 3:
+            cluster.restart_replica(dead)
+            print(f"Restarted coordinator {dead}. The leader is {cluster.status()['leader']}.", flush=True)
+        auroc = show(version)
+    return auroc
+
+
+def summarize(cluster: Cluster) -> None:
+    saved, aborted = cluster.audit("saved"), cluster.audit("aborted")
+    updates = [site for version in saved for site in version["sites"]]
+    print(f"Saved {len(saved)} versions from {len(updates)} masked updates of {len(set(updates))} sites.")
+    for line in aborted:
+        print(f"Round {line['round']} was aborted ({line['reason']}) and tried again.")
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,18 @@
+"""Variations on `study.toml`."""
+
+import json
+import tomllib
+from pathlib import Path
+
+DEFAULT = tomllib.loads(Path(__file__).with_name("study.toml").read_text())
+
+
+def write(folder: Path, study: dict) -> Path:
+    """Writes a study file. JSON's strings and numbers are also TOML's."""
+    tables = {name: table for name, table in study.items() if isinstance(table, dict)}
+    lines = [f"{key} = {json.dumps(value)}" for key, value in study.items() if key not in tables]
+    for name, table in tables.items():
+        lines += ["", f"[{name}]", *(f"{key} = {json.dumps(value)}" for key, value in table.items())]
+    path = folder / "study.toml"
+    path.write_text("\n".join(lines) + "\n")
+    return path

@@ -1,0 +1,34 @@
+# The sepsis example's model and settings
+
+The aim: AUROC of 0.80 on unseen patients with 100 sites, and within 0.015 of pooled training. A 64-unit network on
+last-seen values and how often each was measured was known to reach 0.807 pooled and 0.79 federated, which leaves no
+margin for the luck of a small test set.
+
+**Features.** One set was tried, and kept: for each of 34 measures its last value, whether, how lately and how often it was
+taken; six-hour and one-day trends of the vital signs; and the stay's context. They are scaled by fixed clinical figures,
+so that sites need share no statistics. That makes 183 inputs to 64 hidden units.
+
+**Settings** were chosen with a plain NumPy replay (a throwaway script around `network.gradients`), on PhysioNet 2019. Tenth 0 of
+the patients (`records.tenth`) was left untouched, tenths 1 and 2 were the validation set, and the rest were dealt to 100
+sites, of which 60 at random were counted in each round. One run each; batches of 128; FedProx's mu 0.01 unless shown.
+
+| Server | Local rate | Decay | Steps | Round 20 | 40 | 60 | 80 | 100 |
+|---|---|---|---|---|---|---|---|---|
+| FedAvg | 0.1 | 1e-3 | 20 | 0.743 | 0.773 | 0.795 | 0.807 | 0.814 |
+| FedAvgM 0.9 | 0.1 | 3e-3 | 20 | 0.818 | 0.821 | 0.825 | 0.823 | 0.824 |
+| FedAvgM 0.9 | 0.1 | 1e-3 | 20 | 0.814 | 0.828 | 0.835 | 0.834 | 0.835 |
+| FedAvgM 0.9 | 0.1 | 3e-4 | 20 | 0.811 | 0.828 | 0.835 | 0.835 | 0.838 |
+| FedAvgM 0.9 | 0.2 | 5e-4 | 20 | 0.819 | 0.835 | 0.838 | 0.843 | 0.839 |
+| FedAvgM 0.8 | 0.3 | 1e-3 | 20 | 0.824 | 0.835 | 0.836 | 0.839 | 0.838 |
+| **FedAvgM 0.8** | **0.3** | **5e-4** | **20** | 0.825 | 0.835 | 0.837 | 0.840 | 0.839 |
+| The same, mu 0 | 0.3 | 5e-4 | 20 | 0.825 | 0.836 | 0.838 | 0.840 | 0.839 |
+| FedAvgM 0.8 | 0.2 | 5e-4 | 40 | 0.826 | 0.835 | 0.839 | 0.834 | 0.834 |
+| FedAvgM 0.8 | 0.3 | 5e-4 | 50 | 0.833 | 0.830 | 0.831 | 0.829 | 0.827 |
+| FedAdam 0.01 | 0.1 | 1e-3 | 20 | 0.789 | 0.822 | 0.832 | 0.833 | 0.835 |
+| FedAdam 0.01 | 0.3 | 5e-4 | 20 | 0.816 | 0.834 | 0.836 | 0.838 | 0.839 |
+
+Server momentum is what matters. More local steps help early and then hurt. FedProx makes no difference at 20 steps; it is
+there for studies that train for longer. The chosen row is among the quickest to rise, and as good as any at the end.
+
+Pooled training was tuned too, so that it is no straw man: six settings, of 1,000 steps a round, ended between 0.824 and
+0.841. The best (rate 0.1 / (1 + round / 10), decay 3e-4) is the baseline in `experiment.py`.

@@ -1,0 +1,28 @@
+import os
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import wardround
+from agent import ROOT
+
+# Many trainers share a few cores.
+os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
+os.environ["PYTHONPATH"] = str(ROOT / "python")
+os.environ.setdefault("WARDROUND", str(ROOT / "target/debug/wardround"))
+
+
+@pytest.fixture
+def model(tmp_path: Path) -> Path:
+    path = tmp_path / "first.safetensors"
+    wardround.save_model({"w": np.ones((2, 2), np.float32), "b": np.zeros(1, np.float32)}, path)
+    return path
+
+
+@pytest.fixture
+def flower_python() -> str:
+    """Flower pins many packages, so it has an environment of its own."""
+    python = ROOT / ".venv-flower/bin/python"
+    assert python.exists(), "run `make test`, which installs Flower"
+    return str(python)

@@ -1,0 +1,74 @@
+"""PyTorch and Flower, the real packages, against a stand-in agent."""
+
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+import safetensors.numpy
+import torch
+
+import torch_site
+import wardround
+from agent import Agent
+
+FLOWER_SITE = str(Path(__file__).with_name("flower_site.py"))
+BACKWARDS = list("lkjihgfedcba")
+
+
+def test_a_state_dict_goes_round_exactly(model):
+    torch.manual_seed(0)
+    first = torch_site.Awkward().state_dict()
+    wardround.save_model(first, model)
+    expected = torch_site.trained(first, site=1)
+    steps = {
+        name: (expected[name].double() - first[name].double()).detach().float() for name in sorted(first)
+    }
+    assert steps["norm.num_batches_tracked"] == 3 and not steps["frozen.weight"].any()
+    assert all(steps[name].any() for name in ("narrow.weight", "brain.weight", "temperature"))
+    with Agent([sys.executable, torch_site.__file__, "1"]) as agent:
+        agent.give(model)
+        assert agent.update().tolist() == torch.cat([step.flatten() for step in steps.values()]).tolist()
+        agent.finish()
+
+
+@pytest.mark.parametrize(
+    ("save", "names", "told"),
+    [
+        (wardround.save_model, BACKWARDS, False),
+        (safetensors.numpy.save_file, BACKWARDS, True),
+        (safetensors.numpy.save_file, [f"arr_{index}" for index in range(12)], False),
+    ],
+    ids=["recorded in the file", "passed as names", "numbered"],
+)
+def test_a_flower_client_gets_its_parameters_in_order(model, flower_python, save, names, told):
+    save({name: np.full(2, index, np.float32) for index, name in enumerate(names)}, model)
+    with Agent([flower_python, FLOWER_SITE, *(names if told else [])]) as agent:
+        agent.give(model, {"step": 0.25})
+        evaluation = agent.receive()
+        assert (evaluation["loss"], evaluation["records"]) == (0.5, 4)
+        assert agent.update()[::2].tolist() == [names.index(name) for name in sorted(names)]
+        agent.finish()
+
+
+def test_an_unknown_order_is_refused_and_not_guessed(model, flower_python):
+    safetensors.numpy.save_file({name: np.zeros(2, np.float32) for name in BACKWARDS}, model)
+    with Agent([flower_python, FLOWER_SITE]) as agent:
+        agent.give(model)
+        assert "does not record the order" in agent.receive()["message"]
+
+
+def test_a_flower_client_with_only_fit_runs_and_a_long_list_is_refused(model, flower_python):
+    script = """
+        import flwr.client, wardround.flower
+        class Client(flwr.client.NumPyClient):
+            def fit(self, parameters, config):
+                return parameters + parameters[: config["extra"]], 1, {}
+        wardround.flower.run(Client(), samples=1)
+    """
+    with Agent.running(script, flower_python) as agent:
+        for extra, kind in ((0, "update"), (1, "wrong_shape")):
+            agent.give(model, {"extra": extra})
+            assert agent.receive()["records"] == 0
+            assert agent.receive()["kind"] == kind
+        agent.finish()
