@@ -20,8 +20,10 @@ pub struct Args {
     /// A new folder for the kits, the replicas' data and logs, and cluster.json
     #[arg(long)]
     dir: PathBuf,
+    /// The study.toml to start
     #[arg(long, value_name = "FILE")]
     study: PathBuf,
+    /// Nodes that vote
     #[arg(long, default_value_t = 3, value_name = "N")]
     replicas: u8,
     /// Further nodes, which take uploads but do not vote
@@ -30,13 +32,20 @@ pub struct Args {
     /// How many sites to enrol [default: as many as the study invites]
     #[arg(long, value_name = "N")]
     sites: Option<u16>,
+    /// A shell command that must succeed before a model is saved, as in `wardround node`
+    #[arg(long, value_name = "CMD")]
+    validate: Option<String>,
+    /// How long certificates last, the first and the renewed
     #[arg(long, default_value = "24h", value_parser = alliance::certificate_lifetime, value_name = "TIME")]
     certificate_lifetime: Duration,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let study = StudyFile::load(&args.study)?.define(Time::now())?;
-    let alliance = LocalAlliance::create(&args.dir, &std::env::current_exe()?, &args.plan(&study)?)?;
+    let mut alliance = LocalAlliance::create(&args.dir, &std::env::current_exe()?, &args.plan(&study)?)?;
+    for replica in &mut alliance.replicas {
+        replica.command.extend(args.validate.iter().map(|command| format!("--validate={command}")));
+    }
     let interruption = interruption()?;
     let mut nodes = JoinSet::new();
     let outcome = tokio::select! {

@@ -1,7 +1,10 @@
+mod download;
 mod export;
 mod verify;
 
 use anyhow::Result;
+
+pub use self::download::each_line;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
