@@ -1,0 +1,192 @@
+use wardround_identity::{Digest, Role, Root, Terms};
+use wardround_protocol::{Cohort, Context, Dealing, Member, Notice, Placement, Stage};
+use wardround_secagg::Ring;
+use wardround_site::machine::{Effect, Misbehaviour};
+
+use crate::play::*;
+use crate::{NOTHING, assert_caught, kinds};
+
+/// A site with no seat on the committee.
+const MEMBER: usize = SITES - 1;
+
+/// A member and a holder both refuse the tampered context.
+#[track_caller]
+fn refuse_context(tamper: impl FnOnce(&mut Context), lie: Misbehaviour) {
+    let mut play = Play::dealt();
+    let mut formed = play.form();
+    let mut placement = play.placement(&formed, MEMBER);
+    tamper(&mut formed.context);
+    placement.context = formed.context.clone();
+    assert_caught(&play.tell(MEMBER, Stage::Upload, [Notice::Placement(placement)]), lie.clone());
+    assert_caught(&hold(&mut play, &formed), lie);
+}
+
+/// A neighbour of site 3 and a holder both refuse a cohort in which its entry is tampered with.
+#[track_caller]
+fn refuse_member(tamper: impl FnOnce(&Play, &mut Member), lie: impl Fn(&Play) -> Misbehaviour) {
+    let mut play = Play::dealt();
+    let mut members = play.members();
+    tamper(&play, &mut members[3]);
+    let formed = play.form_of(Cohort::arrange(members));
+    let neighbours = formed.context.ring.neighbours(play.place_of(&formed, 3) as u32);
+    let neighbour = neighbours.map(|place| play.site_at(&formed, place as usize)).max().unwrap();
+    let placement = Notice::Placement(play.placement(&formed, neighbour));
+    assert_caught(&play.tell(neighbour, Stage::Upload, [placement]), lie(&play));
+    assert_caught(&hold(&mut play, &formed), lie(&play));
+}
+
+fn sign_again(play: &Play, member: &mut Member, change: impl FnOnce(&mut Dealing)) {
+    change(&mut member.dealing.body);
+    member.dealing = play.kits[3].key.sign(member.dealing.body.clone());
+}
+
+fn place(tamper: impl FnOnce(&mut Placement)) -> Vec<Effect> {
+    let mut play = Play::dealt();
+    let mut placement = play.placement(&play.form(), MEMBER);
+    tamper(&mut placement);
+    play.tell(MEMBER, Stage::Upload, [Notice::Placement(placement)])
+}
+
+fn hold(play: &mut Play, formed: &Formed) -> Vec<Effect> {
+    play.tell(0, Stage::Upload, [Notice::Holding(play.holding(formed, 0))])
+}
+
+#[test]
+fn a_context_with_a_lowered_quorum_is_refused() {
+    refuse_context(|context| context.quorum = 3, Misbehaviour::ContextAgainstInvitation);
+}
+
+#[test]
+fn a_context_for_another_model_is_refused() {
+    refuse_context(|context| context.base = Digest::of(b"a trap"), Misbehaviour::ContextAgainstInvitation);
+}
+
+#[test]
+fn a_context_for_another_committee_is_refused() {
+    refuse_context(|context| context.committee = Digest::default(), Misbehaviour::ContextAgainstCommittee);
+}
+
+#[test]
+fn a_cohort_below_the_quorum_is_refused() {
+    refuse_context(|context| context.ring = Ring::complete(3), Misbehaviour::CohortSize { size: 3 });
+}
+
+#[test]
+fn a_ring_for_fewer_colluders_is_refused() {
+    let narrow = Ring::for_cohort(SITES as u32, QUORUM, 0);
+    refuse_context(|context| context.ring = narrow, Misbehaviour::WrongRing);
+}
+
+#[test]
+fn weights_above_the_cap_are_refused() {
+    refuse_context(|context| context.weights.heaviest = 101, Misbehaviour::WrongWeights);
+}
+
+#[test]
+fn an_invented_member_is_refused() {
+    let invent = |play: &Play, member: &mut Member| {
+        let impostor = Root::generate(Vec::new()).kit(play.kits[3].name(), Role::Site, &Terms::default());
+        *member = Member { membership: impostor.membership(), dealing: impostor.key.sign(member.dealing.body.clone()) };
+    };
+    refuse_member(invent, |play| Misbehaviour::InventedSite { site: play.kits[3].name() });
+}
+
+#[test]
+fn a_swapped_mask_key_is_refused() {
+    refuse_member(
+        |play, member| member.dealing.body.mask_key = play.sent.deals[&4].dealing.body.mask_key,
+        |play| Misbehaviour::ForgedDealing { site: play.kits[3].name() },
+    );
+}
+
+#[test]
+fn a_dealing_from_an_earlier_round_is_refused() {
+    refuse_member(
+        |play, member| sign_again(play, member, |dealing| dealing.round -= 1),
+        |play| Misbehaviour::ForgedDealing { site: play.kits[3].name() },
+    );
+}
+
+#[test]
+fn a_member_that_was_shown_a_different_committee_is_refused() {
+    refuse_member(
+        |play, member| sign_again(play, member, |dealing| dealing.committee = Digest::default()),
+        |play| Misbehaviour::DealtElsewhere { site: play.kits[3].name() },
+    );
+}
+
+#[test]
+fn a_weightless_member_is_refused() {
+    refuse_member(|play, member| sign_again(play, member, |dealing| dealing.weight = 0), |_| Misbehaviour::WrongWeights);
+}
+
+#[test]
+fn a_member_masks_with_no_fewer_neighbours_than_the_ring_says() {
+    assert_caught(&place(|placement| placement.neighbours.truncate(1)), Misbehaviour::WrongNeighbours);
+}
+
+#[test]
+fn a_neighbour_must_be_proved_at_its_place() {
+    let mut first = 0;
+    let effects = place(|Placement { neighbours, .. }| {
+        first = neighbours[0].place;
+        let [a, b, ..] = &mut neighbours[..] else { unreachable!() };
+        std::mem::swap(&mut a.member, &mut b.member);
+    });
+    assert_caught(&effects, Misbehaviour::NotInCohort { place: first });
+}
+
+#[test]
+fn a_member_refuses_anothers_place() {
+    let mut play = Play::dealt();
+    let effects = play.tell(MEMBER, Stage::Upload, [Notice::Placement(play.placement(&play.form(), 3))]);
+    assert_caught(&effects, Misbehaviour::WrongPlace { site: play.kits[3].name() });
+}
+
+#[test]
+fn the_complete_graph_is_accepted_but_not_as_a_second_context() {
+    let mut play = Play::dealt();
+    let (ring, mut complete) = (play.form(), play.form());
+    complete.context.ring = Ring::complete(SITES as u32);
+    assert_eq!(kinds(&play.tell(0, Stage::Upload, [Notice::Placement(play.placement(&complete, 0))])), NOTHING);
+    assert_caught(&hold(&mut play, &ring), Misbehaviour::SecondContext);
+}
+
+#[test]
+fn a_holder_refuses_a_colluder_that_fills_two_places() {
+    let mut play = Play::dealt();
+    let mut members = play.members();
+    members[4] = members[3].clone();
+    let formed = play.form_of(Cohort::arrange(members));
+    assert_caught(&hold(&mut play, &formed), Misbehaviour::RepeatedSite { site: play.kits[3].name() });
+}
+
+#[test]
+fn a_holder_refuses_an_order_that_the_coordinator_chose() {
+    let mut play = Play::dealt();
+    let formed = play.form_of(Cohort { members: play.members() });
+    assert_caught(&hold(&mut play, &formed), Misbehaviour::ChosenOrder);
+}
+
+#[test]
+fn a_holder_refuses_another_cohort_than_the_members_were_shown() {
+    let mut play = Play::dealt();
+    let mut formed = play.form();
+    formed.context.cohort = Cohort { members: play.members() }.tree().root();
+    assert_caught(&hold(&mut play, &formed), Misbehaviour::WrongCohort);
+}
+
+#[test]
+fn a_holder_refuses_a_total_weight_that_members_cannot_check() {
+    let mut play = Play::dealt();
+    let mut formed = play.form();
+    formed.context.weights.total -= 1;
+    assert_caught(&hold(&mut play, &formed), Misbehaviour::WrongWeights);
+}
+
+#[test]
+fn a_site_without_a_seat_holds_nothing() {
+    let mut play = Play::dealt();
+    let effects = play.tell(MEMBER, Stage::Upload, [Notice::Holding(play.holding(&play.form(), 0))]);
+    assert_caught(&effects, Misbehaviour::NotAHolder);
+}

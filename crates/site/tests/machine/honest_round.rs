@@ -1,0 +1,160 @@
+use wardround_identity::{Digest, codec};
+use wardround_protocol::{Cursor, Notice, Stage, WithdrawalCause};
+use wardround_secagg::encoding::Weights;
+use wardround_secagg::{Dealer, unmask};
+use wardround_site::machine::Input;
+
+use crate::play::*;
+use crate::{NOTHING, kinds, withdrawal};
+
+#[test]
+fn the_released_shares_unmask_the_sum_of_the_counted_sites() {
+    let absent = [0, 7, 8, 30];
+    let (mut play, formed) = Play::confirmed(&absent);
+    play.tell_each(0..HOLDERS, Stage::Unmask, |play, _| Notice::Endorsed(play.endorsement().into()));
+    let counted: Vec<_> = (0..SITES).filter(|p| !absent.contains(p)).map(|p| play.site_at(&formed, p)).collect();
+
+    let mut sum = vec![0u32; play.model.layout().upload_words()];
+    for site in &counted {
+        let outgoing = &play.sent.uploads[site];
+        let bytes = outgoing.bytes.as_ref().unwrap();
+        assert_eq!(Digest::of(bytes), outgoing.upload.body.hash);
+        let words = bytes.as_chunks().0.iter().map(|&word| u32::from_le_bytes(word));
+        sum.iter_mut().zip(words).for_each(|(sum, word)| *sum = sum.wrapping_add(word));
+    }
+    let (context, threshold) = (&formed.context, play.committee().threshold(COLLUDERS));
+    assert!(!context.ring.is_complete());
+    unmask(context.digest().as_bytes(), context.ring, threshold, &dealers(&play, &formed, &absent))
+        .unwrap()
+        .apply(0, &mut sum);
+
+    let encoding = play.model.layout().encoding(1.0, &context.calibration, context.weights).unwrap();
+    let total = encoding.site_update(&sum, Weights::of(counted.iter().map(|_| 10)).total as u32).unwrap();
+    let mean = counted.iter().map(|&site| site as f64 / 100.0).sum::<f64>() / counted.len() as f64;
+    assert!(total.iter().all(|value| (value - mean).abs() < 1e-4), "{} is not {mean}", total[0]);
+}
+
+#[test]
+fn each_pledge_is_stored_before_what_it_covers_leaves() {
+    let mut play = Play::new();
+    assert_eq!(kinds(&play.tell(0, Stage::Keys, [play.invitation()])), ["persist", "keys", "train"]);
+    let mut play = Play::invited();
+    let committee = Notice::Committee(play.committee().into());
+    assert_eq!(kinds(&play.tell(0, Stage::Deal, [committee])), ["persist", "deal"]);
+    let mut play = Play::dealt();
+    play.tell(0, Stage::Upload, [Notice::Placement(play.placement(&play.form(), 0))]);
+    assert_eq!(kinds(&play.train(0, 0.5)), ["persist", "upload"]);
+    let (mut play, formed) = Play::uploaded();
+    let sealed = Notice::Sealed(play.seal(&formed, &[]).into());
+    assert_eq!(kinds(&play.tell(0, Stage::Confirm, [sealed])), ["persist", "confirm"]);
+}
+
+#[test]
+fn an_update_that_is_ready_early_waits_for_its_masks() {
+    let mut play = Play::dealt();
+    assert_eq!(kinds(&play.train(0, 0.5)), NOTHING);
+    let placement = Notice::Placement(play.placement(&play.form(), 0));
+    assert_eq!(kinds(&play.tell(0, Stage::Upload, [placement])), ["persist", "upload"]);
+}
+
+#[test]
+fn a_second_update_is_not_masked_even_if_the_place_is_given_again() {
+    let (mut play, formed) = Play::uploaded();
+    assert_eq!(kinds(&play.tell(0, Stage::Upload, play.story(&formed, 0))), NOTHING);
+    assert_eq!(kinds(&play.train(0, 0.9)), NOTHING);
+}
+
+#[test]
+fn a_lost_batch_brings_the_same_bytes_again_until_the_round_closes() {
+    let (mut play, _) = Play::uploaded();
+    let first = play.sent.uploads[&0].clone();
+    let voided = |voidings| Cursor { round: ROUND, stage: Stage::Upload, voidings };
+    assert_eq!(kinds(&play.tell_at(0, voided(1), [])), ["upload"]);
+    let again = &play.sent.uploads[&0];
+    assert_eq!((&again.upload, &again.bytes), (&first.upload, &first.bytes));
+    assert_eq!(kinds(&play.tell_at(0, voided(1), [])), NOTHING);
+    assert_eq!(kinds(&play.tell_at(0, voided(2), [Notice::Closed])), ["stop"]);
+}
+
+#[test]
+fn a_site_goes_on_holding_after_it_withdraws_or_the_round_closes_on_it() {
+    let (mut play, formed) = Play::uploaded();
+    let failed = play.step(0, Input::Failed { round: ROUND, cause: WithdrawalCause::UpdateLost });
+    assert_eq!(kinds(&failed), ["persist", "stop", "withdraw"]);
+    let absent = [play.place_of(&formed, 0), play.place_of(&formed, 1)];
+    play.tell(1, Stage::Confirm, [Notice::Closed]);
+    play.tell_each(0..HOLDERS, Stage::Confirm, |play, _| Notice::Sealed(play.seal(&formed, &absent).into()));
+    play.tell_each(0..2, Stage::Unmask, |play, _| Notice::Endorsed(play.endorsement().into()));
+    assert_eq!(play.sent.releases.len(), 2);
+}
+
+#[test]
+fn a_holder_need_not_be_in_the_cohort() {
+    let mut play = Play::dealt();
+    play.sent.deals.remove(&0);
+    let holding = Notice::Holding(play.holding(&play.form(), 0));
+    assert_eq!(kinds(&play.tell(0, Stage::Upload, [holding, Notice::Closed])), ["stop"]);
+}
+
+#[test]
+fn a_site_that_hears_of_a_round_after_it_has_closed_does_no_work() {
+    let mut play = Play::invited();
+    play.wipe(SITES - 1);
+    let notices = [play.invitation(), Notice::Committee(play.committee().into()), Notice::Closed];
+    assert_eq!(kinds(&play.tell(SITES - 1, Stage::Upload, notices)), ["persist", "stop"]);
+}
+
+#[test]
+fn an_update_that_is_not_finite_is_withdrawn() {
+    let mut play = Play::dealt();
+    play.tell(0, Stage::Upload, [Notice::Placement(play.placement(&play.form(), 0))]);
+    assert_eq!(withdrawal(&play.train(0, f32::NAN)), Some(WithdrawalCause::NotFinite));
+    assert!(play.sent.uploads.is_empty());
+}
+
+#[test]
+fn a_late_update_never_enters_the_next_round() {
+    let mut play = Play::dealt();
+    let late = play.trained(0.5);
+    play.invitation.round += 1;
+    play.tell_each(0..SITES, Stage::Keys, |play, _| play.invitation());
+    play.tell_each(0..SITES, Stage::Deal, |play, _| Notice::Committee(play.committee().into()));
+    play.tell(0, Stage::Upload, [Notice::Placement(play.placement(&play.form(), 0))]);
+    assert_eq!(kinds(&play.step(0, late)), NOTHING);
+}
+
+#[test]
+fn secrets_are_erased_when_the_round_ends_and_never_used_again() {
+    let (mut play, _) = Play::uploaded();
+    let (seed, keys) = (codec::encode(play.stored[0].secrets().unwrap()), play.sent.keys[&0].clone());
+    assert_eq!(kinds(&play.tell(0, Stage::Ended, [])), ["persist", "over"]);
+    assert!(!codec::encode(&play.stored[0]).windows(seed.len()).any(|window| window == seed));
+    play.invitation.round += 1;
+    play.tell(0, Stage::Keys, [play.invitation()]);
+    assert_ne!(play.sent.keys[&0].body.share_key, keys.body.share_key);
+}
+
+#[test]
+fn a_lagging_node_does_not_end_the_round() {
+    let (mut play, _) = Play::uploaded();
+    play.reboot(0);
+    let lagging = Cursor { round: ROUND - 1, stage: Stage::Ended, voidings: 2 };
+    assert_eq!(kinds(&play.tell_at(0, lagging, [])), NOTHING);
+    assert_eq!(kinds(&play.tell_at(1, lagging, [])), NOTHING);
+}
+
+fn dealers(play: &Play, formed: &Formed, absent: &[usize]) -> Vec<Dealer> {
+    let dealer = |(place, member): (usize, &wardround_protocol::Member)| {
+        let releases = play.sent.releases.iter();
+        let shares = releases.map(|(&seat, release)| (seat as u32, release.body.shares[place].clone().unwrap()));
+        let dealing = &member.dealing.body;
+        Dealer {
+            mask_key: dealing.mask_key,
+            terms: dealing.terms,
+            binding: *dealing.binding().as_bytes(),
+            counted: !absent.contains(&place),
+            shares: shares.collect(),
+        }
+    };
+    formed.cohort.members.iter().enumerate().map(dealer).collect()
+}

@@ -1,0 +1,103 @@
+use wardround_identity::{Digest, Time};
+use wardround_protocol::{Charter, Cursor, Invitation, Stage, Version};
+use wardround_site::machine::{Effect, Misbehaviour};
+
+use crate::play::*;
+use crate::{assert_caught, kinds};
+
+fn invite(play: &mut Play, tamper: impl FnOnce(&mut Invitation)) -> Vec<Effect> {
+    tamper(&mut play.invitation);
+    play.tell(0, Stage::Keys, [play.invitation()])
+}
+
+#[test]
+fn a_lowered_quorum_is_refused() {
+    let effects = invite(&mut Play::new(), |invitation| invitation.quorum -= 1);
+    assert_caught(&effects, Misbehaviour::QuorumBelowCharter { quorum: QUORUM - 1, least: QUORUM });
+}
+
+#[test]
+fn lowered_colluders_break_the_charters_signature() {
+    let effects = invite(&mut Play::new(), |invitation| invitation.charter.body.colluders = 0);
+    assert_caught(&effects, Misbehaviour::UnsignedCharter);
+}
+
+#[test]
+fn a_quorum_that_hides_nobody_is_refused_even_if_the_root_signed_it() {
+    let mut play = Play::new();
+    let charter = play.root.sign(Charter { colluders: QUORUM - 1, ..play.invitation.charter.body.clone() });
+    let effects = invite(&mut play, |invitation| invitation.charter = charter);
+    assert_caught(&effects, Misbehaviour::QuorumTooSmall { quorum: QUORUM, colluders: QUORUM - 1 });
+}
+
+#[test]
+fn an_older_charter_cannot_bring_back_weaker_limits() {
+    let mut play = Play::invited();
+    let old = play.root.sign(Charter { signed_at: Time(1), colluders: 0, ..play.invitation.charter.body.clone() });
+    let effects = invite(&mut play, |invitation| (invitation.round, invitation.charter) = (ROUND + 1, old));
+    assert_caught(&effects, Misbehaviour::OlderCharter);
+}
+
+#[test]
+fn a_newer_study_may_start_again_from_version_0() {
+    let mut play = Play::invited();
+    let (signed_at, first_model) = (Time(2000), play.invitation.base.hash);
+    play.invitation.charter = play.root.sign(Charter { signed_at, first_model, ..play.invitation.charter.body });
+    let effects = invite(&mut play, |invitation| (invitation.round, invitation.base.number) = (ROUND + 1, 0));
+    assert_eq!(kinds(&effects), ["persist", "over", "keys", "train"]);
+}
+
+#[test]
+fn version_0_must_be_the_charters_model() {
+    let effects = invite(&mut Play::new(), |invitation| invitation.base.number = 0);
+    assert_caught(&effects, Misbehaviour::WrongFirstModel);
+}
+
+#[test]
+fn a_second_model_for_one_round_is_refused_even_after_a_reboot() {
+    let mut play = Play::invited();
+    play.reboot(0);
+    let effects = invite(&mut play, |invitation| invitation.base.hash = Digest::of(b"a trap"));
+    assert_caught(&effects, Misbehaviour::SecondInvitation);
+}
+
+#[test]
+fn a_replayed_round_is_refused_even_after_a_reboot() {
+    let mut play = Play::invited();
+    play.tell(0, Stage::Ended, []);
+    play.reboot(0);
+    let effects = invite(&mut play, |_| {});
+    assert!(matches!(effects[..], [Effect::Caught { lie: Misbehaviour::ReplayedRound { round: ROUND }, .. }]));
+}
+
+#[test]
+fn an_old_invitation_under_a_new_round_number_is_refused() {
+    let mut play = Play::invited();
+    let cursor = Cursor { round: ROUND + 1, stage: Stage::Keys, voidings: 0 };
+    assert_caught(&play.tell_at(0, cursor, [play.invitation()]), Misbehaviour::ReplayedRound { round: ROUND });
+}
+
+#[test]
+fn a_round_that_was_sat_out_cannot_be_joined_again() {
+    let mut play = Play::invited();
+    invite(&mut play, |invitation| invitation.quorum += 1);
+    assert_eq!(kinds(&invite(&mut play, |invitation| invitation.quorum -= 1)), ["caught"]);
+}
+
+#[test]
+fn a_version_that_goes_back_is_noticed() {
+    let mut play = Play::invited();
+    let seen = play.invitation.base;
+    let told = Version { number: seen.number - 1, ..seen };
+    let effects = invite(&mut play, |invitation| (invitation.round, invitation.base) = (ROUND + 1, told));
+    assert_caught(&effects, Misbehaviour::VersionWentBack { seen, told });
+}
+
+#[test]
+fn a_version_that_changes_its_hash_is_noticed() {
+    let mut play = Play::invited();
+    let seen = play.invitation.base;
+    let told = Version { hash: Digest::of(b"a fork"), ..seen };
+    let effects = invite(&mut play, |invitation| (invitation.round, invitation.base) = (ROUND + 1, told));
+    assert_caught(&effects, Misbehaviour::VersionChanged { seen, told });
+}

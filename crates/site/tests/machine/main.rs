@@ -1,0 +1,55 @@
+//! The state machine against an honest coordinator, a lying one, and its own reboots.
+
+mod cohort_lies;
+mod committee_lies;
+mod honest_round;
+mod invitation_lies;
+#[path = "../play/mod.rs"]
+mod play;
+mod reboots;
+mod seal_lies;
+
+use wardround_protocol::{SiteMessage, WithdrawalCause};
+use wardround_site::machine::{Effect, Misbehaviour};
+
+/// The site named the lie, and all that it sent was its withdrawal.
+#[track_caller]
+fn assert_caught(effects: &[Effect], expected: Misbehaviour) {
+    let lies = effects.iter().filter_map(|effect| match effect {
+        Effect::Caught { lie, .. } => Some(lie),
+        _ => None,
+    });
+    assert_eq!(lies.collect::<Vec<_>>(), [&expected]);
+    assert_eq!(withdrawal(effects), Some(WithdrawalCause::CoordinatorMisbehaved));
+    let answer: Vec<_> = kinds(effects).into_iter().filter(|&kind| kind != "persist" && kind != "over").collect();
+    assert_eq!(answer, ["caught", "stop", "withdraw"]);
+}
+
+fn withdrawal(effects: &[Effect]) -> Option<WithdrawalCause> {
+    effects.iter().find_map(|effect| match effect {
+        Effect::Send(SiteMessage::Withdraw(withdrawal)) => Some(withdrawal.cause),
+        _ => None,
+    })
+}
+
+/// One word for each effect, so that a test can state their order.
+fn kinds(effects: &[Effect]) -> Vec<&'static str> {
+    let kind = |effect: &Effect| match effect {
+        Effect::Persist(_) => "persist",
+        Effect::Send(SiteMessage::Keys(_)) => "keys",
+        Effect::Send(SiteMessage::Deal(_)) => "deal",
+        Effect::Send(SiteMessage::Confirm(_)) => "confirm",
+        Effect::Send(SiteMessage::Release(_)) => "release",
+        Effect::Send(SiteMessage::Withdraw(_)) => "withdraw",
+        Effect::Train(_) => "train",
+        Effect::Mask(_) => "mask",
+        Effect::Upload(_) => "upload",
+        Effect::StopWork => "stop",
+        Effect::RoundOver => "over",
+        Effect::Caught { .. } => "caught",
+        Effect::Finished => "finished",
+    };
+    effects.iter().map(kind).collect()
+}
+
+const NOTHING: [&str; 0] = [];

@@ -1,0 +1,131 @@
+use wardround_identity::Digest;
+use wardround_protocol::{Endorsement, Notice, Seal, Stage, Upload};
+use wardround_secagg::{Parcel, Secret};
+use wardround_site::machine::{Effect, Misbehaviour};
+
+use crate::play::*;
+use crate::{NOTHING, assert_caught, kinds};
+
+fn seal(play: &mut Play, holder: usize, seal: Seal) -> Vec<Effect> {
+    play.tell(holder, Stage::Confirm, [Notice::Sealed(seal.into())])
+}
+
+fn endorse(play: &mut Play, holder: usize, endorsement: Endorsement) -> Vec<Effect> {
+    play.tell(holder, Stage::Unmask, [Notice::Endorsed(endorsement.into())])
+}
+
+#[test]
+fn no_holder_gives_both_shares_of_a_site() {
+    let (mut play, formed) = Play::confirmed(&[9]);
+    let endorsement = play.endorsement();
+    for holder in 0..HOLDERS {
+        endorse(&mut play, holder, endorsement.clone());
+        for (place, share) in play.sent.releases[&holder].body.shares.iter().enumerate() {
+            let deal = &play.sent.deals[&play.site_at(&formed, place)];
+            let (binding, which) = (deal.dealing.body.binding(), Secret::to_release(place != 9));
+            assert!(deal.parcels[holder].commits_to(binding.as_bytes(), holder as u32, which, share.as_ref().unwrap()));
+        }
+        if holder % 2 == 0 {
+            play.reboot(holder);
+            play.tell(holder, Stage::Upload, play.story(&formed, holder));
+        }
+        // The site at place 9 uploaded after it was written off, and its self seed would now bare its update.
+        let with_the_late_site = play.seal(&formed, &[]);
+        assert_caught(&seal(&mut play, holder, with_the_late_site), Misbehaviour::SecondSeal);
+        assert_eq!(kinds(&endorse(&mut play, holder, endorsement.clone())), NOTHING);
+    }
+}
+
+#[test]
+fn holders_that_were_told_different_sets_release_nothing() {
+    let (mut play, formed) = Play::uploaded();
+    for holder in 0..HOLDERS {
+        let set = play.seal(&formed, if holder < HOLDERS / 2 { &[] } else { &[9] });
+        seal(&mut play, holder, set);
+    }
+    let (mixed, half) = (play.endorsement(), HOLDERS as u32 / 2);
+    assert_caught(&endorse(&mut play, 0, mixed.clone()), Misbehaviour::ForgedConfirmation { seat: half });
+    assert_caught(&endorse(&mut play, HOLDERS - 1, mixed), Misbehaviour::ForgedConfirmation { seat: 0 });
+}
+
+#[test]
+fn a_victims_neighbours_cannot_be_declared_absent() {
+    let (mut play, formed) = Play::uploaded();
+    let reach = formed.context.ring.degree() as usize / 2;
+    // As many of the victim's neighbours as the quorum can spare, so that only the window rule stands in the way.
+    let absent: Vec<_> = (0..=2 * reach).filter(|&place| place != reach).take(SITES - QUORUM as usize).collect();
+    assert!(absent.len() + COLLUDERS as usize >= 2 * reach, "colluders could take the places that are left");
+    let set = play.seal(&formed, &absent);
+    assert_caught(&seal(&mut play, 0, set), Misbehaviour::WindowRule);
+}
+
+#[test]
+fn a_set_below_the_quorum_is_refused() {
+    let (mut play, formed) = Play::uploaded();
+    let absent: Vec<_> = (0..SITES).step_by(2).take(SITES - QUORUM as usize + 1).collect();
+    let set = play.seal(&formed, &absent);
+    let lie = Misbehaviour::SealBelowQuorum { counted: QUORUM as usize - 1, quorum: QUORUM };
+    assert_caught(&seal(&mut play, 0, set), lie);
+}
+
+#[test]
+fn a_set_cannot_be_padded_beyond_the_ring() {
+    let (mut play, formed) = Play::uploaded();
+    let mut set = play.seal(&formed, &[]);
+    set.uploads.push(set.uploads[0].clone());
+    assert_caught(&seal(&mut play, 0, set), Misbehaviour::SealSize);
+}
+
+#[test]
+fn only_a_sites_own_upload_in_this_context_counts_it() {
+    let (mut play, formed) = Play::uploaded();
+    let (place, genuine) = (play.place_of(&formed, 3), play.sent.uploads[&3].upload.body.clone());
+    let forgeries = [
+        play.kits[4].key.sign(genuine.clone()),
+        play.sent.uploads[&4].upload.clone(),
+        play.kits[3].key.sign(Upload { context: Digest::of(b"other scales"), ..genuine.clone() }),
+        play.kits[3].key.sign(Upload { round: ROUND - 1, ..genuine }),
+    ];
+    for (holder, forgery) in forgeries.into_iter().enumerate() {
+        let mut set = play.seal(&formed, &[]);
+        set.uploads[place] = Some(forgery);
+        assert_caught(&seal(&mut play, holder, set), Misbehaviour::ForgedUpload { site: play.kits[3].name() });
+    }
+}
+
+#[test]
+fn a_repeated_confirmation_counts_once() {
+    let (mut play, _) = Play::confirmed(&[]);
+    let mut endorsement = play.endorsement();
+    let threshold = endorsement.signatures.len();
+    endorsement.signatures[1] = endorsement.signatures[0];
+    let lie = Misbehaviour::TooFewConfirmations { signed: threshold - 1, threshold: threshold as u32 };
+    assert_caught(&endorse(&mut play, 0, endorsement), lie);
+}
+
+#[test]
+fn a_site_without_a_seat_cannot_confirm() {
+    let (mut play, _) = Play::confirmed(&[]);
+    let mut endorsement = play.endorsement();
+    let outsider = play.kits[HOLDERS].key.sign(play.sent.confirmations[&0].body.clone());
+    endorsement.signatures[0] = (HOLDERS as u32, outsider.signature);
+    assert_caught(&endorse(&mut play, 0, endorsement), Misbehaviour::ForgedConfirmation { seat: HOLDERS as u32 });
+}
+
+#[test]
+fn a_holder_releases_nothing_for_a_set_that_it_has_not_checked() {
+    let (mut play, formed) = Play::uploaded();
+    play.tell_each(1..HOLDERS, Stage::Confirm, |play, _| Notice::Sealed(play.seal(&formed, &[]).into()));
+    let endorsement = play.endorsement();
+    assert_caught(&endorse(&mut play, 0, endorsement), Misbehaviour::OutOfOrder);
+}
+
+#[test]
+fn an_unreadable_parcel_costs_only_its_own_share() {
+    let (mut play, formed) = Play::confirmed(&[]);
+    let mut holding = play.holding(&formed, 0);
+    holding.parcels[5] = Parcel::from_bytes([0; Parcel::BYTES]);
+    play.tell(0, Stage::Unmask, [Notice::Holding(holding), Notice::Endorsed(play.endorsement().into())]);
+    let shares = &play.sent.releases[&0].body.shares;
+    assert!(shares.iter().enumerate().all(|(place, share)| share.is_some() == (place != 5)));
+}

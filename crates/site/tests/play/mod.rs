@@ -1,0 +1,280 @@
+//! A round played by real state machines, with the test as their coordinator.
+//!
+//! Each builder returns what an honest coordinator would send, for a test to pass on or to tamper with.
+
+#![allow(dead_code, reason = "each test binary uses a part")]
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use wardround_identity::{Digest, Kit, NodeAddress, Role, Root, Signed, Terms, Time};
+use wardround_model::{DType, Model, Tensor};
+use wardround_protocol::*;
+use wardround_secagg::Ring;
+use wardround_site::machine::{Effect, Identity, Input, Memory, Outgoing, Site};
+use wardround_trainer::Trained;
+
+/// Enough for a ring that is not the complete graph.
+pub const SITES: usize = 40;
+pub const QUORUM: u32 = 24;
+/// The first sites by name, so that a holder's index is its seat.
+pub const HOLDERS: usize = 24;
+pub const COLLUDERS: u32 = 1;
+pub const ROUND: u64 = 5;
+pub const PARAMETERS: usize = 100_000;
+
+pub struct Play {
+    pub root: Root,
+    pub kits: Vec<Kit>,
+    pub model: Model,
+    pub invitation: Invitation,
+    pub sent: Sent,
+    /// What each site last had stored.
+    pub stored: Vec<Memory>,
+    sites: Vec<Site>,
+}
+
+/// The latest of each thing that the sites sent, by site.
+#[derive(Default)]
+pub struct Sent {
+    pub keys: BTreeMap<usize, Signed<Keys>>,
+    pub deals: BTreeMap<usize, Deal>,
+    pub uploads: BTreeMap<usize, Outgoing>,
+    pub confirmations: BTreeMap<usize, Signed<Confirmation>>,
+    pub releases: BTreeMap<usize, Signed<Release>>,
+}
+
+/// A cohort with the context that goes with it.
+#[derive(Clone)]
+pub struct Formed {
+    pub cohort: Cohort,
+    pub context: Context,
+}
+
+impl Play {
+    pub fn new() -> Self {
+        let address = |id| NodeAddress { id, url: format!("https://node-{id}.invalid"), voter: true };
+        let root = Root::generate((0..3).map(address).collect());
+        let kit = |site| root.kit(format!("site-{site:02}").parse().unwrap(), Role::Site, &Terms::default());
+        let kits: Vec<_> = (0..SITES).map(kit).collect();
+        let weights = (Tensor::new("w", [PARAMETERS], DType::F32), vec![0x3c; 4 * PARAMETERS]);
+        let model = Model::from_tensors([weights]).unwrap();
+        let base = Version { number: 3, hash: Digest::of(model.bytes()), bytes: model.bytes().len() as u64 };
+        let charter = root.sign(Charter {
+            name: "sepsis".parse().unwrap(),
+            signed_at: Time(1000),
+            first_model: Digest::of(b"the first model"),
+            least_quorum: QUORUM,
+            colluders: COLLUDERS,
+            max_weight: 100,
+            max_abs_update: 1.0,
+        });
+        let trainer_settings = "{}".into();
+        let invitation =
+            Invitation { round: ROUND, charter, base, quorum: QUORUM, expected_training_ms: 0, trainer_settings };
+        let sites = kits.iter().map(|kit| boot(kit, Memory::default(), 10)).collect();
+        let stored = vec![Memory::default(); SITES];
+        Self { root, kits, model, invitation, sent: Sent::default(), stored, sites }
+    }
+
+    /// Every site has sent its keys.
+    pub fn invited() -> Self {
+        let mut play = Self::new();
+        play.tell_each(0..SITES, Stage::Keys, |play, _| play.invitation());
+        play
+    }
+
+    /// Every site has dealt.
+    pub fn dealt() -> Self {
+        let mut play = Self::invited();
+        play.tell_each(0..SITES, Stage::Deal, |play, _| Notice::Committee(play.committee().into()));
+        play
+    }
+
+    /// Every holder has its parcels, and every site has offered an update of `site / 100` throughout.
+    pub fn uploaded() -> (Self, Formed) {
+        let mut play = Self::dealt();
+        let formed = play.form();
+        play.tell_each(0..SITES, Stage::Upload, |play, site| Notice::Placement(play.placement(&formed, site)));
+        play.tell_each(0..HOLDERS, Stage::Upload, |play, site| Notice::Holding(play.holding(&formed, site)));
+        (0..SITES).for_each(|site| drop(play.train(site, site as f32 / 100.0)));
+        (play, formed)
+    }
+
+    /// Every holder has confirmed a set without the sites at the `absent` places.
+    pub fn confirmed(absent: &[usize]) -> (Self, Formed) {
+        let (mut play, formed) = Self::uploaded();
+        play.tell_each(0..HOLDERS, Stage::Confirm, |play, _| Notice::Sealed(play.seal(&formed, absent).into()));
+        (play, formed)
+    }
+
+    /// Steps a site, runs its mask job if any, and records what it stores and sends.
+    pub fn step(&mut self, site: usize, input: Input) -> Vec<Effect> {
+        let mut effects = self.step_only(site, input);
+        if let Some(Effect::Mask(job)) = effects.pop_if(|effect| matches!(effect, Effect::Mask(_))) {
+            effects.extend(self.step_only(site, Input::Masked(job.run())));
+        }
+        effects
+    }
+
+    pub fn step_only(&mut self, site: usize, input: Input) -> Vec<Effect> {
+        let effects = self.sites[site].step(input, Time::now(), &mut rand::rng());
+        for effect in &effects {
+            match effect {
+                Effect::Persist(memory) => self.stored[site] = memory.clone(),
+                Effect::Send(message) => self.sent.record(site, message.clone()),
+                Effect::Upload(outgoing) => drop(self.sent.uploads.insert(site, outgoing.clone())),
+                _ => {}
+            }
+        }
+        effects
+    }
+
+    pub fn tell(&mut self, site: usize, stage: Stage, notices: impl Into<Vec<Notice>>) -> Vec<Effect> {
+        self.tell_at(site, Cursor { round: self.invitation.round, stage, voidings: 0 }, notices)
+    }
+
+    pub fn tell_at(&mut self, site: usize, cursor: Cursor, notices: impl Into<Vec<Notice>>) -> Vec<Effect> {
+        self.step(site, Input::News(News { cursor, notices: notices.into(), finished: false }))
+    }
+
+    /// For honest notices, which must upset nobody.
+    pub fn tell_each(
+        &mut self,
+        sites: impl IntoIterator<Item = usize>,
+        stage: Stage,
+        notice: impl Fn(&Self, usize) -> Notice,
+    ) {
+        for site in sites {
+            let effects = self.tell(site, stage, [notice(self, site)]);
+            assert!(!effects.iter().any(|effect| matches!(effect, Effect::StopWork)), "{effects:?}");
+        }
+    }
+
+    pub fn trained(&self, value: f32) -> Input {
+        let trained = Trained { update: vec![value; PARAMETERS], evaluation: None };
+        Input::Trained { round: self.invitation.round, layout: self.model.layout().clone(), trained }
+    }
+
+    pub fn train(&mut self, site: usize, value: f32) -> Vec<Effect> {
+        self.step(site, self.trained(value))
+    }
+
+    /// The trainer comes back with another sample count, as it well may.
+    pub fn reboot(&mut self, site: usize) {
+        self.sites[site] = boot(&self.kits[site], self.stored[site].clone(), 11);
+    }
+
+    pub fn wipe(&mut self, site: usize) {
+        self.stored[site] = Memory::default();
+        self.reboot(site);
+    }
+
+    pub fn cursor(&self, site: usize) -> Cursor {
+        self.sites[site].cursor()
+    }
+
+    pub fn invitation(&self) -> Notice {
+        Notice::Invited(self.invitation.clone())
+    }
+
+    pub fn holder(&self, site: usize) -> Holder {
+        Holder { membership: self.kits[site].membership(), keys: self.sent.keys[&site].clone() }
+    }
+
+    pub fn committee(&self) -> Committee {
+        Committee { holders: (0..HOLDERS).map(|site| self.holder(site)).collect() }
+    }
+
+    /// By site.
+    pub fn members(&self) -> Vec<Member> {
+        let member = |(&site, deal): (&usize, &Deal)| Member {
+            membership: self.kits[site].membership(),
+            dealing: deal.dealing.clone(),
+        };
+        self.sent.deals.iter().map(member).collect()
+    }
+
+    pub fn form(&self) -> Formed {
+        self.form_of(Cohort::arrange(self.members()))
+    }
+
+    pub fn form_of(&self, cohort: Cohort) -> Formed {
+        let context = Context {
+            study: self.invitation.charter.body.digest(),
+            round: self.invitation.round,
+            base: self.invitation.base.hash,
+            committee: self.committee().digest(),
+            cohort: cohort.tree().root(),
+            ring: Ring::for_cohort(cohort.members.len() as u32, QUORUM, COLLUDERS),
+            quorum: QUORUM,
+            weights: cohort.weights(),
+            calibration: Default::default(),
+        };
+        Formed { cohort, context }
+    }
+
+    pub fn place_of(&self, formed: &Formed, site: usize) -> usize {
+        formed.cohort.members.iter().position(|member| *member.site() == self.kits[site].name()).unwrap()
+    }
+
+    pub fn site_at(&self, formed: &Formed, place: usize) -> usize {
+        self.kits.iter().position(|kit| kit.name() == *formed.cohort.members[place].site()).unwrap()
+    }
+
+    pub fn placement(&self, formed: &Formed, site: usize) -> Placement {
+        let (Formed { cohort, context }, own) = (formed, self.place_of(formed, site) as u32);
+        let tree = cohort.tree();
+        let placed = |place: u32| Placed {
+            place,
+            member: cohort.members[place as usize].clone(),
+            proof: tree.prove(place.into()),
+        };
+        let neighbours = context.ring.neighbours(own).map(placed).collect();
+        Placement { context: context.clone(), own: placed(own), neighbours }
+    }
+
+    pub fn holding(&self, formed: &Formed, seat: usize) -> Holding {
+        let parcel = |place| self.sent.deals[&self.site_at(formed, place)].parcels[seat];
+        let parcels = (0..formed.cohort.members.len()).map(parcel).collect();
+        Holding { context: formed.context.clone(), cohort: Arc::new(formed.cohort.clone()), parcels }
+    }
+
+    pub fn seal(&self, formed: &Formed, absent: &[usize]) -> Seal {
+        let upload = |place| self.sent.uploads[&self.site_at(formed, place)].upload.clone();
+        let places = 0..formed.cohort.members.len();
+        Seal { uploads: places.map(|place| (!absent.contains(&place)).then(|| upload(place))).collect() }
+    }
+
+    /// Exactly a threshold of the confirmations.
+    pub fn endorsement(&self) -> Endorsement {
+        let signatures = self.sent.confirmations.iter().map(|(&seat, signed)| (seat as u32, signed.signature));
+        Endorsement { signatures: signatures.take(self.committee().threshold(COLLUDERS) as usize).collect() }
+    }
+
+    /// All that a holder in the cohort hears again after a reboot at the upload stage.
+    pub fn story(&self, formed: &Formed, site: usize) -> Vec<Notice> {
+        vec![
+            self.invitation(),
+            Notice::Committee(self.committee().into()),
+            Notice::Placement(self.placement(formed, site)),
+            Notice::Holding(self.holding(formed, site)),
+        ]
+    }
+}
+
+impl Sent {
+    pub fn record(&mut self, site: usize, message: SiteMessage) {
+        match message {
+            SiteMessage::Keys(keys) => drop(self.keys.insert(site, keys)),
+            SiteMessage::Deal(deal) => drop(self.deals.insert(site, deal)),
+            SiteMessage::Confirm(confirmation) => drop(self.confirmations.insert(site, confirmation)),
+            SiteMessage::Release(release) => drop(self.releases.insert(site, release)),
+            SiteMessage::Withdraw(_) => {}
+        }
+    }
+}
+
+fn boot(kit: &Kit, memory: Memory, samples: u64) -> Site {
+    Site::new(Identity { name: kit.name(), key: kit.key.clone(), root: kit.root }, memory, samples)
+}
