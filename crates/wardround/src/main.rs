@@ -8,6 +8,7 @@ mod files;
 mod model;
 mod roster;
 mod session;
+mod site;
 mod status;
 mod study;
 
@@ -16,6 +17,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
+use tokio::runtime::{Builder, Runtime};
 use tracing_subscriber::EnvFilter;
 
 /// Hospitals train one model together, and every patient record stays on site.
@@ -24,6 +26,8 @@ use tracing_subscriber::EnvFilter;
 enum Command {
     /// Run a whole local cluster with a study, until interrupted
     Dev(dev::Args),
+    /// At a hospital: take part in the study, until it ends
+    Site(site::Args),
     /// Show how far the study has got
     Status(status::Args),
     /// Fetch saved models
@@ -46,11 +50,10 @@ enum Command {
     Alliance(alliance::Command),
 }
 
-#[tokio::main]
-async fn main() -> ExitCode {
+fn main() -> ExitCode {
     let command = Command::parse();
     start_logging();
-    match run(command).await {
+    match runtime(&command).and_then(|runtime| runtime.block_on(run(command))) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
@@ -62,6 +65,7 @@ async fn main() -> ExitCode {
 async fn run(command: Command) -> Result<()> {
     match command {
         Command::Dev(args) => dev::run(args).await,
+        Command::Site(args) => site::run(args).await,
         Command::Status(args) => status::run(args).await,
         Command::Model(command) => model::run(command).await,
         Command::Audit(command) => audit::run(command).await,
@@ -70,6 +74,15 @@ async fn run(command: Command) -> Result<()> {
         Command::Enrol(command) => enrol::run(command),
         Command::Alliance(command) => alliance::run(command),
     }
+}
+
+/// A site mostly waits, and hundreds may share a machine in a trial, so it does without a thread for each core.
+fn runtime(command: &Command) -> Result<Runtime> {
+    let mut builder = match command {
+        Command::Site(_) => Builder::new_current_thread(),
+        _ => Builder::new_multi_thread(),
+    };
+    Ok(builder.enable_all().build()?)
 }
 
 fn start_logging() {

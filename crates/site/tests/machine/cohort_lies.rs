@@ -86,7 +86,10 @@ fn weights_above_the_cap_are_refused() {
 fn an_invented_member_is_refused() {
     let invent = |play: &Play, member: &mut Member| {
         let impostor = Root::generate(Vec::new()).kit(play.kits[3].name(), Role::Site, &Terms::default());
-        *member = Member { membership: impostor.membership(), dealing: impostor.key.sign(member.dealing.body.clone()) };
+        *member = Member {
+            membership: impostor.membership(),
+            dealing: impostor.key.sign(member.dealing.body.clone()),
+        };
     };
     refuse_member(invent, |play| Misbehaviour::InventedSite { site: play.kits[3].name() });
 }
@@ -117,7 +120,10 @@ fn a_member_that_was_shown_a_different_committee_is_refused() {
 
 #[test]
 fn a_weightless_member_is_refused() {
-    refuse_member(|play, member| sign_again(play, member, |dealing| dealing.weight = 0), |_| Misbehaviour::WrongWeights);
+    refuse_member(
+        |play, member| sign_again(play, member, |dealing| dealing.weight = 0),
+        |_| Misbehaviour::WrongWeights,
+    );
 }
 
 #[test]
@@ -148,7 +154,10 @@ fn the_complete_graph_is_accepted_but_not_as_a_second_context() {
     let mut play = Play::dealt();
     let (ring, mut complete) = (play.form(), play.form());
     complete.context.ring = Ring::complete(SITES as u32);
-    assert_eq!(kinds(&play.tell(0, Stage::Upload, [Notice::Placement(play.placement(&complete, 0))])), NOTHING);
+    assert_eq!(
+        kinds(&play.tell(0, Stage::Upload, [Notice::Placement(play.placement(&complete, 0))])),
+        NOTHING
+    );
     assert_caught(&hold(&mut play, &ring), Misbehaviour::SecondContext);
 }
 

@@ -30,14 +30,20 @@ fn a_site_never_deals_to_a_second_committee_even_after_a_reboot() {
 #[test]
 fn a_small_committee_is_refused() {
     let effects = show(&mut Play::invited(), |_, holders| holders.truncate(HOLDERS - 1));
-    assert_caught(&effects, Misbehaviour::CommitteeSize { size: HOLDERS - 1, least: QUORUM, most: MAX_HOLDERS });
+    assert_caught(
+        &effects,
+        Misbehaviour::CommitteeSize { size: HOLDERS - 1, least: QUORUM, most: MAX_HOLDERS },
+    );
 }
 
 #[test]
 fn an_invented_holder_is_refused() {
     let effects = show(&mut Play::invited(), |_, holders| {
         let impostor = Root::generate(Vec::new()).kit(name(3), Role::Site, &Terms::default());
-        holders[3] = Holder { membership: impostor.membership(), keys: impostor.key.sign(holders[3].keys.body.clone()) };
+        holders[3] = Holder {
+            membership: impostor.membership(),
+            keys: impostor.key.sign(holders[3].keys.body.clone()),
+        };
     });
     assert_caught(&effects, Misbehaviour::InventedSite { site: name(3) });
 }
@@ -58,7 +64,8 @@ fn a_verified_name_does_not_vouch_for_another_key_in_a_later_round() {
 #[test]
 fn a_member_in_another_role_cannot_hold_shares() {
     let effects = show(&mut Play::invited(), |play, holders| {
-        holders[3].membership = play.root.sign(Membership { role: Role::Operator, ..holders[3].membership.body.clone() });
+        holders[3].membership =
+            play.root.sign(Membership { role: Role::Operator, ..holders[3].membership.body.clone() });
     });
     assert_caught(&effects, Misbehaviour::InventedSite { site: name(3) });
 }
@@ -66,7 +73,8 @@ fn a_member_in_another_role_cannot_hold_shares() {
 #[test]
 fn a_former_member_cannot_hold_shares() {
     let effects = show(&mut Play::invited(), |play, holders| {
-        holders[3].membership = play.root.sign(Membership { not_after: Time(1), ..holders[3].membership.body.clone() });
+        holders[3].membership =
+            play.root.sign(Membership { not_after: Time(1), ..holders[3].membership.body.clone() });
     });
     assert_caught(&effects, Misbehaviour::FormerSite { site: name(3) });
 }
@@ -89,12 +97,17 @@ fn one_key_cannot_take_two_seats_under_two_names() {
 
 #[test]
 fn an_unsorted_committee_is_refused() {
-    assert_caught(&show(&mut Play::invited(), |_, holders| holders.swap(3, 4)), Misbehaviour::UnsortedCommittee);
+    assert_caught(
+        &show(&mut Play::invited(), |_, holders| holders.swap(3, 4)),
+        Misbehaviour::UnsortedCommittee,
+    );
 }
 
 #[test]
 fn a_swapped_share_key_is_refused() {
-    let effects = show(&mut Play::invited(), |_, holders| holders[3].keys.body.share_key = holders[4].keys.body.share_key);
+    let effects = show(&mut Play::invited(), |_, holders| {
+        holders[3].keys.body.share_key = holders[4].keys.body.share_key
+    });
     assert_caught(&effects, Misbehaviour::ForgedKeys { site: name(3) });
 }
 

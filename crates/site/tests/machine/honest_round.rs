@@ -12,7 +12,8 @@ fn the_released_shares_unmask_the_sum_of_the_counted_sites() {
     let absent = [0, 7, 8, 30];
     let (mut play, formed) = Play::confirmed(&absent);
     play.tell_each(0..HOLDERS, Stage::Unmask, |play, _| Notice::Endorsed(play.endorsement().into()));
-    let counted: Vec<_> = (0..SITES).filter(|p| !absent.contains(p)).map(|p| play.site_at(&formed, p)).collect();
+    let counted: Vec<_> =
+        (0..SITES).filter(|p| !absent.contains(p)).map(|p| play.site_at(&formed, p)).collect();
 
     let mut sum = vec![0u32; play.model.layout().upload_words()];
     for site in &counted {
@@ -146,7 +147,8 @@ fn a_lagging_node_does_not_end_the_round() {
 fn dealers(play: &Play, formed: &Formed, absent: &[usize]) -> Vec<Dealer> {
     let dealer = |(place, member): (usize, &wardround_protocol::Member)| {
         let releases = play.sent.releases.iter();
-        let shares = releases.map(|(&seat, release)| (seat as u32, release.body.shares[place].clone().unwrap()));
+        let shares =
+            releases.map(|(&seat, release)| (seat as u32, release.body.shares[place].clone().unwrap()));
         let dealing = &member.dealing.body;
         Dealer {
             mask_key: dealing.mask_key,

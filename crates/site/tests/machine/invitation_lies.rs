@@ -33,7 +33,8 @@ fn a_quorum_that_hides_nobody_is_refused_even_if_the_root_signed_it() {
 #[test]
 fn an_older_charter_cannot_bring_back_weaker_limits() {
     let mut play = Play::invited();
-    let old = play.root.sign(Charter { signed_at: Time(1), colluders: 0, ..play.invitation.charter.body.clone() });
+    let old =
+        play.root.sign(Charter { signed_at: Time(1), colluders: 0, ..play.invitation.charter.body.clone() });
     let effects = invite(&mut play, |invitation| (invitation.round, invitation.charter) = (ROUND + 1, old));
     assert_caught(&effects, Misbehaviour::OlderCharter);
 }
@@ -42,7 +43,8 @@ fn an_older_charter_cannot_bring_back_weaker_limits() {
 fn a_newer_study_may_start_again_from_version_0() {
     let mut play = Play::invited();
     let (signed_at, first_model) = (Time(2000), play.invitation.base.hash);
-    play.invitation.charter = play.root.sign(Charter { signed_at, first_model, ..play.invitation.charter.body });
+    play.invitation.charter =
+        play.root.sign(Charter { signed_at, first_model, ..play.invitation.charter.body });
     let effects = invite(&mut play, |invitation| (invitation.round, invitation.base.number) = (ROUND + 1, 0));
     assert_eq!(kinds(&effects), ["persist", "over", "keys", "train"]);
 }
@@ -67,14 +69,20 @@ fn a_replayed_round_is_refused_even_after_a_reboot() {
     play.tell(0, Stage::Ended, []);
     play.reboot(0);
     let effects = invite(&mut play, |_| {});
-    assert!(matches!(effects[..], [Effect::Caught { lie: Misbehaviour::ReplayedRound { round: ROUND }, .. }]));
+    assert!(matches!(
+        effects[..],
+        [Effect::Caught { lie: Misbehaviour::ReplayedRound { round: ROUND }, .. }]
+    ));
 }
 
 #[test]
 fn an_old_invitation_under_a_new_round_number_is_refused() {
     let mut play = Play::invited();
     let cursor = Cursor { round: ROUND + 1, stage: Stage::Keys, voidings: 0 };
-    assert_caught(&play.tell_at(0, cursor, [play.invitation()]), Misbehaviour::ReplayedRound { round: ROUND });
+    assert_caught(
+        &play.tell_at(0, cursor, [play.invitation()]),
+        Misbehaviour::ReplayedRound { round: ROUND },
+    );
 }
 
 #[test]

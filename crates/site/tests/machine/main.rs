@@ -21,7 +21,8 @@ fn assert_caught(effects: &[Effect], expected: Misbehaviour) {
     });
     assert_eq!(lies.collect::<Vec<_>>(), [&expected]);
     assert_eq!(withdrawal(effects), Some(WithdrawalCause::CoordinatorMisbehaved));
-    let answer: Vec<_> = kinds(effects).into_iter().filter(|&kind| kind != "persist" && kind != "over").collect();
+    let answer: Vec<_> =
+        kinds(effects).into_iter().filter(|&kind| kind != "persist" && kind != "over").collect();
     assert_eq!(answer, ["caught", "stop", "withdraw"]);
 }
 

@@ -83,7 +83,10 @@ fn a_holder_that_lost_its_keys_sits_out() {
     let effects = play.tell(0, Stage::Upload, play.story(&formed, 0));
     assert_eq!(kinds(&effects), ["persist", "stop", "withdraw"]);
     assert_eq!(withdrawal(&effects), Some(WithdrawalCause::KeysLost));
-    assert_eq!(kinds(&play.tell(0, Stage::Confirm, [Notice::Sealed(play.seal(&formed, &[]).into())])), NOTHING);
+    assert_eq!(
+        kinds(&play.tell(0, Stage::Confirm, [Notice::Sealed(play.seal(&formed, &[]).into())])),
+        NOTHING
+    );
 }
 
 #[test]

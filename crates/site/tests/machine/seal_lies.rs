@@ -23,7 +23,12 @@ fn no_holder_gives_both_shares_of_a_site() {
         for (place, share) in play.sent.releases[&holder].body.shares.iter().enumerate() {
             let deal = &play.sent.deals[&play.site_at(&formed, place)];
             let (binding, which) = (deal.dealing.body.binding(), Secret::to_release(place != 9));
-            assert!(deal.parcels[holder].commits_to(binding.as_bytes(), holder as u32, which, share.as_ref().unwrap()));
+            assert!(deal.parcels[holder].commits_to(
+                binding.as_bytes(),
+                holder as u32,
+                which,
+                share.as_ref().unwrap()
+            ));
         }
         if holder % 2 == 0 {
             play.reboot(holder);
@@ -53,7 +58,8 @@ fn a_victims_neighbours_cannot_be_declared_absent() {
     let (mut play, formed) = Play::uploaded();
     let reach = formed.context.ring.degree() as usize / 2;
     // As many of the victim's neighbours as the quorum can spare, so that only the window rule stands in the way.
-    let absent: Vec<_> = (0..=2 * reach).filter(|&place| place != reach).take(SITES - QUORUM as usize).collect();
+    let absent: Vec<_> =
+        (0..=2 * reach).filter(|&place| place != reach).take(SITES - QUORUM as usize).collect();
     assert!(absent.len() + COLLUDERS as usize >= 2 * reach, "colluders could take the places that are left");
     let set = play.seal(&formed, &absent);
     assert_caught(&seal(&mut play, 0, set), Misbehaviour::WindowRule);
@@ -89,7 +95,10 @@ fn only_a_sites_own_upload_in_this_context_counts_it() {
     for (holder, forgery) in forgeries.into_iter().enumerate() {
         let mut set = play.seal(&formed, &[]);
         set.uploads[place] = Some(forgery);
-        assert_caught(&seal(&mut play, holder, set), Misbehaviour::ForgedUpload { site: play.kits[3].name() });
+        assert_caught(
+            &seal(&mut play, holder, set),
+            Misbehaviour::ForgedUpload { site: play.kits[3].name() },
+        );
     }
 }
 
@@ -109,7 +118,10 @@ fn a_site_without_a_seat_cannot_confirm() {
     let mut endorsement = play.endorsement();
     let outsider = play.kits[HOLDERS].key.sign(play.sent.confirmations[&0].body.clone());
     endorsement.signatures[0] = (HOLDERS as u32, outsider.signature);
-    assert_caught(&endorse(&mut play, 0, endorsement), Misbehaviour::ForgedConfirmation { seat: HOLDERS as u32 });
+    assert_caught(
+        &endorse(&mut play, 0, endorsement),
+        Misbehaviour::ForgedConfirmation { seat: HOLDERS as u32 },
+    );
 }
 
 #[test]

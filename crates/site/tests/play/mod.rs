@@ -70,8 +70,14 @@ impl Play {
             max_abs_update: 1.0,
         });
         let trainer_settings = "{}".into();
-        let invitation =
-            Invitation { round: ROUND, charter, base, quorum: QUORUM, expected_training_ms: 0, trainer_settings };
+        let invitation = Invitation {
+            round: ROUND,
+            charter,
+            base,
+            quorum: QUORUM,
+            expected_training_ms: 0,
+            trainer_settings,
+        };
         let sites = kits.iter().map(|kit| boot(kit, Memory::default(), 10)).collect();
         let stored = vec![Memory::default(); SITES];
         Self { root, kits, model, invitation, sent: Sent::default(), stored, sites }
@@ -95,7 +101,9 @@ impl Play {
     pub fn uploaded() -> (Self, Formed) {
         let mut play = Self::dealt();
         let formed = play.form();
-        play.tell_each(0..SITES, Stage::Upload, |play, site| Notice::Placement(play.placement(&formed, site)));
+        play.tell_each(0..SITES, Stage::Upload, |play, site| {
+            Notice::Placement(play.placement(&formed, site))
+        });
         play.tell_each(0..HOLDERS, Stage::Upload, |play, site| Notice::Holding(play.holding(&formed, site)));
         (0..SITES).for_each(|site| drop(play.train(site, site as f32 / 100.0)));
         (play, formed)
@@ -104,7 +112,9 @@ impl Play {
     /// Every holder has confirmed a set without the sites at the `absent` places.
     pub fn confirmed(absent: &[usize]) -> (Self, Formed) {
         let (mut play, formed) = Self::uploaded();
-        play.tell_each(0..HOLDERS, Stage::Confirm, |play, _| Notice::Sealed(play.seal(&formed, absent).into()));
+        play.tell_each(0..HOLDERS, Stage::Confirm, |play, _| {
+            Notice::Sealed(play.seal(&formed, absent).into())
+        });
         (play, formed)
     }
 
@@ -248,7 +258,8 @@ impl Play {
 
     /// Exactly a threshold of the confirmations.
     pub fn endorsement(&self) -> Endorsement {
-        let signatures = self.sent.confirmations.iter().map(|(&seat, signed)| (seat as u32, signed.signature));
+        let signatures =
+            self.sent.confirmations.iter().map(|(&seat, signed)| (seat as u32, signed.signature));
         Endorsement { signatures: signatures.take(self.committee().threshold(COLLUDERS) as usize).collect() }
     }
 
