@@ -91,6 +91,19 @@ fn lines_that_were_never_synced_are_lost_and_asked_for() {
 }
 
 #[test]
+fn a_repair_outlives_a_power_loss() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("audit");
+    let store = open(&path);
+    append(&store, 4).and_then(|()| store.sync()).unwrap();
+    std::fs::write(path.join("audit.jsonl"), "rot").unwrap();
+    store.repair(&store.find_damage().unwrap().unwrap(), &text(&log(4))).unwrap();
+    drop(store);
+    faulty::lose_power(&path).unwrap();
+    assert_eq!(open(&path).rewind(&snapshot(4)).unwrap(), Rewound::Complete);
+}
+
+#[test]
 fn a_full_disk_fails_the_append_and_loses_nothing() {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("audit");
