@@ -6,7 +6,6 @@ use crate::{BadCertificate, Certificate, Membership, PublicKey, Signed, Time};
 ///
 /// A connection outlives that moment, so expiry, revocation and role are checked on each request.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[expect(clippy::large_enum_variant, reason = "nearly every caller is a member")]
 pub enum Caller {
     /// It showed no certificate, or none of this alliance.
     Stranger,

@@ -37,7 +37,7 @@ impl Client {
         let certificate = kit.certificate();
         current.take_if(|(used, _)| *used != certificate);
         let (_, http) = current.get_or_insert_with(|| {
-            let http = build(tls::client_config(kit, &certificate, *expect_node));
+            let http = build(tls::client_config(kit, &certificate, *expect_node), proxy(environment));
             (certificate, http)
         });
         http.request(method, url)
@@ -51,7 +51,7 @@ struct Shared {
     current: Mutex<Option<(Certificate, reqwest::Client)>>,
 }
 
-fn build(tls: rustls::ClientConfig) -> reqwest::Client {
+fn build(tls: rustls::ClientConfig, proxy: Option<Proxy>) -> reqwest::Client {
     let builder = reqwest::Client::builder()
         .tls_backend_preconfigured(tls)
         .https_only(true)
@@ -64,12 +64,7 @@ fn build(tls: rustls::ClientConfig) -> reqwest::Client {
         .tcp_keepalive(Duration::from_secs(15))
         .tcp_nodelay(true)
         .no_proxy();
-    let variable = |name: &str| {
-        [name, &name.to_lowercase()]
-            .into_iter()
-            .find_map(|name| std::env::var(name).ok().filter(|set| !set.is_empty()))
-    };
-    let builder = proxy(variable).into_iter().fold(builder, reqwest::ClientBuilder::proxy);
+    let builder = proxy.into_iter().fold(builder, reqwest::ClientBuilder::proxy);
     builder.build().expect("reqwest and this crate use one version of rustls")
 }
 
@@ -84,4 +79,42 @@ fn proxy(variable: impl Fn(&str) -> Option<String>) -> Option<Proxy> {
     let proxy =
         Proxy::https(url).inspect_err(|_| tracing::warn!("the proxy's address is not a URL, and is ignored"));
     Some(proxy.ok()?.no_proxy(exceptions))
+}
+
+fn environment(name: &str) -> Option<String> {
+    [name, &name.to_lowercase()]
+        .into_iter()
+        .find_map(|name| std::env::var(name).ok().filter(|set| !set.is_empty()))
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::net::TcpListener;
+    use wardround_identity::{Root, Terms};
+
+    use super::*;
+
+    /// Whether a request for `host` goes to the proxy that `setting` names. Nothing listens at the host itself.
+    async fn is_proxied(setting: &str, no_proxy: &str, host: &str) -> bool {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        let variable = |name: &str| {
+            (name == setting).then(|| url.clone()).or((name == "NO_PROXY").then(|| no_proxy.into()))
+        };
+        let kit = Root::generate(vec![]).node_kit(1, &Terms::default());
+        let http = build(tls::client_config(&kit, &kit.certificate(), None), proxy(variable));
+        tokio::select! {
+            _ = listener.accept() => true,
+            _ = http.get(format!("https://{host}:1")).send() => false,
+        }
+    }
+
+    #[tokio::test]
+    async fn the_proxy_is_used_but_not_for_loopback_or_exceptions_unless_forced() {
+        // Dialled directly, the unspecified address is this machine, but it does not look like loopback.
+        assert!(is_proxied("HTTPS_PROXY", "", "0.0.0.0").await);
+        assert!(!is_proxied("HTTPS_PROXY", "0.0.0.0", "0.0.0.0").await);
+        assert!(!is_proxied("HTTPS_PROXY", "", "127.0.0.1").await);
+        assert!(is_proxied("WARDROUND_PROXY", "127.0.0.1", "127.0.0.1").await);
+    }
 }
