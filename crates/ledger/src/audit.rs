@@ -1,0 +1,71 @@
+//! Turns what happened into lines of the audit tree.
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Name, Time};
+use wardround_merkle::Frontier;
+use wardround_protocol::{Checkpoint, Event, Line, Refusal};
+
+use crate::{Authority, Outcome};
+
+/// All that the ledger keeps of the audit log. The lines themselves go to the node's store.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Tail {
+    pub frontier: Frontier,
+    /// The size of the log just after its last checkpoint.
+    pub signed_size: u64,
+    last_at: Time,
+}
+
+/// Collects one entry's lines.
+pub(crate) struct Audit {
+    pub at: Time,
+    tail: Tail,
+    lines: Vec<String>,
+}
+
+impl Audit {
+    pub fn new(tail: Tail, at: Time) -> Self {
+        Self { at, tail, lines: Vec::new() }
+    }
+
+    pub fn next_seq(&self) -> u64 {
+        self.tail.frontier.size()
+    }
+
+    pub fn record(&mut self, event: Event) -> u64 {
+        self.tail.last_at = self.at;
+        self.push(event)
+    }
+
+    pub fn record_refusal(&mut self, round: u64, site: &Name, reason: Refusal) -> u64 {
+        self.record(Event::Refused { round, site: Some(site.clone()), reason, count: 1 })
+    }
+
+    pub fn refuse(&mut self, round: u64, site: &Name, reason: Refusal) -> Outcome {
+        Outcome::Refused { reason, seq: self.record_refusal(round, site, reason) }
+    }
+
+    /// Ed25519 is deterministic and all nodes share the key, so all write the same line. It repeats the time of the
+    /// line above, because nothing else would vouch for the time on an export's last line.
+    pub fn checkpoint(&mut self, authority: &Authority) {
+        let Tail { frontier, signed_size, .. } = &self.tail;
+        if *signed_size < frontier.size() {
+            let checkpoint =
+                authority.cluster_key.sign(Checkpoint { size: frontier.size(), root: frontier.root() });
+            self.push(Event::Checkpoint { checkpoint, signer: authority.cluster_membership.clone() });
+            self.tail.signed_size = self.next_seq();
+        }
+    }
+
+    pub fn finish(self) -> (Tail, Vec<String>) {
+        (self.tail, self.lines)
+    }
+
+    fn push(&mut self, event: Event) -> u64 {
+        let seq = self.next_seq();
+        let line = Line { seq, at: self.tail.last_at, event }.to_json();
+        self.tail.frontier.push(line.as_bytes());
+        self.lines.push(line);
+        seq
+    }
+}

@@ -1,0 +1,142 @@
+//! What can be written in the log, and what comes of it.
+//!
+//! A proposer that hears nothing proposes again, so every command may be applied twice, or long after it was meant.
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Membership, Name, Signed, Time};
+use wardround_model::Metrics;
+use wardround_protocol::{AbortReason, Charter, Operation, Refusal, Settings, SiteMessage, Upload, Version};
+use wardround_secagg::encoding::Calibration;
+
+use crate::{Life, Rejection};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    /// By the proposer's clock.
+    pub at: Time,
+    pub command: Command,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// A node has started. Whatever it promised to keep in the life that this `replaces` no longer counts.
+    Join {
+        life: Life,
+        replaces: Option<Life>,
+    },
+    /// `keepers` have the first model on disk.
+    StartStudy {
+        by: Membership,
+        charter: Signed<Charter>,
+        settings: Settings,
+        bytes: u64,
+        keepers: Vec<Life>,
+    },
+    Operate {
+        by: Membership,
+        operation: Operation,
+    },
+    Site {
+        sender: Name,
+        message: SiteMessage,
+    },
+    Batch(Batch),
+    /// Records requests that a node turned away by itself.
+    Refuse(Vec<Refused>),
+    /// A leader's decision. It is void once a leader of a later term has made one.
+    Decide {
+        term: u64,
+        round: u64,
+        decision: Decision,
+    },
+    /// Signs the audit log, unless its last line already does.
+    Checkpoint,
+}
+
+/// A running sum that `keepers` hold in memory: the batch `parent`, which it supersedes, plus `uploads`.
+///
+/// A sum cannot be split, so all the uploads are accepted or none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Batch {
+    pub round: u64,
+    /// Who made it, and how many it had made before. Uploads that are sent again thus make a new batch.
+    pub maker: Life,
+    pub serial: u64,
+    pub parent: Option<Digest>,
+    pub uploads: Vec<Signed<Upload>>,
+    pub keepers: Vec<Life>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refused {
+    pub caller: Option<Name>,
+    /// The round that the request named, if any.
+    pub round: Option<u64>,
+    pub reason: Refusal,
+    pub count: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Decision {
+    Invite(Vec<Name>),
+    FormCommittee,
+    FormCohort,
+    /// No node has this batch any more.
+    Void(Digest),
+    Seal,
+    Save(NewVersion),
+    /// Aborts, and has the next round use these scales.
+    Recalibrate(Calibration),
+    Abort(AbortReason),
+}
+
+/// What a round has made, once `keepers` have it on disk.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NewVersion {
+    pub version: Version,
+    pub optimizer_state: Option<Digest>,
+    pub calibration: Calibration,
+    pub clipped_sites: u32,
+    pub metrics: Option<Metrics>,
+    pub keepers: Vec<Life>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    /// Things have moved on, and the command changed nothing.
+    Moot,
+    /// Too few of the keepers are still in the life in which they took the bytes. Copy them again.
+    NotKept,
+    Refused {
+        reason: Refusal,
+        seq: u64,
+    },
+    Rejected(Rejection),
+    /// For a batch, by upload.
+    Judged(Vec<Verdict>),
+    /// For [`Command::Refuse`]: the first of its consecutive lines.
+    Recorded {
+        first_seq: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Verdict {
+    Accepted {
+        seq: u64,
+    },
+    Refused {
+        reason: Refusal,
+        seq: u64,
+    },
+    /// Nothing is wrong with this upload, but its batch was turned down. Put it in another.
+    Again,
+}
+
+impl Batch {
+    /// The uploads' hashes fix the sum, so naming the members names the bytes.
+    pub fn id(&self) -> Digest {
+        Digest::of_value("wardround batch v1", &(self.maker, self.serial, self.parent, &self.uploads))
+    }
+}

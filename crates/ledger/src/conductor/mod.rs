@@ -1,0 +1,121 @@
+//! The leader's judgement: when to stop waiting.
+//!
+//! The ledger checks every decision, so a bad one costs time and never a right answer. Deadlines live here and not
+//! in the log. A new leader makes a new conductor, so none runs out during an election.
+
+mod custody;
+mod invite;
+mod pace;
+mod setup;
+mod uploads;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use wardround_identity::{Digest, Name, Time};
+use wardround_protocol::AbortReason;
+
+use self::custody::Custody;
+use self::pace::Pace;
+use crate::round::Phase;
+use crate::{Command, Decision, Ledger, Life, Round, Study};
+
+/// Time in which the leader was not looking, such as while it was frozen, counts against nobody.
+const LONGEST_BLINK: Duration = Duration::from_millis(500);
+
+/// Call [`Conductor::decide`] whenever the ledger changes, and about ten times a second.
+pub struct Conductor {
+    term: u64,
+    /// For drawing invitations.
+    seed: u64,
+    last_look: Option<Duration>,
+    /// The time for which this leader has been looking.
+    clock: Duration,
+    pace: Pace,
+    custody: Custody,
+}
+
+/// What the leader knows beside the ledger. It may be stale or wrong.
+pub struct Sight<'a> {
+    /// From any fixed moment, by a clock that never goes back.
+    pub now: Duration,
+    pub wall_clock: Time,
+    /// Whether the site of this enrolment number has polled any node lately.
+    pub online: &'a dyn Fn(u32) -> bool,
+    /// The nodes that answer, this one included.
+    pub alive: &'a BTreeSet<Life>,
+    /// The batches that any of them has.
+    pub held: &'a BTreeSet<Digest>,
+}
+
+/// All that one decision depends on.
+struct Scene<'a> {
+    ledger: &'a Ledger,
+    study: &'a Study,
+    sight: &'a Sight<'a>,
+    pace: &'a mut Pace,
+}
+
+impl Conductor {
+    pub fn new(term: u64, seed: u64) -> Self {
+        let clock = Duration::ZERO;
+        Self { term, seed, last_look: None, clock, pace: Pace::default(), custody: Custody::default() }
+    }
+
+    /// The next step to propose, if it is time for one. Unmasking is not among them: see [`Ledger::unmasking`].
+    pub fn decide(&mut self, ledger: &Ledger, sight: &Sight) -> Option<Command> {
+        let since_last_look = self.last_look.replace(sight.now).map(|last| sight.now.saturating_sub(last));
+        self.clock += since_last_look.unwrap_or_default().min(LONGEST_BLINK);
+        self.pace.observe(self.clock, ledger.cursor(), ledger.round().map_or(0, arrivals), sight.alive);
+        let mut scene = Scene { ledger, study: ledger.study()?, sight, pace: &mut self.pace };
+        let (round, decision) = match ledger.round() {
+            None => (ledger.last_round + 1, scene.invite(self.seed)?),
+            Some(round) => {
+                let lost = self.custody.lost_batch(round, sight, self.clock).map(Decision::Void);
+                (round.number(), lost.or_else(|| scene.conduct(round))?)
+            }
+        };
+        Some(Command::Decide { term: self.term, round, decision })
+    }
+}
+
+impl Scene<'_> {
+    fn conduct(&mut self, round: &Round) -> Option<Decision> {
+        let give_up = |reason, patience| (self.pace.quiet() > patience).then_some(Decision::Abort(reason));
+        match &round.phase {
+            Phase::Keys => self.gather_keys(round),
+            Phase::Deal(_) => self.gather_deals(round),
+            Phase::Upload(intake) => self.gather_uploads(round, intake),
+            Phase::Confirm(_) => give_up(AbortReason::TooFewConfirmations, self.patience()),
+            Phase::Unmask(_) if round.unmaskable().is_some() => None,
+            // The sum counts as revealed by now, which constrains every retry, so finishing is worth a longer wait.
+            Phase::Unmask(_) => give_up(AbortReason::TooFewShares, 3 * self.patience()),
+        }
+    }
+
+    fn expected_training(&self) -> Duration {
+        Duration::from_millis(self.study.settings.expected_training_ms)
+    }
+
+    /// How long to wait for sites without which the round fails: time for a link to return or a server to reboot.
+    fn patience(&self) -> Duration {
+        (self.expected_training() / 2).clamp(Duration::from_secs(15), Duration::from_secs(300))
+    }
+
+    /// `None` if the site can take no further part, and otherwise whether it is online.
+    fn presence(&self, round: &Round, site: &Name) -> Option<bool> {
+        let enrolment = self.ledger.roster.standing(site, self.sight.wall_clock).ok()?;
+        (!round.withdrawn.contains(site)).then(|| (self.sight.online)(enrolment.number))
+    }
+}
+
+/// How many answers the round's present phase has had.
+fn arrivals(round: &Round) -> usize {
+    match &round.phase {
+        Phase::Keys => round.answered.len(),
+        Phase::Deal(taking) => taking.deals.len(),
+        Phase::Upload(intake) => intake.accepted.len(),
+        Phase::Confirm(confirming) => confirming.signatures.len(),
+        Phase::Unmask(releasing) => releasing.released.len(),
+    }
+}

@@ -1,0 +1,82 @@
+//! How long things have been taking.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use wardround_protocol::Cursor;
+
+use crate::Life;
+
+/// Each moment is by the conductor's clock.
+#[derive(Default)]
+pub(super) struct Pace {
+    now: Duration,
+    cursor: Cursor,
+    arrivals: usize,
+    alive: BTreeSet<Life>,
+    round_began: Duration,
+    phase_began: Duration,
+    last_arrival: Duration,
+    node_lost: Option<Duration>,
+    short_since: Option<Duration>,
+    most_online: (usize, Duration),
+}
+
+impl Pace {
+    pub fn observe(&mut self, now: Duration, cursor: Cursor, arrivals: usize, alive: &BTreeSet<Life>) {
+        self.now = now;
+        if cursor.round != self.cursor.round {
+            self.round_began = now;
+        }
+        if cursor != self.cursor {
+            (self.phase_began, self.short_since, self.most_online) = (now, None, (0, now));
+        }
+        if (cursor, arrivals) != (self.cursor, self.arrivals) {
+            (self.cursor, self.arrivals, self.last_arrival) = (cursor, arrivals, now);
+        }
+        if *alive != self.alive {
+            // Taking over is a loss too: it means that the last leader is gone.
+            if self.alive.is_empty() || !self.alive.is_subset(alive) {
+                self.node_lost = Some(now);
+            }
+            self.alive = alive.clone();
+        }
+    }
+
+    pub fn round_age(&self) -> Duration {
+        self.now - self.round_began
+    }
+
+    pub fn phase_age(&self) -> Duration {
+        self.now - self.phase_began
+    }
+
+    /// Since the last arrival, or the phase's beginning.
+    pub fn quiet(&self) -> Duration {
+        self.now - self.last_arrival
+    }
+
+    /// Whether arrivals have stopped for `least`, and for as long as they had been coming. A busy machine or a slow
+    /// network thus stretches the wait by itself.
+    pub fn has_dried_up(&self, least: Duration) -> bool {
+        self.quiet() >= least.max(self.last_arrival - self.phase_began)
+    }
+
+    pub fn lost_a_node_within(&self, span: Duration) -> bool {
+        self.node_lost.is_some_and(|when| self.now - when < span)
+    }
+
+    /// For how long `short` has been true at every look.
+    pub fn short_for(&mut self, short: bool) -> Duration {
+        self.short_since = short.then(|| self.short_since.unwrap_or(self.now));
+        self.short_since.map_or(Duration::ZERO, |since| self.now - since)
+    }
+
+    /// For how long `online` has not reached a new height.
+    pub fn steady_for(&mut self, online: usize) -> Duration {
+        if online > self.most_online.0 {
+            self.most_online = (online, self.now);
+        }
+        self.now - self.most_online.1
+    }
+}

@@ -1,0 +1,35 @@
+//! When to seal, and when to give a round up.
+
+use std::time::Duration;
+
+use super::{Scene, custody};
+use crate::round::Intake;
+use crate::{Decision, Round};
+
+/// The slowest honest site of a few hundred takes about this many times the median.
+const TAIL: u32 = 30;
+const LEAST_WAIT_FOR_TRAINERS: Duration = Duration::from_secs(300);
+
+impl Scene<'_> {
+    /// Seals as soon as the rules allow, without the stragglers.
+    pub(super) fn gather_uploads(&mut self, round: &Round, intake: &Intake) -> Option<Decision> {
+        let Err(shortfall) = round.may_seal(self.study) else {
+            return custody::all_at_hand(round, self.sight).then_some(Decision::Seal);
+        };
+        let owing = intake.dealt.places.keys().filter(|site| !intake.accepted.contains_key(*site));
+        let owing: Vec<bool> = owing.filter_map(|site| self.presence(round, site)).collect();
+        let needed = round.quorum().saturating_sub(intake.accepted.len()).max(1);
+        let online = owing.iter().filter(|&&online| online).count();
+        let hopeless = owing.len() < needed
+            || self.pace.short_for(online < needed).min(self.pace.quiet()) > self.patience()
+            || self.pace.quiet() > self.wait_for_trainers();
+        hopeless.then_some(Decision::Abort(shortfall))
+    }
+
+    /// For sites that are online and send nothing. It grows with each abort, in case the study understates its
+    /// training time.
+    fn wait_for_trainers(&self) -> Duration {
+        let usual = (self.expected_training() * TAIL).max(LEAST_WAIT_FOR_TRAINERS);
+        usual * (1 + self.study.attempts.aborts.min(8))
+    }
+}

@@ -1,0 +1,225 @@
+//! The state, and the one function that changes it.
+
+use std::collections::BTreeSet;
+use std::mem;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Membership, Name, PublicKey, Signed, SigningKey};
+use wardround_merkle::Frontier;
+use wardround_protocol::{AbortReason, Event, SiteMessage};
+
+use crate::audit::{Audit, Tail};
+use crate::nodes::Nodes;
+use crate::{Command, Decision, Entry, Life, NewVersion, NodeId, Outcome, Refused, Roster, Round, Study};
+
+/// Its canonical encoding is the snapshot.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    pub(crate) roster: Roster,
+    pub(crate) study: Option<Study>,
+    /// Dropped when it ends, and its shares with it.
+    pub(crate) round: Option<Round>,
+    /// Each attempt has a number of its own, from 1.
+    pub(crate) last_round: u64,
+    pub(crate) nodes: Nodes,
+    /// The latest term in which a leader decided anything.
+    term: u64,
+    audit: Tail,
+}
+
+/// What all nodes are given alike before the first entry.
+#[derive(Clone, Debug)]
+pub struct Authority {
+    pub root: PublicKey,
+    pub cluster_key: SigningKey,
+    pub cluster_membership: Signed<Membership>,
+    pub voters: BTreeSet<NodeId>,
+}
+
+#[derive(Debug)]
+pub struct Applied {
+    pub outcome: Outcome,
+    /// To append to the audit log before anyone hears the outcome.
+    pub lines: Vec<String>,
+}
+
+impl Authority {
+    pub fn majority(&self) -> usize {
+        self.voters.len() / 2 + 1
+    }
+
+    /// How many nodes keep each batch: one more than may fail.
+    pub fn copies(&self) -> usize {
+        self.voters.len().div_ceil(2)
+    }
+}
+
+impl Ledger {
+    pub fn apply(&mut self, authority: &Authority, entry: Entry) -> Applied {
+        let mut audit = Audit::new(mem::take(&mut self.audit), entry.at);
+        let outcome = self.execute(entry.command, authority, &mut audit);
+        let lines;
+        (self.audit, lines) = audit.finish();
+        Applied { outcome, lines }
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    pub fn study(&self) -> Option<&Study> {
+        self.study.as_ref()
+    }
+
+    /// The round under way.
+    pub fn round(&self) -> Option<&Round> {
+        self.round.as_ref()
+    }
+
+    pub fn life_of(&self, node: NodeId) -> Option<Life> {
+        self.nodes.life_of(node)
+    }
+
+    pub fn audit_frontier(&self) -> &Frontier {
+        &self.audit.frontier
+    }
+
+    /// How many audit lines there are up to and with the last checkpoint.
+    pub fn signed_audit_size(&self) -> u64 {
+        self.audit.signed_size
+    }
+
+    pub(crate) fn abort(
+        &mut self,
+        round: u64,
+        why: AbortReason,
+        authority: &Authority,
+        audit: &mut Audit,
+    ) -> Outcome {
+        let (Some(study), Some(_)) = (&mut self.study, self.round.take_if(|open| open.number() == round))
+        else {
+            return Outcome::Moot;
+        };
+        study.abort(round, why, audit);
+        audit.checkpoint(authority);
+        Outcome::Done
+    }
+
+    fn execute(&mut self, command: Command, authority: &Authority, audit: &mut Audit) -> Outcome {
+        match command {
+            Command::Join { life, replaces } => self.nodes.join(life, replaces),
+            Command::StartStudy { by, charter, settings, bytes, keepers } => {
+                let Some(kept) = self.nodes.on_majority(&keepers, authority) else { return Outcome::NotKept };
+                self.as_operator(&by, audit, |ledger, audit| {
+                    ledger.start_study(&by.name, (charter, settings, bytes), kept, authority, audit)
+                })
+            }
+            Command::Operate { by, operation } => self.as_operator(&by, audit, |ledger, audit| {
+                ledger.operate(&by.name, operation, authority, audit)
+            }),
+            Command::Site { sender, message } => self.hear(&sender, message, audit),
+            Command::Batch(batch) => self.take_batch(batch, authority, audit),
+            Command::Refuse(refusals) => self.record_refusals(refusals, audit),
+            Command::Decide { term, .. } if term < self.term => Outcome::Moot,
+            Command::Decide { term, round, decision } => {
+                self.term = term;
+                self.decide(round, decision, authority, audit)
+            }
+            Command::Checkpoint => {
+                audit.checkpoint(authority);
+                Outcome::Done
+            }
+        }
+    }
+
+    /// A message that merely comes too late is moot: the site learns that from its next news.
+    fn hear(&mut self, sender: &Name, message: SiteMessage, audit: &mut Audit) -> Outcome {
+        let number = message.round();
+        let heard = self.roster.standing(sender, audit.at).and_then(|site| {
+            match (&mut self.round, &mut self.study) {
+                (Some(round), Some(study)) if round.number() == number => {
+                    round.hear(&site.membership, message, study, audit)
+                }
+                _ => Ok(Outcome::Moot),
+            }
+        });
+        heard.unwrap_or_else(|reason| audit.refuse(number, sender, reason))
+    }
+
+    fn record_refusals(&self, refusals: Vec<Refused>, audit: &mut Audit) -> Outcome {
+        let first_seq = audit.next_seq();
+        for Refused { caller, round, reason, count } in refusals {
+            audit.record(Event::Refused {
+                round: round.unwrap_or(self.last_round),
+                site: caller,
+                reason,
+                count,
+            });
+        }
+        Outcome::Recorded { first_seq }
+    }
+
+    fn decide(
+        &mut self,
+        number: u64,
+        decision: Decision,
+        authority: &Authority,
+        audit: &mut Audit,
+    ) -> Outcome {
+        let Some(study) = &mut self.study else { return Outcome::Moot };
+        let Some(round) = self.round.as_mut().filter(|round| round.number() == number) else {
+            return match decision {
+                Decision::Invite(sites) => self.invite(number, sites, audit),
+                _ => Outcome::Moot,
+            };
+        };
+        match decision {
+            Decision::Invite(_) => Outcome::Moot,
+            Decision::FormCommittee => round.form_committee(),
+            Decision::FormCohort => round.form_cohort(study, audit),
+            Decision::Void(batch) if round.is_sealed() && round.batches().any(|(id, _)| *id == batch) => {
+                self.abort(number, AbortReason::BatchLost, authority, audit)
+            }
+            Decision::Void(batch) => round.void(&batch, &mut self.roster, audit),
+            Decision::Seal => round.seal(study, audit),
+            Decision::Save(new) => self.save(new, authority, audit),
+            Decision::Recalibrate(calibration) => {
+                study.calibration = calibration;
+                self.abort(number, AbortReason::Recalibrate, authority, audit)
+            }
+            Decision::Abort(reason) => self.abort(number, reason, authority, audit),
+        }
+    }
+
+    fn invite(&mut self, number: u64, sites: Vec<Name>, audit: &mut Audit) -> Outcome {
+        let Some(study) = self.study.as_ref().filter(|study| study.wants_round()) else {
+            return Outcome::Moot;
+        };
+        let sites: BTreeSet<_> =
+            sites.into_iter().filter(|site| self.roster.standing(site, audit.at).is_ok()).collect();
+        let (quorum, base_version) = (study.settings.quorum, study.newest().number);
+        if self.round.is_some() || number != self.last_round + 1 || sites.len() < quorum as usize {
+            return Outcome::Moot;
+        }
+        audit.record(Event::Invited {
+            round: number,
+            base_version,
+            quorum,
+            sites: sites.iter().cloned().collect(),
+        });
+        self.round = Some(Round::new(study.invitation(number), sites));
+        self.last_round = number;
+        Outcome::Done
+    }
+
+    fn save(&mut self, new: NewVersion, authority: &Authority, audit: &mut Audit) -> Outcome {
+        let (Some(study), Some(round)) = (&mut self.study, &self.round) else { return Outcome::Moot };
+        let follows = new.version.number == study.newest().number + 1;
+        let Some(sites) = round.unmaskable_sites().filter(|_| follows) else { return Outcome::Moot };
+        let Some(kept) = self.nodes.on_majority(&new.keepers, authority) else { return Outcome::NotKept };
+        study.save(round.number(), sites, new, kept, audit);
+        self.round = None;
+        audit.checkpoint(authority);
+        Outcome::Done
+    }
+}

@@ -1,0 +1,28 @@
+//! The replicated state machine: roster, study, rounds, versions and the audit tree.
+//!
+//! Every node applies the same [`Entry`]s to its own [`Ledger`] and gets the same state and the same audit lines.
+//! Nothing here does I/O. What needs a clock is decided by the leader's [`Conductor`], and what needs floats by its
+//! [`Unmasking`]; both only ever propose entries.
+
+mod audit;
+mod command;
+mod conductor;
+mod ledger;
+mod news;
+mod nodes;
+mod operate;
+mod roster;
+mod round;
+mod screen;
+mod study;
+mod unmasking;
+
+pub use command::{Batch, Command, Decision, Entry, NewVersion, Outcome, Refused, Verdict};
+pub use conductor::{Conductor, Sight};
+pub use ledger::{Applied, Authority, Ledger};
+pub use nodes::{Life, NodeId};
+pub use operate::Rejection;
+pub use roster::{Enrolment, Roster};
+pub use round::{Admission, Kept, Round};
+pub use study::Study;
+pub use unmasking::{Unmasked, Unmasking};

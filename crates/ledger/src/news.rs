@@ -1,0 +1,75 @@
+//! What each site is told. It is read from the ledger, so no site hears of a step before the log has it.
+
+use wardround_identity::Name;
+use wardround_protocol::{Cursor, Holding, News, Notice, Placement, Stage};
+
+use crate::round::{Dealt, Phase};
+use crate::{Ledger, Round};
+
+impl Ledger {
+    pub fn cursor(&self) -> Cursor {
+        let stage = self.round.as_ref().map_or(Stage::Ended, Round::stage);
+        let voidings = self.round.as_ref().and_then(Round::intake).map_or(0, |intake| intake.voidings);
+        Cursor { round: self.last_round, stage, voidings }
+    }
+
+    /// What `site` has yet to hear, or `None` if nothing since `after` concerns it.
+    pub fn news(&self, site: &Name, after: Cursor) -> Option<News> {
+        let (cursor, finished) = (self.cursor(), self.study.as_ref().is_some_and(|study| study.finished));
+        if cursor <= after && !finished {
+            return None;
+        }
+        let heard = (after.round == cursor.round).then_some(after.stage);
+        let round = self.round.as_ref().filter(|round| round.invited.contains(site));
+        let notices = round.map_or_else(Vec::new, |round| round.notices(site, heard));
+        let ends_a_round = after.stage != Stage::Ended && (heard.is_none() || cursor.stage == Stage::Ended);
+        let voided = round.is_some() && cursor.voidings > after.voidings;
+        (finished || ends_a_round || voided || !notices.is_empty()).then_some(News {
+            cursor,
+            notices,
+            finished,
+        })
+    }
+}
+
+impl Round {
+    fn notices(&self, site: &Name, heard: Option<Stage>) -> Vec<Notice> {
+        let is_new = |stage| Some(stage) > heard;
+        let seat = self.seated().and_then(|seated| seated.committee.seat_of(site));
+        let mut notices = Vec::new();
+        if is_new(Stage::Keys) {
+            notices.push(Notice::Invited(self.invitation.clone()));
+        }
+        if let Some(seated) = self.seated().filter(|_| is_new(Stage::Deal)) {
+            notices.push(Notice::Committee(seated.committee.clone()));
+        }
+        if let Some(dealt) = self.intake().map(|intake| &intake.dealt).filter(|_| is_new(Stage::Upload)) {
+            let place = dealt.places.get(site);
+            notices.push(place.map_or(Notice::Closed, |&place| Notice::Placement(dealt.placement(place))));
+            notices.extend(seat.map(|seat| Notice::Holding(dealt.holding(seat))));
+        }
+        if let Some(sealed) = self.sealed().filter(|_| is_new(Stage::Confirm)) {
+            notices.extend(self.has_dealt(site).then_some(Notice::Closed));
+            notices.extend(seat.map(|_| Notice::Sealed(sealed.seal.clone())));
+        }
+        if let Phase::Unmask(releasing) = &self.phase
+            && is_new(Stage::Unmask)
+        {
+            notices.extend(seat.map(|_| Notice::Endorsed(releasing.endorsement.clone())));
+        }
+        notices
+    }
+}
+
+impl Dealt {
+    fn placement(&self, place: u32) -> Placement {
+        let neighbours =
+            self.context.ring.neighbours(place).map(|neighbour| self.placed(neighbour)).collect();
+        Placement { context: self.context.clone(), own: self.placed(place), neighbours }
+    }
+
+    fn holding(&self, seat: u32) -> Holding {
+        let parcels = self.parcels.iter().map(|by_seat| by_seat[seat as usize]).collect();
+        Holding { context: self.context.clone(), cohort: self.cohort.clone(), parcels }
+    }
+}

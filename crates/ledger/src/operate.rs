@@ -1,0 +1,113 @@
+//! The operator's acts.
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Membership, Name, Signed};
+use wardround_protocol::{AbortReason, Charter, Event, InvalidStudy, Operation, Settings};
+
+use crate::audit::Audit;
+use crate::nodes::OnMajority;
+use crate::study::Attempts;
+use crate::{Authority, Ledger, Outcome, Study};
+
+/// Why an operator's act makes no sense. Unlike a refusal, it is no judgement of the caller.
+#[derive(Clone, Debug, PartialEq, thiserror::Error, Serialize, Deserialize)]
+pub enum Rejection {
+    #[error("the membership of {0} is not signed by this alliance's root; admit it with the right root")]
+    ForeignMembership(Name),
+    #[error("{0} is not a site; only sites go on the roster")]
+    NotASite(Name),
+    #[error("the name or key of {0} is listed twice; list each site once")]
+    ListedTwice(Name),
+    #[error("the key of {0} was revoked, replaced or is another site's; have the site request a new one")]
+    KeyUsedBefore(Name),
+    #[error("the study is not signed by this alliance's root; sign it with the right root")]
+    ForeignCharter,
+    #[error(transparent)]
+    InvalidStudy(InvalidStudy),
+    #[error("this cluster already has the study {0}; use a new cluster for another")]
+    AnotherStudy(Name),
+    #[error("no study has been started; start one first")]
+    NoStudy,
+    #[error("an operator cannot revoke its own kit; use another operator's")]
+    OwnKit,
+}
+
+impl Ledger {
+    pub(crate) fn start_study(
+        &mut self,
+        by: &Name,
+        (charter, settings, bytes): (Signed<Charter>, Settings, u64),
+        kept: OnMajority,
+        authority: &Authority,
+        audit: &mut Audit,
+    ) -> Result<(), Rejection> {
+        let limits = charter.verify(&authority.root).map_err(|_| Rejection::ForeignCharter)?;
+        settings.check(limits).map_err(Rejection::InvalidStudy)?;
+        match &self.study {
+            Some(study) if study.charter == charter && study.settings == settings => {}
+            Some(study) => return Err(Rejection::AnotherStudy(study.charter.body.name.clone())),
+            None => {
+                let by = by.clone();
+                audit.record(Event::StudyStarted {
+                    charter: charter.clone(),
+                    settings: settings.clone(),
+                    by,
+                });
+                self.study = Some(Study::start(charter, settings, bytes, kept));
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn operate(
+        &mut self,
+        by: &Name,
+        operation: Operation,
+        authority: &Authority,
+        audit: &mut Audit,
+    ) -> Result<(), Rejection> {
+        match operation {
+            Operation::Enrol(memberships) => self.roster.enrol(memberships, &authority.root, by, audit)?,
+            Operation::Revoke(name) if name == *by => return Err(Rejection::OwnKit),
+            Operation::Revoke(name) => self.roster.revoke(name, by, audit),
+            Operation::Pause { at_version } => {
+                if self.study_mut()?.pause_at_version.replace(at_version) != Some(at_version) {
+                    audit.record(Event::Paused { at_version, by: by.clone() });
+                }
+            }
+            Operation::Resume => {
+                if self.study_mut()?.pause_at_version.take().is_some() {
+                    audit.record(Event::Resumed { by: by.clone() });
+                }
+            }
+            Operation::AbortRound { round } => {
+                drop(self.abort(round, AbortReason::Operator, authority, audit))
+            }
+            Operation::AllowRetry => {
+                let study = self.study_mut()?;
+                if study.retry_blocked() {
+                    study.attempts = Attempts::default();
+                    audit.record(Event::RetryAllowed { by: by.clone() });
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks the operator's standing again, since the log's order decides between an act and a revocation.
+    pub(crate) fn as_operator(
+        &mut self,
+        operator: &Membership,
+        audit: &mut Audit,
+        act: impl FnOnce(&mut Self, &mut Audit) -> Result<(), Rejection>,
+    ) -> Outcome {
+        match self.roster.check(operator, audit.at) {
+            Ok(()) => act(self, audit).map_or_else(Outcome::Rejected, |()| Outcome::Done),
+            Err(reason) => audit.refuse(self.last_round, &operator.name, reason),
+        }
+    }
+
+    fn study_mut(&mut self) -> Result<&mut Study, Rejection> {
+        self.study.as_mut().ok_or(Rejection::NoStudy)
+    }
+}

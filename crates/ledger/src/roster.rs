@@ -1,0 +1,133 @@
+//! Who may take part.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Membership, Name, PublicKey, Role, Signed, Time};
+use wardround_protocol::{Event, Refusal};
+
+use crate::Rejection;
+use crate::audit::Audit;
+
+/// A site is its name: however many certificates it holds, it is enrolled, invited and counted once.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Roster {
+    sites: BTreeMap<Name, Enrolment>,
+    /// Names of any role.
+    revoked: BTreeSet<Name>,
+    /// Every key ever enrolled, so that one that was replaced or revoked never returns.
+    keys: BTreeSet<PublicKey>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Enrolment {
+    /// Counts from 0 in the order of first enrolment, for compact sets of sites.
+    pub number: u32,
+    pub membership: Signed<Membership>,
+    pub(crate) last_acceptance: Option<Acceptance>,
+}
+
+/// Outlives its round, so that a site that missed the answer still gets its receipt.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Acceptance {
+    pub round: u64,
+    pub hash: Digest,
+    pub seq: u64,
+}
+
+impl Roster {
+    /// Whether the holder of a root-signed membership is in good standing.
+    pub fn check(&self, member: &Membership, now: Time) -> Result<(), Refusal> {
+        match (member.role, self.sites.get(&member.name)) {
+            (Role::Site, Some(site)) if site.membership.body.key == member.key => {
+                self.standing(&member.name, now).map(drop)
+            }
+            (Role::Site, _) if self.keys.contains(&member.key) => Err(Refusal::Revoked),
+            _ if self.revoked.contains(&member.name) => Err(Refusal::Revoked),
+            (Role::Site, _) => Err(Refusal::NotEnrolled),
+            _ if member.not_after < now => Err(Refusal::MembershipEnded),
+            _ => Ok(()),
+        }
+    }
+
+    /// The site's enrolment, if it is in good standing.
+    pub fn standing(&self, site: &Name, now: Time) -> Result<&Enrolment, Refusal> {
+        match self.sites.get(site) {
+            _ if self.revoked.contains(site) => Err(Refusal::Revoked),
+            None => Err(Refusal::NotEnrolled),
+            Some(site) if site.membership.body.not_after < now => Err(Refusal::MembershipEnded),
+            Some(site) => Ok(site),
+        }
+    }
+
+    pub fn get(&self, site: &Name) -> Option<&Enrolment> {
+        self.sites.get(site)
+    }
+
+    pub fn in_good_standing(&self, now: Time) -> impl Iterator<Item = (&Name, &Enrolment)> {
+        let stands = move |name, site: &Enrolment| {
+            !self.revoked.contains(name) && site.membership.body.not_after >= now
+        };
+        self.sites.iter().filter(move |&(name, site)| stands(name, site))
+    }
+
+    /// Enrols all of the sites or none. A known name with a new key replaces its old key.
+    pub(crate) fn enrol(
+        &mut self,
+        memberships: Vec<Signed<Membership>>,
+        root: &PublicKey,
+        by: &Name,
+        audit: &mut Audit,
+    ) -> Result<(), Rejection> {
+        let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
+        for membership in &memberships {
+            let name = || membership.body.name.clone();
+            let member = membership.verify(root).map_err(|_| Rejection::ForeignMembership(name()))?;
+            if member.role != Role::Site {
+                return Err(Rejection::NotASite(name()));
+            }
+            if !names.insert(&member.name) || !keys.insert(member.key) {
+                return Err(Rejection::ListedTwice(name()));
+            }
+            if self.keys.contains(&member.key) && !self.is_current(member) {
+                return Err(Rejection::KeyUsedBefore(name()));
+            }
+        }
+        for membership in memberships {
+            self.enrol_one(membership, by, audit);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn revoke(&mut self, name: Name, by: &Name, audit: &mut Audit) {
+        if self.revoked.insert(name.clone()) {
+            let key = self.sites.get(&name).map(|site| site.membership.body.key);
+            audit.record(Event::Revoked { site: name, key, by: by.clone() });
+        }
+    }
+
+    pub(crate) fn set_acceptance(&mut self, site: &Name, acceptance: Option<Acceptance>) {
+        if let Some(site) = self.sites.get_mut(site) {
+            site.last_acceptance = acceptance;
+        }
+    }
+
+    fn is_current(&self, member: &Membership) -> bool {
+        !self.revoked.contains(&member.name)
+            && self.sites.get(&member.name).is_some_and(|site| site.membership.body.key == member.key)
+    }
+
+    fn enrol_one(&mut self, membership: Signed<Membership>, by: &Name, audit: &mut Audit) {
+        let name = membership.body.name.clone();
+        let before = self.sites.get(&name);
+        if before.is_some_and(|site| site.membership == membership) {
+            return;
+        }
+        let number = before.map_or(self.sites.len() as u32, |site| site.number);
+        self.keys.insert(membership.body.key);
+        self.revoked.remove(&name);
+        audit.record(Event::Enrolled { site: name.clone(), membership: membership.clone(), by: by.clone() });
+        let last_acceptance = self.sites.get(&name).and_then(|site| site.last_acceptance);
+        self.sites.insert(name, Enrolment { number, membership, last_acceptance });
+    }
+}

@@ -1,0 +1,63 @@
+//! Sites answer their invitation with fresh keys, and the committee is chosen from those that did.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use wardround_identity::{Digest, Membership, Signed};
+use wardround_protocol::{Committee, Holder, Keys, Refusal};
+use wardround_secagg::MAX_HOLDERS;
+
+use super::{Phase, Round, Seated, Taking, require};
+use crate::Outcome;
+
+impl Round {
+    pub(super) fn take_keys(
+        &mut self,
+        sender: &Signed<Membership>,
+        keys: Signed<Keys>,
+    ) -> Result<Outcome, Refusal> {
+        if !matches!(self.phase, Phase::Keys | Phase::Deal(_)) {
+            return Ok(Outcome::Moot);
+        }
+        let site = &sender.body.name;
+        require(keys.body.site == *site, Refusal::WrongSender)?;
+        if let Some(before) = self.answered.get(site) {
+            return require(before.keys == keys, Refusal::Duplicate).map(|()| Outcome::Done);
+        }
+        let body = keys.verify(&sender.body.key).map_err(|_| Refusal::BadSignature)?;
+        require(body.study == self.invitation.charter.body.digest(), Refusal::WrongContext)?;
+        require(body.share_key.is_valid(), Refusal::Malformed)?;
+        self.answered.insert(site.clone(), Holder { membership: sender.clone(), keys });
+        Ok(Outcome::Done)
+    }
+
+    pub(crate) fn form_committee(&mut self) -> Outcome {
+        if !matches!(self.phase, Phase::Keys) || self.answered.len() < self.quorum() {
+            return Outcome::Moot;
+        }
+        let committee = Committee { holders: choose_holders(self.number(), self.answered.values()) };
+        let (digest, threshold) = (committee.digest(), committee.threshold(self.colluders()));
+        let seated = Seated { committee: Arc::new(committee), digest, threshold };
+        self.phase = Phase::Deal(Taking { seated, deals: BTreeMap::new() });
+        Outcome::Done
+    }
+}
+
+/// Takes from each region in turn, so that one region's outage silences as few holders as it can.
+fn choose_holders<'a>(round: u64, candidates: impl Iterator<Item = &'a Holder>) -> Vec<Holder> {
+    let mut shuffled: Vec<_> = candidates.collect();
+    shuffled
+        .sort_by_cached_key(|holder| Digest::of_value("wardround seat v1", &(round, &holder.keys.body.site)));
+    let mut taken = BTreeMap::new();
+    let mut turn_of = |holder: &'a Holder| {
+        let turn = taken.entry(&holder.membership.body.region).or_insert(0u32);
+        *turn += 1;
+        *turn
+    };
+    let mut turns: Vec<_> = shuffled.into_iter().map(|holder| (turn_of(holder), holder)).collect();
+    turns.sort_by_key(|&(turn, _)| turn);
+    let mut holders: Vec<_> =
+        turns.into_iter().take(MAX_HOLDERS as usize).map(|(_, holder)| holder.clone()).collect();
+    holders.sort_by(|a, b| a.keys.body.site.cmp(&b.keys.body.site));
+    holders
+}

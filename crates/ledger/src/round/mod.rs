@@ -1,0 +1,206 @@
+//! One attempt at the next version. Each phase has a file, and holds what the phases before it fixed.
+
+mod confirm;
+mod deal;
+mod keys;
+mod release;
+mod seal;
+mod upload;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Membership, Name, Signed};
+use wardround_protocol::{
+    Context, Event, Holder, Invitation, Progress, Refusal, SiteMessage, Stage, Withdrawal,
+};
+
+pub(crate) use self::confirm::Confirming;
+pub(crate) use self::deal::{Dealt, Seated, Taking};
+pub(crate) use self::release::Releasing;
+pub(crate) use self::seal::Sealed;
+pub(crate) use self::upload::Intake;
+pub use self::upload::{Admission, Kept};
+use crate::audit::Audit;
+use crate::{Outcome, Study};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Round {
+    pub(crate) invitation: Invitation,
+    pub(crate) invited: BTreeSet<Name>,
+    /// Keys that come too late for the committee still show that their site is alive.
+    pub(crate) answered: BTreeMap<Name, Holder>,
+    pub(crate) withdrawn: BTreeSet<Name>,
+    pub(crate) phase: Phase,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) enum Phase {
+    #[default]
+    Keys,
+    Deal(Taking),
+    Upload(Intake),
+    Confirm(Confirming),
+    Unmask(Releasing),
+}
+
+impl Round {
+    pub fn number(&self) -> u64 {
+        self.invitation.round
+    }
+
+    pub fn invitation(&self) -> &Invitation {
+        &self.invitation
+    }
+
+    pub fn stage(&self) -> Stage {
+        match self.phase {
+            Phase::Keys => Stage::Keys,
+            Phase::Deal(_) => Stage::Deal,
+            Phase::Upload(_) => Stage::Upload,
+            Phase::Confirm(_) => Stage::Confirm,
+            Phase::Unmask(_) => Stage::Unmask,
+        }
+    }
+
+    /// Known once the cohort is formed.
+    pub fn context(&self) -> Option<&Context> {
+        self.intake().map(|intake| &intake.dealt.context)
+    }
+
+    /// The batches whose sums together hold each accepted upload exactly once.
+    pub fn batches(&self) -> impl Iterator<Item = (&Digest, &Kept)> {
+        self.intake().into_iter().flat_map(|intake| &intake.batches)
+    }
+
+    /// Whether a batch was accepted and has since been superseded or voided.
+    pub fn has_retired(&self, batch: &Digest) -> bool {
+        self.intake().is_some_and(|intake| intake.retired.contains(batch))
+    }
+
+    pub fn invited(&self) -> usize {
+        self.invited.len()
+    }
+
+    pub fn accepted(&self) -> usize {
+        self.intake().map_or(0, |intake| intake.accepted.len())
+    }
+
+    pub fn progress(&self) -> Progress {
+        let holders = self.seated().into_iter().flat_map(|seated| &seated.committee.holders);
+        Progress {
+            round: self.number(),
+            base_version: self.invitation.base.number,
+            stage: self.stage(),
+            invited: self.invited.iter().cloned().collect(),
+            holders: holders.map(|holder| holder.keys.body.site.clone()).collect(),
+            dealt: self.invited.iter().filter(|site| self.has_dealt(site)).cloned().collect(),
+            accepted: self.intake().into_iter().flat_map(|intake| intake.accepted.keys().cloned()).collect(),
+            withdrawn: self.withdrawn.iter().cloned().collect(),
+        }
+    }
+
+    pub(crate) fn new(invitation: Invitation, invited: BTreeSet<Name>) -> Self {
+        Self {
+            invitation,
+            invited,
+            answered: BTreeMap::new(),
+            withdrawn: BTreeSet::new(),
+            phase: Phase::Keys,
+        }
+    }
+
+    pub(crate) fn hear(
+        &mut self,
+        sender: &Signed<Membership>,
+        message: SiteMessage,
+        study: &mut Study,
+        audit: &mut Audit,
+    ) -> Result<Outcome, Refusal> {
+        if !self.invited.contains(&sender.body.name) {
+            return Err(Refusal::NotInvited);
+        }
+        match message {
+            SiteMessage::Keys(keys) => self.take_keys(sender, keys),
+            SiteMessage::Deal(deal) => self.take_deal(sender, deal),
+            SiteMessage::Confirm(confirmation) => {
+                self.take_confirmation(&sender.body, confirmation, study, audit)
+            }
+            SiteMessage::Release(release) => self.take_release(&sender.body, release, audit),
+            SiteMessage::Withdraw(withdrawal) => {
+                Ok(self.take_withdrawal(&sender.body.name, withdrawal, audit))
+            }
+        }
+    }
+
+    pub(crate) fn quorum(&self) -> usize {
+        self.invitation.quorum as usize
+    }
+
+    pub(crate) fn colluders(&self) -> u32 {
+        self.invitation.charter.body.colluders
+    }
+
+    pub(crate) fn is_sealed(&self) -> bool {
+        self.sealed().is_some()
+    }
+
+    pub(crate) fn has_dealt(&self, site: &Name) -> bool {
+        match &self.phase {
+            Phase::Deal(taking) => taking.deals.contains_key(site),
+            _ => self.intake().is_some_and(|intake| intake.dealt.places.contains_key(site)),
+        }
+    }
+
+    /// An accepted upload stays accepted: it is part of a sum by now.
+    pub(crate) fn may_withdraw(&self, site: &Name) -> bool {
+        !self.withdrawn.contains(site)
+            && self.intake().is_none_or(|intake| !intake.accepted.contains_key(site))
+    }
+
+    pub(crate) fn seated(&self) -> Option<&Seated> {
+        match &self.phase {
+            Phase::Deal(taking) => Some(&taking.seated),
+            _ => self.intake().map(|intake| &intake.dealt.seated),
+        }
+    }
+
+    pub(crate) fn intake(&self) -> Option<&Intake> {
+        match &self.phase {
+            Phase::Upload(intake) => Some(intake),
+            _ => self.sealed().map(|sealed| &sealed.intake),
+        }
+    }
+
+    pub(crate) fn sealed(&self) -> Option<&Sealed> {
+        match &self.phase {
+            Phase::Confirm(confirming) => Some(&confirming.sealed),
+            Phase::Unmask(releasing) => Some(&releasing.sealed),
+            _ => None,
+        }
+    }
+
+    /// Lets the next phase consume this one.
+    fn advance(&mut self, next: impl FnOnce(Phase) -> Phase) {
+        self.phase = next(mem::take(&mut self.phase));
+    }
+
+    fn take_withdrawal(
+        &mut self,
+        site: &Name,
+        Withdrawal { round, cause }: Withdrawal,
+        audit: &mut Audit,
+    ) -> Outcome {
+        if !self.may_withdraw(site) {
+            return Outcome::Moot;
+        }
+        self.withdrawn.insert(site.clone());
+        audit.record(Event::Withdrew { round, site: site.clone(), cause });
+        Outcome::Done
+    }
+}
+
+fn require(holds: bool, otherwise: Refusal) -> Result<(), Refusal> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}

@@ -1,0 +1,139 @@
+//! Uploads are accepted in batches, each site's at most once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Name, Signed, Time};
+use wardround_protocol::{Event, Refusal, Upload};
+
+use super::{Dealt, Phase, Round, require};
+use crate::audit::Audit;
+use crate::roster::Acceptance;
+use crate::{Authority, Batch, Ledger, Life, Outcome, Roster, Verdict};
+
+/// What the ledger would say to an upload that it does not refuse.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// It would be accepted now.
+    Welcome,
+    /// These very bytes were accepted, in this audit line.
+    Accepted { seq: u64 },
+}
+
+/// An accepted batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Kept {
+    /// Who had it when it was accepted.
+    pub keepers: Vec<Life>,
+    /// Its own sites and those of all the batches that it superseded.
+    pub sites: Vec<Name>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Intake {
+    pub dealt: Dealt,
+    pub accepted: BTreeMap<Name, Signed<Upload>>,
+    pub batches: BTreeMap<Digest, Kept>,
+    pub retired: BTreeSet<Digest>,
+    pub voidings: u32,
+}
+
+impl Ledger {
+    /// Nodes ask this before they take the bytes, and the log asks again when their batch reaches it.
+    pub fn admit(&self, upload: &Signed<Upload>, now: Time) -> Result<Admission, Refusal> {
+        let Upload { round, site, context, hash } = &upload.body;
+        let enrolment = self.roster.standing(site, now)?;
+        upload.verify(&enrolment.membership.body.key).map_err(|_| Refusal::BadSignature)?;
+        if let Some(last) = enrolment.last_acceptance.filter(|last| last.round == *round) {
+            return require(last.hash == *hash, Refusal::Duplicate)
+                .map(|()| Admission::Accepted { seq: last.seq });
+        }
+        let open = self.open_round(site, *round)?;
+        let dealt = &open.intake().ok_or(Refusal::NotInCohort)?.dealt;
+        // A site that was given a new key in mid-round is not the one that dealt.
+        let dealer = dealt.member(site).map(|member| member.membership.body.key);
+        require(dealer == Some(enrolment.membership.body.key), Refusal::NotInCohort)?;
+        require(*context == dealt.context_digest, Refusal::WrongContext)?;
+        require(!open.withdrawn.contains(site), Refusal::Withdrawn)?;
+        Ok(Admission::Welcome)
+    }
+
+    pub(crate) fn take_batch(&mut self, batch: Batch, authority: &Authority, audit: &mut Audit) -> Outcome {
+        let judge = |upload: &Signed<Upload>| match self.admit(upload, audit.at) {
+            Ok(Admission::Welcome) => Verdict::Again,
+            Ok(Admission::Accepted { seq }) => Verdict::Accepted { seq },
+            Err(reason) => Verdict::Refused {
+                reason,
+                seq: audit.record_refusal(upload.body.round, &upload.body.site, reason),
+            },
+        };
+        let verdicts: Vec<_> = batch.uploads.iter().map(judge).collect();
+        let sites: BTreeSet<_> = batch.uploads.iter().map(|upload| &upload.body.site).collect();
+        let whole = verdicts.iter().all(|verdict| *verdict == Verdict::Again)
+            && !sites.is_empty()
+            && sites.len() == batch.uploads.len()
+            && self.nodes.outlast_minority(&batch.keepers, authority);
+        match self.round.as_mut().filter(|round| round.number() == batch.round).map(|round| &mut round.phase)
+        {
+            Some(Phase::Upload(intake)) if whole && intake.extends(&batch) => {
+                Outcome::Judged(intake.accept(batch, &mut self.roster, audit))
+            }
+            _ => Outcome::Judged(verdicts),
+        }
+    }
+}
+
+impl Round {
+    pub(crate) fn void(&mut self, batch: &Digest, roster: &mut Roster, audit: &mut Audit) -> Outcome {
+        let Phase::Upload(intake) = &mut self.phase else { return Outcome::Moot };
+        let Some(Kept { mut sites, .. }) = intake.batches.remove(batch) else { return Outcome::Moot };
+        for site in &sites {
+            intake.accepted.remove(site);
+            roster.set_acceptance(site, None);
+        }
+        intake.retired.insert(*batch);
+        intake.voidings += 1;
+        sites.sort();
+        audit.record(Event::Voided { round: self.invitation.round, sites });
+        Outcome::Done
+    }
+}
+
+impl Intake {
+    pub(super) fn new(dealt: Dealt) -> Self {
+        Self {
+            dealt,
+            accepted: BTreeMap::new(),
+            batches: BTreeMap::new(),
+            retired: BTreeSet::new(),
+            voidings: 0,
+        }
+    }
+
+    /// A batch that was voided stays so, even if its proposal arrives a second time.
+    fn extends(&self, batch: &Batch) -> bool {
+        batch.parent.is_none_or(|parent| self.batches.contains_key(&parent))
+            && !self.retired.contains(&batch.id())
+    }
+
+    fn accept(&mut self, batch: Batch, roster: &mut Roster, audit: &mut Audit) -> Vec<Verdict> {
+        let id = batch.id();
+        self.retired.extend(batch.parent);
+        let inherited = batch.parent.and_then(|parent| self.batches.remove(&parent));
+        let mut sites = inherited.map_or_else(Vec::new, |parent| parent.sites);
+        sites.extend(batch.uploads.iter().map(|upload| upload.body.site.clone()));
+        self.batches.insert(id, Kept { keepers: batch.keepers, sites });
+        batch.uploads.into_iter().map(|upload| self.accept_one(upload, roster, audit)).collect()
+    }
+
+    fn accept_one(&mut self, upload: Signed<Upload>, roster: &mut Roster, audit: &mut Audit) -> Verdict {
+        let Upload { round, site, context, hash } = upload.body.clone();
+        let weight = self.dealt.member(&site).map_or(0, |member| member.dealing.body.weight);
+        let signature = upload.signature;
+        let seq =
+            audit.record(Event::Accepted { round, site: site.clone(), weight, context, hash, signature });
+        roster.set_acceptance(&site, Some(Acceptance { round, hash, seq }));
+        self.accepted.insert(site, upload);
+        Verdict::Accepted { seq }
+    }
+}

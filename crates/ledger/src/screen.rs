@@ -1,0 +1,67 @@
+//! Cheap looks at a request, so that what cannot matter never reaches the log. The log still has the last word.
+
+use std::cmp::Ordering;
+
+use wardround_identity::Name;
+use wardround_protocol::{Refusal, SiteMessage, Stage};
+
+use crate::round::Phase;
+use crate::{Ledger, Round};
+
+impl Ledger {
+    /// Whether the message is worth an entry. It is not if it comes too late, or if the log has it already.
+    pub fn screen(&self, sender: &Name, message: &SiteMessage) -> Result<bool, Refusal> {
+        match (message.round().cmp(&self.last_round), &self.round) {
+            (Ordering::Greater, _) => Err(Refusal::WrongRound),
+            (Ordering::Equal, Some(round)) if round.invited.contains(sender) => round.screen(sender, message),
+            (Ordering::Equal, Some(_)) => Err(Refusal::NotInvited),
+            _ => Ok(false),
+        }
+    }
+
+    /// For bytes that come without an offer: why no offer for that round could succeed, if none could.
+    pub fn screen_upload(&self, site: &Name, round: u64) -> Result<(), Refusal> {
+        let acceptance = self.roster.get(site).and_then(|site| site.last_acceptance);
+        match acceptance {
+            Some(acceptance) if acceptance.round == round => Ok(()),
+            _ => self.open_round(site, round).map(drop),
+        }
+    }
+
+    /// The round, if it is the one under way, invited the site and is not sealed.
+    pub(crate) fn open_round(&self, site: &Name, number: u64) -> Result<&Round, Refusal> {
+        match &self.round {
+            _ if number != self.last_round => Err(Refusal::WrongRound),
+            Some(round) if !round.invited.contains(site) => Err(Refusal::NotInvited),
+            Some(round) if !round.is_sealed() => Ok(round),
+            _ => Err(Refusal::Late),
+        }
+    }
+}
+
+impl Round {
+    fn screen(&self, sender: &Name, message: &SiteMessage) -> Result<bool, Refusal> {
+        let seat =
+            || self.seated().and_then(|seated| seated.committee.seat_of(sender)).ok_or(Refusal::Forbidden);
+        let wanted_in = match (message, &self.phase) {
+            (SiteMessage::Withdraw(_), _) => return Ok(self.may_withdraw(sender)),
+            (SiteMessage::Keys(keys), Phase::Keys | Phase::Deal(_)) => {
+                return Ok(self.answered.get(sender).is_none_or(|before| before.keys != *keys));
+            }
+            (SiteMessage::Deal(deal), Phase::Deal(taking)) => {
+                return Ok(taking.deals.get(sender).is_none_or(|(before, _)| before.dealing != deal.dealing));
+            }
+            (SiteMessage::Confirm(_), Phase::Confirm(confirming)) => {
+                return Ok(!confirming.signatures.contains_key(&seat()?));
+            }
+            (SiteMessage::Release(_), Phase::Unmask(releasing)) => {
+                return Ok(!releasing.released.contains(&seat()?) && self.unmaskable().is_none());
+            }
+            (SiteMessage::Keys(_), _) => Stage::Keys,
+            (SiteMessage::Deal(_), _) => Stage::Deal,
+            (SiteMessage::Confirm(_), _) => Stage::Confirm,
+            (SiteMessage::Release(_), _) => Stage::Unmask,
+        };
+        if wanted_in < self.stage() { Ok(false) } else { Err(Refusal::WrongRound) }
+    }
+}

@@ -1,0 +1,141 @@
+//! What lasts from round to round.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Name, Signed};
+use wardround_model::Metrics;
+use wardround_protocol::{AbortReason, Charter, Event, Invitation, Settings, Target, Version};
+use wardround_secagg::encoding::Calibration;
+
+use crate::NewVersion;
+use crate::audit::Audit;
+use crate::nodes::OnMajority;
+
+/// After this many rounds that the retry rule would not let seal, only the operator can decide.
+const RETRY_RULE_ABORTS: u32 = 4;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Study {
+    pub charter: Signed<Charter>,
+    pub settings: Settings,
+    /// By number.
+    pub versions: Vec<Version>,
+    /// Belongs to the newest version.
+    pub optimizer_state: Option<Digest>,
+    pub calibration: Calibration,
+    pub metrics: Option<Metrics>,
+    pub finished: bool,
+    pub(crate) pause_at_version: Option<u64>,
+    pub(crate) attempts: Attempts,
+}
+
+/// The failed rounds on the newest version.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Attempts {
+    pub aborts: u32,
+    pub retry_rule_aborts: u32,
+    /// The sets whose sums count as revealed.
+    pub opened: Vec<BTreeSet<Name>>,
+}
+
+impl Study {
+    pub fn newest(&self) -> Version {
+        *self.versions.last().expect("a study starts with version 0")
+    }
+
+    pub fn version(&self, number: u64) -> Option<Version> {
+        self.versions.get(usize::try_from(number).ok()?).copied()
+    }
+
+    /// The hashes of all the files that the log names, newest first.
+    pub fn files(&self) -> impl Iterator<Item = Digest> {
+        self.optimizer_state.into_iter().chain(self.versions.iter().rev().map(|version| version.hash))
+    }
+
+    pub fn paused(&self) -> bool {
+        self.pause_at_version.is_some_and(|version| self.newest().number >= version)
+    }
+
+    pub fn retry_blocked(&self) -> bool {
+        self.attempts.retry_rule_aborts >= RETRY_RULE_ABORTS
+    }
+
+    pub(crate) fn wants_round(&self) -> bool {
+        !(self.finished || self.paused() || self.retry_blocked())
+    }
+
+    pub(crate) fn start(charter: Signed<Charter>, settings: Settings, bytes: u64, _: OnMajority) -> Self {
+        Self {
+            versions: vec![Version { number: 0, hash: charter.body.first_model, bytes }],
+            charter,
+            settings,
+            optimizer_state: None,
+            calibration: Calibration::default(),
+            metrics: None,
+            finished: false,
+            pause_at_version: None,
+            attempts: Attempts::default(),
+        }
+    }
+
+    pub(crate) fn invitation(&self, round: u64) -> Invitation {
+        Invitation {
+            round,
+            charter: self.charter.clone(),
+            base: self.newest(),
+            quorum: self.settings.quorum,
+            expected_training_ms: self.settings.expected_training_ms,
+            trainer_settings: self.settings.trainer_settings.clone(),
+        }
+    }
+
+    pub(crate) fn save(
+        &mut self,
+        round: u64,
+        sites: Vec<Name>,
+        new: NewVersion,
+        _: OnMajority,
+        audit: &mut Audit,
+    ) {
+        let NewVersion { version, optimizer_state, calibration, clipped_sites, metrics, .. } = new;
+        let (parent, hash) = (self.newest().hash, version.hash);
+        audit.record(Event::Saved {
+            round,
+            version: version.number,
+            hash,
+            parent,
+            sites,
+            clipped_sites,
+            metrics,
+        });
+        self.versions.push(version);
+        self.optimizer_state = optimizer_state;
+        self.calibration = calibration;
+        self.metrics = metrics.or(self.metrics);
+        self.attempts = Attempts::default();
+        self.finished = version.number >= self.settings.rounds
+            || metrics.is_some_and(|metrics| reached(&self.settings.target, &metrics));
+        if self.finished {
+            audit.record(Event::StudyFinished { version: version.number });
+        }
+    }
+
+    pub(crate) fn abort(&mut self, round: u64, reason: AbortReason, audit: &mut Audit) {
+        audit.record(Event::Aborted { round, reason });
+        self.attempts.aborts += 1;
+        if reason == AbortReason::RetryRule {
+            self.attempts.retry_rule_aborts += 1;
+            if self.retry_blocked() {
+                audit.record(Event::RetryBlocked { round });
+            }
+        }
+    }
+}
+
+fn reached(target: &Target, metrics: &Metrics) -> bool {
+    let at_least = |goal: Option<u32>, got: Option<u32>| goal.zip(got).is_some_and(|(goal, got)| got >= goal);
+    at_least(target.auroc_millionths, metrics.auroc_millionths)
+        || at_least(target.auprc_millionths, metrics.auprc_millionths)
+        || target.loss_millionths.zip(metrics.loss_millionths).is_some_and(|(goal, got)| got <= goal)
+}

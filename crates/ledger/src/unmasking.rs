@@ -1,0 +1,127 @@
+//! From the sealed batches to the next model.
+//!
+//! This is the one step that uses floats and takes seconds, so the leader does it outside the log. It is
+//! deterministic, so any leader makes the same bytes.
+
+use rayon::prelude::*;
+use wardround_identity::Digest;
+use wardround_model::{Metrics, Model, Next, Optimizer};
+use wardround_protocol::{AbortReason, Charter, Context, Version, weights_of};
+use wardround_secagg::Dealer;
+use wardround_secagg::encoding::{Calibration, Verdict, Weights};
+
+use crate::{Decision, Ledger, NewVersion};
+
+/// Words that one thread sums and strips at a time: few enough to stay in its cache between the two.
+const PIECE_WORDS: usize = 1 << 15;
+
+/// All that the ledger knows of a round that has enough shares.
+pub struct Unmasking {
+    pub round: u64,
+    pub base: Version,
+    pub optimizer_state: Option<Digest>,
+    pub batches: Vec<Digest>,
+    charter: Charter,
+    optimizer: Optimizer,
+    context: Context,
+    threshold: u32,
+    dealers: Vec<Dealer>,
+    counted: Weights,
+}
+
+/// A model that is not saved yet, and that nobody may see.
+pub struct Unmasked {
+    pub files: Next,
+    /// To propose once its `keepers` are filled in.
+    pub new: NewVersion,
+}
+
+impl Ledger {
+    /// Whether [`Self::unmasking`] has work, without the cost of copying its shares.
+    pub fn can_unmask(&self) -> bool {
+        self.round.as_ref().is_some_and(|round| round.unmaskable().is_some())
+    }
+
+    pub fn unmasking(&self) -> Option<Unmasking> {
+        let (study, round) = (self.study.as_ref()?, self.round.as_ref()?);
+        let releasing = round.unmaskable()?;
+        let dealt = &releasing.sealed.intake.dealt;
+        let places = || dealt.cohort.members.iter().zip(&releasing.openings);
+        let dealers = places().map(|(member, opening)| Dealer {
+            mask_key: member.dealing.body.mask_key,
+            terms: member.dealing.body.terms,
+            binding: *opening.binding.as_bytes(),
+            counted: opening.counted,
+            shares: opening.shares.clone(),
+        });
+        Some(Unmasking {
+            round: round.number(),
+            base: study.newest(),
+            optimizer_state: study.optimizer_state,
+            batches: round.batches().map(|(id, _)| *id).collect(),
+            charter: study.charter.body.clone(),
+            optimizer: study.settings.optimizer,
+            context: dealt.context.clone(),
+            threshold: dealt.seated.threshold,
+            dealers: dealers.collect(),
+            counted: weights_of(places().filter(|(_, opening)| opening.counted).map(|(member, _)| member)),
+        })
+    }
+}
+
+impl Unmasking {
+    /// Takes the sum of each of [`Self::batches`], the base model and its optimizer's state. If the round must fail
+    /// instead, the error is the decision to propose.
+    ///
+    /// # Panics
+    /// If a sum is not as long as an upload for `base`.
+    pub fn run(&self, sums: &[&[u32]], base: &Model, state: Option<&[u8]>) -> Result<Unmasked, Decision> {
+        let garbage = Decision::Abort(AbortReason::Garbage);
+        let Context { calibration, weights, .. } = &self.context;
+        let encoding = base.layout().encoding(self.charter.max_abs_update.into(), calibration, *weights);
+        let encoding = encoding.map_err(|_| garbage.clone())?;
+        let sum = self.strip(sums, encoding.words())?;
+        match encoding.decode(sum, self.counted, self.charter.colluders) {
+            Verdict::Good { mean, extra, next, clipped_sites } => {
+                let files = self.optimizer.step(base, state, &mean).map_err(|_| garbage)?;
+                Ok(self.describe(files, next, clipped_sites, Metrics::from_sum(&extra)))
+            }
+            Verdict::Recalibrate { next } => Err(Decision::Recalibrate(next)),
+            Verdict::Garbage => Err(garbage),
+        }
+    }
+
+    fn strip(&self, sums: &[&[u32]], words: usize) -> Result<Vec<u32>, Decision> {
+        assert!(sums.iter().all(|sum| sum.len() == words), "nodes take only uploads of the model's length");
+        let context = self.context.digest();
+        let masks =
+            wardround_secagg::unmask(context.as_bytes(), self.context.ring, self.threshold, &self.dealers)
+                .map_err(|_| Decision::Abort(AbortReason::BadShares))?;
+        let mut total = vec![0u32; words];
+        total.par_chunks_mut(PIECE_WORDS).enumerate().for_each(|(index, piece)| {
+            let first = index * PIECE_WORDS;
+            for sum in sums {
+                piece.iter_mut().zip(&sum[first..]).for_each(|(word, part)| *word = word.wrapping_add(*part));
+            }
+            masks.apply(first, piece);
+        });
+        Ok(total)
+    }
+
+    fn describe(
+        &self,
+        files: Next,
+        calibration: Calibration,
+        clipped_sites: u32,
+        metrics: Option<Metrics>,
+    ) -> Unmasked {
+        let (number, bytes) = (self.base.number + 1, files.model.len() as u64);
+        let version = Version { number, hash: Digest::of(&files.model), bytes };
+        let optimizer_state = files.state.as_deref().map(Digest::of);
+        let keepers = Vec::new();
+        Unmasked {
+            files,
+            new: NewVersion { version, optimizer_state, calibration, clipped_sites, metrics, keepers },
+        }
+    }
+}
