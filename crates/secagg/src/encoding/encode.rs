@@ -2,6 +2,8 @@
 
 use std::fmt;
 
+use multiversion::multiversion;
+
 use super::Encoding;
 use super::census::Census;
 use super::grid::{Grid, LOW_BITS};
@@ -58,7 +60,7 @@ impl Encoding {
         let (mut clipped, mut dither) = (Clipped::default(), Dither::new(place));
         for (tensor, grid) in self.grids.iter().enumerate() {
             let slot = &grid.slot;
-            let survey = Survey::of(&words[slot.high.clone()], slot.limit);
+            let survey = survey(&words[slot.high.clone()], slot.limit);
             if !survey.largest.is_finite() {
                 return Err(EncodeError::NotFinite { tensor });
             }
@@ -117,29 +119,25 @@ struct Survey {
     nonzero: usize,
 }
 
-impl Survey {
-    fn of(floats: &[u32], limit: f32) -> Self {
-        // Separate sums for each lane let the compiler use vector instructions without reordering anything.
-        const LANES: usize = 8;
-        let (mut squares, mut largest, mut nonzero) = ([0.0; LANES], 0, 0);
-        for block in floats.chunks(512 * LANES) {
-            // Without their signs, floats order as integers do, with NaN above infinity.
-            let magnitudes = block.iter().map(|bits| bits.cast_signed() & i32::MAX);
-            largest = magnitudes.clone().fold(largest, i32::max);
-            nonzero += magnitudes.map(|magnitude| u32::from(magnitude != 0)).sum::<u32>() as usize;
-            let mut add = |row: &[u32]| {
-                squares
-                    .iter_mut()
-                    .zip(row)
-                    .for_each(|(sum, &bits)| *sum += cut(bits, limit) * cut(bits, limit))
-            };
-            let (rows, rest) = block.as_chunks::<LANES>();
-            rows.iter().for_each(|row| add(row));
-            add(rest);
-        }
-        let norm = squares.iter().sum::<f64>().sqrt();
-        Self { norm, largest: f32::from_bits(largest.cast_unsigned()), nonzero }
+#[multiversion(targets("x86_64+avx2"))]
+fn survey(floats: &[u32], limit: f32) -> Survey {
+    // Separate sums for each lane let the compiler use vector instructions without reordering anything.
+    const LANES: usize = 8;
+    let (mut squares, mut largest, mut nonzero) = ([0.0; LANES], 0, 0);
+    for block in floats.chunks(512 * LANES) {
+        // Without their signs, floats order as integers do, with NaN above infinity.
+        let magnitudes = block.iter().map(|bits| bits.cast_signed() & i32::MAX);
+        largest = magnitudes.clone().fold(largest, i32::max);
+        nonzero += magnitudes.map(|magnitude| u32::from(magnitude != 0)).sum::<u32>() as usize;
+        let mut add = |row: &[u32]| {
+            squares.iter_mut().zip(row).for_each(|(sum, &bits)| *sum += cut(bits, limit) * cut(bits, limit))
+        };
+        let (rows, rest) = block.as_chunks::<LANES>();
+        rows.iter().for_each(|row| add(row));
+        add(rest);
     }
+    let norm = squares.iter().sum::<f64>().sqrt();
+    Survey { norm, largest: f32::from_bits(largest.cast_unsigned()), nonzero }
 }
 
 /// Offsets that are spread evenly over (-1/2, 1/2), and independent between sites. Added before rounding,
@@ -168,6 +166,7 @@ impl Dither {
 }
 
 /// Replaces a tensor's floats by whole numbers of steps.
+#[multiversion(targets("x86_64+avx2"))]
 fn round(grid: &Grid, scale: f64, words: &mut [u32], dither: &mut Dither) {
     let limit = grid.slot.limit;
     let mut steps = |bits: u32| dither.round(cut(bits, limit) * scale);

@@ -86,10 +86,12 @@ fn a_frozen_tensor_stays_exactly_zero_and_can_thaw() {
 
 #[test]
 fn equal_updates_from_equal_sites_do_not_round_alike() {
-    // Each site's value is 2.4 steps, so rounding to nearest would lose a sixth of the mean.
-    let mut study = Study::new(4000, &[tensor(Constant, 6000, 2.4 * 3000.0 * 4.0 / f64::from(3 << 29))], 6);
+    let mut study = Study::new(4000, &[tensor(Constant, 6000, 1e-3)], 6);
     study.weights.fill(1000);
-    assert!(study.save_accurately() <= 1);
+    for _ in 0..6 {
+        assert_eq!(study.save_accurately(), 0);
+        study.multiply(0.9);
+    }
 }
 
 #[test]
