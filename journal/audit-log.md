@@ -42,8 +42,10 @@ everything included, and was left on one core, since it is run rarely and a plai
   A checkpoint now repeats the time of the line above. A test changes each byte of an export in turn.
 - **A cut at a checkpoint is invisible**, and so is a rewrite by whoever holds the cluster key. Only something handed out earlier can
   show either, hence `--against`. The command says so whenever it passes.
-- **Can the tests fail?** Each of the verifier's 26 `ensure` calls and each of the store's 6 syncs was disabled in turn. The sync after a
-  repair had no test, and now has one; all 32 are caught.
+- **A wrong guess: that `at` never decreases.** The verifier first required it, and rejected the real ledger's log as soon as a test gave
+  nodes different clocks. Each line has its proposer's time, which is also the time at which the ledger judged memberships, so the rule went.
+- **Can the tests fail?** Each of the verifier's 25 `ensure` calls and each of the store's 6 syncs was disabled in turn. The sync after a
+  repair had no test, and now has one; all 31 are caught.
 
 **Known limit.** A repair while running proves the peer's lines with a few stored hashes of later lines. If one of those is damaged
 too, it refuses until it is offered the lines up to there; a restart also mends it.

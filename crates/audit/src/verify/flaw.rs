@@ -29,8 +29,6 @@ pub enum Flaw {
         "seq is {found} where {expected} belongs, so lines were dropped, repeated, moved or filtered out"
     )]
     OutOfSequence { expected: u64, found: u64 },
-    #[error("its time is before that of the line above")]
-    TimeWentBack,
     #[error(
         "the checkpoint is not signed by a cluster key of this root; check that this is the right root key"
     )]

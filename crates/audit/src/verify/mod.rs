@@ -71,7 +71,6 @@ impl Verifier<'_> {
         ensure(line.to_json().as_bytes() == text, Flaw::NotCanonical)?;
         let expected = self.frontier.size();
         ensure(line.seq == expected, Flaw::OutOfSequence { expected, found: line.seq })?;
-        ensure(line.at >= self.at, Flaw::TimeWentBack)?;
         if let Event::Checkpoint { checkpoint, signer } = &line.event {
             self.check_checkpoint(checkpoint, signer)?;
             // Nothing signs an export's last line, so none of its fields may be free.

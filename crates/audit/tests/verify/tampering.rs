@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 use wardround_audit::{Flaw, Tally};
-use wardround_identity::{Membership, Role, Time};
+use wardround_identity::{Membership, Role};
 use wardround_protocol::Event;
 
 use crate::story::{Story, key, membership, model, text};
@@ -124,13 +124,6 @@ fn only_a_cluster_key_of_this_root_can_sign_a_log() {
         });
         assert_eq!(story.verify(&text(&lines)), rejected);
     }
-}
-
-#[test]
-fn time_never_runs_backwards() {
-    let story = Story::new();
-    let lines = story.lines_with(|line| line.at = if line.seq == 3 { Time(0) } else { line.at });
-    assert_eq!(story.verify(&text(&lines)), Err((4, Flaw::TimeWentBack)));
 }
 
 #[test]

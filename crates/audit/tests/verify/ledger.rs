@@ -1,0 +1,59 @@
+//! The verifier must accept whatever the real ledger writes.
+
+use wardround_identity::{Membership, Role, Time};
+use wardround_ledger::{Authority, Command, Decision, Entry, Ledger, Life, Refused};
+use wardround_protocol::{AbortReason, Event, Operation, Refusal};
+
+use crate::story::*;
+
+#[test]
+fn the_ledgers_log_verifies_at_every_entry_though_the_nodes_clocks_disagree() {
+    let mut story = Story::new();
+    let (root, cluster) = (story.root.public(), story.root.cluster.clone());
+    let authority = Authority {
+        root,
+        cluster_key: cluster.key,
+        cluster_membership: cluster.membership,
+        voters: [1].into(),
+    };
+    let (mut ledger, mut lines) = (Ledger::default(), Vec::new());
+    let mut clocks = [Time(START + 500), Time(START), Time(START + 90)].into_iter().cycle();
+    for command in two_aborted_rounds(&mut story) {
+        for command in [command, Command::Checkpoint] {
+            lines.extend(ledger.apply(&authority, Entry { at: clocks.next().unwrap(), command }).lines);
+        }
+        assert_eq!(story.verify(&text(&lines)).err(), None);
+    }
+    let tally = story.verify(&text(&lines)).unwrap().tally;
+    assert_eq!((tally.aborted, tally.refused), (2, 7));
+}
+
+fn two_aborted_rounds(story: &mut Story) -> Vec<Command> {
+    let Event::StudyStarted { charter, settings, .. } = story.event("start").clone() else { unreachable!() };
+    let operator = || Membership { role: Role::Operator, ..membership("operator") };
+    let operate = |operation| Command::Operate { by: operator(), operation };
+    let decide = |round, decision| Command::Decide { term: 1, round, decision };
+    let enrol = |memberships: Vec<_>| {
+        Operation::Enrol(memberships.into_iter().map(|body| story.root.sign(body)).collect())
+    };
+    let life = Life { node: 1, nonce: 1 };
+    vec![
+        Command::Refuse(vec![Refused {
+            caller: None,
+            round: None,
+            reason: Refusal::UnknownCredential,
+            count: 7,
+        }]),
+        Command::Join { life, replaces: None },
+        operate(enrol(["a", "b", "c", "d"].map(membership).into())),
+        Command::StartStudy { by: operator(), charter, settings, bytes: 100, keepers: vec![life] },
+        decide(1, Decision::Invite(names("a b c d"))),
+        operate(Operation::Revoke(name("d"))),
+        decide(1, Decision::Abort(AbortReason::TooFewKeys)),
+        operate(Operation::Pause { at_version: 0 }),
+        operate(enrol(vec![Membership { key: key("d2").public(), ..membership("d") }])),
+        operate(Operation::Resume),
+        decide(2, Decision::Invite(names("a b d"))),
+        operate(Operation::AbortRound { round: 2 }),
+    ]
+}
