@@ -1,0 +1,66 @@
+//! The audit log, and proofs about it.
+
+use std::io;
+
+use axum::Json;
+use axum::body::Body;
+use futures::stream;
+use wardround_identity::Role;
+use wardround_ledger::Command;
+use wardround_merkle::Hash;
+use wardround_protocol::{AuditQuery, ConsistencyQuery};
+
+use super::call::Call;
+use super::failure::{Failure, Reply};
+use crate::node::Node;
+
+pub const PAGE_BYTES: usize = 1 << 20;
+
+pub async fn export(call: Call) -> Reply<Body> {
+    call.member(|role| matches!(role, Role::Operator | Role::Auditor)).await?;
+    let AuditQuery { from, unsigned } = call.query().await?;
+    let node = call.node;
+    let until = if unsigned { size(&node) } else { signed_size(&node).await };
+    let pages = stream::try_unfold((node, from), move |(node, from)| async move {
+        if from >= until {
+            return io::Result::Ok(None);
+        }
+        let page = node.machine.read_audit(move |store| store.lines(from, until, PAGE_BYTES)).await?;
+        match page.iter().filter(|&&byte| byte == b'\n').count() as u64 {
+            0 => Err(io::ErrorKind::UnexpectedEof.into()),
+            lines => Ok(Some((page, (node, from + lines)))),
+        }
+    });
+    Ok(Body::from_stream(pages))
+}
+
+pub async fn consistency(call: Call) -> Reply<Json<Vec<Hash>>> {
+    call.member(|role| matches!(role, Role::Site | Role::Operator | Role::Auditor)).await?;
+    let ConsistencyQuery { old_size, new_size } = call.query().await?;
+    if size(&call.node) < new_size {
+        call.node.barrier().await?;
+    }
+    let size = size(&call.node);
+    if old_size > new_size || new_size > size {
+        return Err(Failure::Rejected(format!(
+            "no proof leads from {old_size} lines to {new_size} of {size}"
+        )));
+    }
+    Ok(Json(call.node.machine.read_audit(move |store| store.prove_consistency(old_size, new_size)).await?))
+}
+
+fn size(node: &Node) -> u64 {
+    node.ledger().audit_frontier().size()
+}
+
+/// Has the whole log signed if a majority can be reached. If not, the export ends at the last checkpoint.
+async fn signed_size(node: &Node) -> u64 {
+    let is_signed = || {
+        let ledger = node.ledger();
+        ledger.signed_audit_size() == ledger.audit_frontier().size()
+    };
+    if node.barrier().await.is_ok() && !is_signed() {
+        _ = node.propose(Command::Checkpoint).await;
+    }
+    node.ledger().signed_audit_size()
+}

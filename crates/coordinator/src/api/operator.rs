@@ -1,0 +1,70 @@
+//! Studies, the roster, and certificates.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use futures::future::join_all;
+use tokio::time::timeout;
+use wardround_identity::{Role, Time, codec};
+use wardround_ledger::Command;
+use wardround_model::Model;
+use wardround_protocol::{NewStudy, Operation};
+
+use super::call::Call;
+use super::failure::{Failure, Reply};
+use crate::files;
+use crate::lead::keep_on_majority;
+use crate::node::blocking;
+use crate::peers::FileLabel;
+
+const MAX_OPERATION_BYTES: usize = 4 << 20;
+pub const MAX_MODEL_BYTES: usize = 4 << 30;
+/// A node that takes longer to hear of a revocation is out of touch, and accepts nothing anyway.
+const REVOCATION_SPREAD: Duration = Duration::from_secs(2);
+
+pub async fn operate(call: Call, body: Body) -> Reply<Vec<u8>> {
+    let by = call.member(|role| role == Role::Operator).await?;
+    let operation = call.read(body, MAX_OPERATION_BYTES).await?;
+    let revokes = matches!(operation, Operation::Revoke(_));
+    call.propose(Command::Operate { by, operation }).await?;
+    if revokes {
+        _ = timeout(REVOCATION_SPREAD, join_all(call.node.peers.all().map(|peer| peer.barrier()))).await;
+    }
+    Ok(codec::encode(&()))
+}
+
+pub async fn start_study(call: Call, body: Body) -> Reply<Vec<u8>> {
+    let by = call.member(|role| role == Role::Operator).await?;
+    let NewStudy { charter, settings, first_model } = call.read(body, MAX_MODEL_BYTES).await?;
+    let hash = charter.body.first_model;
+    let check = move || -> anyhow::Result<_> {
+        let bytes = files::checked(hash, first_model)?;
+        Model::parse(bytes.clone())?.check_finite()?;
+        Ok(bytes)
+    };
+    let model = blocking(check).await.map_err(|error| {
+        Failure::Rejected(format!(
+            "the first model is not the one that was signed, or cannot be used: {error}"
+        ))
+    })?;
+    let (bytes, files) = (model.len() as u64, [(FileLabel { hash, round: 0 }, model)]);
+    let keepers = tokio::select! {
+        keepers = keep_on_majority(&call.node, &files) => keepers?,
+        () = call.node.cut_off() => return Err(Failure::cut_off()),
+    };
+    call.propose(Command::StartStudy { by, charter, settings, bytes, keepers }).await?;
+    Ok(codec::encode(&()))
+}
+
+/// Needs a majority, so that a node that has not heard of a revocation prolongs nobody's access.
+pub async fn renew(call: Call) -> Reply<Vec<u8>> {
+    call.member_even_if_expired().await?;
+    call.node.barrier().await?;
+    let member = call.member_even_if_expired().await?;
+    // The roster may have a longer membership for the same key than the one in the old certificate.
+    let enrolled = call.node.ledger().roster().get(&member.name).map(|site| site.membership.clone());
+    let enrolled = enrolled.filter(|enrolled| member.role == Role::Site && enrolled.body.key == member.key);
+    let membership = enrolled.as_ref().or(call.signed_membership()).ok_or(Failure::Missing)?;
+    let lifetime = call.node.config.certificate_lifetime;
+    Ok(codec::encode(&call.node.cluster_key.issue(membership, Time::now(), lifetime)))
+}

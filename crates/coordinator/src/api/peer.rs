@@ -1,0 +1,97 @@
+//! Answers the calls in [`crate::peers`]. Nodes may crash, but are trusted not to lie to each other.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use axum::body::Body;
+use bytes::Bytes;
+use wardround_identity::codec;
+use wardround_net::{Pace, PacedBody};
+use wardround_protocol::AuditQuery;
+
+use super::audit::PAGE_BYTES;
+use super::call::Call;
+use super::failure::{Failure, Reply};
+use super::operator::MAX_MODEL_BYTES;
+use crate::files;
+use crate::node::blocking;
+use crate::peers::{BatchLabel, FileLabel, Wanted, gossip};
+
+/// A snapshot in the middle of the largest round is the longest.
+const MAX_RAFT_BYTES: usize = 1 << 30;
+
+pub async fn raft(call: Call, body: Body) -> Reply<Vec<u8>> {
+    let from = call.peer().await?;
+    Ok(call.node.replica.handle(from, &read(body, MAX_RAFT_BYTES).await?).await?)
+}
+
+pub async fn report(call: Call) -> Reply<Vec<u8>> {
+    call.peer().await?;
+    Ok(codec::encode(&gossip::report(&call.node)))
+}
+
+pub async fn barrier(call: Call) -> Reply<()> {
+    call.peer().await?;
+    Ok(call.node.replica.barrier().await?)
+}
+
+pub async fn files(call: Call) -> Reply<Vec<u8>> {
+    call.peer().await?;
+    Ok(codec::encode(&Vec::from_iter(call.node.files.on_disk())))
+}
+
+pub async fn file(call: Call) -> Reply<Bytes> {
+    call.peer().await?;
+    let Wanted { id } = call.query().await?;
+    call.node.files.load_local(id).await.ok_or(Failure::Missing)
+}
+
+pub async fn keep_file(call: Call, body: Body) -> Reply<Vec<u8>> {
+    let promise = promise(&call).await?;
+    let label: FileLabel = call.query().await?;
+    let bytes = read(body, MAX_MODEL_BYTES).await?;
+    call.node.files.keep(label, blocking(move || files::checked(label.hash, bytes)).await?).await?;
+    Ok(promise)
+}
+
+pub async fn batch(call: Call) -> Reply<Bytes> {
+    call.peer().await?;
+    let Wanted { id } = call.query().await?;
+    call.node.intake.batches.get(&id).map(|sum| sum.share()).ok_or(Failure::Missing)
+}
+
+pub async fn keep_batch(call: Call, body: Body) -> Reply<Vec<u8>> {
+    let promise = promise(&call).await?;
+    let label: BatchLabel = call.query().await?;
+    let mut sum = call.node.intake.pool.take(label.words.min(MAX_MODEL_BYTES));
+    let mut rest = sum.bytes_mut();
+    let mut body = PacedBody::new(body, rest.len(), Pace::default());
+    while let Some(piece) = body.next().await.map_err(Failure::unavailable)? {
+        rest.write_all(&piece)?;
+    }
+    if !rest.is_empty() {
+        return Err(Failure::unavailable("the batch ended early"));
+    }
+    call.node.intake.batches.keep_proposed(&label, Arc::new(sum));
+    Ok(promise)
+}
+
+pub async fn audit(call: Call) -> Reply<Vec<u8>> {
+    call.peer().await?;
+    let AuditQuery { from, .. } = call.query().await?;
+    let store = call.node.machine.audit.clone();
+    Ok(blocking(move || store.lines(from, u64::MAX, 4 * PAGE_BYTES)).await?)
+}
+
+/// The reply that promises to keep something. Until this life is in the log, the log would not count it.
+async fn promise(call: &Call) -> Reply<Vec<u8>> {
+    call.peer().await?;
+    let node = &call.node;
+    node.has_joined()
+        .then(|| codec::encode(&node.life))
+        .ok_or_else(|| Failure::unavailable("it is still starting"))
+}
+
+async fn read(body: Body, max_bytes: usize) -> Reply<Bytes> {
+    wardround_net::read_body(body, max_bytes, Pace::default()).await.map_err(Failure::unavailable)
+}

@@ -1,0 +1,75 @@
+//! Saved versions and the state of the study.
+//!
+//! A node that is cut off still answers: what it knows may be stale, but is never withdrawn.
+
+use axum::Json;
+use bytes::Bytes;
+use wardround_identity::{Role, Time};
+use wardround_ledger::{Ledger, Round};
+use wardround_protocol::{ModelQuery, Progress, Refusal, Status, Version, VersionQuery};
+
+use super::call::Call;
+use super::failure::{Failure, Reply};
+
+pub async fn model(call: Call) -> Reply<Bytes> {
+    call.member(may_read_models).await?;
+    let ModelQuery { version, offset } = call.query().await?;
+    let saved = find(&call, Some(version)).await?;
+    let saved = saved.ok_or_else(|| Failure::Rejected(format!("version {version} is not saved")))?;
+    call.insist_on(offset <= saved.bytes, Refusal::Malformed).await?;
+    Ok(call.node.files.load(saved.hash).await?.slice(offset as usize..))
+}
+
+pub async fn version(call: Call) -> Reply<Json<Option<Version>>> {
+    call.member(may_read_models).await?;
+    let VersionQuery { number } = call.query().await?;
+    Ok(Json(find(&call, number).await?))
+}
+
+pub async fn round(call: Call) -> Reply<Json<Option<Progress>>> {
+    call.member(|role| matches!(role, Role::Operator | Role::Auditor)).await?;
+    Ok(Json(call.node.ledger().round().map(Round::progress)))
+}
+
+pub async fn status(call: Call) -> Reply<Json<Status>> {
+    call.member(|_| true).await?;
+    let node = &call.node;
+    let (replica, online) = (node.replica.status().borrow().clone(), node.presence.online());
+    let ledger = node.ledger();
+    let (study, round, cursor) = (ledger.study(), ledger.round(), ledger.cursor());
+    let sites = || ledger.roster().in_good_standing(Time::now()).map(|(_, site)| site.number as usize);
+    Ok(Json(Status {
+        study: study.map(|study| study.charter.body.name.clone()),
+        version: study.map_or(0, |study| study.newest().number),
+        rounds: study.map_or(0, |study| study.settings.rounds),
+        round: cursor.round,
+        stage: cursor.stage,
+        invited: round.map_or(0, Round::invited) as u32,
+        accepted: round.map_or(0, Round::accepted) as u32,
+        quorum: study.map_or(0, |study| study.settings.quorum),
+        finished: study.is_some_and(|study| study.finished),
+        paused: study.is_some_and(|study| study.paused()),
+        retry_blocked: study.is_some_and(|study| study.retry_blocked()),
+        metrics: study.and_then(|study| study.metrics),
+        sites_enrolled: sites().count() as u32,
+        sites_online: sites().filter(|&site| online.get(site) == Some(&true)).count() as u32,
+        node: node.life.node,
+        leader: replica.leader.filter(|_| replica.in_touch),
+        in_touch: replica.in_touch,
+    }))
+}
+
+fn may_read_models(role: Role) -> bool {
+    matches!(role, Role::Site | Role::Reader | Role::Operator)
+}
+
+/// A caller may have heard of a version from a node that is a moment ahead of this one.
+async fn find(call: &Call, number: Option<u64>) -> Reply<Option<Version>> {
+    let look = |ledger: &Ledger| {
+        ledger.study().and_then(|study| study.version(number.unwrap_or(study.newest().number)))
+    };
+    if look(&call.node.ledger()).is_none() {
+        call.node.barrier().await?;
+    }
+    Ok(look(&call.node.ledger()))
+}

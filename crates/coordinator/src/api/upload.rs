@@ -1,0 +1,137 @@
+//! Takes a site's masked update: first the offer, which names it, and then its bytes from wherever they broke off.
+
+use std::sync::Arc;
+
+use axum::body::Body;
+use wardround_identity::{Signed, Time, codec};
+use wardround_ledger::{Admission, Verdict};
+use wardround_net::{Pace, PacedBody};
+use wardround_protocol::{Checkpoint, Offer, Receipt, Refusal, Upload, UploadQuery};
+
+use super::call::Call;
+use super::failure::{Failure, Reply};
+use crate::intake::slot::{Interrupted, Slot};
+use crate::intake::upload_words;
+use crate::node::Node;
+
+const MAX_OFFER_BYTES: usize = 512;
+
+pub async fn offer(mut call: Call, body: Body) -> Reply<Vec<u8>> {
+    let site = call.site().await?.name;
+    let upload: Signed<Upload> = call.read(body, MAX_OFFER_BYTES).await?;
+    call.round = Some(upload.body.round);
+    call.insist_on(upload.body.site == site, Refusal::WrongSender).await?;
+    let node = &call.node;
+    let offer = match admit(&call, &upload).await? {
+        Admission::Accepted { seq } => Offer::Accepted(receipt(node, seq).await?.into()),
+        Admission::Welcome => {
+            let words = upload_words(node).await?;
+            match unless_cut_off(node, node.intake.staging.open(&upload, words)).await?? {
+                Some(slot) => {
+                    call.insist_on(slot.upload.body == upload.body, Refusal::Duplicate).await?;
+                    Offer::SendFrom(slot.resume().1 as u64)
+                }
+                None => Offer::Wait,
+            }
+        }
+    };
+    Ok(codec::encode(&offer))
+}
+
+pub async fn receive(mut call: Call, body: Body) -> Reply<Vec<u8>> {
+    let site = call.site().await?.name;
+    let UploadQuery { round, offset } = call.query().await?;
+    call.round = Some(round);
+    let node = &call.node;
+    let Some(slot) = node.intake.staging.slot(&site, round) else {
+        call.judge(|ledger| ledger.screen_upload(&site, round)).await?;
+        return Err(offer_again());
+    };
+    let verdict = tokio::select! {
+        biased;
+        verdict = slot.verdict() => verdict,
+        Err(failure) = fill(&call, &slot, offset, body) => return Err(failure),
+        () = node.cut_off() => return Err(Failure::cut_off()),
+    };
+    let seq = match verdict {
+        Verdict::Accepted { seq } => seq,
+        Verdict::Refused { reason, seq } => return Err(Failure::Refused { reason, seq }),
+        Verdict::Again => match admit(&call, &slot.upload).await? {
+            Admission::Accepted { seq } => seq,
+            Admission::Welcome => return Err(offer_again()),
+        },
+    };
+    Ok(codec::encode(&receipt(node, seq).await?))
+}
+
+/// A node that lags might give a receipt for an acceptance that has been voided, and the site would not send again.
+async fn admit(call: &Call, upload: &Signed<Upload>) -> Reply<Admission> {
+    let admit = || call.judge(|ledger| ledger.admit(upload, Time::now()));
+    match admit().await? {
+        Admission::Welcome => Ok(Admission::Welcome),
+        Admission::Accepted { .. } => {
+            call.node.barrier().await?;
+            admit().await
+        }
+    }
+}
+
+async fn fill(call: &Call, slot: &Arc<Slot>, offset: u64, body: Body) -> Reply<()> {
+    let staging = &call.node.intake.staging;
+    let (turn, mut received) = slot.resume();
+    if offset != received as u64 {
+        return Err(offer_again());
+    }
+    let mut body = PacedBody::new(body, slot.len - received, Pace::default());
+    let filled = loop {
+        match body.next().await {
+            Ok(Some(piece)) => {
+                received += piece.len();
+                staging.note_received(piece.len());
+                if let Err(interrupted) = slot.append(turn, &piece) {
+                    break Err(interrupted);
+                }
+            }
+            Ok(None) if received < slot.len => return Err(call.refuse(Refusal::WrongSize).await),
+            Ok(None) => break slot.complete(turn),
+            Err(error) if slot.has_turn(turn) => return Err(call.bad_body(error).await),
+            Err(_) => break Err(Interrupted::Superseded),
+        }
+    };
+    match filled {
+        Ok(()) => {
+            staging.note_completed();
+            Ok(())
+        }
+        Err(Interrupted::Superseded) => Err(offer_again()),
+        Err(Interrupted::HashMismatch) => {
+            let failure = call.refuse(Refusal::HashMismatch).await;
+            staging.close(slot, Verdict::Again);
+            Err(failure)
+        }
+        Err(Interrupted::Scratch(error)) => Err(error.into()),
+    }
+}
+
+/// Proves the line against the tree as it was just after it, so that every node gives the same receipt at any time.
+async fn receipt(node: &Node, seq: u64) -> Reply<Receipt> {
+    let size = seq + 1;
+    let (line, proof, root) = (node.machine)
+        .read_audit(move |store| {
+            Ok((store.line(seq)?, store.prove_inclusion(seq, size)?, store.root_at(size)?))
+        })
+        .await?;
+    let checkpoint = node.cluster_key.key.sign(Checkpoint { size, root });
+    Ok(Receipt { line, proof, checkpoint, signer: node.cluster_key.membership.clone() })
+}
+
+async fn unless_cut_off<T>(node: &Node, work: impl Future<Output = T>) -> Reply<T> {
+    tokio::select! {
+        done = work => Ok(done),
+        () = node.cut_off() => Err(Failure::cut_off()),
+    }
+}
+
+fn offer_again() -> Failure {
+    Failure::unavailable("it has no upload to continue from there; offer it again")
+}

@@ -1,0 +1,208 @@
+//! Models and optimizer states on disk, named by their hashes.
+//!
+//! The store knows nothing of versions. Clients reach a file only through the ledger, so one that is not saved is
+//! never seen. Nothing leaves the disk without being checked against its name.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tracing::warn;
+use wardround_disk::Disk;
+use wardround_identity::Digest;
+
+use crate::node::blocking;
+use crate::peers::{FileLabel, Peers};
+
+/// A base model and its successor, each with an optimizer's state at most.
+const CACHED_FILES: usize = 3;
+
+#[derive(Clone)]
+pub struct Files(Arc<Shared>);
+
+struct Shared {
+    disk: Disk,
+    peers: Peers,
+    index: Mutex<Index>,
+    /// Most recently used last.
+    cache: Mutex<VecDeque<(Digest, Bytes)>>,
+    /// So that 300 sites that ask at once cause one read, and a file is never removed while it is being kept.
+    turns: Mutex<BTreeMap<(Digest, Work), Weak<tokio::sync::Mutex<()>>>>,
+    failure: watch::Sender<Option<String>>,
+}
+
+#[derive(Default)]
+struct Index {
+    on_disk: BTreeSet<Digest>,
+    /// Files that the log may yet name, each with the last round that made it.
+    promised: BTreeMap<Digest, u64>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Work {
+    Disk,
+    Fetch,
+}
+
+impl Files {
+    pub fn open(disk: Disk, peers: Peers) -> io::Result<Self> {
+        let on_disk = disk.list()?.iter().filter_map(|name| name.parse().ok()).collect();
+        let index = Mutex::new(Index { on_disk, ..Index::default() });
+        let (cache, turns, failure) = Default::default();
+        Ok(Self(Arc::new(Shared { disk, peers, index, cache, turns, failure })))
+    }
+
+    pub fn on_disk(&self) -> BTreeSet<Digest> {
+        self.0.index.lock().on_disk.clone()
+    }
+
+    /// Resolves when a write fails. A node that cannot keep models must not go on voting.
+    pub async fn failed(&self) -> String {
+        let mut failure = self.0.failure.subscribe();
+        let failure = failure.wait_for(Option::is_some).await.map(|failure| failure.clone());
+        failure.ok().flatten().expect("the store holds the sender")
+    }
+
+    /// Returns once the file is durable. It stays until its round is over, and then if the log names it.
+    pub async fn keep(&self, FileLabel { hash, round }: FileLabel, bytes: Bytes) -> io::Result<()> {
+        self.0.index.lock().promised.entry(hash).and_modify(|last| *last = round.max(*last)).or_insert(round);
+        self.remember(hash, bytes.clone());
+        self.write(hash, bytes).await
+    }
+
+    /// From memory, from disk, or else from a peer.
+    pub async fn load(&self, hash: Digest) -> io::Result<Bytes> {
+        if let Some(bytes) = self.cached(hash) {
+            return Ok(bytes);
+        }
+        let _turn = self.turn(hash, Work::Fetch).await;
+        let bytes = match self.load_local(hash).await {
+            Some(bytes) => bytes,
+            None => self.fetch(hash).await?,
+        };
+        self.remember(hash, bytes.clone());
+        Ok(bytes)
+    }
+
+    pub async fn load_local(&self, hash: Digest) -> Option<Bytes> {
+        match self.cached(hash) {
+            Some(bytes) => Some(bytes),
+            None => self.read(hash).await,
+        }
+    }
+
+    /// Puts a file that is missing or damaged here back on disk.
+    pub async fn restore(&self, hash: Digest) -> io::Result<()> {
+        let turn = self.turn(hash, Work::Fetch).await;
+        let bytes = match self.cached(hash) {
+            Some(bytes) => bytes,
+            None => self.fetch(hash).await?,
+        };
+        drop(turn);
+        self.write(hash, bytes).await
+    }
+
+    /// Reads from the disk itself. A damaged file is struck off, so that [`Self::restore`] is called for it.
+    pub async fn read(&self, hash: Digest) -> Option<Bytes> {
+        let _turn = self.turn(hash, Work::Disk).await;
+        if !self.0.index.lock().on_disk.contains(&hash) {
+            return None;
+        }
+        let disk = self.0.disk.clone();
+        match blocking(move || disk.read(&hash.to_string()).and_then(|bytes| checked(hash, bytes))).await {
+            Ok(bytes) => Some(bytes),
+            Err(error) => {
+                warn!("the model file {hash} is damaged ({error}); it will be fetched from a peer");
+                self.0.index.lock().on_disk.remove(&hash);
+                None
+            }
+        }
+    }
+
+    /// Whether the file is on its way to the disk, or may still be.
+    pub fn is_being_kept(&self, hash: Digest) -> bool {
+        self.0.turns.lock().get(&(hash, Work::Disk)).is_some_and(|lock| lock.strong_count() > 0)
+    }
+
+    /// Removes all but `wanted` and the files of rounds from `open_round` on.
+    pub async fn sweep(&self, wanted: &BTreeSet<Digest>, open_round: u64) {
+        self.0.index.lock().promised.retain(|_, round| *round >= open_round);
+        for &hash in self.on_disk().difference(wanted) {
+            let _turn = self.turn(hash, Work::Disk).await;
+            if self.0.index.lock().strike_unless_promised(&hash) {
+                let disk = self.0.disk.clone();
+                if let Err(error) = blocking(move || disk.remove(&hash.to_string())).await {
+                    warn!("a file that is no longer needed stays: {error}");
+                }
+            }
+        }
+    }
+
+    async fn fetch(&self, hash: Digest) -> io::Result<Bytes> {
+        let bytes = self.0.peers.file(hash).await?;
+        blocking(move || checked(hash, bytes)).await
+    }
+
+    /// Runs to its end even if the caller goes away, so that the index always matches the disk.
+    async fn write(&self, hash: Digest, bytes: Bytes) -> io::Result<()> {
+        let files = self.clone();
+        let writing = tokio::spawn(async move {
+            let _turn = files.turn(hash, Work::Disk).await;
+            // Even a file that is here is written again, since it may have rotted or never been synced.
+            let disk = files.0.disk.clone();
+            let written = blocking(move || disk.write_atomically(&hash.to_string(), &bytes)).await;
+            match &written {
+                Ok(()) => _ = files.0.index.lock().on_disk.insert(hash),
+                Err(error) => _ = files.0.failure.send_replace(Some(error.to_string())),
+            }
+            written
+        });
+        writing.await?
+    }
+
+    fn cached(&self, hash: Digest) -> Option<Bytes> {
+        let mut cache = self.0.cache.lock();
+        let position = cache.iter().position(|(cached, _)| *cached == hash)?;
+        let entry = cache.remove(position)?;
+        cache.push_back(entry.clone());
+        Some(entry.1)
+    }
+
+    fn remember(&self, hash: Digest, bytes: Bytes) {
+        let mut cache = self.0.cache.lock();
+        cache.retain(|(cached, _)| *cached != hash);
+        cache.push_back((hash, bytes));
+        if cache.len() > CACHED_FILES {
+            cache.pop_front();
+        }
+    }
+
+    async fn turn(&self, hash: Digest, work: Work) -> tokio::sync::OwnedMutexGuard<()> {
+        let lock = {
+            let mut turns = self.0.turns.lock();
+            turns.retain(|_, lock| lock.strong_count() > 0);
+            let lock = turns.get(&(hash, work)).and_then(Weak::upgrade).unwrap_or_default();
+            turns.insert((hash, work), Arc::downgrade(&lock));
+            lock
+        };
+        lock.lock_owned().await
+    }
+}
+
+impl Index {
+    fn strike_unless_promised(&mut self, hash: &Digest) -> bool {
+        !self.promised.contains_key(hash) && self.on_disk.remove(hash)
+    }
+}
+
+pub fn checked(hash: Digest, bytes: impl Into<Bytes>) -> io::Result<Bytes> {
+    let bytes = bytes.into();
+    if Digest::of(&bytes) == hash {
+        Ok(bytes)
+    } else {
+        Err(io::Error::new(io::ErrorKind::InvalidData, "its bytes do not match its hash"))
+    }
+}

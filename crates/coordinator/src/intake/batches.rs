@@ -1,0 +1,66 @@
+//! The sums that this node keeps in memory, its own and other nodes'.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use tokio::sync::watch;
+use wardround_identity::Digest;
+use wardround_ledger::Ledger;
+use wardround_protocol::Stage;
+
+use super::words::Words;
+use crate::peers::BatchLabel;
+
+#[derive(Default)]
+pub struct Batches(watch::Sender<BTreeMap<Digest, Held>>);
+
+struct Held {
+    sum: Arc<Words>,
+    round: u64,
+    /// The maker's nonce and serial. Unknown for a copy that was fetched, which the log had already accepted.
+    made: Option<(u64, u64)>,
+}
+
+impl Batches {
+    pub fn ids(&self) -> BTreeSet<Digest> {
+        self.0.borrow().keys().copied().collect()
+    }
+
+    pub fn get(&self, id: &Digest) -> Option<Arc<Words>> {
+        self.0.borrow().get(id).map(|held| held.sum.clone())
+    }
+
+    pub async fn wait_for(&self, ids: &[Digest]) -> Vec<Arc<Words>> {
+        let mut batches = self.0.subscribe();
+        let all = batches.wait_for(|held| ids.iter().all(|id| held.contains_key(id))).await;
+        let all = all.expect("this store holds the sender");
+        ids.iter().map(|id| all[id].sum.clone()).collect()
+    }
+
+    /// Keeps a batch that is about to be proposed. Its maker has one at a time, so of its earlier ones all but the
+    /// parent were turned down or superseded, even if the ledger here does not show that yet.
+    pub fn keep_proposed(&self, label: &BatchLabel, sum: Arc<Words>) {
+        let made = (label.maker_nonce, label.serial);
+        let is_earlier =
+            |held: &Held| held.made.is_some_and(|(maker, serial)| maker == made.0 && serial < made.1);
+        self.0.send_modify(|batches| {
+            batches.retain(|id, held| !is_earlier(held) || Some(*id) == label.parent);
+            batches.insert(label.id, Held { sum, round: label.round, made: Some(made) });
+        });
+    }
+
+    pub fn keep_accepted(&self, id: Digest, round: u64, sum: Arc<Words>) {
+        self.0.send_modify(|batches| _ = batches.insert(id, Held { sum, round, made: None }));
+    }
+
+    /// Drops those that the log has superseded or voided, and all of rounds that have ended.
+    pub fn sweep(&self, ledger: &Ledger) {
+        let cursor = ledger.cursor();
+        let is_over = |round| (round, Stage::Ended) <= (cursor.round, cursor.stage);
+        let is_retired = |id: &Digest| ledger.round().is_some_and(|round| round.has_retired(id));
+        self.0.send_if_modified(|batches| {
+            batches.retain(|id, held| !is_over(held.round) && !is_retired(id));
+            false
+        });
+    }
+}

@@ -1,0 +1,88 @@
+//! Keeps every accepted batch on enough nodes as they come and go, and brings the sealed ones to the leader.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::sleep;
+use tracing::debug;
+use wardround_identity::Digest;
+use wardround_ledger::{Kept, NodeId};
+use wardround_protocol::Stage;
+
+use super::upload_words;
+use crate::node::{Node, RETRY_PAUSE};
+
+const TICK: Duration = Duration::from_millis(100);
+
+/// A batch that this node should have and does not.
+struct Lacking {
+    id: Digest,
+    round: u64,
+    source: NodeId,
+}
+
+pub async fn run(node: Arc<Node>) {
+    let mut cursor = node.machine.cursor();
+    let mut under_way = BTreeSet::new();
+    let mut fetches = FuturesUnordered::new();
+    loop {
+        node.intake.batches.sweep(&node.ledger());
+        fetches.extend(
+            lacking(&node)
+                .into_iter()
+                .filter(|batch| under_way.insert(batch.id))
+                .map(|batch| fetch(&node, batch)),
+        );
+        tokio::select! {
+            Some(id) = fetches.next() => under_way.retain(|other| *other != id),
+            _ = cursor.changed() => {}
+            () = sleep(TICK) => {}
+        }
+    }
+}
+
+fn lacking(node: &Node) -> Vec<Lacking> {
+    let (holdings, own) = (node.gossip.holdings(), node.intake.batches.ids());
+    let leads = node.replica.status().borrow().is_leader;
+    let ledger = node.ledger();
+    let Some(round) = ledger.round() else { return Vec::new() };
+    let lacks = |(&id, kept): (&Digest, &Kept)| {
+        let (holders, others): (Vec<_>, Vec<_>) =
+            holdings.iter().partition(|(life, batches)| batches.contains(&id) || kept.keepers.contains(life));
+        // Of the nodes without it, those with the lowest ids make up the number.
+        let ahead = others.iter().filter(|(life, _)| life.node < node.life.node).count();
+        let is_short = holders.len() + ahead < node.machine.authority.copies();
+        let will_unmask = leads && round.stage() > Stage::Upload;
+        let source = holders.get(rand::random_range(0..holders.len().max(1)))?.0.node;
+        (is_short || will_unmask).then_some(Lacking { id, round: round.number(), source })
+    };
+    round.batches().filter(|(id, _)| !own.contains(*id)).filter_map(lacks).collect()
+}
+
+async fn fetch(node: &Node, Lacking { id, round, source }: Lacking) -> Digest {
+    let copy = async {
+        let mut sum = node.intake.pool.take(upload_words(node).await?);
+        let peer = node.peers.get(source).ok_or(io::ErrorKind::NotFound)?;
+        peer.batch(id, sum.bytes_mut()).await?;
+        node.intake.batches.keep_accepted(id, round, Arc::new(sum));
+        io::Result::Ok(())
+    };
+    let source_gone = async {
+        let has_other_source = || node.gossip.holdings().iter().any(|(_, batches)| batches.contains(&id));
+        while node.gossip.is_alive(source) || !has_other_source() {
+            sleep(TICK).await;
+        }
+    };
+    tokio::select! {
+        copied = copy => if let Err(error) = copied {
+            debug!("cannot fetch batch {id} from node {source}: {error}");
+            sleep(RETRY_PAUSE).await;
+        },
+        () = source_gone => {}
+    }
+    id
+}

@@ -1,0 +1,130 @@
+//! Adds whole uploads to this node's running sum, copies it to other nodes, and has the log accept it.
+//!
+//! One batch is under way at a time, and takes all the uploads that became whole during the last. So batches grow
+//! with the load, and each supersedes the one before: what is kept grows with nodes, not with sites.
+
+use std::io;
+use std::sync::Arc;
+
+use rayon::prelude::*;
+use tracing::warn;
+use wardround_identity::{Digest, Time};
+use wardround_ledger::{Admission, Batch, Command, Life, Outcome, Verdict};
+use wardround_protocol::Stage;
+
+use super::slot::{Room, Slot};
+use super::words::Words;
+use crate::node::{Node, RETRY_PAUSE, blocking};
+use crate::peers::BatchLabel;
+use crate::peers::spread::spread;
+
+/// Few enough to stay in a core's cache while every upload is added.
+const PIECE_WORDS: usize = 1 << 15;
+
+type Whole = (Arc<Slot>, Arc<Room>);
+
+pub async fn run(node: Arc<Node>) {
+    let mut last_accepted = None;
+    for serial in 0.. {
+        let uploads = welcome_uploads(&node).await;
+        let round = uploads[0].0.upload.body.round;
+        let parent = last_accepted.and_then(|id| Some((id, standing_sum(&node, &id)?)));
+        let batch = Batch {
+            round,
+            maker: node.life,
+            serial,
+            parent: parent.as_ref().map(|(id, _)| *id),
+            uploads: uploads.iter().map(|(slot, _)| slot.upload.clone()).collect(),
+            keepers: Vec::new(),
+        };
+        let id = batch.id();
+        let verdicts = tokio::select! {
+            verdicts = commit(&node, batch, parent.map(|(_, sum)| sum), &uploads) => verdicts,
+            () = node.machine.past(round, Stage::Upload) => continue,
+        };
+        if standing_sum(&node, &id).is_some() {
+            last_accepted = Some(id);
+        }
+        settle(&node, uploads, verdicts).await;
+    }
+}
+
+/// Waits for uploads that the log would accept. Those of one call are all for one round.
+async fn welcome_uploads(node: &Node) -> Vec<Whole> {
+    loop {
+        let whole = node.intake.staging.whole_uploads().await;
+        let (ledger, now) = (node.ledger(), Time::now());
+        let is_welcome = |(slot, _): &Whole| ledger.admit(&slot.upload, now) == Ok(Admission::Welcome);
+        let (welcome, others): (Vec<_>, Vec<_>) = whole.into_iter().partition(is_welcome);
+        others.iter().for_each(|(slot, _)| node.intake.staging.close(slot, Verdict::Again));
+        if !welcome.is_empty() {
+            return welcome;
+        }
+    }
+}
+
+/// The batch's sum, if the log still counts that batch.
+fn standing_sum(node: &Node, id: &Digest) -> Option<Arc<Words>> {
+    let stands = node.ledger().round()?.batches().any(|(standing, _)| standing == id);
+    node.intake.batches.get(id).filter(|_| stands)
+}
+
+async fn commit(
+    node: &Node,
+    mut batch: Batch,
+    parent: Option<Arc<Words>>,
+    uploads: &[Whole],
+) -> io::Result<Vec<Verdict>> {
+    let words = uploads[0].0.len / 4;
+    let rooms: Vec<_> = uploads.iter().map(|(_, room)| room.clone()).collect();
+    let sum = node.intake.pool.take(words);
+    let sum = Arc::new(blocking(move || add_up(sum, parent.as_deref(), &rooms)).await?);
+    let Batch { round, parent, serial, .. } = batch;
+    let label = BatchLabel { id: batch.id(), round, parent, maker_nonce: node.life.nonce, serial, words };
+    batch.keepers = keep(node, label, sum).await;
+    match node.insist(Command::Batch(batch)).await {
+        Outcome::Judged(verdicts) => Ok(verdicts),
+        other => unreachable!("the ledger judges every batch, but answered {other:?}"),
+    }
+}
+
+fn add_up(mut sum: Words, parent: Option<&Words>, uploads: &[Arc<Room>]) -> io::Result<Words> {
+    sum.par_chunks_mut(PIECE_WORDS).enumerate().try_for_each(|(index, piece)| {
+        let first = index * PIECE_WORDS;
+        match parent {
+            Some(parent) => piece.copy_from_slice(&parent[first..][..piece.len()]),
+            None => piece.fill(0),
+        }
+        uploads.iter().try_for_each(|upload| upload.add_to(first, piece))
+    })?;
+    Ok(sum)
+}
+
+/// Copies go to the next nodes by id, so that each node carries about as many as it makes.
+async fn keep(node: &Node, label: BatchLabel, sum: Arc<Words>) -> Vec<Life> {
+    node.intake.batches.keep_proposed(&label, sum.clone());
+    let mut peers: Vec<_> = node.peers.all().collect();
+    peers.sort_by_key(|peer| (peer.id < node.life.node, peer.id));
+    let copies = node.machine.authority.copies() - 1;
+    let mut keepers = spread(node, &peers, copies, |peer| peer.keep_batch(label, sum.share())).await;
+    keepers.push(node.life);
+    keepers
+}
+
+/// Uploads that got no verdict of their own stay staged for the next batch.
+async fn settle(node: &Node, uploads: Vec<Whole>, verdicts: io::Result<Vec<Verdict>>) {
+    let slots = uploads.into_iter().map(|(slot, _)| slot);
+    match verdicts {
+        Ok(verdicts) if verdicts.iter().all(|verdict| *verdict == Verdict::Again) => {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+        Ok(verdicts) => {
+            let judged = slots.zip(verdicts).filter(|(_, verdict)| *verdict != Verdict::Again);
+            judged.for_each(|(slot, verdict)| node.intake.staging.close(&slot, verdict));
+        }
+        Err(error) => {
+            warn!("cannot read staged uploads back, so their sites will send them again: {error}");
+            slots.for_each(|slot| node.intake.staging.close(&slot, Verdict::Again));
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! One site's upload on its way in.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{io, mem};
+
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, watch};
+use wardround_identity::{Digest, Signed};
+use wardround_ledger::Verdict;
+use wardround_protocol::Upload;
+
+use super::words::Words;
+
+/// BLAKE3 is several times faster on whole, aligned runs than on pieces as the network cuts them.
+const HASH_STRIDE: usize = 128 << 10;
+
+pub struct Slot {
+    pub upload: Signed<Upload>,
+    pub len: usize,
+    state: Mutex<State>,
+    verdict: watch::Sender<Option<Verdict>>,
+}
+
+/// Where an upload's bytes are.
+pub enum Room {
+    Memory(Words, #[expect(dead_code, reason = "held for its drop")] OwnedSemaphorePermit),
+    /// Already unlinked, so that a crash leaves nothing behind.
+    Scratch(File),
+}
+
+/// The right to append. A newer request takes it over, since the older may hang on a dead link for minutes.
+#[derive(Clone, Copy, PartialEq)]
+pub struct Turn(u64);
+
+#[derive(Debug)]
+pub enum Interrupted {
+    /// Another request has the turn, or the slot was closed.
+    Superseded,
+    HashMismatch,
+    Scratch(io::Error),
+}
+
+enum State {
+    Filling(Box<Filling>),
+    /// All there, and matching the signed hash.
+    Whole(Arc<Room>),
+    Closed,
+}
+
+struct Filling {
+    room: Room,
+    received: usize,
+    hasher: blake3::Hasher,
+    turn: Turn,
+    last_piece: Instant,
+}
+
+impl Slot {
+    pub fn new(upload: Signed<Upload>, len: usize, room: Room) -> Self {
+        let hasher = blake3::Hasher::new();
+        let filling = Filling { room, received: 0, hasher, turn: Turn(0), last_piece: Instant::now() };
+        Self {
+            upload,
+            len,
+            state: Mutex::new(State::Filling(filling.into())),
+            verdict: watch::Sender::default(),
+        }
+    }
+
+    /// Stops whoever was appending, and says how much is here.
+    pub fn resume(&self) -> (Turn, usize) {
+        match &mut *self.state.lock() {
+            State::Filling(filling) => {
+                (filling.turn.0, filling.last_piece) = (filling.turn.0 + 1, Instant::now());
+                (filling.turn, filling.received)
+            }
+            State::Whole(_) | State::Closed => (Turn(0), self.len),
+        }
+    }
+
+    pub fn has_turn(&self, turn: Turn) -> bool {
+        matches!(&*self.state.lock(), State::Filling(filling) if filling.turn == turn)
+    }
+
+    /// The caller sees to it that no more than [`Self::len`] bytes come in all.
+    pub fn append(&self, turn: Turn, piece: &[u8]) -> Result<(), Interrupted> {
+        match &mut *self.state.lock() {
+            State::Filling(filling) if filling.turn == turn => {
+                filling.append(piece).map_err(Interrupted::Scratch)
+            }
+            _ => Err(Interrupted::Superseded),
+        }
+    }
+
+    /// Checks the hash, once all bytes are appended.
+    pub fn complete(&self, turn: Turn) -> Result<(), Interrupted> {
+        let mut state = self.state.lock();
+        match mem::replace(&mut *state, State::Closed) {
+            State::Filling(mut filling) if filling.turn == turn => {
+                filling.hash_up_to(filling.received);
+                if Digest::from(filling.hasher.finalize()) != self.upload.body.hash {
+                    return Err(Interrupted::HashMismatch);
+                }
+                *state = State::Whole(Arc::new(filling.room));
+                Ok(())
+            }
+            other => {
+                *state = other;
+                if matches!(*state, State::Whole(_)) { Ok(()) } else { Err(Interrupted::Superseded) }
+            }
+        }
+    }
+
+    pub fn whole(&self) -> Option<Arc<Room>> {
+        match &*self.state.lock() {
+            State::Whole(room) => Some(room.clone()),
+            _ => None,
+        }
+    }
+
+    pub fn idles_in_memory(&self, span: Duration) -> bool {
+        let idle = |filling: &Filling| {
+            matches!(filling.room, Room::Memory(..)) && filling.last_piece.elapsed() > span
+        };
+        matches!(self.state.try_lock().as_deref(), Some(State::Filling(filling)) if idle(filling))
+    }
+
+    /// Frees the memory of an unfinished upload, which can still go on.
+    pub fn move_to(&self, file: File) -> io::Result<()> {
+        let State::Filling(filling) = &mut *self.state.lock() else { return Ok(()) };
+        filling.hash_up_to(filling.received);
+        if let Room::Memory(words, _) = &filling.room {
+            file.write_all_at(&words.bytes()[..filling.received], 0)?;
+            filling.room = Room::Scratch(file);
+        }
+        Ok(())
+    }
+
+    /// Drops the bytes and tells whoever waits. [`Verdict::Again`] leaves it to them to ask the ledger why.
+    pub fn close(&self, verdict: Verdict) {
+        *self.state.lock() = State::Closed;
+        self.verdict.send_modify(|first| _ = first.get_or_insert(verdict));
+    }
+
+    pub async fn verdict(&self) -> Verdict {
+        let mut verdict = self.verdict.subscribe();
+        verdict.wait_for(Option::is_some).await.ok().and_then(|verdict| *verdict).unwrap_or(Verdict::Again)
+    }
+}
+
+impl Room {
+    /// Adds this upload's words from `first` on to `sum`.
+    pub fn add_to(&self, first: usize, sum: &mut [u32]) -> io::Result<()> {
+        let mut read = Vec::new();
+        let words = match self {
+            Self::Memory(words, _) => &words[first..],
+            Self::Scratch(file) => {
+                read.resize(sum.len(), 0u32);
+                file.read_exact_at(bytemuck::cast_slice_mut(&mut read), first as u64 * 4)?;
+                &read
+            }
+        };
+        sum.iter_mut().zip(words).for_each(|(total, word)| *total = total.wrapping_add(*word));
+        Ok(())
+    }
+}
+
+impl Filling {
+    fn append(&mut self, piece: &[u8]) -> io::Result<()> {
+        match &mut self.room {
+            Room::Memory(words, _) => {
+                words.bytes_mut()[self.received..][..piece.len()].copy_from_slice(piece)
+            }
+            Room::Scratch(file) => {
+                tokio::task::block_in_place(|| file.write_all_at(piece, self.received as u64))?;
+                self.hasher.update(piece);
+            }
+        }
+        (self.received, self.last_piece) = (self.received + piece.len(), Instant::now());
+        self.hash_up_to(self.received - self.received % HASH_STRIDE);
+        Ok(())
+    }
+
+    /// Bytes in a scratch file were hashed on their way there.
+    fn hash_up_to(&mut self, end: usize) {
+        if let Room::Memory(words, _) = &self.room {
+            self.hasher.update(words.bytes().get(self.hasher.count() as usize..end).unwrap_or_default());
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! Room for uploads until their batch is accepted.
+//!
+//! An upload cannot be taken out of a sum, so none is added before it is whole and matches its signed hash. Fast
+//! uploads take turns in a fixed amount of memory. Slow ones would keep it from the others, so they go to scratch
+//! files: at most one for each site in the cohort.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::PathBuf;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::timeout;
+use wardround_identity::{Name, Signed};
+use wardround_ledger::Verdict;
+use wardround_protocol::{Cursor, OFFER_HOLD_MS, Stage, Upload};
+
+use super::slot::{Room, Slot};
+use super::words::Pool;
+use crate::node::blocking;
+
+const MEMORY_KIB: usize = 800 << 10;
+/// An upload that has sent nothing for this long gives its memory to one that waits.
+const STALLED: Duration = Duration::from_secs(1);
+/// A node that takes in less than this while its memory is full is waiting for its sites' links, not for its cores.
+const BUSY_BYTES_PER_S: u64 = 100 << 20;
+
+pub struct Staging {
+    slots: Mutex<Slots>,
+    memory_kib: Arc<Semaphore>,
+    received_bytes: AtomicU64,
+    completed: Notify,
+    pool: Pool,
+    scratch: PathBuf,
+}
+
+#[derive(Default)]
+struct Slots {
+    by_site: BTreeMap<Name, Arc<Slot>>,
+    /// Uploads for rounds before this one can no longer count.
+    first_open_round: u64,
+}
+
+impl Staging {
+    pub fn new(pool: Pool, scratch: PathBuf) -> Self {
+        let (slots, received_bytes, completed) = Default::default();
+        Self {
+            slots,
+            memory_kib: Arc::new(Semaphore::new(MEMORY_KIB)),
+            received_bytes,
+            completed,
+            pool,
+            scratch,
+        }
+    }
+
+    pub fn slot(&self, site: &Name, round: u64) -> Option<Arc<Slot>> {
+        self.slots.lock().by_site.get(site).filter(|slot| slot.upload.body.round == round).cloned()
+    }
+
+    /// The site's slot for this round, which may be for other bytes. `None` if there is no room yet.
+    pub async fn open(&self, upload: &Signed<Upload>, words: usize) -> io::Result<Option<Arc<Slot>>> {
+        let Upload { site, round, .. } = &upload.body;
+        if let Some(slot) = self.slot(site, *round) {
+            return Ok(Some(slot));
+        }
+        let Some(room) = self.find_room(words).await? else { return Ok(None) };
+        let mut slots = self.slots.lock();
+        if *round < slots.first_open_round {
+            return Ok(None);
+        }
+        slots.close_before(*round);
+        let new = || Arc::new(Slot::new(upload.clone(), words * 4, room));
+        Ok(Some(slots.by_site.entry(site.clone()).or_insert_with(new).clone()))
+    }
+
+    pub fn note_received(&self, bytes: usize) {
+        self.received_bytes.fetch_add(bytes as u64, Relaxed);
+    }
+
+    pub fn note_completed(&self) {
+        self.completed.notify_one();
+    }
+
+    /// Waits until there are some. They stay until they are closed.
+    pub async fn whole_uploads(&self) -> Vec<(Arc<Slot>, Arc<Room>)> {
+        loop {
+            let whole: Vec<_> =
+                self.all().into_iter().filter_map(|slot| slot.whole().map(|room| (slot, room))).collect();
+            if !whole.is_empty() {
+                return whole;
+            }
+            self.completed.notified().await;
+        }
+    }
+
+    pub fn close(&self, slot: &Arc<Slot>, verdict: Verdict) {
+        let (mut slots, site) = (self.slots.lock(), &slot.upload.body.site);
+        if slots.by_site.get(site).is_some_and(|current| Arc::ptr_eq(current, slot)) {
+            slots.by_site.remove(site);
+        }
+        slot.close(verdict);
+    }
+
+    /// Drops every upload that is too late at this point.
+    pub fn close_before(&self, cursor: Cursor) {
+        self.slots.lock().close_before(cursor.round + u64::from(cursor.stage > Stage::Upload));
+    }
+
+    fn all(&self) -> Vec<Arc<Slot>> {
+        self.slots.lock().by_site.values().cloned().collect()
+    }
+
+    async fn find_room(&self, words: usize) -> io::Result<Option<Room>> {
+        const LOOKS: u32 = 4;
+        let hold = Duration::from_millis(OFFER_HOLD_MS);
+        // However large the model, two uploads fit: one arrives while the other's batch is being copied.
+        let kib = (words * 4).div_ceil(1024).min(MEMORY_KIB / 2) as u32;
+        let mut waiting = pin!(self.memory_kib.clone().acquire_many_owned(kib));
+        let received_before = self.received_bytes.load(Relaxed);
+        for _ in 0..LOOKS {
+            if let Ok(permit) = timeout(hold / LOOKS, &mut waiting).await {
+                return Ok(Some(Room::Memory(self.pool.take(words), permit.map_err(io::Error::other)?)));
+            }
+            self.evict_stalled().await?;
+        }
+        let received = self.received_bytes.load(Relaxed) - received_before;
+        let links_are_slow = received < BUSY_BYTES_PER_S * hold.as_secs() && self.is_mostly_filling();
+        links_are_slow.then(|| tempfile::tempfile_in(&self.scratch).map(Room::Scratch)).transpose()
+    }
+
+    /// Otherwise memory is waiting for a batch, as during an election, and will be free as soon as anything can count.
+    fn is_mostly_filling(&self) -> bool {
+        let slots = self.all();
+        2 * slots.iter().filter(|slot| slot.whole().is_some()).count() < slots.len()
+    }
+
+    async fn evict_stalled(&self) -> io::Result<()> {
+        let Some(slot) = self.all().into_iter().find(|slot| slot.idles_in_memory(STALLED)) else {
+            return Ok(());
+        };
+        let file = tempfile::tempfile_in(&self.scratch)?;
+        blocking(move || slot.move_to(file)).await
+    }
+}
+
+impl Slots {
+    fn close_before(&mut self, round: u64) {
+        if round > self.first_open_round {
+            self.first_open_round = round;
+            let late = self.by_site.extract_if(.., |_, slot| slot.upload.body.round < round);
+            late.for_each(|(_, slot)| slot.close(Verdict::Again));
+        }
+    }
+}

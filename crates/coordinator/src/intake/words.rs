@@ -1,0 +1,67 @@
+//! Buffers of an upload's length, used again and again: faulting in 80 MB of fresh pages costs more than hashing it.
+
+use std::mem;
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+/// It never holds more than was once in use at the same time.
+#[derive(Clone, Default)]
+pub struct Pool(Arc<Mutex<Vec<Vec<u32>>>>);
+
+/// Goes back to its pool when dropped.
+pub struct Words {
+    words: Vec<u32>,
+    pool: Pool,
+}
+
+impl Pool {
+    /// The contents are left from the buffer's last use.
+    pub fn take(&self, len: usize) -> Words {
+        let spare = self.0.lock().pop().filter(|spare| spare.len() == len);
+        Words { words: spare.unwrap_or_else(|| vec![0; len]), pool: self.clone() }
+    }
+}
+
+impl Words {
+    pub fn bytes(&self) -> &[u8] {
+        bytemuck::cast_slice(&self.words)
+    }
+
+    pub fn bytes_mut(&mut self) -> &mut [u8] {
+        bytemuck::cast_slice_mut(&mut self.words)
+    }
+
+    /// For sending, without a copy.
+    pub fn share(self: &Arc<Self>) -> Bytes {
+        struct Shared(Arc<Words>);
+        impl AsRef<[u8]> for Shared {
+            fn as_ref(&self) -> &[u8] {
+                self.0.bytes()
+            }
+        }
+        Bytes::from_owner(Shared(self.clone()))
+    }
+}
+
+impl Deref for Words {
+    type Target = [u32];
+
+    fn deref(&self) -> &[u32] {
+        &self.words
+    }
+}
+
+impl DerefMut for Words {
+    fn deref_mut(&mut self) -> &mut [u32] {
+        &mut self.words
+    }
+}
+
+impl Drop for Words {
+    fn drop(&mut self) {
+        self.pool.0.lock().push(mem::take(&mut self.words));
+    }
+}

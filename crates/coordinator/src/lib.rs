@@ -1,0 +1,69 @@
+//! One coordinator node: the shell around the ledger.
+//!
+//! An update's way through it: `api::upload` takes the bytes into `intake::staging`, `intake::fold` adds them to a
+//! batch and has the log accept it, and `lead` unmasks the sealed batches and has `files` keep the next model.
+
+mod api;
+mod catch_up;
+mod files;
+mod intake;
+mod lead;
+mod machine;
+mod node;
+mod peers;
+mod presence;
+mod refusals;
+mod validate;
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use tokio::task::JoinSet;
+use wardround_disk::Disk;
+use wardround_identity::Kit;
+use wardround_net::Limits;
+
+use crate::node::Node;
+
+#[cfg(target_endian = "big")]
+compile_error!("uploads are little-endian words, and are summed where they lie");
+
+pub struct Config {
+    /// A node's kit. It says which node this is, and where the others are.
+    pub kit: Kit,
+    pub disk: Disk,
+    pub listen: SocketAddr,
+    /// The operator's word that the disk has lost nothing. See [`wardround_replica::Config::trust_disk`].
+    pub trust_disk: bool,
+    /// A command that is given each new model's path, and holds the model back by failing.
+    pub validate: Option<Vec<String>>,
+    /// Of the certificates that this node renews.
+    pub certificate_lifetime: Duration,
+}
+
+/// Runs the node until it is dropped, or until something that it cannot mend, such as a full disk.
+pub async fn run(config: Config) -> Result<()> {
+    let listener = wardround_net::listen(config.listen).with_context(|| {
+        format!("cannot listen on {}; stop what uses it or choose another port", config.listen)
+    })?;
+    let node = Node::start(config)?;
+    let server =
+        wardround_net::serve(listener, &node.config.kit, api::router(node.clone()), Limits::default());
+
+    let mut tasks = JoinSet::new();
+    tasks.spawn(server);
+    tasks.spawn(peers::gossip::listen(node.clone()));
+    tasks.spawn(catch_up::run(node.clone()));
+    tasks.spawn(intake::fold::run(node.clone()));
+    tasks.spawn(intake::custody::run(node.clone()));
+    tasks.spawn(lead::run(node.clone()));
+    tasks.spawn(node.clone().tidy_after_rounds());
+
+    let error = tokio::select! {
+        error = node.replica.failed() => error.into(),
+        error = node.files.failed() => anyhow!(error),
+        Some(ended) = tasks.join_next() => anyhow!("a part of the node stopped, which is a bug: {ended:?}"),
+    };
+    Err(error.context(format!("node {} has stopped; nothing that it confirmed is lost", node.life.node)))
+}

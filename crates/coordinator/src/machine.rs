@@ -1,0 +1,151 @@
+//! The ledger and the audit log, as the replicated log drives them.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use parking_lot::{RwLock, RwLockReadGuard};
+use tokio::sync::{Mutex, watch};
+use tokio::time::sleep;
+use tracing::warn;
+use wardround_audit::{Damaged, Rewound, Store};
+use wardround_disk::Disk;
+use wardround_identity::codec;
+use wardround_ledger::{Applied, Authority, Entry, Ledger, Outcome};
+use wardround_merkle::Frontier;
+use wardround_protocol::{Cursor, Stage};
+
+use crate::node::{RETRY_PAUSE, blocking};
+use crate::peers::Peers;
+
+pub struct Machine {
+    pub authority: Authority,
+    /// It may hold lines that the ledger has yet to replay, so clients get only those below the ledger's frontier.
+    pub audit: Arc<Store>,
+    ledger: RwLock<Ledger>,
+    /// Whether the store has been cut back to the ledger since this process started.
+    aligned: AtomicBool,
+    repairing: Mutex<()>,
+    changes: watch::Sender<()>,
+    cursor: watch::Sender<Cursor>,
+    peers: Peers,
+}
+
+impl Machine {
+    pub fn open(authority: Authority, disk: Disk, peers: Peers) -> io::Result<Self> {
+        Ok(Self {
+            authority,
+            audit: Arc::new(Store::open(disk)?),
+            ledger: RwLock::default(),
+            aligned: AtomicBool::new(false),
+            repairing: Mutex::default(),
+            changes: watch::Sender::default(),
+            cursor: watch::Sender::default(),
+            peers,
+        })
+    }
+
+    pub fn ledger(&self) -> RwLockReadGuard<'_, Ledger> {
+        self.ledger.read()
+    }
+
+    /// Changes with every entry.
+    pub fn changes(&self) -> watch::Receiver<()> {
+        self.changes.subscribe()
+    }
+
+    /// Changes a few times a round, so thousands of long polls can wait on it.
+    pub fn cursor(&self) -> watch::Receiver<Cursor> {
+        self.cursor.subscribe()
+    }
+
+    /// Resolves once the ledger has left this stage of this round behind.
+    pub async fn past(&self, round: u64, stage: Stage) {
+        _ = self.cursor().wait_for(|cursor| (cursor.round, cursor.stage) > (round, stage)).await;
+    }
+
+    /// Reads from the audit log, first mending it from peers if the read meets damage.
+    pub async fn read_audit<T: Send + 'static>(
+        &self,
+        read: impl Fn(&Store) -> io::Result<T> + Clone + Send + 'static,
+    ) -> io::Result<T> {
+        match self.on_store(read.clone()).await {
+            Err(error) if Damaged::caused(&error) => {
+                self.repair_audit().await?;
+                self.on_store(read).await
+            }
+            result => result,
+        }
+    }
+
+    pub async fn repair_audit(&self) -> io::Result<()> {
+        let _alone = self.repairing.lock().await;
+        while let Some(damage) = self.on_store(Store::find_damage).await? {
+            warn!("the audit log is damaged at line {}; mending it from a peer", damage.seq());
+            let lines = self.peers.audit_lines(damage.seq()).await?;
+            self.on_store(move |store| store.repair(&damage, &lines)).await?;
+        }
+        Ok(())
+    }
+
+    async fn on_store<T: Send + 'static>(&self, work: impl FnOnce(&Store) -> T + Send + 'static) -> T {
+        let store = self.audit.clone();
+        blocking(move || work(&store)).await
+    }
+
+    /// A snapshot names the audit log only by its frontier, so the lines come from this disk or from peers.
+    async fn fetch_audit_up_to(&self, frontier: &Frontier) -> io::Result<()> {
+        loop {
+            let frontier = frontier.clone();
+            let Rewound::Fetch { from_seq } = self.on_store(move |store| store.rewind(&frontier)).await?
+            else {
+                return Ok(());
+            };
+            match self.peers.audit_lines(from_seq).await {
+                Ok(page) => {
+                    let lines: Vec<_> = String::from_utf8_lossy(&page).lines().map(String::from).collect();
+                    self.on_store(move |store| store.append(&lines)).await?;
+                }
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    fn announce(&self) {
+        let now = self.ledger().cursor();
+        self.cursor.send_if_modified(|cursor| std::mem::replace(cursor, now) != now);
+        self.changes.send_replace(());
+    }
+}
+
+impl wardround_replica::Machine for Machine {
+    type Command = Entry;
+    type Outcome = Outcome;
+
+    fn apply(&self, _index: u64, entry: Entry) -> io::Result<Outcome> {
+        if !self.aligned.swap(true, Ordering::Relaxed) {
+            // There was no snapshot, so the log is replayed from its beginning.
+            self.audit.rewind(&Frontier::default())?;
+        }
+        let mut ledger = self.ledger.write();
+        let Applied { outcome, lines } = ledger.apply(&self.authority, entry);
+        self.audit.append(&lines)?;
+        drop(ledger);
+        self.announce();
+        Ok(outcome)
+    }
+
+    fn snapshot(&self) -> io::Result<Vec<u8>> {
+        self.audit.sync()?;
+        Ok(codec::encode(&*self.ledger()))
+    }
+
+    async fn restore(&self, snapshot: &[u8]) -> io::Result<()> {
+        let ledger: Ledger = codec::decode(snapshot).map_err(io::Error::other)?;
+        self.fetch_audit_up_to(ledger.audit_frontier()).await?;
+        self.aligned.store(true, Ordering::Relaxed);
+        *self.ledger.write() = ledger;
+        self.announce();
+        Ok(())
+    }
+}

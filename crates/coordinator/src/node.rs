@@ -1,0 +1,173 @@
+//! What all parts of a node share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use parking_lot::RwLockReadGuard;
+use tokio::time::{sleep, timeout};
+use wardround_identity::{ClusterKey, Role, Time};
+use wardround_ledger::{Authority, Command, Entry, Ledger, Life, Outcome};
+use wardround_protocol::Stage;
+use wardround_replica::{Replica, Unavailable};
+
+use crate::Config;
+use crate::files::Files;
+use crate::intake::Intake;
+use crate::machine::Machine;
+use crate::peers::gossip::Gossip;
+use crate::peers::{Peers, RaftNetwork};
+use crate::presence::Presence;
+use crate::refusals::Refusals;
+
+/// Between two tries at something that failed.
+pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// About as long as an election. A node that is out of touch for longer sends its callers elsewhere.
+const ELECTION: Duration = Duration::from_millis(1500);
+
+pub struct Node {
+    pub config: Config,
+    pub life: Life,
+    pub cluster_key: ClusterKey,
+    pub machine: Arc<Machine>,
+    pub replica: Replica<Machine>,
+    pub peers: Peers,
+    pub gossip: Gossip,
+    pub presence: Presence,
+    pub files: Files,
+    pub intake: Intake,
+    pub refusals: Refusals,
+    caught_up: AtomicBool,
+}
+
+impl Node {
+    pub fn start(config: Config) -> Result<Arc<Self>> {
+        let Config { kit, disk, .. } = &config;
+        let (Role::Node { id }, Some(cluster_key)) = (kit.role(), kit.cluster.clone()) else {
+            bail!("this is the kit of a {}; a coordinator needs a node's kit", kit.role());
+        };
+        if kit.nodes.iter().all(|node| node.id != id) {
+            bail!("the kit's cluster.toml does not list node {id}; add it there, on every node");
+        }
+        let ids = |voter| kit.nodes.iter().filter(move |node| node.voter == voter).map(|node| node.id);
+        let authority = Authority {
+            root: kit.root,
+            cluster_key: cluster_key.key.clone(),
+            cluster_membership: cluster_key.membership.clone(),
+            voters: ids(true).collect(),
+        };
+        let peers = Peers::new(kit, id);
+        let machine = Arc::new(Machine::open(authority, disk.sub("audit")?, peers.clone())?);
+        let (voters, learners) = (ids(true).collect(), ids(false).collect());
+        let raft = wardround_replica::Config { id, voters, learners, trust_disk: config.trust_disk };
+        Ok(Arc::new(Self {
+            life: Life { node: id, nonce: rand::random() },
+            cluster_key,
+            files: Files::open(disk.sub("models")?, peers.clone()).context("cannot open the model store")?,
+            intake: Intake::new(disk.sub("scratch")?.path().to_owned()),
+            replica: Replica::start(raft, disk.sub("log")?, machine.clone(), RaftNetwork::new(kit, id)),
+            machine,
+            peers,
+            gossip: Gossip::default(),
+            presence: Presence::default(),
+            refusals: Refusals::default(),
+            caught_up: AtomicBool::new(false),
+            config,
+        }))
+    }
+
+    /// Never hold it across an `await`.
+    pub fn ledger(&self) -> RwLockReadGuard<'_, Ledger> {
+        self.machine.ledger()
+    }
+
+    pub fn is_voter(&self) -> bool {
+        self.machine.authority.voters.contains(&self.life.node)
+    }
+
+    /// Whether the log counts this life's promises to keep bytes.
+    pub fn has_joined(&self) -> bool {
+        self.ledger().life_of(self.life.node) == Some(self.life)
+    }
+
+    /// Whether this node has all that was saved before it started. Until then it serves no client.
+    pub fn is_caught_up(&self) -> bool {
+        self.caught_up.load(Ordering::Acquire)
+    }
+
+    pub fn set_caught_up(&self) {
+        self.caught_up.store(true, Ordering::Release);
+    }
+
+    pub fn in_touch(&self) -> bool {
+        self.replica.status().borrow().in_touch
+    }
+
+    /// Resolves once this node has been out of touch for longer than an election takes.
+    pub async fn cut_off(&self) {
+        let mut status = self.replica.status();
+        while status.wait_for(|status| !status.in_touch).await.is_ok()
+            && timeout(ELECTION, status.wait_for(|status| status.in_touch)).await.is_ok()
+        {}
+    }
+
+    /// Rides out an election. An error is no verdict: the command may yet take effect.
+    pub async fn propose(&self, command: Command) -> Result<Outcome, Unavailable> {
+        self.through_election(|| self.replica.propose(Entry { at: Time::now(), command: command.clone() }))
+            .await
+    }
+
+    /// Proposes until there is an outcome, however long that takes.
+    pub async fn insist(&self, command: Command) -> Outcome {
+        loop {
+            match self.propose(command.clone()).await {
+                Ok(outcome) => return outcome,
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    /// Returns once this node's ledger has all that was committed before the call.
+    pub async fn barrier(&self) -> Result<(), Unavailable> {
+        self.through_election(|| self.replica.barrier()).await
+    }
+
+    /// Erases a round's uploads when they can no longer count, and its shares when it ends.
+    pub async fn tidy_after_rounds(self: Arc<Self>) {
+        let mut cursors = self.machine.cursor();
+        let mut round = 0;
+        while cursors.changed().await.is_ok() {
+            let cursor = *cursors.borrow_and_update();
+            self.intake.staging.close_before(cursor);
+            if cursor.stage == Stage::Ended || cursor.round != round {
+                self.replica.compact();
+            }
+            round = cursor.round;
+        }
+    }
+
+    async fn through_election<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Unavailable>
+    where
+        F: Future<Output = Result<T, Unavailable>>,
+    {
+        const PAUSE: Duration = Duration::from_millis(25);
+        for _ in 0..ELECTION.as_millis() / PAUSE.as_millis() {
+            match attempt().await {
+                Ok(done) => return Ok(done),
+                Err(_) => sleep(PAUSE).await,
+            }
+        }
+        attempt().await
+    }
+}
+
+/// Runs work that would hold up other requests on a thread of its own.
+pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(done) => done,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop the caller.
+        Err(_) => std::future::pending().await,
+    }
+}

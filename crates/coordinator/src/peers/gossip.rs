@@ -1,0 +1,72 @@
+//! What nodes tell each other outside the log: that they are alive, which sites they see, which batches they have.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+use wardround_identity::Digest;
+use wardround_ledger::{Life, NodeId};
+
+use super::Peer;
+use crate::node::Node;
+
+const INTERVAL: Duration = Duration::from_millis(200);
+/// A peer that takes longer to report is passed over until it does.
+const SUSPICION: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Report {
+    pub life: Life,
+    pub sites: Vec<u32>,
+    pub batches: BTreeSet<Digest>,
+}
+
+/// The latest report of each peer that answers.
+#[derive(Default)]
+pub struct Gossip(Mutex<BTreeMap<NodeId, Report>>);
+
+impl Gossip {
+    pub fn is_alive(&self, peer: NodeId) -> bool {
+        self.0.lock().contains_key(&peer)
+    }
+
+    /// Each peer that answers, with the batches that it has.
+    pub fn holdings(&self) -> BTreeMap<Life, BTreeSet<Digest>> {
+        self.0.lock().values().map(|report| (report.life, report.batches.clone())).collect()
+    }
+}
+
+pub fn report(node: &Node) -> Report {
+    Report { life: node.life, sites: node.presence.here(), batches: node.intake.batches.ids() }
+}
+
+pub async fn listen(node: Arc<Node>) {
+    join_all(node.peers.all().map(|peer| listen_to(&node, peer))).await;
+    std::future::pending().await
+}
+
+async fn listen_to(node: &Node, peer: &Peer) {
+    loop {
+        // A slow report is still awaited, so that a peer on a long or crowded link is not shut out for good.
+        let mut asking = std::pin::pin!(peer.report());
+        let answer = match timeout(SUSPICION, &mut asking).await {
+            Ok(answer) => answer,
+            Err(_) => {
+                node.gossip.0.lock().remove(&peer.id);
+                asking.await
+            }
+        };
+        match answer {
+            Ok(report) => {
+                node.presence.seen_elsewhere(&report.sites);
+                node.gossip.0.lock().insert(peer.id, report)
+            }
+            Err(_) => node.gossip.0.lock().remove(&peer.id),
+        };
+        sleep(INTERVAL).await;
+    }
+}

@@ -1,0 +1,200 @@
+//! Calls to the other nodes. `api::peer` answers them.
+
+pub mod gossip;
+pub mod spread;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::select_ok;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use wardround_identity::{Digest, Kit, codec};
+use wardround_ledger::{Life, NodeId};
+use wardround_net::reqwest::{Method, RequestBuilder, Response, StatusCode};
+
+use self::gossip::Report;
+
+pub mod route {
+    pub const RAFT: &str = "/peer/raft";
+    pub const REPORT: &str = "/peer/report";
+    pub const BARRIER: &str = "/peer/barrier";
+    pub const FILES: &str = "/peer/files";
+    pub const FILE: &str = "/peer/file";
+    pub const BATCH: &str = "/peer/batch";
+    pub const AUDIT: &str = "/peer/audit";
+}
+
+/// The longest that a peer may send nothing in the middle of a call.
+const SILENCE: Duration = Duration::from_secs(5);
+const SLOW_LINK_BYTES_PER_S: u64 = 2 << 20;
+
+#[derive(Clone)]
+pub struct Peers(Arc<BTreeMap<NodeId, Peer>>);
+
+pub struct Peer {
+    pub id: NodeId,
+    pub voter: bool,
+    url: String,
+    http: wardround_net::Client,
+}
+
+/// Has connections of its own, so that Raft never waits for one behind a transfer.
+pub struct RaftNetwork(Peers);
+
+/// Names a file or a batch.
+#[derive(Serialize, Deserialize)]
+pub struct Wanted {
+    pub id: Digest,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct FileLabel {
+    pub hash: Digest,
+    /// The round that made it, or 0 for a first model.
+    pub round: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct BatchLabel {
+    pub id: Digest,
+    pub round: u64,
+    pub parent: Option<Digest>,
+    pub maker_nonce: u64,
+    pub serial: u64,
+    pub words: usize,
+}
+
+impl Peers {
+    pub fn new(kit: &Kit, own: NodeId) -> Self {
+        let others = kit.nodes.iter().filter(|node| node.id != own).map(|node| {
+            let (id, url) = (node.id, node.url.trim_end_matches('/').to_owned());
+            (id, Peer { id, voter: node.voter, url, http: wardround_net::client(kit, Some(id)) })
+        });
+        Self(Arc::new(others.collect()))
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Peer> {
+        self.0.values()
+    }
+
+    pub fn get(&self, id: NodeId) -> Option<&Peer> {
+        self.0.get(&id)
+    }
+
+    /// A page of lines from whichever peer first has some.
+    pub async fn audit_lines(&self, from_seq: u64) -> io::Result<Vec<u8>> {
+        self.first(|peer| async move {
+            let page = read_all(peer.fetch(route::AUDIT, &[("from", from_seq)]).await?).await?;
+            if page.is_empty() { Err(io::ErrorKind::NotFound.into()) } else { Ok(page) }
+        })
+        .await
+    }
+
+    /// Reads from the first peer that has the file, so that a frozen one costs nothing.
+    pub async fn file(&self, hash: Digest) -> io::Result<Vec<u8>> {
+        let wanted = &Wanted { id: hash };
+        read_all(self.first(|peer| peer.fetch(route::FILE, wanted)).await?).await
+    }
+
+    async fn first<'a, T, F>(&'a self, call: impl Fn(&'a Peer) -> F) -> io::Result<T>
+    where
+        F: Future<Output = io::Result<T>>,
+    {
+        if self.0.is_empty() {
+            return Err(io::Error::new(io::ErrorKind::NotFound, "this node has no peers to ask"));
+        }
+        Ok(select_ok(self.all().map(|peer| Box::pin(call(peer)))).await?.0)
+    }
+}
+
+impl Peer {
+    pub async fn report(&self) -> io::Result<Report> {
+        decode(self.fetch(route::REPORT, &()).await?).await
+    }
+
+    /// Returns once the peer has applied all that is committed.
+    pub async fn barrier(&self) -> io::Result<()> {
+        self.fetch(route::BARRIER, &()).await.map(drop)
+    }
+
+    /// The hashes of all the files on its disk.
+    pub async fn files(&self) -> io::Result<Vec<Digest>> {
+        decode(self.fetch(route::FILES, &()).await?).await
+    }
+
+    /// Returns the life in which the peer has the file on disk.
+    pub async fn keep_file(&self, label: FileLabel, bytes: Bytes) -> io::Result<Life> {
+        self.push(route::FILE, &label, bytes).await
+    }
+
+    /// Returns the life in which the peer has the sum in memory.
+    pub async fn keep_batch(&self, label: BatchLabel, bytes: Bytes) -> io::Result<Life> {
+        self.push(route::BATCH, &label, bytes).await
+    }
+
+    /// Fills all of `sum`.
+    pub async fn batch(&self, id: Digest, mut sum: &mut [u8]) -> io::Result<()> {
+        let mut response = self.fetch(route::BATCH, &Wanted { id }).await?;
+        while let Some(piece) = next_piece(&mut response).await? {
+            io::Write::write_all(&mut sum, &piece)?;
+        }
+        if sum.is_empty() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+    }
+
+    fn request(&self, method: Method, route: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{route}", self.url))
+    }
+
+    async fn fetch(&self, route: &str, query: &impl Serialize) -> io::Result<Response> {
+        timeout(SILENCE, send(self.request(Method::GET, route).query(query))).await?
+    }
+
+    async fn push(&self, route: &str, label: &impl Serialize, bytes: Bytes) -> io::Result<Life> {
+        let limit = 2 * SILENCE + Duration::from_secs(bytes.len() as u64 / SLOW_LINK_BYTES_PER_S);
+        decode(timeout(limit, send(self.request(Method::PUT, route).query(label).body(bytes))).await??).await
+    }
+}
+
+impl RaftNetwork {
+    pub fn new(kit: &Kit, own: NodeId) -> Self {
+        Self(Peers::new(kit, own))
+    }
+}
+
+impl wardround_replica::Network for RaftNetwork {
+    async fn call(&self, to: NodeId, body: Vec<u8>) -> io::Result<Vec<u8>> {
+        let peer = self.0.get(to).ok_or_else(|| io::Error::other(format!("the kit lists no node {to}")))?;
+        let response = send(peer.request(Method::POST, route::RAFT).body(body)).await?;
+        Ok(response.bytes().await.map_err(io::Error::other)?.into())
+    }
+}
+
+async fn send(request: RequestBuilder) -> io::Result<Response> {
+    let response = request.send().await.map_err(io::Error::other)?;
+    match response.status() {
+        status if status.is_success() => Ok(response),
+        StatusCode::NOT_FOUND => Err(io::ErrorKind::NotFound.into()),
+        status => Err(io::Error::other(format!("{status}: {}", response.text().await.unwrap_or_default()))),
+    }
+}
+
+async fn next_piece(response: &mut Response) -> io::Result<Option<Bytes>> {
+    timeout(SILENCE, response.chunk()).await?.map_err(io::Error::other)
+}
+
+async fn read_all(mut response: Response) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(response.content_length().unwrap_or(0) as usize);
+    while let Some(piece) = next_piece(&mut response).await? {
+        bytes.extend_from_slice(&piece);
+    }
+    Ok(bytes)
+}
+
+async fn decode<T: Serialize + DeserializeOwned>(response: Response) -> io::Result<T> {
+    codec::decode(&read_all(response).await?).map_err(io::Error::other)
+}

@@ -1,0 +1,61 @@
+//! Gets enough peers to keep something, whichever of them are slow or gone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, timeout};
+use tracing::debug;
+use wardround_ledger::{Life, NodeId};
+
+use super::Peer;
+use crate::node::{Node, RETRY_PAUSE};
+
+/// Calls `send` on the first of `candidates` that seem alive, until `needed` of them have succeeded.
+///
+/// A transfer to a peer that goes quiet is left running while another starts, since that peer may only be busy.
+/// It never gives up, so drop it when the copies are no longer wanted.
+pub async fn spread<'a, F>(
+    node: &Node,
+    candidates: &[&'a Peer],
+    needed: usize,
+    send: impl Fn(&'a Peer) -> F,
+) -> Vec<Life>
+where
+    F: Future<Output = io::Result<Life>>,
+{
+    let mut keepers: Vec<Life> = Vec::new();
+    let mut sending = BTreeSet::<NodeId>::new();
+    let mut failed_at = BTreeMap::<NodeId, Instant>::new();
+    let mut transfers = FuturesUnordered::new();
+    while keepers.len() < needed {
+        let promising = sending.iter().filter(|&&peer| node.gossip.is_alive(peer)).count();
+        let mut idle: Vec<_> = (candidates.iter().copied())
+            .filter(|peer| node.gossip.is_alive(peer.id) && !sending.contains(&peer.id))
+            .filter(|peer| keepers.iter().all(|keeper| keeper.node != peer.id))
+            .filter(|peer| failed_at.get(&peer.id).is_none_or(|at| at.elapsed() >= RETRY_PAUSE))
+            .collect();
+        idle.sort_by_key(|peer| failed_at.get(&peer.id).copied());
+        for peer in idle.into_iter().take(needed.saturating_sub(keepers.len() + promising)) {
+            sending.insert(peer.id);
+            let transfer = send(peer);
+            transfers.push(async move { (peer.id, transfer.await) });
+        }
+        match timeout(RETRY_PAUSE, transfers.next()).await {
+            Ok(Some((peer, result))) => {
+                sending.remove(&peer);
+                match result {
+                    Ok(life) => keepers.push(life),
+                    Err(error) => {
+                        debug!("node {peer} did not take a copy: {error}");
+                        failed_at.insert(peer, Instant::now());
+                    }
+                }
+            }
+            Ok(None) => tokio::time::sleep(RETRY_PAUSE / 4).await,
+            Err(_) => {}
+        }
+    }
+    keepers
+}
