@@ -24,8 +24,13 @@ pub enum Role {
 /// From the runner to a host.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
-    Site { site: usize, order: SiteOrder },
-    Proceed { ask: u64 },
+    Site {
+        site: usize,
+        order: SiteOrder,
+    },
+    Proceed {
+        ask: u64,
+    },
     /// Let delayed uploads arrive, then exit.
     Finish,
 }
@@ -35,21 +40,34 @@ pub enum SiteOrder {
     Start,
     /// Drop the agent on the spot. A site with a process to itself is killed instead.
     Stop,
-    Play { round: u64, part: Part },
+    Play {
+        part: Part,
+    },
     /// Nothing leaves or reaches a silent site, and its connections stay open.
     Silence(bool),
     /// The network holds this round's upload back, from wherever it has got to.
-    DelayUpload { round: u64 },
-    DeliverUpload { round: u64 },
+    DelayUpload {
+        round: u64,
+    },
+    DeliverUpload {
+        round: u64,
+    },
 }
 
 /// From a host to the runner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Word {
     Note(Box<Entry>),
-    Reached { ask: u64, site: usize, round: u64, point: Point },
+    Reached {
+        ask: u64,
+        site: usize,
+        round: u64,
+        point: Point,
+    },
     /// The agent is gone, and has let go of its files.
-    Stopped { site: usize },
+    Stopped {
+        site: usize,
+    },
 }
 
 /// A place in a site's round. The scenario's moments are worked out from these.

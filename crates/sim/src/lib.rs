@@ -1,5 +1,42 @@
 //! Plays a scenario against real coordinator and site processes, and judges the result. See `docs/simulator.md`.
+//!
+//! [`scenario`] parses the file and [`world`] makes its draws. The runner starts the nodes and the sites' hosts, follows
+//! the study, injects each event at its moment and writes the [`record`]. The verdict is worked out afterwards.
 
-pub mod network;
+mod child;
+mod control;
+mod folder;
+mod network;
+mod random;
+pub mod record;
+mod runner;
 pub mod scenario;
+mod site;
+mod verdict;
 pub mod world;
+
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+pub use child::Child;
+pub use folder::RunFolder;
+pub use random::RandomScenario;
+pub use runner::Launcher;
+pub use verdict::{CoordinatorReport, FaultReport, Report, SiteReport, VersionReport};
+
+/// Plays the scenario in `text`. All that the run leaves behind is in `folder`, which must be new or empty.
+pub async fn run(text: &str, folder: &Path, launcher: Launcher) -> anyhow::Result<Report> {
+    let many_sites = scenario::Scenario::parse(text)?.study.enrolled > runner::MOST_PROCESSES;
+    let is_empty = folder.read_dir().map_or(true, |mut entries| entries.next().is_none());
+    ensure!(is_empty, "{} is not empty; give a run a folder of its own", folder.display());
+    let mut folder = RunFolder::at(&std::path::absolute(folder)?);
+    // Thousands of hospitals do not share one disk's fsyncs.
+    let in_memory = many_sites.then(|| tempfile::tempdir_in("/dev/shm").ok()).flatten();
+    in_memory.iter().for_each(|states| folder.site_states = states.path().into());
+    folder.create(text).with_context(|| format!("cannot write to {}", folder.root.display()))?;
+    let outcome = tokio::select! {
+        outcome = runner::play(folder.clone(), launcher) => outcome?,
+        _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
+    };
+    tokio::task::spawn_blocking(move || verdict::judge(&folder, outcome)).await?
+}

@@ -8,6 +8,7 @@ mod files;
 mod model;
 mod roster;
 mod session;
+mod sim;
 mod site;
 mod status;
 mod study;
@@ -48,6 +49,10 @@ enum Command {
     /// On the offline machine: create the alliance and admit its members
     #[command(subcommand)]
     Alliance(alliance::Command),
+    /// Play a scenario against real processes, to test faults or to try a study before running it
+    Sim(sim::Args),
+    #[command(hide = true)]
+    SimChild { child: wardround_sim::Child },
 }
 
 fn main() -> ExitCode {
@@ -73,6 +78,8 @@ async fn run(command: Command) -> Result<()> {
         Command::Roster(command) => roster::run(command).await,
         Command::Enrol(command) => enrol::run(command),
         Command::Alliance(command) => alliance::run(command),
+        Command::Sim(args) => sim::run(args).await,
+        Command::SimChild { child } => child.run().await,
     }
 }
 
@@ -80,6 +87,7 @@ async fn run(command: Command) -> Result<()> {
 fn runtime(command: &Command) -> Result<Runtime> {
     let mut builder = match command {
         Command::Site(_) => Builder::new_current_thread(),
+        Command::SimChild { child } if child.hosts_sites() => Builder::new_current_thread(),
         _ => Builder::new_multi_thread(),
     };
     Ok(builder.enable_all().build()?)

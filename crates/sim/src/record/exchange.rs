@@ -28,21 +28,51 @@ pub struct Exchange {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Request {
-    Poll { after: Cursor },
-    Keys { round: u64 },
-    Deal { round: u64, weight: u32 },
-    Confirm { round: u64, context: Digest, seal: Digest },
+    Poll {
+        after: Cursor,
+    },
+    Keys {
+        round: u64,
+    },
+    Deal {
+        round: u64,
+        weight: u32,
+    },
+    Confirm {
+        round: u64,
+        context: Digest,
+        seal: Digest,
+    },
     /// `shares` names the shares without showing them, so that two different releases can be told apart.
-    Release { round: u64, context: Digest, shares: Digest },
-    Withdraw { round: u64, cause: WithdrawalCause },
+    Release {
+        round: u64,
+        context: Digest,
+        shares: Digest,
+    },
+    Withdraw {
+        round: u64,
+        cause: WithdrawalCause,
+    },
     Offer(Upload),
-    Upload { upload: Upload, offset: u64 },
+    Upload {
+        upload: Upload,
+        offset: u64,
+    },
     /// Without a number, the newest.
-    Version { number: Option<u64> },
-    Model { version: u64, offset: u64 },
-    Audit { from: u64 },
+    Version {
+        number: Option<u64>,
+    },
+    Model {
+        version: u64,
+        offset: u64,
+    },
+    Audit {
+        from: u64,
+    },
     Renew,
-    Operate { operation: Operation },
+    Operate {
+        operation: Operation,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,17 +80,37 @@ pub enum Request {
 pub enum Reply {
     Done,
     /// `base` is the version to train on, if the news holds an invitation. `sealed` names the set to confirm.
-    News { cursor: Cursor, base: Option<Version>, sealed: Option<Digest>, finished: bool },
-    SendFrom { offset: u64 },
+    News {
+        cursor: Cursor,
+        base: Option<Version>,
+        sealed: Option<Digest>,
+        finished: bool,
+    },
+    SendFrom {
+        offset: u64,
+    },
     Wait,
-    Accepted { receipt: Box<Receipt> },
-    Version { version: Option<Version> },
+    Accepted {
+        receipt: Box<Receipt>,
+    },
+    Version {
+        version: Option<Version>,
+    },
     /// The hash of the bytes that came, where the party worked it out for the record.
-    Model { hash: Option<Digest> },
-    Lines { lines: Vec<String> },
-    Refused { reason: Refusal, seq: Option<u64> },
+    Model {
+        hash: Option<Digest>,
+    },
+    Lines {
+        lines: Vec<String>,
+    },
+    Refused {
+        reason: Refusal,
+        seq: Option<u64>,
+    },
     /// No verdict.
-    Trouble { detail: String },
+    Trouble {
+        detail: String,
+    },
     /// The party stopped waiting.
     Abandoned,
 }
@@ -79,7 +129,8 @@ impl Recorder {
             self.note(Fact::Sent { party: party.clone(), node, request: request.clone() });
         }
         let reply = Reply::Abandoned;
-        let exchange = Exchange { party, node, sent_us, request, reply, up_bytes: 0, down_bytes: 0, last_byte_us: None };
+        let exchange =
+            Exchange { party, node, sent_us, request, reply, up_bytes: 0, down_bytes: 0, last_byte_us: None };
         Pending { recorder: self.clone(), exchange }
     }
 }
@@ -91,6 +142,16 @@ impl Pending {
             Err(Error::Refused { reason, seq }) => Reply::Refused { reason: *reason, seq: *seq },
             Err(trouble) => Reply::Trouble { detail: trouble.to_string() },
         };
+    }
+
+    /// [`Self::end`], which passes the result on.
+    pub fn end_with<T>(
+        self,
+        result: Result<T, Error>,
+        describe: impl FnOnce(&T) -> Reply,
+    ) -> Result<T, Error> {
+        self.end(&result, describe);
+        result
     }
 }
 
@@ -112,7 +173,9 @@ impl From<&SiteMessage> for Request {
         match message {
             SiteMessage::Keys(_) => Self::Keys { round },
             SiteMessage::Deal(deal) => Self::Deal { round, weight: deal.dealing.body.weight },
-            SiteMessage::Confirm(signed) => Self::Confirm { round, context: signed.body.context, seal: signed.body.seal },
+            SiteMessage::Confirm(signed) => {
+                Self::Confirm { round, context: signed.body.context, seal: signed.body.seal }
+            }
             SiteMessage::Release(signed) => {
                 let shares = Digest::of_value("wardround sim release", &signed.body.shares);
                 Self::Release { round, context: signed.body.context, shares }

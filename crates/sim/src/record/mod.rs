@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-pub use exchange::{Exchange, Reply, Request};
+pub use exchange::{Exchange, Pending, Reply, Request};
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 
@@ -26,21 +26,47 @@ pub struct Entry {
 #[serde(tag = "fact", rename_all = "snake_case")]
 pub enum Fact {
     /// A request that may change something is about to go out. Its sender may be killed before any exchange is noted.
-    Sent { party: Name, node: u64, request: Request },
+    Sent {
+        party: Name,
+        node: u64,
+        request: Request,
+    },
     Exchange(Exchange),
     /// The simulator stopped holding back the first round of this version.
-    Started { version: u64 },
+    Started {
+        version: u64,
+    },
     /// `attempt` counts from 0 for each version.
-    Attempt { round: u64, version: u64, attempt: u64, ideal_s: f64 },
-    Trained { site: Name, round: u64 },
+    Attempt {
+        round: u64,
+        version: u64,
+        attempt: u64,
+        ideal_s: f64,
+    },
+    Trained {
+        site: Name,
+        round: u64,
+    },
     Fault(Fault),
-    Healed { fault: usize },
+    Healed {
+        fault: usize,
+    },
     /// An event or a dropout hit a site.
-    Struck { site: Name, round: u64, event: String, blow: String },
+    Struck {
+        site: Name,
+        round: u64,
+        event: String,
+        blow: String,
+    },
     /// A site's silence or reboot is over.
-    Recovered { site: Name },
+    Recovered {
+        site: Name,
+    },
     /// A process or an agent ended although nobody told it to.
-    Failed { party: String, detail: String },
+    Failed {
+        party: String,
+        detail: String,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,7 +111,8 @@ impl Recorder {
 /// The entries in order of time.
 pub fn read(path: &Path) -> anyhow::Result<Vec<Entry>> {
     let lines = BufReader::new(File::open(path)?).lines();
-    let mut entries = lines.map(|line| Ok(serde_json::from_str(&line?)?)).collect::<anyhow::Result<Vec<Entry>>>()?;
+    let mut entries =
+        lines.map(|line| Ok(serde_json::from_str(&line?)?)).collect::<anyhow::Result<Vec<Entry>>>()?;
     entries.sort_by_key(|entry| entry.at_us);
     Ok(entries)
 }

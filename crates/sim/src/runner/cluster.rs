@@ -40,7 +40,11 @@ impl Cluster {
     /// The nodes that no fault is on.
     pub async fn whole(&self) -> Vec<u64> {
         let nodes = self.nodes.lock().await;
-        nodes.iter().filter(|(_, node)| node.down + node.frozen + node.cut_off == 0).map(|(id, _)| *id).collect()
+        nodes
+            .iter()
+            .filter(|(_, node)| node.down + node.frozen + node.cut_off == 0)
+            .map(|(id, _)| *id)
+            .collect()
     }
 
     pub async fn inject(&self, fault: &Fault) -> anyhow::Result<()> {
@@ -53,7 +57,9 @@ impl Cluster {
         }
         self.set_cut(fault, true);
         self.stage.recorder.note(Fact::Fault(fault.clone()));
-        for (id, used) in join_all(dying.into_iter().map(async |(id, process)| (id, process.kill().await))).await {
+        for (id, used) in
+            join_all(dying.into_iter().map(async |(id, process)| (id, process.kill().await))).await
+        {
             nodes.entry(id).or_default().used += used;
         }
         Ok(())

@@ -22,7 +22,8 @@ pub fn swap(disk: &Path, to: DiskOnReturn) -> anyhow::Result<()> {
     unless_gone(fs::remove_dir_all(disk))?;
     if let DiskOnReturn::Old(version) = to {
         let old = aside(disk, version);
-        old.metadata().with_context(|| format!("round {version} has not come yet, so there is no disk from it"))?;
+        old.metadata()
+            .with_context(|| format!("round {version} has not come yet, so there is no disk from it"))?;
         copy(&old, disk)?;
     }
     Ok(faulty::forget(disk)?)

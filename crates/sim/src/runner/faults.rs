@@ -34,7 +34,13 @@ impl Faults {
     }
 
     /// Whether the target existed.
-    pub async fn inject(&mut self, event: &CoordinatorFault, round: u64, cast: &Cast, lookout: &Lookout) -> anyhow::Result<bool> {
+    pub async fn inject(
+        &mut self,
+        event: &CoordinatorFault,
+        round: u64,
+        cast: &Cast,
+        lookout: &Lookout,
+    ) -> anyhow::Result<bool> {
         let Some(nodes) = self.aim(event, cast, lookout).await else { return Ok(false) };
         let CoordinatorFault { when, action, disk, .. } = event.clone();
         let (event, moment, version) = (when.label, when.at.to_string(), cast.version);
@@ -45,7 +51,9 @@ impl Faults {
         let (cluster, mut heal_now) = (self.cluster.clone(), self.heal_now.subscribe());
         let healers = if when.duration.is_some() { &mut self.timed } else { &mut self.lasting };
         healers.spawn(async move {
-            let _ = tokio::time::timeout(when.duration.unwrap_or(Duration::MAX), heal_now.wait_for(|now| *now)).await;
+            let _ =
+                tokio::time::timeout(when.duration.unwrap_or(Duration::MAX), heal_now.wait_for(|now| *now))
+                    .await;
             cluster.heal(&fault).await
         });
         Ok(true)
@@ -59,7 +67,12 @@ impl Faults {
         Ok(self.timed.is_empty())
     }
 
-    pub async fn heal_all(&mut self) -> anyhow::Result<()> {
+    /// Faults with a duration get up to `grace` to run their course.
+    pub async fn heal_all(&mut self, grace: Duration) -> anyhow::Result<()> {
+        let deadline = Instant::now() + grace;
+        while !self.are_healed()? && Instant::now() < deadline {
+            sleep(Duration::from_millis(50)).await;
+        }
         self.heal_now.send_replace(true);
         for healers in [&mut self.timed, &mut self.lasting] {
             while let Some(healed) = healers.join_next().await {
@@ -90,12 +103,19 @@ impl Faults {
 }
 
 /// Takes nodes in `order`, and those that are `whole` first, so that overlapping faults add up.
-fn choose(target: Target, order: &[u64], whole: &[u64], voters: u64, leader: Option<u64>) -> Option<Vec<u64>> {
+fn choose(
+    target: Target,
+    order: &[u64],
+    whole: &[u64],
+    voters: u64,
+    leader: Option<u64>,
+) -> Option<Vec<u64>> {
     let mut order = order.to_vec();
     order.sort_by_key(|id| !whole.contains(id));
     let followers = |count: usize| {
         let followers = order.iter().copied().filter(|id| *id <= voters && Some(*id) != leader);
-        Some(followers.take(count).collect::<Vec<_>>()).filter(|found| leader.is_some() && found.len() == count)
+        Some(followers.take(count).collect::<Vec<_>>())
+            .filter(|found| leader.is_some() && found.len() == count)
     };
     match target {
         Target::Leader => Some(vec![leader?]),

@@ -41,10 +41,16 @@ const PATIENCE: Duration = Duration::from_secs(5);
 impl Lookout {
     /// Each audit line comes out of the channel once, in order.
     pub fn start(stage: &Arc<Stage>) -> (Self, mpsc::UnboundedReceiver<Line>) {
-        let (view, hurry, mut tasks) = (Arc::<Mutex<View>>::default(), watch::Sender::new(()), JoinSet::new());
+        let (view, hurry, mut tasks) =
+            (Arc::<Mutex<View>>::default(), watch::Sender::new(()), JoinSet::new());
         let (lines, heard) = mpsc::unbounded_channel();
         for node in stage.operator.nodes() {
-            let watcher = Watcher { stage: stage.clone(), node: node.clone(), view: view.clone(), lines: lines.clone() };
+            let watcher = Watcher {
+                stage: stage.clone(),
+                node: node.clone(),
+                view: view.clone(),
+                lines: lines.clone(),
+            };
             tasks.spawn(watcher.run(hurry.subscribe()));
         }
         (Self { view, hurry, _tasks: tasks }, heard)
@@ -69,7 +75,8 @@ impl Lookout {
     /// The leader's status, if all these nodes follow it and have `version`.
     pub fn agreement(&self, nodes: &[u64], version: u64) -> Option<Status> {
         let leader = self.leader(nodes)?;
-        let agrees = |status: &Status| status.in_touch && status.leader == Some(leader) && status.version >= version;
+        let agrees =
+            |status: &Status| status.in_touch && status.leader == Some(leader) && status.version >= version;
         let statuses = self.statuses(nodes).into_iter().map(|status| status.filter(agrees));
         statuses.collect::<Option<Vec<_>>>()?.into_iter().find(|status| status.node == leader)
     }
@@ -89,7 +96,11 @@ impl Watcher {
                 Ok(Ok(status)) => lock(&self.view).statuses.insert(self.node.id(), status),
                 _ => lock(&self.view).statuses.remove(&self.node.id()),
             };
-            gap = if timeout(gap, hurry.changed()).await.is_ok() { SHORTEST_GAP } else { LONGEST_GAP.min(2 * gap) };
+            gap = if timeout(gap, hurry.changed()).await.is_ok() {
+                SHORTEST_GAP
+            } else {
+                LONGEST_GAP.min(2 * gap)
+            };
         }
     }
 
@@ -106,7 +117,8 @@ impl Watcher {
             }
         }
         if view.lines_seen > before {
-            let exchange = self.stage.recorder.begin(&self.stage.operator_name, self.node.id(), Request::Audit { from });
+            let exchange =
+                self.stage.recorder.begin(&self.stage.operator_name, self.node.id(), Request::Audit { from });
             exchange.end(&Ok(()), |()| Reply::Lines { lines: texts });
         }
         Ok(())

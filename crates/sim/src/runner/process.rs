@@ -12,7 +12,7 @@ use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
 use crate::control::Role;
 
-/// A command line that ends up in [`crate::run_child`], with one more argument appended.
+/// A command line that ends up in [`crate::Child::run`], with one more argument appended.
 #[derive(Clone, Debug)]
 pub struct Launcher {
     pub program: PathBuf,

@@ -47,7 +47,8 @@ pub async fn fetch(
     let mut exchange = recorder.begin(party, node.id(), Request::Model { version, offset: 0 });
     let silent = |_| Error::Unavailable("the node went silent".into());
     let download = async {
-        let mut download = timeout(PATIENCE, node.model(ModelQuery { version, offset: 0 })).await.map_err(silent)??;
+        let mut download =
+            timeout(PATIENCE, node.model(ModelQuery { version, offset: 0 })).await.map_err(silent)??;
         let mut hasher = blake3::Hasher::new();
         while let Some(piece) = timeout(PATIENCE, download.next()).await.map_err(silent)?? {
             exchange.exchange.down_bytes += piece.len() as u64;

@@ -62,14 +62,11 @@ struct Troubles {
 
 impl Sites {
     pub fn new(stage: Arc<Stage>) -> (Self, mpsc::UnboundedReceiver<Ask>) {
-        let per_host = Self::per_host(stage.world.scenario.study.enrolled);
+        let sites = stage.world.scenario.study.enrolled;
+        let per_host = if sites > MOST_PROCESSES { sites.div_ceil(SHARED_PROCESSES) } else { 1 };
         let (asks, heard) = mpsc::unbounded_channel();
         let (hosts, troubles, used) = Default::default();
         (Self { stage, per_host, hosts, troubles, asks, used }, heard)
-    }
-
-    pub fn per_host(sites: usize) -> usize {
-        if sites > MOST_PROCESSES { sites.div_ceil(SHARED_PROCESSES) } else { 1 }
     }
 
     /// Starts a site's agent, and its host if need be.
@@ -166,7 +163,8 @@ impl Host {
         let (input, output) = process.take_pipes().context("a new process has no pipes")?;
         let ((orders, queued), (on_stopped, stopped)) = (mpsc::unbounded_channel(), watch::channel(None));
         tokio::spawn(speak(input, queued));
-        let listening = tokio::spawn(listen(output, stage.recorder.clone(), asks, orders.clone(), on_stopped));
+        let listening =
+            tokio::spawn(listen(output, stage.recorder.clone(), asks, orders.clone(), on_stopped));
         Ok(Self { process, orders, stopped, listening })
     }
 }
@@ -188,10 +186,14 @@ async fn listen(
 ) {
     let mut lines = BufReader::new(output).lines();
     // A host that is killed may leave half a line.
-    while let Some(word) = lines.next_line().await.ok().flatten().and_then(|line| serde_json::from_str(&line).ok()) {
+    while let Some(word) =
+        lines.next_line().await.ok().flatten().and_then(|line| serde_json::from_str(&line).ok())
+    {
         match word {
             Word::Note(entry) => recorder.add(*entry),
-            Word::Reached { ask: id, site, round, point } => _ = asks.send(Ask { site, round, point, id, host: host.clone() }),
+            Word::Reached { ask: id, site, round, point } => {
+                _ = asks.send(Ask { site, round, point, id, host: host.clone() })
+            }
             Word::Stopped { site } => _ = stopped.send_replace(Some(site)),
         }
     }

@@ -37,7 +37,8 @@ impl Wiring {
         let pairs = listening.keys().flat_map(|a| listening.keys().map(|b| (*a, *b))).filter(|(a, b)| a != b);
         let is_cut = pairs.map(|pair| (pair, watch::Sender::new(false))).collect();
         let (for_sites, between_nodes, cuts) = Default::default();
-        let mut wiring = Self { voters: scenario.study.replicas, listening, for_sites, between_nodes, is_cut, cuts };
+        let mut wiring =
+            Self { voters: scenario.study.replicas, listening, for_sites, between_nodes, is_cut, cuts };
         wiring.start_proxies(scenario)?;
         Ok(wiring)
     }
@@ -83,16 +84,21 @@ impl Wiring {
     fn start_proxies(&mut self, scenario: &Scenario) -> io::Result<()> {
         let network = &scenario.network;
         let rates = || -> BTreeMap<u64, Vec<Rate>> {
-            self.listening.keys().map(|id| (*id, network.coordinator_mbit.iter().copied().map(Rate::mbit).collect())).collect()
+            self.listening
+                .keys()
+                .map(|id| (*id, network.coordinator_mbit.iter().copied().map(Rate::mbit).collect()))
+                .collect()
         };
         let (sending, receiving) = (rates(), rates());
         for (id, address) in self.listening.iter().filter(|_| network.coordinator_mbit.is_some()) {
             let limited = |rates: &Vec<Rate>| Direction { rates: rates.clone(), ..Direction::default() };
-            let path = Path { outbound: limited(&receiving[id]), inbound: limited(&sending[id]), ..Path::default() };
+            let path =
+                Path { outbound: limited(&receiving[id]), inbound: limited(&sending[id]), ..Path::default() };
             self.for_sites.insert(*id, Proxy::start(*address, path)?);
         }
         let mut actions = scenario.coordinator_faults.iter().map(|fault| fault.action);
-        let has_cuts = actions.any(|action| matches!(action, FaultAction::Partition | FaultAction::PartitionOneWay));
+        let has_cuts =
+            actions.any(|action| matches!(action, FaultAction::Partition | FaultAction::PartitionOneWay));
         let needed = has_cuts || network.replica_rtt_ms > 0.0 || network.coordinator_mbit.is_some();
         let direction = |from, to| Direction {
             rates: [&sending[&from][..], &receiving[&to]].concat(),
@@ -100,7 +106,8 @@ impl Wiring {
             cut: Some(self.is_cut[&(from, to)].subscribe()),
         };
         for &(from, to) in self.is_cut.keys().filter(|_| needed) {
-            let path = Path { outbound: direction(from, to), inbound: direction(to, from), ..Path::default() };
+            let path =
+                Path { outbound: direction(from, to), inbound: direction(to, from), ..Path::default() };
             self.between_nodes.insert((from, to), Proxy::start(self.listening[&to], path)?);
         }
         Ok(())

@@ -78,12 +78,13 @@ impl Cast {
         self.nth_finish_s(world, world.scenario.study.quorum)
     }
 
-    /// The invited sites that have not dropped by the time that `moment` is over.
+    /// Whether the site is invited, and has not dropped by the time that `moment` is over.
+    pub fn reaches(&self, site: usize, moment: Moment) -> bool {
+        self.parts.contains_key(&site) && self.dropouts.get(&site).is_none_or(|drop| *drop > moment)
+    }
+
     fn lasting_until(&self, moment: Moment) -> impl Iterator<Item = usize> {
-        self.parts
-            .keys()
-            .copied()
-            .filter(move |site| self.dropouts.get(site).is_none_or(|drop| *drop > moment))
+        self.parts.keys().copied().filter(move |site| self.reaches(*site, moment))
     }
 
     fn finish_s(&self, world: &World, site: usize) -> f64 {

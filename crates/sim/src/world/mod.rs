@@ -12,6 +12,7 @@ pub use cast::{Cast, Part};
 pub use draws::Draws;
 pub use updates::{Update, Updates};
 use wardround_identity::Name;
+use wardround_model::{DType, Layout, Model, ModelError, Tensor};
 
 use crate::scenario::{Region, Scenario};
 
@@ -37,6 +38,20 @@ impl World {
         Self { regions: place_in_regions(&scenario, draws), scenario, draws, giants }
     }
 
+    pub fn layout(&self) -> Layout {
+        let tensors = self.scenario.tensors.iter();
+        Layout::new(
+            tensors.map(|tensor| Tensor::new(&tensor.name, tensor.shape.clone(), DType::F32)).collect(),
+        )
+    }
+
+    /// All zero.
+    pub fn first_model(&self) -> Result<Model, ModelError> {
+        Model::from_tensors(
+            self.layout().tensors().iter().map(|tensor| (tensor.clone(), vec![0; tensor.byte_len()])),
+        )
+    }
+
     pub fn samples(&self, site: usize) -> u64 {
         let samples = &self.scenario.samples;
         let giant = self.giants.iter().position(|giant| *giant == site).map(|rank| samples.giants[rank]);
@@ -60,6 +75,11 @@ impl World {
 
     pub fn upload_s(&self, site: usize, bytes: u64) -> f64 {
         transfer_s(bytes, self.region(site).and_then(|region| region.up_mbit))
+    }
+
+    /// The size of a masked update.
+    pub fn upload_bytes(&self) -> u64 {
+        4 * self.layout().upload_words() as u64
     }
 
     /// The time that the site's link needs to fetch the model and to send an update of the same size.

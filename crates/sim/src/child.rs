@@ -1,0 +1,72 @@
+//! The runner's child processes.
+
+use std::net::SocketAddr;
+use std::str::FromStr;
+
+use rustix::process::{Signal, set_parent_process_death_signal};
+use wardround_disk::{Disk, faulty};
+use wardround_identity::{Kit, NodeAddress};
+
+use crate::control::Role;
+use crate::folder::RunFolder;
+use crate::scenario::FaultAction;
+use crate::site;
+
+/// Parsed from the last argument of the [`Launcher`](crate::Launcher)'s command line.
+#[derive(Clone, Debug)]
+pub struct Child(Role);
+
+impl Child {
+    /// Hundreds of these run at once, so one thread each is enough.
+    pub fn hosts_sites(&self) -> bool {
+        matches!(self.0, Role::Sites { .. })
+    }
+
+    /// The process dies with the runner, even while it is frozen.
+    pub async fn run(self) -> anyhow::Result<()> {
+        set_parent_process_death_signal(Some(Signal::KILL))?;
+        wardround_net::raise_open_file_limit();
+        exit_on_panic();
+        match self.0 {
+            Role::Node { folder, id, listen, peers } => node(&folder, id, listen, peers).await,
+            Role::Sites { folder } => site::host(folder).await,
+        }
+    }
+}
+
+impl FromStr for Child {
+    type Err = serde_json::Error;
+
+    fn from_str(role: &str) -> Result<Self, Self::Err> {
+        serde_json::from_str(role).map(Self)
+    }
+}
+
+async fn node(
+    folder: &RunFolder,
+    id: u64,
+    listen: SocketAddr,
+    peers: Vec<NodeAddress>,
+) -> anyhow::Result<()> {
+    let mut kit = Kit::load(folder.kit(&format!("node-{id}").parse()?))?;
+    kit.nodes = peers;
+    // Only a scenario with power losses pays for a disk that can suffer one.
+    let loses_power = folder
+        .world()?
+        .scenario
+        .coordinator_faults
+        .iter()
+        .any(|fault| fault.action == FaultAction::PowerLoss);
+    let disk =
+        if loses_power { faulty::open(folder.node_data(id)) } else { Disk::open(folder.node_data(id)) }?;
+    anyhow::bail!("this build has no coordinator to run at {listen} on {}", disk.path().display())
+}
+
+/// A panic in a background task would otherwise go unnoticed, and it is a violation.
+fn exit_on_panic() {
+    let report = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        std::process::exit(101);
+    }));
+}

@@ -1,0 +1,150 @@
+//! Random fault scenarios. A seed always gives the same file, so any failure can be looked at and run again.
+
+use std::fmt::Write;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, RngExt};
+
+use crate::world::Draws;
+
+#[derive(Clone, Copy, Debug)]
+pub struct RandomScenario {
+    pub seed: u64,
+    pub replicas: u64,
+    /// Coordinator faults: one for each version.
+    pub faults: u64,
+}
+
+const QUORUM: u64 = 24;
+const SITE_MOMENTS: [&str; 4] = ["before_keys", "after_sharing_keys", "mid_upload", "after_upload"];
+const COORDINATOR_MOMENTS: [&str; 6] =
+    ["invited", "keys_shared", "intake_closed", "unmasking", "before_saved", "saved"];
+const ACTIONS: [&str; 5] = ["kill", "pause", "power_loss", "partition", "partition_one_way"];
+
+impl RandomScenario {
+    /// The scenario file. Faults overlap freely, except that a node loses its disk only in a healthy cluster and
+    /// catches up before the next fault: more lost disks than a minority would void the promises.
+    pub fn to_toml(self) -> String {
+        let mut rng = Draws::new(self.seed).of("scenario").at(self.replicas).rng();
+        let aggregators = rng.random_range(0..2);
+        let mut file = self.world(aggregators);
+        let mut disk_was_lost = false;
+        for round in 1..=self.faults {
+            disk_was_lost = self.add_fault(&mut file, &mut rng, round, aggregators, disk_was_lost);
+            if rng.random_bool(0.5) {
+                add_site_event(&mut file, &mut rng, round);
+            }
+        }
+        file
+    }
+
+    fn world(self, aggregators: u64) -> String {
+        let Self { seed, replicas, faults } = self;
+        let seed = seed % (1 << 63);
+        format!(
+            r#"name = "random-{seed}"
+seed = {seed}
+study = {{ enrolled = 48, invited = 40, quorum = {QUORUM}, rounds = {faults}, replicas = {replicas}, aggregators = {aggregators} }}
+declared = {{ median_training_s = 0.2, max_abs_update = 4.0, max_samples = 100000 }}
+training = {{ median_s = 0.2, p99_over_median = 5.0, persistent_share = 0.5 }}
+samples = {{ median = 2500, sigma = 1.0, min = 100 }}
+dropouts = {{ before_keys = 0.025, after_sharing_keys = 0.025, mid_upload = 0.025, after_upload = 0.025 }}
+readers = {{ count = 3, poll_s = 0.05 }}
+expect = {{ saved_versions = {faults}, max_rel_l2_error = 1e-3, give_up_after_s = {give_up} }}
+
+[model]
+tensors = [
+  {{ name = "dense", shape = [400, 500], dist = "student3", scale = 2e-3 }},
+  {{ name = "witness", shape = [48], dist = "witness", scale = 0.02 }},
+]
+"#,
+            give_up = 120 + 20 * faults
+        )
+    }
+
+    /// Says whether the fault loses a disk.
+    fn add_fault(
+        self,
+        file: &mut String,
+        rng: &mut impl Rng,
+        round: u64,
+        aggregators: u64,
+        after_lost_disk: bool,
+    ) -> bool {
+        let mut targets = vec!["leader", "leader", "leader", "follower", "leader_and_one_follower", "all"];
+        targets.extend((self.replicas >= 4).then_some("three_followers"));
+        targets.extend((aggregators > 0).then_some("aggregator"));
+        let (target, action) = (one_of(rng, &targets), one_of(rng, &ACTIONS));
+        let is_minority = match target {
+            "leader_and_one_follower" => self.replicas >= 5,
+            "three_followers" | "all" => false,
+            _ => self.replicas >= 3,
+        };
+        let loses_disk = is_minority && matches!(action, "kill" | "power_loss") && rng.random_bool(0.5);
+        let wait_healthy = loses_disk || after_lost_disk || rng.random_bool(0.3);
+        let _ = write!(
+            file,
+            "\n[[coordinator_fault]]\n{}target = \"{target}\"\naction = \"{action}\"\nwait_healthy = {wait_healthy}\n{}",
+            timing(rng, round),
+            if loses_disk { lost_disk(rng, round) } else { String::new() },
+        );
+        loses_disk
+    }
+}
+
+fn add_site_event(file: &mut String, rng: &mut impl Rng, round: u64) {
+    let action = match rng.random_range(0..5) {
+        0 => "action = \"offline\"\n".into(),
+        1 => "action = \"reboot\"\n".into(),
+        2 => format!("action = \"reboot\"\n{}", lost_disk(rng, round)),
+        3 => "action = \"slow_training\"\nfactor = 10\n".into(),
+        _ => {
+            let until = one_of(rng, &["intake_closed", "unmasking", "saved", "next_version_invited"]);
+            let _ = write!(
+                file,
+                "\n[[site_event]]\nround = {round}\nat = \"mid_upload\"\naction = \"delay_upload\"\n"
+            );
+            let _ = writeln!(file, "until = \"{until}\"\ncount = 2");
+            return;
+        }
+    };
+    let count = rng.random_range(1..=4);
+    let _ = write!(file, "\n[[site_event]]\n{}{action}count = {count}\n", timing(rng, round));
+}
+
+fn timing(rng: &mut impl Rng, round: u64) -> String {
+    let at = match rng.random_range(0..4) {
+        0 => one_of(rng, &SITE_MOMENTS).into(),
+        1 => format!("uploads:{}", rng.random_range(1..QUORUM)),
+        _ => one_of(rng, &COORDINATOR_MOMENTS).to_string(),
+    };
+    format!("round = {round}\nat = \"{at}\"\nduration_s = {:.2}\n", rng.random_range(0.05..4.0))
+}
+
+fn lost_disk(rng: &mut impl Rng, round: u64) -> String {
+    if rng.random() {
+        "disk = \"wiped\"\n".into()
+    } else {
+        format!("disk = \"old\"\ndisk_from_round = {}\n", rng.random_range(1..=round))
+    }
+}
+
+fn one_of(rng: &mut impl Rng, words: &[&'static str]) -> &'static str {
+    words.choose(rng).expect("no list of words is empty")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::Scenario;
+
+    #[test]
+    fn a_seed_gives_one_scenario_and_the_simulator_knows_all_its_words() {
+        for (seed, replicas) in (0..50).zip([3, 5].into_iter().cycle()) {
+            let random = RandomScenario { seed, replicas, faults: 25 };
+            assert_eq!(random.to_toml(), random.to_toml());
+            let scenario = Scenario::parse(&random.to_toml()).unwrap();
+            assert_eq!((scenario.not_run.len(), scenario.coordinator_faults.len()), (0, 25));
+        }
+    }
+}

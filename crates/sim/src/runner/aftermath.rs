@@ -1,0 +1,69 @@
+//! After the faults have healed, every replica must give the same audit log and every saved model.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use futures::future::{join_all, try_join_all};
+use tokio::time::{Instant, sleep, timeout_at};
+use wardround_protocol::AuditQuery;
+use wardround_protocol::client::Node;
+
+use super::Stage;
+use super::lookout::whole_audit;
+use super::readers::fetch;
+
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// Writes each node's export, even if they never come to agree.
+pub async fn export_audits(stage: &Stage, deadline: Instant) -> anyhow::Result<()> {
+    let nodes = stage.operator.nodes();
+    loop {
+        let export = async |node| {
+            timeout_at(deadline, whole_audit(node, AuditQuery { from: 0, unsigned: false })).await
+        };
+        let exports: Vec<_> =
+            join_all(nodes.iter().map(export)).await.into_iter().map(|export| export.ok()?.ok()).collect();
+        for (node, export) in nodes.iter().zip(&exports) {
+            export.iter().try_for_each(|export| fs::write(stage.folder.audit(node.id()), export))?;
+        }
+        if exports.iter().all(|export| export.is_some() && *export == exports[0]) {
+            return Ok(());
+        }
+        if Instant::now() + PAUSE >= deadline {
+            let lengths: Vec<_> = exports.iter().map(|export| export.as_ref().map(Vec::len)).collect();
+            bail!(
+                "after healing, the nodes do not all export the same audit log; its length by node: {lengths:?}"
+            );
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+/// Fetches each version from each replica, for the record, and keeps one copy.
+pub async fn fetch_models(stage: &Stage, newest: u64, patience: Duration) -> anyhow::Result<()> {
+    let replicas = &stage.operator.nodes()[..stage.world.scenario.study.replicas as usize];
+    for version in 1..=newest {
+        let deadline = Instant::now() + patience;
+        let copies =
+            try_join_all(replicas.iter().map(|node| fetch_model(stage, node, version, deadline))).await?;
+        fs::write(stage.folder.model(version), &copies[0])?;
+        if copies.iter().any(|copy| *copy != copies[0]) {
+            bail!("the replicas serve different bytes for version {version}");
+        }
+    }
+    Ok(())
+}
+
+async fn fetch_model(stage: &Stage, node: &Node, version: u64, deadline: Instant) -> anyhow::Result<Vec<u8>> {
+    loop {
+        let mut bytes = Vec::new();
+        let fetched =
+            fetch(&stage.recorder, &stage.operator_name, node, version, |piece| bytes.extend(piece)).await;
+        if fetched.is_ok() || Instant::now() >= deadline {
+            let context = || format!("after healing, node {} does not serve version {version}", node.id());
+            return fetched.map(|_| bytes).with_context(context);
+        }
+        sleep(PAUSE).await;
+    }
+}

@@ -1,0 +1,295 @@
+//! Follows the study, and makes the scenario's events happen at their moments.
+//!
+//! It does one thing at a time. So while it injects a fault, every site that reaches a point waits.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::bail;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, MissedTickBehavior, interval};
+use wardround_protocol::{Event, Line};
+
+use super::Stage;
+use super::attempt::Attempt;
+use super::cluster::Cluster;
+use super::faults::Faults;
+use super::holds::Hold;
+use super::lookout::Lookout;
+use super::meter::Meter;
+use super::script::{Act, Script};
+use super::sites::{Ask, Sites};
+use super::strikes::{Blow, Strikes};
+use crate::control::{Point, SiteOrder};
+use crate::record::Fact;
+use crate::scenario::{DiskOnReturn, Moment, SiteAction, Until};
+use crate::world::{Cast, site_index};
+
+pub struct Director {
+    stage: Arc<Stage>,
+    pub cluster: Arc<Cluster>,
+    pub sites: Sites,
+    pub lookout: Lookout,
+    pub faults: Faults,
+    pub script: Script,
+    pub meter: Meter,
+    /// The newest version saved.
+    pub saved: u64,
+    strikes: Strikes,
+    /// The newest round that the audit log has shown, and how many came before it for the same version.
+    round: u64,
+    aborted_in_a_row: u64,
+    playing: Option<Playing>,
+    /// Sites that wait for their round to show in the audit log, or for a cue's moment.
+    waiting: Vec<(Instant, Ask)>,
+    hold: Option<(Instant, Hold)>,
+    chores: JoinSet<anyhow::Result<()>>,
+    finished: bool,
+}
+
+struct Playing {
+    cast: Cast,
+    attempt: Attempt<Act>,
+}
+
+const TICK: Duration = Duration::from_millis(50);
+/// How long sites wait for those ahead of them to bring a cue's moment about.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// A site that has been shut out is never online again, so `wait_all_sites_online` cannot wait for ever.
+const LONGEST_GATHERING: Duration = Duration::from_secs(120);
+
+impl Director {
+    pub fn new(stage: Arc<Stage>, cluster: Arc<Cluster>, sites: Sites, lookout: Lookout) -> Self {
+        Self {
+            faults: Faults::new(stage.clone(), cluster.clone()),
+            script: Script::default(),
+            meter: Meter::default(),
+            saved: 0,
+            strikes: Strikes::new(stage.recorder.clone()),
+            round: 0,
+            aborted_in_a_row: 0,
+            playing: None,
+            waiting: Vec::new(),
+            hold: Hold::before(&stage.world.scenario, 1).map(|hold| (Instant::now(), hold)),
+            chores: JoinSet::new(),
+            finished: false,
+            stage,
+            cluster,
+            sites,
+            lookout,
+        }
+    }
+
+    /// Until the study has finished.
+    pub async fn run(
+        &mut self,
+        asks: &mut UnboundedReceiver<Ask>,
+        lines: &mut UnboundedReceiver<Line>,
+    ) -> anyhow::Result<()> {
+        let mut ticks = interval(TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        while !self.finished {
+            tokio::select! {
+                biased;
+                _ = ticks.tick() => self.tick().await?,
+                Some(strike) = self.strikes.expired() => self.strikes.recover(&mut self.sites, &strike)?,
+                Some(done) = self.chores.join_next() => done??,
+                Some(line) = lines.recv() => self.hear(line.event).await?,
+                Some(ask) = asks.recv() => self.answer(Instant::now(), ask).await?,
+            }
+        }
+        Ok(())
+    }
+
+    /// Lets go of all that is still held back.
+    pub fn wind_up(&mut self) -> anyhow::Result<()> {
+        self.waiting.drain(..).for_each(|(_, ask)| ask.proceed());
+        self.strikes.version_invited(&self.sites, u64::MAX);
+        self.strikes.attempt_ended(&mut self.sites)
+    }
+
+    async fn hear(&mut self, event: Event) -> anyhow::Result<()> {
+        match event {
+            Event::Invited { round, base_version, sites, .. } => {
+                self.begin(round, base_version + 1, &sites.iter().filter_map(site_index).collect::<Vec<_>>())
+                    .await?;
+            }
+            Event::CohortFormed { threshold, .. } => {
+                self.playing.iter_mut().for_each(|playing| playing.attempt.threshold = threshold as usize);
+            }
+            Event::Sealed { .. } => self.advance(Moment::IntakeClosed).await?,
+            Event::Saved { version, sites, .. } => {
+                self.advance(Moment::Saved).await?;
+                self.end().await?;
+                tracing::info!("version {version} saved, from {} sites", sites.len());
+                (self.saved, self.aborted_in_a_row) = (version, 0);
+                self.hold =
+                    Hold::before(&self.stage.world.scenario, version + 1).map(|hold| (Instant::now(), hold));
+            }
+            Event::Aborted { round, reason } => {
+                tracing::info!("round {round} aborted: {reason:?}");
+                self.end().await?;
+                self.aborted_in_a_row += 1;
+            }
+            Event::RetryBlocked { round } => bail!("the retry rule stopped the study after round {round}"),
+            Event::StudyFinished { .. } => self.finished = true,
+            _ => return Ok(()),
+        }
+        self.answer_the_waiting().await
+    }
+
+    async fn begin(&mut self, round: u64, version: u64, invited: &[usize]) -> anyhow::Result<()> {
+        let (world, attempt) = (&self.stage.world, self.aborted_in_a_row);
+        let mut cast = Cast::new(world, version, attempt, invited);
+        let cues = self.script.write(world, &mut cast);
+        self.stage.recorder.note(Fact::Attempt { round, version, attempt, ideal_s: cast.ideal_s(world) });
+        (self.round, self.playing) = (round, Some(Playing { cast, attempt: cues }));
+        if attempt == 0 {
+            self.remember_disks(version).await?;
+        }
+        self.strikes.version_invited(&self.sites, version);
+        self.advance(Moment::Invited).await
+    }
+
+    async fn end(&mut self) -> anyhow::Result<()> {
+        self.meter.unmasking_ends(&self.cluster).await;
+        for act in self.playing.take().into_iter().flat_map(|playing| playing.attempt.into_unfired()) {
+            if let Act::DeliverUpload { site } = act {
+                self.sites.order(site, SiteOrder::DeliverUpload { round: self.round });
+            }
+        }
+        self.strikes.attempt_ended(&mut self.sites)
+    }
+
+    async fn remember_disks(&self, version: u64) -> anyhow::Result<()> {
+        let (scenario, old) = (&self.stage.world.scenario, DiskOnReturn::Old(version));
+        if scenario.coordinator_faults.iter().any(|fault| fault.disk == old) {
+            self.cluster.remember_disks(version).await?;
+        }
+        if scenario.site_events.iter().any(|event| event.action == SiteAction::Reboot(old)) {
+            self.sites.remember_disks(version)?;
+        }
+        Ok(())
+    }
+
+    async fn answer(&mut self, since: Instant, ask: Ask) -> anyhow::Result<()> {
+        if self.admit(since, ask).await? { self.answer_the_waiting().await } else { Ok(()) }
+    }
+
+    async fn answer_the_waiting(&mut self) -> anyhow::Result<()> {
+        for (since, ask) in std::mem::take(&mut self.waiting) {
+            self.admit(since, ask).await?;
+        }
+        Ok(())
+    }
+
+    /// Lets a site go on, or has it wait. Says whether a cue was set off, after which others may go on too.
+    async fn admit(&mut self, since: Instant, ask: Ask) -> anyhow::Result<bool> {
+        if ask.round > self.round || (ask.point == Point::Ended && self.playing.is_some()) {
+            self.lookout.hurry();
+        }
+        let playing = self.playing.as_mut().filter(|_| ask.round == self.round);
+        if ask.round > self.round
+            || playing.as_ref().is_some_and(|playing| !playing.attempt.admits(ask.site, ask.point))
+        {
+            self.waiting.push((since, ask));
+            return Ok(false);
+        }
+        let mut due = Vec::new();
+        if let Some(Playing { cast, attempt }) = playing {
+            if let (Point::Invited, Some(part)) = (ask.point, cast.parts.get(&ask.site)) {
+                self.sites.order(ask.site, SiteOrder::Play { part: part.clone() });
+            }
+            if ask.point == Point::BeforeRelease && !attempt.is_unmasking() {
+                self.meter.unmasking_begins(&self.cluster).await;
+            }
+            due = attempt.reach(ask.site, ask.point);
+        }
+        let any = !due.is_empty();
+        self.perform(due).await?;
+        ask.proceed();
+        Ok(any)
+    }
+
+    async fn advance(&mut self, to: Moment) -> anyhow::Result<()> {
+        let due = self.playing.as_mut().map(|playing| playing.attempt.advance(to));
+        self.perform(due.unwrap_or_default()).await
+    }
+
+    async fn perform(&mut self, due: Vec<Act>) -> anyhow::Result<()> {
+        let (world, round) = (&self.stage.world, self.round);
+        let Some(Playing { cast, attempt }) = &mut self.playing else { return Ok(()) };
+        let mut due = std::collections::VecDeque::from(due);
+        if attempt.is_closed() {
+            due.extend(attempt.take_stragglers(Act::hits_stragglers));
+        }
+        while let Some(act) = due.pop_front() {
+            match act {
+                Act::Fault(index) => {
+                    let fault = &world.scenario.coordinator_faults[index];
+                    if self.faults.inject(fault, round, cast, &self.lookout).await? {
+                        self.script.mark_happened(&fault.when.label, cast.version);
+                    }
+                }
+                Act::PickSites(index) => {
+                    let strikes = self.script.strikes(
+                        world,
+                        &world.scenario.site_events[index],
+                        cast,
+                        &attempt.accepted,
+                    );
+                    due.extend(strikes.into_iter().map(Act::Strike));
+                }
+                Act::Strike(strike) => {
+                    if let Blow::DelayUpload(Until::Moment(until)) = strike.blow {
+                        attempt.cue(until, None, Act::DeliverUpload { site: strike.site });
+                    }
+                    self.script.mark_happened(&strike.event, cast.version);
+                    self.strikes.strike(&mut self.sites, strike, round, cast.version).await?;
+                }
+                Act::DeliverUpload { site } => self.sites.order(site, SiteOrder::DeliverUpload { round }),
+            }
+        }
+        Ok(())
+    }
+
+    async fn tick(&mut self) -> anyhow::Result<()> {
+        self.cluster.check_alive().await?;
+        self.sites.check_alive()?;
+        self.meter.sample_scratch(&self.stage);
+        let overdue = self
+            .waiting
+            .iter()
+            .find(|(since, ask)| ask.round == self.round && since.elapsed() > LONGEST_WAIT);
+        if let Some(((_, ask), playing)) = overdue.zip(self.playing.as_mut()) {
+            let due = playing.attempt.stop_waiting(ask.point);
+            self.perform(due).await?;
+        }
+        self.answer_the_waiting().await?;
+        self.release_hold().await
+    }
+
+    async fn release_hold(&mut self) -> anyhow::Result<()> {
+        let healed = self.faults.are_healed()?;
+        let Some((since, hold)) = &mut self.hold else { return Ok(()) };
+        if (hold.healthy && !healed) || (hold.sites_online && !self.sites.are_all_well()) {
+            *since = Instant::now();
+            return Ok(());
+        }
+        let Some(status) = self.lookout.agreement(&self.cluster.whole().await, self.saved) else {
+            return Ok(());
+        };
+        if hold.sites_online
+            && status.sites_online < status.sites_enrolled
+            && since.elapsed() < LONGEST_GATHERING
+        {
+            return Ok(());
+        }
+        let (stage, operation) = (self.stage.clone(), hold.release(&self.stage.world.scenario));
+        stage.recorder.note(Fact::Started { version: hold.version });
+        self.chores.spawn(async move { stage.operate(operation).await });
+        self.hold = None;
+        Ok(())
+    }
+}

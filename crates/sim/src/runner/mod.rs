@@ -1,0 +1,120 @@
+//! The process that plays a scenario: it starts all the others, injects the faults and keeps the record.
+
+mod aftermath;
+mod attempt;
+mod cluster;
+mod director;
+mod disks;
+mod faults;
+mod holds;
+mod lookout;
+mod meter;
+mod process;
+mod readers;
+mod script;
+mod sites;
+mod stage;
+mod strikes;
+mod wiring;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, anyhow};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::cluster::Cluster;
+use self::director::Director;
+use self::lookout::Lookout;
+pub use self::process::{Launcher, Usage};
+pub use self::sites::MOST_PROCESSES;
+use self::sites::Sites;
+use self::stage::Stage;
+use crate::folder::RunFolder;
+use crate::world::seconds;
+
+/// What the runner knows that is not in the record.
+#[derive(Debug, Default)]
+pub struct Outcome {
+    pub violations: Vec<String>,
+    pub not_run: Vec<String>,
+    pub coordinator: Usage,
+    pub unmask_cpu_s: f64,
+    pub peak_scratch_mb: f64,
+    pub sites: Usage,
+}
+
+const STARTING: Duration = Duration::from_secs(120);
+/// How long a fault is left in place once the study has finished.
+const LAST_FAULTS: Duration = Duration::from_secs(10);
+/// How long healed nodes get to catch up.
+const CATCHING_UP: Duration = Duration::from_secs(60);
+
+/// Fails only if the run could not begin. Whatever goes wrong after that is a violation.
+pub async fn play(folder: RunFolder, launcher: Launcher) -> anyhow::Result<Outcome> {
+    wardround_net::raise_open_file_limit();
+    let stage = Arc::new(Stage::new(folder, launcher)?);
+    let cluster = Arc::new(Cluster::start(stage.clone())?);
+    open_study(&stage, &cluster).await?;
+
+    let scenario = &stage.world.scenario;
+    let (mut sites, mut asks) = Sites::new(stage.clone());
+    (0..scenario.study.enrolled).try_for_each(|site| sites.start(site))?;
+    let (lookout, mut lines) = Lookout::start(&stage);
+    let mut onlookers = JoinSet::new();
+    for reader in 0..scenario.readers.count {
+        onlookers.spawn(readers::read(stage.clone(), stage.reader_kit(reader)?, reader, lookout.hurrier()));
+    }
+
+    let mut director = Director::new(stage.clone(), cluster.clone(), sites, lookout);
+    let limit_s = scenario.expect.give_up_after_s;
+    let played = timeout(seconds(limit_s), director.run(&mut asks, &mut lines)).await;
+    let played =
+        played.unwrap_or_else(|_| Err(anyhow!("stalled: the study had not finished after {limit_s} s")));
+    onlookers.spawn(async move {
+        while let Some(ask) = asks.recv().await {
+            ask.proceed();
+        }
+    });
+    let outcome = wind_up(&stage, director, played).await;
+    onlookers.shutdown().await;
+    cluster.stop().await;
+    Ok(outcome)
+}
+
+async fn open_study(stage: &Stage, cluster: &Cluster) -> anyhow::Result<()> {
+    let a_node_fails = async {
+        loop {
+            cluster.check_alive().await?;
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::select! {
+        opened = timeout(STARTING, stage.open_study()) => opened.context("the coordinator did not start")?,
+        failed = a_node_fails => failed,
+    }
+}
+
+async fn wind_up(stage: &Stage, mut director: Director, played: anyhow::Result<()>) -> Outcome {
+    let (cluster, scenario) = (director.cluster.clone(), &stage.world.scenario);
+    let coordinator = cluster.usage().await;
+    let patience = if played.is_ok() { CATCHING_UP } else { CATCHING_UP / 10 };
+    let mut results = vec![played, director.wind_up(), director.faults.heal_all(LAST_FAULTS).await];
+    let sites = director.sites.finish().await;
+    results.push(aftermath::fetch_models(stage, director.saved, patience).await);
+    results.push(aftermath::export_audits(stage, Instant::now() + patience).await);
+    results.push(cluster.check_alive().await);
+    let mut violations: Vec<_> =
+        results.into_iter().filter_map(|result| Some(format!("{:#}", result.err()?))).collect();
+    violations.dedup();
+    let missed = director.script.missed(scenario.whens(), director.saved);
+    Outcome {
+        violations,
+        not_run: [scenario.not_run.clone(), missed].concat(),
+        coordinator,
+        unmask_cpu_s: director.meter.unmask_cpu_s,
+        peak_scratch_mb: director.meter.peak_scratch_mb,
+        sites,
+    }
+}

@@ -1,0 +1,119 @@
+//! Turns a scenario's events into cues for each attempt, and keeps track of which of them have happened.
+
+use std::collections::BTreeSet;
+
+use super::attempt::Attempt;
+use super::strikes::{Blow, Strike};
+use crate::scenario::{Among, Rounds, SiteAction, SiteEvent, When};
+use crate::world::{Cast, World};
+
+/// What a cue sets off.
+pub enum Act {
+    /// By its index in the scenario.
+    Fault(usize),
+    /// A site event, by its index, whose sites cannot be picked before its moment.
+    PickSites(usize),
+    Strike(Strike),
+    DeliverUpload {
+        site: usize,
+    },
+}
+
+#[derive(Default)]
+pub struct Script {
+    /// By event and version.
+    happened: BTreeSet<(String, u64)>,
+}
+
+const DROPOUT: &str = "dropouts";
+
+impl Script {
+    pub fn write(&mut self, world: &World, cast: &mut Cast) -> Attempt<Act> {
+        let scenario = &world.scenario;
+        let mut attempt = Attempt::new(cast.parts.len(), scenario.study.quorum);
+        for (&site, &moment) in &cast.dropouts {
+            let strike = Strike { site, event: DROPOUT.into(), blow: Blow::Silence, duration: None };
+            attempt.cue(moment, Some(site), Act::Strike(strike));
+        }
+        for (index, fault) in scenario.coordinator_faults.iter().enumerate() {
+            if self.is_due(&fault.when, cast) {
+                attempt.cue(fault.when.at, None, Act::Fault(index));
+            }
+        }
+        for (index, event) in scenario.site_events.iter().enumerate() {
+            if !self.is_due(&event.when, cast) {
+                continue;
+            }
+            if event.pick.among == Among::Uploaded && !event.when.at.is_of_a_site() {
+                attempt.cue(event.when.at, None, Act::PickSites(index));
+                continue;
+            }
+            for strike in self.strikes(world, event, cast, &BTreeSet::new()) {
+                // A site that will not reach the moment itself is struck when the first site does.
+                let own = event.when.at.is_of_a_site() && cast.reaches(strike.site, event.when.at);
+                attempt.cue(event.when.at, own.then_some(strike.site), Act::Strike(strike));
+            }
+        }
+        attempt
+    }
+
+    /// Picks an event's sites. Slow training needs no cue, since it is written into their parts.
+    pub fn strikes(
+        &mut self,
+        world: &World,
+        event: &SiteEvent,
+        cast: &mut Cast,
+        uploaded: &BTreeSet<usize>,
+    ) -> Vec<Strike> {
+        let SiteEvent { when, pick, action } = event;
+        let sites = cast.pick(world, when, pick, uploaded);
+        let blow = match *action {
+            SiteAction::Offline => Blow::Silence,
+            SiteAction::Reboot(disk) => Blow::Reboot(disk),
+            SiteAction::DelayUpload(until) => Blow::DelayUpload(until),
+            SiteAction::SlowTraining { factor } => {
+                for (_, part) in cast.parts.iter_mut().filter(|(site, _)| sites.contains(site)) {
+                    part.training_s *= factor;
+                    self.happened.insert((when.label.clone(), cast.version));
+                }
+                return Vec::new();
+            }
+        };
+        sites
+            .into_iter()
+            .map(|site| Strike { site, event: when.label.clone(), blow, duration: when.duration })
+            .collect()
+    }
+
+    /// An event for a first attempt that was aborted before its moment carries over to the next.
+    pub fn is_due(&self, when: &When, cast: &Cast) -> bool {
+        when.rounds.include(cast.version, cast.attempt) || self.is_owed(when, cast.version)
+    }
+
+    pub fn mark_happened(&mut self, event: &str, version: u64) {
+        self.happened.insert((event.into(), version));
+    }
+
+    /// For `not_run`.
+    pub fn missed<'a>(&self, whens: impl Iterator<Item = &'a When>, versions: u64) -> Vec<String> {
+        let missed = |when: &When| {
+            let owed: Vec<_> = (1..=versions).filter(|version| self.is_owed(when, *version)).collect();
+            let never = !self.happened.iter().any(|(event, _)| *event == when.label);
+            let skipped = matches!(when.rounds, Rounds::FirstAttempt { .. }) && !owed.is_empty();
+            let rounds = if never { String::new() } else { format!(" in rounds {owed:?}") };
+            (never || skipped).then(|| format!("{}: its moment or its target never came{rounds}", when.label))
+        };
+        whens.filter_map(missed).collect()
+    }
+
+    fn is_owed(&self, when: &When, version: u64) -> bool {
+        when.rounds.include(version, 0) && !self.happened.contains(&(when.label.clone(), version))
+    }
+}
+
+impl Act {
+    /// Whether it should still hit a site that the close has left behind. A dropout happens only at its moment.
+    pub fn hits_stragglers(&self) -> bool {
+        matches!(self, Self::Strike(strike) if strike.event != DROPOUT && !matches!(strike.blow, Blow::DelayUpload(_)))
+    }
+}

@@ -1,0 +1,105 @@
+//! What stays the same for a whole run: its world, its alliance, its network and its operator.
+
+use std::fs;
+use std::time::Duration;
+
+use anyhow::Context;
+use wardround_identity::{Kit, Membership, Name, Role, Root, Signed, Terms, Time};
+use wardround_protocol::client::Client;
+use wardround_protocol::{NewStudy, Operation, StudyFile};
+
+use super::process::Launcher;
+use super::wiring::Wiring;
+use crate::folder::RunFolder;
+use crate::record::{Recorder, Reply, Request};
+use crate::world::{World, site_name};
+
+pub struct Stage {
+    pub world: World,
+    pub folder: RunFolder,
+    pub recorder: Recorder,
+    pub launcher: Launcher,
+    pub wiring: Wiring,
+    pub root: Root,
+    /// It reaches the nodes past every proxy, and never gives up.
+    pub operator: Client,
+    pub operator_name: Name,
+}
+
+/// Sites enrolled by one operation.
+const ENROLMENT_BATCH: usize = 500;
+
+impl Stage {
+    /// Founds the alliance, and writes the nodes' and the operator's kits.
+    pub fn new(folder: RunFolder, launcher: Launcher) -> anyhow::Result<Self> {
+        let world = folder.world()?;
+        let wiring = Wiring::new(&world.scenario).context("cannot listen on loopback")?;
+        let root = Root::generate(wiring.direct());
+        let operator = root.kit("operator".parse()?, Role::Operator, &Terms::default());
+        let nodes = root.nodes.iter().map(|node| root.node_kit(node.id, &Terms::default()));
+        nodes.chain([operator.clone()]).try_for_each(|kit| kit.save_unsynced(folder.kit(&kit.name())))?;
+        Ok(Self {
+            recorder: Recorder::create(&folder.record())?,
+            operator_name: operator.name(),
+            operator: Client::new(&operator).with_patience(Duration::from_secs(365 * 24 * 3600)),
+            world,
+            folder,
+            launcher,
+            wiring,
+            root,
+        })
+    }
+
+    /// Enrols the sites and starts the study, paused before its first round.
+    pub async fn open_study(&self) -> anyhow::Result<()> {
+        let sites = (0..self.world.scenario.study.enrolled).map(|site| self.admit(site));
+        for batch in sites.collect::<anyhow::Result<Vec<_>>>()?.chunks(ENROLMENT_BATCH) {
+            self.operate(Operation::Enrol(batch.to_vec())).await?;
+        }
+        fs::write(self.folder.model(0), self.world.first_model()?.bytes())?;
+        let study = self.study_file()?.define(Time::now())?;
+        let (charter, first_model) = (self.root.sign(study.charter), study.first_model.bytes().clone());
+        self.operator.start_study(&NewStudy { charter, settings: study.settings, first_model }).await?;
+        self.operate(Operation::Pause { at_version: 0 }).await
+    }
+
+    /// Writes a site's kit.
+    pub fn admit(&self, site: usize) -> anyhow::Result<Signed<Membership>> {
+        let region = self.world.region(site).and_then(|region| region.name.parse().ok());
+        let mut kit = self.root.kit(site_name(site), Role::Site, &Terms { region, ..Terms::default() });
+        kit.nodes = self.wiring.for_sites();
+        kit.save_unsynced(self.folder.kit(&kit.name()))?;
+        Ok(kit.membership())
+    }
+
+    pub fn reader_kit(&self, reader: usize) -> anyhow::Result<Kit> {
+        Ok(self.root.kit(format!("reader-{reader}").parse()?, Role::Reader, &Terms::default()))
+    }
+
+    pub async fn operate(&self, operation: Operation) -> anyhow::Result<()> {
+        let exchange =
+            self.recorder.begin(&self.operator_name, 0, Request::Operate { operation: operation.clone() });
+        let result = self.operator.operate(&operation).await;
+        exchange.end(&result, |()| Reply::Done);
+        result.context("the coordinator turned the operator down")
+    }
+
+    /// The smallest study file, through the ordinary defaults. It sees only `[study]`, `[declared]` and the tensors.
+    fn study_file(&self) -> anyhow::Result<StudyFile> {
+        let (study, declared) = (&self.world.scenario.study, &self.world.scenario.declared);
+        let mut file = toml::toml! {
+            name = "simulation"
+            model = "models/0.safetensors"
+            rounds = (study.rounds as i64)
+            invite = (study.invited as i64)
+            quorum = (study.quorum as i64)
+            expected_training_s = (declared.median_training_s)
+            max_abs_update = (declared.max_abs_update)
+            max_samples = (declared.max_samples)
+        };
+        file.extend(study.colluders.map(|colluders| ("colluders".into(), colluders.into())));
+        let path = self.folder.root.join("study.toml");
+        fs::write(&path, file.to_string())?;
+        Ok(StudyFile::load(&path)?)
+    }
+}

@@ -1,0 +1,57 @@
+//! A site's own link, as its region describes it. The proxies run in the site's process, so they scale with sites.
+
+use std::sync::Arc;
+
+use rand::RngExt;
+use rand_distr::Exp1;
+use tokio::sync::Notify;
+use tokio::task::JoinSet;
+use wardround_identity::NodeAddress;
+
+use crate::network::{Direction, Path, Proxy, Rate};
+use crate::world::{Draws, World, seconds};
+
+#[derive(Default)]
+pub struct LastMile {
+    proxies: Vec<Proxy>,
+    resetting: JoinSet<()>,
+}
+
+impl LastMile {
+    /// Points `nodes` at proxies that share the link's capacity. A site outside every region needs none.
+    pub fn lay(world: &World, site: usize, nodes: &mut [NodeAddress]) -> anyhow::Result<Self> {
+        let mut last_mile = Self::default();
+        let Some(region) = world.region(site) else { return Ok(last_mile) };
+        let direction = |mbit: Option<f64>| Direction {
+            rates: mbit.map(Rate::mbit).into_iter().collect(),
+            delay: seconds(region.rtt_ms / 2e3),
+            cut: None,
+        };
+        let path = Path {
+            outbound: direction(region.up_mbit),
+            inbound: direction(region.down_mbit),
+            resets: Arc::default(),
+        };
+        for node in nodes {
+            let proxy = Proxy::start(node.url.trim_start_matches("https://").parse()?, path.clone())?;
+            node.url = format!("https://{}", proxy.address);
+            last_mile.proxies.push(proxy);
+        }
+        if let Some(mean_gap_s) = region.connection_reset_mean_gap_s {
+            last_mile.resetting.spawn(reset_now_and_then(
+                path.resets,
+                mean_gap_s,
+                world.draws.of("resets").site(site),
+            ));
+        }
+        Ok(last_mile)
+    }
+}
+
+async fn reset_now_and_then(resets: Arc<Notify>, mean_gap_s: f64, draws: Draws) {
+    let mut rng = draws.rng();
+    loop {
+        tokio::time::sleep(seconds(mean_gap_s * rng.sample::<f64, _>(Exp1))).await;
+        resets.notify_waiters();
+    }
+}

@@ -1,0 +1,129 @@
+//! An agent's link to one node, through which the simulator sees every request, records it, and can hold it up.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, stream};
+use serde::Serialize;
+use wardround_identity::{Certificate, Signed, codec};
+use wardround_merkle::Hash;
+use wardround_protocol::client::{Error, Node};
+use wardround_protocol::{
+    ConsistencyQuery, ModelQuery, News, Notice, Offer, Poll, Receipt, SiteMessage, Stage, Upload, UploadQuery,
+};
+use wardround_site::{Link, ModelPieces, UploadPieces};
+
+use super::actor::Actor;
+use super::upload;
+use crate::control::Point;
+use crate::record::{Reply, Request};
+
+#[derive(Clone)]
+pub struct Watched {
+    pub node: Node,
+    pub actor: Arc<Actor>,
+}
+
+impl Link for Watched {
+    async fn poll(&self, poll: &Poll) -> Result<News, Error> {
+        let news = self
+            .exchange(Request::Poll { after: poll.after }, poll, self.node.poll(poll), Reply::of_news)
+            .await?;
+        for point in points_in(&news).filter(|_| news.cursor > poll.after) {
+            self.actor.reach(news.cursor.round, point).await;
+        }
+        self.actor.audible().await;
+        Ok(news)
+    }
+
+    async fn send(&self, message: &SiteMessage) -> Result<(), Error> {
+        let (before, after) = match message {
+            SiteMessage::Keys(_) => (Some(Point::BeforeKeys), None),
+            SiteMessage::Deal(_) => (None, Some(Point::Dealt)),
+            SiteMessage::Release(_) => (Some(Point::BeforeRelease), Some(Point::Released)),
+            _ => (None, None),
+        };
+        if let Some(point) = before {
+            self.actor.audible().await;
+            self.actor.reach(message.round(), point).await;
+        }
+        self.exchange(message.into(), message, self.node.send(message), |()| Reply::Done).await?;
+        if let Some(point) = after {
+            self.actor.reach(message.round(), point).await;
+        }
+        Ok(())
+    }
+
+    async fn offer(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
+        self.actor.until(|state| state.caught != Some(upload.body.round)).await;
+        self.actor.state.send_modify(|state| state.offered = Some(upload.clone()));
+        self.offer_now(upload).await
+    }
+
+    async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Receipt, Error> {
+        upload::send(self, query, rest).await
+    }
+
+    async fn model(&self, query: ModelQuery) -> Result<ModelPieces, Error> {
+        self.actor.audible().await;
+        let request = Request::Model { version: query.version, offset: query.offset };
+        let mut exchange = self.actor.begin(self.node.id(), request);
+        let pieces = match self.actor.aloud(Link::model(&self.node, query)).await {
+            Ok(pieces) => pieces,
+            failed => return exchange.end_with(failed, |_| Reply::Done),
+        };
+        exchange.exchange.reply = Reply::Model { hash: None };
+        let counted = stream::unfold(
+            (pieces, exchange, self.actor.clone()),
+            |(mut pieces, mut exchange, actor)| async {
+                let piece = actor.aloud(pieces.next()).await?;
+                exchange.exchange.down_bytes += piece.as_ref().map_or(0, |piece| piece.len() as u64);
+                Some((piece, (pieces, exchange, actor)))
+            },
+        );
+        Ok(counted.boxed())
+    }
+
+    async fn consistency(&self, query: ConsistencyQuery) -> Result<Vec<Hash>, Error> {
+        self.actor.aloud(self.node.consistency(query)).await
+    }
+
+    async fn renew(&self) -> Result<Certificate, Error> {
+        self.exchange(Request::Renew, &(), self.node.renew(), |_| Reply::Done).await
+    }
+}
+
+impl Watched {
+    pub async fn offer_now(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
+        let request = Request::Offer(upload.body.clone());
+        let offer = self.exchange(request, upload, self.node.offer(upload), Reply::of_offer).await?;
+        if matches!(offer, Offer::Accepted(_)) {
+            self.actor.reach(upload.body.round, Point::Accepted).await;
+        }
+        Ok(offer)
+    }
+
+    async fn exchange<T: Serialize>(
+        &self,
+        request: Request,
+        body: &impl Serialize,
+        call: impl Future<Output = Result<T, Error>>,
+        describe: impl FnOnce(&T) -> Reply,
+    ) -> Result<T, Error> {
+        self.actor.audible().await;
+        let mut exchange = self.actor.begin(self.node.id(), request);
+        exchange.exchange.up_bytes = codec::encode(body).len() as u64;
+        let result = self.actor.aloud(call).await;
+        exchange.exchange.down_bytes = result.as_ref().map_or(0, |reply| codec::encode(reply).len() as u64);
+        exchange.end_with(result, describe)
+    }
+}
+
+fn points_in(news: &News) -> impl Iterator<Item = Point> + use<> {
+    let invited = news.notices.iter().any(|notice| matches!(notice, Notice::Invited(_)));
+    let stage = match news.cursor.stage {
+        Stage::Confirm | Stage::Unmask => Some(Point::Closed),
+        Stage::Ended => Some(Point::Ended),
+        Stage::Keys | Stage::Deal | Stage::Upload => None,
+    };
+    invited.then_some(Point::Invited).into_iter().chain(stage)
+}

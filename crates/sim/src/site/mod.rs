@@ -1,0 +1,139 @@
+//! A host process: real site agents, each with a simulated trainer and with its links in the simulator's hands.
+
+mod actor;
+mod last_mile;
+mod link;
+mod trainer;
+mod upload;
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::sync::oneshot;
+use tokio::task::JoinHandle;
+use tokio_util::task::TaskTracker;
+use tracing::Instrument;
+use wardround_disk::{Disk, faulty};
+use wardround_identity::Kit;
+use wardround_site::Agent;
+
+use self::actor::Actor;
+use self::last_mile::LastMile;
+use self::link::Watched;
+use self::trainer::Sleeper;
+use crate::control::{Order, Point, SiteOrder, Word};
+use crate::folder::RunFolder;
+use crate::record::{Fact, Recorder, json_line};
+use crate::scenario::SiteAction;
+use crate::world::{Updates, World};
+
+/// What the sites of one process share.
+struct Host {
+    folder: RunFolder,
+    world: World,
+    updates: Updates,
+    recorder: Recorder,
+    /// Uploads on their way, which may outlive their agents.
+    uploads: TaskTracker,
+    asked: AtomicU64,
+    unanswered: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
+}
+
+/// How long delayed uploads get to arrive at the end of a run.
+const LAST_UPLOADS: Duration = Duration::from_secs(10);
+
+/// Obeys the runner until it says to finish, or is gone.
+pub async fn host(folder: RunFolder) -> anyhow::Result<()> {
+    let host = Arc::new(Host::new(folder)?);
+    let (mut actors, mut agents) = (BTreeMap::new(), BTreeMap::<usize, JoinHandle<()>>::new());
+    let mut orders = BufReader::new(tokio::io::stdin()).lines();
+    while let Some(order) = orders.next_line().await? {
+        match serde_json::from_str(&order)? {
+            Order::Site { site, order } => {
+                let actor =
+                    actors.entry(site).or_insert_with(|| Arc::new(Actor::new(host.clone(), site))).clone();
+                match order {
+                    SiteOrder::Start => _ = agents.insert(site, tokio::spawn(run_agent(actor))),
+                    SiteOrder::Stop => _ = tokio::spawn(stop_agent(actor, agents.remove(&site))),
+                    order => actor.obey(order),
+                }
+            }
+            Order::Proceed { ask } => host.answer(ask),
+            Order::Finish => {
+                agents.values().for_each(JoinHandle::abort);
+                let host = host.clone();
+                tokio::spawn(async move { host.finish().await });
+            }
+        }
+    }
+    Ok(())
+}
+
+impl Host {
+    fn new(folder: RunFolder) -> anyhow::Result<Self> {
+        let world = folder.world()?;
+        let recorder = Recorder::new(|entry| say(&Word::Note(Box::new(entry))));
+        let (uploads, asked, unanswered) = Default::default();
+        Ok(Self { updates: Updates::new(&world), folder, world, recorder, uploads, asked, unanswered })
+    }
+
+    /// Waits until the runner lets the site go on.
+    async fn ask(&self, site: usize, round: u64, point: Point) {
+        let (ask, (answer, answered)) = (self.asked.fetch_add(1, Relaxed), oneshot::channel());
+        self.unanswered.lock().expect("nothing panics under this lock").insert(ask, answer);
+        say(&Word::Reached { ask, site, round, point });
+        let _ = answered.await;
+    }
+
+    fn answer(&self, ask: u64) {
+        if let Some(answer) = self.unanswered.lock().expect("nothing panics under this lock").remove(&ask) {
+            let _ = answer.send(());
+        }
+    }
+
+    async fn finish(&self) {
+        self.uploads.close();
+        let _ = tokio::time::timeout(LAST_UPLOADS, self.uploads.wait()).await;
+        let _whole_lines = io::stdout().lock();
+        std::process::exit(0);
+    }
+
+    /// Only a scenario with reboots pays for a disk that can lose power.
+    fn open_disk(&self, actor: &Actor) -> io::Result<Disk> {
+        let state = self.folder.site_state(&actor.name);
+        let reboots =
+            self.world.scenario.site_events.iter().any(|event| matches!(event.action, SiteAction::Reboot(_)));
+        if reboots { faulty::open(state) } else { Disk::open(state) }
+    }
+}
+
+async fn run_agent(actor: Arc<Actor>) {
+    let host = &actor.host;
+    let run = async {
+        let mut kit = Kit::load(host.folder.kit(&actor.name))?;
+        let _last_mile = LastMile::lay(&host.world, actor.site, &mut kit.nodes)?;
+        let agent = Agent::new(kit, host.open_disk(&actor)?, Sleeper(actor.clone()));
+        anyhow::Ok(agent.map_links(|node| Watched { node, actor: actor.clone() }).run().await?)
+    };
+    if let Err(error) = run.instrument(tracing::info_span!("site", name = %actor.name)).await {
+        host.recorder.note(Fact::Failed { party: actor.name.to_string(), detail: format!("{error:#}") });
+    }
+}
+
+async fn stop_agent(actor: Arc<Actor>, agent: Option<JoinHandle<()>>) {
+    agent.iter().for_each(JoinHandle::abort);
+    // The folder stays locked until the agent's last write has returned.
+    while agent.as_ref().is_some_and(|agent| !agent.is_finished()) || actor.host.open_disk(&actor).is_err() {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    say(&Word::Stopped { site: actor.site });
+}
+
+/// If the runner is gone there is nobody to tell, and the end of its orders is about to end this process.
+fn say(word: &Word) {
+    let _ = io::stdout().lock().write_all(&json_line(word));
+}

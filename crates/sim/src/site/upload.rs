@@ -1,0 +1,143 @@
+//! An upload on its way. It is a task of its own, because bytes that a silent or slow network has swallowed are out
+//! of the agent's hands: they stay on the wire when the agent gives up.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use tokio::sync::oneshot;
+use wardround_identity::Signed;
+use wardround_protocol::client::Error;
+use wardround_protocol::{Receipt, Upload, UploadQuery};
+use wardround_site::{Link, UploadPieces};
+
+use super::actor::Actor;
+use super::link::Watched;
+use crate::control::Point;
+use crate::record::{Reply, Request, now_us};
+
+type Answer = Result<Receipt, Error>;
+
+/// Passes the agent's pieces on, and stops at the points inside an upload.
+struct Body {
+    actor: Arc<Actor>,
+    round: u64,
+    pieces: UploadPieces,
+    /// What is left of the piece that was split at the middle.
+    rest_of_piece: Option<Bytes>,
+    middle: u64,
+    length: u64,
+    progress: Arc<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    offset: AtomicU64,
+    last_byte_us: AtomicU64,
+}
+
+pub async fn send(link: &Watched, query: UploadQuery, pieces: UploadPieces) -> Answer {
+    link.actor.audible().await;
+    let offered = link.actor.state.borrow().offered.clone();
+    let upload = offered.ok_or_else(|| Error::Rejected("an upload must be offered first".into()))?;
+    let (answer, answered) = oneshot::channel();
+    link.actor.host.uploads.spawn(carry(link.clone(), upload, query, pieces, answer));
+    answered.await.unwrap_or_else(|_| Err(Error::Unavailable("the upload was lost".into())))
+}
+
+async fn carry(
+    link: Watched,
+    upload: Signed<Upload>,
+    query: UploadQuery,
+    pieces: UploadPieces,
+    mut answer: oneshot::Sender<Answer>,
+) {
+    let (actor, round) = (&link.actor, query.round);
+    let is_caught = || actor.state.borrow().caught == Some(round);
+    let abandoned = async {
+        answer.closed().await;
+        actor.until(|state| !state.silent && state.caught != Some(round)).await;
+    };
+    let Some(result) = put(&link, &upload.body, query, pieces, abandoned).await else { return };
+    if result.is_ok() {
+        actor.reach(round, Point::Accepted).await;
+    }
+    if is_caught() {
+        actor.until(|state| !state.delayed.contains(&round)).await;
+        // The node may have hung up long ago. The upload must still turn up late, and get its verdict.
+        if result.is_err() {
+            let _ = link.offer_now(&upload).await;
+        }
+        actor.state.send_modify(|state| _ = state.caught.take_if(|caught| *caught == round));
+    }
+    let _ = answer.send(result);
+}
+
+async fn put(
+    link: &Watched,
+    upload: &Upload,
+    query: UploadQuery,
+    pieces: UploadPieces,
+    abandoned: impl Future<Output = ()>,
+) -> Option<Answer> {
+    let request = Request::Upload { upload: upload.clone(), offset: query.offset };
+    let mut exchange = link.actor.begin(link.node.id(), request);
+    let body = Body::new(link.actor.clone(), query, pieces);
+    let progress = body.progress.clone();
+    let body = stream::unfold(body, |mut body| async { Some((body.next().await?, body)) });
+    let result = tokio::select! {
+        biased;
+        () = abandoned => None,
+        result = link.actor.aloud(Link::upload(&link.node, query, body.boxed())) => Some(result),
+    };
+    exchange.exchange.up_bytes = progress.offset.load(Relaxed) - query.offset;
+    exchange.exchange.last_byte_us = Some(progress.last_byte_us.load(Relaxed)).filter(|at| *at > 0);
+    Some(exchange.end_with(result?, Reply::of_receipt))
+}
+
+impl Body {
+    fn new(actor: Arc<Actor>, query: UploadQuery, pieces: UploadPieces) -> Self {
+        let length = actor.host.world.upload_bytes();
+        let middle = (length as f64 * actor.state.borrow().part.mid_upload) as u64;
+        let progress = Arc::new(Progress { offset: query.offset.into(), ..Progress::default() });
+        Self { actor, round: query.round, pieces, rest_of_piece: None, middle, length, progress }
+    }
+
+    async fn next(&mut self) -> Option<io::Result<Bytes>> {
+        let offset = self.progress.offset.load(Relaxed);
+        if offset == self.middle {
+            self.actor.reach(self.round, Point::MidUpload).await;
+        }
+        if offset < self.length {
+            self.until_free().await;
+        }
+        let mut piece = match self.rest_of_piece.take() {
+            Some(rest) => rest,
+            None => match self.pieces.next().await? {
+                Ok(piece) => piece,
+                broken => return Some(broken),
+            },
+        };
+        if (offset + 1..offset + piece.len() as u64).contains(&self.middle) {
+            self.rest_of_piece = Some(piece.split_off((self.middle - offset) as usize));
+        }
+        let end = offset + piece.len() as u64;
+        if end == self.length {
+            self.actor.reach(self.round, Point::BeforeLastByte).await;
+            self.until_free().await;
+            self.progress.last_byte_us.store(now_us(), Relaxed);
+        }
+        self.progress.offset.store(end, Relaxed);
+        Some(Ok(piece))
+    }
+
+    async fn until_free(&mut self) {
+        let (actor, round) = (&self.actor, self.round);
+        if actor.state.borrow().delayed.contains(&round) {
+            actor.state.send_modify(|state| state.caught = Some(round));
+        }
+        actor.until(|state| !state.silent && !state.delayed.contains(&round)).await;
+    }
+}

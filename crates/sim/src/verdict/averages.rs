@@ -1,0 +1,197 @@
+//! Checks each saved step against the float64 weighted mean of the updates that the audit log counts.
+
+use std::fs;
+
+use anyhow::{Context, ensure};
+use rayon::prelude::*;
+use wardround_identity::Digest;
+use wardround_model::Model;
+
+use super::timeline::Saved;
+use crate::folder::RunFolder;
+use crate::scenario::{Dist, Tensor};
+use crate::world::{Update, Updates, World, site_index};
+
+#[derive(Default)]
+pub struct Averages {
+    pub max_rel_l2_error: f64,
+    pub violations: Vec<String>,
+}
+
+/// One tensor's step beside the true mean. Errors are what is left after allowing one float32 ulp of the model.
+#[derive(Clone, Copy, Debug, Default)]
+struct Gap {
+    error_squared: f64,
+    mean_squared: f64,
+    largest_error: f64,
+    largest_mean: f64,
+}
+
+/// Small enough for a sum to stay in the cache while every site is added to it.
+const STRETCH: usize = 16 * 1024;
+/// With no limit given, an error this large still means that the step is noise.
+const NOISE: f64 = 0.5;
+/// A witness element that is off by this share of one site's mark is another site's, or another version's: the marks
+/// of two versions differ by at least a thirteenth.
+const WITNESS_TOLERANCE: f64 = 0.06;
+
+pub fn check(world: &World, folder: &RunFolder, saved: &[Saved]) -> Averages {
+    let (updates, mut averages) = (Updates::new(world), Averages::default());
+    for saved in saved {
+        if let Err(error) = averages.check_version(world, &updates, folder, saved) {
+            averages.violations.push(format!("version {}: {error:#}", saved.version));
+        }
+    }
+    averages
+}
+
+impl Averages {
+    fn check_version(
+        &mut self,
+        world: &World,
+        updates: &Updates,
+        folder: &RunFolder,
+        saved: &Saved,
+    ) -> anyhow::Result<()> {
+        let load = |version| {
+            anyhow::Ok(Model::parse(fs::read(folder.model(version)).context("no model to check")?)?)
+        };
+        let (old, new) = (load(saved.version.saturating_sub(1))?, load(saved.version)?);
+        ensure!(Digest::of(new.bytes()) == saved.hash, "the model does not have the hash in the audit log");
+        ensure!(
+            *new.layout() == world.layout() && old.layout() == new.layout(),
+            "the model has other tensors"
+        );
+        let sites = saved
+            .sites
+            .iter()
+            .map(site_index)
+            .collect::<Option<Vec<_>>>()
+            .context("a stranger was counted")?;
+        let total: f64 = sites.iter().map(|site| world.samples(*site) as f64).sum();
+        let counted =
+            |site: &usize| (world.samples(*site) as f64 / total, updates.of(world, *site, saved.version));
+        let counted: Vec<_> = sites.par_iter().map(counted).collect();
+        for (index, ((_, old), (_, new))) in old.tensors().zip(new.tensors()).enumerate() {
+            let tensor = &world.scenario.tensors[index];
+            if let Some(problem) = self.judge(world, tensor, Gap::of(&counted, index, old, new)) {
+                self.violations.push(format!("version {}, tensor {}: {problem}", saved.version, tensor.name));
+            }
+        }
+        Ok(())
+    }
+
+    fn judge(&mut self, world: &World, tensor: &Tensor, gap: Gap) -> Option<String> {
+        let expect = &world.scenario.expect;
+        if !gap.error_squared.is_finite() {
+            return Some("the step is not finite".into());
+        }
+        if gap.mean_squared == 0.0 {
+            let (error, limit) = (gap.largest_error, expect.max_abs_error_on_zero_tensors?);
+            return (error > limit)
+                .then(|| format!("should not have moved, but did by {error:.3e} (limit {limit:e})"));
+        }
+        let (error, limit) =
+            ((gap.error_squared / gap.mean_squared).sqrt(), expect.max_rel_l2_error.unwrap_or(NOISE));
+        self.max_rel_l2_error = self.max_rel_l2_error.max(error);
+        if tensor.dist == Dist::Witness && gap.largest_error > WITNESS_TOLERANCE * gap.largest_mean {
+            return Some("the witness shows other sites, weights or versions than the audit log".into());
+        }
+        (error > limit).then(|| format!("the relative L2 error is {error:.3e} (limit {limit:e})"))
+    }
+}
+
+impl Gap {
+    /// `counted` holds each site's share of the weight, and `old` and `new` the tensor's bytes.
+    fn of(counted: &[(f64, Update)], tensor: usize, old: &[u8], new: &[u8]) -> Self {
+        let stretches = old.par_chunks(4 * STRETCH).zip(new.par_chunks(4 * STRETCH)).enumerate();
+        let gaps = stretches.map(|(index, (old, new))| {
+            let mean = mean(counted, tensor, index * STRETCH, old.len() / 4);
+            let elements = floats(old).zip(floats(new)).zip(mean);
+            elements.map(|((old, new), mean)| Self::at(old, new, mean)).fold(Self::default(), Self::join)
+        });
+        gaps.reduce(Self::default, Self::join)
+    }
+
+    fn at(old: f32, new: f32, mean: f64) -> Self {
+        let ulp = f64::from(new.abs().next_up() - new.abs());
+        let off = (f64::from(new) - f64::from(old) - mean).abs();
+        let error = if new.is_finite() { (off - ulp).max(0.0) } else { f64::INFINITY };
+        Self {
+            error_squared: error * error,
+            mean_squared: mean * mean,
+            largest_error: error,
+            largest_mean: mean.abs(),
+        }
+    }
+
+    fn join(self, other: Self) -> Self {
+        Self {
+            error_squared: self.error_squared + other.error_squared,
+            mean_squared: self.mean_squared + other.mean_squared,
+            largest_error: self.largest_error.max(other.largest_error),
+            largest_mean: self.largest_mean.max(other.largest_mean),
+        }
+    }
+}
+
+fn mean(counted: &[(f64, Update)], tensor: usize, start: usize, length: usize) -> Vec<f64> {
+    let (mut mean, mut values) = (vec![0.0; length], vec![0.0; length]);
+    for (share, update) in counted {
+        update.fill(tensor, start, &mut values);
+        mean.iter_mut().zip(&values).for_each(|(mean, value)| *mean += share * f64::from(*value));
+    }
+    mean
+}
+
+fn floats(bytes: &[u8]) -> impl Iterator<Item = f32> {
+    bytes.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::tests::scenario;
+    use crate::world::site_name;
+
+    /// The violations if the audit log counts sites 0 to 199, and version 1 is made of these (site, version) pairs.
+    fn violations(really: impl Iterator<Item = (usize, u64)>) -> Vec<String> {
+        let world = World::new(scenario("[samples]\nsigma = 1\n[expect]\nmax_rel_l2_error = 1e-3"));
+        let (updates, mut sum, mut total) =
+            (Updates::new(&world), vec![0.0; world.scenario.parameters()], 0.0);
+        for (site, version) in really {
+            let (weight, update) = (world.samples(site) as f64, updates.of(&world, site, version).whole(0));
+            sum.iter_mut().zip(update).for_each(|(sum, value)| *sum += weight * f64::from(value));
+            total += weight;
+        }
+        let mut bytes = sum.iter().flat_map(|sum| ((sum / total) as f32).to_le_bytes());
+        let tensors = world.layout().tensors().to_vec().into_iter();
+        let model = tensors
+            .map(|tensor| (tensor.clone(), bytes.by_ref().take(tensor.byte_len()).collect::<Vec<_>>()));
+        let model = Model::from_tensors(model).unwrap();
+
+        let dir = tempfile::tempdir().unwrap();
+        let folder = RunFolder::at(dir.path());
+        folder.create("").unwrap();
+        fs::write(folder.model(0), world.first_model().unwrap().bytes()).unwrap();
+        fs::write(folder.model(1), model.bytes()).unwrap();
+        let sites = (0..200).map(site_name).collect();
+        check(
+            &world,
+            &folder,
+            &[Saved { version: 1, hash: Digest::of(model.bytes()), sites, ..Saved::default() }],
+        )
+        .violations
+    }
+
+    #[test]
+    fn the_true_mean_passes_and_a_site_dropped_doubled_or_stale_shows_in_the_witness() {
+        let sites = |from| (from..200).map(|site| (site, 1));
+        assert_eq!(violations(sites(0)), [""; 0]);
+        for doctored in
+            [violations(sites(1)), violations(sites(0).chain([(0, 1)])), violations(sites(1).chain([(0, 0)]))]
+        {
+            assert!(doctored.iter().any(|violation| violation.contains("the witness shows")), "{doctored:?}");
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! The report's figures. `docs/simulator.md` defines each.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use wardround_identity::Name;
+use wardround_protocol::Event;
+
+use super::report::{FaultReport, SiteReport, VersionReport};
+use super::timeline::{Outage, Saved, Timeline, proposed_us};
+use crate::record::{Exchange, Request};
+use crate::runner::Usage;
+use crate::world::{World, site_index, site_name};
+
+pub fn versions(world: &World, timeline: &Timeline) -> Vec<VersionReport> {
+    let previous_us = [0].into_iter().chain(timeline.saved.iter().map(|saved| saved.seen_us));
+    let report = |(saved, previous_us): (&Saved, u64)| VersionReport {
+        version: saved.version,
+        seconds: timeline.charged_s(previous_us, saved.seen_us),
+        ideal_s: timeline.ideal_s.get(&saved.round).copied().unwrap_or(0.0),
+        close_to_saved_s: timeline
+            .charged_s(close_us(world, timeline, saved).unwrap_or(saved.seen_us), saved.seen_us),
+        counted: saved.sites.len(),
+    };
+    timeline.saved.iter().zip(previous_us).map(report).collect()
+}
+
+pub fn faults(timeline: &Timeline) -> Vec<FaultReport> {
+    let resent_us = resent_us(timeline);
+    let report = |outage: &Outage| {
+        let later =
+            timeline.faults.iter().map(|other| other.from_us).filter(|from_us| *from_us > outage.from_us);
+        let until_next = outage.from_us..later.min().unwrap_or(u64::MAX);
+        FaultReport {
+            round: outage.fault.version,
+            action: outage.fault.action,
+            at: outage.fault.moment.clone(),
+            nodes: outage.fault.nodes.clone(),
+            stalled_s: progress_us(timeline, outage.from_us)
+                .map_or(0.0, |us| timeline.charged_s(outage.from_us, us)),
+            accepted_uploads_resent: resent_us.iter().filter(|us| until_next.contains(us)).count(),
+        }
+    };
+    timeline.faults.iter().map(report).collect()
+}
+
+/// CPU time is for each invitation. Bytes are for each time that a site was counted, and so leave out stragglers'.
+pub fn site(timeline: &Timeline, used: Usage) -> SiteReport {
+    let mut traffic = BTreeMap::<(u64, &Name), (u64, u64)>::new();
+    let began: Vec<_> = invitations(timeline).map(|(at_us, round, _)| (at_us, round)).collect();
+    for (at_us, exchange) in &timeline.exchanges {
+        let Some(last) = began.partition_point(|(began_us, _)| began_us <= at_us).checked_sub(1) else {
+            continue;
+        };
+        let (up, down) = traffic.entry((began[last].1, &exchange.party)).or_default();
+        (*up, *down) = (*up + exchange.up_bytes, *down + exchange.down_bytes);
+    }
+    let counted = timeline.saved.iter().flat_map(|saved| saved.sites.iter().map(|site| (saved.round, site)));
+    let counted: Vec<_> = counted.filter_map(|key| traffic.get(&key)).collect();
+    let mean_mb = |bytes: u64| bytes as f64 / 1e6 / counted.len().max(1) as f64;
+    let invited: usize = invitations(timeline).map(|(.., sites)| sites.len()).sum();
+    SiteReport {
+        cpu_s_per_round: used.cpu_s / invited.max(1) as f64,
+        peak_rss_mb: used.peak_rss_mb,
+        up_mb_per_round: mean_mb(counted.iter().map(|(up, _)| up).sum()),
+        down_mb_per_round: mean_mb(counted.iter().map(|(_, down)| down).sum()),
+    }
+}
+
+/// Of each region's invitations to rounds that were saved, the share that was counted.
+pub fn counted_share_by_region(world: &World, timeline: &Timeline) -> BTreeMap<String, f64> {
+    let mut tallies = BTreeMap::<String, (f64, f64)>::new();
+    for (_, round, invited) in invitations(timeline) {
+        let Some(saved) = timeline.saved.iter().find(|saved| saved.round == round) else { continue };
+        for site in invited {
+            if let Some(region) = site_index(site).and_then(|site| world.region(site)) {
+                let (counted, all) = tallies.entry(region.name.clone()).or_default();
+                (*counted, *all) = (*counted + f64::from(saved.sites.contains(site)), *all + 1.0);
+            }
+        }
+    }
+    tallies.into_iter().map(|(region, (counted, all))| (region, counted / all)).collect()
+}
+
+pub fn sites_never_counted(world: &World, timeline: &Timeline) -> usize {
+    let counted: BTreeSet<_> = timeline.saved.iter().flat_map(|saved| &saved.sites).collect();
+    (0..world.scenario.study.enrolled).filter(|site| !counted.contains(&site_name(*site))).count()
+}
+
+fn invitations<'a>(timeline: &'a Timeline) -> impl Iterator<Item = (u64, u64, &'a [Name])> {
+    timeline.lines.iter().filter_map(|(_, line)| match &line.event {
+        Event::Invited { round, sites, .. } => Some((proposed_us(line), *round, &sites[..])),
+        _ => None,
+    })
+}
+
+/// The requests that carried bytes of an upload, with their rounds.
+fn uploads<'a>(timeline: &'a Timeline) -> impl Iterator<Item = (u64, &'a Exchange)> {
+    timeline.exchanges.iter().filter_map(|(_, exchange)| match &exchange.request {
+        Request::Upload { upload, .. } if exchange.up_bytes > 0 => Some((upload.round, *exchange)),
+        _ => None,
+    })
+}
+
+/// When the last counted upload's last byte was out. A socket takes bytes faster than a thin link sends them.
+fn close_us(world: &World, timeline: &Timeline, saved: &Saved) -> Option<u64> {
+    let counted = uploads(timeline)
+        .filter(|(round, upload)| *round == saved.round && saved.sites.contains(&upload.party));
+    let last_byte_us = |(_, upload): (u64, &Exchange)| {
+        let sending_s = world.upload_s(site_index(&upload.party)?, upload.up_bytes);
+        Some(upload.last_byte_us?.max(upload.sent_us + (sending_s * 1e6) as u64))
+    };
+    counted.filter_map(last_byte_us).filter(|us| *us <= saved.seen_us).max()
+}
+
+/// When the operator first saw a step of a round that was proposed after the fault.
+fn progress_us(timeline: &Timeline, fault_us: u64) -> Option<u64> {
+    use Event::{Accepted, CohortFormed, Invited, Opened, Saved, Sealed};
+    let is_a_step = |event: &Event| {
+        matches!(
+            event,
+            Invited { .. }
+                | CohortFormed { .. }
+                | Accepted { .. }
+                | Sealed { .. }
+                | Opened { .. }
+                | Saved { .. }
+        )
+    };
+    let mut steps = timeline.lines.iter().filter(|(_, line)| is_a_step(&line.event));
+    steps.find(|(_, line)| proposed_us(line) > fault_us).map(|(seen_us, _)| *seen_us)
+}
+
+/// When sites began to send bytes again although their upload was known to be accepted. Once for each upload.
+fn resent_us(timeline: &Timeline) -> Vec<u64> {
+    let mut accepted_us = BTreeMap::new();
+    for (seen_us, line) in &timeline.lines {
+        if let Event::Accepted { round, site, .. } = &line.event {
+            accepted_us.entry((*round, site)).or_insert(*seen_us);
+        }
+    }
+    let resent = uploads(timeline).filter_map(|(round, upload)| {
+        let key = (round, &upload.party);
+        (*accepted_us.get(&key)? < upload.sent_us).then_some((key, upload.sent_us))
+    });
+    resent.collect::<BTreeMap<_, _>>().into_values().collect()
+}

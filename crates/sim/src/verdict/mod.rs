@@ -1,0 +1,93 @@
+//! Judges a finished run from its folder, outside the timed part.
+
+mod averages;
+mod figures;
+mod report;
+mod timeline;
+
+use wardround_protocol::Event;
+
+pub use self::report::{CoordinatorReport, FaultReport, Report, SiteReport, VersionReport};
+use self::timeline::Timeline;
+use crate::folder::RunFolder;
+use crate::record;
+use crate::runner::{MOST_PROCESSES, Outcome};
+use crate::scenario::{Expect, Moment};
+use crate::world::World;
+
+pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
+    let (world, record) = (folder.world()?, record::read(&folder.record())?);
+    let timeline = Timeline::of(&record);
+    let averages = averages::check(&world, folder, &timeline.saved);
+    let unmet = unmet(&world.scenario.expect, &timeline);
+    let versions = figures::versions(&world, &timeline);
+    Ok(Report {
+        violations: [outcome.violations, timeline.failures.clone(), unmet, averages.violations].concat(),
+        not_run: outcome.not_run,
+        notes: notes(&world, folder, &timeline),
+        saved_versions: timeline.saved.len() as u64,
+        aborted_rounds: timeline
+            .lines
+            .iter()
+            .filter(|(_, line)| matches!(line.event, Event::Aborted { .. }))
+            .count(),
+        max_rel_l2_error: averages.max_rel_l2_error,
+        wall_s: versions.iter().map(|version| version.seconds).sum(),
+        ideal_s: versions.iter().map(|version| version.ideal_s).sum(),
+        versions,
+        faults: figures::faults(&timeline),
+        coordinator: CoordinatorReport {
+            cpu_s: outcome.coordinator.cpu_s,
+            unmask_cpu_s: outcome.unmask_cpu_s,
+            peak_rss_mb: outcome.coordinator.peak_rss_mb,
+            peak_scratch_mb: outcome.peak_scratch_mb,
+            disk_written_mb: outcome.coordinator.disk_written_mb,
+        },
+        site: figures::site(&timeline, outcome.sites),
+        counted_share_by_region: figures::counted_share_by_region(&world, &timeline),
+        sites_never_counted: figures::sites_never_counted(&world, &timeline),
+        convicted: Vec::new(),
+        honest_sites_convicted: 0,
+    })
+}
+
+/// The parts of `[expect]` that are not about averages.
+fn unmet(expect: &Expect, timeline: &Timeline) -> Vec<String> {
+    let saved = timeline.saved.len() as u64;
+    let wrong_count = expect.saved_versions.filter(|expected| *expected != saved);
+    let mut unmet =
+        Vec::from_iter(wrong_count.map(|expected| format!("{saved} versions were saved, not {expected}")));
+    for outage in timeline
+        .faults
+        .iter()
+        .filter(|outage| expect.no_save_during_fault_in_rounds.contains(&outage.fault.version))
+    {
+        // A version that was proposed before the fault may have been saved before it too, and only seen later.
+        let during = timeline
+            .saved
+            .iter()
+            .filter(|saved| saved.proposed_us > outage.from_us && saved.seen_us < outage.until_us);
+        unmet.extend(
+            during.map(|saved| format!("version {} was saved during {}", saved.version, outage.fault.event)),
+        );
+    }
+    unmet
+}
+
+fn notes(world: &World, folder: &RunFolder, timeline: &Timeline) -> Vec<String> {
+    let shared =
+        (world.scenario.study.enrolled > MOST_PROCESSES).then(|| "several sites shared each process".into());
+    let in_memory =
+        (!folder.site_states.starts_with(&folder.root)).then(|| "sites kept their state in memory".into());
+    let late =
+        timeline.faults.iter().filter(|outage| outage.fault.moment != Moment::Saved.to_string()).filter(
+            |outage| {
+                timeline.saved.iter().any(|saved| {
+                    saved.round == outage.fault.round && saved.proposed_us + 1000 < outage.from_us
+                })
+            },
+        );
+    let late =
+        late.map(|outage| format!("{} came after its round's version was proposed", outage.fault.event));
+    shared.into_iter().chain(in_memory).chain(late).collect()
+}

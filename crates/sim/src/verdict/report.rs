@@ -1,0 +1,71 @@
+//! What `--report` writes. Outside checks rely on these names.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use crate::scenario::FaultAction;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub violations: Vec<String>,
+    pub not_run: Vec<String>,
+    /// How this run differed from the real thing, where it did.
+    pub notes: Vec<String>,
+    pub saved_versions: u64,
+    pub aborted_rounds: usize,
+    pub max_rel_l2_error: f64,
+    pub wall_s: f64,
+    pub ideal_s: f64,
+    pub versions: Vec<VersionReport>,
+    pub faults: Vec<FaultReport>,
+    pub coordinator: CoordinatorReport,
+    pub site: SiteReport,
+    pub counted_share_by_region: BTreeMap<String, f64>,
+    pub sites_never_counted: usize,
+    pub convicted: Vec<String>,
+    pub honest_sites_convicted: usize,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct VersionReport {
+    pub version: u64,
+    pub seconds: f64,
+    pub ideal_s: f64,
+    pub close_to_saved_s: f64,
+    pub counted: usize,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct FaultReport {
+    /// As in the scenario: the version being made.
+    pub round: u64,
+    pub action: FaultAction,
+    pub at: String,
+    pub nodes: Vec<u64>,
+    pub stalled_s: f64,
+    pub accepted_uploads_resent: usize,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct CoordinatorReport {
+    pub cpu_s: f64,
+    pub unmask_cpu_s: f64,
+    pub peak_rss_mb: f64,
+    pub peak_scratch_mb: f64,
+    pub disk_written_mb: f64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct SiteReport {
+    pub cpu_s_per_round: f64,
+    pub peak_rss_mb: f64,
+    pub up_mb_per_round: f64,
+    pub down_mb_per_round: f64,
+}
+
+impl Report {
+    pub fn passed(&self) -> bool {
+        self.violations.is_empty() && self.not_run.is_empty()
+    }
+}

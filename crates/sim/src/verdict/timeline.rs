@@ -1,0 +1,109 @@
+//! What happened when, read out of the record.
+
+use std::collections::BTreeMap;
+
+use wardround_identity::{Digest, Name};
+use wardround_protocol::{Event, Line};
+
+use crate::record::{Entry, Exchange, Fact, Fault, Reply};
+
+#[derive(Default)]
+pub struct Timeline<'a> {
+    /// The audit log, with the time at which the operator first saw each line.
+    pub lines: Vec<(u64, Line)>,
+    pub saved: Vec<Saved>,
+    pub faults: Vec<Outage<'a>>,
+    /// With the time at which each ended.
+    pub exchanges: Vec<(u64, &'a Exchange)>,
+    /// By round.
+    pub ideal_s: BTreeMap<u64, f64>,
+    pub failures: Vec<String>,
+    /// By version: when the simulator stopped holding it back, and when any client first knew of it.
+    started_us: BTreeMap<u64, u64>,
+    seen_us: BTreeMap<u64, u64>,
+}
+
+#[derive(Default)]
+pub struct Saved {
+    pub version: u64,
+    pub round: u64,
+    pub hash: Digest,
+    pub sites: Vec<Name>,
+    /// By its audit line.
+    pub proposed_us: u64,
+    pub seen_us: u64,
+}
+
+pub struct Outage<'a> {
+    pub fault: &'a Fault,
+    pub from_us: u64,
+    pub until_us: u64,
+}
+
+impl<'a> Timeline<'a> {
+    pub fn of(record: &'a [Entry]) -> Self {
+        let mut timeline = Self::default();
+        record.iter().for_each(|entry| timeline.add(entry));
+        timeline
+    }
+
+    /// The seconds between two times, less those for which the simulator held the study back.
+    pub fn charged_s(&self, from_us: u64, until_us: u64) -> f64 {
+        let held = self.started_us.iter().map(|(version, started_us)| {
+            let since_us = self
+                .saved
+                .iter()
+                .find(|saved| saved.version + 1 == *version)
+                .map_or(0, |saved| saved.seen_us);
+            until_us.min(*started_us).saturating_sub(from_us.max(since_us))
+        });
+        until_us.saturating_sub(from_us).saturating_sub(held.sum()) as f64 / 1e6
+    }
+
+    fn add(&mut self, Entry { at_us, fact }: &'a Entry) {
+        match fact {
+            Fact::Exchange(exchange) => self.add_exchange(*at_us, exchange),
+            Fact::Started { version } => _ = self.started_us.insert(*version, *at_us),
+            Fact::Attempt { round, ideal_s, .. } => _ = self.ideal_s.insert(*round, *ideal_s),
+            Fact::Fault(fault) => self.faults.push(Outage { fault, from_us: *at_us, until_us: u64::MAX }),
+            Fact::Healed { fault } => {
+                let healed = self.faults.iter_mut().filter(|outage| outage.fault.fault == *fault);
+                healed.for_each(|outage| outage.until_us = *at_us);
+            }
+            Fact::Failed { party, detail } => self.failures.push(format!("{party} stopped: {detail}")),
+            _ => {}
+        }
+    }
+
+    fn add_exchange(&mut self, at_us: u64, exchange: &'a Exchange) {
+        self.exchanges.push((at_us, exchange));
+        match &exchange.reply {
+            Reply::News { base: Some(version), .. } | Reply::Version { version: Some(version) } => {
+                self.seen_us.entry(version.number).or_insert(at_us);
+            }
+            Reply::Lines { lines } => {
+                lines
+                    .iter()
+                    .filter_map(|line| serde_json::from_str(line).ok())
+                    .for_each(|line| self.add_line(at_us, line));
+            }
+            _ => {}
+        }
+    }
+
+    fn add_line(&mut self, at_us: u64, line: Line) {
+        if line.seq != self.lines.len() as u64 {
+            return;
+        }
+        if let Event::Saved { round, version, hash, sites, .. } = line.event.clone() {
+            let seen_us = *self.seen_us.entry(version).or_insert(at_us);
+            self.saved.push(Saved { version, round, hash, sites, proposed_us: proposed_us(&line), seen_us });
+        }
+        self.lines.push((at_us, line));
+    }
+}
+
+/// Rounded down to the millisecond.
+pub fn proposed_us(line: &Line) -> u64 {
+    line.at.0.saturating_mul(1000)
+}

@@ -1,0 +1,81 @@
+//! `wardround sim`: plays a scenario against real processes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use wardround_sim::{Launcher, RandomScenario, Report};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The scenario file; docs/simulator.md describes its words
+    #[arg(required_unless_present = "random", conflicts_with_all = ["random", "replicas", "faults", "print"])]
+    scenario: Option<PathBuf>,
+    /// Write the report here, as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Run in this new folder and keep it. Otherwise a run's folder is kept only if the run fails
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+    /// Play the random fault scenario with this seed
+    #[arg(long, value_name = "SEED")]
+    random: Option<u64>,
+    /// Replicas in the random scenario
+    #[arg(long, default_value_t = 3)]
+    replicas: u64,
+    /// Coordinator faults in the random scenario, one for each version
+    #[arg(long, default_value_t = 25)]
+    faults: u64,
+    /// Print the random scenario instead of playing it
+    #[arg(long)]
+    print: bool,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let scenario = args.scenario_text()?;
+    if args.print {
+        print!("{scenario}");
+        return Ok(());
+    }
+    wardround_sim::scenario::Scenario::parse(&scenario)?;
+    let folder = match &args.keep {
+        Some(folder) => folder.clone(),
+        None => tempfile::Builder::new().prefix("wardround-sim-").tempdir()?.keep(),
+    };
+    let launcher = Launcher { program: std::env::current_exe()?, arguments: vec!["sim-child".into()] };
+    let report = wardround_sim::run(&scenario, &folder, launcher).await;
+    let report = report.with_context(|| format!("the run in {} broke off", folder.display()))?;
+    summarize(&report);
+    args.report.iter().try_for_each(|path| write(&report, path))?;
+    write(&report, &folder.join("report.json"))?;
+    ensure!(report.passed(), "the scenario did not pass; its record and logs are in {}", folder.display());
+    if args.keep.is_none() {
+        fs::remove_dir_all(&folder)?;
+    }
+    Ok(())
+}
+
+impl Args {
+    fn scenario_text(&self) -> Result<String> {
+        let Some(path) = &self.scenario else {
+            let (seed, replicas, faults) = (self.random.unwrap_or_default(), self.replicas, self.faults);
+            return Ok(RandomScenario { seed, replicas, faults }.to_toml());
+        };
+        fs::read_to_string(path).with_context(|| format!("cannot read {}; check the path", path.display()))
+    }
+}
+
+fn write(report: &Report, path: &Path) -> Result<()> {
+    let json = serde_json::to_string_pretty(report)? + "\n";
+    fs::write(path, json).with_context(|| format!("cannot write the report to {}", path.display()))
+}
+
+fn summarize(report: &Report) {
+    let Report { saved_versions, aborted_rounds, wall_s, ideal_s, max_rel_l2_error, .. } = report;
+    println!(
+        "{saved_versions} versions saved in {wall_s:.1} s (ideal {ideal_s:.1} s), {aborted_rounds} rounds aborted, \
+         largest error {max_rel_l2_error:.1e}"
+    );
+    report.violations.iter().for_each(|violation| println!("violation: {violation}"));
+    report.not_run.iter().for_each(|item| println!("not run: {item}"));
+}
