@@ -6,6 +6,7 @@ mod dev;
 mod enrol;
 mod files;
 mod model;
+mod node;
 mod roster;
 mod session;
 mod sim;
@@ -29,6 +30,8 @@ enum Command {
     Dev(dev::Args),
     /// At a hospital: take part in the study, until it ends
     Site(site::Args),
+    /// Run one node of the coordinator
+    Node(node::Args),
     /// Show how far the study has got
     Status(status::Args),
     /// Fetch saved models
@@ -71,6 +74,7 @@ async fn run(command: Command) -> Result<()> {
     match command {
         Command::Dev(args) => dev::run(args).await,
         Command::Site(args) => site::run(args).await,
+        Command::Node(args) => node::run(args).await,
         Command::Status(args) => status::run(args).await,
         Command::Model(command) => model::run(command).await,
         Command::Audit(command) => audit::run(command).await,

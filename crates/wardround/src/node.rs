@@ -1,0 +1,88 @@
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use wardround_coordinator::Config;
+use wardround_disk::Disk;
+use wardround_identity::{Kit, Role, Time};
+
+use crate::alliance;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Made by `wardround alliance issue node`
+    #[arg(long, env = "WARDROUND_KIT", value_name = "DIR")]
+    kit: PathBuf,
+    /// Where this node keeps its log, its models and the audit log
+    #[arg(long, value_name = "DIR")]
+    data: PathBuf,
+    /// [default: the port in this node's address, on every interface unless that address is loopback]
+    #[arg(long, value_name = "IP:PORT")]
+    listen: Option<SocketAddr>,
+    /// Vouch that --data is neither wiped nor an old copy, so that the node need not hear from peers that are gone
+    /// for good. If that is untrue, a saved model can be lost. Never leave it in a service file
+    #[arg(long)]
+    trust_disk: bool,
+    /// A shell command that must succeed before a model is saved; the model's file is its last argument
+    #[arg(long, value_name = "CMD")]
+    validate: Option<String>,
+    /// How long the certificates last that this node renews for others
+    #[arg(long, default_value = "24h", value_parser = alliance::certificate_lifetime, value_name = "TIME")]
+    certificate_lifetime: Duration,
+}
+
+pub async fn run(Args { kit, data, listen, trust_disk, validate, certificate_lifetime }: Args) -> Result<()> {
+    let kit = Kit::load(kit)?;
+    let url = own_url(&kit)?;
+    let listen =
+        listen.or_else(|| default_listen(url)).with_context(|| format!("no port in {url}; give --listen"))?;
+    let disk = Disk::open(&data).with_context(|| format!("cannot use {} for --data", data.display()))?;
+    let validate =
+        validate.map(|command| vec!["sh".into(), "-c".into(), format!("{command} \"$@\""), "sh".into()]);
+    wardround_coordinator::run(Config { kit, disk, listen, trust_disk, validate, certificate_lifetime }).await
+}
+
+fn own_url(kit: &Kit) -> Result<&str> {
+    let member = kit.membership().body;
+    let Role::Node { id } = member.role else {
+        bail!("this kit's role is {}; make a node's with `wardround alliance issue node`", member.role)
+    };
+    if member.not_after < Time::now() {
+        bail!("this node's membership ended at {}; issue it a new kit", member.not_after);
+    }
+    let own = kit.nodes.iter().find(|node| node.id == id);
+    Ok(&own.with_context(|| format!("the kit's cluster.toml does not list node {id}; add it"))?.url)
+}
+
+fn default_listen(url: &str) -> Option<SocketAddr> {
+    let authority = url.strip_prefix("https://")?;
+    let (host, port) = match authority.rsplit_once(':') {
+        Some((host, port)) if !port.ends_with(']') => (host, port.parse().ok()?),
+        _ => (authority, 443),
+    };
+    Some(match format!("{host}:{port}").parse::<SocketAddr>() {
+        Ok(address) if address.ip().is_loopback() => address,
+        Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
+        _ if host == "localhost" => (Ipv4Addr::LOCALHOST, port).into(),
+        _ => (Ipv4Addr::UNSPECIFIED, port).into(),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_listens_on_every_interface_unless_its_address_is_loopback() {
+        for (url, listen) in [
+            ("https://one.example.org", "0.0.0.0:443"),
+            ("https://10.0.0.1:7001", "0.0.0.0:7001"),
+            ("https://[2001:db8::1]", "[::]:443"),
+            ("https://127.0.0.2:7001", "127.0.0.2:7001"),
+            ("https://localhost:7001", "127.0.0.1:7001"),
+        ] {
+            assert_eq!(default_listen(url), listen.parse().ok());
+        }
+    }
+}
