@@ -30,9 +30,11 @@ struct Shared {
     /// Most recently used last.
     cache: Mutex<VecDeque<(Digest, Bytes)>>,
     /// So that 300 sites that ask at once cause one read, and a file is never removed while it is being kept.
-    turns: Mutex<BTreeMap<(Digest, Work), Weak<tokio::sync::Mutex<()>>>>,
+    turns: Mutex<BTreeMap<(Digest, Work), Weak<Turn>>>,
     failure: watch::Sender<Option<String>>,
 }
+
+type Turn = tokio::sync::Mutex<()>;
 
 #[derive(Default)]
 struct Index {

@@ -125,7 +125,7 @@ impl wardround_replica::Machine for Machine {
     fn apply(&self, _index: u64, entry: Entry) -> io::Result<Outcome> {
         if !self.aligned.swap(true, Ordering::Relaxed) {
             // There was no snapshot, so the log is replayed from its beginning.
-            self.audit.rewind(&Frontier::default())?;
+            let _nothing_to_fetch = self.audit.rewind(&Frontier::default())?;
         }
         let mut ledger = self.ledger.write();
         let Applied { outcome, lines } = ledger.apply(&self.authority, entry);
