@@ -44,20 +44,20 @@ impl Encoding {
     /// Turns `update` into words in the same buffer, which need not move if its capacity is
     /// [`words`](Self::words). The same arguments always give the same words.
     ///
-    /// `place` seeds the rounding. It need not be secret, but it must differ between the sites of a round,
+    /// `seed` is for the rounding. It need not be secret, but it must differ between the sites of a round,
     /// or their rounding errors could add up instead of cancelling.
     pub fn encode(
         &self,
         update: Vec<f32>,
         weight: u32,
         extra: &[u32],
-        place: u32,
+        seed: u32,
     ) -> Result<Encoded, EncodeError> {
         self.check(update.len(), weight, extra.len())?;
         let mut words: Vec<u32> = bytemuck::cast_vec(update);
         words.reserve_exact(self.words() - words.len());
         words.resize(self.value_words(), 0);
-        let (mut clipped, mut dither) = (Clipped::default(), Dither::new(place));
+        let (mut clipped, mut dither) = (Clipped::default(), Dither::new(seed));
         for (tensor, grid) in self.grids.iter().enumerate() {
             let slot = &grid.slot;
             let survey = survey(&words[slot.high.clone()], slot.limit);
@@ -148,9 +148,9 @@ struct Dither {
 }
 
 impl Dither {
-    fn new(place: u32) -> Self {
-        let seed = blake3::derive_key("wardround 1 rounding dither", &place.to_le_bytes());
-        let word = |index: usize| u32::from_le_bytes(seed.as_chunks().0[index]);
+    fn new(seed: u32) -> Self {
+        let key = blake3::derive_key("wardround 1 rounding dither", &seed.to_le_bytes());
+        let word = |index: usize| u32::from_le_bytes(key.as_chunks().0[index]);
         // An odd phase and an even stride never reach -1/2.
         Self { phase: word(0) | 1, stride: word(1) & !1 }
     }

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use wardround_identity::Digest;
+use wardround_identity::{Digest, Name};
 use wardround_model::Evaluation;
 use wardround_protocol::WithdrawalCause;
 use wardround_secagg::encoding::{Clipped, EncodeError, Encoded, Encoding};
@@ -17,6 +17,7 @@ pub struct MaskJob {
     pub(super) encoding: Encoding,
     pub(super) masks: CheckedMasks,
     pub(super) weight: u32,
+    pub(super) rounding_seed: u32,
     pub(super) trained: Trained,
 }
 
@@ -37,11 +38,18 @@ const PIECE_WORDS: usize = 64 * 1024;
 
 impl MaskJob {
     pub fn run(self) -> Masked {
-        let Self { round, encoding, masks, weight, trained } = self;
+        let Self { round, encoding, masks, weight, rounding_seed, trained } = self;
         let metrics = Evaluation::to_words(trained.evaluation.as_ref());
-        let encoded = encoding.encode(trained.update, weight, &metrics, masks.place());
+        let encoded = encoding.encode(trained.update, weight, &metrics, rounding_seed);
         Masked { round, result: encoded.map(|encoded| mask(encoded, &masks)) }
     }
+}
+
+/// Depends on nothing that chance or a failure can change, such as the round's number or the place on the
+/// ring, so the same updates from the same sites always make the same version, bit for bit.
+pub(super) fn rounding_seed(site: &Name, base_version: u64) -> u32 {
+    let [a, b, c, d, ..] = *Digest::of_value("wardround rounding seed v1", &(site, base_version)).as_bytes();
+    u32::from_le_bytes([a, b, c, d])
 }
 
 impl Masked {

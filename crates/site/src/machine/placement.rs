@@ -12,7 +12,6 @@ use super::round::{Round, SitOut, Turn};
 /// Masks that were agreed with real neighbours. Nothing else may cover an update.
 pub(super) struct CheckedMasks {
     masks: Masks,
-    place: u32,
 }
 
 impl Round {
@@ -43,7 +42,7 @@ impl Round {
         let masks = secrets
             .masks(context.digest().as_bytes(), own.place, &keys)
             .map_err(|invalid| Misbehaviour::InvalidMaskKey { place: invalid.place })?;
-        self.placed(CheckedMasks { masks, place: own.place });
+        self.placed(CheckedMasks { masks });
         Ok(())
     }
 }
@@ -51,9 +50,5 @@ impl Round {
 impl CheckedMasks {
     pub fn apply(&self, first_word: usize, words: &mut [u32]) {
         self.masks.apply(first_word, words);
-    }
-
-    pub fn place(&self) -> u32 {
-        self.place
     }
 }

@@ -9,6 +9,7 @@ use wardround_model::Layout;
 use wardround_protocol::{SiteMessage, Upload, Withdrawal, WithdrawalCause};
 use wardround_trainer::Trained;
 
+use super::mask::rounding_seed;
 use super::memory::Contribution;
 use super::placement::CheckedMasks;
 use super::round::{Round, SitOut, Turn};
@@ -122,7 +123,8 @@ impl Round {
             .encoding(self.invited.charter().max_abs_update.into(), &context.calibration, context.weights)
             .map_err(|_| Misbehaviour::UnusableEncoding)?;
         let (round, weight) = (context.round, turn.pledges.weight);
-        turn.effects.push(Effect::Mask(MaskJob { round, encoding, masks, weight, trained }));
+        let rounding_seed = rounding_seed(&turn.me.name, self.invited.invitation().base.number);
+        turn.effects.push(Effect::Mask(MaskJob { round, encoding, masks, weight, rounding_seed, trained }));
         Ok(State::Masking)
     }
 }
