@@ -1,6 +1,7 @@
 //! From an invitation to an update: the download, and the trainer's turn.
 
 use std::fmt::Display;
+use std::time::Duration;
 
 use tracing::{info, warn};
 use wardround_model::{Layout, Model};
@@ -29,7 +30,7 @@ impl<T: Trainer> Bench<T> {
         nodes: &Nodes<impl Link>,
         invitation: Invitation,
     ) -> Result<Input, Stopped> {
-        let Invitation { round, base, trainer_settings, .. } = invitation;
+        let Invitation { round, base, expected_training_ms, trainer_settings, .. } = invitation;
         let bytes = match Download::of(base, &mut self.download) {
             Ok(download) => download.finish(nodes).await?,
             Err(_) => {
@@ -47,7 +48,7 @@ impl<T: Trainer> Bench<T> {
             round,
             model,
             settings_json: trainer_settings,
-            time_left: None,
+            time_left: (expected_training_ms > 0).then(|| Duration::from_millis(expected_training_ms)),
             spare_words: layout.upload_words() - layout.parameters(),
         };
         Ok(match self.trainer.train(task).await {
