@@ -3,7 +3,7 @@
 /// Why a task gave no update. The site withdraws from the round, and is none the worse in the next.
 ///
 /// The message may quote the script, and so a patient's record: it is for the site's own log. Only
-/// [`Failure::code`] may leave the site.
+/// the kind of failure may leave the site.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {
     #[error("the trainer's weights do not fit the model: {0}; submit the tensors of task.weights")]
@@ -18,17 +18,4 @@ pub enum Failure {
         "the trainer asked for the next task without submitting; call task.submit(weights) to be counted"
     )]
     Skipped,
-}
-
-impl Failure {
-    /// A stable word for the audit log, which says nothing about the site's records.
-    pub fn code(&self) -> &'static str {
-        match self {
-            Self::WrongShape(_) => "wrong_shape",
-            Self::NotFinite(_) => "not_finite",
-            Self::Exception(_) => "exception",
-            Self::Crashed(_) => "crashed",
-            Self::Skipped => "skipped",
-        }
-    }
 }

@@ -73,17 +73,18 @@ async fn bad_answers_are_named_and_need_no_restart() {
 
 #[tokio::test]
 async fn a_trainer_that_dies_or_babbles_fails_one_task_and_is_restarted() {
-    for (fault, code) in [
-        ("kill -9 $$", "crashed"),
-        ("exec 3<&0; sleep 1000 & exit 1", "crashed"),
-        (r#"say '{"kind":"exception","message":"KeyError"}\n'; exit 1"#, "exception"),
-        (r#"say '{"kind":"update","values":1}\n\000'; exit 0"#, "crashed"),
-        (r#"say '{"kind":"update","values":99999999999999}\n'; sleep 1000"#, "crashed"),
-        ("cat /dev/zero >&0", "crashed"),
+    for (fault, complaint) in [
+        ("kill -9 $$", "SIGKILL"),
+        ("exec 3<&0; sleep 1000 & exit 1", "exit status: 1"),
+        (r#"say '{"kind":"exception","message":"KeyError"}\n'; exit 1"#, "raised KeyError"),
+        (r#"say '{"kind":"update","values":1}\n\000'; exit 0"#, "ended before the study did"),
+        (r#"say '{"kind":"update","values":99999999999999}\n'; sleep 1000"#, "not as long as the model"),
+        ("cat /dev/zero >&0", "broke its link"),
     ] {
         let script = format!("while next; do if first_life; then {fault}; fi; submit $ONE; done");
         let (mut trainer, dir) = start(&script, PATIENT);
-        assert_eq!(update(&mut trainer).await.unwrap_err().code(), code, "{fault}");
+        let failure = update(&mut trainer).await.unwrap_err().to_string();
+        assert!(failure.contains(complaint), "{fault}: {failure}");
         assert_eq!(update(&mut trainer).await, Ok(vec![1.0]), "{fault}");
         assert_eq!(starts(&dir), 2, "{fault}");
     }
@@ -100,7 +101,7 @@ async fn a_trainer_that_cannot_start_fails_its_tasks_until_it_can() {
     let patience = Patience { first_pause: Duration::from_millis(5), ..PATIENT };
     let (mut trainer, dir) = start("[ -e mended ] || exit 3; while next; do submit $ONE; done", patience);
     assert!(trainer.samples().await.unwrap_err().to_string().contains("exit status: 3"));
-    assert_eq!(update(&mut trainer).await.unwrap_err().code(), "crashed");
+    assert!(matches!(update(&mut trainer).await, Err(Failure::Crashed(_))));
     std::fs::write(dir.path().join("mended"), "").unwrap();
     while soon(trainer.samples()).await.is_err() {}
     assert_eq!(update(&mut trainer).await, Ok(vec![1.0]));
