@@ -1,0 +1,87 @@
+use tokio::time::sleep;
+use wardround_protocol::{Notice, Stage};
+
+use crate::fake::Request;
+use crate::play::SITES;
+use crate::rig::*;
+
+fn last_polled(rig: &Rig) -> usize {
+    rig.state().requests.iter().rfind(|(_, request)| *request == Request::Poll).unwrap().0
+}
+
+#[tokio::test(start_paused = true)]
+async fn sites_spread_over_all_nodes() {
+    let (mut rig, mut homes) = (Rig::new(), [0; 3]);
+    for site in 0..SITES {
+        rig.play.kits.swap(0, site);
+        rig.boot();
+        sleep(SECOND).await;
+        homes[last_polled(&rig)] += 1;
+        rig.cut_power().await;
+    }
+    assert!(homes.iter().all(|&sites| sites >= SITES / 5), "{homes:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_dead_nodes_cost_a_moment() {
+    let (mut rig, home) = Rig::running().await;
+    (0..2).for_each(|step| rig.state().nodes[(home + step) % 3].dead = true);
+    assert!(rig.invite().await < SECOND / 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_node_costs_at_most_three_seconds() {
+    let (mut rig, home) = Rig::running().await;
+    rig.invite().await;
+    sleep(3 * SECOND).await;
+    rig.state().nodes[home].paused = true;
+    assert!(rig.ask(Stage::Deal, Notice::Committee(rig.play.committee().into())).await < 3 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_that_is_stuck_at_a_paused_node_moves_on_with_the_poll() {
+    let (mut rig, home) = Rig::running().await;
+    rig.invite().await;
+    rig.state().latency = SECOND / 10;
+    rig.announce(Stage::Deal, [Notice::Committee(rig.play.committee().into())]);
+    sleep(SECOND / 20).await;
+    rig.state().nodes[home].paused = true;
+    assert!(rig.until(|state| state.messages.len() == 2).await < 3 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_site_goes_home_once_its_node_is_back() {
+    let (rig, home) = Rig::running().await;
+    rig.state().nodes[home].dead = true;
+    sleep(60 * SECOND).await;
+    assert_ne!(last_polled(&rig), home);
+    rig.state().nodes[home].dead = false;
+    sleep(30 * SECOND).await;
+    assert_eq!(last_polled(&rig), home);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_outage_is_met_with_few_requests_and_a_prompt_return() {
+    let (mut rig, _) = Rig::running().await;
+    rig.state().refusal = Some(wardround_protocol::Refusal::Malformed);
+    sleep(3600 * SECOND).await;
+    assert!(rig.state().requests.len() < 1000);
+    rig.state().refusal = None;
+    assert!(rig.invite().await < 16 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_machine_on_which_everything_is_slow_still_uploads_once() {
+    let (mut rig, _) = Rig::running().await;
+    let formed = rig.form_cohort().await;
+    rig.until(|_| rig.script.borrow().begun == 1).await;
+    rig.state().piece_time = 3 * SECOND;
+    rig.open_uploads(&formed);
+    rig.until(|state| state.bytes_in > 0).await;
+    rig.state().latency = 8 * SECOND;
+    rig.until(|_| rig.receipts().len() == 1).await;
+    assert_eq!(rig.state().bytes_in, rig.upload_bytes());
+    rig.next_round();
+    rig.upload().await;
+    assert_eq!(rig.state().bytes_in, 2 * rig.upload_bytes());
+}

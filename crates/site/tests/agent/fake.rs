@@ -1,0 +1,228 @@
+//! Three nodes that share one scripted round, and that can be killed, paused, slowed and cut.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, stream};
+use tokio::time::{Instant, sleep};
+use wardround_identity::{Certificate, ClusterKey, Digest, Kit, Signed, Time};
+use wardround_merkle::{Hash, Subtrees, Tree};
+use wardround_protocol::client::Error;
+use wardround_protocol::*;
+use wardround_site::{Link, ModelPieces, UploadPieces};
+
+pub const PIECE: usize = 64 * 1024;
+pub const TICK: Duration = Duration::from_millis(5);
+
+#[derive(Clone)]
+pub struct Cluster {
+    state: Arc<Mutex<State>>,
+    key: ClusterKey,
+    site: Kit,
+    model: Bytes,
+}
+
+#[derive(Default)]
+pub struct State {
+    pub nodes: [NodeState; 3],
+    pub cursor: Cursor,
+    pub notices: Vec<(Cursor, Notice)>,
+    pub finished: bool,
+    pub audit: Vec<String>,
+    pub offered: Option<Signed<Upload>>,
+    pub receipt: Option<Receipt>,
+    /// Every request that reached a node.
+    pub requests: Vec<(usize, Request)>,
+    pub messages: Vec<SiteMessage>,
+    pub bytes_in: usize,
+    pub bytes_out: usize,
+    /// Given to every request. A renewal ends it, if it is for an expired certificate.
+    pub refusal: Option<Refusal>,
+    pub latency: Duration,
+    pub piece_time: Duration,
+    pub receipt_time: Duration,
+    /// The next transfer breaks at this offset.
+    pub cut_at: Option<usize>,
+}
+
+#[derive(Default)]
+pub struct NodeState {
+    pub dead: bool,
+    pub paused: bool,
+    pub drops_polls: bool,
+    pub corrupts: bool,
+    pub staged: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Request {
+    Poll,
+    Send,
+    Offer,
+    Upload { offset: usize },
+    Model { offset: usize },
+    Consistency,
+    Renew,
+}
+
+#[derive(Clone)]
+pub struct FakeNode {
+    pub cluster: Cluster,
+    pub id: usize,
+}
+
+impl Cluster {
+    pub fn new(key: ClusterKey, site: Kit, model: Bytes) -> Self {
+        Self { state: Arc::default(), key, site, model }
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+
+    fn accept(
+        &self,
+        Signed { body: Upload { round, site, context, hash }, signature }: Signed<Upload>,
+    ) -> Receipt {
+        let mut state = self.state();
+        let seq = state.audit.len() as u64;
+        let event = Event::Accepted { round, site, weight: 10, context, hash, signature };
+        let line = Line { seq, at: Time(0), event }.to_json();
+        state.audit.push(line.clone());
+        let tree = Tree::new(&state.audit);
+        let checkpoint = self.key.key.sign(Checkpoint { size: tree.size(), root: tree.root() });
+        let receipt =
+            Receipt { line, proof: tree.prove(seq), checkpoint, signer: self.key.membership.clone() };
+        state.receipt.insert(receipt).clone()
+    }
+}
+
+impl FakeNode {
+    async fn arrive(&self, request: Request) -> Result<(), Error> {
+        let latency = self.cluster.state().latency;
+        self.spend(latency).await?;
+        let mut state = self.cluster.state();
+        state.requests.push((self.id, request));
+        if request == Request::Renew {
+            state.refusal.take_if(|reason| *reason == Refusal::CertificateExpired);
+        }
+        state.refusal.map_or(Ok(()), |reason| Err(Error::Refused { reason, seq: None }))
+    }
+
+    /// Takes `time`, and however long the node is paused.
+    async fn spend(&self, time: Duration) -> Result<(), Error> {
+        sleep(time).await;
+        while self.is(|node| node.paused) {
+            sleep(TICK).await;
+        }
+        if self.is(|node| node.dead) { Err(broken()) } else { Ok(()) }
+    }
+
+    /// How many of `length` bytes at `offset` get through, or an error if none do.
+    async fn carry(&self, offset: usize, length: usize) -> Result<usize, Error> {
+        let piece_time = self.cluster.state().piece_time;
+        self.spend(piece_time).await?;
+        let cut_at = &mut self.cluster.state().cut_at;
+        match cut_at.take_if(|cut| *cut <= offset) {
+            Some(_) => Err(broken()),
+            None => Ok(cut_at.map_or(length, |cut| length.min(cut - offset))),
+        }
+    }
+
+    fn is(&self, condition: impl Fn(&NodeState) -> bool) -> bool {
+        condition(&self.cluster.state().nodes[self.id])
+    }
+
+    fn staged(&self) -> usize {
+        self.cluster.state().nodes[self.id].staged.len()
+    }
+}
+
+impl Link for FakeNode {
+    async fn poll(&self, &Poll { after, hold_ms }: &Poll) -> Result<News, Error> {
+        self.arrive(Request::Poll).await?;
+        let until = Instant::now() + Duration::from_millis(hold_ms.into());
+        let has_news = |state: MutexGuard<State>| state.cursor > after || state.finished;
+        while self.is(|node| node.drops_polls) || (Instant::now() < until && !has_news(self.cluster.state()))
+        {
+            self.spend(TICK).await?;
+        }
+        let state = self.cluster.state();
+        let unheard = state.notices.iter().filter(|(at, _)| *at > after && at.round == state.cursor.round);
+        let notices = unheard.map(|(_, notice)| notice.clone()).collect();
+        Ok(News { cursor: state.cursor, notices, finished: state.finished })
+    }
+
+    async fn send(&self, message: &SiteMessage) -> Result<(), Error> {
+        self.arrive(Request::Send).await?;
+        self.cluster.state().messages.push(message.clone());
+        Ok(())
+    }
+
+    async fn offer(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
+        self.arrive(Request::Offer).await?;
+        let (staged, mut state) = (self.staged(), self.cluster.state());
+        assert_eq!(state.offered.get_or_insert(upload.clone()), upload, "two uploads in one round");
+        Ok(state.receipt.clone().map_or(Offer::SendFrom(staged as u64), |r| Offer::Accepted(r.into())))
+    }
+
+    async fn upload(&self, query: UploadQuery, mut rest: UploadPieces) -> Result<Receipt, Error> {
+        self.arrive(Request::Upload { offset: query.offset as usize }).await?;
+        assert_eq!(query.offset as usize, self.staged());
+        while let Some(Ok(mut piece)) = rest.next().await {
+            while !piece.is_empty() {
+                let through = piece.split_to(self.carry(self.staged(), piece.len()).await?);
+                let mut state = self.cluster.state();
+                state.nodes[self.id].staged.extend(&through);
+                state.bytes_in += through.len();
+            }
+        }
+        let (offered, time) = {
+            let state = self.cluster.state();
+            (state.offered.clone().unwrap(), state.receipt_time)
+        };
+        assert!(self.is(|node| Digest::of(&node.staged) == offered.body.hash));
+        let mut receipt = self.cluster.accept(offered);
+        if self.is(|node| node.corrupts) {
+            receipt.line.push(' ');
+        }
+        self.spend(time).await.map(|()| receipt)
+    }
+
+    async fn model(&self, query: ModelQuery) -> Result<ModelPieces, Error> {
+        self.arrive(Request::Model { offset: query.offset as usize }).await?;
+        let next = |(node, offset): (Self, usize)| async move {
+            let rest = node.cluster.model.slice(offset..);
+            if rest.is_empty() {
+                return Ok(None);
+            }
+            let length = node.carry(offset, rest.len().min(PIECE)).await?;
+            node.cluster.state().bytes_out += length;
+            let piece =
+                if node.is(|node| node.corrupts) { vec![0; length].into() } else { rest.slice(..length) };
+            Ok(Some((piece, (node, offset + length))))
+        };
+        Ok(stream::try_unfold((self.clone(), query.offset as usize), next).boxed())
+    }
+
+    async fn consistency(&self, query: ConsistencyQuery) -> Result<Vec<Hash>, Error> {
+        self.arrive(Request::Consistency).await?;
+        Tree::new(&self.cluster.state().audit)
+            .consistency_proof(query.old_size, query.new_size)
+            .map_err(|_| broken())
+    }
+
+    async fn renew(&self) -> Result<Certificate, Error> {
+        self.arrive(Request::Renew).await?;
+        Ok(self.cluster.key.issue(
+            &self.cluster.site.membership(),
+            Time::now(),
+            Duration::from_secs(24 * 3600),
+        ))
+    }
+}
+
+fn broken() -> Error {
+    Error::Unavailable("connection reset".into())
+}

@@ -1,0 +1,11 @@
+//! The agent against fake nodes, in virtual time: every duration here is exact, however busy the machine is.
+
+mod credentials;
+mod failover;
+mod fake;
+#[path = "../play/mod.rs"]
+mod play;
+mod receipts;
+mod rig;
+mod rounds;
+mod transfers;

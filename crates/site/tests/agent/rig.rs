@@ -1,0 +1,201 @@
+//! Site 0 as a real agent, among sites that are bare state machines.
+
+use std::path::PathBuf;
+use std::sync::{Arc, MutexGuard};
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tokio::sync::watch;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+use wardround_disk::faulty;
+use wardround_protocol::{Cursor, Notice, Receipt, SiteMessage, Stage, WithdrawalCause};
+use wardround_site::{Agent, Stopped};
+use wardround_trainer::{Failure, Task, Trained, Trainer};
+
+use crate::fake::{Cluster, FakeNode, Request, State, TICK};
+use crate::play::*;
+
+/// Every value of the agent's update.
+pub const PLANTED: f32 = 0.123_456_79;
+pub const SECOND: Duration = Duration::from_secs(1);
+const FOR_EVER: Duration = Duration::from_secs(600);
+
+pub struct Rig {
+    pub play: Play,
+    pub cluster: Cluster,
+    pub script: Arc<watch::Sender<Script>>,
+    folder: TempDir,
+    agent: Option<JoinHandle<Result<(), Stopped>>>,
+}
+
+/// What the trainer is to do, and what it has done.
+#[derive(Default)]
+pub struct Script {
+    pub not_ready: bool,
+    pub hangs: bool,
+    pub fails: Option<Failure>,
+    pub begun: usize,
+    pub finished: bool,
+}
+
+struct FakeTrainer(Arc<watch::Sender<Script>>);
+
+impl Rig {
+    /// The agent is not running yet.
+    pub fn new() -> Self {
+        let play = Play::new();
+        let cluster =
+            Cluster::new(play.root.cluster.clone(), play.kits[0].clone(), play.model.bytes().clone());
+        Self { play, cluster, script: Arc::default(), folder: TempDir::new().unwrap(), agent: None }
+    }
+
+    /// The agent is polling its home node, which this returns too.
+    pub async fn running() -> (Self, usize) {
+        let mut rig = Self::new();
+        rig.boot();
+        rig.until(|state| !state.requests.is_empty()).await;
+        let home = rig.state().requests[0].0;
+        (rig, home)
+    }
+
+    pub fn boot(&mut self) {
+        let disk = faulty::open(self.path("")).unwrap();
+        let agent = Agent::new(self.play.kits[0].clone(), disk, FakeTrainer(self.script.clone()))
+            .map_links(|node| FakeNode { cluster: self.cluster.clone(), id: node.id() as usize });
+        self.agent = Some(tokio::spawn(agent.run()));
+    }
+
+    pub async fn cut_power(&mut self) {
+        self.agent.take().unwrap().abort();
+        // Virtual time stands still until the agent's blocking work has ended.
+        sleep(TICK).await;
+        faulty::lose_power(self.path("")).unwrap();
+    }
+
+    pub async fn exit(&mut self) -> Result<(), Stopped> {
+        let result = timeout(FOR_EVER, self.agent.take().unwrap()).await.expect("the agent goes on").unwrap();
+        sleep(TICK).await;
+        result
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.cluster.state()
+    }
+
+    /// Returns how long it took.
+    pub async fn until(&self, condition: impl Fn(&State) -> bool) -> Duration {
+        let began = Instant::now();
+        while !condition(&self.state()) {
+            assert!(began.elapsed() < FOR_EVER, "it never happened");
+            sleep(TICK).await;
+        }
+        began.elapsed()
+    }
+
+    pub fn announce(&self, stage: Stage, notices: impl IntoIterator<Item = Notice>) {
+        let mut state = self.state();
+        let cursor = Cursor { round: self.play.invitation.round, stage, voidings: 0 };
+        state.cursor = cursor;
+        state.notices.extend(notices.into_iter().map(|notice| (cursor, notice)));
+    }
+
+    /// Announces a notice, and returns once the agent has sent a message.
+    pub async fn ask(&mut self, stage: Stage, notice: Notice) -> Duration {
+        let before = self.state().messages.len();
+        self.announce(stage, [notice]);
+        let took = self.until(|state| state.messages.len() > before).await;
+        let answer = self.state().messages[before].clone();
+        self.play.sent.record(0, answer);
+        took
+    }
+
+    pub async fn invite(&mut self) -> Duration {
+        self.play.tell_each(1..SITES, Stage::Keys, |play, _| play.invitation());
+        self.ask(Stage::Keys, self.play.invitation()).await
+    }
+
+    /// Plays the round up to where the agent is told its place.
+    pub async fn form_cohort(&mut self) -> Formed {
+        self.invite().await;
+        let committee = Notice::Committee(self.play.committee().into());
+        self.play.tell_each(1..SITES, Stage::Deal, |_, _| committee.clone());
+        self.ask(Stage::Deal, committee).await;
+        self.play.form()
+    }
+
+    pub fn open_uploads(&self, formed: &Formed) {
+        self.announce(Stage::Upload, self.play.story(formed, 0).split_off(2));
+    }
+
+    /// Plays a round until the agent has stored one more receipt.
+    pub async fn upload(&mut self) -> Formed {
+        let (before, formed) = (self.receipts().len(), self.form_cohort().await);
+        self.open_uploads(&formed);
+        self.until(|_| self.receipts().len() > before).await;
+        formed
+    }
+
+    /// Aborts the round, and prepares the next on the same version.
+    pub fn next_round(&mut self) {
+        self.announce(Stage::Ended, []);
+        self.forget_upload();
+        self.state().offered = None;
+        self.play.invitation.round += 1;
+    }
+
+    pub fn forget_upload(&self) {
+        let mut state = self.state();
+        state.receipt = None;
+        state.nodes.iter_mut().for_each(|node| node.staged.clear());
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join("state").join(name)
+    }
+
+    pub fn receipts(&self) -> Vec<Receipt> {
+        let text = std::fs::read_to_string(self.path("receipts.jsonl")).unwrap_or_default();
+        text.split_inclusive('\n')
+            .filter(|line| line.ends_with('\n'))
+            .map(|line| serde_json::from_str(line).unwrap())
+            .collect()
+    }
+
+    /// The uploads and downloads that were begun, with their nodes.
+    pub fn transfers(&self) -> Vec<(usize, Request)> {
+        let is_transfer =
+            |(_, request): &_| matches!(request, Request::Upload { .. } | Request::Model { .. });
+        self.state().requests.iter().copied().filter(is_transfer).collect()
+    }
+
+    pub fn upload_bytes(&self) -> usize {
+        4 * self.play.model.layout().upload_words()
+    }
+
+    pub fn is_training(&self) -> bool {
+        self.script.receiver_count() > 0
+    }
+}
+
+pub fn withdrew(state: &State, cause: WithdrawalCause) -> bool {
+    matches!(state.messages.last(), Some(SiteMessage::Withdraw(withdrawal)) if withdrawal.cause == cause)
+}
+
+impl Trainer for FakeTrainer {
+    async fn samples(&mut self) -> Result<u64, Failure> {
+        self.0.subscribe().wait_for(|script| !script.not_ready).await.unwrap();
+        Ok(10)
+    }
+
+    async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
+        self.0.send_modify(|script| script.begun += 1);
+        let failure = self.0.subscribe().wait_for(|script| !script.hangs).await.unwrap().fails.clone();
+        let update = vec![PLANTED; task.model.layout().parameters()];
+        failure.map_or(Ok(Trained { update, evaluation: None }), Err)
+    }
+
+    async fn finish(&mut self) {
+        self.0.send_modify(|script| script.finished = true);
+    }
+}

@@ -1,0 +1,159 @@
+use std::fs;
+
+use tokio::time::sleep;
+use wardround_identity::codec;
+use wardround_protocol::{Notice, SiteMessage, Stage, WithdrawalCause};
+use wardround_site::Stopped;
+use wardround_trainer::Failure;
+
+use crate::fake::Request;
+use crate::play::*;
+use crate::rig::*;
+
+/// The other sites upload, and the agent confirms a set without the sites at the `absent` places.
+async fn confirm(rig: &mut Rig, formed: &Formed, absent: &[usize]) {
+    let play = &mut rig.play;
+    play.tell_each(1..SITES, Stage::Upload, |play, site| Notice::Placement(play.placement(formed, site)));
+    play.tell_each(1..HOLDERS, Stage::Upload, |play, site| Notice::Holding(play.holding(formed, site)));
+    (1..SITES).for_each(|site| drop(play.train(site, 0.1)));
+    let sealed = Notice::Sealed(play.seal(formed, absent).into());
+    play.tell_each(1..HOLDERS, Stage::Confirm, |_, _| sealed.clone());
+    rig.ask(Stage::Confirm, sealed).await;
+}
+
+fn state_folder(rig: &Rig) -> Vec<u8> {
+    fs::read_dir(rig.path("")).unwrap().flat_map(|file| fs::read(file.unwrap().path()).unwrap()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_agent_sends_its_keys_before_it_downloads_and_exits_when_the_study_ends() {
+    let (mut rig, _) = Rig::running().await;
+    rig.upload().await;
+    rig.state().finished = true;
+    rig.exit().await.unwrap();
+    assert!(rig.script.borrow().finished);
+    let requests = rig.state().requests.clone();
+    assert_eq!(requests.iter().find(|(_, request)| *request != Request::Poll).unwrap().1, Request::Send);
+    assert_eq!(rig.state().bytes_in, rig.upload_bytes());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_site_is_not_online_until_its_trainer_is_ready() {
+    let mut rig = Rig::new();
+    rig.script.send_modify(|script| script.not_ready = true);
+    rig.boot();
+    sleep(60 * SECOND).await;
+    assert_eq!(rig.state().requests, []);
+    rig.script.send_modify(|script| script.not_ready = false);
+    rig.invite().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_site_whose_trainer_crashes_withdraws_and_still_releases_its_shares() {
+    let (mut rig, _) = Rig::running().await;
+    rig.script
+        .send_modify(|script| (script.hangs, script.fails) = (true, Some(Failure::Crashed("died".into()))));
+    let formed = rig.form_cohort().await;
+    rig.open_uploads(&formed);
+    rig.script.send_modify(|script| script.hangs = false);
+    rig.until(|state| withdrew(state, WithdrawalCause::TrainerFailed)).await;
+    let absent = [rig.play.place_of(&formed, 0)];
+    confirm(&mut rig, &formed, &absent).await;
+    rig.ask(Stage::Unmask, Notice::Endorsed(rig.play.endorsement().into())).await;
+    assert!(rig.play.sent.releases[&0].body.shares.iter().all(Option::is_some));
+}
+
+#[tokio::test(start_paused = true)]
+async fn closing_or_a_new_round_cancels_a_hung_trainer() {
+    let (mut rig, _) = Rig::running().await;
+    rig.script.send_modify(|script| script.hangs = true);
+    rig.invite().await;
+    rig.play.invitation.round += 1;
+    rig.until(|_| rig.is_training()).await;
+    rig.invite().await;
+    rig.until(|_| rig.script.borrow().begun == 2).await;
+    rig.announce(Stage::Confirm, [Notice::Closed]);
+    assert!(rig.until(|_| !rig.is_training()).await < SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_confirmation_outlasts_a_power_cut() {
+    let (mut rig, _) = Rig::running().await;
+    rig.script.send_modify(|script| script.hangs = true);
+    let formed = rig.form_cohort().await;
+    rig.open_uploads(&formed);
+    let own = rig.play.place_of(&formed, 0);
+    confirm(&mut rig, &formed, &[own]).await;
+    rig.cut_power().await;
+    rig.state().notices.pop();
+    rig.announce(Stage::Confirm, [Notice::Sealed(rig.play.seal(&formed, &[own, (own + 1) % SITES]).into())]);
+    rig.boot();
+    rig.until(|state| withdrew(state, WithdrawalCause::CoordinatorMisbehaved)).await;
+    let confirmations = rig.state().messages.iter().filter(|m| matches!(m, SiteMessage::Confirm(_))).count();
+    assert_eq!(confirmations, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_in_mid_upload_ends_in_a_withdrawal_and_no_second_training() {
+    let (mut rig, _) = Rig::running().await;
+    let formed = rig.form_cohort().await;
+    rig.until(|_| rig.script.borrow().begun == 1).await;
+    rig.state().piece_time = SECOND;
+    rig.open_uploads(&formed);
+    rig.until(|state| state.bytes_in > 0).await;
+    rig.cut_power().await;
+    rig.boot();
+    rig.until(|state| withdrew(state, WithdrawalCause::UpdateLost)).await;
+    assert_eq!(rig.script.borrow().begun, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_after_acceptance_ends_in_the_receipt() {
+    let (mut rig, _) = Rig::running().await;
+    rig.state().receipt_time = 20 * SECOND;
+    let formed = rig.form_cohort().await;
+    rig.open_uploads(&formed);
+    rig.until(|state| state.receipt.is_some()).await;
+    rig.cut_power().await;
+    rig.boot();
+    rig.until(|_| rig.receipts().len() == 1).await;
+    assert_eq!(rig.state().bytes_in, rig.upload_bytes());
+    assert!(matches!(rig.state().messages.last(), Some(SiteMessage::Deal(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_state_folder_never_holds_an_update_or_a_model() {
+    let (mut rig, _) = Rig::running().await;
+    rig.upload().await;
+    let bytes = state_folder(&rig);
+    assert!(bytes.len() < 4096);
+    for planted in [codec::encode(&PLANTED), rig.play.model.bytes()[1000..1008].to_vec()] {
+        assert!(!bytes.windows(planted.len()).any(|window| window == planted));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_or_foreign_state_folder_stops_the_site() {
+    let (mut rig, _) = Rig::running().await;
+    rig.invite().await;
+    rig.cut_power().await;
+    rig.play.kits.swap(0, 1);
+    rig.boot();
+    assert!(matches!(rig.exit().await, Err(Stopped::ForeignState(_))));
+
+    rig.play.kits.swap(0, 1);
+    let mut memory = fs::read(rig.path("memory")).unwrap();
+    *memory.iter_mut().nth_back(10).unwrap() ^= 1;
+    fs::write(rig.path("memory"), memory).unwrap();
+    rig.boot();
+    assert!(matches!(rig.exit().await, Err(Stopped::DamagedState(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_site_that_cannot_store_its_keys_does_not_send_them() {
+    let (mut rig, _) = Rig::running().await;
+    wardround_disk::faulty::set_full(rig.path(""), true).unwrap();
+    rig.announce(Stage::Keys, [rig.play.invitation()]);
+    assert!(matches!(rig.exit().await, Err(Stopped::Disk(_))));
+    assert_eq!(rig.state().messages, []);
+}
