@@ -6,6 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep, timeout_at};
+use wardround_audit::Evidence;
 use wardround_protocol::AuditQuery;
 use wardround_protocol::client::Node;
 
@@ -27,8 +28,11 @@ pub async fn export_audits(stage: &Stage, deadline: Instant) -> anyhow::Result<(
         for (node, export) in nodes.iter().zip(&exports) {
             export.iter().try_for_each(|export| fs::write(stage.folder.audit(node.id()), export))?;
         }
-        if exports.iter().all(|export| export.is_some() && *export == exports[0]) {
-            return Ok(());
+        if let Some(agreed) =
+            exports[0].as_ref().filter(|_| exports.iter().all(|export| *export == exports[0]))
+        {
+            let verified = wardround_audit::verify(&agreed[..], &stage.root.public(), &Evidence::default());
+            return verified.map(drop).context("the audit log does not verify");
         }
         if Instant::now() + PAUSE >= deadline {
             let lengths: Vec<_> = exports.iter().map(|export| export.as_ref().map(Vec::len)).collect();

@@ -1,0 +1,58 @@
+//! Whole studies, with real processes and real faults.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output};
+use std::sync::Mutex;
+
+use serde_json::Value;
+
+const SCENARIOS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
+
+#[test]
+fn a_study_survives_dropouts_at_every_moment_and_its_leaders_death() {
+    let report = pass("smoke.toml");
+    assert_eq!(report["saved_versions"], 5);
+    assert_eq!(report["faults"][0]["accepted_uploads_resent"], 0);
+}
+
+#[test]
+fn a_study_survives_every_kind_of_fault() {
+    let report = pass("every_fault.toml");
+    assert_eq!(report["faults"].as_array().unwrap().len(), 8);
+}
+
+#[test]
+fn an_unmet_expectation_and_a_fault_that_cannot_be_injected_both_fail_the_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let scenario = r#"
+        study = { enrolled = 4, quorum = 4, rounds = 1, replicas = 1 }
+        model = { tensors = [{ name = "w", shape = [500], dist = "normal", scale = 0.01 }] }
+        coordinator_fault = [{ round = 1, target = "follower", action = "kill" }]
+        expect = { saved_versions = 2, give_up_after_s = 300 }"#;
+    fs::write(dir.path().join("scenario.toml"), scenario).unwrap();
+    let (output, report) =
+        play(&dir.path().join("scenario.toml"), &["--keep".as_ref(), &dir.path().join("run")]);
+    assert!(!output.status.success());
+    assert_eq!(report["violations"], serde_json::json!(["1 versions were saved, not 2"]));
+    assert_eq!(
+        report["not_run"],
+        serde_json::json!(["coordinator_fault[0]: its moment or its target never came"])
+    );
+}
+
+fn pass(scenario: &str) -> Value {
+    let (output, report) = play(&Path::new(SCENARIOS).join(scenario), &[]);
+    assert!(output.status.success(), "{report:#}\n{}", String::from_utf8_lossy(&output.stderr));
+    report
+}
+
+/// One at a time, since each is dozens of processes.
+fn play(scenario: &Path, options: &[&Path]) -> (Output, Value) {
+    static TURN: Mutex<()> = Mutex::new(());
+    let (_turn, report) = (TURN.lock(), tempfile::NamedTempFile::new().unwrap());
+    let mut command = Command::new(env!("CARGO_BIN_EXE_wardround"));
+    let output =
+        command.arg("sim").arg(scenario).args(options).arg("--report").arg(report.path()).output().unwrap();
+    (output, serde_json::from_reader(report).unwrap_or_default())
+}
