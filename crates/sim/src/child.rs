@@ -4,8 +4,9 @@ use std::net::SocketAddr;
 use std::str::FromStr;
 
 use rustix::process::{Signal, set_parent_process_death_signal};
+use wardround_coordinator::Config;
 use wardround_disk::{Disk, faulty};
-use wardround_identity::{Kit, NodeAddress};
+use wardround_identity::{Kit, NodeAddress, Terms};
 
 use crate::control::Role;
 use crate::folder::RunFolder;
@@ -59,7 +60,16 @@ async fn node(
         .any(|fault| fault.action == FaultAction::PowerLoss);
     let disk =
         if loses_power { faulty::open(folder.node_data(id)) } else { Disk::open(folder.node_data(id)) }?;
-    anyhow::bail!("this build has no coordinator to run at {listen} on {}", disk.path().display())
+    let certificate_lifetime = Terms::default().certificate_lifetime;
+    wardround_coordinator::run(Config {
+        kit,
+        disk,
+        listen,
+        trust_disk: false,
+        validate: None,
+        certificate_lifetime,
+    })
+    .await
 }
 
 /// A panic in a background task would otherwise go unnoticed, and it is a violation.
