@@ -1,0 +1,95 @@
+//! Three nodes, set up by the commands in `docs/alliance.md`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde_json::Value;
+use tokio::process::Child;
+use wardround_identity::Time;
+use wardround_local::free_ports;
+use wardround_protocol::Status;
+
+use crate::office::{GIVE_UP, Office, eventually};
+
+pub struct Cluster {
+    nodes: BTreeMap<u64, Child>,
+    lifetime: String,
+    pub office: Office,
+}
+
+impl Cluster {
+    /// With an operator, an auditor and a reader, whose kits have those names. All certificates last `lifetime`.
+    pub async fn start(lifetime: &str) -> Self {
+        let (office, lifetime) = (Office::new(), format!("--certificate-lifetime {lifetime}"));
+        let nodes =
+            free_ports(3).unwrap().into_iter().map(|port| format!(" --node https://127.0.0.1:{port}"));
+        office.run(&format!("alliance create --root root {}", nodes.collect::<String>())).await;
+        for role in ["operator", "auditor", "reader"] {
+            office.run(&format!("alliance issue {role} {role} --root root --out {role} {lifetime}")).await;
+        }
+        let mut cluster = Self { nodes: BTreeMap::new(), lifetime, office };
+        for id in 1..=3 {
+            let issue = format!("alliance issue node {id} --root root --out node-{id} {}", cluster.lifetime);
+            cluster.office.run(&issue).await;
+            cluster.start_node(id);
+        }
+        cluster.leader().await;
+        cluster
+    }
+
+    pub fn start_node(&mut self, id: u64) {
+        let mut node =
+            self.office.command(&format!("node --kit node-{id} --data data-{id} {}", self.lifetime));
+        self.nodes.insert(id, node.env("WARDROUND_LOG", "error,openraft=off").spawn().unwrap());
+    }
+
+    pub fn running(&self) -> Vec<u64> {
+        self.nodes.keys().copied().collect()
+    }
+
+    pub async fn kill(&mut self, id: u64) {
+        self.nodes.remove(&id).unwrap().kill().await.unwrap();
+    }
+
+    /// Waits until every running node serves, and follows the same running leader.
+    pub async fn leader(&self) -> u64 {
+        eventually("the nodes agree on a leader", async || {
+            let mut leaders = Vec::new();
+            for id in self.running() {
+                let status = self.status(&format!("--replica {id}")).await;
+                leaders
+                    .push(status.leader.filter(|leader| status.in_touch && self.nodes.contains_key(leader))?);
+            }
+            leaders.iter().all(|leader| *leader == leaders[0]).then(|| leaders[0])
+        })
+        .await
+    }
+
+    /// Runs a command that talks to the cluster.
+    pub async fn run(&self, line: &str) -> String {
+        self.office.run(&format!("{line} --patience {}s", GIVE_UP.as_secs())).await
+    }
+
+    pub async fn status(&self, options: &str) -> Status {
+        serde_json::from_str(&self.run(&format!("status --json --kit operator {options}")).await).unwrap()
+    }
+
+    pub async fn audit(&self, filters: &str) -> Vec<Value> {
+        let export = self.run(&format!("audit export --kit auditor {filters}")).await;
+        export.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
+    }
+
+    pub async fn enrol(&self, name: &str) {
+        self.office.admit(name, &self.lifetime).await;
+        self.run(&format!("roster add {name}.admission --kit operator")).await;
+    }
+
+    pub async fn start_study(&self) {
+        self.office.run("study sign study.toml --root root --out charter.json").await;
+        self.run("study start study.toml --charter charter.json --kit operator").await;
+    }
+}
+
+pub async fn sleep_past(time: Time) {
+    tokio::time::sleep(time.since(Time::now()) + Duration::from_millis(10)).await;
+}

@@ -1,0 +1,9 @@
+//! An alliance's life, through the real binary: real nodes, TLS and disks.
+
+mod cluster;
+mod credentials;
+mod dev;
+mod life;
+mod mistakes;
+mod office;
+mod roles;

@@ -1,0 +1,67 @@
+//! Mistakes that are caught before anything is sent, with the fix named.
+
+use crate::office::Office;
+
+async fn alliance() -> Office {
+    let office = Office::new();
+    office.run("alliance create --root root --node https://127.0.0.1:1").await;
+    office.run("alliance issue operator olga --root root --out olga").await;
+    office
+}
+
+#[tokio::test]
+async fn wrong_files_folders_and_addresses_are_explained() {
+    let office = alliance().await;
+    for (line, saying) in [
+        ("alliance create --root root --node https://a:1", "choose a new folder"),
+        ("alliance create --root new --node a:1", "https://HOST:PORT"),
+        ("alliance issue reader rey --root root --out olga", "choose a new folder"),
+        ("alliance issue node 7 --root root --out node", "choose one of [1]"),
+        ("alliance admit study.toml --root root --out admission", "`wardround enrol request`"),
+        ("enrol request --kit kit --name ../up --out request", "letters, digits"),
+        ("status --kit nowhere", "check the path"),
+        ("status --kit olga --replica 9", "choose one of [1]"),
+        ("status --kit olga --patience 0s", "check that a majority"),
+        ("node --kit olga --data data", "`wardround alliance issue node`"),
+        ("dev --dir dev --study study.toml --sites 3", "raise --sites"),
+        ("dev --dir . --study study.toml", "earlier cluster"),
+    ] {
+        office.fails(line, saying).await;
+    }
+}
+
+#[tokio::test]
+async fn a_swapped_request_or_admission_is_noticed() {
+    let office = alliance().await;
+    office.admit("mercy", "").await;
+    office.admit("other", "").await;
+    let kit = office.kit("mercy");
+    let (key, root) = (kit.key.public(), kit.root);
+    office.run(&format!("alliance admit mercy.request --expect-key {key} --root root --out out")).await;
+    office
+        .fails(
+            &format!("alliance admit other.request --expect-key {key} --root root --out out"),
+            "another key",
+        )
+        .await;
+    office.run(&format!("enrol accept mercy.admission --kit mercy --expect-root {root}")).await;
+    office
+        .fails(&format!("enrol accept mercy.admission --kit mercy --expect-root {key}"), "another root")
+        .await;
+    office.fails("enrol accept other.admission --kit mercy", "another key or member").await;
+}
+
+#[tokio::test]
+async fn a_study_that_strays_from_its_charter_is_not_sent() {
+    let office = alliance().await;
+    office.write("study.toml", office.read("study.toml").replace("invite = 4", "invite = 6"));
+    office.run("study sign study.toml --root root --out charter").await;
+    for (signed, changed, saying) in [
+        ("quorum = 4", "quorum = 3", "below the signed least quorum"),
+        ("max_abs_update = 1.0", "max_abs_update = 2.0", "sign it again"),
+        ("quorum = 4", "quorum = 5", "coordinator is unavailable"),
+    ] {
+        office.write("changed.toml", office.read("study.toml").replace(signed, changed));
+        office.fails("study start changed.toml --charter charter --kit olga --patience 0s", saying).await;
+    }
+}
