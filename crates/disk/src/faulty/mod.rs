@@ -1,4 +1,4 @@
-//! A disk that loses power and fills up, for tests and the simulator.
+//! A disk that loses power, fills up and slows down, for tests and the simulator.
 //!
 //! It writes real files with real fsyncs, but before each change it notes how to undo it, in a journal beside the
 //! folder (`<folder>.undo`). A sync drops the notes that it covers. A note is always complete before its change
@@ -11,14 +11,13 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use self::bytes::ByteJournal;
 use self::names::NameJournal;
 use crate::Disk;
 use crate::device::{Device, Plain};
 use crate::error::Explain;
-
-const FULL: &str = "full";
 
 /// Like [`Disk::open`]. What an earlier process left unsynced stays unsynced, as it would in the kernel's cache.
 pub fn open(path: impl AsRef<Path>) -> io::Result<Disk> {
@@ -45,6 +44,12 @@ pub fn set_full(path: impl AsRef<Path>, full: bool) -> io::Result<()> {
         .explain("set", &marker)
 }
 
+/// Makes every sync take this much longer. It is set, and lasts, like [`set_full`].
+pub fn set_slow(path: impl AsRef<Path>, delay: Duration) -> io::Result<()> {
+    let marker = Faulty::beside(path.as_ref())?.slow_marker;
+    fs::write(&marker, delay.as_millis().to_string()).explain("set", &marker)
+}
+
 /// Takes the folder as durable just as it is. Call it after wiping the folder or putting an old copy back.
 pub fn forget(path: impl AsRef<Path>) -> io::Result<()> {
     let journal = journal_of(path.as_ref())?;
@@ -56,6 +61,7 @@ struct Faulty {
     bytes: ByteJournal,
     names: NameJournal,
     full_marker: PathBuf,
+    slow_marker: PathBuf,
 }
 
 impl Faulty {
@@ -64,7 +70,8 @@ impl Faulty {
         Ok(Self {
             bytes: ByteJournal::open(journal.join("bytes")).explain("create", &journal)?,
             names: NameJournal::open(journal.join("names")).explain("create", &journal)?,
-            full_marker: journal.join(FULL),
+            full_marker: journal.join("full"),
+            slow_marker: journal.join("slow"),
         })
     }
 
@@ -75,6 +82,14 @@ impl Faulty {
             if path.is_dir() { self.undo(&path)? } else { self.bytes.undo(&path)? }
         }
         Ok(())
+    }
+
+    fn begin_sync(&self) -> io::Result<()> {
+        if let Some(delay_ms) = fs::read_to_string(&self.slow_marker).ok().and_then(|text| text.parse().ok())
+        {
+            std::thread::sleep(Duration::from_millis(delay_ms));
+        }
+        self.check_space()
     }
 
     fn check_space(&self) -> io::Result<()> {
@@ -105,7 +120,7 @@ impl Device for Faulty {
     }
 
     fn sync(&self, file: &fs::File) -> io::Result<()> {
-        self.check_space()?;
+        self.begin_sync()?;
         Plain.sync(file)?;
         self.bytes.forget(file)
     }
@@ -119,7 +134,7 @@ impl Device for Faulty {
     }
 
     fn sync_dir(&self, folder: &Path) -> io::Result<()> {
-        self.check_space()?;
+        self.begin_sync()?;
         Plain.sync_dir(folder)?;
         self.names.forget(folder)
     }
