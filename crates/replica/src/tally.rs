@@ -81,3 +81,44 @@ impl Tally {
         times[(times.len() - 1) / 2].filter(|_| !self.given_up)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn tally() -> Tally {
+        Tally::new(&Config { id: 1, voters: vec![1, 2, 3, 4, 5], ..Config::default() }, 7)
+    }
+
+    #[test]
+    fn a_candidate_gives_up_when_a_voter_that_it_counts_on_restarts() {
+        let mut tally = tally();
+        tally.count_vote(2);
+        tally.voter_restarted(3);
+        assert!(!tally.given_up);
+        tally.voter_restarted(2);
+        assert!(tally.given_up);
+    }
+
+    #[test]
+    fn a_leader_gives_up_only_if_the_restarted_voter_acknowledged_something_uncommitted() {
+        let (mut tally, now) = (tally(), Instant::now());
+        tally.count_ack(2, Some(10), now);
+        tally.count_ack(3, Some(11), now);
+        tally.lead(Some(10), now);
+        tally.voter_restarted(2);
+        assert!(!tally.given_up);
+        tally.voter_restarted(3);
+        assert!(tally.given_up);
+    }
+
+    #[test]
+    fn a_learner_is_no_part_of_a_majority() {
+        let (mut tally, now) = (tally(), Instant::now());
+        tally.count_ack(2, None, now);
+        tally.count_ack(6, None, now);
+        assert_eq!(tally.majority_heard_at(now), None);
+        tally.count_ack(3, None, now);
+        assert_eq!(tally.majority_heard_at(now), Some(now));
+    }
+}

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
+use wardround_disk::faulty;
 
 use crate::rig::{A_WHILE, Cluster, Command};
 
@@ -70,4 +71,21 @@ async fn a_node_follows_but_neither_votes_nor_stands_until_it_is_allowed() {
     cluster.commits_nothing(&[b, c]).await;
     held_back.allow_voting();
     cluster.commit(b, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn slow_disks_cause_no_election_and_do_not_prevent_one() {
+    let cluster = Cluster::running(5).await;
+    let [leader, b, ..] = cluster.roles::<5>().await;
+    let term = cluster.status(leader).term;
+    *cluster.network.one_way_delay.lock().unwrap() = Duration::from_millis(40);
+    for id in cluster.up() {
+        faulty::set_slow(cluster.folder(id), Duration::from_millis(1200)).unwrap();
+    }
+    for id in 1..=3 {
+        cluster.replica(b).propose(Command::new(id)).await.unwrap();
+    }
+    assert_eq!(cluster.status(b).term, term);
+    cluster.kill(leader).await;
+    cluster.commit(b, 4).await;
 }

@@ -1,6 +1,7 @@
 //! Whole clusters in one process, on real files.
 
 mod elections;
+mod figures;
 mod proposals;
 mod random_faults;
 mod recovery;

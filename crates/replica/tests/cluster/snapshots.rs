@@ -3,7 +3,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::time::sleep;
 
-use crate::rig::{Cluster, Command};
+use crate::rig::{A_WHILE, Cluster, Command};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn after_compaction_a_wiped_node_is_filled_from_a_snapshot() {
@@ -39,6 +39,24 @@ async fn a_node_answers_probes_while_its_restore_hangs() {
     cluster.machine(other).restores_begun.subscribe().wait_for(|&begun| begun > 0).await.unwrap();
     cluster.may_restore.send_replace(true);
     cluster.agree().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_follower_does_not_keep_old_entries_alive() {
+    let cluster = Cluster::running(3).await;
+    for id in 1..=10 {
+        let [leader, follower, _] = cluster.roles().await;
+        cluster.kill(follower).await;
+        cluster.commit(leader, id).await;
+        cluster.replica(leader).compact();
+        sleep(A_WHILE).await;
+        cluster.start(follower);
+        cluster.agree().await;
+        if *cluster.machine(follower).restores_begun.borrow() > 0 {
+            return;
+        }
+    }
+    panic!("the log was never purged");
 }
 
 /// Wipes a follower again and again, until the leader can no longer refill it from the log. Returns that node.
