@@ -33,7 +33,7 @@ async fn a_burst_is_applied_once_each_and_every_proposer_gets_its_own_outcome() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_barrier_waits_for_a_slow_machine() {
+async fn a_barrier_brings_a_lagging_follower_up_to_date() {
     let cluster = Cluster::running(3).await;
     let [leader, follower, _] = cluster.roles().await;
     *cluster.network.one_way_delay.lock().unwrap() = Duration::from_millis(20);

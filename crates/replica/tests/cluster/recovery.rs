@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
+use wardround_disk::faulty;
 use wardround_replica::{Config, NodeId};
 
-use crate::rig::{Backup, Cluster, Command};
+use crate::rig::{A_WHILE, Backup, Cluster, Command};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_wiped_voter_does_not_help_to_forget_a_command() {
@@ -59,6 +60,44 @@ async fn a_voter_that_has_heard_of_a_better_log_elects_no_worse_one() {
     cluster.network.heal();
     cluster.replica(a).allow_voting();
     assert!(cluster.agree().await.contains(&1));
+}
+
+/// B's old log is as good as C's, so C would vote for it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_that_has_heard_of_a_better_log_does_not_stand() {
+    let cluster = Cluster::running(3).await;
+    let [a, b, c] = cluster.roles().await;
+    cluster.network.cut(&[a], &[c]);
+    let backup = cluster.back_up(b);
+    cluster.commit(a, 1).await;
+    cluster.kill(b).await;
+    cluster.roll_back(b, &backup);
+    cluster.kill(a).await;
+    cluster.start_without_voting(cluster.config(a));
+    cluster.start(b);
+    cluster.commits_nothing(&[b, c]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_voter_does_not_go_back_to_a_deposed_leader() {
+    let cluster = Cluster::running(3).await;
+    let [deposed, b, c] = cluster.roles().await;
+    // A leader with a slow disk is patient, so it still believes that it leads when it is next heard.
+    faulty::set_slow(cluster.folder(deposed), Duration::from_millis(1200)).unwrap();
+    cluster.commit(deposed, 1).await;
+    sleep(A_WHILE).await;
+    cluster.network.cut(&[deposed], &[b, c]);
+    cluster.commit(b, 2).await;
+    let leader = cluster.leader_among(&[b, c]).await;
+    let follower = if leader == b { c } else { b };
+    cluster.kill(leader).await;
+    cluster.start_without_voting(cluster.config(leader));
+    cluster.kill(follower).await;
+    cluster.wipe(follower);
+    faulty::set_slow(cluster.folder(deposed), Duration::ZERO).unwrap();
+    cluster.network.mend(deposed, follower);
+    cluster.start(follower);
+    cluster.commits_nothing(&[deposed, follower]).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
