@@ -19,29 +19,59 @@ const MAX_DOUBLINGS: u32 = 3;
 #[derive(Default)]
 pub(crate) struct ElectionTimer {
     due: Option<Instant>,
+    /// An election is under way, until this node has accepted its winner. Each step of it waits for a disk.
+    electing: bool,
     term: u64,
-    /// Terms in a row without a leader. The wait doubles with each, in case it is too short for some disk or link.
+    /// The latest term for which this node has let a pre-candidate go first.
+    yielded_term: u64,
+    /// Terms in a row without a leader. The wait doubles with each, in case it is too short for some link.
     failed_terms: u32,
 }
 
 impl ElectionTimer {
     pub fn heard_leader(&mut self, term: u64, now: Instant) {
-        *self = Self { due: Some(now + random(AFTER_LEADER_MS)), term, failed_terms: 0 };
+        self.due = Some(now + random(AFTER_LEADER_MS));
+        self.electing |= term > self.term;
+        self.term = term;
+        self.failed_terms = 0;
     }
 
-    /// Gives a candidate, this node or another, time to win. `slack` allows for the votes' disk writes.
-    pub fn voted(&mut self, term: u64, slack: Duration, now: Instant) {
-        if term > self.term {
-            let wait = random(AFTER_VOTE_MS) * (1 << self.failed_terms.min(MAX_DOUBLINGS));
-            *self = Self { due: Some(now + wait + slack), term, failed_terms: self.failed_terms + 1 };
+    /// The leader sends no second heartbeat until the first is answered, which takes a write.
+    pub fn accepted_leader(&mut self, term: u64, now: Instant) {
+        if self.electing && term == self.term {
+            self.heard_leader(term, now);
+            self.electing = false;
         }
     }
 
-    /// Whether to ask for pre-votes now. Asking disturbs nobody, so it is soon repeated.
-    pub fn fire(&mut self, now: Instant) -> bool {
-        let is_due = now >= *self.due.get_or_insert_with(|| now + random(AT_START_MS));
+    /// A candidate asks for no votes until it has written its own, and meanwhile all the others could stand too.
+    /// Yields only once a term, since the pre-candidate may be unable to hear its answers.
+    pub fn granted_pre_vote(&mut self, term: u64, now: Instant) {
+        if term > self.yielded_term {
+            self.yielded_term = term;
+            self.due = self.due.max(Some(now + random(AFTER_VOTE_MS)));
+            self.electing = true;
+        }
+    }
+
+    /// Gives a candidate, this node or another, time to win.
+    pub fn voted(&mut self, term: u64, now: Instant) {
+        if term > self.term {
+            self.due = Some(now + random(AFTER_VOTE_MS) * (1 << self.failed_terms.min(MAX_DOUBLINGS)));
+            self.electing = true;
+            self.term = term;
+            self.failed_terms += 1;
+        }
+    }
+
+    /// Whether to ask for pre-votes now. Asking disturbs nobody, so it is soon repeated. `slack` is the time that
+    /// an election's writes take.
+    pub fn fire(&mut self, slack: Duration, now: Instant) -> bool {
+        let due = *self.due.get_or_insert_with(|| now + random(AT_START_MS));
+        let is_due = now >= if self.electing { due + slack } else { due };
         if is_due {
             self.due = Some(now + random(AFTER_PRE_VOTE_MS));
+            self.electing = false;
         }
         is_due
     }

@@ -8,7 +8,7 @@ use openraft::{ChangeMembers, EmptyNode, RaftMetrics, ServerState};
 
 use crate::node::Node;
 use crate::store::Store;
-use crate::types::{Raft, Types, lock, term_of};
+use crate::types::{NOBODY, Raft, Types, lock, term_of};
 use crate::{Error, Status};
 
 const TICK: Duration = Duration::from_millis(20);
@@ -88,8 +88,9 @@ fn should_stand(node: &Node, metrics: &RaftMetrics<Types>, store: &Store) -> boo
         timer.heard_leader(metrics.current_term, now);
         return false;
     }
-    if metrics.state == ServerState::Candidate {
-        timer.voted(metrics.current_term, store.slack(), now);
+    // The store shows a vote as soon as its write begins, and the metrics only once that ends.
+    if let Some(vote) = store.vote().filter(|vote| !vote.committed && vote.leader_id.voted_for != NOBODY) {
+        timer.voted(term_of(&vote), now);
     }
-    node.gate.may_stand(store) && timer.fire(now)
+    node.gate.may_stand(store) && timer.fire(store.slack(), now)
 }

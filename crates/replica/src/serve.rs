@@ -47,10 +47,8 @@ impl Node {
                 let vote = store.vote().unwrap_or(Vote::new(0, NOBODY));
                 Ok(Reply::Voted(VoteResponse::new(vote, store.durable().last, false)))
             }
-            Request::PreVote(ask) => {
-                self.raft()?.pre_vote(ask).await.map(Reply::Voted).map_err(io::Error::other)
-            }
-            Request::Vote(ask) => self.serve_vote(ask).await,
+            Request::PreVote(ask) => self.serve_pre_vote(ask).await,
+            Request::Vote(ask) => self.raft()?.vote(ask).await.map(Reply::Voted).map_err(io::Error::other),
             Request::Append { append, heard_ago } => self.serve_append(append, heard_ago).await,
             Request::Snapshot { vote, meta, state } => {
                 let installed = self.raft()?.install_full_snapshot(vote, Snapshot { meta, snapshot: state });
@@ -76,11 +74,11 @@ impl Node {
         self.gate.answer(self.store()?).await.map(Reply::Probed)
     }
 
-    async fn serve_vote(&self, ask: VoteRequest<Types>) -> io::Result<Reply> {
-        let response = self.raft()?.vote(ask).await.map_err(io::Error::other)?;
+    async fn serve_pre_vote(&self, ask: VoteRequest<Types>) -> io::Result<Reply> {
+        let term = term_of(&ask.vote);
+        let response = self.raft()?.pre_vote(ask).await.map_err(io::Error::other)?;
         if response.vote_granted {
-            let slack = self.store()?.slack();
-            lock(&self.election_timer).voted(term_of(&response.vote), slack, Instant::now());
+            lock(&self.election_timer).granted_pre_vote(term, Instant::now());
         }
         Ok(Reply::Voted(response))
     }
@@ -98,7 +96,9 @@ impl Node {
             let mut contact = lock(&self.contact);
             *contact = heard.max(*contact);
         }
-        Ok(match raft.append_entries(append).await.map_err(io::Error::other)? {
+        let result = raft.append_entries(append).await.map_err(io::Error::other)?;
+        lock(&self.election_timer).accepted_leader(term, Instant::now());
+        Ok(match result {
             Ok(last) => Reply::Appended(last),
             Err(AppendError::Conflict { log_id, .. }) => Reply::Conflict(log_id),
             Err(AppendError::HigherVote(vote)) => Reply::HigherVote(vote),

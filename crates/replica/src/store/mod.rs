@@ -55,6 +55,7 @@ struct State {
     durable: Position,
     waiters: Vec<Waiter>,
     write_time: Duration,
+    writing_since: Option<Instant>,
     closed: bool,
 }
 
@@ -87,7 +88,9 @@ impl Store {
 
     /// What to add to a timeout, for a disk as slow as this one has lately been.
     pub fn slack(&self) -> Duration {
-        (self.state().write_time * WRITES_PER_ELECTION).min(MAX_SLACK)
+        let state = self.state();
+        let so_far = state.writing_since.map_or(Duration::ZERO, |since| since.elapsed());
+        (state.write_time.max(so_far) * WRITES_PER_ELECTION).min(MAX_SLACK)
     }
 
     pub fn vote(&self) -> Option<Vote> {
@@ -154,7 +157,7 @@ impl Store {
 
     fn write(&self, file: &mut LogFile) -> Result<(), Error> {
         let Some(mut changes) = self.state().image.take_changes() else { return Ok(()) };
-        let started = Instant::now();
+        self.state().writing_since = Some(Instant::now());
         match file.commit(&changes) {
             Err(Fault::Damage(reason)) => {
                 tracing::error!(reason, "the log's file is damaged; writing it afresh from memory");
@@ -165,7 +168,7 @@ impl Store {
         }
         let mut state = self.state();
         state.durable = changes.position;
-        state.write_time = started.elapsed();
+        state.write_time = state.writing_since.take().map_or(Duration::ZERO, |since| since.elapsed());
         Ok(())
     }
 

@@ -4,6 +4,7 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use wardround_disk::faulty;
 
 use crate::rig::{Cluster, Command};
 
@@ -34,9 +35,12 @@ async fn proposals() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "a measurement"]
 async fn failover() {
-    for (voters, one_way_ms) in [(3, 0), (5, 0), (5, 40)] {
+    for (voters, one_way_ms, fsync_ms) in [(3, 0, 0), (5, 0, 0), (5, 40, 0), (5, 40, 400)] {
         let cluster = Cluster::running(voters).await;
         *cluster.network.one_way_delay.lock().unwrap() = Duration::from_millis(one_way_ms);
+        for id in cluster.up() {
+            faulty::set_slow(cluster.folder(id), Duration::from_millis(fsync_ms)).unwrap();
+        }
         let mut times = Vec::new();
         for id in 0..15 {
             let leader = cluster.leader_among(&cluster.voters).await;
@@ -46,7 +50,7 @@ async fn failover() {
             cluster.network.heal();
             cluster.agree().await;
         }
-        report(&format!("silent leader to next commit, {voters} voters, {one_way_ms} ms each way"), times);
+        report(&format!("failover, {voters} voters, {one_way_ms} ms each way, fsync +{fsync_ms} ms"), times);
     }
 }
 
