@@ -1,0 +1,86 @@
+//! What was done to the nodes, and when.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use crate::record::{Alliance, Entry, Fact};
+
+pub struct Faults(Vec<Fault>);
+
+struct Fault {
+    action: String,
+    nodes: Vec<u64>,
+    during_us: Range<u64>,
+}
+
+impl Faults {
+    pub fn of(record: &[Entry]) -> Self {
+        let mut faults = BTreeMap::new();
+        for Entry { at_us, fact } in record {
+            match fact {
+                Fact::Fault { fault, action, nodes } => {
+                    let (action, nodes) = (action.clone(), nodes.clone());
+                    faults.insert(fault, Fault { action, nodes, during_us: *at_us..u64::MAX });
+                }
+                Fact::Healed { fault } => {
+                    faults.entry(fault).and_modify(|fault| fault.during_us.end = *at_us);
+                }
+                _ => {}
+            }
+        }
+        Self(faults.into_values().collect())
+    }
+
+    /// The nodes that suffered any fault at some time in the span.
+    pub fn nodes_hit(&self, span_us: Range<u64>) -> BTreeSet<u64> {
+        self.within(span_us).flat_map(|fault| fault.nodes.iter().copied()).collect()
+    }
+
+    pub fn restarted(&self, node: u64, span_us: Range<u64>) -> bool {
+        let kills = |fault: &Fault| matches!(fault.action.as_str(), "kill" | "power_loss");
+        self.within(span_us).any(|fault| kills(fault) && fault.nodes.contains(&node))
+    }
+
+    pub fn all_healed_us(&self) -> u64 {
+        self.0.iter().map(|fault| fault.during_us.end).max().unwrap_or(0)
+    }
+
+    /// The longest spans in which no voter could exchange messages with a majority, itself included.
+    pub fn without_majority(&self, alliance: &Alliance) -> Vec<Range<u64>> {
+        let changes = self.0.iter().flat_map(|fault| [fault.during_us.start, fault.during_us.end]);
+        let changes = Vec::from_iter(BTreeSet::from_iter(changes));
+        let mut spans: Vec<Range<u64>> = Vec::new();
+        for pair in changes.windows(2).filter(|pair| !self.has_majority(alliance, pair[0])) {
+            match spans.last_mut() {
+                Some(last) if last.end == pair[0] => last.end = pair[1],
+                _ => spans.push(pair[0]..pair[1]),
+            }
+        }
+        spans
+    }
+
+    fn has_majority(&self, alliance: &Alliance, at_us: u64) -> bool {
+        let active: Vec<_> = self.within(at_us..at_us + 1).collect();
+        let in_touch = |a, b| !active.iter().any(|fault| fault.separates(a, b, alliance.nodes));
+        let reach = |a| (1..=alliance.voters).filter(|b| in_touch(a, *b)).count() as u64;
+        (1..=alliance.voters).any(|voter| reach(voter) > alliance.voters / 2)
+    }
+
+    fn within(&self, span_us: Range<u64>) -> impl Iterator<Item = &Fault> {
+        self.0
+            .iter()
+            .filter(move |fault| fault.during_us.start < span_us.end && span_us.start < fault.during_us.end)
+    }
+}
+
+impl Fault {
+    /// A one-way partition stops either the question or its answer. A partition of all nodes leaves each alone.
+    fn separates(&self, a: u64, b: u64, nodes: u64) -> bool {
+        let (hits_a, hits_b) = (self.nodes.contains(&a), self.nodes.contains(&b));
+        match self.action.as_str() {
+            "partition" | "partition_one_way" if self.nodes.len() as u64 == nodes => a != b,
+            "partition" | "partition_one_way" => hits_a != hits_b,
+            _ => hits_a || hits_b,
+        }
+    }
+}

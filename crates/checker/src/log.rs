@@ -1,0 +1,147 @@
+//! An audit export, read as `docs/audit.md` describes it.
+
+use serde::Deserialize;
+
+use crate::record::Upload;
+use crate::signatures::{Charter, Checkpoint, Membership, Signed};
+use crate::tree::Tree;
+
+pub struct Log {
+    pub lines: Vec<Line>,
+    pub tree: Tree,
+}
+
+#[derive(Deserialize)]
+pub struct Line {
+    #[serde(skip)]
+    pub text: String,
+    pub seq: usize,
+    /// Milliseconds, by the clock of the node that proposed it.
+    pub at: u64,
+    #[serde(flatten)]
+    pub event: Event,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Event {
+    Enrolled {
+        site: String,
+        membership: Signed<Membership>,
+    },
+    Revoked {
+        site: String,
+    },
+    StudyStarted {
+        charter: Signed<Charter>,
+    },
+    Invited {
+        round: u64,
+        base_version: u64,
+        sites: Vec<String>,
+    },
+    CohortFormed(Cohort),
+    Accepted(Acceptance),
+    Refused {
+        round: u64,
+        site: Option<String>,
+        reason: String,
+        count: usize,
+    },
+    Withdrew {
+        round: u64,
+        site: String,
+    },
+    Voided {
+        round: u64,
+        sites: Vec<String>,
+    },
+    Sealed {
+        round: u64,
+        sites: Vec<String>,
+    },
+    Opened {
+        round: u64,
+    },
+    Saved(Saved),
+    Aborted {
+        round: u64,
+        reason: String,
+    },
+    RetryAllowed,
+    StudyFinished,
+    Checkpoint {
+        checkpoint: Signed<Checkpoint>,
+        signer: Signed<Membership>,
+    },
+    /// Not a line of the audit log at all, or one that lacks a field.
+    #[serde(skip)]
+    Unreadable,
+    /// A kind that no promise speaks of.
+    #[serde(other)]
+    Other,
+}
+
+#[derive(Deserialize)]
+pub struct Cohort {
+    pub round: u64,
+    pub context: String,
+    pub holders: usize,
+    pub threshold: usize,
+    pub neighbours: usize,
+}
+
+#[derive(Deserialize)]
+pub struct Acceptance {
+    #[serde(flatten)]
+    pub upload: Upload,
+    pub weight: u64,
+    pub signature: String,
+}
+
+#[derive(Deserialize)]
+pub struct Saved {
+    pub round: u64,
+    pub version: u64,
+    pub hash: String,
+    pub parent: String,
+    pub sites: Vec<String>,
+}
+
+impl Log {
+    pub fn parse(export: &str) -> Self {
+        let lines = export.lines().enumerate().map(|(seq, text)| {
+            let unreadable = Line { text: String::new(), seq, at: 0, event: Event::Unreadable };
+            Line { text: text.into(), ..serde_json::from_str(text).unwrap_or(unreadable) }
+        });
+        Self { lines: lines.collect(), tree: Tree::of(export.lines()) }
+    }
+
+    pub fn charter(&self) -> Option<&Signed<Charter>> {
+        self.lines.iter().find_map(|line| match &line.event {
+            Event::StudyStarted { charter } => Some(charter),
+            _ => None,
+        })
+    }
+
+    pub fn acceptances(&self) -> impl Iterator<Item = (&Line, &Acceptance)> {
+        self.lines.iter().filter_map(|line| match &line.event {
+            Event::Accepted(acceptance) => Some((line, acceptance)),
+            _ => None,
+        })
+    }
+
+    pub fn saves(&self) -> impl Iterator<Item = (&Line, &Saved)> {
+        self.lines.iter().filter_map(|line| match &line.event {
+            Event::Saved(saved) => Some((line, saved)),
+            _ => None,
+        })
+    }
+}
+
+impl Line {
+    /// No later than the line was proposed, on the record's clock.
+    pub fn proposed_us(&self) -> u64 {
+        self.at.saturating_mul(1000)
+    }
+}

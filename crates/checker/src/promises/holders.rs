@@ -1,0 +1,114 @@
+//! Holders help to unmask one set per round, and only a safe one that a threshold of them confirmed.
+//!
+//! With shares for two sets, a coordinator would hold both secrets of a site that is in just one of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::Run;
+use crate::findings::{Findings, require};
+use crate::record::{Counted, Reply, Request};
+use crate::rounds::{self, Round, Rounds};
+
+pub fn check(run: &Run, found: &mut Findings) {
+    let rounds = rounds::of(&run.log);
+    thresholds(run, &rounds, found);
+    confirmed_sets(run, &rounds, found);
+    releases(run, &rounds, found);
+}
+
+fn thresholds(run: &Run, rounds: &Rounds, found: &mut Findings) {
+    for (_, cohort) in rounds.values().filter_map(|round| round.cohort) {
+        require!(
+            found,
+            "holders.threshold",
+            cohort.threshold > cohort.holders.midpoint(run.colluders()),
+            "round {} has a threshold of only {} among {} holders",
+            cohort.round,
+            cohort.threshold,
+            cohort.holders
+        );
+    }
+}
+
+fn confirmed_sets(run: &Run, rounds: &Rounds, found: &mut Findings) {
+    let shown = run.exchanges().filter_map(|(_, exchange)| match &exchange.reply {
+        Reply::News { cursor, sealed: Some(seal), counted: Some(set), .. } => {
+            Some(((cursor.round, seal), set))
+        }
+        _ => None,
+    });
+    let (shown, mut first): (BTreeMap<_, _>, _) = (shown.collect(), BTreeMap::new());
+    for (_, party, request) in run.sent() {
+        let Request::Confirm { round: number, context, seal } = request else { continue };
+        if let Some(earlier) = first.insert(number, (context, seal)) {
+            let same = earlier == (context, seal);
+            require!(found, "holders.one_set", same, "{party} confirmed a second set in round {number}");
+            continue;
+        }
+        match (rounds.get(number), shown.get(&(*number, seal))) {
+            (Some(round), Some(set)) if is_logged(round, set) => require!(
+                found,
+                "holders.window_rule",
+                keeps_window_rule(round, set, run.colluders()),
+                "colluders could split the set that {party} confirmed in round {number}: {}",
+                set.places
+            ),
+            _ => found.add(
+                "holders.logged_set",
+                format!("{party} confirmed a set that round {number} did not seal"),
+            ),
+        }
+    }
+}
+
+fn is_logged(round: &Round, set: &Counted) -> bool {
+    round.seals.iter().any(|(_, sites)| {
+        let names = Vec::from_iter(BTreeSet::from_iter(sites.iter().map(String::as_str)));
+        blake3::hash(names.join("\n").as_bytes()).to_hex().as_str() == set.sites
+    })
+}
+
+/// Any two disjoint runs of half the neighbours' number of places hold more than `colluders` counted sites.
+fn keeps_window_rule(round: &Round, set: &Counted, colluders: usize) -> bool {
+    let (counted, places) = (set.places.as_bytes(), set.places.len());
+    let in_run =
+        |start, length| (start..start + length).filter(|place| counted[place % places] == b'1').count();
+    let neighbours = round.cohort.map_or(0, |(_, cohort)| cohort.neighbours);
+    if neighbours >= places.saturating_sub(1) {
+        return in_run(0, places) > colluders;
+    }
+    let reach = neighbours / 2;
+    let runs: Vec<_> = (0..places).map(|start| in_run(start, reach)).collect();
+    (0..places).all(|a| (a + reach..=a + places - reach).all(|b| runs[a] + runs[b % places] > colluders))
+}
+
+fn releases(run: &Run, rounds: &Rounds, found: &mut Findings) {
+    let (mut confirmers, mut released) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeMap::new());
+    for (_, party, request) in run.sent() {
+        match request {
+            Request::Confirm { round, context, .. } => {
+                confirmers.entry((round, context)).or_default().insert(party);
+            }
+            Request::Release { round, context, shares } => {
+                let confirmed = confirmers.get(&(round, context)).map_or(0, BTreeSet::len);
+                let opened = rounds.get(round).filter(|round| round.opened.is_some());
+                require!(
+                    found,
+                    "holders.confirmed_first",
+                    opened
+                        .and_then(|round| round.cohort)
+                        .is_some_and(|(_, cohort)| confirmed >= cohort.threshold),
+                    "{party} released shares in round {round}, which {confirmed} confirmations had not opened"
+                );
+                let same = *released.entry((party, round)).or_insert(shares) == shares;
+                require!(
+                    found,
+                    "holders.one_release",
+                    same,
+                    "{party} released two sets of shares in round {round}"
+                );
+            }
+            _ => {}
+        }
+    }
+}

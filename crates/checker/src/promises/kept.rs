@@ -1,0 +1,69 @@
+//! Accepted means kept: the failure of a minority of nodes voids nothing, and costs no site a second upload or training.
+
+use std::collections::BTreeMap;
+
+use crate::Run;
+use crate::findings::{Findings, require};
+use crate::log::Event;
+use crate::record::{Fact, Reply, Request};
+use crate::rounds::{self, Rounds};
+
+pub fn check(run: &Run, found: &mut Findings) {
+    let rounds = rounds::of(&run.log);
+    outlasts_a_minority(run, &rounds, found);
+    sent_once(run, &rounds, found);
+    trained_once(run, found);
+}
+
+/// Nodes that fail one after another add up, since one that comes back has lost what it held in memory.
+fn outlasts_a_minority(run: &Run, rounds: &Rounds, found: &mut Findings) {
+    for line in &run.log.lines {
+        let round = match &line.event {
+            Event::Voided { round, .. } => round,
+            Event::Aborted { round, reason } if reason == "batch_lost" => round,
+            _ => continue,
+        };
+        let formed = rounds[round].cohort.and_then(|(seq, _)| run.log.lines.get(seq)).unwrap_or(line);
+        let failed = run.faults.nodes_hit(formed.proposed_us()..line.proposed_us().saturating_add(1000));
+        require!(
+            found,
+            "kept.outlasts_minority",
+            failed.len() as u64 > run.alliance.voters.saturating_sub(1) / 2,
+            "round {round} lost accepted updates at line {}, though only nodes {failed:?} had failed",
+            line.seq
+        );
+    }
+}
+
+fn sent_once(run: &Run, rounds: &Rounds, found: &mut Findings) {
+    let mut told = BTreeMap::new();
+    for (at_us, exchange) in run.exchanges() {
+        let Some(upload) = exchange.request.upload() else { continue };
+        let (site, number) = (&upload.site, upload.round);
+        let has_body = matches!(exchange.request, Request::Upload { .. }) && exchange.up_bytes > 0;
+        if let Some(&(told_us, seq)) = told.get(upload).filter(|(at, _)| has_body && *at < exchange.sent_us) {
+            require!(
+                found,
+                "kept.sent_once",
+                rounds.get(&number).is_some_and(|round| round.was_voided(site, seq..usize::MAX))
+                    || run.rebooted(site, told_us..exchange.sent_us),
+                "{site} sent its upload for round {number} again after it was accepted"
+            );
+        }
+        if let Reply::Accepted { receipt } = &exchange.reply {
+            told.insert(upload, (at_us, receipt.seq()));
+        }
+    }
+}
+
+fn trained_once(run: &Run, found: &mut Findings) {
+    let mut trained = BTreeMap::new();
+    for entry in &run.record {
+        if let Fact::Trained { site, round } = &entry.fact
+            && let Some(earlier_us) = trained.insert((site, round), entry.at_us)
+        {
+            let rebooted = run.rebooted(site, earlier_us..entry.at_us);
+            require!(found, "kept.trained_once", rebooted, "{site} trained twice in round {round}");
+        }
+    }
+}

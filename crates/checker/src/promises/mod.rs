@@ -1,0 +1,32 @@
+//! A module for each promise. Its rules are named `module.rule`.
+
+mod admission;
+mod durability;
+mod holders;
+mod kept;
+mod majority;
+mod masks;
+mod one_log;
+mod quorum;
+mod receipts;
+mod retry;
+mod verdicts;
+mod versions;
+
+use crate::Run;
+use crate::findings::Findings;
+
+pub const ALL: [fn(&Run, &mut Findings); 12] = [
+    quorum::check,
+    durability::check,
+    versions::check,
+    masks::check,
+    holders::check,
+    retry::check,
+    admission::check,
+    verdicts::check,
+    receipts::check,
+    one_log::check,
+    majority::check,
+    kept::check,
+];

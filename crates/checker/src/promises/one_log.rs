@@ -1,0 +1,65 @@
+//! The audit log is append-only, signed, and identical on all replicas.
+
+use crate::Run;
+use crate::findings::{Findings, require};
+use crate::log::Event;
+use crate::record::{Reply, Request};
+
+pub fn check(run: &Run, found: &mut Findings) {
+    identical(run, found);
+    signed(run, found);
+    append_only(run, found);
+}
+
+fn identical(run: &Run, found: &mut Findings) {
+    let longest = run.exports.values().max_by_key(|export| export.len());
+    for node in 1..=run.alliance.nodes {
+        let Some(export) = run.exports.get(&node) else {
+            found.add("one_log.identical", format!("node {node} gave no export"));
+            continue;
+        };
+        let shared = export.lines().zip(&run.log.lines).take_while(|(text, line)| *text == line.text).count();
+        require!(
+            found,
+            "one_log.identical",
+            Some(export) == longest,
+            "node {node}'s export parts from another's at line {shared}"
+        );
+    }
+}
+
+fn signed(run: &Run, found: &mut Findings) {
+    for (seq, line) in run.log.lines.iter().enumerate() {
+        let well_formed = line.seq == seq && !matches!(line.event, Event::Unreadable);
+        require!(found, "one_log.well_formed", well_formed, "line {seq} is {:.200}", line.text);
+        if let Event::Checkpoint { checkpoint, signer } = &line.event {
+            let covers =
+                checkpoint.body.size == seq && run.log.tree.root(seq).as_ref() == Some(&checkpoint.body.root);
+            require!(
+                found,
+                "one_log.signed",
+                covers && checkpoint.is_by_cluster(signer, &run.alliance.root),
+                "the checkpoint at line {seq} is not the cluster's signature over the lines above"
+            );
+        }
+    }
+    let ends_signed = run.log.lines.last().is_none_or(|line| matches!(line.event, Event::Checkpoint { .. }));
+    require!(found, "one_log.signed", ends_signed, "the export does not end on a checkpoint");
+}
+
+/// Whatever any node showed during the run is still there at the end.
+fn append_only(run: &Run, found: &mut Findings) {
+    for (_, exchange) in run.exchanges() {
+        if let (Request::Audit { from }, Reply::Lines { lines }) = (&exchange.request, &exchange.reply) {
+            for (seq, shown) in (*from..).zip(lines) {
+                require!(
+                    found,
+                    "one_log.append_only",
+                    run.log.lines.get(seq).is_some_and(|line| line.text == *shown),
+                    "node {} showed a line {seq} that was later lost or changed: {shown:.200}",
+                    exchange.node
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! The entries of `record.jsonl`, as far as the promises need them. Hashes and keys stay in hexadecimal.
+
+use serde::Deserialize;
+use serde_json::Value;
+
+use crate::signatures::{Checkpoint, Membership, Signed};
+
+#[derive(Deserialize)]
+pub struct Entry {
+    pub at_us: u64,
+    #[serde(flatten)]
+    pub fact: Fact,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "fact", rename_all = "snake_case")]
+pub enum Fact {
+    Founded(Alliance),
+    /// Noted before the request leaves, so it is there even if its sender dies.
+    Sent {
+        party: String,
+        request: Request,
+    },
+    Exchange(Box<Exchange>),
+    Trained {
+        site: String,
+        round: u64,
+    },
+    Fault {
+        fault: u64,
+        action: String,
+        nodes: Vec<u64>,
+    },
+    Healed {
+        fault: u64,
+    },
+    Struck {
+        site: String,
+        blow: String,
+    },
+    #[serde(other)]
+    Other,
+}
+
+/// What the operator knows without asking a node. Nodes count from 1, and the voters come first.
+#[derive(Clone, Deserialize)]
+pub struct Alliance {
+    pub root: String,
+    pub voters: u64,
+    pub nodes: u64,
+    pub quorum: usize,
+}
+
+#[derive(Deserialize)]
+pub struct Exchange {
+    pub party: String,
+    pub node: u64,
+    pub sent_us: u64,
+    pub request: Request,
+    pub reply: Reply,
+    pub up_bytes: u64,
+    /// The first words of an upload.
+    #[serde(default)]
+    pub first_words: Vec<u32>,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Request {
+    Deal {
+        round: u64,
+        weight: u64,
+    },
+    Confirm {
+        round: u64,
+        context: String,
+        seal: String,
+    },
+    Release {
+        round: u64,
+        context: String,
+        shares: String,
+    },
+    Offer(Upload),
+    Upload {
+        upload: Upload,
+    },
+    Version {
+        number: Option<u64>,
+    },
+    Model {
+        version: u64,
+    },
+    Audit {
+        from: usize,
+    },
+    Operate {
+        operation: Value,
+    },
+    #[serde(other)]
+    Other,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Reply {
+    Done,
+    News {
+        cursor: Cursor,
+        base: Option<Version>,
+        sealed: Option<String>,
+        counted: Option<Counted>,
+    },
+    Accepted {
+        receipt: Receipt,
+    },
+    Version {
+        version: Option<Version>,
+    },
+    Model {
+        hash: Option<String>,
+    },
+    Lines {
+        lines: Vec<String>,
+    },
+    Refused {
+        reason: String,
+        seq: Option<usize>,
+    },
+    #[serde(other)]
+    Other,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+pub struct Upload {
+    pub round: u64,
+    pub site: String,
+    pub context: String,
+    pub hash: String,
+}
+
+#[derive(Deserialize)]
+pub struct Cursor {
+    pub round: u64,
+}
+
+#[derive(Deserialize)]
+pub struct Version {
+    pub number: u64,
+    pub hash: String,
+}
+
+/// A seal as a holder was shown it.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+pub struct Counted {
+    /// For each place on the ring, `1` if it is counted and `0` if not.
+    pub places: String,
+    /// BLAKE3 of the counted names, sorted and joined by newlines.
+    pub sites: String,
+}
+
+#[derive(PartialEq, Eq, Deserialize)]
+pub struct Receipt {
+    pub line: String,
+    pub proof: Vec<String>,
+    pub checkpoint: Signed<Checkpoint>,
+    pub signer: Signed<Membership>,
+}
+
+impl Request {
+    /// The upload that is offered or sent.
+    pub fn upload(&self) -> Option<&Upload> {
+        match self {
+            Self::Offer(upload) | Self::Upload { upload } => Some(upload),
+            _ => None,
+        }
+    }
+}
+
+impl Receipt {
+    /// A receipt's line is the last under its checkpoint.
+    pub fn seq(&self) -> usize {
+        self.checkpoint.body.size.saturating_sub(1)
+    }
+}

@@ -1,0 +1,86 @@
+//! The evidence of one run: its record, and each node's audit export.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use crate::faults::Faults;
+use crate::log::Log;
+use crate::record::{Alliance, Entry, Exchange, Fact, Request};
+
+pub struct Run {
+    pub(crate) alliance: Alliance,
+    /// In order of time.
+    pub(crate) record: Vec<Entry>,
+    pub(crate) faults: Faults,
+    pub(crate) exports: BTreeMap<u64, String>,
+    /// The longest export. If the others differ from it, that is a violation of its own.
+    pub(crate) log: Log,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Unreadable {
+    #[error("cannot read {path}: {cause}; give the folder of a run that was kept")]
+    File { path: PathBuf, cause: io::Error },
+    #[error("line {line} of the record cannot be read: {cause}; use the release that made the run")]
+    Entry { line: usize, cause: serde_json::Error },
+    #[error("the record has no `founded` entry, so the run never began or the record was cut")]
+    NotFounded,
+}
+
+impl Run {
+    /// Reads `record.jsonl` and `audit/node-N.jsonl`. A missing export is for [`check`](crate::check) to report.
+    pub fn load(folder: &Path) -> Result<Self, Unreadable> {
+        let path = folder.join("record.jsonl");
+        let record = fs::read_to_string(&path).map_err(|cause| Unreadable::File { path, cause })?;
+        Self::parse(&record, |node| {
+            let export = fs::read(folder.join(format!("audit/node-{node}.jsonl"))).ok()?;
+            Some(String::from_utf8_lossy(&export).into())
+        })
+    }
+
+    pub fn parse(record: &str, export_of: impl Fn(u64) -> Option<String>) -> Result<Self, Unreadable> {
+        let entries = record.lines().zip(1..).map(|(text, line)| {
+            serde_json::from_str::<Entry>(text).map_err(|cause| Unreadable::Entry { line, cause })
+        });
+        let mut record = entries.collect::<Result<Vec<_>, _>>()?;
+        record.sort_by_key(|entry| entry.at_us);
+        let alliance = record.iter().find_map(|entry| match &entry.fact {
+            Fact::Founded(alliance) => Some(alliance.clone()),
+            _ => None,
+        });
+        let alliance = alliance.ok_or(Unreadable::NotFounded)?;
+        let exports: BTreeMap<_, _> =
+            (1..=alliance.nodes).filter_map(|node| Some((node, export_of(node)?))).collect();
+        let log = Log::parse(exports.values().max_by_key(|export| export.len()).map_or("", String::as_str));
+        Ok(Self { alliance, faults: Faults::of(&record), record, exports, log })
+    }
+
+    /// Each with the time at which its reply came.
+    pub(crate) fn exchanges(&self) -> impl Iterator<Item = (u64, &Exchange)> {
+        self.record.iter().filter_map(|entry| match &entry.fact {
+            Fact::Exchange(exchange) => Some((entry.at_us, &**exchange)),
+            _ => None,
+        })
+    }
+
+    /// The time and sender of each request that could change something, whether or not it arrived.
+    pub(crate) fn sent(&self) -> impl Iterator<Item = (u64, &str, &Request)> {
+        self.record.iter().filter_map(|entry| match &entry.fact {
+            Fact::Sent { party, request } => Some((entry.at_us, party.as_str(), request)),
+            _ => None,
+        })
+    }
+
+    pub(crate) fn rebooted(&self, party: &str, span_us: Range<u64>) -> bool {
+        let first = self.record.partition_point(|entry| entry.at_us < span_us.start);
+        self.record[first..].iter().take_while(|entry| entry.at_us < span_us.end).any(|entry| {
+            matches!(&entry.fact, Fact::Struck { site, blow } if site == party && blow.starts_with("reboot"))
+        })
+    }
+
+    pub(crate) fn colluders(&self) -> usize {
+        self.log.charter().map_or(0, |charter| charter.body.colluders)
+    }
+}

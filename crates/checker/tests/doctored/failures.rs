@@ -1,0 +1,70 @@
+//! What must hold while nodes fail, and afterwards.
+
+use serde_json::{Value, json};
+
+use crate::doctor::{breaks, broken_by};
+use crate::story::Story;
+
+const UNDECIDED: &str = "majority.nothing_decided";
+
+/// The fault that lasts all through round 1.
+fn first_fault(story: &mut Story, action: &str, nodes: Value) {
+    let fault = story.entry(json!({"fact": "fault"}));
+    (fault["action"], fault["nodes"]) = (action.into(), nodes);
+}
+
+fn void(story: &mut Story) {
+    story.insert_above(json!({"kind": "sealed"}), json!({"kind": "voided", "round": 1, "sites": ["a"]}));
+}
+
+#[test]
+fn a_saved_model_that_a_replica_lost_is_caught() {
+    breaks("durability.served", |story| story.forget(json!({"node": 3, "request": {"version": 1}})));
+}
+
+#[test]
+fn a_save_without_a_majority_is_caught() {
+    for action in ["kill", "pause", "power_loss"] {
+        breaks(UNDECIDED, |story| first_fault(story, action, json!([2, 3])));
+    }
+    breaks(UNDECIDED, |story| first_fault(story, "partition", json!([1, 2, 3])));
+}
+
+#[test]
+fn two_of_three_nodes_that_are_cut_off_together_are_a_majority() {
+    assert_eq!(broken_by(|story| first_fault(story, "partition", json!([1, 2]))), [""; 0]);
+}
+
+#[test]
+fn overlapping_faults_add_up_to_a_lost_majority() {
+    breaks(UNDECIDED, |story| {
+        story.note(json!({"fact": "fault", "fault": 9, "action": "partition_one_way", "nodes": [2]}));
+        story.entry(json!({"fault": 9}))["at_us"] = json!(1);
+    });
+}
+
+#[test]
+fn acceptances_may_be_lost_only_with_more_than_a_minority() {
+    breaks("kept.outlasts_minority", void);
+    breaks("kept.outlasts_minority", |story| {
+        story.line(json!({"kind": "aborted"}))["reason"] = json!("batch_lost")
+    });
+    let broken = broken_by(|story| {
+        first_fault(story, "kill", json!([2, 3]));
+        void(story);
+    });
+    assert!(!broken.contains(&"kept.outlasts_minority"));
+}
+
+#[test]
+fn an_accepted_upload_that_is_sent_again_is_caught() {
+    breaks("kept.sent_once", |story| {
+        let request = story.entry(json!({"request": {"kind": "upload"}}))["request"].clone();
+        story.exchange("a", 2, request, json!({"kind": "abandoned"}));
+    });
+}
+
+#[test]
+fn a_site_that_trains_twice_in_a_round_is_caught() {
+    breaks("kept.trained_once", |story| story.note(json!({"fact": "trained", "site": "a", "round": 3})));
+}
