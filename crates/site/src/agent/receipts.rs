@@ -1,11 +1,16 @@
 //! Keeps the site's receipts, and checks that they all belong to one audit log that only grows.
 
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::Duration;
 
+use futures::FutureExt;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tracing::warn;
 use wardround_disk::{Disk, File};
 use wardround_identity::PublicKey;
-use wardround_merkle::verify_consistency;
+use wardround_merkle::{Hash, verify_consistency};
+use wardround_protocol::client::Error;
 use wardround_protocol::{BadReceipt, Checkpoint, ConsistencyQuery, Receipt, Upload};
 
 use super::nodes::Nodes;
@@ -38,6 +43,8 @@ struct Book {
 const FILE: &str = "receipts.jsonl";
 /// How many receipts are checked again at a start, since a reboot may have cut their check short.
 const RECHECKED: usize = 8;
+/// A coordinator could hide a fork by withholding proofs, so a long wait for one is reported.
+const OVERDUE: Duration = Duration::from_secs(600);
 
 impl Receipts {
     pub fn open(disk: Disk, root: PublicKey) -> Result<(Self, Witness), Stopped> {
@@ -112,29 +119,37 @@ async fn check(
 ) -> Result<(), Stopped> {
     let (old, new) = (older.checkpoint.body, newer.checkpoint.body);
     let query = ConsistencyQuery { old_size: old.size, new_size: new.size };
-    let proof = if old.size == new.size { Vec::new() } else { proof(nodes, query).await? };
-    if verify_consistency(old.size, &old.root, new.size, &new.root, &proof) {
-        return Ok(());
-    }
-    let what =
-        format!("its audit log of {} lines does not extend the one of {} that it signed", new.size, old.size);
+    let proof = if old.size == new.size { Some(Vec::new()) } else { proof(nodes, query).await? };
+    let what = match &proof {
+        Some(proof) if verify_consistency(old.size, &old.root, new.size, &new.root, proof) => return Ok(()),
+        Some(_) => format!(
+            "it signed audit logs of {} and {} lines, and neither extends the other",
+            old.size, new.size
+        ),
+        None => format!("it signed an audit log of {} lines, and now has fewer", new.size),
+    };
     Err(store
         .keep_evidence(what, serde_json::json!({ "older": older, "newer": newer, "consistency": proof })))
 }
 
-async fn proof(
-    nodes: &Nodes<impl Link>,
-    query: ConsistencyQuery,
-) -> Result<Vec<wardround_merkle::Hash>, Stopped> {
-    let mut route = Route::new(nodes);
+/// `None` if a node that is up to date says that the log is not that long. One that lags is merely unavailable.
+async fn proof(nodes: &Nodes<impl Link>, query: ConsistencyQuery) -> Result<Option<Vec<Hash>>, Stopped> {
+    let (mut route, mut warn_at) = (Route::new(nodes), Instant::now() + OVERDUE);
+    let unless_too_short = |answer| match answer {
+        Err(Error::Rejected(_)) => Ok(None),
+        answer => answer.map(Some),
+    };
     loop {
-        match route.attempt(|link, _| link.consistency(query)).await? {
+        match route.attempt(|link, _| link.consistency(query).map(unless_too_short)).await? {
             Outcome::Answered(proof) => return Ok(proof),
-            Outcome::Refused(reason) => {
-                tracing::warn!("a node refuses to prove that the audit log only grew: {reason}");
-                route.try_elsewhere().await;
-            }
+            Outcome::Refused(_) => route.try_elsewhere().await,
             Outcome::Again => {}
+        }
+        if Instant::now() >= warn_at {
+            warn!(
+                "the coordinator has yet to prove that its audit log only grew; if rounds go on, tell the auditor"
+            );
+            warn_at = Instant::now() + OVERDUE;
         }
     }
 }

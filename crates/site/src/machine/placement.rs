@@ -10,9 +10,7 @@ use super::peers::distinct;
 use super::round::{Round, SitOut, Turn};
 
 /// Masks that were agreed with real neighbours. Nothing else may cover an update.
-pub(super) struct CheckedMasks {
-    masks: Masks,
-}
+pub(super) struct CheckedMasks(Masks);
 
 impl Round {
     pub fn placement(&mut self, turn: &mut Turn, placement: &Placement) -> Result<(), SitOut> {
@@ -42,13 +40,13 @@ impl Round {
         let masks = secrets
             .masks(context.digest().as_bytes(), own.place, &keys)
             .map_err(|invalid| Misbehaviour::InvalidMaskKey { place: invalid.place })?;
-        self.placed(CheckedMasks { masks });
+        self.placed(CheckedMasks(masks));
         Ok(())
     }
 }
 
 impl CheckedMasks {
     pub fn apply(&self, first_word: usize, words: &mut [u32]) {
-        self.masks.apply(first_word, words);
+        self.0.apply(first_word, words);
     }
 }

@@ -208,9 +208,11 @@ impl Link for FakeNode {
 
     async fn consistency(&self, query: ConsistencyQuery) -> Result<Vec<Hash>, Error> {
         self.arrive(Request::Consistency).await?;
-        Tree::new(&self.cluster.state().audit)
-            .consistency_proof(query.old_size, query.new_size)
-            .map_err(|_| broken())
+        let tree = Tree::new(&self.cluster.state().audit);
+        if query.new_size > tree.size() {
+            return Err(Error::Rejected("the log is shorter".into()));
+        }
+        tree.consistency_proof(query.old_size, query.new_size).map_err(|_| broken())
     }
 
     async fn renew(&self) -> Result<Certificate, Error> {

@@ -58,6 +58,17 @@ async fn a_fork_of_the_same_length_stops_the_site() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_log_that_was_cut_short_stops_the_site() {
+    let (mut rig, _) = Rig::running().await;
+    rig.state().audit = vec!["another site's line".into(); 5];
+    rig.upload().await;
+    rig.next_round();
+    rig.state().audit.truncate(2);
+    rig.upload().await;
+    assert!(matches!(rig.exit().await, Err(Stopped::HistoryRewritten { .. })));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_version_that_changes_its_hash_stops_the_site() {
     let (mut rig, _) = Rig::running().await;
     rig.invite().await;
