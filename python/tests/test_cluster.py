@@ -1,0 +1,245 @@
+"""Python trainers under real agents and coordinators."""
+
+import contextlib
+import os
+import shlex
+import signal
+import subprocess
+import sys
+import textwrap
+from pathlib import Path
+
+import numpy as np
+import pytest
+import safetensors.torch
+import torch
+
+import study
+import torch_site
+import wardround
+from cluster import Cluster, wait_for
+
+SMALLEST = {
+    "name": "test",
+    "model": "first.safetensors",
+    "rounds": 2,
+    "invite": 3,
+    "quorum": 3,
+    "expected_training_s": 600,
+    "max_abs_update": 1.0,
+}
+
+STEADY = """
+    for task in wardround.connect(samples=10 * (site + 1)):
+        task.submit({name: array + (site + 1) / 16 for name, array in task.weights.items()})
+"""
+
+
+@contextlib.contextmanager
+def running(folder: Path, trainers: list[list], options=(), **changes):
+    with Cluster(folder, study.write(folder, SMALLEST | changes), len(trainers), options) as cluster:
+        # The last site is the odd one in many tests, and the first round must not start without it.
+        *others, last = enumerate(trainers)
+        cluster.start_site(*last)
+        wait_for(lambda: cluster.status()["sites_online"], "the first site")
+        for site, trainer in others:
+            cluster.start_site(site, trainer)
+        yield cluster
+
+
+def script(body: str, site: int) -> list[str]:
+    head = f"import os, time, wardround, numpy as np\nfrom pathlib import Path\nsite = {site}\n"
+    return [sys.executable, "-c", head + textwrap.dedent(body)]
+
+
+def scripts(body: str, count: int = 3) -> list[list[str]]:
+    return [script(body, site) for site in range(count)]
+
+
+def finish(cluster: Cluster) -> wardround.Weights:
+    *_, last = cluster.versions()
+    cluster.wait_for_sites()
+    return cluster.model(last)
+
+
+def is_running(pid: int) -> bool:
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        return ") Z " not in Path(f"/proc/{pid}/stat").read_text()
+    return False
+
+
+def test_the_plain_loop_gives_the_weighted_mean_and_ends_with_the_study(model):
+    plain = """
+        records = range(10 * (site + 1))
+        def train(weights):
+            return {name: array + (site + 1) / 16 for name, array in weights.items()}
+
+        for task in wardround.connect(samples=len(records)):
+            weights = train(task.weights)
+            task.submit(weights)
+        print("the loop ended")
+    """
+    with running(model.parent, scripts(plain)) as cluster:
+        np.testing.assert_allclose(finish(cluster)["w"], 1 + 2 * (1 + 4 + 9) / 6 / 16, rtol=1e-5)
+        assert all("the loop ended" in cluster.log(f"site-{site}") for site in range(3))
+
+
+def test_a_pytorch_state_dict_is_averaged_and_keeps_its_types(model):
+    torch.manual_seed(0)
+    first = torch_site.Awkward().state_dict()
+    wardround.save_model(first, model)
+    trainers = [[sys.executable, torch_site.__file__, site] for site in range(3)]
+    with running(model.parent, trainers, rounds=1) as cluster:
+        finish(cluster)
+        saved = safetensors.torch.load_file(cluster.fetch(1))
+    states = [torch_site.trained(first, site) for site in range(3)]
+    for name, tensor in first.items():
+        mean = torch.stack([state[name].detach().double() for state in states]).mean(0)
+        torch.testing.assert_close(saved[name], mean.to(tensor.dtype))
+    assert torch.equal(saved["frozen.weight"], first["frozen.weight"])
+
+
+def test_a_flower_client_runs_unchanged(model, flower_python):
+    here = Path(__file__).parent
+    save = f"import flower_site, wardround.flower as f; f.save_model(flower_site.Client(), {str(model)!r})"
+    subprocess.run([flower_python, "-c", save], cwd=here, check=True)
+    trainers = [[flower_python, here / "flower_site.py"]] * 3
+    with running(model.parent, trainers, settings={"step": 0.01}) as cluster:
+        final = [array[0] for array in finish(cluster).values()]
+        np.testing.assert_allclose(final, np.arange(12) * 1.03, rtol=1e-5)
+        assert cluster.audit("saved")[0]["metrics"]["loss_millionths"] == 500_000
+
+
+@pytest.mark.parametrize(
+    ("fault", "cause", "complaint"),
+    [
+        ("task.submit({'w': np.ones(3), 'b': [0]})", "wrong_shape", "`w` has shape (3,), not (2, 2)"),
+        ("task.submit({**task.weights, 'b': [np.nan]})", "not_finite", "`b` holds NaN"),
+        ("raise KeyError('patient 4711')", "trainer_failed", "the trainer raised KeyError"),
+        ("os.kill(os.getpid(), 9)", "trainer_failed", "SIGKILL"),
+    ],
+)
+def test_a_failing_trainer_withdraws_with_a_clear_error_and_costs_nothing_else(
+    model, fault, cause, complaint
+):
+    gate = model.with_name("gate")
+    with running(model.parent, [*gated(gate), faulty(fault)], rounds=1, invite=4) as cluster:
+        [withdrawal] = wait_for(lambda: cluster.audit("withdrew"), "the withdrawal")
+        gate.touch()
+        np.testing.assert_allclose(finish(cluster)["w"], 1.25, rtol=1e-5)
+        assert (withdrawal["site"], withdrawal["cause"]) == ("site-3", cause)
+        assert "patient" not in str(withdrawal)
+        assert complaint in cluster.log("site-3")
+        assert not cluster.audit("aborted")
+
+
+def gated(gate: Path) -> list[list[str]]:
+    """Three sound sites, which hold each round open until the gate exists."""
+    return scripts(f"""
+        for task in wardround.connect(samples=10):
+            while not Path({str(gate)!r}).exists():
+                time.sleep(0.02)
+            task.submit({{name: array + 0.25 for name, array in task.weights.items()}})
+    """)
+
+
+def faulty(fault: str) -> list[str]:
+    return script(f"for task in wardround.connect(samples=10): {fault}", 3)
+
+
+def test_a_hung_trainer_is_replaced_and_its_site_counts_again(model):
+    hung = model.with_name("hung")
+    once = f"""
+        for task in wardround.connect(samples=10):
+            if not Path({str(hung)!r}).exists():
+                print(os.getpid(), file=open({str(hung)!r}, "w"), flush=True)
+                time.sleep(3600)
+            task.submit(task.weights)
+    """
+    changes = {"rounds": 10**6, "invite": 4, "expected_training_s": 1}
+    with running(model.parent, [*scripts(STEADY), script(once, 3)], **changes) as cluster:
+        wait_for(lambda: any("site-3" in line["sites"] for line in cluster.audit("saved")), "site-3 to count")
+        assert not is_running(int(hung.read_text()))
+        assert cluster.sites[3].poll() is None
+
+
+def test_a_trainer_stuck_in_native_code_dies_with_its_agent(model):
+    stuck = model.with_name("stuck")
+    body = f"""
+        for task in wardround.connect(samples=10):
+            print(os.getpid(), file=open({str(stuck)!r}, "w"), flush=True)
+            sum(range(10**18))
+    """
+    with running(model.parent, [*scripts(STEADY), script(body, 3)], invite=4, quorum=4) as cluster:
+        pid = int(wait_for(lambda: stuck.exists() and stuck.read_text(), "the trainer"))
+        cluster.kill_site(3)
+        try:
+            wait_for(lambda: not is_running(pid), "the trainer to die")
+        except TimeoutError:
+            os.kill(pid, signal.SIGKILL)
+            raise
+
+
+@pytest.mark.parametrize("optimizer", ["FedAvgM", "FedAdam", "FedYogi"])
+def test_a_leader_failure_changes_no_bit_of_an_optimizers_result(model, optimizer):
+    def run(name: str, kill: bool) -> bytes:
+        folder = model.with_name(name)
+        body = f"""
+            for task in wardround.connect(samples=10 * (site + 1)):
+                while task.version == 2 and not Path({str(folder / "gate")!r}).exists():
+                    time.sleep(0.02)
+                noise = np.random.default_rng([site, task.version]).normal
+                task.submit({{n: 0.99 * w + noise(0, 0.01, w.shape) for n, w in task.weights.items()}})
+        """
+        folder.mkdir()
+        changes = {"model": str(model), "rounds": 4, "optimizer": {"name": optimizer}}
+        with running(folder, scripts(body), **changes) as cluster:
+            wait_for(lambda: cluster.status()["version"] == 2, "version 2")
+            if kill:
+                cluster.kill_leader()
+            (folder / "gate").touch()
+            finish(cluster)
+            return cluster.fetch(4).read_bytes()
+
+    wardround.save_model({"w": np.linspace(-1, 1, 50_000, dtype=np.float32)}, model)
+    assert run("calm", kill=False) == run("failover", kill=True) != model.read_bytes()
+
+
+def test_a_study_stops_when_the_pooled_evaluation_reaches_its_target(model):
+    # Within each site every positive outranks every negative, so only pooling gives less than 1.
+    body = """
+        for task in wardround.connect(samples=2):
+            low = 0.1 + 0.3 * site if task.version < 2 else 0.1
+            task.evaluate([0, 1], [low, low + 0.2], loss=site)
+            task.submit({name: array + 0.25 for name, array in task.weights.items()})
+    """
+    with running(model.parent, scripts(body), rounds=50, target={"auroc": 0.9}) as cluster:
+        finish(cluster)
+        metrics = [line["metrics"] for line in cluster.audit("saved")]
+    assert [figures["auroc_millionths"] for figures in metrics] == [666_667, 666_667, 1_000_000]
+    assert {(figures["records"], figures["loss_millionths"]) for figures in metrics} == {(6, 1_000_000)}
+
+
+def test_a_validation_command_holds_a_version_back(model):
+    # The first round's weights are too large, and those of the next are sound.
+    body = """
+        for task in wardround.connect(samples=10):
+            step = 0.5 if task.round == 1 else 0.25
+            task.submit({name: array + step for name, array in task.weights.items()})
+    """
+    check = "import sys, wardround; sys.exit(int(wardround.load_model(sys.argv[1])['w'].max() > 1.3))"
+    options = ["--validate", shlex.join([sys.executable, "-c", check])]
+    with running(model.parent, scripts(body), options, rounds=1) as cluster:
+        np.testing.assert_allclose(finish(cluster)["w"], 1.25, rtol=1e-5)
+        assert [(line["round"], line["reason"]) for line in cluster.audit("aborted")] == [(1, "held_back")]
+
+
+def test_a_task_carries_the_studys_settings_and_time(model):
+    body = """
+        for task in wardround.connect(samples=10):
+            print("got", task.settings, 0 < task.time_left <= 600, flush=True)
+            task.submit(task.weights)
+    """
+    with running(model.parent, scripts(body), rounds=1, settings={"rates": [0.5, 2]}) as cluster:
+        finish(cluster)
+        assert "got {'rates': [0.5, 2]} True" in cluster.log("site-0")
