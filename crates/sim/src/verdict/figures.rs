@@ -7,7 +7,7 @@ use wardround_protocol::Event;
 
 use super::report::{FaultReport, SiteReport, VersionReport};
 use super::timeline::{Outage, Saved, Timeline, proposed_us};
-use crate::record::{Exchange, Request};
+use crate::record::{Exchange, Reply, Request};
 use crate::runner::Usage;
 use crate::world::{World, site_index, site_name};
 
@@ -112,7 +112,7 @@ fn close_us(world: &World, timeline: &Timeline, saved: &Saved) -> Option<u64> {
     counted.filter_map(last_byte_us).filter(|us| *us <= saved.seen_us).max()
 }
 
-/// When the operator first saw a step of a round that was proposed after the fault.
+/// When a client first knew of a step that was taken after the fault.
 fn progress_us(timeline: &Timeline, fault_us: u64) -> Option<u64> {
     use Event::{Accepted, CohortFormed, Invited, Opened, Saved, Sealed};
     let is_a_step = |event: &Event| {
@@ -127,7 +127,19 @@ fn progress_us(timeline: &Timeline, fault_us: u64) -> Option<u64> {
         )
     };
     let mut steps = timeline.lines.iter().filter(|(_, line)| is_a_step(&line.event));
-    steps.find(|(_, line)| proposed_us(line) > fault_us).map(|(seen_us, _)| *seen_us)
+    let (seen_us, line) = steps.find(|(_, line)| proposed_us(line) > fault_us)?;
+    let CohortFormed { round, .. } = line.event else { return Some(*seen_us) };
+    // Deals have no audit lines, but one that is acknowledged before its cohort forms has gone into the log.
+    let deals = timeline
+        .exchanges
+        .iter()
+        .filter(|(_, deal)| matches!(deal.request, Request::Deal { round: of, .. } if of == round));
+    let under_way: BTreeSet<_> =
+        deals.clone().filter(|(_, deal)| deal.sent_us <= fault_us).map(|(_, deal)| &deal.party).collect();
+    let mut logged = deals.filter(|(_, deal)| deal.reply == Reply::Done && !under_way.contains(&deal.party));
+    Some(
+        logged.next().map(|(at_us, _)| *at_us).filter(|at_us| *at_us < proposed_us(line)).unwrap_or(*seen_us),
+    )
 }
 
 /// When sites began to send bytes again although their upload was known to be accepted. Once for each upload.
