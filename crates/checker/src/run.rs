@@ -7,7 +7,7 @@ use std::{fs, io};
 
 use crate::faults::Faults;
 use crate::log::Log;
-use crate::record::{Alliance, Entry, Exchange, Fact, Request};
+use crate::record::{Alliance, Entry, Exchange, Fact, Reply, Request};
 
 pub struct Run {
     pub(crate) alliance: Alliance,
@@ -15,7 +15,8 @@ pub struct Run {
     pub(crate) record: Vec<Entry>,
     pub(crate) faults: Faults,
     pub(crate) exports: BTreeMap<u64, String>,
-    /// The longest export. If the others differ from it, that is a violation of its own.
+    /// The longest export, or with none the lines seen during the run. Exports that differ or are missing are a
+    /// violation of their own.
     pub(crate) log: Log,
 }
 
@@ -53,7 +54,8 @@ impl Run {
         let alliance = alliance.ok_or(Unreadable::NotFounded)?;
         let exports: BTreeMap<_, _> =
             (1..=alliance.nodes).filter_map(|node| Some((node, export_of(node)?))).collect();
-        let log = Log::parse(exports.values().max_by_key(|export| export.len()).map_or("", String::as_str));
+        let longest = exports.values().max_by_key(|export| export.len());
+        let log = longest.map_or_else(|| Log::parse(&lines_seen(&record)), |export| Log::parse(export));
         Ok(Self { alliance, faults: Faults::of(&record), record, exports, log })
     }
 
@@ -83,4 +85,17 @@ impl Run {
     pub(crate) fn colluders(&self) -> usize {
         self.log.charter().map_or(0, |charter| charter.body.colluders)
     }
+}
+
+fn lines_seen(record: &[Entry]) -> String {
+    let mut seen: Vec<&str> = Vec::new();
+    for entry in record {
+        if let Fact::Exchange(exchange) = &entry.fact
+            && let (Request::Audit { from }, Reply::Lines { lines }) = (&exchange.request, &exchange.reply)
+            && let Some(known) = seen.len().checked_sub(*from)
+        {
+            seen.extend(lines.iter().skip(known).map(String::as_str));
+        }
+    }
+    seen.join("\n")
 }

@@ -23,6 +23,13 @@ fn a_saved_model_that_a_replica_lost_is_caught() {
 }
 
 #[test]
+fn a_cluster_that_never_comes_back_is_held_to_the_lines_that_it_showed() {
+    let mut story = Story::honest();
+    story.forget(json!({"party": "operator", "request": {"kind": "model"}}));
+    assert_eq!(story.broken_with(|_| None), ["durability.served", "one_log.identical", "one_log.signed"]);
+}
+
+#[test]
 fn a_save_without_a_majority_is_caught() {
     for action in ["kill", "pause", "power_loss"] {
         breaks(UNDECIDED, |story| first_fault(story, action, json!([2, 3])));
