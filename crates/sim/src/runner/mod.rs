@@ -66,6 +66,10 @@ pub async fn play(folder: RunFolder, launcher: Launcher) -> anyhow::Result<Outco
     for reader in 0..scenario.readers.count {
         onlookers.spawn(readers::read(stage.clone(), stage.reader_kit(reader)?, reader, lookout.hurrier()));
     }
+    for replica in (0..scenario.study.replicas as usize).filter(|_| scenario.readers.count > 0) {
+        let kit = stage.reader_kit(scenario.readers.count + replica)?;
+        onlookers.spawn(readers::pry(stage.clone(), kit, replica));
+    }
 
     let mut director = Director::new(stage.clone(), cluster.clone(), sites, lookout);
     let limit_s = scenario.expect.give_up_after_s;

@@ -36,6 +36,28 @@ pub async fn read(stage: Arc<Stage>, kit: Kit, first_node: usize, saw_a_save: wa
     }
 }
 
+/// Keeps asking one replica for the version after its newest, which it must not serve until that is saved.
+///
+/// The first byte would already be too much, so the rest is not downloaded.
+pub async fn pry(stage: Arc<Stage>, kit: Kit, replica: usize) {
+    let (name, recorder, node) = (kit.name(), &stage.recorder, &Node::all(&kit)[replica]);
+    let mut version = 1;
+    loop {
+        sleep(seconds(stage.world.scenario.readers.poll_s)).await;
+        let exchange = recorder.begin(&name, node.id(), Request::Model { version, offset: 0 });
+        let Ok(answer) = timeout(PATIENCE, node.model(ModelQuery { version, offset: 0 })).await else {
+            continue;
+        };
+        if exchange.end_with(answer, |_| Reply::Model { hash: None }).is_ok() {
+            version += 1;
+            let exchange = recorder.begin(&name, node.id(), Request::Version { number: None });
+            if let Ok(newest) = timeout(PATIENCE, node.version(None)).await {
+                exchange.end(&newest, |version| Reply::Version { version: *version });
+            }
+        }
+    }
+}
+
 /// Downloads a version from one node, and records the hash of what came.
 pub async fn fetch(
     recorder: &Recorder,
