@@ -22,7 +22,7 @@ pub use child::Child;
 pub use folder::RunFolder;
 pub use random::RandomScenario;
 pub use runner::Launcher;
-pub use verdict::{CoordinatorReport, FaultReport, Report, SiteReport, VersionReport};
+pub use verdict::{CoordinatorReport, FaultReport, Report, SiteReport, VersionReport, broken_promises};
 
 /// Plays the scenario in `text`. All that the run leaves behind is in `folder`, which must be new or empty.
 pub async fn run(text: &str, folder: &Path, launcher: Launcher) -> anyhow::Result<Report> {

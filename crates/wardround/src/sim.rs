@@ -9,7 +9,7 @@ use wardround_sim::{Launcher, RandomScenario, Report};
 #[derive(clap::Args)]
 pub struct Args {
     /// The scenario file; docs/simulator.md describes its words
-    #[arg(required_unless_present = "random", conflicts_with_all = ["random", "replicas", "faults", "print"])]
+    #[arg(required_unless_present_any = ["random", "check"], conflicts_with_all = ["random", "replicas", "faults", "print"])]
     scenario: Option<PathBuf>,
     /// Write the report here, as JSON
     #[arg(long, value_name = "FILE")]
@@ -29,9 +29,15 @@ pub struct Args {
     /// Print the random scenario instead of playing it
     #[arg(long)]
     print: bool,
+    /// Play nothing, and check the record in this kept run's folder against the promises
+    #[arg(long, value_name = "DIR", exclusive = true)]
+    check: Option<PathBuf>,
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    if let Some(folder) = &args.check {
+        return check(folder);
+    }
     let scenario = args.scenario_text()?;
     if args.print {
         print!("{scenario}");
@@ -63,6 +69,14 @@ impl Args {
         };
         fs::read_to_string(path).with_context(|| format!("cannot read {}; check the path", path.display()))
     }
+}
+
+fn check(folder: &Path) -> Result<()> {
+    let broken = wardround_sim::broken_promises(folder)?;
+    broken.iter().for_each(|violation| println!("violation: {violation}"));
+    ensure!(broken.is_empty(), "the run broke promises; docs/promises.md explains each rule");
+    println!("the record keeps every promise");
+    Ok(())
 }
 
 fn write(report: &Report, path: &Path) -> Result<()> {

@@ -4,7 +4,8 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name};
 use wardround_protocol::client::Error;
 use wardround_protocol::{
-    Cursor, News, Notice, Offer, Operation, Receipt, Refusal, SiteMessage, Upload, Version, WithdrawalCause,
+    Cursor, News, Notice, Offer, Operation, Receipt, Refusal, Seal, SiteMessage, Upload, Version,
+    WithdrawalCause,
 };
 
 use super::{Fact, Recorder, now_us};
@@ -23,6 +24,9 @@ pub struct Exchange {
     /// When the last byte of an upload's body left the site.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_byte_us: Option<u64>,
+    /// The first words of an upload, which show whether it was masked.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub first_words: Vec<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -84,6 +88,8 @@ pub enum Reply {
         cursor: Cursor,
         base: Option<Version>,
         sealed: Option<Digest>,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        counted: Option<Counted>,
         finished: bool,
     },
     SendFrom {
@@ -115,6 +121,15 @@ pub enum Reply {
     Abandoned,
 }
 
+/// A seal as a holder was shown it, in brief.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Counted {
+    /// For each place on the ring, `1` if it is counted and `0` if not.
+    pub places: String,
+    /// Of the counted names, sorted and joined by newlines.
+    pub sites: Digest,
+}
+
 /// An exchange under way. It is recorded when dropped, so a cancelled request is recorded too.
 pub struct Pending {
     recorder: Recorder,
@@ -129,8 +144,17 @@ impl Recorder {
             self.note(Fact::Sent { party: party.clone(), node, request: request.clone() });
         }
         let reply = Reply::Abandoned;
-        let exchange =
-            Exchange { party, node, sent_us, request, reply, up_bytes: 0, down_bytes: 0, last_byte_us: None };
+        let exchange = Exchange {
+            party,
+            node,
+            sent_us,
+            request,
+            reply,
+            up_bytes: 0,
+            down_bytes: 0,
+            last_byte_us: None,
+            first_words: Vec::new(),
+        };
         Pending { recorder: self.clone(), exchange }
     }
 }
@@ -187,15 +211,15 @@ impl From<&SiteMessage> for Request {
 
 impl Reply {
     pub fn of_news(news: &News) -> Self {
-        let (mut base, mut sealed) = (None, None);
+        let (mut base, mut sealed, mut counted) = (None, None, None);
         for notice in &news.notices {
             match notice {
                 Notice::Invited(invitation) => base = Some(invitation.base),
-                Notice::Sealed(seal) => sealed = Some(seal.digest()),
+                Notice::Sealed(seal) => (sealed, counted) = (Some(seal.digest()), Some(Counted::of(seal))),
                 _ => {}
             }
         }
-        Self::News { cursor: news.cursor, base, sealed, finished: news.finished }
+        Self::News { cursor: news.cursor, base, sealed, counted, finished: news.finished }
     }
 
     pub fn of_offer(offer: &Offer) -> Self {
@@ -208,5 +232,15 @@ impl Reply {
 
     pub fn of_receipt(receipt: &Receipt) -> Self {
         Self::Accepted { receipt: Box::new(receipt.clone()) }
+    }
+}
+
+impl Counted {
+    fn of(seal: &Seal) -> Self {
+        let mut sites: Vec<_> =
+            seal.uploads.iter().flatten().map(|upload| upload.body.site.as_str()).collect();
+        sites.sort_unstable();
+        let places = seal.uploads.iter().map(|upload| if upload.is_some() { '1' } else { '0' }).collect();
+        Self { places, sites: Digest::of(sites.join("\n").as_bytes()) }
     }
 }

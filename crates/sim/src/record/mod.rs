@@ -8,9 +8,9 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-pub use exchange::{Exchange, Pending, Reply, Request};
+pub use exchange::{Counted, Exchange, Pending, Reply, Request};
 use serde::{Deserialize, Serialize};
-use wardround_identity::Name;
+use wardround_identity::{Name, PublicKey};
 
 use crate::scenario::{DiskOnReturn, FaultAction};
 
@@ -25,6 +25,13 @@ pub struct Entry {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "fact", rename_all = "snake_case")]
 pub enum Fact {
+    /// What the operator knows without asking a node.
+    Founded {
+        root: PublicKey,
+        voters: u64,
+        nodes: u64,
+        quorum: usize,
+    },
     /// A request that may change something is about to go out. Its sender may be killed before any exchange is noted.
     Sent {
         party: Name,

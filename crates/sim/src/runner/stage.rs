@@ -11,7 +11,7 @@ use wardround_protocol::{NewStudy, Operation, StudyFile};
 use super::process::Launcher;
 use super::wiring::Wiring;
 use crate::folder::RunFolder;
-use crate::record::{Recorder, Reply, Request};
+use crate::record::{Fact, Recorder, Reply, Request};
 use crate::world::{World, site_name};
 
 pub struct Stage {
@@ -38,8 +38,11 @@ impl Stage {
         let operator = root.kit("operator".parse()?, Role::Operator, &Terms::default());
         let nodes = root.nodes.iter().map(|node| root.node_kit(node.id, &Terms::default()));
         nodes.chain([operator.clone()]).try_for_each(|kit| kit.save_unsynced(folder.kit(&kit.name())))?;
+        let (recorder, study) = (Recorder::create(&folder.record())?, &world.scenario.study);
+        let (voters, nodes) = (study.replicas, root.nodes.len() as u64);
+        recorder.note(Fact::Founded { root: root.public(), voters, nodes, quorum: study.quorum });
         Ok(Self {
-            recorder: Recorder::create(&folder.record())?,
+            recorder,
             operator_name: operator.name(),
             operator: Client::new(&operator).with_patience(Duration::from_secs(365 * 24 * 3600)),
             world,

@@ -2,8 +2,8 @@
 //! of the agent's hands: they stay on the wire when the agent gives up.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -36,7 +36,10 @@ struct Body {
 struct Progress {
     offset: AtomicU64,
     last_byte_us: AtomicU64,
+    first_words: OnceLock<Vec<u32>>,
 }
+
+const RECORDED_WORDS: usize = 32;
 
 pub async fn send(link: &Watched, query: UploadQuery, pieces: UploadPieces) -> Answer {
     link.actor.audible().await;
@@ -94,6 +97,7 @@ async fn put(
     };
     exchange.exchange.up_bytes = progress.offset.load(Relaxed) - query.offset;
     exchange.exchange.last_byte_us = Some(progress.last_byte_us.load(Relaxed)).filter(|at| *at > 0);
+    exchange.exchange.first_words = progress.first_words.get().cloned().unwrap_or_default();
     Some(exchange.end_with(result?, Reply::of_receipt))
 }
 
@@ -120,6 +124,10 @@ impl Body {
                 broken => return Some(broken),
             },
         };
+        if offset == 0 {
+            let words = piece.as_chunks().0.iter().take(RECORDED_WORDS).copied().map(u32::from_le_bytes);
+            self.progress.first_words.get_or_init(|| words.collect());
+        }
         if (offset + 1..offset + piece.len() as u64).contains(&self.middle) {
             self.rest_of_piece = Some(piece.split_off((self.middle - offset) as usize));
         }

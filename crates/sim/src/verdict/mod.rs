@@ -5,6 +5,8 @@ mod figures;
 mod report;
 mod timeline;
 
+use std::path::Path;
+
 use wardround_protocol::Event;
 
 pub use self::report::{CoordinatorReport, FaultReport, Report, SiteReport, VersionReport};
@@ -22,7 +24,14 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
     let unmet = unmet(&world.scenario.expect, &timeline);
     let versions = figures::versions(&world, &timeline);
     Ok(Report {
-        violations: [outcome.violations, timeline.failures.clone(), unmet, averages.violations].concat(),
+        violations: [
+            broken_promises(&folder.root)?,
+            outcome.violations,
+            timeline.failures.clone(),
+            unmet,
+            averages.violations,
+        ]
+        .concat(),
         not_run: outcome.not_run,
         notes: notes(&world, folder, &timeline),
         saved_versions: timeline.saved.len() as u64,
@@ -49,6 +58,12 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
         convicted: Vec::new(),
         honest_sites_convicted: 0,
     })
+}
+
+/// What the promise checker finds in a run's folder.
+pub fn broken_promises(folder: &Path) -> anyhow::Result<Vec<String>> {
+    let run = wardround_checker::Run::load(folder)?;
+    Ok(wardround_checker::check(&run).iter().map(ToString::to_string).collect())
 }
 
 /// The parts of `[expect]` that are not about averages.
