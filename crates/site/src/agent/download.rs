@@ -23,10 +23,13 @@ pub(super) struct Download {
 }
 
 impl Download {
-    /// The download of `version` in `slot`. Any other is freed first, so that two models are never held at once.
+    /// The download of `version` in `slot`. Any other gives up its buffer: fresh pages cost more than hashing.
     pub fn of(version: Version, slot: &mut Option<Self>) -> Result<&mut Self, TryReserveError> {
-        let kept = slot.take().filter(|download| download.version == version);
-        Ok(slot.insert(kept.map_or_else(|| Self::new(version), Ok)?))
+        let download = match slot.take() {
+            Some(same) if same.version == version => same,
+            other => Self::new(version, other.map(Self::into_buffer).unwrap_or_default())?,
+        };
+        Ok(slot.insert(download))
     }
 
     /// The whole file, which matches the version's hash.
@@ -45,10 +48,15 @@ impl Download {
         }
     }
 
-    fn new(version: Version) -> Result<Self, TryReserveError> {
-        let mut so_far = Vec::new();
+    fn new(version: Version, mut so_far: Vec<u8>) -> Result<Self, TryReserveError> {
+        so_far.clear();
         so_far.try_reserve_exact(version.bytes.try_into().unwrap_or(usize::MAX))?;
         Ok(Self { version, so_far, hasher: blake3::Hasher::new(), whole: None })
+    }
+
+    /// A cancelled trainer may still be reading the model, and then keeps it.
+    fn into_buffer(self) -> Vec<u8> {
+        self.whole.map_or(self.so_far, |whole| whole.try_into_mut().map(Vec::from).unwrap_or_default())
     }
 
     async fn resume(&mut self, link: &impl Link, activity: Activity) -> Result<(), Error> {
