@@ -16,6 +16,7 @@ use wardround_model::Layout;
 use wardround_protocol::{Invitation, SiteMessage, WithdrawalCause};
 use wardround_trainer::Trainer;
 
+use super::evidence::Evidence;
 use super::nodes::Nodes;
 use super::receipts::{Receipts, Witness};
 use super::route::Route;
@@ -29,6 +30,7 @@ pub(super) struct Driver<T, L> {
     nodes: Arc<Nodes<L>>,
     store: Store,
     receipts: Receipts,
+    evidence: Evidence,
     bench: Arc<Mutex<Bench<T>>>,
     tasks: JoinSet<TaskResult>,
     round: RoundTasks,
@@ -58,6 +60,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         nodes: Nodes<L>,
         store: Store,
         receipts: Receipts,
+        evidence: Evidence,
         trainer: T,
         longest_hold: Duration,
     ) -> Self {
@@ -65,6 +68,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             nodes: Arc::new(nodes),
             store,
             receipts,
+            evidence,
             bench: Arc::new(Mutex::new(Bench::new(trainer))),
             tasks: JoinSet::new(),
             round: RoundTasks::default(),
@@ -74,8 +78,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     }
 
     pub async fn run(mut self, site: Site, witness: Witness) -> Result<(), Stopped> {
-        let (nodes, store) = (self.nodes.clone(), self.store.clone());
-        self.spawn(async move { witness.run(&nodes, &store).await.map(|()| None) });
+        let (nodes, evidence) = (self.nodes.clone(), self.evidence.clone());
+        self.spawn(async move { witness.run(&nodes, &evidence).await.map(|()| None) });
         let nodes = self.nodes.clone();
         tokio::select! {
             result = self.take_part(site) => result?,
@@ -190,8 +194,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     fn caught(&self, round: u64, lie: &Misbehaviour) -> Result<(), Stopped> {
         if lie.rewrites_history() {
             return Err(self
-                .store
-                .keep_evidence(lie.to_string(), serde_json::json!({ "round": round, "lie": lie })));
+                .evidence
+                .keep(lie.to_string(), serde_json::json!({ "round": round, "lie": lie })));
         }
         error!(
             round,

@@ -2,6 +2,7 @@
 
 mod download;
 mod driver;
+mod evidence;
 mod link;
 mod nodes;
 mod pace;
@@ -22,6 +23,7 @@ use wardround_protocol::client::Node;
 use wardround_trainer::Trainer;
 
 use self::driver::Driver;
+use self::evidence::Evidence;
 pub use self::link::{Link, ModelPieces, UploadPieces};
 use self::nodes::Nodes;
 use self::pace::Backoff;
@@ -66,13 +68,14 @@ impl<T: Trainer, L: Link> Agent<T, L> {
         }
         let me = Identity { name: kit.name(), key: kit.key.clone(), root: kit.root };
         let nodes = Nodes::new(kit, links)?;
-        let (store, memory) = Store::open(disk.clone(), &me)?;
+        let evidence = Evidence::open(disk.clone())?;
+        let (store, memory) = Store::open(&disk, &me)?;
         let (receipts, witness) = Receipts::open(disk, me.root)?;
 
         // A site that polls counts as online, and would be invited to rounds that it cannot train for.
         let samples = samples(&mut trainer).await;
         info!(site = %me.name, "the trainer is ready; waiting for an invitation");
-        Driver::new(nodes, store, receipts, trainer, longest_hold)
+        Driver::new(nodes, store, receipts, evidence, trainer, longest_hold)
             .run(Site::new(me, memory, samples), witness)
             .await
     }

@@ -13,9 +13,9 @@ use wardround_merkle::{Hash, verify_consistency};
 use wardround_protocol::client::Error;
 use wardround_protocol::{BadReceipt, Checkpoint, ConsistencyQuery, Receipt, Upload};
 
+use super::evidence::Evidence;
 use super::nodes::Nodes;
 use super::route::{Outcome, Route};
-use super::store::Store;
 use super::{Link, Stopped, blocking};
 
 /// `receipts.jsonl` in the state folder: one receipt a line, in the order in which they came.
@@ -79,12 +79,12 @@ impl Receipts {
 
 impl Witness {
     /// Ends when no more receipts can come, or with the evidence of a fork.
-    pub async fn run(mut self, nodes: &Nodes<impl Link>, store: &Store) -> Result<(), Stopped> {
+    pub async fn run(mut self, nodes: &Nodes<impl Link>, evidence: &Evidence) -> Result<(), Stopped> {
         let Some(mut newest) = self.unchecked.recv().await else { return Ok(()) };
         while let Some(next) = self.unchecked.recv().await {
             let is_newer = next.checkpoint.body.size >= newest.checkpoint.body.size;
             let (older, newer) = if is_newer { (newest, next) } else { (next, newest) };
-            check(&older, &newer, nodes, store).await?;
+            check(&older, &newer, nodes, evidence).await?;
             newest = newer;
         }
         Ok(())
@@ -115,7 +115,7 @@ async fn check(
     older: &Receipt,
     newer: &Receipt,
     nodes: &Nodes<impl Link>,
-    store: &Store,
+    evidence: &Evidence,
 ) -> Result<(), Stopped> {
     let (old, new) = (older.checkpoint.body, newer.checkpoint.body);
     let query = ConsistencyQuery { old_size: old.size, new_size: new.size };
@@ -128,8 +128,7 @@ async fn check(
         ),
         None => format!("it signed an audit log of {} lines, and now has fewer", new.size),
     };
-    Err(store
-        .keep_evidence(what, serde_json::json!({ "older": older, "newer": newer, "consistency": proof })))
+    Err(evidence.keep(what, serde_json::json!({ "older": older, "newer": newer, "consistency": proof })))
 }
 
 /// `None` if a node that is up to date says that the log is not that long. One that lags is merely unavailable.

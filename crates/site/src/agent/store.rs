@@ -1,9 +1,14 @@
-//! The state machine's memory on disk, and the evidence that keeps a site stopped.
+//! The state machine's memory on disk.
+//!
+//! The file holds it twice, and the copies are overwritten one after the other. A power cut can tear only one, a
+//! flipped bit cannot undo a pledge, and old secrets are overwritten where they lie. It is also quicker than renaming
+//! a new file into place, which waits for the file system's journal.
 
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use wardround_disk::Disk;
+use wardround_disk::{Disk, File};
 use wardround_identity::{Digest, Name, PublicKey, codec};
 use zeroize::Zeroizing;
 
@@ -12,7 +17,7 @@ use crate::machine::{Identity, Memory};
 
 #[derive(Clone)]
 pub(super) struct Store {
-    disk: Disk,
+    file: Arc<File>,
     owner: Owner,
 }
 
@@ -23,47 +28,74 @@ struct Owner {
     site: Name,
 }
 
-const MEMORY: &str = "memory";
-const EVIDENCE: &str = "evidence.json";
+const FILE: &str = "memory";
+/// A page, so that writing one copy never touches the other. The memory takes less than a quarter of it.
+const COPY_BYTES: usize = 4096;
 
 impl Store {
-    pub fn open(disk: Disk, me: &Identity) -> Result<(Self, Memory), Stopped> {
-        let store = Self { disk, owner: Owner { root: me.root, site: me.name.clone() } };
-        if store.disk.list()?.iter().any(|name| name == EVIDENCE) {
-            let evidence = store.disk.path().join(EVIDENCE);
-            return Err(Stopped::HistoryRewritten { what: "an earlier run caught it".into(), evidence });
-        }
-        let memory = match store.disk.read(MEMORY) {
-            Ok(bytes) => store.parse(&Zeroizing::new(bytes))?,
-            Err(error) if error.kind() == ErrorKind::NotFound => Memory::default(),
-            Err(error) => return Err(error.into()),
+    pub fn open(disk: &Disk, me: &Identity) -> Result<(Self, Memory), Stopped> {
+        let owner = Owner { root: me.root, site: me.name.clone() };
+        let bytes = match disk.read(FILE) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                let empty = encode(&owner, &Memory::default()).repeat(2);
+                disk.write_atomically(FILE, &empty).map(|()| empty)
+            }
+            read => read,
         };
+        // The first copy is never the older.
+        let newest = Zeroizing::new(bytes?).chunks(COPY_BYTES).find_map(decode);
+        let (found, memory) = newest.ok_or_else(|| Stopped::DamagedState(disk.path().join(FILE)))?;
+        // One start with the wrong kit, which joined no round, does not spoil the folder.
+        if found != owner && memory != Memory::default() {
+            return Err(Stopped::ForeignState(disk.path().into()));
+        }
+        // The last run may have died between a write and its sync, and this one is about to act on that write.
+        let store = Self { file: Arc::new(disk.open_file(FILE)?), owner };
+        store.file.sync()?;
+        disk.sync_dir()?;
+        store.mend(&memory)?;
         Ok((store, memory))
     }
 
     /// Returns once the memory would outlast a power cut.
-    pub fn save(&self, memory: &Memory) -> Result<(), Stopped> {
-        let body = Zeroizing::new(codec::encode(&(&self.owner, memory)));
-        let file = Zeroizing::new([Digest::of(&body).as_bytes(), body.as_slice()].concat());
-        Ok(self.disk.write_atomically(MEMORY, &file)?)
+    pub fn save(&self, memory: &Memory) -> io::Result<()> {
+        let copy = encode(&self.owner, memory);
+        (0..2).try_for_each(|index| self.write(index, &copy))
     }
 
-    /// Keeps what shows that the coordinator took back its word, and returns the reason to stop.
-    pub fn keep_evidence(&self, what: String, proof: serde_json::Value) -> Stopped {
-        let text = format!("{:#}\n", serde_json::json!({ "what": what, "proof": proof }));
-        if let Err(error) = self.disk.write_atomically(EVIDENCE, text.as_bytes()) {
-            tracing::error!("the evidence cannot be stored ({error}), so here it is: {text}");
-        }
-        Stopped::HistoryRewritten { what, evidence: self.disk.path().join(EVIDENCE) }
+    /// Rewrites a copy that is torn or old, and leaves the good one alone meanwhile.
+    fn mend(&self, memory: &Memory) -> io::Result<()> {
+        let (copy, mut found) = (encode(&self.owner, memory), Zeroizing::new(vec![0; COPY_BYTES]));
+        (0..2).try_for_each(|index| match self.file.read_at(offset(index), &mut found) {
+            Ok(()) if found == copy => Ok(()),
+            _ => self.write(index, &copy),
+        })
     }
 
-    /// The file starts with the hash of the rest: a flipped bit must not undo a pledge.
-    fn parse(&self, file: &[u8]) -> Result<Memory, Stopped> {
-        let (owner, memory): (Owner, Memory) = file
-            .split_first_chunk()
-            .filter(|(hash, body)| Digest::of(body).as_bytes() == *hash)
-            .and_then(|(_, body)| codec::decode(body).ok())
-            .ok_or_else(|| Stopped::DamagedState(self.disk.path().join(MEMORY)))?;
-        if owner == self.owner { Ok(memory) } else { Err(Stopped::ForeignState(self.disk.path().into())) }
+    fn write(&self, index: u64, copy: &[u8]) -> io::Result<()> {
+        self.file.write_at(offset(index), copy)?;
+        self.file.sync()
     }
+}
+
+fn offset(index: u64) -> u64 {
+    index * COPY_BYTES as u64
+}
+
+/// The hash of the rest, the body's length, the body, and zeros.
+fn encode(owner: &Owner, memory: &Memory) -> Zeroizing<Vec<u8>> {
+    let body = Zeroizing::new(codec::encode(&(owner, memory)));
+    let mut copy = Zeroizing::new(vec![0; COPY_BYTES]);
+    let (hash, rest) = copy.split_at_mut(size_of::<Digest>());
+    let (length, padded) = rest.split_at_mut(size_of::<u16>());
+    length.copy_from_slice(&(body.len() as u16).to_le_bytes());
+    padded[..body.len()].copy_from_slice(&body);
+    hash.copy_from_slice(Digest::of(rest).as_bytes());
+    copy
+}
+
+fn decode(copy: &[u8]) -> Option<(Owner, Memory)> {
+    let (_, rest) = copy.split_first_chunk().filter(|(hash, rest)| Digest::of(rest).as_bytes() == *hash)?;
+    let (length, padded) = rest.split_first_chunk()?;
+    codec::decode(padded.get(..u16::from_le_bytes(*length).into())?).ok()
 }

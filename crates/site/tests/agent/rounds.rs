@@ -21,6 +21,14 @@ async fn confirm(rig: &mut Rig, formed: &Formed, absent: &[usize]) {
     rig.ask(Stage::Confirm, sealed).await;
 }
 
+/// Flips a bit in one of the memory's two copies.
+fn damage(rig: &Rig, copy: usize) {
+    let mut memory = fs::read(rig.path("memory")).unwrap();
+    let start = copy * memory.len() / 2;
+    memory[start + 165] ^= 1;
+    fs::write(rig.path("memory"), memory).unwrap();
+}
+
 fn state_folder(rig: &Rig) -> Vec<u8> {
     fs::read_dir(rig.path("")).unwrap().flat_map(|file| fs::read(file.unwrap().path()).unwrap()).collect()
 }
@@ -126,10 +134,23 @@ async fn the_state_folder_never_holds_an_update_or_a_model() {
     let (mut rig, _) = Rig::running().await;
     rig.upload().await;
     let bytes = state_folder(&rig);
-    assert!(bytes.len() < 4096);
+    assert!(bytes.iter().filter(|&&byte| byte != 0).count() < 4096);
     for planted in [codec::encode(&PLANTED), rig.play.model.bytes()[1000..1008].to_vec()] {
         assert!(!bytes.windows(planted.len()).any(|window| window == planted));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_to_one_copy_of_the_memory_is_mended_and_undoes_no_pledge() {
+    let (mut rig, _) = Rig::running().await;
+    rig.invite().await;
+    for copy in 0..2 {
+        rig.cut_power().await;
+        damage(&rig, copy);
+        rig.boot();
+        rig.until(|state| state.messages.len() == copy + 2).await;
+    }
+    assert!(rig.state().messages.windows(2).all(|keys| keys[0] == keys[1]));
 }
 
 #[tokio::test(start_paused = true)]
@@ -142,9 +163,7 @@ async fn a_damaged_or_foreign_state_folder_stops_the_site() {
     assert!(matches!(rig.exit().await, Err(Stopped::ForeignState(_))));
 
     rig.play.kits.swap(0, 1);
-    let mut memory = fs::read(rig.path("memory")).unwrap();
-    *memory.iter_mut().nth_back(10).unwrap() ^= 1;
-    fs::write(rig.path("memory"), memory).unwrap();
+    (0..2).for_each(|copy| damage(&rig, copy));
     rig.boot();
     assert!(matches!(rig.exit().await, Err(Stopped::DamagedState(_))));
 }
