@@ -5,6 +5,7 @@
 
 mod faults;
 mod findings;
+mod hostile;
 mod log;
 mod promises;
 mod record;

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use crate::faults::Faults;
+use crate::hostile::Hostile;
 use crate::log::Log;
 use crate::record::{Alliance, Entry, Exchange, Fact, Reply, Request};
 
@@ -14,6 +15,7 @@ pub struct Run {
     /// In order of time.
     pub(crate) record: Vec<Entry>,
     pub(crate) faults: Faults,
+    pub(crate) hostile: Hostile,
     pub(crate) exports: BTreeMap<u64, String>,
     /// The longest export, or with none the lines seen during the run. Exports that differ or are missing are a
     /// violation of their own.
@@ -56,7 +58,14 @@ impl Run {
             (1..=alliance.nodes).filter_map(|node| Some((node, export_of(node)?))).collect();
         let longest = exports.values().max_by_key(|export| export.len());
         let log = longest.map_or_else(|| Log::parse(&lines_seen(&record)), |export| Log::parse(export));
-        Ok(Self { alliance, faults: Faults::of(&record), record, exports, log })
+        Ok(Self {
+            alliance,
+            faults: Faults::of(&record),
+            hostile: Hostile::of(&record),
+            record,
+            exports,
+            log,
+        })
     }
 
     /// Each with the time at which its reply came.
@@ -65,6 +74,11 @@ impl Run {
             Fact::Exchange(exchange) => Some((entry.at_us, &**exchange)),
             _ => None,
         })
+    }
+
+    /// Those of [`Self::exchanges`] that an honest party made.
+    pub(crate) fn honest_exchanges(&self) -> impl Iterator<Item = (u64, &Exchange)> {
+        self.exchanges().filter(|(at_us, exchange)| !self.hostile.includes(&exchange.party, *at_us))
     }
 
     /// The time and sender of each request that could change something, whether or not it arrived.

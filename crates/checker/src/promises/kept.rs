@@ -37,7 +37,7 @@ fn outlasts_a_minority(run: &Run, rounds: &Rounds, found: &mut Findings) {
 
 fn sent_once(run: &Run, rounds: &Rounds, found: &mut Findings) {
     let mut told = BTreeMap::new();
-    for (at_us, exchange) in run.exchanges() {
+    for (at_us, exchange) in run.honest_exchanges() {
         let Some(upload) = exchange.request.upload() else { continue };
         let (site, number) = (&upload.site, upload.round);
         let has_body = matches!(exchange.request, Request::Upload { .. }) && exchange.up_bytes > 0;

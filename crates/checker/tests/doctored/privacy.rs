@@ -33,6 +33,20 @@ fn two_uploads_under_one_set_of_masks_are_caught() {
 }
 
 #[test]
+fn what_a_site_was_set_to_lie_about_is_not_held_against_its_agent() {
+    let lie = json!({"fact": "struck", "site": "a", "blow": "two_different_updates"});
+    let broken = broken_by(|story| {
+        story.note(lie.clone());
+        send_another(story, "offer", "hash");
+    });
+    assert_eq!(broken, [""; 0]);
+    breaks("masks.one_update", |story| {
+        send_another(story, "offer", "hash");
+        story.note(lie);
+    });
+}
+
+#[test]
 fn an_unmasked_upload_is_caught() {
     breaks("masks.applied", |story| {
         *first_words(story, 1) = (-16..16).map(|value: i32| (value * 1000).cast_unsigned()).collect();
