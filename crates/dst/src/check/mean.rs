@@ -1,0 +1,75 @@
+//! Each saved model is worked out again, in the clear, from the updates under the uploads that the log accepted.
+
+use std::collections::BTreeMap;
+
+use wardround_identity::Digest;
+use wardround_model::Model;
+use wardround_protocol::Event;
+
+use super::{Finding, ensure};
+use crate::cast::MAX_WEIGHT;
+use crate::env::Env;
+use crate::history::{Transcript, Update};
+
+/// Of the largest update. Leaving out the lightest site moves the mean by some twenty times more.
+const TOLERANCE: f64 = 1e-3;
+
+pub fn check(env: &Env) -> Finding {
+    let mut uploads = BTreeMap::new();
+    let mut last_step = vec![0.0; env.cast.first_model.layout().parameters()];
+    for event in env.history.events() {
+        match event {
+            Event::Accepted { round, site, hash, .. } => _ = uploads.insert((round, site), hash),
+            Event::Saved { round, version, hash, parent, sites, clipped_sites, .. } => {
+                let transcript = &env.history.rounds[round];
+                let counted = sites.iter().map(|site| transcript.updates.get(uploads.get(&(round, site))?));
+                let counted: Vec<_> =
+                    counted.collect::<Option<_>>().ok_or("an upload is counted that no site made")?;
+                let mean = weighted_mean(&counted, &norm_bounds(transcript, *clipped_sites, env), env);
+                let (new, old) = (weights(hash, env), weights(parent, env));
+                let size = f64::from(env.cast.update_sizes[*version as usize - 1]);
+                for (index, last) in last_step.iter_mut().enumerate() {
+                    let (step, expected) = (new[index] - old[index], mean[index] + env.plan.momentum * *last);
+                    let rounding = 2.0 * f64::from(f32::EPSILON) * (new[index].abs() + old[index].abs());
+                    let is_close = (step - expected).abs() <= TOLERANCE * size + rounding;
+                    ensure!(is_close, "weight {index} of version {version} moved by {step}, not {expected}");
+                    *last = step;
+                }
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn weighted_mean(updates: &[&Update], norm_bounds: &[f64], env: &Env) -> Vec<f64> {
+    let weight = |update: &Update| update.samples.min(MAX_WEIGHT.into()) as f64;
+    let total: f64 = updates.iter().map(|update| weight(update)).sum();
+    let mut mean = Vec::new();
+    for (len, bound) in env.cast.first_model.layout().lengths().into_iter().zip(norm_bounds) {
+        let tensor = mean.len()..mean.len() + len;
+        mean.resize(tensor.end, 0.0);
+        for update in updates {
+            let values = || update.values[tensor.clone()].iter().map(|&value| f64::from(value));
+            let clip = (bound / values().map(|value| value * value).sum::<f64>().sqrt()).min(1.0);
+            let share = clip * weight(update) / total;
+            mean[tensor.clone()].iter_mut().zip(values()).for_each(|(sum, value)| *sum += share * value);
+        }
+    }
+    mean
+}
+
+/// By tensor. No site may be clipped unless the log says that some were.
+fn norm_bounds(round: &Transcript, clipped_sites: u32, env: &Env) -> Vec<f64> {
+    let layout = env.cast.first_model.layout();
+    let context = round.holding.as_ref().map(|holding| &holding.context).filter(|_| clipped_sites > 0);
+    let limit = env.cast.charter.body.max_abs_update.into();
+    let encoding =
+        context.and_then(|context| layout.encoding(limit, &context.calibration, context.weights).ok());
+    encoding.map_or_else(|| vec![f64::INFINITY; layout.tensors().len()], |encoding| encoding.norm_bounds())
+}
+
+fn weights(file: &Digest, env: &Env) -> Vec<f64> {
+    let model = Model::parse(env.history.files[file].clone()).expect("a saved version is a model");
+    model.tensors().flat_map(|(tensor, bytes)| tensor.dtype.values(bytes)).collect()
+}

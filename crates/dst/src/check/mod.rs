@@ -1,0 +1,105 @@
+//! One small checker for each promise. None calls the code whose result it judges.
+//!
+//! Most read the history once the run is over. Those in [`Watch`] look at the world after every tick. Agreement is
+//! checked as each node applies each entry.
+
+mod audit;
+mod batches;
+mod chain;
+mod counting;
+mod files;
+mod honesty;
+mod mean;
+mod pledges;
+mod pool;
+mod privacy;
+mod progress;
+mod retry;
+
+use crate::env::Env;
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    /// Every node has the same state, audit lines and outcome after each entry, byte for byte.
+    Agreement,
+    /// A version is its parent plus the weighted mean of exactly the logged sites' updates.
+    Mean,
+    /// Each accepted upload is counted once or given up in the log, and sites are told only what the log says.
+    Counting,
+    /// Versions advance one at a time, and sites see no others.
+    Chain,
+    /// An accepted upload outlasts any minority of nodes.
+    BatchesKept,
+    /// A saved version outlasts any minority of disks.
+    FilesKept,
+    /// The offline verifier accepts the audit log.
+    Audit,
+    /// All nodes together with any `c` sites learn no sum of fewer than `Q - c` other sites.
+    Privacy,
+    /// A site masks one update, confirms one set, and gives one of each dealer's two shares.
+    Pledges,
+    /// No combination of the sums opened on one model isolates one or two sites.
+    RetryRule,
+    /// Honest parties are never taken for liars.
+    Honesty,
+    /// Once the storm is over, the study finishes without long waits.
+    Progress,
+    NoPanic,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{promise:?} is broken: {detail}")]
+pub struct Violation {
+    pub promise: Promise,
+    pub detail: String,
+}
+
+#[derive(Default)]
+pub(crate) struct Watch {
+    batches: batches::Watch,
+    progress: progress::Watch,
+}
+
+/// The error says what was seen.
+type Finding = Result<(), String>;
+
+pub(crate) fn judge(env: &Env) -> Vec<Violation> {
+    violations([
+        (Promise::Mean, mean::check(env)),
+        (Promise::Counting, counting::check(env)),
+        (Promise::Chain, chain::check(env)),
+        (Promise::Audit, audit::check(env)),
+        (Promise::Privacy, privacy::check(env)),
+        (Promise::Pledges, pledges::check(env)),
+        (Promise::RetryRule, retry::check(env)),
+        (Promise::Honesty, honesty::check(env)),
+    ])
+}
+
+impl Watch {
+    pub fn look(&mut self, world: &World) -> Vec<Violation> {
+        violations([
+            (Promise::BatchesKept, self.batches.look(world)),
+            (Promise::FilesKept, files::look(world)),
+            (Promise::Progress, self.progress.look(&world.env)),
+        ])
+    }
+}
+
+fn violations(findings: impl IntoIterator<Item = (Promise, Finding)>) -> Vec<Violation> {
+    findings
+        .into_iter()
+        .filter_map(|(promise, finding)| Some(Violation { promise, detail: finding.err()? }))
+        .collect()
+}
+
+macro_rules! ensure {
+    ($holds:expr, $($detail:tt)+) => {
+        let holds: bool = $holds;
+        if !holds {
+            return Err(format!($($detail)+));
+        }
+    };
+}
+use ensure;

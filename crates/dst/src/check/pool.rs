@@ -1,0 +1,39 @@
+//! All the shares that were ever released in a round.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use wardround_secagg::Secret;
+
+use crate::history::Transcript;
+
+/// The seats that gave a share of each place's secret.
+#[derive(Default)]
+pub struct Pool(BTreeMap<(u32, Secret), BTreeSet<u32>>);
+
+impl Pool {
+    /// Tells which secret a share is of by its dealer's commitments, and not by what the holder was asked for.
+    pub fn of(round: &Transcript) -> Self {
+        let mut pool = Self::default();
+        let (Some(committee), Some(holding)) = (&round.committee, &round.holding) else { return pool };
+        for (place, member) in (0..).zip(&holding.cohort.members) {
+            let deal =
+                round.deals.iter().find(|deal| deal.dealing == member.dealing).expect("each member dealt");
+            let binding = member.dealing.body.binding();
+            for (holder, release) in &round.releases {
+                let seat = committee.seat_of(holder).expect("only holders release");
+                let Some(share) = &release.shares[place as usize] else { continue };
+                let is_of = |&secret: &Secret| {
+                    deal.parcels[seat as usize].commits_to(binding.as_bytes(), seat, secret, share)
+                };
+                for secret in [Secret::SelfSeed, Secret::MaskKey].into_iter().filter(is_of) {
+                    pool.0.entry((place, secret)).or_default().insert(seat);
+                }
+            }
+        }
+        pool
+    }
+
+    pub fn seats(&self, place: u32, secret: Secret) -> BTreeSet<u32> {
+        self.0.get(&(place, secret)).cloned().unwrap_or_default()
+    }
+}

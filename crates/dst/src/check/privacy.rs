@@ -1,0 +1,81 @@
+//! Pools all that sites ever sent with the secrets of every possible set of colluders, and sees what can be unmasked.
+//!
+//! An honest site's upload is tied to each neighbour's by a mask, unless the mask key of either is known. The sum
+//! over a group with no ties to the outside is bare once all its self seeds are known. A group of one is one site's
+//! update, and the protocol allows none smaller than the quorum less the colluders.
+
+use std::collections::BTreeSet;
+
+use wardround_protocol::{Committee, Holding};
+use wardround_secagg::Secret;
+
+use super::pool::Pool;
+use super::{Finding, ensure};
+use crate::env::Env;
+
+/// The coordinator and its colluders, in one round.
+struct Adversary<'a> {
+    pool: &'a Pool,
+    holding: &'a Holding,
+    /// The colluders hold these, and can open both shares in each of their parcels.
+    seats: BTreeSet<u32>,
+    places: BTreeSet<u32>,
+    threshold: usize,
+}
+
+pub fn check(env: &Env) -> Finding {
+    let (least, everyone) = ((env.plan.quorum - env.plan.colluders) as usize, 1u32 << env.plan.sites);
+    for (number, round) in &env.history.rounds {
+        let (Some(committee), Some(holding)) = (&round.committee, &round.holding) else { continue };
+        let pool = Pool::of(round);
+        for colluders in (0..everyone).filter(|set| set.count_ones() == env.plan.colluders) {
+            let adversary = Adversary::new(colluders, &pool, committee, holding, env);
+            for group in (0..holding.context.ring.size()).filter_map(|place| adversary.bare_group(place)) {
+                ensure!(
+                    group.len() >= least,
+                    "in round {number}, the sum of places {group:?} can be unmasked"
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+impl<'a> Adversary<'a> {
+    /// `colluders` has a bit for each site.
+    fn new(colluders: u32, pool: &'a Pool, committee: &Committee, holding: &'a Holding, env: &Env) -> Self {
+        let sites = env.cast.hospitals.iter().enumerate().filter(|(number, _)| colluders >> number & 1 == 1);
+        let names: Vec<_> = sites.map(|(_, hospital)| &hospital.identity.name).collect();
+        let members = (0..).zip(&holding.cohort.members);
+        Self {
+            pool,
+            holding,
+            seats: names.iter().filter_map(|name| committee.seat_of(name)).collect(),
+            places: members
+                .filter(|(_, member)| names.contains(&member.site()))
+                .map(|(place, _)| place)
+                .collect(),
+            threshold: committee.threshold(env.plan.colluders) as usize,
+        }
+    }
+
+    fn knows(&self, place: u32, secret: Secret) -> bool {
+        self.places.contains(&place)
+            || self.pool.seats(place, secret).union(&self.seats).count() >= self.threshold
+    }
+
+    /// The honest sites that are tied to this one, if every mask can be taken off their sum.
+    fn bare_group(&self, first: u32) -> Option<BTreeSet<u32>> {
+        let (mut group, mut unvisited) = (BTreeSet::from([first]), vec![first]);
+        while let Some(place) = unvisited.pop() {
+            if self.places.contains(&place) || !self.knows(place, Secret::SelfSeed) {
+                return None;
+            }
+            let is_tied =
+                |&other: &u32| !self.knows(place, Secret::MaskKey) && !self.knows(other, Secret::MaskKey);
+            let tied = self.holding.context.ring.neighbours(place).filter(is_tied);
+            unvisited.extend(tied.filter(|&other| group.insert(other)));
+        }
+        Some(group)
+    }
+}

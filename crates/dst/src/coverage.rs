@@ -1,0 +1,58 @@
+//! How often each rare path was reached. A checker says nothing about a path that no seed takes.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use wardround_protocol::Event;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Coverage(BTreeMap<String, Reached>);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Reached {
+    times: u64,
+    seeds: u64,
+}
+
+impl Coverage {
+    /// In how many seeds the path of this name was taken.
+    pub fn seeds_reaching(&self, path: &str) -> u64 {
+        self.0.get(path).map_or(0, |reached| reached.seeds)
+    }
+
+    pub(crate) fn reach(&mut self, path: impl Into<String>) {
+        self.0.entry(path.into()).or_insert(Reached { times: 0, seeds: 1 }).times += 1;
+    }
+
+    pub(crate) fn note(&mut self, event: &Event) {
+        match event {
+            Event::Aborted { reason, .. } => self.reach(format!("aborted: {reason:?}")),
+            Event::Refused { reason, .. } => self.reach(format!("refused: {reason:?}")),
+            Event::Withdrew { cause, .. } => self.reach(format!("withdrew: {cause:?}")),
+            Event::CohortFormed { sites, neighbours, .. } if neighbours + 1 < *sites => {
+                self.reach("round: sparse ring");
+            }
+            Event::Voided { .. } => self.reach("round: batch voided"),
+            Event::RetryBlocked { .. } => self.reach("round: retries blocked"),
+            Event::Saved { clipped_sites: 0, .. } => self.reach("round: saved"),
+            Event::Saved { .. } => self.reach("round: saved with clipping"),
+            _ => {}
+        }
+    }
+
+    pub(crate) fn add(&mut self, other: Self) {
+        for (path, Reached { times, seeds }) in other.0 {
+            let total = self.0.entry(path).or_default();
+            *total = Reached { times: total.times + times, seeds: total.seeds + seeds };
+        }
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{:<48}{:>10}{:>10}", "path", "times", "seeds")?;
+        self.0
+            .iter()
+            .try_for_each(|(path, Reached { times, seeds })| writeln!(f, "{path:<48}{times:>10}{seeds:>10}"))
+    }
+}

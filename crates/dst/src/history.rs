@@ -1,0 +1,89 @@
+//! What the checkers get to see: the audit log, and all that any site sent or was told in any of its lives.
+//!
+//! What sites sent includes all that any node received, so privacy that holds here holds against every node at once.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use wardround_identity::{Digest, Name};
+use wardround_protocol::{
+    Committee, Confirmation, Deal, Event, Holding, Line, Notice, Refusal, Release, SiteMessage, Upload,
+    Version,
+};
+use wardround_site::machine::Misbehaviour;
+
+use crate::Violation;
+
+#[derive(Default)]
+pub struct History {
+    pub export: String,
+    pub lines: Vec<Line>,
+    pub rounds: BTreeMap<u64, Transcript>,
+    /// Every file that a leader made, saved or not.
+    pub files: BTreeMap<Digest, Bytes>,
+    /// Each with the audit line that the site was told of.
+    pub receipts: Vec<(Upload, u64)>,
+    pub refusals: Vec<(Name, Refusal, u64)>,
+    /// The lies that sites with right clocks accused the coordinator of.
+    pub accusations: Vec<(Name, Misbehaviour)>,
+    /// Those that were noticed as they happened.
+    pub violations: Vec<Violation>,
+}
+
+#[derive(Default)]
+pub struct Transcript {
+    /// The version that each invitation named.
+    pub bases: Vec<Version>,
+    pub committee: Option<Arc<Committee>>,
+    /// Any holder's, for the context and the cohort.
+    pub holding: Option<Holding>,
+    pub deals: Vec<Deal>,
+    /// By the hash of the masked bytes.
+    pub updates: BTreeMap<Digest, Update>,
+    pub confirmations: Vec<(Name, Confirmation)>,
+    pub releases: Vec<(Name, Release)>,
+    /// Whether a node whose clock was wrong refused an upload, so that its site rightly gave up.
+    pub misjudged: bool,
+}
+
+/// What lies under an upload's masks.
+pub struct Update {
+    pub upload: Upload,
+    pub samples: u64,
+    pub values: Vec<f32>,
+}
+
+impl History {
+    pub fn round(&mut self, number: u64) -> &mut Transcript {
+        self.rounds.entry(number).or_default()
+    }
+
+    pub fn events(&self) -> impl Iterator<Item = &Event> {
+        self.lines.iter().map(|line| &line.event)
+    }
+
+    pub fn event(&self, seq: u64) -> Option<&Event> {
+        self.lines.iter().find(|line| line.seq == seq).map(|line| &line.event)
+    }
+
+    pub fn sent(&mut self, site: &Name, message: &SiteMessage) {
+        let round = self.round(message.round());
+        match message {
+            SiteMessage::Deal(deal) => round.deals.push(deal.clone()),
+            SiteMessage::Confirm(signed) => round.confirmations.push((site.clone(), signed.body.clone())),
+            SiteMessage::Release(signed) => round.releases.push((site.clone(), signed.body.clone())),
+            SiteMessage::Keys(_) | SiteMessage::Withdraw(_) => {}
+        }
+    }
+
+    pub fn heard(&mut self, round: u64, notice: &Notice) {
+        let round = self.round(round);
+        match notice {
+            Notice::Invited(invitation) => round.bases.push(invitation.base),
+            Notice::Committee(committee) => round.committee = Some(committee.clone()),
+            Notice::Holding(holding) => round.holding = Some(holding.clone()),
+            Notice::Placement(_) | Notice::Closed | Notice::Sealed(_) | Notice::Endorsed(_) => {}
+        }
+    }
+}

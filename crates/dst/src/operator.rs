@@ -1,0 +1,46 @@
+//! The operator starts the study, meddles during the storm, and answers when the study asks for a decision.
+
+use wardround_ledger::{Command, Life};
+use wardround_protocol::Operation;
+
+use crate::env::{Env, Ms};
+use crate::network::{Packet, Party};
+
+const LOOKS_EVERY: Ms = 2_000;
+
+impl Env {
+    /// `lives` have the first model on their disks.
+    pub fn start_study(&mut self, lives: Vec<Life>) {
+        let (cast, by) = (&self.cast, self.cast.operator.clone());
+        let memberships = cast.hospitals.iter().map(|hospital| hospital.membership.clone()).collect();
+        let mut commands: Vec<_> = lives.iter().map(|&life| Command::Join { life, replaces: None }).collect();
+        commands.push(Command::Operate { by: by.clone(), operation: Operation::Enrol(memberships) });
+        commands.push(Command::StartStudy {
+            by,
+            charter: cast.charter.clone(),
+            settings: cast.settings.clone(),
+            bytes: cast.first_model.bytes().len() as u64,
+            keepers: lives,
+        });
+        commands.into_iter().for_each(|command| self.commit_at_once(command));
+    }
+
+    pub fn commit_at_once(&mut self, command: Command) {
+        let proposal = self.proposal(Party::Operator, command);
+        self.commit(proposal);
+    }
+
+    pub fn operate(&mut self, operation: Operation) {
+        let command = Command::Operate { by: self.cast.operator.clone(), operation };
+        let proposal = self.proposal(Party::Operator, command);
+        self.send(Packet::Proposal { from: Party::Operator, proposal });
+    }
+
+    pub fn look_after_study(&mut self) {
+        match self.log.ledger.study().filter(|_| self.now.is_multiple_of(LOOKS_EVERY)) {
+            Some(study) if study.retry_blocked() => self.operate(Operation::AllowRetry),
+            Some(study) if study.paused() => self.operate(Operation::Resume),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! A model of the agent around a site's real state machine. It stands for `agent/driver.rs` in `crates/site`.
+
+mod calls;
+mod line;
+mod work;
+
+use std::collections::VecDeque;
+
+use wardround_identity::{Name, codec};
+use wardround_protocol::{Release, SiteMessage};
+use wardround_secagg::Secret;
+use wardround_site::machine::{Effect, Input, Memory, Outgoing, Site};
+
+use self::line::Line;
+use self::work::Work;
+use crate::Bug;
+use crate::env::Env;
+use crate::network::Party;
+
+/// One boot of one site. Only `stored` outlasts a crash.
+pub struct Agent {
+    number: usize,
+    name: Name,
+    stored: Memory,
+    machine: Site,
+    finished: bool,
+    polls: Line,
+    /// Sent one at a time, each until it is answered.
+    outbox: VecDeque<SiteMessage>,
+    messages: Line,
+    offer: Option<Offer>,
+    work: Work,
+}
+
+struct Offer {
+    outgoing: Outgoing,
+    line: Line,
+    /// It only wants its receipt now, and sends no more bytes.
+    closed: bool,
+}
+
+impl Agent {
+    pub fn new(number: usize, env: &Env) -> Self {
+        Self::boot(number, Memory::default(), env)
+    }
+
+    pub fn reboot(&mut self, wiped: bool, env: &Env) {
+        let kept = codec::decode(&codec::encode(&self.stored)).expect("a site's memory decodes");
+        *self = Self::boot(self.number, if wiped { Memory::default() } else { kept }, env);
+    }
+
+    pub fn has_finished(&self) -> bool {
+        self.finished
+    }
+
+    pub fn tick(&mut self, env: &mut Env) {
+        if !self.finished {
+            self.call(env);
+            if let Some(input) = self.work.result(env) {
+                self.step(input, env);
+            }
+        }
+    }
+
+    fn boot(number: usize, stored: Memory, env: &Env) -> Self {
+        let hospital = &env.cast.hospitals[number];
+        Self {
+            number,
+            name: hospital.identity.name.clone(),
+            machine: Site::new(hospital.identity.clone(), stored.clone(), hospital.samples),
+            stored,
+            finished: false,
+            polls: Line::default(),
+            outbox: VecDeque::new(),
+            messages: Line::default(),
+            offer: None,
+            work: Work::default(),
+        }
+    }
+
+    fn step(&mut self, input: Input, env: &mut Env) {
+        let is_pledge = matches!(input, Input::Masked(_));
+        for effect in self.machine.step(input, env.wall_clock(Party::Site(self.number)), &mut env.rng) {
+            match effect {
+                Effect::Persist(_) if is_pledge && env.planted(Bug::UnsyncedPledge) => {}
+                Effect::Upload(_) if !is_pledge && env.planted(Bug::NoResend) => {}
+                effect => self.perform(effect, env),
+            }
+        }
+    }
+
+    fn perform(&mut self, effect: Effect, env: &mut Env) {
+        match effect {
+            Effect::Persist(memory) => self.stored = memory,
+            Effect::Send(message) => {
+                if let (SiteMessage::Release(release), true) = (&message, env.planted(Bug::BothShares)) {
+                    self.leak_other_shares(&release.body, env);
+                }
+                env.history.sent(&self.name, &message);
+                self.outbox.push_back(message);
+            }
+            Effect::Train(invitation) => self.work.train(invitation, env),
+            Effect::Mask(job) => self.work.mask(job, env),
+            Effect::Upload(outgoing) => {
+                self.work.record(&outgoing.upload.body, env.cast.hospitals[self.number].samples, env);
+                self.offer = Some(Offer { outgoing, line: Line::default(), closed: self.work.is_stopped() });
+            }
+            Effect::StopWork => self.stop_work(),
+            Effect::RoundOver => {
+                self.stop_work();
+                self.work.begin_next_round();
+                (self.outbox, self.messages) = Default::default();
+            }
+            Effect::Caught { lie, .. } => {
+                env.coverage.reach("site: sat a round out");
+                if env.ailments_of(Party::Site(self.number)).clock_error_ms == 0 {
+                    env.history.accusations.push((self.name.clone(), lie));
+                }
+            }
+            Effect::Finished => self.finished = true,
+        }
+    }
+
+    fn stop_work(&mut self) {
+        self.work.stop();
+        if let Some(offer) = &mut self.offer {
+            offer.closed = true;
+        }
+    }
+
+    fn leak_other_shares(&self, release: &Release, env: &mut Env) -> Option<()> {
+        let round = env.history.round(release.round);
+        let (secrets, seat) = (self.stored.secrets()?, round.committee.as_ref()?.seat_of(&self.name)?);
+        let members = &round.holding.as_ref()?.cohort.members;
+        let deals =
+            members.iter().map(|member| round.deals.iter().find(|deal| deal.dealing == member.dealing));
+        let shares = deals.map(|deal| {
+            let (dealing, parcel) = (&deal?.dealing.body, &deal?.parcels[seat as usize]);
+            secrets.open(dealing.binding().as_bytes(), &dealing.terms, seat, parcel, Secret::MaskKey).ok()
+        });
+        let leak = Release { shares: shares.collect(), ..release.clone() };
+        round.releases.push((self.name.clone(), leak));
+        Some(())
+    }
+}
