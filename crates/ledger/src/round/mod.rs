@@ -13,7 +13,7 @@ use std::mem;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Signed};
 use wardround_protocol::{
-    Context, Event, Holder, Invitation, Progress, Refusal, SiteMessage, Stage, Withdrawal,
+    Context, Event, Holder, Invitation, Progress, Refusal, SiteMessage, Stage, WithdrawalCause,
 };
 
 pub(crate) use self::confirm::Confirming;
@@ -129,7 +129,7 @@ impl Round {
             }
             SiteMessage::Release(release) => self.take_release(&sender.body, release, audit),
             SiteMessage::Withdraw(withdrawal) => {
-                Ok(self.take_withdrawal(&sender.body.name, withdrawal, audit))
+                Ok(self.take_withdrawal(&sender.body.name, withdrawal.cause, audit))
             }
         }
     }
@@ -153,10 +153,13 @@ impl Round {
         }
     }
 
-    /// An accepted upload stays accepted: it is part of a sum by now.
+    /// Whether a withdrawal could still change anything.
     pub(crate) fn may_withdraw(&self, site: &Name) -> bool {
-        !self.withdrawn.contains(site)
-            && self.intake().is_none_or(|intake| !intake.accepted.contains_key(site))
+        let is_settled = match &self.phase {
+            Phase::Upload(intake) => intake.leaving.contains_key(site),
+            _ => self.intake().is_some_and(|intake| intake.accepted.contains_key(site)),
+        };
+        !is_settled && !self.withdrawn.contains(site)
     }
 
     pub(crate) fn seated(&self) -> Option<&Seated> {
@@ -186,18 +189,23 @@ impl Round {
         self.phase = next(mem::take(&mut self.phase));
     }
 
-    fn take_withdrawal(
-        &mut self,
-        site: &Name,
-        Withdrawal { round, cause }: Withdrawal,
-        audit: &mut Audit,
-    ) -> Outcome {
+    /// An accepted upload stays accepted: it is part of a sum by now.
+    fn take_withdrawal(&mut self, site: &Name, cause: WithdrawalCause, audit: &mut Audit) -> Outcome {
         if !self.may_withdraw(site) {
             return Outcome::Moot;
         }
-        self.withdrawn.insert(site.clone());
-        audit.record(Event::Withdrew { round, site: site.clone(), cause });
+        match &mut self.phase {
+            Phase::Upload(intake) if intake.accepted.contains_key(site) => {
+                intake.leaving.insert(site.clone(), cause);
+            }
+            _ => self.withdraw(site.clone(), cause, audit),
+        }
         Outcome::Done
+    }
+
+    fn withdraw(&mut self, site: Name, cause: WithdrawalCause, audit: &mut Audit) {
+        audit.record(Event::Withdrew { round: self.number(), site: site.clone(), cause });
+        self.withdrawn.insert(site);
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signed, Time};
-use wardround_protocol::{Event, Refusal, Upload};
+use wardround_protocol::{Event, Refusal, Upload, WithdrawalCause};
 
 use super::{Dealt, Phase, Round, require};
 use crate::audit::Audit;
@@ -33,6 +33,8 @@ pub struct Kept {
 pub(crate) struct Intake {
     pub dealt: Dealt,
     pub accepted: BTreeMap<Name, Signed<Upload>>,
+    /// Accepted sites that could not send again. They withdraw if their batch is lost.
+    pub leaving: BTreeMap<Name, WithdrawalCause>,
     pub batches: BTreeMap<Digest, Kept>,
     pub retired: BTreeSet<Digest>,
     pub voidings: u32,
@@ -94,7 +96,9 @@ impl Round {
         intake.retired.insert(*batch);
         intake.voidings += 1;
         sites.sort();
+        let leaving: Vec<_> = sites.iter().filter_map(|site| intake.leaving.remove_entry(site)).collect();
         audit.record(Event::Voided { round: self.invitation.round, sites });
+        leaving.into_iter().for_each(|(site, cause)| self.withdraw(site, cause, audit));
         Outcome::Done
     }
 }
@@ -104,6 +108,7 @@ impl Intake {
         Self {
             dealt,
             accepted: BTreeMap::new(),
+            leaving: BTreeMap::new(),
             batches: BTreeMap::new(),
             retired: BTreeSet::new(),
             voidings: 0,
