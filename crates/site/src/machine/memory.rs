@@ -3,7 +3,7 @@
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Signed, Time};
-use wardround_protocol::{Confirmation, Cursor, Stage, Upload, Version, WithdrawalCause};
+use wardround_protocol::{Confirmation, Cursor, Stage, Upload, Version, Withdrawal, WithdrawalCause};
 use wardround_secagg::Secrets;
 use zeroize::Zeroizing;
 
@@ -17,6 +17,8 @@ pub struct Memory {
     joined: Option<Joined>,
     /// Erased when the site leaves that round.
     pledges: Option<Pledges>,
+    /// The last time that it sat a round out. The coordinator would wait for it until it hears this.
+    sat_out: Option<Withdrawal>,
 }
 
 /// What a round's invitation fixed.
@@ -97,6 +99,14 @@ impl Memory {
     pub(super) fn pledges_in(&mut self, round: u64) -> Option<&mut Pledges> {
         let is_open = self.open_round() == Some(round);
         self.pledges.as_mut().filter(|_| is_open)
+    }
+
+    pub(super) fn sit_out(&mut self, withdrawal: Withdrawal) {
+        self.sat_out = Some(withdrawal);
+    }
+
+    pub(super) fn sat_out(&self) -> Option<Withdrawal> {
+        self.sat_out.clone()
     }
 
     pub(super) fn erase_pledges(&mut self) {

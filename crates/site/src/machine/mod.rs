@@ -48,6 +48,8 @@ pub struct Site {
     cursor: Cursor,
     /// The round that `memory` has pledges for, once its invitation has been heard since the last boot.
     round: Option<Round>,
+    /// A withdrawal from before the boot, which may never have left.
+    unsent: Option<Withdrawal>,
 }
 
 /// Who a site is, and whose word it takes on who else is one.
@@ -61,7 +63,8 @@ pub struct Identity {
 impl Site {
     /// A site that has just booted. One that has never run starts from [`Memory::default`].
     pub fn new(me: Identity, memory: Memory, samples: u64) -> Self {
-        Self { peers: Peers::new(me.root), cursor: memory.cursor_at_boot(), me, memory, samples, round: None }
+        let (peers, cursor, unsent) = (Peers::new(me.root), memory.cursor_at_boot(), memory.sat_out());
+        Self { me, peers, memory, samples, cursor, round: None, unsent }
     }
 
     /// What to poll after.
@@ -112,6 +115,8 @@ impl Site {
         if self.memory.open_round().is_some_and(|round| self.is_over(round)) {
             self.leave_round();
         }
+        let unsent = self.unsent.take().filter(|withdrawal| withdrawal.round == self.cursor.round);
+        effects.extend(unsent.map(|withdrawal| Effect::Send(SiteMessage::Withdraw(withdrawal))));
         if cursor.round == before.round && self.cursor.voidings > before.voidings {
             self.act(cursor.round, effects, |round, _| {
                 round.doubt_acceptance();
@@ -196,7 +201,9 @@ impl Site {
                 WithdrawalCause::CoordinatorMisbehaved
             }
         };
-        effects.extend([Effect::StopWork, Effect::Send(SiteMessage::Withdraw(Withdrawal { round, cause }))]);
+        let withdrawal = Withdrawal { round, cause };
+        self.memory.sit_out(withdrawal.clone());
+        effects.extend([Effect::StopWork, Effect::Send(SiteMessage::Withdraw(withdrawal))]);
     }
 
     fn leave_round(&mut self) {

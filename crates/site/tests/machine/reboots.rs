@@ -90,6 +90,16 @@ fn a_holder_that_lost_its_keys_sits_out() {
 }
 
 #[test]
+fn a_site_that_reboots_after_sitting_out_says_so_again() {
+    let (mut play, formed) = Play::uploaded();
+    play.wipe(0);
+    play.tell(0, Stage::Upload, play.story(&formed, 0));
+    play.reboot(0);
+    assert_eq!(withdrawal(&play.tell(0, Stage::Upload, [])), Some(WithdrawalCause::KeysLost));
+    assert_eq!(kinds(&play.tell(0, Stage::Upload, [])), NOTHING);
+}
+
+#[test]
 fn a_member_that_lost_its_keys_sits_out() {
     let (mut play, formed) = Play::uploaded();
     let member = SITES - 1;
