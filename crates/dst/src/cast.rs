@@ -23,7 +23,7 @@ pub struct Cast {
     pub charter: Signed<Charter>,
     pub settings: Settings,
     pub first_model: Model,
-    /// By base version: no element of an update is larger.
+    /// By base version: the limit on the elements of a usual update.
     pub update_sizes: Vec<f32>,
 }
 

@@ -27,7 +27,8 @@ pub fn check(env: &Env) -> Finding {
                     counted.collect::<Option<_>>().ok_or("an upload is counted that no site made")?;
                 let mean = weighted_mean(&counted, &norm_bounds(transcript, *clipped_sites, env), env);
                 let (new, old) = (weights(hash, env), weights(parent, env));
-                let size = f64::from(env.cast.update_sizes[*version as usize - 1]);
+                let values = counted.iter().flat_map(|update| &update.values);
+                let size = values.fold(0.0, |largest, value| f64::from(value.abs()).max(largest));
                 for (index, last) in last_step.iter_mut().enumerate() {
                     let (step, expected) = (new[index] - old[index], mean[index] + env.plan.momentum * *last);
                     let rounding = 2.0 * f64::from(f32::EPSILON) * (new[index].abs() + old[index].abs());

@@ -51,8 +51,7 @@ impl Work {
         if env.is_stormy() && env.chance(env.plan.storm.trainer_failure) {
             return Some(Input::Failed { round, cause: WithdrawalCause::TrainerFailed });
         }
-        let (layout, size) =
-            (env.cast.first_model.layout().clone(), env.cast.update_sizes[base.number as usize]);
+        let (layout, size) = (env.cast.first_model.layout().clone(), update_size(base.number, env));
         let update: Vec<_> = (0..layout.parameters()).map(|_| env.rng.random_range(-size..size)).collect();
         self.update = Some(update.clone());
         Some(Input::Trained { round, layout, trained: Trained { update, evaluation: None } })
@@ -65,4 +64,10 @@ impl Work {
             updates.entry(upload.hash).or_insert(Update { upload: upload.clone(), samples, values });
         }
     }
+}
+
+/// Now and then one site is far out, which has it clipped or the scales learned again.
+fn update_size(base_version: u64, env: &mut Env) -> f32 {
+    let usual = env.cast.update_sizes[base_version as usize];
+    if env.plan.drift && env.is_stormy() && env.chance(0.15) { (100.0 * usual).min(1.0) } else { usual }
 }
