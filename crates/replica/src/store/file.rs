@@ -45,7 +45,7 @@ impl LogFile {
     pub fn open(disk: Disk) -> Result<(Self, Image), Fault> {
         let mut this = Self { database: None, disk };
         match this.disk.open_file(CURRENT) {
-            Err(error) if error.kind() == ErrorKind::NotFound => this.create(&Changes::default())?,
+            Err(error) if error.kind() == ErrorKind::NotFound => this.rewrite(&Changes::default())?,
             file => match guarded(|| this.load(file?)) {
                 Ok(image) => return Ok((this, image)),
                 Err(Fault::Damage(reason)) => {
@@ -72,11 +72,13 @@ impl LogFile {
     pub fn replace(&mut self, contents: &Changes) -> Result<(), Fault> {
         self.close();
         self.disk.rename(CURRENT, DAMAGED)?;
-        self.create(contents)
+        self.rewrite(contents)
     }
 
-    /// Builds under another name, so that a crash cannot leave a half-made file that looks damaged.
-    fn create(&mut self, contents: &Changes) -> Result<(), Fault> {
+    /// Moves to a new file that holds `contents` alone. It is built under another name, so that a crash leaves the
+    /// old file or the new, and never a half-made one that looks damaged.
+    pub fn rewrite(&mut self, contents: &Changes) -> Result<(), Fault> {
+        self.close();
         self.database = Some(open_database(self.disk.create(FRESH)?)?);
         self.commit(contents)?;
         self.disk.rename(FRESH, CURRENT)?;
@@ -86,6 +88,7 @@ impl LogFile {
     fn load(&mut self, file: File) -> Result<Image, Fault> {
         // After a mere crash, what is read here may be in the kernel's cache alone, yet it is taken as durable.
         file.sync()?;
+        self.disk.remove(FRESH)?;
         self.disk.sync_dir()?;
         let reading = self.database.insert(open_database(file)?).begin_read()?;
         let head = reading.open_table(HEAD)?.get_owned(())?.ok_or_else(|| damage("the vote is missing"))?;

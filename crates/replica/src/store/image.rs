@@ -29,6 +29,7 @@ pub(super) struct Head {
 #[derive(Default)]
 pub(super) struct Changes {
     pub head: Head,
+    pub purges: bool,
     /// `entries` replace all stored entries from this index on.
     pub from: Option<u64>,
     pub entries: Vec<Entry>,
@@ -105,10 +106,11 @@ impl Image {
     }
 
     fn take(&mut self) -> Changes {
-        self.written_head = self.head;
+        let purges = std::mem::replace(&mut self.written_head, self.head).purged != self.head.purged;
         let from = self.changed_from.take();
         Changes {
             head: self.head,
+            purges,
             from,
             entries: from.map_or_else(Vec::new, |from| self.entries(from..).cloned().collect()),
             snapshot: std::mem::take(&mut self.snapshot_changed).then(|| self.snapshot()).flatten(),

@@ -164,6 +164,11 @@ impl Store {
                 changes = self.state().image.take_all();
                 file.replace(&changes)?;
             }
+            // Purged entries may hold secrets, and `redb` leaves their bytes in its free pages.
+            Ok(()) if changes.purges => {
+                changes = self.state().image.take_all();
+                file.rewrite(&changes)?;
+            }
             result => result?,
         }
         let mut state = self.state();

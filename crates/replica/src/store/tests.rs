@@ -102,6 +102,22 @@ async fn the_only_voter_refuses_to_start_empty_after_damage() {
     }
 }
 
+#[tokio::test]
+async fn a_purged_entry_leaves_no_bytes_in_the_file() {
+    const SHARE: &[u8] = b"a holder's share of a key";
+    let root = tempfile::tempdir().unwrap();
+    let is_on_disk =
+        || std::fs::read(root.path().join(CURRENT)).unwrap().windows(SHARE.len()).any(|at| at == SHARE);
+    let (mut store, _writer) = open(Disk::open(root.path()).unwrap(), 3).await.unwrap();
+    let payload = EntryPayload::Normal(Commands(vec![SHARE.repeat(1000).into()]));
+    Store::append(&store, [Entry { payload, ..entry(1, 0) }, entry(1, 1)]);
+    store.flush().await.unwrap();
+    assert!(is_on_disk());
+    store.purge(LogId::new_term_index(1, 0)).await.unwrap();
+    store.flush().await.unwrap();
+    assert!(!is_on_disk());
+}
+
 async fn open(disk: Disk, voters: usize) -> Result<(Store, Writer), Error> {
     Store::open(disk, voters, Failure::default()).await
 }
