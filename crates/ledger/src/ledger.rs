@@ -96,10 +96,11 @@ impl Ledger {
         authority: &Authority,
         audit: &mut Audit,
     ) -> Outcome {
-        let (Some(study), Some(_)) = (&mut self.study, self.round.take_if(|open| open.number() == round))
+        let (Some(study), Some(ended)) = (&mut self.study, self.round.take_if(|open| open.number() == round))
         else {
             return Outcome::Moot;
         };
+        self.roster.note_round_end(&ended, &[], audit.at);
         study.abort(round, why, audit);
         audit.checkpoint(authority);
         Outcome::Done
@@ -207,7 +208,7 @@ impl Ledger {
             quorum,
             sites: sites.iter().cloned().collect(),
         });
-        self.round = Some(Round::new(study.invitation(number), sites));
+        self.round = Some(Round::new(study.invitation(number), sites, audit.at));
         self.last_round = number;
         Outcome::Done
     }
@@ -217,6 +218,7 @@ impl Ledger {
         let follows = new.version.number == study.newest().number + 1;
         let Some(sites) = round.unmaskable_sites().filter(|_| follows) else { return Outcome::Moot };
         let Some(kept) = self.nodes.on_majority(&new.keepers, authority) else { return Outcome::NotKept };
+        self.roster.note_round_end(round, &sites, audit.at);
         study.save(round.number(), sites, new, kept, audit);
         self.round = None;
         audit.checkpoint(authority);

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Role, Signed, Time};
-use wardround_protocol::{Event, Refusal};
+use wardround_protocol::{Event, Refusal, Turnout};
 
-use crate::Rejection;
 use crate::audit::Audit;
+use crate::{Rejection, Round};
 
 /// A site is its name: however many certificates it holds, it is enrolled, invited and counted once.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -24,6 +24,7 @@ pub struct Enrolment {
     /// Counts from 0 in the order of first enrolment, for compact sets of sites.
     pub number: u32,
     pub membership: Signed<Membership>,
+    pub turnout: Turnout,
     pub(crate) last_acceptance: Option<Acceptance>,
 }
 
@@ -62,6 +63,11 @@ impl Roster {
 
     pub fn get(&self, site: &Name) -> Option<&Enrolment> {
         self.sites.get(site)
+    }
+
+    /// Every site that was ever enrolled.
+    pub fn sites(&self) -> impl Iterator<Item = (&Name, &Enrolment)> {
+        self.sites.iter()
     }
 
     pub fn in_good_standing(&self, now: Time) -> impl Iterator<Item = (&Name, &Enrolment)> {
@@ -106,6 +112,21 @@ impl Roster {
         }
     }
 
+    /// `counted` is sorted, and empty if the round aborted.
+    pub(crate) fn note_round_end(&mut self, round: &Round, counted: &[Name], now: Time) {
+        let lasted_ms = now.since(round.began).as_millis() as u64;
+        for name in &round.invited {
+            let Some(Enrolment { turnout, .. }) = self.sites.get_mut(name) else { continue };
+            turnout.invited += 1;
+            turnout.last_invited = round.number();
+            if counted.binary_search(name).is_ok() {
+                turnout.counted += 1;
+            } else if round.answered.contains_key(name) || round.has_dealt(name) {
+                turnout.wasted_ms = turnout.wasted_ms.saturating_add(lasted_ms);
+            }
+        }
+    }
+
     pub(crate) fn set_acceptance(&mut self, site: &Name, acceptance: Option<Acceptance>) {
         if let Some(site) = self.sites.get_mut(site) {
             site.last_acceptance = acceptance;
@@ -124,10 +145,11 @@ impl Roster {
             return;
         }
         let number = before.map_or(self.sites.len() as u32, |site| site.number);
+        let (turnout, last_acceptance) =
+            before.map(|site| (site.turnout, site.last_acceptance)).unwrap_or_default();
         self.keys.insert(membership.body.key);
         self.revoked.remove(&name);
         audit.record(Event::Enrolled { site: name.clone(), membership: membership.clone(), by: by.clone() });
-        let last_acceptance = self.sites.get(&name).and_then(|site| site.last_acceptance);
-        self.sites.insert(name, Enrolment { number, membership, last_acceptance });
+        self.sites.insert(name, Enrolment { number, membership, turnout, last_acceptance });
     }
 }

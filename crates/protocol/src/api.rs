@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, Signed};
 use wardround_model::Metrics;
 
-use crate::{Charter, Receipt, Settings, Stage};
+use crate::{Charter, Receipt, Refusal, Settings, Stage};
 
 pub mod route {
     /// `POST` a `Poll`, get `News`.
@@ -26,6 +26,8 @@ pub mod route {
     pub const STATUS: &str = "/v1/status";
     /// `GET` the newest round's `Progress`, or null.
     pub const ROUND: &str = "/v1/round";
+    /// `GET` a `SiteStatus` for every site that was ever enrolled.
+    pub const SITES: &str = "/v1/sites";
     /// `GET` JSON lines with an `AuditQuery`.
     pub const AUDIT: &str = "/v1/audit";
     /// `GET` an RFC 6962 consistency proof with a `ConsistencyQuery`.
@@ -147,4 +149,25 @@ pub struct Progress {
     pub dealt: Vec<Name>,
     pub accepted: Vec<Name>,
     pub withdrawn: Vec<Name>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SiteStatus {
+    pub membership: Membership,
+    /// Why it would be refused, if it is not in good standing.
+    pub barred: Option<Refusal>,
+    pub online: bool,
+    pub turnout: Turnout,
+}
+
+/// A site's part in the rounds that have ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Turnout {
+    pub invited: u64,
+    /// In how many saved versions.
+    pub counted: u64,
+    /// The length of the rounds that it answered and was not counted in: at most this much training was for nothing.
+    pub wasted_ms: u64,
+    /// The round's number, or 0.
+    pub last_invited: u64,
 }

@@ -34,7 +34,10 @@ pub struct Settings {
     pub rounds: u64,
     pub invite: u32,
     pub quorum: u32,
+    /// Also the round's time box: trainers that can stop early are asked to have their updates in by then.
     pub expected_training_ms: u64,
+    /// Once the quorum is in: how much longer a round may take for 1% more sites, in hundredths of a percent.
+    pub inclusion_hundredths: u32,
     pub graph: Graph,
     pub optimizer: Optimizer,
     /// Stop early once the sites' evaluation reaches this.

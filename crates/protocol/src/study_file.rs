@@ -10,6 +10,8 @@ use wardround_model::{Model, ModelError, OptimizerError, OptimizerSettings};
 use crate::{Charter, Graph, InvalidStudy, Settings, Target};
 
 const DEFAULT_MAX_SAMPLES: u32 = 1_000_000;
+/// Enough to wait out the rush at the end of a time box, and too little to wait for a long tail.
+const DEFAULT_INCLUSION: f64 = 0.5;
 const MAX_TRAINER_SETTINGS_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +30,8 @@ pub struct StudyFile {
     pub colluders: Option<u32>,
     /// A site with more samples weighs this much. Default: a million.
     pub max_samples: Option<u32>,
+    /// How many percent longer a round may take to count 1% more sites. 0 closes at the quorum. Default: 0.5.
+    pub inclusion: Option<f64>,
     #[serde(default)]
     pub graph: Graph,
     #[serde(default)]
@@ -66,6 +70,8 @@ pub enum StudyFileError {
     Model { path: PathBuf, error: ModelError },
     #[error("expected_training_s must be a number of seconds from 0 to a week")]
     TrainingTime,
+    #[error("inclusion must be from 0 (close at the quorum) to 1000 (wait for nearly every site)")]
+    Inclusion,
     #[error("in [target], auroc and auprc must be from 0 to 1, and loss must not be negative")]
     Target,
     #[error("[settings] is over 64 KiB; give trainers large inputs some other way")]
@@ -118,12 +124,17 @@ impl StudyFile {
         if !(0.0..=WEEK_S).contains(&self.expected_training_s) {
             return Err(StudyFileError::TrainingTime);
         }
+        let inclusion = self.inclusion.unwrap_or(DEFAULT_INCLUSION);
+        if !(0.0..=1000.0).contains(&inclusion) {
+            return Err(StudyFileError::Inclusion);
+        }
         let trainer_settings = serde_json::to_string(&self.settings).ok();
         Ok(Settings {
             rounds: self.rounds,
             invite: self.invite,
             quorum: self.quorum,
             expected_training_ms: (self.expected_training_s * 1e3).round() as u64,
+            inclusion_hundredths: (inclusion * 100.0).round() as u32,
             graph: self.graph,
             optimizer: self.optimizer.validate()?,
             target: self.target.validate()?,

@@ -25,8 +25,12 @@ pub use runner::Launcher;
 pub use verdict::{CoordinatorReport, FaultReport, Report, SiteReport, VersionReport, broken_promises};
 
 /// Plays the scenario in `text`. All that the run leaves behind is in `folder`, which must be new or empty.
-pub async fn run(text: &str, folder: &Path, launcher: Launcher) -> anyhow::Result<Report> {
+///
+/// `settings` are lines of `study.toml`, for trying other values than the defaults.
+pub async fn run(text: &str, settings: &str, folder: &Path, launcher: Launcher) -> anyhow::Result<Report> {
     let many_sites = scenario::Scenario::parse(text)?.study.enrolled > runner::MOST_PROCESSES;
+    let settings =
+        settings.parse().context("a setting is not a line of study.toml; write it as key=value")?;
     let is_empty = folder.read_dir().map_or(true, |mut entries| entries.next().is_none());
     ensure!(is_empty, "{} is not empty; give a run a folder of its own", folder.display());
     let mut folder = RunFolder::at(&std::path::absolute(folder)?);
@@ -35,7 +39,7 @@ pub async fn run(text: &str, folder: &Path, launcher: Launcher) -> anyhow::Resul
     in_memory.iter().for_each(|states| folder.site_states = states.path().into());
     folder.create(text).with_context(|| format!("cannot write to {}", folder.root.display()))?;
     let outcome = tokio::select! {
-        outcome = runner::play(folder.clone(), launcher) => outcome?,
+        outcome = runner::play(folder.clone(), launcher, settings) => outcome?,
         _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
     };
     tokio::task::spawn_blocking(move || verdict::judge(&folder, outcome)).await?

@@ -1,11 +1,9 @@
-use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
-use wardround_identity::{Membership, Name, Time};
-use wardround_protocol::{Event, Line, Operation};
+use anyhow::Result;
+use wardround_identity::{Membership, Name};
+use wardround_protocol::{Operation, Refusal, SiteStatus, Turnout};
 
-use crate::audit::each_line;
 use crate::enrol::read_admission;
 use crate::session::Session;
 
@@ -25,15 +23,21 @@ pub enum Command {
         session: Session,
         name: Name,
     },
-    /// Show every site that was ever added, and its standing
-    List(Session),
+    /// Show every site that was ever added, its standing, and how often it was counted
+    List {
+        #[command(flatten)]
+        session: Session,
+        /// Print JSON
+        #[arg(long)]
+        json: bool,
+    },
 }
 
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Add { session, admissions } => add(&session, &admissions).await,
         Command::Revoke { session, name } => revoke(&session, name).await,
-        Command::List(session) => list(&session).await,
+        Command::List { session, json } => list(&session, json).await,
     }
 }
 
@@ -48,47 +52,48 @@ async fn add(session: &Session, admissions: &[PathBuf]) -> Result<()> {
 async fn revoke(session: &Session, name: Name) -> Result<()> {
     session.operate(Operation::Revoke(name.clone())).await?;
     println!("Revoked {name}.");
-    if sites(session).await.is_ok_and(|sites| !sites.contains_key(&name)) {
+    if session
+        .client()?
+        .sites()
+        .await
+        .is_ok_and(|sites| sites.iter().all(|site| site.membership.name != name))
+    {
         eprintln!("No site has that name. If you meant a site, find its name with `wardround roster list`.");
     }
     Ok(())
 }
 
-async fn list(session: &Session) -> Result<()> {
-    let sites = sites(session).await?;
-    let width = sites.keys().map(|name| name.as_str().len()).max().unwrap_or(0);
-    for (name, Site { membership, revoked }) in sites {
-        let standing = match membership.not_after {
-            _ if revoked => "revoked".into(),
-            end if end < Time::now() => format!("ended {end}"),
-            end => format!("until {end}"),
+async fn list(session: &Session, json: bool) -> Result<()> {
+    let sites = session.client()?.sites().await?;
+    if json {
+        println!("{}", serde_json::to_string(&sites)?);
+        return Ok(());
+    }
+    let width = sites.iter().map(|site| site.membership.name.as_str().len()).fold(4, usize::max);
+    println!(
+        "{:width$}  {:26}  online   invited  counted    wasted  {:64}  region",
+        "site", "standing", "key"
+    );
+    for SiteStatus { membership: Membership { name, key, region, not_after, .. }, barred, online, turnout } in
+        &sites
+    {
+        let standing = match barred {
+            None => format!("until {not_after}"),
+            Some(Refusal::MembershipEnded) => format!("ended {not_after}"),
+            Some(reason) => serde_json::to_value(reason)?.as_str().unwrap_or_default().to_owned(),
         };
-        let region = membership.region.as_ref().map_or("-", Name::as_str);
-        println!("{name:width$}  {standing:26}  {}  {region}", membership.key);
+        let Turnout { invited, counted, wasted_ms, .. } = turnout;
+        let (online, wasted_min) = (if *online { "yes" } else { "no" }, wasted_ms / 60_000);
+        let region = region.as_ref().map_or("-", Name::as_str);
+        println!(
+            "{name:width$}  {standing:26}  {online:7}  {invited:7}  {counted:7}  {wasted_min:4} min  {key}  {region}"
+        );
+    }
+    let left_out = sites.iter().filter(|site| site.turnout.invited > 0 && site.turnout.counted == 0).count();
+    if left_out > 0 {
+        eprintln!(
+            "{left_out} invited site(s) were never counted. Time-box their training, or raise `inclusion`."
+        );
     }
     Ok(())
-}
-
-struct Site {
-    membership: Membership,
-    revoked: bool,
-}
-
-/// The roster, as the audit log tells it.
-async fn sites(session: &Session) -> Result<BTreeMap<Name, Site>> {
-    let mut sites = BTreeMap::new();
-    let mut note = |line: &[u8]| {
-        let line: Line =
-            serde_json::from_slice(line).context("cannot read the audit log; use the cluster's release")?;
-        match line.event {
-            Event::Enrolled { site, membership, .. } => {
-                sites.insert(site, Site { membership: membership.body, revoked: false });
-            }
-            Event::Revoked { site, .. } => _ = sites.entry(site).and_modify(|site| site.revoked = true),
-            _ => {}
-        }
-        Ok(())
-    };
-    each_line(&session.client()?, false, &mut note).await?;
-    Ok(sites)
 }

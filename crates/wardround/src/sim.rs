@@ -17,6 +17,9 @@ pub struct Args {
     /// Run in this new folder and keep it. Otherwise a run's folder is kept only if the run fails
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
+    /// Use this line of study.toml in place of the default, as in `--set inclusion=5`
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    settings: Vec<String>,
     /// Play the random fault scenario with this seed
     #[arg(long, value_name = "SEED")]
     random: Option<u64>,
@@ -49,7 +52,7 @@ pub async fn run(args: Args) -> Result<()> {
         None => tempfile::Builder::new().prefix("wardround-sim-").tempdir()?.keep(),
     };
     let launcher = Launcher { program: std::env::current_exe()?, arguments: vec!["sim-child".into()] };
-    let report = wardround_sim::run(&scenario, &folder, launcher).await;
+    let report = wardround_sim::run(&scenario, &args.settings.join("\n"), &folder, launcher).await;
     let report = report.with_context(|| format!("the run in {} broke off", folder.display()))?;
     summarize(&report);
     args.report.iter().try_for_each(|path| write(&report, path))?;

@@ -191,6 +191,7 @@ pub fn started(charter: Signed<Charter>, quorum: u32) -> Event {
         invite: 5,
         quorum,
         expected_training_ms: 600_000,
+        inclusion_hundredths: 0,
         graph: Graph::Ring,
         optimizer: wardround_model::Optimizer::default(),
         target: Target::default(),

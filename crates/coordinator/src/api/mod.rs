@@ -29,6 +29,7 @@ pub fn router(node: Arc<Node>) -> Router {
         .route(route::VERSION, get(read::version))
         .route(route::STATUS, get(read::status))
         .route(route::ROUND, get(read::round))
+        .route(route::SITES, get(read::sites))
         .route(route::AUDIT, get(audit::export))
         .route(route::CONSISTENCY, get(audit::consistency))
         .route(route::OPERATE, post(operator::operate))

@@ -6,7 +6,7 @@ use axum::Json;
 use bytes::Bytes;
 use wardround_identity::{Role, Time};
 use wardround_ledger::{Ledger, Round};
-use wardround_protocol::{ModelQuery, Progress, Refusal, Status, Version, VersionQuery};
+use wardround_protocol::{ModelQuery, Progress, Refusal, SiteStatus, Status, Version, VersionQuery};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
@@ -29,6 +29,20 @@ pub async fn version(call: Call) -> Reply<Json<Option<Version>>> {
 pub async fn round(call: Call) -> Reply<Json<Option<Progress>>> {
     call.member(|role| matches!(role, Role::Operator | Role::Auditor)).await?;
     Ok(Json(call.node.ledger().round().map(Round::progress)))
+}
+
+pub async fn sites(call: Call) -> Reply<Json<Vec<SiteStatus>>> {
+    call.member(|role| matches!(role, Role::Operator | Role::Auditor)).await?;
+    // An operator expects to see what it has just done. With no majority, a stale list is better than none.
+    _ = call.node.replica.barrier().await;
+    let (online, ledger, now) = (call.node.presence.online(), call.node.ledger(), Time::now());
+    let sites = ledger.roster().sites().map(|(name, site)| SiteStatus {
+        membership: site.membership.body.clone(),
+        barred: ledger.roster().standing(name, now).err(),
+        online: online.get(site.number as usize) == Some(&true),
+        turnout: site.turnout,
+    });
+    Ok(Json(sites.collect()))
 }
 
 pub async fn status(call: Call) -> Reply<Json<Status>> {

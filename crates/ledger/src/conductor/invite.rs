@@ -31,9 +31,11 @@ impl Scene<'_> {
             return Some(Decision::Invite(same_again));
         }
         // Offline sites fill the places that are left. Nobody waits for them, and one may be back in time.
+        // Otherwise it goes by turns, so that a slow site is asked as often as a fast one.
+        let last_invited = |name| self.ledger.roster.get(name).map(|site| site.turnout.last_invited);
         let draw =
             |name: &Name| Digest::of_value("wardround invitation v1", &(seed, self.ledger.last_round, name));
-        sites.sort_by_cached_key(|&(name, online)| (!online, draw(name)));
+        sites.sort_by_cached_key(|&(name, online)| (!online, last_invited(name), draw(name)));
         Some(Decision::Invite(sites[..wanted].iter().map(|&(name, _)| name.clone()).collect()))
     }
 

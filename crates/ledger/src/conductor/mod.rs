@@ -3,6 +3,7 @@
 //! The ledger checks every decision, so a bad one costs time and never a right answer. Deadlines live here and not
 //! in the log. A new leader makes a new conductor, so none runs out during an election.
 
+mod closing;
 mod custody;
 mod invite;
 mod pace;
@@ -15,6 +16,7 @@ use std::time::Duration;
 use wardround_identity::{Digest, Name, Time};
 use wardround_protocol::AbortReason;
 
+use self::closing::Closing;
 use self::custody::Custody;
 use self::pace::Pace;
 use crate::round::Phase;
@@ -32,6 +34,7 @@ pub struct Conductor {
     /// The time for which this leader has been looking.
     clock: Duration,
     pace: Pace,
+    closing: Closing,
     custody: Custody,
 }
 
@@ -54,20 +57,22 @@ struct Scene<'a> {
     study: &'a Study,
     sight: &'a Sight<'a>,
     pace: &'a mut Pace,
+    closing: &'a mut Closing,
 }
 
 impl Conductor {
     pub fn new(term: u64, seed: u64) -> Self {
-        let clock = Duration::ZERO;
-        Self { term, seed, last_look: None, clock, pace: Pace::default(), custody: Custody::default() }
+        let (clock, pace, closing, custody) = Default::default();
+        Self { term, seed, last_look: None, clock, pace, closing, custody }
     }
 
     /// The next step to propose, if it is time for one. Unmasking is not among them: see [`Ledger::unmasking`].
     pub fn decide(&mut self, ledger: &Ledger, sight: &Sight) -> Option<Command> {
         let since_last_look = self.last_look.replace(sight.now).map(|last| sight.now.saturating_sub(last));
         self.clock += since_last_look.unwrap_or_default().min(LONGEST_BLINK);
-        self.pace.observe(self.clock, ledger.cursor(), ledger.round().map_or(0, arrivals), sight.alive);
-        let mut scene = Scene { ledger, study: ledger.study()?, sight, pace: &mut self.pace };
+        self.pace.observe(self.clock, ledger.cursor(), ledger.round().map_or(0, arrivals));
+        let mut scene =
+            Scene { ledger, study: ledger.study()?, sight, pace: &mut self.pace, closing: &mut self.closing };
         let (round, decision) = match ledger.round() {
             None => (ledger.last_round + 1, scene.invite(self.seed)?),
             Some(round) => {

@@ -1,11 +1,8 @@
 //! How long things have been taking.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use wardround_protocol::Cursor;
-
-use crate::Life;
 
 /// Each moment is by the conductor's clock.
 #[derive(Default)]
@@ -13,17 +10,15 @@ pub(super) struct Pace {
     now: Duration,
     cursor: Cursor,
     arrivals: usize,
-    alive: BTreeSet<Life>,
     round_began: Duration,
     phase_began: Duration,
     last_arrival: Duration,
-    node_lost: Option<Duration>,
     short_since: Option<Duration>,
     most_online: (usize, Duration),
 }
 
 impl Pace {
-    pub fn observe(&mut self, now: Duration, cursor: Cursor, arrivals: usize, alive: &BTreeSet<Life>) {
+    pub fn observe(&mut self, now: Duration, cursor: Cursor, arrivals: usize) {
         self.now = now;
         if cursor.round != self.cursor.round {
             self.round_began = now;
@@ -33,13 +28,6 @@ impl Pace {
         }
         if (cursor, arrivals) != (self.cursor, self.arrivals) {
             (self.cursor, self.arrivals, self.last_arrival) = (cursor, arrivals, now);
-        }
-        if *alive != self.alive {
-            // Taking over is a loss too: it means that the last leader is gone.
-            if self.alive.is_empty() || !self.alive.is_subset(alive) {
-                self.node_lost = Some(now);
-            }
-            self.alive = alive.clone();
         }
     }
 
@@ -60,10 +48,6 @@ impl Pace {
     /// network thus stretches the wait by itself.
     pub fn has_dried_up(&self, least: Duration) -> bool {
         self.quiet() >= least.max(self.last_arrival - self.phase_began)
-    }
-
-    pub fn lost_a_node_within(&self, span: Duration) -> bool {
-        self.node_lost.is_some_and(|when| self.now - when < span)
     }
 
     /// For how long `short` has been true at every look.

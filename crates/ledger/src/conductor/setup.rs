@@ -52,8 +52,7 @@ impl Scene<'_> {
             return (hopeless || self.pace.quiet() > self.patience()).then_some(Decision::Abort(failure));
         };
         let many_missing = turnout.expected > spare && self.pace.round_age() < MOVING;
-        let on_their_way =
-            many_missing || self.pace.lost_a_node_within(MOVING) || !self.pace.has_dried_up(grace);
+        let on_their_way = many_missing || !self.pace.has_dried_up(grace);
         (turnout.expected == 0 || !on_their_way).then_some(proceed)
     }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::closing::Tally;
 use super::{Scene, custody};
 use crate::round::Intake;
 use crate::{Decision, Round};
@@ -11,18 +12,27 @@ const TAIL: u32 = 30;
 const LEAST_WAIT_FOR_TRAINERS: Duration = Duration::from_secs(300);
 
 impl Scene<'_> {
-    /// Seals as soon as the rules allow, without the stragglers.
     pub(super) fn gather_uploads(&mut self, round: &Round, intake: &Intake) -> Option<Decision> {
-        let Err(shortfall) = round.may_seal(self.study) else {
-            return custody::all_at_hand(round, self.sight).then_some(Decision::Seal);
-        };
         let owing = intake.dealt.places.keys().filter(|site| !intake.accepted.contains_key(*site));
         let owing: Vec<bool> = owing.filter_map(|site| self.presence(round, site)).collect();
-        let needed = round.quorum().saturating_sub(intake.accepted.len()).max(1);
-        let online = owing.iter().filter(|&&online| online).count();
+        let tally = Tally {
+            round: round.number(),
+            age: self.pace.round_age(),
+            time_box: self.expected_training(),
+            accepted: intake.accepted.len(),
+            awaited: owing.iter().filter(|&&online| online).count(),
+        };
+        self.closing.observe(tally);
+        let Err(shortfall) = round.may_seal(self.study) else {
+            let inclusion = f64::from(self.study.settings.inclusion_hundredths) / 100.0;
+            let waits =
+                self.closing.is_worth_waiting(tally, inclusion) || !custody::all_at_hand(round, self.sight);
+            return (!waits).then_some(Decision::Seal);
+        };
+        let needed = round.quorum().saturating_sub(tally.accepted).max(1);
         let hopeless = owing.len() < needed
-            || self.pace.short_for(online < needed).min(self.pace.quiet()) > self.patience()
-            || self.pace.quiet() > self.wait_for_trainers();
+            || self.pace.short_for(tally.awaited < needed).min(self.pace.quiet()) > self.patience()
+            || self.pace.has_dried_up(self.wait_for_trainers());
         hopeless.then_some(Decision::Abort(shortfall))
     }
 

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Membership, Name, Signed};
+use wardround_identity::{Digest, Membership, Name, Signed, Time};
 use wardround_protocol::{
     Context, Event, Holder, Invitation, Progress, Refusal, SiteMessage, Stage, WithdrawalCause,
 };
@@ -28,6 +28,7 @@ use crate::{Outcome, Study};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Round {
     pub(crate) invitation: Invitation,
+    pub(crate) began: Time,
     pub(crate) invited: BTreeSet<Name>,
     /// Keys that come too late for the committee still show that their site is alive.
     pub(crate) answered: BTreeMap<Name, Holder>,
@@ -101,9 +102,10 @@ impl Round {
         }
     }
 
-    pub(crate) fn new(invitation: Invitation, invited: BTreeSet<Name>) -> Self {
+    pub(crate) fn new(invitation: Invitation, invited: BTreeSet<Name>, began: Time) -> Self {
         Self {
             invitation,
+            began,
             invited,
             answered: BTreeMap::new(),
             withdrawn: BTreeSet::new(),

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, timeout};
 use wardround_identity::{Digest, Kit, Time};
 
 use super::{Error, Node};
-use crate::{ModelQuery, NewStudy, Operation, Refusal, Status, Version};
+use crate::{ModelQuery, NewStudy, Operation, Refusal, SiteStatus, Status, Version};
 
 /// How long a node may be silent before the next is tried.
 const SILENCE: Duration = Duration::from_secs(5);
@@ -87,6 +87,10 @@ impl Client {
             Ok(std::mem::take(&mut *bytes))
         })
         .await
+    }
+
+    pub async fn sites(&self) -> Result<Vec<SiteStatus>, Error> {
+        self.retry(SILENCE, Node::sites).await
     }
 
     pub async fn operate(&self, operation: &Operation) -> Result<(), Error> {

@@ -13,7 +13,7 @@ use wardround_net::reqwest::{self, Body, RequestBuilder, Response, StatusCode};
 use super::Error;
 use crate::{
     AuditQuery, ConsistencyQuery, ModelQuery, NewStudy, News, Offer, Operation, Poll, Problem, Progress,
-    Receipt, SiteMessage, Status, Upload, UploadQuery, Version, VersionQuery, route,
+    Receipt, SiteMessage, SiteStatus, Status, Upload, UploadQuery, Version, VersionQuery, route,
 };
 
 /// Bounds what a lying node can make a client hold. The largest honest reply is the news of a huge cohort.
@@ -80,6 +80,10 @@ impl Node {
 
     pub async fn progress(&self) -> Result<Option<Progress>, Error> {
         self.get(route::ROUND, &()).await
+    }
+
+    pub async fn sites(&self) -> Result<Vec<SiteStatus>, Error> {
+        self.get(route::SITES, &()).await
     }
 
     pub async fn audit(&self, query: AuditQuery) -> Result<Download, Error> {

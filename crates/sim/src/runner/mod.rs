@@ -52,9 +52,9 @@ const LAST_FAULTS: Duration = Duration::from_secs(10);
 const CATCHING_UP: Duration = Duration::from_secs(60);
 
 /// Fails only if the run could not begin. Whatever goes wrong after that is a violation.
-pub async fn play(folder: RunFolder, launcher: Launcher) -> anyhow::Result<Outcome> {
+pub async fn play(folder: RunFolder, launcher: Launcher, settings: toml::Table) -> anyhow::Result<Outcome> {
     wardround_net::raise_open_file_limit();
-    let stage = Arc::new(Stage::new(folder, launcher)?);
+    let stage = Arc::new(Stage::new(folder, launcher, settings)?);
     let cluster = Arc::new(Cluster::start(stage.clone())?);
     open_study(&stage, &cluster).await?;
 

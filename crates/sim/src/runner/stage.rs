@@ -24,6 +24,8 @@ pub struct Stage {
     /// It reaches the nodes past every proxy, and never gives up.
     pub operator: Client,
     pub operator_name: Name,
+    /// The user's own lines of the study file.
+    settings: toml::Table,
 }
 
 /// Sites enrolled by one operation.
@@ -31,7 +33,7 @@ const ENROLMENT_BATCH: usize = 500;
 
 impl Stage {
     /// Founds the alliance, and writes the nodes' and the operator's kits.
-    pub fn new(folder: RunFolder, launcher: Launcher) -> anyhow::Result<Self> {
+    pub fn new(folder: RunFolder, launcher: Launcher, settings: toml::Table) -> anyhow::Result<Self> {
         let world = folder.world()?;
         let wiring = Wiring::new(&world.scenario).context("cannot listen on loopback")?;
         let root = Root::generate(wiring.direct());
@@ -48,6 +50,7 @@ impl Stage {
             world,
             folder,
             launcher,
+            settings,
             wiring,
             root,
         })
@@ -101,6 +104,7 @@ impl Stage {
             max_samples = (declared.max_samples)
         };
         file.extend(study.colluders.map(|colluders| ("colluders".into(), colluders.into())));
+        file.extend(self.settings.clone());
         let path = self.folder.root.join("study.toml");
         fs::write(&path, file.to_string())?;
         Ok(StudyFile::load(&path)?)

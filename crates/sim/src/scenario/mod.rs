@@ -108,7 +108,6 @@ impl Scenario {
     /// The words of the vocabulary that this file uses and that nothing acts on.
     fn beyond_the_simulator(&self) -> impl Iterator<Item = String> + use<> {
         let used = [
-            ("training.interruptible", self.training.interruptible),
             ("task", self.task.is_some() || self.tensors.iter().any(|tensor| tensor.dist == Dist::Trained)),
             ("expect.max_auroc_gap_to_plain_replay", self.expect.max_auroc_gap_to_plain_replay.is_some()),
             ("credential_event", !self.credential_events.is_empty()),

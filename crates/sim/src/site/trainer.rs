@@ -22,8 +22,10 @@ impl Trainer for Sleeper {
     }
 
     async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
-        let Task { version, round, model, spare_words, .. } = task;
+        let Task { version, round, model, time_left, spare_words, .. } = task;
         let (actor, training) = (self.0.clone(), seconds(self.0.state.borrow().part.training_s));
+        let stop = time_left.filter(|_| actor.host.world.scenario.training.interruptible);
+        let training = stop.map_or(training, |stop| stop.min(training));
         let (done, making) =
             (Instant::now() + training, MAKING_ONE_VALUE * model.layout().parameters() as u32);
         drop(model);

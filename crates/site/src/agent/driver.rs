@@ -21,6 +21,7 @@ use super::nodes::Nodes;
 use super::receipts::{Receipts, Witness};
 use super::route::Route;
 use super::store::Store;
+use super::time_box::TimeBox;
 use super::training::{self, Bench};
 use super::upload::Uploader;
 use super::{Link, Stopped, blocking, pace};
@@ -32,6 +33,7 @@ pub(super) struct Driver<T, L> {
     receipts: Receipts,
     evidence: Evidence,
     bench: Arc<Mutex<Bench<T>>>,
+    time_box: TimeBox,
     tasks: JoinSet<TaskResult>,
     round: RoundTasks,
     hold: Duration,
@@ -64,12 +66,14 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         trainer: T,
         longest_hold: Duration,
     ) -> Self {
+        let time_box = TimeBox::default();
         Self {
             nodes: Arc::new(nodes),
             store,
             receipts,
             evidence,
-            bench: Arc::new(Mutex::new(Bench::new(trainer))),
+            bench: Arc::new(Mutex::new(Bench::new(trainer, time_box.clone()))),
+            time_box,
             tasks: JoinSet::new(),
             round: RoundTasks::default(),
             hold: pace::FIRST_HOLD,
@@ -185,7 +189,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
 
     fn upload(&mut self, outgoing: Outgoing) {
         let uploader = Uploader::new(self.nodes.clone(), self.receipts.clone(), outgoing);
-        let task = self.spawn(uploader.run(self.round.work_stopped.clone()));
+        let task = self.spawn(uploader.run(self.round.work_stopped.clone(), self.time_box.time_upload()));
         if let Some(replaced) = self.round.upload.replace(task) {
             replaced.abort();
         }

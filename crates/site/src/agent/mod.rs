@@ -11,6 +11,7 @@ mod renewal;
 mod route;
 mod stopped;
 mod store;
+mod time_box;
 mod training;
 mod upload;
 

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::time::Duration;
 
+use tokio::time::Instant;
 use tracing::{info, warn};
 use wardround_model::{Layout, Model};
 use wardround_protocol::{Invitation, WithdrawalCause};
@@ -10,6 +11,7 @@ use wardround_trainer::{Failure, Task, Trainer};
 
 use super::download::Download;
 use super::nodes::Nodes;
+use super::time_box::TimeBox;
 use super::{Link, Stopped};
 use crate::machine::{Input, Masked};
 
@@ -17,11 +19,12 @@ use crate::machine::{Input, Masked};
 pub(super) struct Bench<T> {
     pub trainer: T,
     download: Option<Download>,
+    time_box: TimeBox,
 }
 
 impl<T: Trainer> Bench<T> {
-    pub fn new(trainer: T) -> Self {
-        Self { trainer, download: None }
+    pub fn new(trainer: T, time_box: TimeBox) -> Self {
+        Self { trainer, download: None, time_box }
     }
 
     /// Dropping the future cancels the download or the training.
@@ -31,6 +34,7 @@ impl<T: Trainer> Bench<T> {
         invitation: Invitation,
     ) -> Result<Input, Stopped> {
         let Invitation { round, base, expected_training_ms, trainer_settings, .. } = invitation;
+        let invited = Instant::now();
         let bytes = match Download::of(base, &mut self.download) {
             Ok(download) => download.finish(nodes).await?,
             Err(_) => {
@@ -48,7 +52,9 @@ impl<T: Trainer> Bench<T> {
             round,
             model,
             settings_json: trainer_settings,
-            time_left: (expected_training_ms > 0).then(|| Duration::from_millis(expected_training_ms)),
+            time_left: self
+                .time_box
+                .time_left(Duration::from_millis(expected_training_ms), invited.elapsed()),
             spare_words: layout.upload_words() - layout.parameters(),
         };
         Ok(match self.trainer.train(task).await {

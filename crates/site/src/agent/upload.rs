@@ -15,6 +15,7 @@ use wardround_protocol::{Offer, Receipt, Refusal, UploadQuery, WithdrawalCause};
 use super::nodes::Nodes;
 use super::receipts::Receipts;
 use super::route::{Activity, Outcome, Route};
+use super::time_box::Stopwatch;
 use super::{Link, Stopped, UploadPieces};
 use crate::machine::{Input, Outgoing};
 
@@ -45,8 +46,12 @@ impl<L: Link> Uploader<L> {
 
     /// Once `closed`, it sends no more bytes. But the last acceptances are what closes a round, and that news can
     /// overtake their receipts.
-    pub async fn run(self, closed: CancellationToken) -> Result<Option<Input>, Stopped> {
-        let mut delivery = pin!(self.deliver(&closed));
+    pub async fn run(
+        self,
+        closed: CancellationToken,
+        stopwatch: Stopwatch,
+    ) -> Result<Option<Input>, Stopped> {
+        let mut delivery = pin!(self.deliver(&closed, stopwatch));
         match closed.run_until_cancelled(&mut delivery).await {
             Some(result) => result,
             None if self.all_sent.load(Relaxed) => timeout(LAST_ANSWER, delivery).await.unwrap_or(Ok(None)),
@@ -54,7 +59,11 @@ impl<L: Link> Uploader<L> {
         }
     }
 
-    async fn deliver(&self, closed: &CancellationToken) -> Result<Option<Input>, Stopped> {
+    async fn deliver(
+        &self,
+        closed: &CancellationToken,
+        stopwatch: Stopwatch,
+    ) -> Result<Option<Input>, Stopped> {
         let (upload, mut route) = (&self.outgoing.upload.body, Route::new(&self.nodes));
         let round = upload.round;
         loop {
@@ -62,6 +71,7 @@ impl<L: Link> Uploader<L> {
                 None => continue,
                 Some(Ending::Accepted(receipt)) => match self.receipts.verify(*receipt, upload) {
                     Ok(receipt) => {
+                        stopwatch.arrived();
                         info!(round, "the update was accepted");
                         return self.receipts.keep(receipt).await.map(|()| None);
                     }
