@@ -34,6 +34,8 @@ impl Launcher {
         let log = File::options().append(true).create(true).open(log)?;
         let mut command = Command::new(&self.program);
         command.args(&self.arguments).arg(serde_json::to_string(role)?).kill_on_drop(true);
+        // In the runner's group, a frozen node would be hung up on when the shell that started the runner exits.
+        command.process_group(0);
         let child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(log).spawn();
         child.map(Process).with_context(|| format!("cannot start {}", self.program.display()))
     }
@@ -42,6 +44,10 @@ impl Launcher {
 impl Process {
     pub fn take_pipes(&mut self) -> Option<(ChildStdin, ChildStdout)> {
         self.0.stdin.take().zip(self.0.stdout.take())
+    }
+
+    pub fn id(&self) -> Option<u32> {
+        self.0.id()
     }
 
     pub fn set_frozen(&self, frozen: bool) {
@@ -70,7 +76,7 @@ impl Process {
         }
     }
 
-    pub fn cpu_s(&self) -> f64 {
+    fn cpu_s(&self) -> f64 {
         let stat = self.read("stat");
         // User and system time are fields 14 and 15. The name, field 2, may hold spaces.
         let after_name = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
