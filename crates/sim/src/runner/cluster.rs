@@ -112,6 +112,10 @@ impl Cluster {
         all
     }
 
+    pub async fn process_ids(&self) -> Vec<u32> {
+        self.nodes.lock().await.values().filter_map(|node| node.process.as_ref()?.id()).collect()
+    }
+
     pub async fn stop(&self) {
         let mut nodes = self.nodes.lock().await;
         join_all(nodes.values_mut().filter_map(|node| node.process.take()).map(Process::kill)).await;

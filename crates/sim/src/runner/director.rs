@@ -64,7 +64,7 @@ impl Director {
         Self {
             faults: Faults::new(stage.clone(), cluster.clone()),
             script: Script::default(),
-            meter: Meter::default(),
+            meter: Meter::start(cluster.clone()),
             saved: 0,
             strikes: Strikes::new(stage.recorder.clone()),
             round: 0,
@@ -153,7 +153,7 @@ impl Director {
     }
 
     async fn end(&mut self) -> anyhow::Result<()> {
-        self.meter.unmasking_ends(&self.cluster).await;
+        self.meter.unmasking_ends().await;
         for act in self.playing.take().into_iter().flat_map(|playing| playing.attempt.into_unfired()) {
             if let Act::DeliverUpload { site } = act {
                 self.sites.order(site, SiteOrder::DeliverUpload { round: self.round });
@@ -202,7 +202,7 @@ impl Director {
                 self.sites.order(ask.site, SiteOrder::Play { part: part.clone() });
             }
             if ask.point == Point::BeforeRelease && !attempt.is_unmasking() {
-                self.meter.unmasking_begins(&self.cluster).await;
+                self.meter.unmasking_begins().await;
             }
             due = attempt.reach(ask.site, ask.point);
         }
@@ -257,7 +257,6 @@ impl Director {
     async fn tick(&mut self) -> anyhow::Result<()> {
         self.cluster.check_alive().await?;
         self.sites.check_alive()?;
-        self.meter.sample_scratch(&self.stage);
         let overdue = self
             .waiting
             .iter()

@@ -29,15 +29,6 @@ pub fn swap(disk: &Path, to: DiskOnReturn) -> anyhow::Result<()> {
     Ok(faulty::forget(disk)?)
 }
 
-/// The space that a folder's files take, which is less than their lengths if they are sparse.
-pub fn size_mb(path: &Path) -> f64 {
-    use std::os::unix::fs::MetadataExt;
-    match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().map(|entry| size_mb(&entry.path())).sum(),
-        Err(_) => path.metadata().map_or(0.0, |file| file.blocks() as f64 * 512.0 / 1e6),
-    }
-}
-
 fn aside(disk: &Path, version: u64) -> PathBuf {
     disk.with_added_extension(format!("at-{version}"))
 }

@@ -1,31 +1,67 @@
 //! The costs that must be caught while a run is under way. They are measured from outside the nodes.
 
-use super::cluster::Cluster;
-use super::{Stage, disks};
+use std::sync::Arc;
+use std::time::Duration;
 
-#[derive(Default)]
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use super::cluster::Cluster;
+
 pub struct Meter {
+    cluster: Arc<Cluster>,
     /// All the nodes' CPU time from each round's first share to its end.
     pub unmask_cpu_s: f64,
-    pub peak_scratch_mb: f64,
     cpu_s_at_first_share: Option<f64>,
+    peak_scratch_mb: watch::Receiver<f64>,
+    _sampling: JoinSet<()>,
 }
 
+/// A sample looks at each of a node's open files, sockets included, so it is not free.
+const SAMPLING_GAP: Duration = Duration::from_millis(500);
+
 impl Meter {
-    pub async fn unmasking_begins(&mut self, cluster: &Cluster) {
-        self.cpu_s_at_first_share = Some(cluster.usage().await.cpu_s);
+    pub fn start(cluster: Arc<Cluster>) -> Self {
+        let ((peak, peak_scratch_mb), mut sampling) = (watch::channel(0.0), JoinSet::new());
+        sampling.spawn(sample_scratch(cluster.clone(), peak));
+        Self { cluster, unmask_cpu_s: 0.0, cpu_s_at_first_share: None, peak_scratch_mb, _sampling: sampling }
     }
 
-    pub async fn unmasking_ends(&mut self, cluster: &Cluster) {
+    pub async fn unmasking_begins(&mut self) {
+        self.cpu_s_at_first_share = Some(self.cluster.usage().await.cpu_s);
+    }
+
+    pub async fn unmasking_ends(&mut self) {
         if let Some(before) = self.cpu_s_at_first_share.take() {
-            self.unmask_cpu_s += cluster.usage().await.cpu_s - before;
+            self.unmask_cpu_s += self.cluster.usage().await.cpu_s - before;
         }
     }
 
-    pub fn sample_scratch(&mut self, stage: &Stage) {
-        for node in stage.operator.nodes() {
-            let scratch = stage.folder.node_data(node.id()).join("scratch");
-            self.peak_scratch_mb = self.peak_scratch_mb.max(disks::size_mb(&scratch));
-        }
+    pub fn peak_scratch_mb(&self) -> f64 {
+        *self.peak_scratch_mb.borrow()
     }
+}
+
+async fn sample_scratch(cluster: Arc<Cluster>, peak: watch::Sender<f64>) {
+    loop {
+        for process in cluster.process_ids().await {
+            let now = tokio::task::spawn_blocking(move || scratch_mb(process)).await.unwrap_or(0.0);
+            peak.send_modify(|peak| *peak = peak.max(now));
+        }
+        tokio::time::sleep(SAMPLING_GAP).await;
+    }
+}
+
+/// Scratch files have no names, so they are found among the files that the process holds open.
+fn scratch_mb(process: u32) -> f64 {
+    use std::os::unix::fs::MetadataExt;
+    let open = std::fs::read_dir(format!("/proc/{process}/fd"))
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(|file| file.path());
+    let scratch = open.filter(|file| {
+        file.read_link().is_ok_and(|path| path.parent().is_some_and(|folder| folder.ends_with("scratch")))
+    });
+    scratch.filter_map(|file| file.metadata().ok()).map(|file| file.blocks() as f64 * 512.0 / 1e6).sum()
 }

@@ -103,7 +103,8 @@ async fn open_study(stage: &Stage, cluster: &Cluster) -> anyhow::Result<()> {
 async fn wind_up(stage: &Stage, mut director: Director, played: anyhow::Result<()>) -> Outcome {
     let (cluster, scenario) = (director.cluster.clone(), &stage.world.scenario);
     let coordinator = cluster.usage().await;
-    let patience = if played.is_ok() { CATCHING_UP } else { CATCHING_UP / 10 };
+    let finished = played.is_ok();
+    let patience = if finished { CATCHING_UP } else { CATCHING_UP / 10 };
     let mut results = vec![played, director.wind_up(), director.faults.heal_all(LAST_FAULTS).await];
     let sites = director.sites.finish().await;
     results.push(aftermath::fetch_models(stage, director.saved, patience).await);
@@ -112,13 +113,14 @@ async fn wind_up(stage: &Stage, mut director: Director, played: anyhow::Result<(
     let mut violations: Vec<_> =
         results.into_iter().filter_map(|result| Some(format!("{:#}", result.err()?))).collect();
     violations.dedup();
-    let missed = director.script.missed(scenario.whens(), director.saved);
+    // A study that broke off has missed its later events, which says nothing new.
+    let missed = if finished { director.script.missed(scenario.whens(), director.saved) } else { Vec::new() };
     Outcome {
         violations,
         not_run: [scenario.not_run.clone(), missed].concat(),
         coordinator,
         unmask_cpu_s: director.meter.unmask_cpu_s,
-        peak_scratch_mb: director.meter.peak_scratch_mb,
+        peak_scratch_mb: director.meter.peak_scratch_mb(),
         sites,
     }
 }

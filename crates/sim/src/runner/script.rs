@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use super::attempt::Attempt;
 use super::strikes::{Blow, Strike};
-use crate::scenario::{Among, Rounds, SiteAction, SiteEvent, When};
+use crate::scenario::{Among, Moment, Rounds, SiteAction, SiteEvent, When};
 use crate::world::{Cast, World};
 
 /// What a cue sets off.
@@ -66,7 +66,10 @@ impl Script {
         uploaded: &BTreeSet<usize>,
     ) -> Vec<Strike> {
         let SiteEvent { when, pick, action } = event;
-        let sites = cast.pick(world, when, pick, uploaded);
+        // Whenever a delay is decided, it needs sites that will get as far as uploading.
+        let is_delay = matches!(action, SiteAction::DelayUpload(_));
+        let at = if is_delay { when.at.max(Moment::MidUpload) } else { when.at };
+        let sites = cast.pick(world, &When { at, ..when.clone() }, pick, uploaded);
         let blow = match *action {
             SiteAction::Offline => Blow::Silence,
             SiteAction::Reboot(disk) => Blow::Reboot(disk),

@@ -1,6 +1,7 @@
 //! Judges a finished run from its folder, outside the timed part.
 
 mod averages;
+mod expect;
 mod figures;
 mod report;
 mod timeline;
@@ -14,14 +15,16 @@ use self::timeline::Timeline;
 use crate::folder::RunFolder;
 use crate::record;
 use crate::runner::{MOST_PROCESSES, Outcome};
-use crate::scenario::{Expect, Moment};
+use crate::scenario::Moment;
 use crate::world::World;
 
 pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
     let (world, record) = (folder.world()?, record::read(&folder.record())?);
     let timeline = Timeline::of(&record);
     let averages = averages::check(&world, folder, &timeline.saved);
-    let unmet = unmet(&world.scenario.expect, &timeline);
+    let (expected, events) = (&world.scenario.expect, &world.scenario.site_events);
+    let mut unmet = expect::no_save_during_faults(expected, events, &timeline, &record);
+    unmet.extend(expect::saved_versions(expected, &timeline));
     let versions = figures::versions(&world, &timeline);
     Ok(Report {
         violations: [
@@ -64,29 +67,6 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
 pub fn broken_promises(folder: &Path) -> anyhow::Result<Vec<String>> {
     let run = wardround_checker::Run::load(folder)?;
     Ok(wardround_checker::check(&run).iter().map(ToString::to_string).collect())
-}
-
-/// The parts of `[expect]` that are not about averages.
-fn unmet(expect: &Expect, timeline: &Timeline) -> Vec<String> {
-    let saved = timeline.saved.len() as u64;
-    let wrong_count = expect.saved_versions.filter(|expected| *expected != saved);
-    let mut unmet =
-        Vec::from_iter(wrong_count.map(|expected| format!("{saved} versions were saved, not {expected}")));
-    for outage in timeline
-        .faults
-        .iter()
-        .filter(|outage| expect.no_save_during_fault_in_rounds.contains(&outage.fault.version))
-    {
-        // A version that was proposed before the fault may have been saved before it too, and only seen later.
-        let during = timeline
-            .saved
-            .iter()
-            .filter(|saved| saved.proposed_us > outage.from_us && saved.seen_us < outage.until_us);
-        unmet.extend(
-            during.map(|saved| format!("version {} was saved during {}", saved.version, outage.fault.event)),
-        );
-    }
-    unmet
 }
 
 fn notes(world: &World, folder: &RunFolder, timeline: &Timeline) -> Vec<String> {
