@@ -85,7 +85,7 @@ class Cluster:
         return wardround.load_model(self.fetch(version))
 
     def versions(self) -> Iterator[int]:
-        """Each version's number as it is saved, until the study ends."""
+        """The newest version's number whenever it has changed, until the study ends."""
         seen = 0
 
         def news() -> dict | None:
@@ -94,7 +94,8 @@ class Cluster:
 
         while True:
             status = wait_for(news, f"version {seen + 1}; the logs are in {self.folder}")
-            yield from range(seen + 1, status["version"] + 1)
+            if status["version"] > seen:
+                yield status["version"]
             if status["finished"]:
                 return
             seen = status["version"]

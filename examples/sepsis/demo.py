@@ -2,6 +2,7 @@
 
 import argparse
 import shutil
+import signal
 import sys
 import tempfile
 import time
@@ -21,13 +22,14 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--data", type=Path, help="a folder of .psv files (default: synthetic records)")
     parser.add_argument("--sites", type=int, default=30)
-    parser.add_argument("--rounds", type=int, default=24)
+    parser.add_argument("--rounds", type=int, default=40)
     parser.add_argument("--trainer", choices=["numpy", "torch"], default="numpy")
     parser.add_argument("--size", choices=network.SIZES, default="small")
     parser.add_argument("--out", type=Path, help="where to keep the last model")
     arguments = parser.parse_args()
     if arguments.sites < 5:
         parser.error("a sum needs a crowd to hide in; use at least 5 sites")
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     test = records.held_out(arguments.data) if arguments.data else records.synthetic_held_out()
     folder = Path(tempfile.mkdtemp(prefix="wardround-demo-"))
     print(f"Starting 3 coordinators and {arguments.sites} sites. Their logs are in {folder}.", flush=True)
@@ -57,7 +59,7 @@ def write_study(folder: Path, arguments: argparse.Namespace) -> Path:
 
 
 def follow(cluster: Cluster, rounds: int, test: records.Records) -> float:
-    """Shows each version, with the leader dead for the middle third. Returns the last one's AUROC."""
+    """Shows the newest version, with the leader dead for the middle third. Returns the last one's AUROC."""
     began = time.monotonic()
 
     def show(version: int) -> float:
@@ -66,13 +68,14 @@ def follow(cluster: Cluster, rounds: int, test: records.Records) -> float:
         print(f"{time.monotonic() - began:6.1f} s  version {version:3}  AUROC {auroc:.3f}  {bar}", flush=True)
         return auroc
 
-    auroc, dead = show(0), None
+    auroc, dead, restarted = show(0), None, False
     for version in cluster.versions():
-        if version == max(rounds // 3, 1):
-            dead, status = cluster.kill_leader(), cluster.status()
-            print(f"Killed the leader, coordinator {dead}, in round {status['round']}.", flush=True)
-        elif version == 2 * rounds // 3:
+        if dead is None and version >= rounds // 3:
+            dead = cluster.kill_leader()
+            print(f"Killed the leader, coordinator {dead}.", flush=True)
+        elif not restarted and version >= 2 * rounds // 3:
             cluster.restart_replica(dead)
+            restarted = True
             print(f"Restarted coordinator {dead}. The leader is {cluster.status()['leader']}.", flush=True)
         auroc = show(version)
     return auroc

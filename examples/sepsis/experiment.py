@@ -62,6 +62,8 @@ def run_study(arguments: argparse.Namespace) -> tuple[list[Weights], list[list[i
     sites, rounds, folder = arguments.sites, arguments.rounds, arguments.out
     wardround.save_model(network.initial("small"), folder / study.DEFAULT["model"])
     size = {"rounds": rounds, "invite": sites * 4 // 5, "quorum": sites * 3 // 5}
+    # The replay cannot know how far a site got whose time ran out.
+    size["expected_training_s"] = 60
     trainer = [sys.executable, Path(__file__).with_name("train_numpy.py"), "--data", arguments.data]
     with Cluster(folder, study.write(folder, study.DEFAULT | size), sites) as cluster:
         began = time.monotonic()
@@ -81,21 +83,22 @@ def run_study(arguments: argparse.Namespace) -> tuple[list[Weights], list[list[i
 def suffer(cluster: Cluster, sites: int, rounds: int, trainer: list) -> dict:
     """Follows the study to its end, killing sites at random moments, and the leader half way."""
     random = np.random.default_rng(0)
-    returning = {0: list(range(sites))}
+    returning = dict.fromkeys(range(sites), 0)
     facts = {"sites_killed": 0}
     for version in chain([0], cluster.versions()):
         print(f"version {version}", flush=True)
-        for site in returning.pop(version, []):
+        for site in [site for site, due in returning.items() if due <= version]:
             cluster.start_site(site, [*trainer, site])
+            del returning[site]
         time.sleep(random.uniform(0, 0.3))
-        if version == rounds // 2:
+        if version >= rounds // 2 and "leader_killed_at_version" not in facts:
             facts["leader_killed_at_version"] = cluster.status()["version"]
             cluster.kill_leader()
         if 0 < version < rounds - 2:
             victims = random.choice(sorted(cluster.sites), int(DROPOUTS * sites), replace=False).tolist()
             for site in victims:
                 cluster.kill_site(site)
-            returning[version + 2] = victims
+            returning |= dict.fromkeys(victims, version + 2)
             facts["sites_killed"] += len(victims)
     return facts
 
