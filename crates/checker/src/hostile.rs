@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use crate::record::{Entry, Fact};
 
 /// The blows after which uploads go out in a site's name that its agent did not send.
-const LIES: [&str; 12] = [
+const LIES: [&str; 13] = [
     "claims_other_sites_id",
     "endless_body",
     "enrolled_but_not_invited",
@@ -15,6 +15,7 @@ const LIES: [&str; 12] = [
     "random_protocol_bytes",
     "replay_previous_round",
     "revoke",
+    "revoke_and_enrol_new_site",
     "rotate_and_use_both",
     "same_update_to_every_replica",
     "two_different_updates",

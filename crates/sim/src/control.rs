@@ -6,10 +6,11 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::NodeAddress;
+use wardround_identity::{Certificate, NodeAddress, Time};
 
 use crate::folder::RunFolder;
 use crate::record::Entry;
+use crate::scenario::GarbageKind;
 use crate::world::Part;
 
 /// What a child process is, given as its one argument.
@@ -52,6 +53,32 @@ pub enum SiteOrder {
     DeliverUpload {
         round: u64,
     },
+    /// Replaces the site's certificate. No request to renew it gets through before `renew_from`.
+    Certificate {
+        certificate: Certificate,
+        renew_from: Time,
+    },
+    Mischief(Mischief),
+    /// Ends the mischief of this round.
+    Calm {
+        round: u64,
+    },
+}
+
+/// What a site sends beside its agent, once or `per_s` times a second.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Mischief {
+    pub round: u64,
+    pub deed: Deed,
+    pub per_s: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Deed {
+    Garbage(GarbageKind),
+    /// Its upload once more, to every node.
+    UseOldCertificate,
+    SendThoughRevoked,
 }
 
 /// From a host to the runner.

@@ -6,6 +6,7 @@
 mod child;
 mod control;
 mod folder;
+mod garbage;
 mod network;
 mod random;
 pub mod record;
@@ -22,7 +23,9 @@ pub use child::Child;
 pub use folder::RunFolder;
 pub use random::RandomScenario;
 pub use runner::Launcher;
-pub use verdict::{CoordinatorReport, FaultReport, Report, SiteReport, VersionReport, broken_promises};
+pub use verdict::{
+    Auroc, CoordinatorReport, FaultReport, Report, SiteReport, VersionReport, broken_promises,
+};
 
 /// Plays the scenario in `text`. All that the run leaves behind is in `folder`, which must be new or empty.
 ///

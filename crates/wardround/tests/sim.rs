@@ -23,6 +23,31 @@ fn a_study_survives_every_kind_of_fault() {
 }
 
 #[test]
+fn outsiders_lapsed_credentials_and_visible_garbage_are_refused_and_cost_no_round() {
+    let (report, audit) = pass_with_audit("outsiders.toml");
+    assert_eq!(report["aborted_rounds"], 0);
+    let reasons = "unknown_credential not_invited wrong_sender wrong_round duplicate wrong_size malformed \
+                   certificate_expired revoked";
+    for reason in reasons.split(' ') {
+        assert!(audit.iter().any(|line| line["reason"] == reason), "nothing was refused as {reason}");
+    }
+    assert!(audit.iter().any(|line| line["kind"] == "enrolled" && line["site"] == "site-45"));
+}
+
+#[test]
+fn each_tensor_stays_accurate_through_jumps_of_scale_and_bad_trainers() {
+    let (_, audit) = pass_with_audit("values.toml");
+    assert!(audit.iter().any(|line| line["reason"] == "recalibrate" && line["round"] != 1));
+    assert!(audit.iter().any(|line| line["kind"] == "withdrew" && line["cause"] == "not_finite"));
+    assert!(audit.iter().any(|line| line["clipped_sites"].as_u64() > Some(0)));
+}
+
+#[test]
+fn real_training_learns_as_much_as_a_plain_replay() {
+    assert!(pass("task.toml")["auroc"]["saved"].as_f64() > Some(0.85));
+}
+
+#[test]
 fn an_unmet_expectation_and_a_fault_that_cannot_be_injected_both_fail_the_run() {
     let dir = tempfile::tempdir().unwrap();
     let scenario = r#"
@@ -45,6 +70,14 @@ fn pass(scenario: &str) -> Value {
     let (output, report) = play(&Path::new(SCENARIOS).join(scenario), &[]);
     assert!(output.status.success(), "{report:#}\n{}", String::from_utf8_lossy(&output.stderr));
     report
+}
+
+fn pass_with_audit(scenario: &str) -> (Value, Vec<Value>) {
+    let run = tempfile::tempdir().unwrap();
+    let (output, report) = play(&Path::new(SCENARIOS).join(scenario), &["--keep".as_ref(), run.path()]);
+    assert!(output.status.success(), "{report:#}\n{}", String::from_utf8_lossy(&output.stderr));
+    let audit = fs::read_to_string(run.path().join("audit/node-1.jsonl")).unwrap();
+    (report, audit.lines().map(|line| serde_json::from_str(line).unwrap()).collect())
 }
 
 /// One at a time, since each is dozens of processes.

@@ -74,6 +74,10 @@ pub enum Request {
         from: u64,
     },
     Renew,
+    /// Random bytes.
+    Noise {
+        route: String,
+    },
     Operate {
         operation: Operation,
     },

@@ -10,7 +10,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 pub use exchange::{Counted, Exchange, Pending, Reply, Request};
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Name, PublicKey};
+use wardround_identity::{Digest, Name, PublicKey};
 
 use crate::scenario::{DiskOnReturn, FaultAction};
 
@@ -53,6 +53,20 @@ pub enum Fact {
     Trained {
         site: Name,
         round: u64,
+    },
+    /// The value event with this index changes these sites' updates.
+    Changed {
+        round: u64,
+        event: usize,
+        sites: Vec<Name>,
+    },
+    /// A sender of garbage made the bytes with this hash from `factor` times its update, within these bounds.
+    Encoded {
+        site: Name,
+        round: u64,
+        hash: Digest,
+        factor: f32,
+        norm_bounds: Vec<f64>,
     },
     Fault(Fault),
     Healed {

@@ -36,7 +36,7 @@ pub struct Director {
     pub meter: Meter,
     /// The newest version saved.
     pub saved: u64,
-    strikes: Strikes,
+    pub strikes: Strikes,
     /// The newest round that the audit log has shown, and how many came before it for the same version.
     round: u64,
     aborted_in_a_row: u64,
@@ -66,7 +66,7 @@ impl Director {
             script: Script::default(),
             meter: Meter::start(cluster.clone()),
             saved: 0,
-            strikes: Strikes::new(stage.recorder.clone()),
+            strikes: Strikes::new(stage.clone()),
             round: 0,
             aborted_in_a_row: 0,
             playing: None,
@@ -106,7 +106,7 @@ impl Director {
     pub fn wind_up(&mut self) -> anyhow::Result<()> {
         self.waiting.drain(..).for_each(|(_, ask)| ask.proceed());
         self.strikes.version_invited(&self.sites, u64::MAX);
-        self.strikes.attempt_ended(&mut self.sites)
+        self.strikes.attempt_ended(&mut self.sites, self.round)
     }
 
     async fn hear(&mut self, event: Event) -> anyhow::Result<()> {
@@ -142,6 +142,7 @@ impl Director {
     async fn begin(&mut self, round: u64, version: u64, invited: &[usize]) -> anyhow::Result<()> {
         let (world, attempt) = (&self.stage.world, self.aborted_in_a_row);
         let mut cast = Cast::new(world, version, attempt, invited);
+        self.script.change_values(world, &mut cast, round, &self.stage.recorder);
         let cues = self.script.write(world, &mut cast);
         self.stage.recorder.note(Fact::Attempt { round, version, attempt, ideal_s: cast.ideal_s(world) });
         (self.round, self.playing) = (round, Some(Playing { cast, attempt: cues }));
@@ -149,6 +150,7 @@ impl Director {
             self.remember_disks(version).await?;
         }
         self.strikes.version_invited(&self.sites, version);
+        self.strikes.attempt_began(&self.sites, round);
         self.advance(Moment::Invited).await
     }
 
@@ -159,7 +161,7 @@ impl Director {
                 self.sites.order(site, SiteOrder::DeliverUpload { round: self.round });
             }
         }
-        self.strikes.attempt_ended(&mut self.sites)
+        self.strikes.attempt_ended(&mut self.sites, self.round)
     }
 
     async fn remember_disks(&self, version: u64) -> anyhow::Result<()> {
@@ -247,6 +249,10 @@ impl Director {
                     }
                     self.script.mark_happened(&strike.event, cast.version);
                     self.strikes.strike(&mut self.sites, strike, round, cast.version).await?;
+                }
+                Act::Litter(litter) => {
+                    self.script.mark_happened(&litter.event, cast.version);
+                    self.strikes.mischiefs.litter(&self.stage, &self.sites, round, litter);
                 }
                 Act::DeliverUpload { site } => self.sites.order(site, SiteOrder::DeliverUpload { round }),
             }

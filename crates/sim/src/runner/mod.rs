@@ -3,6 +3,7 @@
 mod aftermath;
 mod attempt;
 mod cluster;
+mod credentials;
 mod director;
 mod disks;
 mod faults;
@@ -12,6 +13,7 @@ mod meter;
 mod process;
 mod readers;
 mod script;
+mod senders;
 mod sites;
 mod stage;
 mod strikes;
@@ -106,7 +108,7 @@ async fn wind_up(stage: &Stage, mut director: Director, played: anyhow::Result<(
     let finished = played.is_ok();
     let patience = if finished { CATCHING_UP } else { CATCHING_UP / 10 };
     let mut results = vec![played, director.wind_up(), director.faults.heal_all(LAST_FAULTS).await];
-    let sites = director.sites.finish().await;
+    let (sites, ()) = tokio::join!(director.sites.finish(), director.strikes.mischiefs.finish());
     results.push(aftermath::fetch_models(stage, director.saved, patience).await);
     results.push(aftermath::export_audits(stage, Instant::now() + patience).await);
     results.push(cluster.check_alive().await);
@@ -117,7 +119,7 @@ async fn wind_up(stage: &Stage, mut director: Director, played: anyhow::Result<(
     let missed = if finished { director.script.missed(scenario.whens(), director.saved) } else { Vec::new() };
     Outcome {
         violations,
-        not_run: [scenario.not_run.clone(), missed].concat(),
+        not_run: [scenario.not_run.clone(), missed, director.script.senders.never_found(scenario)].concat(),
         coordinator,
         unmask_cpu_s: director.meter.unmask_cpu_s,
         peak_scratch_mb: director.meter.peak_scratch_mb(),

@@ -1,11 +1,13 @@
 //! Turns a scenario's events into cues for each attempt, and keeps track of which of them have happened.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::attempt::Attempt;
+use super::senders::{Litter, Senders};
 use super::strikes::{Blow, Strike};
+use crate::record::{Fact, Recorder};
 use crate::scenario::{Among, Moment, Rounds, SiteAction, SiteEvent, When};
-use crate::world::{Cast, World};
+use crate::world::{Cast, World, site_name};
 
 /// What a cue sets off.
 pub enum Act {
@@ -14,6 +16,7 @@ pub enum Act {
     /// A site event, by its index, whose sites cannot be picked before its moment.
     PickSites(usize),
     Strike(Strike),
+    Litter(Litter),
     DeliverUpload {
         site: usize,
     },
@@ -23,6 +26,9 @@ pub enum Act {
 pub struct Script {
     /// By event and version.
     happened: BTreeSet<(String, u64)>,
+    pub senders: Senders,
+    /// The sites of each value event, by its index and the version.
+    changed: BTreeMap<(usize, u64), Vec<usize>>,
 }
 
 const DROPOUT: &str = "dropouts";
@@ -31,6 +37,7 @@ impl Script {
     pub fn write(&mut self, world: &World, cast: &mut Cast) -> Attempt<Act> {
         let scenario = &world.scenario;
         let mut attempt = Attempt::new(cast.parts.len(), scenario.study.quorum);
+        self.cue_garbage(world, cast, &mut attempt);
         for (&site, &moment) in &cast.dropouts {
             let strike = Strike { site, event: DROPOUT.into(), blow: Blow::Silence, duration: None };
             attempt.cue(moment, Some(site), Act::Strike(strike));
@@ -57,6 +64,26 @@ impl Script {
         attempt
     }
 
+    /// A retry trains on the same records, so a value event lasts for all attempts at its version, on the same sites.
+    pub fn change_values(&mut self, world: &World, cast: &mut Cast, round: u64, recorder: &Recorder) {
+        let events = world.scenario.value_events.iter().enumerate();
+        for (index, event) in events.filter(|(_, event)| event.when.rounds.include(cast.version, 0)) {
+            let pick = || cast.pick_values(world, &event.when, &event.pick);
+            let picked = self.changed.entry((index, cast.version)).or_insert_with(pick);
+            let mut sites = Vec::new();
+            for (site, part) in &mut cast.parts {
+                if event.pick.is_everyone() || picked.contains(site) {
+                    part.changes.push(index);
+                    sites.push(site_name(*site));
+                }
+            }
+            if !sites.is_empty() {
+                self.happened.insert((event.when.label.clone(), cast.version));
+                recorder.note(Fact::Changed { round, event: index, sites });
+            }
+        }
+    }
+
     /// Picks an event's sites. Slow training needs no cue, since it is written into their parts.
     pub fn strikes(
         &mut self,
@@ -74,6 +101,7 @@ impl Script {
             SiteAction::Offline => Blow::Silence,
             SiteAction::Reboot(disk) => Blow::Reboot(disk),
             SiteAction::DelayUpload(until) => Blow::DelayUpload(until),
+            SiteAction::Credential(action) => Blow::Credential(action),
             SiteAction::SlowTraining { factor } => {
                 for (_, part) in cast.parts.iter_mut().filter(|(site, _)| sites.contains(site)) {
                     part.training_s *= factor;
@@ -107,6 +135,19 @@ impl Script {
             (never || skipped).then(|| format!("{}: its moment or its target never came{rounds}", when.label))
         };
         whens.filter_map(missed).collect()
+    }
+
+    fn cue_garbage(&mut self, world: &World, cast: &mut Cast, attempt: &mut Attempt<Act>) {
+        for event in &world.scenario.garbage {
+            if self.is_due(&event.when, cast) {
+                let litter = self.senders.cast(world, event, cast);
+                // Senders act only when they are invited, so an attempt without them misses nothing.
+                if litter.is_empty() {
+                    self.mark_happened(&event.when.label, cast.version);
+                }
+                litter.into_iter().for_each(|litter| attempt.cue(event.when.at, None, Act::Litter(litter)));
+            }
+        }
     }
 
     fn is_owed(&self, when: &When, version: u64) -> bool {

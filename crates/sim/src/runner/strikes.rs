@@ -1,13 +1,17 @@
 //! What events and dropouts do to one site, and how the site recovers.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::task::JoinSet;
 
+use super::Stage;
+use super::credentials::Credentials;
+use super::senders::Mischiefs;
 use super::sites::Sites;
 use crate::control::SiteOrder;
-use crate::record::{Fact, Recorder};
-use crate::scenario::{DiskOnReturn, Until};
+use crate::record::Fact;
+use crate::scenario::{CredentialAction, DiskOnReturn, Until};
 use crate::world::site_name;
 
 #[derive(Clone, Debug)]
@@ -24,10 +28,13 @@ pub enum Blow {
     Silence,
     Reboot(DiskOnReturn),
     DelayUpload(Until),
+    Credential(CredentialAction),
 }
 
 pub struct Strikes {
-    recorder: Recorder,
+    stage: Arc<Stage>,
+    pub mischiefs: Mischiefs,
+    credentials: Credentials,
     timed: JoinSet<Strike>,
     until_attempt_ends: Vec<Strike>,
     /// Site, round, and the version whose invitation releases the upload.
@@ -35,8 +42,9 @@ pub struct Strikes {
 }
 
 impl Strikes {
-    pub fn new(recorder: Recorder) -> Self {
-        Self { recorder, timed: JoinSet::new(), until_attempt_ends: Vec::new(), until_invited: Vec::new() }
+    pub fn new(stage: Arc<Stage>) -> Self {
+        let (mischiefs, credentials, timed, until_attempt_ends, until_invited) = Default::default();
+        Self { stage, mischiefs, credentials, timed, until_attempt_ends, until_invited }
     }
 
     pub async fn strike(
@@ -47,7 +55,7 @@ impl Strikes {
         version: u64,
     ) -> anyhow::Result<()> {
         let (site, event, blow) = (strike.site, strike.event.clone(), strike.blow.name().into());
-        self.recorder.note(Fact::Struck { site: site_name(site), round, event, blow });
+        self.stage.recorder.note(Fact::Struck { site: site_name(site), round, event, blow });
         match strike.blow {
             Blow::Silence => {
                 sites.set_silent(site, true);
@@ -59,6 +67,11 @@ impl Strikes {
             Blow::Reboot(_) => {
                 sites.power_off(site).await?;
                 self.recover_after(strike.duration.unwrap_or_default(), strike);
+            }
+            Blow::Credential(action) => {
+                self.credentials
+                    .change(&self.stage, (sites, &mut self.mischiefs), (site, round), action)
+                    .await?;
             }
             Blow::DelayUpload(until) => {
                 sites.order(site, SiteOrder::DelayUpload { round });
@@ -76,7 +89,7 @@ impl Strikes {
     }
 
     pub fn recover(&self, sites: &mut Sites, strike: &Strike) -> anyhow::Result<()> {
-        self.recorder.note(Fact::Recovered { site: site_name(strike.site) });
+        self.stage.recorder.note(Fact::Recovered { site: site_name(strike.site) });
         match strike.blow {
             Blow::Reboot(disk) => sites.power_on(strike.site, disk)?,
             _ => sites.set_silent(strike.site, false),
@@ -84,7 +97,12 @@ impl Strikes {
         Ok(())
     }
 
-    pub fn attempt_ended(&mut self, sites: &mut Sites) -> anyhow::Result<()> {
+    pub fn attempt_began(&mut self, sites: &Sites, round: u64) {
+        self.credentials.round_began(sites, &mut self.mischiefs, round);
+    }
+
+    pub fn attempt_ended(&mut self, sites: &mut Sites, round: u64) -> anyhow::Result<()> {
+        self.mischiefs.attempt_ended(sites, round);
         std::mem::take(&mut self.until_attempt_ends).iter().try_for_each(|strike| self.recover(sites, strike))
     }
 
@@ -110,6 +128,10 @@ impl Blow {
             Self::Reboot(DiskOnReturn::Wiped) => "reboot_wiped",
             Self::Reboot(DiskOnReturn::Old(_)) => "reboot_old",
             Self::DelayUpload(_) => "delay_upload",
+            Self::Credential(CredentialAction::Expire { .. }) => "expire",
+            Self::Credential(CredentialAction::Revoke) => "revoke",
+            Self::Credential(CredentialAction::RotateAndUseBoth) => "rotate_and_use_both",
+            Self::Credential(CredentialAction::RevokeAndEnrolNewSite) => "revoke_and_enrol_new_site",
         }
     }
 }

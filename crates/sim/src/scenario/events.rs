@@ -1,9 +1,11 @@
 //! The tables of a scenario that make something go wrong.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use super::fields::{Fields, Parsed};
-use super::{Until, When};
+use super::{Tensor, Until, When};
 
 #[derive(Clone, Debug)]
 pub struct CoordinatorFault {
@@ -56,6 +58,7 @@ pub enum SiteAction {
     Reboot(DiskOnReturn),
     SlowTraining { factor: f64 },
     DelayUpload(Until),
+    Credential(CredentialAction),
 }
 
 /// Which sites an event hits.
@@ -76,18 +79,9 @@ pub enum Among {
     Giants,
 }
 
-#[derive(Clone, Debug)]
-pub struct CredentialEvent {
-    pub when: When,
-    pub pick: Pick,
-    pub action: CredentialAction,
-    pub renew_after_s: Option<f64>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CredentialAction {
-    Expire,
+    Expire { renew_after: Duration },
     Revoke,
     RotateAndUseBoth,
     RevokeAndEnrolNewSite,
@@ -106,42 +100,6 @@ pub struct ValueEvent {
 pub enum ValueChange {
     Multiply(f64),
     SetAllSitesTo(f64),
-}
-
-#[derive(Clone, Debug)]
-pub struct Garbage {
-    pub when: When,
-    pub kinds: Vec<GarbageKind>,
-    /// Senders of each kind.
-    pub count: usize,
-    pub requests_per_s_each: Option<f64>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum GarbageKind {
-    UnknownCredential,
-    EnrolledButNotInvited,
-    ClaimsOtherSitesId,
-    ReplayPreviousRound,
-    FutureRound,
-    SameUpdateToEveryReplica,
-    TwoDifferentUpdates,
-    OneElementShort,
-    EndlessBody,
-    RandomProtocolBytes,
-    OneBytePerSecond,
-    TrainerNan,
-    #[serde(rename = "trainer_times_1e9")]
-    TrainerTimes1e9,
-    #[serde(rename = "sample_count_2_pow_40")]
-    SampleCount2Pow40,
-    SignFlippedUpdate,
-    RandomMaskedPayload,
-    OneMaskedElementCorruptedBeforeSigning,
-    BoostedUpdate,
-    InconsistentKeySharesThenDrop,
-    WrongUnmaskingHelp,
 }
 
 impl CoordinatorFault {
@@ -182,9 +140,29 @@ impl SiteEvent {
         };
         Ok(Self { when: When::parse(table)?, pick: Pick::parse(table)?, action })
     }
+
+    pub(super) fn parse_credential(table: &mut Fields) -> Parsed<Self> {
+        let (when, pick) = (When::parse(table)?, Pick::parse(table)?);
+        let action = match table.required::<String>("action")?.as_str() {
+            "expire" => {
+                let renew_after = table.amount("renew_after_s")?.map(Duration::from_secs_f64);
+                CredentialAction::Expire { renew_after: renew_after.or(when.duration).unwrap_or_default() }
+            }
+            "revoke" => CredentialAction::Revoke,
+            "rotate_and_use_both" => CredentialAction::RotateAndUseBoth,
+            "revoke_and_enrol_new_site" => CredentialAction::RevokeAndEnrolNewSite,
+            other => return Err(table.bad("action", &format!("unknown action `{other}`"))),
+        };
+        Ok(Self { when, pick, action: SiteAction::Credential(action) })
+    }
 }
 
 impl Pick {
+    pub fn is_everyone(&self) -> bool {
+        let is_a_group = self.region.is_some() || self.among == Among::Giants;
+        self.count.is_none() && self.fraction.is_none() && !is_a_group
+    }
+
     /// With no count and no fraction, an event hits every candidate.
     pub fn how_many(&self, candidates: usize) -> usize {
         let by_fraction = self.fraction.map(|fraction| (fraction * candidates as f64).round() as usize);
@@ -201,40 +179,22 @@ impl Pick {
     }
 }
 
-impl CredentialEvent {
-    pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
-        Ok(Self {
-            when: When::parse(table)?,
-            pick: Pick::parse(table)?,
-            action: table.required("action")?,
-            renew_after_s: table.amount("renew_after_s")?,
-        })
-    }
-}
-
 impl ValueEvent {
-    pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
+    pub fn changes(&self, tensor: &str) -> bool {
+        self.tensors.as_ref().is_none_or(|names| names.iter().any(|name| name == tensor))
+    }
+
+    pub(super) fn parse(table: &mut Fields, known: &[Tensor]) -> Parsed<Self> {
+        let tensors: Option<Vec<String>> = table.optional("tensors")?;
+        let is_unknown = |name: &&String| known.iter().all(|tensor| tensor.name != **name);
+        if let Some(name) = tensors.iter().flatten().find(is_unknown) {
+            return Err(table.bad("tensors", &format!("the model has no tensor `{name}`")));
+        }
         let change = match (table.optional("multiply")?, table.optional("set_all_sites_to")?) {
             (Some(factor), None) => ValueChange::Multiply(factor),
             (None, Some(value)) => ValueChange::SetAllSitesTo(value),
             _ => return Err(table.bad("multiply", "give either `multiply` or `set_all_sites_to`")),
         };
-        Ok(Self {
-            when: When::parse(table)?,
-            pick: Pick::parse(table)?,
-            tensors: table.optional("tensors")?,
-            change,
-        })
-    }
-}
-
-impl Garbage {
-    pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
-        Ok(Self {
-            when: When::parse(table)?,
-            kinds: table.required("kinds")?,
-            count: table.or("count", 1)?,
-            requests_per_s_each: table.amount("requests_per_s_each")?,
-        })
+        Ok(Self { when: When::parse(table)?, pick: Pick::parse(table)?, tensors, change })
     }
 }

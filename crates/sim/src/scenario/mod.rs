@@ -2,14 +2,16 @@
 
 mod events;
 mod fields;
+mod garbage;
 mod timing;
 mod world;
 
 pub use events::{
-    Among, CoordinatorFault, CredentialAction, CredentialEvent, DiskOnReturn, FaultAction, Garbage,
-    GarbageKind, Pick, SiteAction, SiteEvent, Target, ValueChange, ValueEvent,
+    Among, CoordinatorFault, CredentialAction, DiskOnReturn, FaultAction, Pick, SiteAction, SiteEvent,
+    Target, ValueChange, ValueEvent,
 };
 use fields::{Fields, Parsed};
+pub use garbage::{Garbage, GarbageKind};
 pub use timing::{Moment, Rounds, Until, When};
 pub use world::{Declared, Dist, Dropouts, Network, Readers, Region, Samples, Study, Task, Tensor, Training};
 
@@ -28,8 +30,8 @@ pub struct Scenario {
     pub readers: Readers,
     pub task: Option<Task>,
     pub coordinator_faults: Vec<CoordinatorFault>,
+    /// With the credential events after them.
     pub site_events: Vec<SiteEvent>,
-    pub credential_events: Vec<CredentialEvent>,
     pub value_events: Vec<ValueEvent>,
     pub garbage: Vec<Garbage>,
     pub expect: Expect,
@@ -71,7 +73,6 @@ impl Scenario {
         let faults = self.coordinator_faults.iter().map(|event| &event.when);
         faults
             .chain(self.site_events.iter().map(|event| &event.when))
-            .chain(self.credential_events.iter().map(|event| &event.when))
             .chain(self.value_events.iter().map(|event| &event.when))
             .chain(self.garbage.iter().map(|event| &event.when))
     }
@@ -80,41 +81,60 @@ impl Scenario {
         self.tensors.iter().map(Tensor::elements).sum()
     }
 
+    pub fn credential_actions(&self) -> impl Iterator<Item = CredentialAction> {
+        self.site_events.iter().filter_map(|event| match event.action {
+            SiteAction::Credential(action) => Some(action),
+            _ => None,
+        })
+    }
+
+    pub fn garbage_kinds(&self) -> impl Iterator<Item = GarbageKind> {
+        self.garbage.iter().flat_map(|event| event.kinds.iter().copied())
+    }
+
     fn from_fields(file: &mut Fields) -> Parsed<Self> {
         file.ignore("report");
         let study = file.table("study", Study::parse)?;
+        let tensors = file.table("model", |model| Tensor::parse_all(model, &study))?;
         Ok(Self {
             name: file.or("name", "scenario".into())?,
             seed: file.or("seed", 0)?,
             declared: file.table("declared", Declared::parse)?,
-            tensors: file.table("model", |model| Tensor::parse_all(model, &study))?,
             training: file.table("training", Training::parse)?,
             samples: file.table("samples", Samples::parse)?,
             network: file.table("network", |network| Network::parse(network, &study))?,
             dropouts: file.table("dropouts", Dropouts::parse)?,
             readers: file.table("readers", Readers::parse)?,
-            task: file.has("task").then(|| file.table("task", Task::parse)).transpose()?,
+            task: file
+                .has("task")
+                .then(|| file.table("task", |task| Task::parse(task, &tensors)))
+                .transpose()?,
             coordinator_faults: file.events("coordinator_fault", CoordinatorFault::parse)?,
-            site_events: file.events("site_event", SiteEvent::parse)?,
-            credential_events: file.events("credential_event", CredentialEvent::parse)?,
-            value_events: file.events("value_event", ValueEvent::parse)?,
+            site_events: [
+                file.events("site_event", SiteEvent::parse)?,
+                file.events("credential_event", SiteEvent::parse_credential)?,
+            ]
+            .concat(),
+            value_events: file.events("value_event", |event| ValueEvent::parse(event, &tensors))?,
             garbage: file.events("garbage", Garbage::parse)?,
             expect: file.table("expect", Expect::parse)?,
             not_run: Vec::new(),
             study,
+            tensors,
         })
     }
 
     /// The words of the vocabulary that this file uses and that nothing acts on.
     fn beyond_the_simulator(&self) -> impl Iterator<Item = String> + use<> {
+        let is_trained = self.tensors.iter().any(|tensor| tensor.dist == Dist::Trained);
+        let wants_auroc = self.expect.max_auroc_gap_to_plain_replay.is_some();
         let used = [
-            ("task", self.task.is_some() || self.tensors.iter().any(|tensor| tensor.dist == Dist::Trained)),
-            ("expect.max_auroc_gap_to_plain_replay", self.expect.max_auroc_gap_to_plain_replay.is_some()),
-            ("credential_event", !self.credential_events.is_empty()),
-            ("value_event", !self.value_events.is_empty()),
-            ("garbage", !self.garbage.is_empty()),
+            ("model.tensors: a trained tensor needs a [task]", is_trained && self.task.is_none()),
+            ("expect.max_auroc_gap_to_plain_replay: needs a [task]", wants_auroc && self.task.is_none()),
         ];
-        used.into_iter().filter(|(_, used)| *used).map(|(key, _)| format!("{key}: not supported"))
+        let used = used.into_iter().filter(|(_, used)| *used).map(|(line, _)| line.into());
+        let kinds = self.garbage_kinds().filter(|kind| !kind.is_supported());
+        Vec::from_iter(used.chain(kinds.map(|kind| format!("garbage: {kind} is not supported")))).into_iter()
     }
 }
 

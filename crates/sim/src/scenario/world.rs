@@ -249,7 +249,17 @@ impl Readers {
 }
 
 impl Task {
-    pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
+    pub const TENSORS: [&str; 4] = ["w1", "b1", "w2", "b2"];
+
+    pub(super) fn parse(table: &mut Fields, tensors: &[Tensor]) -> Parsed<Self> {
+        let trained = || tensors.iter().filter(|tensor| tensor.dist == Dist::Trained);
+        let [w1, b1, w2, b2] = Self::TENSORS
+            .map(|name| trained().find(|tensor| tensor.name == name).map_or(0, Tensor::elements));
+        if trained().count() != 4 || w1 == 0 || !w1.is_multiple_of(b1) || w2 != b1 || b2 != 1 {
+            let shapes =
+                "needs the trained tensors w1 [features, hidden], b1 [hidden], w2 [hidden] and b2 [1]";
+            return Err(table.bad("kind", shapes));
+        }
         if table.required::<String>("kind")? != "binary_mlp_tanh" {
             table.set_aside(&table.bad("kind", "only `binary_mlp_tanh` is known"));
         }

@@ -4,12 +4,15 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use tokio::sync::watch;
-use wardround_identity::{Name, Signed};
-use wardround_protocol::Upload;
+use wardround_identity::{Certificate, Kit, Name, Signed, Time};
+use wardround_protocol::client::Error;
+use wardround_protocol::{Context, Keys, Refusal, Upload};
 
 use super::Host;
 use crate::control::{Point, SiteOrder};
+use crate::garbage::Signing;
 use crate::record::{Pending, Request};
+use crate::scenario::{CredentialAction, GarbageKind};
 use crate::world::{Part, site_name};
 
 pub struct Actor {
@@ -30,6 +33,40 @@ pub struct State {
     pub caught: Option<u64>,
     /// The upload that was offered last.
     pub offered: Option<Signed<Upload>>,
+    /// The running agent's, whose certificate it shares.
+    pub kit: Option<Kit>,
+    pub old_certificate: Option<Certificate>,
+    pub renew_from: Time,
+    /// The last round whose mischief is over.
+    pub calm_after: u64,
+    // The rest is the newest that the agent has sent or heard, for mischief to be made from.
+    pub keys: Option<Keys>,
+    pub context: Option<Context>,
+    pub neighbour: Option<Name>,
+    pub update: Option<Arc<[f32]>>,
+    pub masked: Option<Signing>,
+    pub masked_before: Option<Signing>,
+}
+
+impl State {
+    pub fn masked_in(&self, round: u64) -> Option<&Signing> {
+        self.masked.as_ref().filter(|masked| masked.upload.body.round == round)
+    }
+
+    /// Whether garbage is sent in place of the agent's upload.
+    pub fn withholds_upload(&self) -> bool {
+        self.part.garbage.is_some_and(|kind| !kind.is_a_bad_trainer())
+    }
+
+    pub fn has_expired(&self) -> bool {
+        self.kit.as_ref().is_some_and(|kit| kit.certificate().not_after() < Time::now())
+    }
+
+    fn replace_certificate(&mut self, certificate: Certificate, renew_from: Time) {
+        let Some(kit) = &self.kit else { return };
+        (self.old_certificate, self.renew_from) = (Some(kit.certificate()), renew_from);
+        kit.renewed(certificate).expect("the runner issued it for this kit");
+    }
 }
 
 impl Actor {
@@ -39,11 +76,24 @@ impl Actor {
 
     pub fn obey(&self, order: SiteOrder) {
         self.state.send_modify(|state| match order {
-            SiteOrder::Play { part } => state.part = part,
+            SiteOrder::Play { part } => {
+                (state.part, state.update) = (part, None);
+                let replays = self
+                    .host
+                    .world
+                    .scenario
+                    .garbage_kinds()
+                    .any(|kind| kind == GarbageKind::ReplayPreviousRound);
+                state.masked_before = state.masked.take().or(state.masked_before.take()).filter(|_| replays);
+            }
+            SiteOrder::Certificate { certificate, renew_from } => {
+                state.replace_certificate(certificate, renew_from)
+            }
+            SiteOrder::Calm { round } => state.calm_after = round,
             SiteOrder::Silence(silent) => state.silent = silent,
             SiteOrder::DelayUpload { round } => state.delayed.push(round),
             SiteOrder::DeliverUpload { round } => state.delayed.retain(|delayed| *delayed != round),
-            SiteOrder::Start | SiteOrder::Stop => {}
+            SiteOrder::Start | SiteOrder::Stop | SiteOrder::Mischief(_) => {}
         });
     }
 
@@ -53,6 +103,27 @@ impl Actor {
 
     pub fn begin(&self, node: u64, request: Request) -> Pending {
         self.host.recorder.begin(&self.name, node, request)
+    }
+
+    /// Keeps the news of its revocation from the agent, which would stop. A revoked site is to go on sending.
+    pub fn heedless(&self, error: Error) -> Error {
+        let revokes =
+            |action| matches!(action, CredentialAction::Revoke | CredentialAction::RevokeAndEnrolNewSite);
+        match error {
+            Error::Refused { reason: Refusal::Revoked, .. }
+                if self.host.world.scenario.credential_actions().any(revokes) =>
+            {
+                Error::Unavailable(error.to_string())
+            }
+            other => other,
+        }
+    }
+
+    /// Whether an honest upload may be wanted again later. Only such a scenario pays for the memory.
+    pub fn keeps_uploads(&self) -> bool {
+        let scenario = &self.host.world.scenario;
+        scenario.garbage_kinds().any(|kind| kind == GarbageKind::ReplayPreviousRound)
+            || scenario.credential_actions().any(|action| action == CredentialAction::RotateAndUseBoth)
     }
 
     pub async fn until(&self, holds: impl FnMut(&State) -> bool) {

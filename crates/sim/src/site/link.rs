@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use serde::Serialize;
-use wardround_identity::{Certificate, Signed, codec};
+use wardround_identity::{Certificate, Signed, Time, codec};
 use wardround_merkle::Hash;
 use wardround_protocol::client::{Error, Node};
 use wardround_protocol::{
@@ -13,7 +13,7 @@ use wardround_protocol::{
 use wardround_site::{Link, ModelPieces, UploadPieces};
 
 use super::actor::Actor;
-use super::upload;
+use super::{mischief, upload};
 use crate::control::Point;
 use crate::record::{Reply, Request};
 
@@ -31,11 +31,22 @@ impl Link for Watched {
         for point in points_in(&news).filter(|_| news.cursor > poll.after) {
             self.actor.reach(news.cursor.round, point).await;
         }
+        for notice in &news.notices {
+            if let Notice::Placement(placement) = notice {
+                self.actor.state.send_modify(|state| {
+                    state.context = Some(placement.context.clone());
+                    state.neighbour = placement.neighbours.first().map(|placed| placed.member.site().clone());
+                });
+            }
+        }
         self.actor.audible().await;
         Ok(news)
     }
 
     async fn send(&self, message: &SiteMessage) -> Result<(), Error> {
+        if let SiteMessage::Keys(keys) = message {
+            self.actor.state.send_modify(|state| state.keys = Some(keys.body.clone()));
+        }
         let (before, after) = match message {
             SiteMessage::Keys(_) => (Some(Point::BeforeKeys), None),
             SiteMessage::Deal(_) => (None, Some(Point::Dealt)),
@@ -56,11 +67,16 @@ impl Link for Watched {
     async fn offer(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
         self.actor.until(|state| state.caught != Some(upload.body.round)).await;
         self.actor.state.send_modify(|state| state.offered = Some(upload.clone()));
+        let garbage = self.actor.state.borrow().part.garbage;
+        garbage.iter().for_each(|kind| mischief::note_encoded(&self.actor, &upload.body, kind.factor()));
+        if self.actor.state.borrow().withholds_upload() {
+            return Ok(Offer::SendFrom(0));
+        }
         self.offer_now(upload).await
     }
 
     async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Receipt, Error> {
-        upload::send(self, query, rest).await
+        upload::send(self, query, rest).await.map_err(|error| self.actor.heedless(error))
     }
 
     async fn model(&self, query: ModelQuery) -> Result<ModelPieces, Error> {
@@ -69,7 +85,11 @@ impl Link for Watched {
         let mut exchange = self.actor.begin(self.node.id(), request);
         let pieces = match self.actor.aloud(Link::model(&self.node, query)).await {
             Ok(pieces) => pieces,
-            failed => return exchange.end_with(failed, |_| Reply::Done),
+            failed => {
+                return exchange
+                    .end_with(failed, |_| Reply::Done)
+                    .map_err(|error| self.actor.heedless(error));
+            }
         };
         exchange.exchange.reply = Reply::Model { hash: None };
         let counted = stream::unfold(
@@ -84,10 +104,13 @@ impl Link for Watched {
     }
 
     async fn consistency(&self, query: ConsistencyQuery) -> Result<Vec<Hash>, Error> {
-        self.actor.aloud(self.node.consistency(query)).await
+        self.actor.aloud(self.node.consistency(query)).await.map_err(|error| self.actor.heedless(error))
     }
 
     async fn renew(&self) -> Result<Certificate, Error> {
+        if Time::now() < self.actor.state.borrow().renew_from {
+            return Err(Error::Unavailable("the scenario puts this renewal off".into()));
+        }
         self.exchange(Request::Renew, &(), self.node.renew(), |_| Reply::Done).await
     }
 }
@@ -114,7 +137,7 @@ impl Watched {
         exchange.exchange.up_bytes = codec::encode(body).len() as u64;
         let result = self.actor.aloud(call).await;
         exchange.exchange.down_bytes = result.as_ref().map_or(0, |reply| codec::encode(reply).len() as u64);
-        exchange.end_with(result, describe)
+        exchange.end_with(result, describe).map_err(|error| self.actor.heedless(error))
     }
 }
 

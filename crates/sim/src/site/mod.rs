@@ -3,6 +3,7 @@
 mod actor;
 mod last_mile;
 mod link;
+mod mischief;
 mod trainer;
 mod upload;
 
@@ -59,6 +60,7 @@ pub async fn host(folder: RunFolder) -> anyhow::Result<()> {
                 match order {
                     SiteOrder::Start => _ = agents.insert(site, tokio::spawn(run_agent(actor))),
                     SiteOrder::Stop => _ = tokio::spawn(stop_agent(actor, agents.remove(&site))),
+                    SiteOrder::Mischief(order) => _ = host.uploads.spawn(mischief::make(actor, order)),
                     order => actor.obey(order),
                 }
             }
@@ -116,6 +118,7 @@ async fn run_agent(actor: Arc<Actor>) {
     let run = async {
         let mut kit = Kit::load(host.folder.kit(&actor.name))?;
         let _last_mile = LastMile::lay(&host.world, actor.site, &mut kit.nodes)?;
+        actor.state.send_modify(|state| state.kit = Some(kit.clone()));
         let agent = Agent::new(kit, host.open_disk(&actor)?, Sleeper(actor.clone()));
         anyhow::Ok(agent.map_links(|node| Watched { node, actor: actor.clone() }).run().await?)
     };

@@ -1,4 +1,4 @@
-//! A trainer that sleeps for its drawn time, and hands in its drawn update.
+//! A trainer that sleeps for its drawn time, and hands in its drawn or trained update.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +8,8 @@ use wardround_trainer::{Failure, Task, Trained, Trainer};
 
 use super::actor::Actor;
 use crate::record::Fact;
-use crate::world::seconds;
+use crate::scenario::GarbageKind;
+use crate::world::{Network, Part, seconds};
 
 pub struct Sleeper(pub Arc<Actor>);
 
@@ -18,23 +19,44 @@ const MAKING_ONE_VALUE: Duration = Duration::from_nanos(3);
 
 impl Trainer for Sleeper {
     async fn samples(&mut self) -> Result<u64, Failure> {
-        Ok(self.0.host.world.samples(self.0.site))
+        let boasts = self.0.state.borrow().part.garbage == Some(GarbageKind::SampleCount2Pow40);
+        Ok(if boasts { 1 << 40 } else { self.0.host.world.samples(self.0.site) })
     }
 
     async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
         let Task { version, round, model, time_left, spare_words, .. } = task;
-        let (actor, training) = (self.0.clone(), seconds(self.0.state.borrow().part.training_s));
+        let (actor, part) = (self.0.clone(), self.0.state.borrow().part.clone());
+        let (training, base) = (seconds(part.training_s), actor.host.world.network_in(&model));
         let stop = time_left.filter(|_| actor.host.world.scenario.training.interruptible);
         let training = stop.map_or(training, |stop| stop.min(training));
-        let (done, making) =
-            (Instant::now() + training, MAKING_ONE_VALUE * model.layout().parameters() as u32);
+        let done = Instant::now() + training;
+        let making =
+            if base.is_some() { training } else { MAKING_ONE_VALUE * model.layout().parameters() as u32 };
         drop(model);
         sleep_until(done - making.min(training)).await;
-        let make =
-            move || actor.host.updates.of(&actor.host.world, actor.site, version + 1).whole(spare_words);
+        let make = move || update(&actor, &part, version + 1, base.as_ref(), spare_words);
         let update = tokio::task::spawn_blocking(make).await.map_err(|_| Failure::Skipped)?;
         sleep_until(done).await;
         self.0.host.recorder.note(Fact::Trained { site: self.0.name.clone(), round });
         Ok(Trained { update, evaluation: None })
     }
+}
+
+fn update(actor: &Actor, part: &Part, version: u64, base: Option<&Network>, spare_words: usize) -> Vec<f32> {
+    let world = &actor.host.world;
+    let update = actor.host.updates.of(world, actor.site, version).trained(world, base);
+    let mut update = update.changed(world, &part.changes).whole(spare_words);
+    match part.garbage {
+        // One is enough to spoil a sum, and is the hardest to notice.
+        Some(GarbageKind::TrainerNan) => {
+            let element = world.draws.of("nan").site(actor.site).at(version).uniform() * update.len() as f64;
+            update[element as usize] = f32::NAN;
+        }
+        Some(GarbageKind::TwoDifferentUpdates) => {
+            actor.state.send_modify(|state| state.update = Some(update[..].into()));
+        }
+        Some(kind) => update.iter_mut().for_each(|value| *value *= kind.factor()),
+        None => {}
+    }
+    update
 }

@@ -6,16 +6,17 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::oneshot;
 use wardround_identity::Signed;
 use wardround_protocol::client::Error;
-use wardround_protocol::{Receipt, Upload, UploadQuery};
+use wardround_protocol::{Receipt, Refusal, Upload, UploadQuery};
 use wardround_site::{Link, UploadPieces};
 
 use super::actor::Actor;
 use super::link::Watched;
 use crate::control::Point;
+use crate::garbage::Signing;
 use crate::record::{Reply, Request, now_us};
 
 type Answer = Result<Receipt, Error>;
@@ -30,6 +31,9 @@ struct Body {
     middle: u64,
     length: u64,
     progress: Arc<Progress>,
+    /// What is out so far, if the whole may be wanted again.
+    kept: Option<Vec<Bytes>>,
+    began_expired: bool,
 }
 
 #[derive(Default)]
@@ -45,6 +49,12 @@ pub async fn send(link: &Watched, query: UploadQuery, pieces: UploadPieces) -> A
     link.actor.audible().await;
     let offered = link.actor.state.borrow().offered.clone();
     let upload = offered.ok_or_else(|| Error::Rejected("an upload must be offered first".into()))?;
+    if link.actor.state.borrow().withholds_upload() {
+        let pieces = pieces.try_collect().await.unwrap_or_default();
+        link.actor.state.send_modify(|state| state.masked = Some(Signing { upload, pieces }));
+        // Any verdict will do, so that the agent sends no more.
+        return Err(Error::Refused { reason: Refusal::Withdrawn, seq: None });
+    }
     let (answer, answered) = oneshot::channel();
     link.actor.host.uploads.spawn(carry(link.clone(), upload, query, pieces, answer));
     answered.await.unwrap_or_else(|_| Err(Error::Unavailable("the upload was lost".into())))
@@ -106,7 +116,19 @@ impl Body {
         let length = actor.host.world.upload_bytes();
         let middle = (length as f64 * actor.state.borrow().part.mid_upload) as u64;
         let progress = Arc::new(Progress { offset: query.offset.into(), ..Progress::default() });
-        Self { actor, round: query.round, pieces, rest_of_piece: None, middle, length, progress }
+        let kept = (query.offset == 0 && actor.keeps_uploads()).then(Vec::new);
+        let began_expired = actor.state.borrow().has_expired();
+        Self {
+            actor,
+            round: query.round,
+            pieces,
+            rest_of_piece: None,
+            middle,
+            length,
+            progress,
+            kept,
+            began_expired,
+        }
     }
 
     async fn next(&mut self) -> Option<io::Result<Bytes>> {
@@ -116,6 +138,10 @@ impl Body {
         }
         if offset < self.length {
             self.until_free().await;
+        }
+        // This connection was made with the certificate that the scenario has since swapped for an expired one.
+        if !self.began_expired && self.actor.state.borrow().has_expired() {
+            return Some(Err(io::ErrorKind::ConnectionReset.into()));
         }
         let mut piece = match self.rest_of_piece.take() {
             Some(rest) => rest,
@@ -132,13 +158,23 @@ impl Body {
             self.rest_of_piece = Some(piece.split_off((self.middle - offset) as usize));
         }
         let end = offset + piece.len() as u64;
+        self.kept.iter_mut().for_each(|kept| kept.push(piece.clone()));
         if end == self.length {
+            self.hand_over();
             self.actor.reach(self.round, Point::BeforeLastByte).await;
             self.until_free().await;
             self.progress.last_byte_us.store(now_us(), Relaxed);
         }
         self.progress.offset.store(end, Relaxed);
         Some(Ok(piece))
+    }
+
+    fn hand_over(&mut self) {
+        let Some(pieces) = self.kept.take() else { return };
+        self.actor.state.send_modify(|state| {
+            let upload = state.offered.clone().filter(|upload| upload.body.round == self.round);
+            state.masked = upload.map(|upload| Signing { upload, pieces });
+        });
     }
 
     async fn until_free(&mut self) {

@@ -7,10 +7,11 @@ use rayon::prelude::*;
 use wardround_identity::Digest;
 use wardround_model::Model;
 
+use super::contributions::Contributions;
 use super::timeline::Saved;
 use crate::folder::RunFolder;
 use crate::scenario::{Dist, Tensor};
-use crate::world::{Update, Updates, World, site_index};
+use crate::world::{Update, World};
 
 #[derive(Default)]
 pub struct Averages {
@@ -35,10 +36,10 @@ const NOISE: f64 = 0.5;
 /// of two versions differ by at least a thirteenth.
 const WITNESS_TOLERANCE: f64 = 0.06;
 
-pub fn check(world: &World, folder: &RunFolder, saved: &[Saved]) -> Averages {
-    let (updates, mut averages) = (Updates::new(world), Averages::default());
+pub fn check(world: &World, folder: &RunFolder, contributions: &Contributions, saved: &[Saved]) -> Averages {
+    let mut averages = Averages::default();
     for saved in saved {
-        if let Err(error) = averages.check_version(world, &updates, folder, saved) {
+        if let Err(error) = averages.check_version(world, contributions, folder, saved) {
             averages.violations.push(format!("version {}: {error:#}", saved.version));
         }
     }
@@ -49,7 +50,7 @@ impl Averages {
     fn check_version(
         &mut self,
         world: &World,
-        updates: &Updates,
+        contributions: &Contributions,
         folder: &RunFolder,
         saved: &Saved,
     ) -> anyhow::Result<()> {
@@ -62,16 +63,7 @@ impl Averages {
             *new.layout() == world.layout() && old.layout() == new.layout(),
             "the model has other tensors"
         );
-        let sites = saved
-            .sites
-            .iter()
-            .map(site_index)
-            .collect::<Option<Vec<_>>>()
-            .context("a stranger was counted")?;
-        let total: f64 = sites.iter().map(|site| world.samples(*site) as f64).sum();
-        let counted =
-            |site: &usize| (world.samples(*site) as f64 / total, updates.of(world, *site, saved.version));
-        let counted: Vec<_> = sites.par_iter().map(counted).collect();
+        let counted = contributions.to(saved, world.network_in(&old).as_ref())?;
         for (index, ((_, old), (_, new))) in old.tensors().zip(new.tensors()).enumerate() {
             let tensor = &world.scenario.tensors[index];
             if let Some(problem) = self.judge(world, tensor, Gap::of(&counted, index, old, new)) {
@@ -135,7 +127,7 @@ impl Gap {
     }
 }
 
-fn mean(counted: &[(f64, Update)], tensor: usize, start: usize, length: usize) -> Vec<f64> {
+pub fn mean(counted: &[(f64, Update)], tensor: usize, start: usize, length: usize) -> Vec<f64> {
     let (mut mean, mut values) = (vec![0.0; length], vec![0.0; length]);
     for (share, update) in counted {
         update.fill(tensor, start, &mut values);
@@ -152,7 +144,8 @@ fn floats(bytes: &[u8]) -> impl Iterator<Item = f32> {
 mod tests {
     use super::*;
     use crate::scenario::tests::scenario;
-    use crate::world::site_name;
+    use crate::verdict::timeline::Timeline;
+    use crate::world::{Updates, site_name};
 
     /// The violations if the audit log counts sites 0 to 199, and version 1 is made of these (site, version) pairs.
     fn violations(really: impl Iterator<Item = (usize, u64)>) -> Vec<String> {
@@ -179,6 +172,7 @@ mod tests {
         check(
             &world,
             &folder,
+            &Contributions::new(&world, &[], &Timeline::default()),
             &[Saved { version: 1, hash: Digest::of(model.bytes()), sites, ..Saved::default() }],
         )
         .violations

@@ -1,8 +1,10 @@
 //! Judges a finished run from its folder, outside the timed part.
 
 mod averages;
+mod contributions;
 mod expect;
 mod figures;
+mod replay;
 mod report;
 mod timeline;
 
@@ -10,6 +12,8 @@ use std::path::Path;
 
 use wardround_protocol::Event;
 
+use self::contributions::Contributions;
+pub use self::replay::Auroc;
 pub use self::report::{CoordinatorReport, FaultReport, Report, SiteReport, VersionReport};
 use self::timeline::Timeline;
 use crate::folder::RunFolder;
@@ -21,10 +25,16 @@ use crate::world::World;
 pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
     let (world, record) = (folder.world()?, record::read(&folder.record())?);
     let timeline = Timeline::of(&record);
-    let averages = averages::check(&world, folder, &timeline.saved);
+    let contributions = Contributions::new(&world, &record, &timeline);
+    let averages = averages::check(&world, folder, &contributions, &timeline.saved);
     let (expected, events) = (&world.scenario.expect, &world.scenario.site_events);
     let mut unmet = expect::no_save_during_faults(expected, events, &timeline, &record);
     unmet.extend(expect::saved_versions(expected, &timeline));
+    let auroc = Auroc::of(&world, folder, &contributions, &timeline.saved).unwrap_or_else(|error| {
+        unmet.push(format!("the task cannot be replayed: {error:#}"));
+        None
+    });
+    unmet.extend(auroc.and_then(|auroc| auroc.violation(expected)));
     let versions = figures::versions(&world, &timeline);
     Ok(Report {
         violations: [
@@ -44,6 +54,7 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
             .filter(|(_, line)| matches!(line.event, Event::Aborted { .. }))
             .count(),
         max_rel_l2_error: averages.max_rel_l2_error,
+        auroc,
         wall_s: versions.iter().map(|version| version.seconds).sum(),
         ideal_s: versions.iter().map(|version| version.ideal_s).sum(),
         versions,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 
+use super::Auroc;
 use crate::scenario::FaultAction;
 
 #[derive(Clone, Debug, Serialize)]
@@ -15,6 +16,9 @@ pub struct Report {
     pub saved_versions: u64,
     pub aborted_rounds: usize,
     pub max_rel_l2_error: f64,
+    /// With a `[task]`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub auroc: Option<Auroc>,
     pub wall_s: f64,
     pub ideal_s: f64,
     pub versions: Vec<VersionReport>,

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::{Draws, World};
-use crate::scenario::{Among, Moment, Pick, When};
+use crate::scenario::{Among, GarbageKind, Moment, Pick, When};
 
 pub struct Cast {
     /// The version being made.
@@ -25,6 +25,9 @@ pub struct Part {
     pub training_s: f64,
     /// How much of the upload is out at `mid_upload`.
     pub mid_upload: f64,
+    /// The value events that change its update, by index.
+    pub changes: Vec<usize>,
+    pub garbage: Option<GarbageKind>,
 }
 
 impl Cast {
@@ -33,6 +36,7 @@ impl Cast {
         let part = |site| Part {
             training_s: world.training_s(site, version, attempt),
             mid_upload: 0.05 + 0.9 * draws("mid_upload").site(site).uniform(),
+            ..Part::default()
         };
         let parts = invited.iter().map(|site| (*site, part(*site))).collect();
         let off = world.scenario.dropouts.off_in_rounds.contains(&version);
@@ -54,13 +58,8 @@ impl Cast {
             Among::Uploaded if !when.at.is_of_a_site() => uploaded.iter().copied().collect(),
             Among::Uploaded | Among::Invited => self.lasting_until(when.at).collect(),
         };
-        let in_region = |site: &usize| {
-            pick.region
-                .as_ref()
-                .is_none_or(|name| world.region(*site).is_some_and(|region| region.name == *name))
-        };
         let draws = world.draws.of(&when.label).at(self.version).at(self.attempt);
-        let mut sites = draws.shuffled(group.into_iter().filter(in_region));
+        let mut sites = draws.shuffled(group.into_iter().filter(|site| is_in_region(world, pick, *site)));
         let wanted = pick.how_many(sites.len());
         sites.retain(|site| !self.picked.contains(site));
         if pick.count.is_some() && matches!(when.at, Moment::MidUpload | Moment::AfterUpload) {
@@ -71,6 +70,32 @@ impl Cast {
         sites.truncate(wanted);
         self.picked.extend(&sites);
         sites
+    }
+
+    /// Like [`Self::pick`], for a value event: a site's values may change whatever else happens to it.
+    pub fn pick_values(&self, world: &World, when: &When, pick: &Pick) -> Vec<usize> {
+        let group = match pick.among {
+            Among::Enrolled => (0..world.scenario.study.enrolled).collect(),
+            Among::Giants => world.giants.clone(),
+            Among::Uploaded | Among::Invited => Vec::from_iter(self.parts.keys().copied()),
+        };
+        let draws = world.draws.of(&when.label).at(self.version);
+        let mut sites = draws.shuffled(group.into_iter().filter(|site| is_in_region(world, pick, *site)));
+        sites.truncate(pick.how_many(sites.len()));
+        sites
+    }
+
+    pub fn is_free(&self, site: usize) -> bool {
+        !self.picked.contains(&site)
+    }
+
+    /// A sender of garbage neither trains nor drops out, and no event picks it.
+    pub fn make_sender(&mut self, site: usize, kind: GarbageKind) {
+        self.picked.insert(site);
+        self.dropouts.remove(&site);
+        if let Some(part) = self.parts.get_mut(&site) {
+            (part.training_s, part.garbage) = (0.0, Some(kind));
+        }
     }
 
     /// The time that no coordinator could beat.
@@ -92,11 +117,19 @@ impl Cast {
     }
 
     fn nth_finish_s(&self, world: &World, nth: usize) -> f64 {
-        let mut times: Vec<_> =
-            self.lasting_until(Moment::Saved).map(|site| self.finish_s(world, site)).collect();
+        let can_be_counted = |site: &usize| self.parts[site].garbage.is_none_or(GarbageKind::can_be_counted);
+        let mut times: Vec<_> = self
+            .lasting_until(Moment::Saved)
+            .filter(can_be_counted)
+            .map(|site| self.finish_s(world, site))
+            .collect();
         times.sort_by(f64::total_cmp);
         times.into_iter().take(nth).next_back().unwrap_or(0.0)
     }
+}
+
+fn is_in_region(world: &World, pick: &Pick, site: usize) -> bool {
+    pick.region.as_ref().is_none_or(|name| world.region(site).is_some_and(|region| region.name == *name))
 }
 
 fn dropouts(world: &World, draws: Draws, invited: &[usize]) -> BTreeMap<usize, Moment> {

@@ -4,12 +4,14 @@
 
 mod cast;
 mod draws;
+mod task;
 mod updates;
 
 use std::time::Duration;
 
 pub use cast::{Cast, Part};
 pub use draws::Draws;
+pub use task::{Course, Network};
 pub use updates::{Update, Updates};
 use wardround_identity::Name;
 use wardround_model::{DType, Layout, Model, ModelError, Tensor};
@@ -45,11 +47,24 @@ impl World {
         )
     }
 
-    /// All zero.
+    /// Zero, but for the weights of a `[task]`.
     pub fn first_model(&self) -> Result<Model, ModelError> {
-        Model::from_tensors(
-            self.layout().tensors().iter().map(|tensor| (tensor.clone(), vec![0; tensor.byte_len()])),
-        )
+        let network = Course::of(self).map(|course| course.first_network());
+        let bytes = |tensor: &Tensor| match network.as_ref().and_then(|network| network.tensor(&tensor.name))
+        {
+            Some(weights) => weights.iter().flat_map(|weight| weight.to_le_bytes()).collect(),
+            None => vec![0; tensor.byte_len()],
+        };
+        Model::from_tensors(self.layout().tensors().iter().map(|tensor| (tensor.clone(), bytes(tensor))))
+    }
+
+    /// The part of a model that the `[task]` trains, if there is one.
+    pub fn network_in(&self, model: &Model) -> Option<Network> {
+        let weights = |name: &str| {
+            let bytes = model.tensor(name).map_or(&[][..], |(_, bytes)| bytes);
+            bytes.as_chunks().0.iter().map(|bytes| f32::from_le_bytes(*bytes)).collect()
+        };
+        self.scenario.task.as_ref().map(|_| Network::from_tensors(weights))
     }
 
     pub fn samples(&self, site: usize) -> u64 {

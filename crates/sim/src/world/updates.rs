@@ -4,14 +4,16 @@ use rand::RngExt;
 use rand::seq::index;
 use rand_distr::{Exp1, StandardNormal, StudentT};
 
-use super::{Draws, World};
-use crate::scenario::{Dist, Tensor};
+use super::{Course, Draws, Network, World};
+use crate::scenario::{Dist, Tensor, ValueChange};
 
 /// The pools, by tensor.
 pub struct Updates(Vec<Vec<f32>>);
 
 /// One site's update for one version. Any stretch of it can be made without the rest.
 pub struct Update<'a> {
+    site: usize,
+    version: u64,
     tensors: Vec<Values<'a>>,
     limit: f32,
 }
@@ -19,10 +21,14 @@ pub struct Update<'a> {
 struct Values<'a> {
     tensor: &'a Tensor,
     source: Source<'a>,
+    /// Applies before the limit does.
+    factor: f32,
 }
 
 enum Source<'a> {
     Zero,
+    Constant(f32),
+    Given(Vec<f32>),
     OneElement { index: usize, value: f32 },
     Dense(Mix<'a>),
     Rows { mix: Mix<'a>, rows: Vec<usize> },
@@ -52,12 +58,59 @@ impl Updates {
         let values = |(tensor, pool): (_, &'a Vec<_>)| Values {
             tensor,
             source: source(world, tensor, pool, site, version),
+            factor: 1.0,
         };
-        Update { tensors: tensors.map(values).collect(), limit: world.scenario.declared.max_abs_update }
+        Update {
+            site,
+            version,
+            tensors: tensors.map(values).collect(),
+            limit: world.scenario.declared.max_abs_update,
+        }
     }
 }
 
 impl Update<'_> {
+    /// Fills in the tensors of a `[task]`, by training on `base`.
+    pub fn trained(mut self, world: &World, base: Option<&Network>) -> Self {
+        let Some((base, course)) = base.zip(Course::of(world)) else { return self };
+        let step = course.train(base, self.site, self.version);
+        for values in &mut self.tensors {
+            if let Some(step) = step.tensor(&values.tensor.name) {
+                values.source = Source::Given(step.into());
+            }
+        }
+        self
+    }
+
+    /// After the value events with these indices.
+    pub fn changed(mut self, world: &World, events: &[usize]) -> Self {
+        for event in events.iter().map(|index| &world.scenario.value_events[*index]) {
+            for values in self.tensors.iter_mut().filter(|values| event.changes(&values.tensor.name)) {
+                match event.change {
+                    ValueChange::Multiply(factor) => values.factor *= factor as f32,
+                    ValueChange::SetAllSitesTo(value) => {
+                        (values.source, values.factor) = (Source::Constant(value as f32), 1.0);
+                    }
+                }
+            }
+        }
+        self
+    }
+
+    /// What an agent encodes if it is handed `factor` times this: cut to the limit, then scaled down to the bounds.
+    pub fn distorted(mut self, factor: f32, norm_bounds: &[f64]) -> Self {
+        for (index, bound) in (0..self.tensors.len()).zip(norm_bounds) {
+            let tensor = self.tensors[index].tensor;
+            let mut given = vec![0.0; tensor.elements()];
+            self.fill(index, 0, &mut given);
+            given.iter_mut().for_each(|value| *value = (*value * factor).clamp(-self.limit, self.limit));
+            let norm = given.iter().map(|value| f64::from(*value).powi(2)).sum::<f64>().sqrt();
+            let factor = (bound / norm).min(1.0) as f32;
+            self.tensors[index] = Values { tensor, source: Source::Given(given), factor };
+        }
+        self
+    }
+
     /// All tensors, one after another, with room for `spare` more words.
     pub fn whole(&self, spare: usize) -> Vec<f32> {
         let total: usize = self.tensors.iter().map(|values| values.tensor.elements()).sum();
@@ -74,24 +127,30 @@ impl Update<'_> {
 
     /// Writes the values of one tensor from element `start` on.
     pub fn fill(&self, tensor: usize, start: usize, out: &mut [f32]) {
-        let Values { tensor, source } = &self.tensors[tensor];
+        let Values { tensor, source, factor } = &self.tensors[tensor];
+        let (scale, cut) =
+            (tensor.scale * factor, |value: &f32| (value * factor).clamp(-self.limit, self.limit));
         if !matches!(source, Source::Dense(_)) {
             out.fill(0.0);
         }
         match source {
             Source::Zero => {}
+            Source::Constant(value) => out.fill(cut(value)),
+            Source::Given(values) => {
+                out.iter_mut().zip(&values[start..]).for_each(|(out, value)| *out = cut(value))
+            }
             Source::OneElement { index, value } => {
                 if let Some(element) = index.checked_sub(start).and_then(|index| out.get_mut(index)) {
-                    *element = value.min(self.limit);
+                    *element = cut(value);
                 }
             }
-            Source::Dense(mix) => mix.fill(start, out, tensor.scale, self.limit),
+            Source::Dense(mix) => mix.fill(start, out, scale, self.limit),
             Source::Rows { mix, rows } => {
                 let width = tensor.elements() / row_count(tensor);
                 for row in rows {
                     let (from, to) = (start.max(row * width), (start + out.len()).min((row + 1) * width));
                     if from < to {
-                        mix.fill(from, &mut out[from - start..to - start], tensor.scale, self.limit);
+                        mix.fill(from, &mut out[from - start..to - start], scale, self.limit);
                     }
                 }
             }
