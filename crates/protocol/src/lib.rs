@@ -1,6 +1,7 @@
 //! What sites, readers, operators and the coordinator say to each other, and a client that says it.
 
 mod api;
+mod bounded;
 pub mod client;
 mod cohort;
 mod event;
@@ -18,5 +19,5 @@ pub use news::{Cursor, Holding, News, Notice, Placement, Poll, Stage};
 pub use receipt::{BadReceipt, Checkpoint, Receipt};
 pub use refusal::{AbortReason, Problem, Refusal};
 pub use round::*;
-pub use study::{Charter, Graph, InvalidStudy, MAX_INVITED, Settings, Target, Version};
+pub use study::{Charter, Graph, InvalidStudy, MAX_INVITED, MAX_MODEL_BYTES, Settings, Target, Version};
 pub use study_file::{Definition, StudyFile, StudyFileError, TargetTable};

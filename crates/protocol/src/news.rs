@@ -44,6 +44,7 @@ pub struct Poll {
 pub struct News {
     pub cursor: Cursor,
     /// About `cursor.round`, in order. A site that is not invited gets none.
+    #[serde(deserialize_with = "crate::bounded::notices")]
     pub notices: Vec<Notice>,
     /// The study has saved its last version.
     pub finished: bool,

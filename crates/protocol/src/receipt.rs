@@ -6,6 +6,9 @@ use wardround_merkle::Hash;
 
 use crate::{Event, Line, Upload};
 
+/// An `accepted` line is half as long. Sites store it, so a node may not pad it.
+const MAX_LINE_BYTES: usize = 1024;
+
 /// The root of the audit tree over its first `size` lines.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -50,6 +53,9 @@ impl Statement for Checkpoint {
 
 impl Receipt {
     pub fn verify(&self, upload: &Upload, root_key: &PublicKey) -> Result<&Checkpoint, BadReceipt> {
+        if self.line.len() > MAX_LINE_BYTES {
+            return Err(BadReceipt::OtherUpload);
+        }
         let checkpoint = Checkpoint::verify(&self.checkpoint, &self.signer, root_key)?;
         let Checkpoint { size, root } = checkpoint;
         let seq = size.checked_sub(1).ok_or(BadReceipt::Proof)?;

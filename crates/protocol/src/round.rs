@@ -92,6 +92,7 @@ pub struct Upload {
 /// The counted set: for each place on the ring, the signed upload if that site is counted.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Seal {
+    #[serde(deserialize_with = "crate::bounded::by_place")]
     pub uploads: Vec<Option<Signed<Upload>>>,
 }
 
@@ -115,6 +116,7 @@ pub struct Release {
     pub round: u64,
     pub context: Digest,
     /// `None` where the dealer's parcel did not open.
+    #[serde(deserialize_with = "crate::bounded::by_place")]
     pub shares: Vec<Option<Share>>,
 }
 

@@ -7,6 +7,9 @@ use wardround_model::Optimizer;
 /// The most sites that one round may invite. It bounds every message.
 pub const MAX_INVITED: u32 = 10_000;
 
+/// The largest model file.
+pub const MAX_MODEL_BYTES: usize = 4 << 30;
+
 /// Half of the largest committee, which then still unmasks with a quarter of its holders gone.
 const MAX_COLLUDERS: u32 = wardround_secagg::MAX_HOLDERS / 2;
 

@@ -8,7 +8,7 @@ use tokio::time::timeout;
 use wardround_identity::{Role, Time, codec};
 use wardround_ledger::Command;
 use wardround_model::Model;
-use wardround_protocol::{NewStudy, Operation};
+use wardround_protocol::{MAX_MODEL_BYTES, NewStudy, Operation};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
@@ -18,7 +18,6 @@ use crate::node::blocking;
 use crate::peers::FileLabel;
 
 const MAX_OPERATION_BYTES: usize = 4 << 20;
-pub const MAX_MODEL_BYTES: usize = 4 << 30;
 /// A node that takes longer to hear of a revocation is out of touch, and accepts nothing anyway.
 const REVOCATION_SPREAD: Duration = Duration::from_secs(2);
 

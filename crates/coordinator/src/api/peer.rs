@@ -7,12 +7,11 @@ use axum::body::Body;
 use bytes::Bytes;
 use wardround_identity::codec;
 use wardround_net::{Pace, PacedBody};
-use wardround_protocol::AuditQuery;
+use wardround_protocol::{AuditQuery, MAX_MODEL_BYTES};
 
 use super::audit::PAGE_BYTES;
 use super::call::Call;
 use super::failure::{Failure, Reply};
-use super::operator::MAX_MODEL_BYTES;
 use crate::files;
 use crate::node::blocking;
 use crate::peers::{BatchLabel, FileLabel, Wanted, gossip};

@@ -31,11 +31,16 @@ pub(super) struct Witness {
 }
 
 /// A receipt that proves the acceptance of this site's upload.
-pub(super) struct Verified(Receipt);
+pub(super) struct Verified {
+    round: u64,
+    receipt: Receipt,
+}
 
 struct Book {
     file: File,
     last: Option<Receipt>,
+    /// The newest receipt's round, and how many that round has had.
+    in_round: (u64, usize),
     /// Grows by one receipt a round, and only while proofs are not to be had.
     to_witness: mpsc::UnboundedSender<Receipt>,
 }
@@ -43,6 +48,8 @@ struct Book {
 const FILE: &str = "receipts.jsonl";
 /// How many receipts are checked again at a start, since a reboot may have cut their check short.
 const RECHECKED: usize = 8;
+/// Each lost batch brings another receipt. A coordinator that claims more losses is only filling the disk.
+const MOST_IN_A_ROUND: usize = 16;
 /// A coordinator could hide a fork by withholding proofs, so a long wait for one is reported.
 const OVERDUE: Duration = Duration::from_secs(600);
 
@@ -61,19 +68,19 @@ impl Receipts {
             |receipt: &Receipt| Checkpoint::verify(&receipt.checkpoint, &receipt.signer, &root).is_ok();
         let newest: Vec<_> = parsed.filter(is_genuine).take(RECHECKED).collect();
         let (to_witness, unchecked) = mpsc::unbounded_channel();
-        let mut book = Book { file, last: None, to_witness };
+        let mut book = Book { file, last: None, in_round: (0, 0), to_witness };
         newest.into_iter().rev().for_each(|receipt| book.pass_on(receipt));
         Ok((Self { root, book: Arc::new(Mutex::new(book)) }, Witness { unchecked }))
     }
 
     pub fn verify(&self, receipt: Receipt, upload: &Upload) -> Result<Verified, BadReceipt> {
         receipt.verify(upload, &self.root)?;
-        Ok(Verified(receipt))
+        Ok(Verified { round: upload.round, receipt })
     }
 
-    pub async fn keep(&self, Verified(receipt): Verified) -> Result<(), Stopped> {
+    pub async fn keep(&self, verified: Verified) -> Result<(), Stopped> {
         let book = self.book.clone();
-        blocking(move || book.lock().unwrap_or_else(PoisonError::into_inner).append(receipt)).await
+        blocking(move || book.lock().unwrap_or_else(PoisonError::into_inner).append(verified)).await
     }
 }
 
@@ -92,9 +99,11 @@ impl Witness {
 }
 
 impl Book {
-    fn append(&mut self, receipt: Receipt) -> Result<(), Stopped> {
+    fn append(&mut self, Verified { round, receipt }: Verified) -> Result<(), Stopped> {
+        let so_far = if self.in_round.0 == round { self.in_round.1 } else { 0 };
         // Offering the same bytes again, as after a reboot, brings the same receipt.
-        if self.last.as_ref() != Some(&receipt) {
+        if self.last.as_ref() != Some(&receipt) && so_far < MOST_IN_A_ROUND {
+            self.in_round = (round, so_far + 1);
             let line =
                 serde_json::to_string(&receipt).expect("a receipt holds only strings and numbers") + "\n";
             self.file.write_at(self.file.len()?, line.as_bytes())?;

@@ -7,10 +7,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
-use wardround_protocol::{Offer, Receipt, Refusal, UploadQuery, WithdrawalCause};
+use wardround_protocol::{OFFER_HOLD_MS, Offer, Receipt, Refusal, UploadQuery, WithdrawalCause};
 
 use super::nodes::Nodes;
 use super::receipts::Receipts;
@@ -102,11 +102,17 @@ impl<L: Link> Uploader<L> {
         closed: &CancellationToken,
     ) -> Result<Option<Ending>, Stopped> {
         let Outgoing { upload, .. } = &self.outgoing;
+        let next_offer = Instant::now() + Duration::from_millis(OFFER_HOLD_MS / 10);
         let offset = match route.attempt(|link, _| link.offer(upload)).await? {
             Outcome::Answered(Offer::Accepted(receipt)) => return Ok(Some(Ending::Accepted(receipt))),
             Outcome::Answered(Offer::SendFrom(0)) if route.turn_back() => return Ok(None),
             Outcome::Answered(Offer::SendFrom(offset)) => offset,
-            Outcome::Answered(Offer::Wait) | Outcome::Again => return Ok(None),
+            Outcome::Answered(Offer::Wait) => {
+                // A node that says so at once, again and again, must not make the site spin.
+                sleep_until(next_offer).await;
+                return Ok(None);
+            }
+            Outcome::Again => return Ok(None),
             Outcome::Refused(reason) => return Ok(Some(Ending::Refused(reason))),
         };
         let Some(rest) = self.outgoing.rest(offset).filter(|rest| rest.is_empty() || !closed.is_cancelled())

@@ -52,6 +52,7 @@ pub struct NodeState {
     pub paused: bool,
     pub drops_polls: bool,
     pub corrupts: bool,
+    pub has_no_room: bool,
     pub staged: Vec<u8>,
 }
 
@@ -162,6 +163,9 @@ impl Link for FakeNode {
 
     async fn offer(&self, upload: &Signed<Upload>) -> Result<Offer, Error> {
         self.arrive(Request::Offer).await?;
+        if self.is(|node| node.has_no_room) {
+            return Ok(Offer::Wait);
+        }
         let (staged, mut state) = (self.staged(), self.cluster.state());
         assert_eq!(state.offered.get_or_insert(upload.clone()), upload, "two uploads in one round");
         Ok(state.receipt.clone().map_or(Offer::SendFrom(staged as u64), |r| Offer::Accepted(r.into())))
