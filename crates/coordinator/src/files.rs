@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -19,6 +20,8 @@ use crate::peers::{FileLabel, Peers};
 
 /// A base model and its successor, each with an optimizer's state at most.
 const CACHED_FILES: usize = 3;
+const CACHED_PIECE_BYTES: u64 = 1 << 20;
+const READ_PIECE_BYTES: u64 = 256 << 10;
 
 #[derive(Clone)]
 pub struct Files(Arc<Shared>);
@@ -31,6 +34,8 @@ struct Shared {
     cache: Mutex<VecDeque<(Digest, Bytes)>>,
     /// So that 300 sites that ask at once cause one read, and a file is never removed while it is being kept.
     turns: Mutex<BTreeMap<(Digest, Work), Weak<Turn>>>,
+    /// Old versions are checked one at a time, since that takes each into memory whole.
+    checking: Arc<Turn>,
     failure: watch::Sender<Option<String>>,
 }
 
@@ -53,8 +58,8 @@ impl Files {
     pub fn open(disk: Disk, peers: Peers) -> io::Result<Self> {
         let on_disk = disk.list()?.iter().filter_map(|name| name.parse().ok()).collect();
         let index = Mutex::new(Index { on_disk, ..Index::default() });
-        let (cache, turns, failure) = Default::default();
-        Ok(Self(Arc::new(Shared { disk, peers, index, cache, turns, failure })))
+        let (cache, turns, checking, failure) = Default::default();
+        Ok(Self(Arc::new(Shared { disk, peers, index, cache, turns, checking, failure })))
     }
 
     pub fn on_disk(&self) -> BTreeSet<Digest> {
@@ -94,6 +99,32 @@ impl Files {
             Some(bytes) => Some(bytes),
             None => self.read(hash).await,
         }
+    }
+
+    /// Sees to it that the file is sound on disk, without giving it a place in the cache.
+    pub async fn check(&self, hash: Digest) -> io::Result<()> {
+        let files = self.clone();
+        let turn = self.0.checking.clone().lock_owned().await;
+        // The turn must outlast a caller that hangs up, as the read does.
+        let checking = tokio::spawn(async move {
+            let _turn = turn;
+            if files.read(hash).await.is_some() { Ok(()) } else { files.restore(hash).await }
+        });
+        checking.await?
+    }
+
+    pub fn is_cached(&self, hash: Digest) -> bool {
+        self.peek(hash).is_some()
+    }
+
+    /// The beginning of `range`, in a file that has just been loaded or checked.
+    pub async fn piece(&self, hash: Digest, Range { start, end }: Range<u64>) -> io::Result<Bytes> {
+        if let Some(bytes) = self.peek(hash) {
+            return Ok(bytes.slice(start as usize..end.min(start + CACHED_PIECE_BYTES) as usize));
+        }
+        let (disk, mut piece) = (self.0.disk.clone(), vec![0; (end - start).min(READ_PIECE_BYTES) as usize]);
+        blocking(move || disk.open_file(&hash.to_string())?.read_at(start, &mut piece).map(|()| piece.into()))
+            .await
     }
 
     /// Puts a file that is missing or damaged here back on disk.
@@ -171,6 +202,11 @@ impl Files {
         let entry = cache.remove(position)?;
         cache.push_back(entry.clone());
         Some(entry.1)
+    }
+
+    /// Unlike [`Self::cached`], this is no use: readers of an old version must not push out the newest.
+    fn peek(&self, hash: Digest) -> Option<Bytes> {
+        self.0.cache.lock().iter().find(|(cached, _)| *cached == hash).map(|(_, bytes)| bytes.clone())
     }
 
     fn remember(&self, hash: Digest, bytes: Bytes) {

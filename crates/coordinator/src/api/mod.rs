@@ -2,6 +2,7 @@
 
 mod audit;
 mod call;
+mod download;
 mod failure;
 mod operator;
 mod peer;

@@ -3,21 +3,22 @@
 //! A node that is cut off still answers: what it knows may be stale, but is never withdrawn.
 
 use axum::Json;
-use bytes::Bytes;
+use axum::response::Response;
 use wardround_identity::{Role, Time};
 use wardround_ledger::{Ledger, Round};
 use wardround_protocol::{ModelQuery, Progress, Refusal, SiteStatus, Status, Version, VersionQuery};
 
 use super::call::Call;
+use super::download;
 use super::failure::{Failure, Reply};
 
-pub async fn model(call: Call) -> Reply<Bytes> {
+pub async fn model(call: Call) -> Reply<Response> {
     call.member(may_read_models).await?;
     let ModelQuery { version, offset } = call.query().await?;
     let saved = find(&call, Some(version)).await?;
     let saved = saved.ok_or_else(|| Failure::Rejected(format!("version {version} is not saved")))?;
     call.insist_on(offset <= saved.bytes, Refusal::Malformed).await?;
-    Ok(call.node.files.load(saved.hash).await?.slice(offset as usize..))
+    download::send(&call.node, saved, offset).await
 }
 
 pub async fn version(call: Call) -> Reply<Json<Option<Version>>> {
