@@ -55,13 +55,14 @@ struct Filling {
     received: usize,
     hasher: blake3::Hasher,
     turn: Turn,
-    last_piece: Instant,
+    /// When it last got a stride further. A trickle of bytes, or of offers, does not hold on to memory.
+    last_stride: Instant,
 }
 
 impl Slot {
     pub fn new(upload: Signed<Upload>, len: usize, room: Room) -> Self {
         let hasher = blake3::Hasher::new();
-        let filling = Filling { room, received: 0, hasher, turn: Turn(0), last_piece: Instant::now() };
+        let filling = Filling { room, received: 0, hasher, turn: Turn(0), last_stride: Instant::now() };
         Self {
             upload,
             len,
@@ -74,7 +75,7 @@ impl Slot {
     pub fn resume(&self) -> (Turn, usize) {
         match &mut *self.state.lock() {
             State::Filling(filling) => {
-                (filling.turn.0, filling.last_piece) = (filling.turn.0 + 1, Instant::now());
+                filling.turn.0 += 1;
                 (filling.turn, filling.received)
             }
             State::Whole(_) | State::Closed => (Turn(0), self.len),
@@ -123,7 +124,7 @@ impl Slot {
 
     pub fn idles_in_memory(&self, span: Duration) -> bool {
         let idle = |filling: &Filling| {
-            matches!(filling.room, Room::Memory(..)) && filling.last_piece.elapsed() > span
+            matches!(filling.room, Room::Memory(..)) && filling.last_stride.elapsed() > span
         };
         matches!(self.state.try_lock().as_deref(), Some(State::Filling(filling)) if idle(filling))
     }
@@ -179,7 +180,10 @@ impl Filling {
                 self.hasher.update(piece);
             }
         }
-        (self.received, self.last_piece) = (self.received + piece.len(), Instant::now());
+        if self.received % HASH_STRIDE + piece.len() >= HASH_STRIDE {
+            self.last_stride = Instant::now();
+        }
+        self.received += piece.len();
         self.hash_up_to(self.received - self.received % HASH_STRIDE);
         Ok(())
     }
@@ -189,5 +193,30 @@ impl Filling {
         if let Room::Memory(words, _) = &self.room {
             self.hasher.update(words.bytes().get(self.hasher.count() as usize..end).unwrap_or_default());
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::Semaphore;
+    use wardround_identity::SigningKey;
+
+    use super::*;
+    use crate::intake::words::Pool;
+
+    #[test]
+    fn a_trickle_of_bytes_and_offers_counts_as_idle() {
+        let hash = Digest::of(b"");
+        let upload = Upload { round: 1, site: "site".parse().unwrap(), context: hash, hash };
+        let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+        let slot = Slot::new(
+            SigningKey::generate().sign(upload),
+            400,
+            Room::Memory(Pool::default().take(100), permit),
+        );
+        let span = Duration::from_millis(100);
+        std::thread::sleep(2 * span);
+        slot.append(slot.resume().0, &[0]).unwrap();
+        assert!(slot.idles_in_memory(span));
     }
 }

@@ -24,7 +24,7 @@ use super::words::Pool;
 use crate::node::blocking;
 
 const MEMORY_KIB: usize = 800 << 10;
-/// An upload that has sent nothing for this long gives its memory to one that waits.
+/// An upload that has sent next to nothing for this long gives its memory to one that waits.
 const STALLED: Duration = Duration::from_secs(1);
 /// A node that takes in less than this while its memory is full is waiting for its sites' links, not for its cores.
 const BUSY_BYTES_PER_S: u64 = 100 << 20;
