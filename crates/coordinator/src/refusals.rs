@@ -13,7 +13,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use wardround_identity::Name;
 use wardround_ledger::{Command, Outcome, Refused};
-use wardround_protocol::Refusal;
+use wardround_protocol::{Refusal, SiteMessage};
+use wardround_replica::Unavailable;
 
 use crate::node::Node;
 
@@ -25,13 +26,16 @@ const WAITING_LINES: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub struct Refusals(Mutex<BTreeMap<Option<Name>, Queue>>);
+pub struct Refusals {
+    queues: Mutex<BTreeMap<Option<Name>, Queue>>,
+    /// For the messages that only the log can judge. It is apart, so that late uploads slow no site's messages.
+    messages: Mutex<BTreeMap<Name, Allowance>>,
+}
 
 #[derive(Default)]
 struct Queue {
     waiting: BTreeMap<(Option<u64>, Refusal), Waiting>,
-    /// When the lines written so far will have been paid for.
-    paid_until: Option<Instant>,
+    allowance: Allowance,
     is_draining: bool,
 }
 
@@ -41,7 +45,10 @@ struct Waiting {
     seq: watch::Sender<Option<u64>>,
 }
 
-/// Returns the line's `seq`, or `None` if the log has not taken it yet. It is counted either way.
+/// When the lines written so far will have been paid for.
+struct Allowance(Instant);
+
+/// Returns the `seq` of a line that says just this, or `None` if there is none yet. It is counted either way.
 pub async fn record(
     node: &Arc<Node>,
     caller: Option<Name>,
@@ -49,12 +56,12 @@ pub async fn record(
     reason: Refusal,
 ) -> Option<u64> {
     let mut seq = {
-        let mut queues = node.refusals.0.lock();
+        let mut queues = node.refusals.queues.lock();
         let queue = queues.entry(caller.clone()).or_default();
         if !mem::replace(&mut queue.is_draining, true) {
             tokio::spawn(drain(node.clone(), caller));
         }
-        queue.add(round, reason)
+        queue.add(round, reason)?
     };
     tokio::select! {
         logged = timeout(PATIENCE, seq.wait_for(Option::is_some)) => *logged.ok()?.ok()?,
@@ -62,22 +69,37 @@ pub async fn record(
     }
 }
 
-/// The ledger writes some refusals itself. Waits out what the caller owes for those, before it may cause another.
-pub async fn wait_for_turn(node: &Node, caller: &Name) {
-    let turn = node.refusals.0.lock().get_mut(&Some(caller.clone())).map(|queue| queue.charge(0));
-    if let Some(turn) = turn.filter(|turn| *turn > Instant::now()) {
-        sleep_until(turn).await;
+/// Proposes a site's message, which the ledger may refuse with a line of its own.
+///
+/// The site pays for that line first, since it could hang up before any bill, and is repaid if there is none.
+pub async fn propose_paced(
+    node: &Arc<Node>,
+    sender: Name,
+    message: SiteMessage,
+) -> Result<Outcome, Unavailable> {
+    loop {
+        let paid = node.refusals.messages.lock().entry(sender.clone()).or_default().pay_now();
+        let Err(next_turn) = paid else { break };
+        sleep_until(next_turn).await;
     }
-}
-
-/// Counts a line that the ledger wrote against the caller's pace.
-pub fn charge(node: &Node, caller: Name) {
-    node.refusals.0.lock().entry(Some(caller)).or_default().charge(1);
+    let node = node.clone();
+    let proposing = tokio::spawn(async move {
+        let outcome = node.propose(Command::Site { sender: sender.clone(), message }).await;
+        if !matches!(outcome, Ok(Outcome::Refused { .. })) {
+            node.refusals.messages.lock().entry(sender).or_default().repay();
+        }
+        outcome
+    });
+    match proposing.await {
+        Ok(outcome) => outcome,
+        // The runtime is shutting down, and is about to drop the caller.
+        Err(_) => std::future::pending().await,
+    }
 }
 
 async fn drain(node: Arc<Node>, caller: Option<Name>) {
     loop {
-        let (waiting, next_turn) = node.refusals.0.lock().entry(caller.clone()).or_default().take();
+        let (waiting, next_turn) = node.refusals.queues.lock().entry(caller.clone()).or_default().take();
         if waiting.is_empty() {
             return;
         }
@@ -98,25 +120,63 @@ async fn drain(node: Arc<Node>, caller: Option<Name>) {
 }
 
 impl Queue {
-    fn add(&mut self, round: Option<u64>, reason: Refusal) -> watch::Receiver<Option<u64>> {
+    /// `None` if the line that counts it does not name its round.
+    fn add(&mut self, round: Option<u64>, reason: Refusal) -> Option<watch::Receiver<Option<u64>>> {
         let has_room = self.waiting.len() < WAITING_LINES || self.waiting.contains_key(&(round, reason));
         let waiting = self.waiting.entry((round.filter(|_| has_room), reason)).or_default();
         waiting.count += 1;
-        waiting.seq.subscribe()
+        (has_room || round.is_none()).then(|| waiting.seq.subscribe())
     }
 
     /// The lines to write now, and when the next may be.
     fn take(&mut self) -> (BTreeMap<(Option<u64>, Refusal), Waiting>, Instant) {
         let waiting = mem::take(&mut self.waiting);
         self.is_draining = !waiting.is_empty();
-        let next_turn = self.charge(waiting.len());
-        (waiting, next_turn)
+        self.allowance.pay(waiting.len());
+        (waiting, self.allowance.next_turn())
+    }
+}
+
+impl Allowance {
+    fn next_turn(&self) -> Instant {
+        let now = Instant::now();
+        now + (self.0 - now).saturating_sub(BURST)
     }
 
-    fn charge(&mut self, lines: usize) -> Instant {
-        let now = Instant::now();
-        let paid_until = self.paid_until.unwrap_or(now).max(now) + PER_LINE * lines as u32;
-        self.paid_until = Some(paid_until);
-        now + (paid_until - now).saturating_sub(BURST)
+    fn pay(&mut self, lines: usize) {
+        self.0 = self.0.max(Instant::now()) + PER_LINE * lines as u32;
+    }
+
+    /// Pays for one line, or says when to try again.
+    fn pay_now(&mut self) -> Result<(), Instant> {
+        if self.0 - Instant::now() > BURST {
+            return Err(self.next_turn());
+        }
+        self.pay(1);
+        Ok(())
+    }
+
+    fn repay(&mut self) {
+        self.0 = self.0.checked_sub(PER_LINE).unwrap_or(self.0);
+    }
+}
+
+impl Default for Allowance {
+    fn default() -> Self {
+        Self(Instant::now())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_caller_that_names_endless_rounds_gets_few_lines_which_count_every_request() {
+        let mut queue = Queue::default();
+        let promised = (0..1000).filter_map(|round| queue.add(Some(round), Refusal::WrongRound)).count();
+        let (lines, _) = queue.take();
+        assert_eq!((promised, lines.len()), (WAITING_LINES, WAITING_LINES + 1));
+        assert_eq!(lines.values().map(|line| line.count).sum::<u64>(), 1000);
     }
 }

@@ -49,12 +49,14 @@ impl Round {
                 return Ok(self.answered.get(sender).is_none_or(|before| before.keys != *keys));
             }
             (SiteMessage::Deal(deal), Phase::Deal(taking)) => {
+                of_length(&deal.parcels, taking.seated.committee.holders.len())?;
                 return Ok(taking.deals.get(sender).is_none_or(|(before, _)| before.dealing != deal.dealing));
             }
             (SiteMessage::Confirm(_), Phase::Confirm(confirming)) => {
                 return Ok(!confirming.signatures.contains_key(&seat()?));
             }
-            (SiteMessage::Release(_), Phase::Unmask(releasing)) => {
+            (SiteMessage::Release(release), Phase::Unmask(releasing)) => {
+                of_length(&release.body.shares, releasing.openings.len())?;
                 return Ok(!releasing.released.contains(&seat()?) && self.unmaskable().is_none());
             }
             (SiteMessage::Keys(_), _) => Stage::Keys,
@@ -64,4 +66,9 @@ impl Round {
         };
         if wanted_in < self.stage() { Ok(false) } else { Err(Refusal::WrongRound) }
     }
+}
+
+/// So that no entry in the log is larger than an honest site's.
+fn of_length<T>(list: &[T], length: usize) -> Result<(), Refusal> {
+    if list.len() == length { Ok(()) } else { Err(Refusal::Malformed) }
 }

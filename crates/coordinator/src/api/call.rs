@@ -9,7 +9,7 @@ use axum::http::Uri;
 use axum::http::request::Parts;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use wardround_identity::{Caller, Membership, Role, Signed, Time, codec};
+use wardround_identity::{Caller, Membership, Name, Role, Signed, Time, codec};
 use wardround_ledger::{Command, Ledger, Outcome};
 use wardround_net::{BodyError, Pace};
 use wardround_protocol::Refusal;
@@ -25,6 +25,9 @@ pub struct Call {
     caller: Caller,
     uri: Uri,
 }
+
+/// The error is `None` if the bytes came, but make no sense.
+type Decoded<T> = Result<T, Option<BodyError>>;
 
 impl Call {
     /// The caller, if it is in good standing and its role is one that `may` do this.
@@ -78,23 +81,19 @@ impl Call {
         if holds { Ok(()) } else { Err(self.refuse(otherwise).await) }
     }
 
-    /// Without a majority there is no audit line, and so no verdict.
+    /// Without an audit line there is no verdict: there is no majority, or the caller is far ahead of its pace.
     pub async fn refuse(&self, reason: Refusal) -> Failure {
         let caller = self.caller.membership().map(|member| member.name.clone());
         match refusals::record(&self.node, caller, self.round, reason).await {
             Some(seq) => Failure::Refused { reason, seq },
-            None => Failure::cut_off(),
+            None => {
+                Failure::unavailable("it cannot record a verdict now; try again more slowly, or elsewhere")
+            }
         }
     }
 
-    /// Succeeds if the command took effect, or came too late to matter.
     pub async fn propose(&self, command: Command) -> Reply<()> {
-        match self.node.propose(command).await? {
-            Outcome::Refused { reason, seq } => Err(Failure::Refused { reason, seq }),
-            Outcome::Rejected(rejection) => Err(Failure::Rejected(rejection.to_string())),
-            Outcome::NotKept => Err(Failure::unavailable("a replica restarted meanwhile")),
-            _ => Ok(()),
-        }
+        answer(self.node.propose(command).await?)
     }
 
     pub async fn query<T: DeserializeOwned>(&self) -> Reply<T> {
@@ -105,14 +104,28 @@ impl Call {
     }
 
     pub async fn read<T: Serialize + DeserializeOwned>(&self, body: Body, max_bytes: usize) -> Reply<T> {
-        match wardround_net::read_body(body, max_bytes, Pace::default())
-            .await
-            .map(|bytes| codec::decode(&bytes))
-        {
-            Ok(Ok(message)) => Ok(message),
-            Ok(Err(_)) => Err(self.refuse(Refusal::Malformed).await),
-            Err(error) => Err(self.bad_body(error).await),
-        }
+        self.or_refuse(decode(body, max_bytes).await).await
+    }
+
+    /// A site and its message. The message is read first, so that a refusal of the site names the right round.
+    pub async fn site_saying<T: Serialize + DeserializeOwned>(
+        &mut self,
+        body: Body,
+        max_bytes: usize,
+        round_of: fn(&T) -> u64,
+    ) -> Reply<(Name, T)> {
+        let is_a_site = self.caller.membership().is_some_and(|member| member.role == Role::Site);
+        let message = if is_a_site { decode(body, max_bytes).await } else { Err(None) };
+        self.round = message.as_ref().ok().map(round_of);
+        Ok((self.site().await?.name, self.or_refuse(message).await?))
+    }
+
+    /// Like [`Self::site_saying`], for a query.
+    pub async fn site_asking<T: DeserializeOwned>(&mut self, round_of: fn(&T) -> u64) -> Reply<(Name, T)> {
+        let query = Query::try_from_uri(&self.uri).map(|Query(query)| query);
+        // Strangers share one queue of lines, in which each round would need its own.
+        self.round = query.as_ref().ok().map(round_of).filter(|_| self.caller.membership().is_some());
+        Ok((self.site().await?.name, self.or_refuse(query.map_err(|_| None)).await?))
     }
 
     pub async fn bad_body(&self, error: BodyError) -> Failure {
@@ -130,6 +143,14 @@ impl Call {
         }
     }
 
+    async fn or_refuse<T>(&self, decoded: Decoded<T>) -> Reply<T> {
+        match decoded {
+            Ok(message) => Ok(message),
+            Err(None) => Err(self.refuse(Refusal::Malformed).await),
+            Err(Some(error)) => Err(self.bad_body(error).await),
+        }
+    }
+
     fn has_expired(&self) -> bool {
         matches!(self.caller, Caller::Member { certificate_not_after, .. } if certificate_not_after < Time::now())
     }
@@ -144,7 +165,21 @@ impl FromRequestParts<Arc<Node>> for Call {
     }
 }
 
+/// Succeeds if the command took effect, or came too late to matter.
+pub fn answer(outcome: Outcome) -> Reply<()> {
+    match outcome {
+        Outcome::Refused { reason, seq } => Err(Failure::Refused { reason, seq }),
+        Outcome::Rejected(rejection) => Err(Failure::Rejected(rejection.to_string())),
+        Outcome::NotKept => Err(Failure::unavailable("a replica restarted meanwhile")),
+        _ => Ok(()),
+    }
+}
+
 pub async fn no_such_route(call: Call) -> Reply<()> {
     call.member(|_| true).await?;
     Err(call.refuse(Refusal::Malformed).await)
+}
+
+async fn decode<T: Serialize + DeserializeOwned>(body: Body, max_bytes: usize) -> Decoded<T> {
+    codec::decode(&wardround_net::read_body(body, max_bytes, Pace::default()).await?).map_err(|_| None)
 }

@@ -5,10 +5,9 @@ use std::time::Duration;
 use axum::body::Body;
 use tokio::time::sleep;
 use wardround_identity::{Name, codec};
-use wardround_ledger::Command;
 use wardround_protocol::{Cursor, News, Poll, SiteMessage};
 
-use super::call::Call;
+use super::call::{Call, answer};
 use super::failure::{Failure, Reply};
 use crate::node::Node;
 use crate::refusals;
@@ -38,16 +37,9 @@ pub async fn poll(call: Call, body: Body) -> Reply<Vec<u8>> {
 }
 
 pub async fn message(mut call: Call, body: Body) -> Reply<Vec<u8>> {
-    let sender = call.site().await?.name;
-    let message: SiteMessage = call.read(body, MAX_MESSAGE_BYTES).await?;
-    call.round = Some(message.round());
+    let (sender, message) = call.site_saying(body, MAX_MESSAGE_BYTES, SiteMessage::round).await?;
     if call.judge(|ledger| ledger.screen(&sender, &message)).await? {
-        refusals::wait_for_turn(&call.node, &sender).await;
-        let taken = call.propose(Command::Site { sender: sender.clone(), message }).await;
-        if matches!(taken, Err(Failure::Refused { .. })) {
-            refusals::charge(&call.node, sender);
-        }
-        taken?;
+        answer(refusals::propose_paced(&call.node, sender, message).await?)?;
     }
     Ok(codec::encode(&()))
 }

@@ -17,9 +17,8 @@ use crate::node::Node;
 const MAX_OFFER_BYTES: usize = 512;
 
 pub async fn offer(mut call: Call, body: Body) -> Reply<Vec<u8>> {
-    let site = call.site().await?.name;
-    let upload: Signed<Upload> = call.read(body, MAX_OFFER_BYTES).await?;
-    call.round = Some(upload.body.round);
+    let (site, upload) =
+        call.site_saying(body, MAX_OFFER_BYTES, |upload: &Signed<Upload>| upload.body.round).await?;
     call.insist_on(upload.body.site == site, Refusal::WrongSender).await?;
     let node = &call.node;
     let offer = match admit(&call, &upload).await? {
@@ -39,9 +38,7 @@ pub async fn offer(mut call: Call, body: Body) -> Reply<Vec<u8>> {
 }
 
 pub async fn receive(mut call: Call, body: Body) -> Reply<Vec<u8>> {
-    let site = call.site().await?.name;
-    let UploadQuery { round, offset } = call.query().await?;
-    call.round = Some(round);
+    let (site, UploadQuery { round, offset }) = call.site_asking(|query: &UploadQuery| query.round).await?;
     let node = &call.node;
     let Some(slot) = node.intake.staging.slot(&site, round) else {
         call.judge(|ledger| ledger.screen_upload(&site, round)).await?;
