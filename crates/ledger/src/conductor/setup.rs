@@ -34,9 +34,10 @@ impl Scene<'_> {
 
     pub(super) fn gather_deals(&self, round: &Round) -> Option<Decision> {
         let turnout = self.turnout(round, |site| round.has_dealt(site));
-        let owes_a_deal = |site| !round.has_dealt(site) && !round.withdrawn.contains(site);
+        // A site that sent keys is probably dealing, unless it has since gone offline.
+        let is_dealing = |site| !round.has_dealt(site) && self.presence(round, site) == Some(true);
         let usual = (self.expected_training() / 10).clamp(LEAST_DEAL_GRACE, MOST_DEAL_GRACE);
-        let grace = if round.answered.keys().any(owes_a_deal) { 4 * usual } else { usual };
+        let grace = if round.answered.keys().any(is_dealing) { 4 * usual } else { usual };
         self.close(round, &turnout, grace, (Decision::FormCohort, AbortReason::TooFewDeals))
     }
 
