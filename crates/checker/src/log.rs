@@ -32,6 +32,12 @@ pub enum Event {
     Revoked {
         site: String,
     },
+    Convicted {
+        site: String,
+    },
+    Reinstated {
+        site: String,
+    },
     StudyStarted {
         charter: Signed<Charter>,
     },

@@ -136,14 +136,14 @@ impl Ledger {
     /// A message that merely comes too late is moot: the site learns that from its next news.
     fn hear(&mut self, sender: &Name, message: SiteMessage, audit: &mut Audit) -> Outcome {
         let number = message.round();
-        let heard = self.roster.standing(sender, audit.at).and_then(|site| {
-            match (&mut self.round, &mut self.study) {
+        let heard = self.roster.standing(sender, audit.at).map(|site| site.membership.clone()).and_then(
+            |site| match (&mut self.round, &mut self.study) {
                 (Some(round), Some(study)) if round.number() == number => {
-                    round.hear(&site.membership, message, study, audit)
+                    round.hear(&site, message, study, &mut self.roster, audit)
                 }
                 _ => Ok(Outcome::Moot),
-            }
-        });
+            },
+        );
         heard.unwrap_or_else(|reason| audit.refuse(number, sender, reason))
     }
 
@@ -182,7 +182,7 @@ impl Ledger {
                 self.abort(number, AbortReason::BatchLost, authority, audit)
             }
             Decision::Void(batch) => round.void(&batch, &mut self.roster, audit),
-            Decision::Seal => round.seal(study, audit),
+            Decision::Seal => round.seal(study, &self.roster, audit),
             Decision::Save(new) => self.save(new, authority, audit),
             Decision::Recalibrate(calibration) => {
                 study.calibration = calibration;

@@ -30,6 +30,8 @@ pub enum Rejection {
     NoStudy,
     #[error("an operator cannot revoke its own kit; use another operator's")]
     OwnKit,
+    #[error("no site is called {0}; find its name with `wardround roster list`")]
+    UnknownSite(Name),
 }
 
 impl Ledger {
@@ -70,6 +72,14 @@ impl Ledger {
             Operation::Enrol(memberships) => self.roster.enrol(memberships, &authority.root, by, audit)?,
             Operation::Revoke(name) if name == *by => return Err(Rejection::OwnKit),
             Operation::Revoke(name) => self.roster.revoke(name, by, audit),
+            Operation::Reinstate(site) if self.roster.get(&site).is_none() => {
+                return Err(Rejection::UnknownSite(site));
+            }
+            Operation::Reinstate(site) => {
+                if self.roster.pardon(&site) {
+                    audit.record(Event::Reinstated { site, by: by.clone() });
+                }
+            }
             Operation::Pause { at_version } => {
                 if self.study_mut()?.pause_at_version.replace(at_version) != Some(at_version) {
                     audit.record(Event::Paused { at_version, by: by.clone() });

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Role, Signed, Time};
-use wardround_protocol::{Event, Refusal, Turnout};
+use wardround_protocol::{Conviction, Event, Refusal, Turnout};
 
 use crate::audit::Audit;
 use crate::{Rejection, Round};
@@ -15,6 +15,8 @@ pub struct Roster {
     sites: BTreeMap<Name, Enrolment>,
     /// Names of any role.
     revoked: BTreeSet<Name>,
+    /// By name, so that a new key is no way back.
+    convicted: BTreeSet<Name>,
     /// Every key ever enrolled, so that one that was replaced or revoked never returns.
     keys: BTreeSet<PublicKey>,
 }
@@ -55,10 +57,15 @@ impl Roster {
     pub fn standing(&self, site: &Name, now: Time) -> Result<&Enrolment, Refusal> {
         match self.sites.get(site) {
             _ if self.revoked.contains(site) => Err(Refusal::Revoked),
+            _ if self.convicted.contains(site) => Err(Refusal::Convicted),
             None => Err(Refusal::NotEnrolled),
             Some(site) if site.membership.body.not_after < now => Err(Refusal::MembershipEnded),
             Some(site) => Ok(site),
         }
+    }
+
+    pub fn convicted(&self) -> &BTreeSet<Name> {
+        &self.convicted
     }
 
     pub fn get(&self, site: &Name) -> Option<&Enrolment> {
@@ -72,7 +79,9 @@ impl Roster {
 
     pub fn in_good_standing(&self, now: Time) -> impl Iterator<Item = (&Name, &Enrolment)> {
         let stands = move |name, site: &Enrolment| {
-            !self.revoked.contains(name) && site.membership.body.not_after >= now
+            !self.revoked.contains(name)
+                && !self.convicted.contains(name)
+                && site.membership.body.not_after >= now
         };
         self.sites.iter().filter(move |&(name, site)| stands(name, site))
     }
@@ -125,6 +134,19 @@ impl Roster {
                 turnout.wasted_ms = turnout.wasted_ms.saturating_add(lasted_ms);
             }
         }
+    }
+
+    /// The caller has made sure that [`Conviction::is_proved`], or the audit log will not verify.
+    pub(crate) fn convict(&mut self, conviction: Conviction, audit: &mut Audit) {
+        let site = conviction.membership.body.name.clone();
+        if self.convicted.insert(site.clone()) {
+            audit.record(Event::Convicted { site, conviction });
+        }
+    }
+
+    /// Whether the site was convicted.
+    pub(crate) fn pardon(&mut self, site: &Name) -> bool {
+        self.convicted.remove(site)
     }
 
     pub(crate) fn set_acceptance(&mut self, site: &Name, acceptance: Option<Acceptance>) {

@@ -101,6 +101,8 @@ pub enum Operation {
         round: u64,
     },
     AllowRetry,
+    /// Invite this site again, whatever it was convicted of or owes to an inquest.
+    Reinstate(Name),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Signature, Signed, Time};
 use wardround_model::Metrics;
 
-use crate::{AbortReason, Charter, Checkpoint, Refusal, Settings, WithdrawalCause};
+use crate::{AbortReason, Charter, Checkpoint, Conviction, Refusal, Settings, WithdrawalCause};
 
 /// One line of JSON, and one leaf of the audit tree.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +29,16 @@ pub enum Event {
     Revoked {
         site: Name,
         key: Option<PublicKey>,
+        by: Name,
+    },
+    /// From here on the site is not invited, and all that it sends is refused. What was accepted stays counted.
+    Convicted {
+        site: Name,
+        #[serde(flatten)]
+        conviction: Conviction,
+    },
+    Reinstated {
+        site: Name,
         by: Name,
     },
     /// Version 0 is the charter's first model.

@@ -46,6 +46,10 @@ pub enum Refusal {
     HashMismatch,
     #[error("the body arrived too slowly; send it again on a better link")]
     TooSlow,
+    #[error(
+        "the site was convicted of spoiling a round, as the audit log shows; only an operator can reinstate it"
+    )]
+    Convicted,
 }
 
 /// Why a round ended without a version.

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Signature, Signed, Statement};
 use wardround_secagg::encoding::{Calibration, Weights};
-use wardround_secagg::{DealTerms, MaskKey, Parcel, Ring, Share, ShareKey};
+use wardround_secagg::{DealTerms, KeyProof, MaskKey, Parcel, Ring, Share, ShareKey};
 
 use crate::{Charter, Version};
 
@@ -50,6 +50,8 @@ pub struct Dealing {
     pub site: Name,
     pub committee: Digest,
     pub mask_key: MaskKey,
+    /// Without it, a site that opened its mask with this one could be opening its mask with a third.
+    pub possession: KeyProof,
     /// The site's sample count, capped by the charter.
     pub weight: u32,
     pub terms: DealTerms,
@@ -176,6 +178,10 @@ impl Dealing {
     /// What each of this dealer's parcels is bound to.
     pub fn binding(&self) -> Digest {
         binding(&self.study, self.round, &self.committee, &self.site)
+    }
+
+    pub fn owns_mask_key(&self) -> bool {
+        self.mask_key.is_owned(self.binding().as_bytes(), &self.possession)
     }
 }
 

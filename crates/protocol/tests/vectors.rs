@@ -101,7 +101,9 @@ impl Site {
         let binding = binding(&study, ROUND, &committee.digest(), &self.name());
         let (terms, parcels) = self.secrets.deal(binding.as_bytes(), &keys, committee.threshold(1)).unwrap();
         let (site, committee, mask_key) = (self.name(), committee.digest(), self.secrets.mask_key());
-        let dealing = Dealing { study, round: ROUND, site, committee, mask_key, weight: 100, terms };
+        let possession = self.secrets.prove_mask_key(binding.as_bytes());
+        let dealing =
+            Dealing { study, round: ROUND, site, committee, mask_key, possession, weight: 100, terms };
         Deal { dealing: self.key.sign(dealing), parcels }
     }
 

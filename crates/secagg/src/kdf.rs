@@ -19,6 +19,9 @@ pub(crate) enum Label {
     ParcelDigest,
     SelfMask,
     PairMask,
+    ProofNonce,
+    Possession,
+    EdgeOpening,
 }
 
 impl Label {
@@ -58,6 +61,9 @@ impl Label {
             Self::ParcelDigest => "wardround secagg v1 parcel digest",
             Self::SelfMask => "wardround secagg v1 self mask",
             Self::PairMask => "wardround secagg v1 pair mask",
+            Self::ProofNonce => "wardround secagg v1 proof nonce",
+            Self::Possession => "wardround secagg v1 possession",
+            Self::EdgeOpening => "wardround secagg v1 edge opening",
         }
     }
 }

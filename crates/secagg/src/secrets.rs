@@ -9,7 +9,11 @@ use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 use crate::deal::Dealing;
 use crate::kdf::Label;
 use crate::masks::{End, Mask};
-use crate::{DealError, DealTerms, InvalidMaskKey, MaskKey, Masks, OpenError, Parcel, Share, ShareKey};
+use crate::proof::Purpose;
+use crate::{
+    DealError, DealTerms, Disclosure, InvalidMaskKey, KeyProof, MaskKey, Masks, OpenError, Parcel, Share,
+    ShareKey,
+};
 
 /// One site's secrets for one round. All follow from one seed, so a site that stores it survives a reboot.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize, Zeroize, ZeroizeOnDrop)]
@@ -42,6 +46,16 @@ impl Secrets {
     /// The public key for pairwise masks.
     pub fn mask_key(&self) -> MaskKey {
         MaskKey::of(&self.mask_secret())
+    }
+
+    /// For [`MaskKey::is_owned`].
+    pub fn prove_mask_key(&self, binding: &[u8; 32]) -> KeyProof {
+        KeyProof::new(Purpose(Label::Possession, binding), &self.mask_secret(), &[])
+    }
+
+    /// Makes the mask shared with one neighbour public, and no other. That neighbour must own its key.
+    pub fn open_edge(&self, context: &[u8; 32], other: &MaskKey) -> Option<Disclosure> {
+        Some(Disclosure::new(Purpose(Label::EdgeOpening, context), &self.mask_secret(), other.point()?))
     }
 
     /// The public key for receiving shares.

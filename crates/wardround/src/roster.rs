@@ -23,6 +23,12 @@ pub enum Command {
         session: Session,
         name: Name,
     },
+    /// Invite a site again that was convicted, or that cannot answer an inquest
+    Reinstate {
+        #[command(flatten)]
+        session: Session,
+        name: Name,
+    },
     /// Show every site that was ever added, its standing, and how often it was counted
     List {
         #[command(flatten)]
@@ -37,6 +43,11 @@ pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Add { session, admissions } => add(&session, &admissions).await,
         Command::Revoke { session, name } => revoke(&session, name).await,
+        Command::Reinstate { session, name } => {
+            session.operate(Operation::Reinstate(name.clone())).await?;
+            println!("Reinstated {name}.");
+            Ok(())
+        }
         Command::List { session, json } => list(&session, json).await,
     }
 }

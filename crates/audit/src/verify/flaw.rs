@@ -65,6 +65,10 @@ pub enum Flaw {
     MembershipEnded(Name),
     #[error("{0} did not sign this upload")]
     ForgedUpload(Name),
+    #[error("the evidence does not show that {0} did anything wrong")]
+    Framed(Name),
+    #[error("{0} was convicted, and no operator had reinstated it")]
+    StillConvicted(Name),
 
     // The study and its versions.
     #[error("the root did not sign this charter")]

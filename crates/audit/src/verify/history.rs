@@ -26,6 +26,7 @@ pub struct Tally {
 #[derive(Default)]
 pub(super) struct History {
     roster: Roster,
+    charter: Option<Charter>,
     /// Set while a study is running.
     quorum: Option<u32>,
     last_round: Option<u64>,
@@ -38,6 +39,14 @@ impl History {
         match line.event {
             Event::Enrolled { site, membership, .. } => self.roster.enrol(site, &membership, root_key)?,
             Event::Revoked { site, key, .. } => self.roster.revoke(&site, key),
+            Event::Convicted { site, conviction } => {
+                let charter = self.charter.as_ref().ok_or(Flaw::NoStudy)?;
+                let proved =
+                    conviction.membership.body.name == site && conviction.is_proved(root_key, charter);
+                ensure(proved, Flaw::Framed(site.clone()))?;
+                self.roster.convicted.insert(site);
+            }
+            Event::Reinstated { site, .. } => _ = self.roster.convicted.remove(&site),
             Event::StudyStarted { charter, settings, .. } => {
                 self.start_study(&charter, &settings, root_key)?
             }
@@ -94,6 +103,7 @@ impl History {
         ensure(self.tally.newest.is_none(), Flaw::SecondStudy)?;
         let charter = charter.verify(root_key).or(Err(Flaw::ForgedCharter))?;
         settings.check(charter).map_err(Flaw::InvalidStudy)?;
+        self.charter = Some(charter.clone());
         self.quorum = Some(settings.quorum);
         self.tally.newest = Some((0, charter.first_model));
         Ok(())
@@ -104,6 +114,7 @@ impl History {
         ensure(quorum >= least, Flaw::QuorumLowered { least, found: quorum })?;
         // A number used twice would let the first round's signatures be replayed in the second.
         ensure(self.last_round < Some(round), Flaw::RoundReused(round))?;
+        sites.iter().try_for_each(|site| self.roster.is_innocent(site))?;
         self.last_round = Some(round);
         self.open = Some(Round::new(round, quorum, sites));
         Ok(())

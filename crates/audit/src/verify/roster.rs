@@ -11,6 +11,7 @@ use super::flaw::{Flaw, ensure};
 pub(super) struct Roster {
     sites: BTreeMap<Name, Membership>,
     revoked: BTreeSet<PublicKey>,
+    pub convicted: BTreeSet<Name>,
 }
 
 impl Roster {
@@ -33,11 +34,16 @@ impl Roster {
         self.revoked.extend(key);
     }
 
+    pub fn is_innocent(&self, site: &Name) -> Result<(), Flaw> {
+        ensure(!self.convicted.contains(site), Flaw::StillConvicted(site.clone()))
+    }
+
     /// Checks that the upload is signed by a site in good standing.
     pub fn authorize(&self, upload: &Signed<Upload>, at: Time) -> Result<(), Flaw> {
         let site = &upload.body.site;
         let membership = self.sites.get(site).filter(|membership| !self.revoked.contains(&membership.key));
         let membership = membership.ok_or(Flaw::NotEnrolled(site.clone()))?;
+        self.is_innocent(site)?;
         ensure(at <= membership.not_after, Flaw::MembershipEnded(site.clone()))?;
         ensure(upload.verify(&membership.key).is_ok(), Flaw::ForgedUpload(site.clone()))
     }

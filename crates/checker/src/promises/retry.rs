@@ -1,4 +1,4 @@
-//! No retry lets the sums opened on one model be combined so as to isolate one or two sites.
+//! No retry lets the sums opened on one model be combined so as to isolate one or two unconvicted sites.
 //!
 //! The algebra is modulo a prime of 61 bits. It differs from the rationals only if that prime divides a determinant
 //! of zeros and ones, which takes more than thirty sets.
@@ -18,18 +18,23 @@ type Vector<'a> = BTreeMap<&'a str, u128>;
 #[derive(Clone, Default)]
 struct Span<'a>(BTreeMap<&'a str, Vector<'a>>);
 
-pub fn check(run: &Run, found: &mut Findings) {
+pub fn check<'a>(run: &'a Run, found: &mut Findings) {
     let (rounds, mut allowed) = (rounds::of(&run.log), false);
-    let mut opened: BTreeMap<u64, Span> = BTreeMap::new();
+    let mut opened: BTreeMap<u64, Vec<&[String]>> = BTreeMap::new();
+    let mut convicted = BTreeSet::new();
     for line in &run.log.lines {
         match &line.event {
             Event::RetryAllowed => allowed = true,
+            Event::Convicted { site } => _ = convicted.insert(site),
+            Event::Reinstated { site } => _ = convicted.remove(site),
             Event::Sealed { round: number, sites } => {
                 let round = &rounds[number];
-                let before = opened.entry(round.base_version).or_default();
-                let after = before.with(sites);
+                let earlier = opened.entry(round.base_version).or_default();
+                let innocent = |set: &'a [String]| set.iter().filter(|site| !convicted.contains(site));
+                let before = earlier.iter().fold(Span::default(), |span, set| span.with(innocent(set)));
+                let after = before.with(innocent(sites));
                 let exempt = std::mem::take(&mut allowed) || before.0.is_empty();
-                let isolated = if exempt { None } else { after.isolates_anew(before) };
+                let isolated = if exempt { None } else { after.isolates_anew(&before) };
                 require!(
                     found,
                     "retry.isolates_nobody",
@@ -38,7 +43,7 @@ pub fn check(run: &Run, found: &mut Findings) {
                     isolated.unwrap_or_default()
                 );
                 if round.opened.is_some() {
-                    *before = after;
+                    earlier.push(sites);
                 }
             }
             _ => {}
@@ -47,9 +52,9 @@ pub fn check(run: &Run, found: &mut Findings) {
 }
 
 impl<'a> Span<'a> {
-    fn with(&self, sites: &'a [String]) -> Self {
+    fn with(&self, sites: impl IntoIterator<Item = &'a String>) -> Self {
         let (mut span, row) =
-            (self.clone(), self.residue(sites.iter().map(|site| (site.as_str(), 1)).collect()));
+            (self.clone(), self.residue(sites.into_iter().map(|site| (site.as_str(), 1)).collect()));
         if let Some(&pivot) = row.keys().next() {
             span.0.values_mut().for_each(|other| eliminate(other, pivot, &row));
             span.0.insert(pivot, row);

@@ -14,6 +14,7 @@ pub fn check(env: &Env) -> Finding {
             event,
             Event::Aborted { reason: AbortReason::Garbage | AbortReason::BadShares, .. }
                 | Event::BadShare { .. }
+                | Event::Convicted { .. }
                 | Event::Refused {
                     reason: Refusal::BadSignature
                         | Refusal::Malformed

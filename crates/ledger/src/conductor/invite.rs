@@ -44,8 +44,10 @@ impl Scene<'_> {
     fn repeat_opened_set(&self, sites: &[(&Name, bool)]) -> Option<Vec<Name>> {
         let attempts = &self.study.attempts;
         let opened = attempts.opened.last().filter(|_| attempts.retry_rule_aborts % 2 == 1)?;
+        let opened = opened - self.ledger.roster.convicted();
         let online = sites.iter().filter(|&&(name, online)| online && opened.contains(name)).count();
-        (online == opened.len()).then(|| opened.iter().cloned().collect())
+        let enough = online >= self.study.settings.quorum as usize;
+        (enough && online == opened.len()).then(|| opened.into_iter().collect())
     }
 }
 

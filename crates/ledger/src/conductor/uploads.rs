@@ -23,7 +23,7 @@ impl Scene<'_> {
             awaited: owing.iter().filter(|&&online| online).count(),
         };
         self.closing.observe(tally);
-        let Err(shortfall) = round.may_seal(self.study) else {
+        let Err(shortfall) = round.may_seal(self.study, &self.ledger.roster) else {
             let inclusion = f64::from(self.study.settings.inclusion_hundredths) / 100.0;
             let waits =
                 self.closing.is_worth_waiting(tally, inclusion) || !custody::all_at_hand(round, self.sight);

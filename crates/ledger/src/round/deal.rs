@@ -6,12 +6,14 @@ use std::sync::{Arc, OnceLock};
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Signed};
 use wardround_merkle::Tree;
-use wardround_protocol::{Cohort, Committee, Context, Deal, Event, Graph, Member, Placed, Refusal};
+use wardround_protocol::{
+    Cohort, Committee, Context, Conviction, Deal, Event, Graph, Member, Offence, Placed, Refusal,
+};
 use wardround_secagg::{Parcel, Ring};
 
 use super::{Intake, Phase, Round, require};
 use crate::audit::Audit;
-use crate::{Outcome, Study};
+use crate::{Outcome, Roster, Study};
 
 /// The committee, with what follows from it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,7 +44,13 @@ pub(crate) struct Dealt {
 }
 
 impl Round {
-    pub(super) fn take_deal(&mut self, sender: &Signed<Membership>, deal: Deal) -> Result<Outcome, Refusal> {
+    pub(super) fn take_deal(
+        &mut self,
+        sender: &Signed<Membership>,
+        deal: Deal,
+        roster: &mut Roster,
+        audit: &mut Audit,
+    ) -> Result<Outcome, Refusal> {
         let Phase::Deal(Taking { seated, deals }) = &mut self.phase else { return Ok(Outcome::Moot) };
         let (site, charter) = (&sender.body.name, &self.invitation.charter.body);
         require(deal.dealing.body.site == *site, Refusal::WrongSender)?;
@@ -62,6 +70,11 @@ impl Round {
         // Sites refuse a cohort in which a key occurs twice, so a copied key would let one site stall the study.
         let copied = deals.values().any(|(other, _)| other.dealing.body.mask_key == dealing.mask_key);
         require(!copied, Refusal::Duplicate)?;
+        if !dealing.owns_mask_key() {
+            let (round, offence) = (dealing.round, Offence::UnownedKey(deal.dealing.into()));
+            roster.convict(Conviction { round, membership: sender.clone(), offence }, audit);
+            return Err(Refusal::Convicted);
+        }
         deals.insert(
             site.clone(),
             (Member { membership: sender.clone(), dealing: deal.dealing }, deal.parcels),

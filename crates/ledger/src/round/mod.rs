@@ -23,7 +23,7 @@ pub(crate) use self::seal::Sealed;
 pub(crate) use self::upload::Intake;
 pub use self::upload::{Admission, Kept};
 use crate::audit::Audit;
-use crate::{Outcome, Study};
+use crate::{Outcome, Roster, Study};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Round {
@@ -118,6 +118,7 @@ impl Round {
         sender: &Signed<Membership>,
         message: SiteMessage,
         study: &mut Study,
+        roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
         if !self.invited.contains(&sender.body.name) {
@@ -125,7 +126,7 @@ impl Round {
         }
         match message {
             SiteMessage::Keys(keys) => self.take_keys(sender, keys),
-            SiteMessage::Deal(deal) => self.take_deal(sender, deal),
+            SiteMessage::Deal(deal) => self.take_deal(sender, deal, roster, audit),
             SiteMessage::Confirm(confirmation) => {
                 self.take_confirmation(&sender.body, confirmation, study, audit)
             }

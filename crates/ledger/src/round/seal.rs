@@ -10,7 +10,7 @@ use wardround_secagg::retry;
 
 use super::{Confirming, Intake, Phase, Round};
 use crate::audit::Audit;
-use crate::{Outcome, Study};
+use crate::{Outcome, Roster, Study};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sealed {
@@ -22,7 +22,7 @@ pub(crate) struct Sealed {
 
 impl Round {
     /// Whether the uploads accepted so far may be sealed, or else the reason to give if no more come.
-    pub(crate) fn may_seal(&self, study: &Study) -> Result<(), AbortReason> {
+    pub(crate) fn may_seal(&self, study: &Study, roster: &Roster) -> Result<(), AbortReason> {
         let enough = self.intake().filter(|intake| intake.accepted.len() >= self.quorum());
         let Intake { dealt, accepted, .. } = enough.ok_or(AbortReason::TooFewUploads)?;
         let counted: Vec<_> =
@@ -30,14 +30,18 @@ impl Round {
         if !dealt.context.ring.window_rule_holds(&counted, self.colluders()) {
             return Err(AbortReason::WindowRule);
         }
-        if !retry::is_safe(&study.attempts.opened, &accepted.keys().cloned().collect()) {
+        // A convicted site has no claim to privacy, and hides nobody. Without this, shutting it out would block the retry.
+        let innocent = |site: &&Name| !roster.convicted().contains(*site);
+        let opened: Vec<_> =
+            study.attempts.opened.iter().map(|set| set.iter().filter(innocent).collect()).collect();
+        if !retry::is_safe(&opened, &accepted.keys().filter(innocent).collect()) {
             return Err(AbortReason::RetryRule);
         }
         Ok(())
     }
 
-    pub(crate) fn seal(&mut self, study: &Study, audit: &mut Audit) -> Outcome {
-        if self.is_sealed() || self.may_seal(study).is_err() {
+    pub(crate) fn seal(&mut self, study: &Study, roster: &Roster, audit: &mut Audit) -> Outcome {
+        if self.is_sealed() || self.may_seal(study, roster).is_err() {
             return Outcome::Moot;
         }
         self.advance(|phase| match phase {

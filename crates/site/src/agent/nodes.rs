@@ -109,7 +109,7 @@ impl<L: Link> Nodes<L> {
             Error::Refused { reason: Refusal::CertificateExpired, .. } => {
                 self.mend_expiry(node, backoff).await
             }
-            Error::Refused { reason: reason @ Refusal::NotEnrolled, .. } => {
+            Error::Refused { reason: reason @ (Refusal::NotEnrolled | Refusal::Convicted), .. } => {
                 warn!("{reason}");
                 backoff.wait_after_refusal().await;
                 Ok(Setback::Again)

@@ -61,7 +61,8 @@ impl Round {
             .deal(binding.as_bytes(), &share_keys, checked.threshold)
             .map_err(|_| Misbehaviour::UnusableCommittee)?;
         let (mask_key, weight) = (secrets.mask_key(), turn.pledges.weight);
-        let dealing = Dealing { study, round, site, committee: checked.digest, mask_key, weight, terms };
+        let (committee, possession) = (checked.digest, secrets.prove_mask_key(binding.as_bytes()));
+        let dealing = Dealing { study, round, site, committee, mask_key, possession, weight, terms };
         Ok(Deal { dealing: turn.me.key.sign(dealing), parcels })
     }
 }
