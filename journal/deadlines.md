@@ -10,5 +10,11 @@ starts every wait afresh. The cost is that leaders which change faster than a wa
 the conductor's clock advances at most half a second between looks, and each decision carries its term, which the ledger fences.
 
 **How long to wait for keys and deals.** A fixed time is wrong in both directions: a small round is over in a tenth of a second, while on a busy machine 300 deals take
-seconds, and `flat_out.toml` fails if a single site is left out. So a stage closes when everyone who is online has answered, or when arrivals have been quiet for as long as
-they had been coming. It waits three seconds if a node was just lost or more sites are missing than it has to spare, since those sites are probably moving to another node.
+seconds, and `flat_out.toml` fails if a single site is left out. The first rule closed a stage when everyone online had answered, or arrivals had been quiet for as long as
+they had been coming; and it waited three seconds after any node was lost. Both guesses cost more than they saved:
+
+- Taking over counted as losing a node, so `smoke.toml`'s versions 1 and 4 took 3.3 to 3.5 s against 0.7 s, with deals to spare.
+- In `time_boxed.toml` one silent site in a hundred doubled both stages. The cohort formed at 3.1 s of a 3 s box, so no rural upload could arrive: 12% of rural invitations were counted.
+
+Now the committee forms once 95% have answered, since missing it costs a site nothing. The long waits apply only when the round has under a fifth of its sites to spare, or when more
+are missing than it can spare, as when a node has frozen.

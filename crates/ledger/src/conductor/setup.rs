@@ -1,7 +1,7 @@
 //! When to stop waiting for keys and for deals.
 //!
-//! Agents answer at once whatever their trainers are doing, and training goes on meanwhile. So a short wait is
-//! nearly free, while a site that is left out of the cohort is lost to the round.
+//! Agents answer at once whatever their trainers are doing, so these stages take a few round trips, and training goes
+//! on meanwhile. But nobody can upload before they end, and a site that is left out of the cohort is lost to the round.
 
 use std::time::Duration;
 
@@ -19,54 +19,64 @@ const MOST_DEAL_GRACE: Duration = Duration::from_secs(5);
 const MOVING: Duration = Duration::from_secs(3);
 
 /// The invited sites that can still take part, by how far they have got.
-struct Turnout {
+struct Answers {
     done: usize,
-    /// Not done, but online or heard from in this round.
+    /// Online, and heard from in this round.
+    under_way: usize,
+    /// Online, and not heard from.
     expected: usize,
     offline: usize,
 }
 
 impl Scene<'_> {
     pub(super) fn gather_keys(&self, round: &Round) -> Option<Decision> {
-        let turnout = self.turnout(round, |site| round.answered.contains_key(site));
-        self.close(round, &turnout, KEYS_GRACE, (Decision::FormCommittee, AbortReason::TooFewKeys))
+        let answers = self.answers(round, |site| round.answered.contains_key(site));
+        if answers.done < round.quorum() {
+            return self.give_up(round, &answers, AbortReason::TooFewKeys);
+        }
+        let nearly_all = answers.expected * 20 <= answers.done;
+        let rest_are_gone = !self.many_may_be_moving(round, &answers) && self.pace.has_dried_up(KEYS_GRACE);
+        (nearly_all || rest_are_gone).then_some(Decision::FormCommittee)
     }
 
     pub(super) fn gather_deals(&self, round: &Round) -> Option<Decision> {
-        let turnout = self.turnout(round, |site| round.has_dealt(site));
-        // A site that sent keys is probably dealing, unless it has since gone offline.
-        let is_dealing = |site| !round.has_dealt(site) && self.presence(round, site) == Some(true);
-        let usual = (self.expected_training() / 10).clamp(LEAST_DEAL_GRACE, MOST_DEAL_GRACE);
-        let grace = if round.answered.keys().any(is_dealing) { 4 * usual } else { usual };
-        self.close(round, &turnout, grace, (Decision::FormCohort, AbortReason::TooFewDeals))
-    }
-
-    fn close(
-        &self,
-        round: &Round,
-        turnout: &Turnout,
-        grace: Duration,
-        (proceed, failure): (Decision, AbortReason),
-    ) -> Option<Decision> {
-        let Some(spare) = turnout.done.checked_sub(round.quorum()) else {
-            let hopeless = turnout.done + turnout.expected + turnout.offline < round.quorum();
-            return (hopeless || self.pace.quiet() > self.patience()).then_some(Decision::Abort(failure));
+        let answers = self.answers(round, |site| round.has_dealt(site));
+        if answers.done < round.quorum() {
+            return self.give_up(round, &answers, AbortReason::TooFewDeals);
+        }
+        let grace = (self.expected_training() / 10).clamp(LEAST_DEAL_GRACE, MOST_DEAL_GRACE);
+        // With under a fifth to spare, ordinary dropouts can make any one site decide the round.
+        let is_tight = (answers.done - round.quorum()) * 5 < answers.done;
+        let rest_are_gone = match (answers.under_way > 0, is_tight) {
+            (true, true) => self.pace.has_dried_up(4 * grace),
+            (true, false) | (false, true) => self.pace.has_dried_up(grace),
+            (false, false) => self.pace.round_age() >= grace,
         };
-        let many_missing = turnout.expected > spare && self.pace.round_age() < MOVING;
-        let on_their_way = many_missing || !self.pace.has_dried_up(grace);
-        (turnout.expected == 0 || !on_their_way).then_some(proceed)
+        let all_in = answers.under_way + answers.expected == 0;
+        (all_in || rest_are_gone && !self.many_may_be_moving(round, &answers)).then_some(Decision::FormCohort)
     }
 
-    fn turnout(&self, round: &Round, is_done: impl Fn(&Name) -> bool) -> Turnout {
-        let mut turnout = Turnout { done: 0, expected: 0, offline: 0 };
+    fn give_up(&self, round: &Round, answers: &Answers, reason: AbortReason) -> Option<Decision> {
+        let possible = answers.done + answers.under_way + answers.expected + answers.offline;
+        (possible < round.quorum() || self.pace.quiet() > self.patience()).then_some(Decision::Abort(reason))
+    }
+
+    /// More are missing than the round has to spare, as when a node has frozen with its sites' polls.
+    fn many_may_be_moving(&self, round: &Round, answers: &Answers) -> bool {
+        answers.under_way + answers.expected > answers.done - round.quorum() && self.pace.round_age() < MOVING
+    }
+
+    fn answers(&self, round: &Round, is_done: impl Fn(&Name) -> bool) -> Answers {
+        let mut answers = Answers { done: 0, under_way: 0, expected: 0, offline: 0 };
         for site in &round.invited {
             match self.presence(round, site) {
                 None => {}
-                Some(_) if is_done(site) => turnout.done += 1,
-                Some(online) if online || round.answered.contains_key(site) => turnout.expected += 1,
-                Some(_) => turnout.offline += 1,
+                Some(_) if is_done(site) => answers.done += 1,
+                Some(true) if round.answered.contains_key(site) => answers.under_way += 1,
+                Some(true) => answers.expected += 1,
+                Some(false) => answers.offline += 1,
             }
         }
-        turnout
+        answers
     }
 }
