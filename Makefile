@@ -4,7 +4,7 @@ CARGO_TARGET_DIR ?= $(CURDIR)/target
 # Python code runs straight from the checkout.
 export PYTHONPATH := $(CURDIR)/python
 
-.PHONY: demo test lint test-rust test-python
+.PHONY: demo test lint test-rust test-python planted-bugs
 
 demo: .venv-demo/ready
 	cargo build --release --locked -p wardround
@@ -26,6 +26,10 @@ test-rust:
 test-python: .venv/ready .venv-flower/ready
 	cargo build --workspace --bins --tests --locked
 	WARDROUND=$(CARGO_TARGET_DIR)/debug/wardround .venv/bin/pytest
+
+# Not part of `test`, since it builds the system again for each bug.
+planted-bugs:
+	scripts/planted-bugs
 
 # The demo needs no PyTorch, and Flower pins too many packages to share an environment.
 .venv-demo/ready: PACKAGES = 'numpy>=1.24'
