@@ -38,6 +38,8 @@ pub(crate) struct Intake {
     pub batches: BTreeMap<Digest, Kept>,
     pub retired: BTreeSet<Digest>,
     pub voidings: u32,
+    /// The highest serial of each maker that has been judged, either way.
+    judged: BTreeMap<Life, u64>,
 }
 
 impl Ledger {
@@ -75,13 +77,15 @@ impl Ledger {
             && !sites.is_empty()
             && sites.len() == batch.uploads.len()
             && self.nodes.outlast_minority(&batch.keepers, authority);
-        match self.round.as_mut().filter(|round| round.number() == batch.round).map(|round| &mut round.phase)
+        let round = self.round.as_mut().filter(|round| round.number() == batch.round);
+        if let Some(Phase::Upload(intake)) = round.map(|round| &mut round.phase)
+            && intake.judge_once(&batch)
+            && whole
+            && batch.parent.is_none_or(|parent| intake.batches.contains_key(&parent))
         {
-            Some(Phase::Upload(intake)) if whole && intake.extends(&batch) => {
-                Outcome::Judged(intake.accept(batch, &mut self.roster, audit))
-            }
-            _ => Outcome::Judged(verdicts),
+            return Outcome::Judged(intake.accept(batch, &mut self.roster, audit));
         }
+        Outcome::Judged(verdicts)
     }
 }
 
@@ -112,13 +116,18 @@ impl Intake {
             batches: BTreeMap::new(),
             retired: BTreeSet::new(),
             voidings: 0,
+            judged: BTreeMap::new(),
         }
     }
 
-    /// A batch that was voided stays so, even if its proposal arrives a second time.
-    fn extends(&self, batch: &Batch) -> bool {
-        batch.parent.is_none_or(|parent| self.batches.contains_key(&parent))
-            && !self.retired.contains(&batch.id())
+    /// Whether the batch is its maker's newest, and comes for the first time. Nodes drop a sum that was voided or
+    /// turned down, so a second proposal of it must fail even if what stood in its way is gone.
+    fn judge_once(&mut self, batch: &Batch) -> bool {
+        let is_new = self.judged.get(&batch.maker).is_none_or(|&last| last < batch.serial);
+        if is_new {
+            self.judged.insert(batch.maker, batch.serial);
+        }
+        is_new
     }
 
     fn accept(&mut self, batch: Batch, roster: &mut Roster, audit: &mut Audit) -> Vec<Verdict> {
