@@ -1,0 +1,105 @@
+//! A share of the seeds, and proof that the checkers can fail.
+
+use std::num::NonZero;
+use std::thread::available_parallelism;
+
+use wardround_dst::{Bug, Plan, Promise, simulate, sweep};
+
+#[test]
+fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
+    let summary = sweep(0..300, None, available_parallelism().map_or(1, NonZero::get).min(8));
+    assert!(summary.failures.is_empty(), "{summary}");
+    let rare = [
+        "aborted: BatchLost",
+        "aborted: Recalibrate",
+        "aborted: RetryRule",
+        "aborted: TooFewConfirmations",
+        "log: deposed leader ignored",
+        "node: snapshot installed",
+        "node: upload put in another batch",
+        "round: batch voided",
+        "round: sparse ring",
+        "withdrew: KeysLost",
+        "withdrew: UpdateLost",
+    ];
+    for path in rare {
+        assert!(summary.coverage.seeds_reaching(path) > 0, "no seed reached {path}:\n{summary}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly_and_no_two_seeds_are_alike() {
+    let run = |seed| simulate(Plan { narrate: true, ..Plan::draw(seed) });
+    let runs = [0, 1, 2].map(run);
+    assert!(runs == [0, 1, 2].map(run));
+    assert_ne!(runs[0].fingerprint, runs[1].fingerprint);
+}
+
+#[test]
+fn a_failure_found_in_a_sweep_replays_exactly() {
+    let bug = Some(Bug::SkippedEntry);
+    let failures = sweep(0..4, bug, 2).failures;
+    assert!(!failures.is_empty());
+    for (seed, violations) in failures {
+        assert_eq!(simulate(Plan { bug, narrate: true, ..Plan::draw(seed) }).violations, violations);
+    }
+}
+
+#[test]
+fn a_skipped_entry_breaks_agreement() {
+    assert_caught(Bug::SkippedEntry, Promise::Agreement);
+}
+
+#[test]
+fn a_mean_added_to_an_old_version_is_a_wrong_model() {
+    assert_caught(Bug::StaleBase, Promise::Mean);
+}
+
+#[test]
+fn an_upload_added_twice_makes_honest_sites_look_hostile() {
+    assert_caught(Bug::AddedTwice, Promise::Honesty);
+}
+
+#[test]
+fn a_receipt_ahead_of_the_log_breaks_counting() {
+    assert_caught(Bug::EarlyReceipt, Promise::Counting);
+}
+
+#[test]
+fn a_batch_that_is_not_kept_is_missed() {
+    assert_caught(Bug::BatchNotKept, Promise::BatchesKept);
+}
+
+#[test]
+fn a_file_that_is_not_written_is_missed() {
+    assert_caught(Bug::FileNotWritten, Promise::FilesKept);
+}
+
+#[test]
+fn a_lost_audit_line_fails_verification_and_breaks_the_chain() {
+    assert_caught(Bug::LostAuditLine, Promise::Audit);
+    assert_caught(Bug::LostAuditLine, Promise::Chain);
+}
+
+#[test]
+fn a_pledge_that_is_not_stored_masks_two_updates_alike() {
+    assert_caught(Bug::UnsyncedPledge, Promise::Pledges);
+}
+
+#[test]
+fn giving_both_shares_breaks_a_pledge_and_bares_a_site() {
+    assert_caught(Bug::BothShares, Promise::Pledges);
+    assert_caught(Bug::BothShares, Promise::Privacy);
+}
+
+#[test]
+fn a_site_that_does_not_send_again_stalls_the_study() {
+    assert_caught(Bug::NoResend, Promise::Progress);
+}
+
+/// Stops at the first seed that shows it, which is usually among the first few dozen.
+fn assert_caught(bug: Bug, promise: Promise) {
+    let mut violations =
+        (0..1_000).flat_map(|seed| simulate(Plan { bug: Some(bug), ..Plan::draw(seed) }).violations);
+    assert!(violations.any(|violation| violation.promise == promise), "{bug:?} never broke {promise:?}");
+}

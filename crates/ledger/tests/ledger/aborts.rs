@@ -1,0 +1,178 @@
+//! Each way in which a round can fail. All leave the version as it was.
+
+use wardround_ledger::{Decision, Outcome};
+use wardround_protocol::{AbortReason, Event, Operation, SiteMessage, Stage};
+
+use crate::rig::*;
+
+#[test]
+fn too_few_keys() {
+    let mut rig = Rig::at(Stage::Keys);
+    assert_eq!(rig.send_keys(0..QUORUM - 1).decide(Decision::FormCommittee), Outcome::Moot);
+    rig.is_given_up(AbortReason::TooFewKeys);
+}
+
+#[test]
+fn too_few_deals_counts_none_from_a_site_that_withdrew() {
+    let mut rig = Rig::at(Stage::Deal);
+    assert_eq!(rig.send_deals(0..QUORUM).send_withdrawals(0..1).decide(Decision::FormCohort), Outcome::Moot);
+    rig.is_given_up(AbortReason::TooFewDeals);
+}
+
+#[test]
+fn too_few_uploads() {
+    let mut rig = Rig::at(Stage::Upload);
+    rig.accept(0..QUORUM - 1);
+    assert_eq!(rig.decide(Decision::Seal), Outcome::Moot);
+    rig.is_given_up(AbortReason::TooFewUploads);
+}
+
+#[test]
+fn window_rule_when_the_absent_sites_are_all_neighbours() {
+    let (sites, quorum) = (40, 20);
+    let mut rig = Rig::sized(sites, quorum);
+    rig.play_until(Stage::Upload);
+    let one_side: Vec<_> = (0..sites).filter(|&site| rig.placement(site).own.place < quorum as u32).collect();
+    rig.accept(one_side);
+    assert_eq!(rig.decide(Decision::Seal), Outcome::Moot);
+    rig.is_given_up(AbortReason::WindowRule);
+}
+
+#[test]
+fn retry_rule_when_a_set_differs_by_one_site_from_one_that_was_opened() {
+    let mut rig = opened_and_aborted();
+    rig.play_until(Stage::Upload);
+    rig.accept(0..QUORUM + 1);
+    assert_eq!(rig.decide(Decision::Seal), Outcome::Moot);
+    rig.is_given_up(AbortReason::RetryRule);
+}
+
+#[test]
+fn retry_rule_allows_the_same_set_or_one_that_differs_by_three() {
+    for sites in [QUORUM, QUORUM + 3] {
+        let mut rig = opened_and_aborted();
+        rig.play_until(Stage::Upload);
+        rig.accept(0..sites);
+        rig.order(Decision::Seal);
+    }
+}
+
+#[test]
+fn retry_rule_ignores_a_set_that_was_sealed_but_never_opened() {
+    let mut rig = Rig::at(Stage::Confirm);
+    rig.send_confirmations(0..THRESHOLD - 1).order(Decision::Abort(AbortReason::TooFewConfirmations));
+    rig.play_until(Stage::Upload);
+    rig.accept(0..QUORUM + 1);
+    rig.order(Decision::Seal);
+}
+
+#[test]
+fn retry_rule_stops_the_study_after_four_rounds_until_the_operator_allows_more() {
+    let mut rig = opened_and_aborted();
+    for _ in 0..4 {
+        rig.play_until(Stage::Keys);
+        rig.order(Decision::Abort(AbortReason::RetryRule));
+    }
+    assert_eq!(*rig.last_event(), Event::RetryBlocked { round: 5 });
+    assert_eq!(rig.decide(Decision::Invite((0..INVITED).map(name).collect())), Outcome::Moot);
+    rig.operate(Operation::AllowRetry);
+    assert!(matches!(rig.last_event(), Event::RetryAllowed { .. }));
+    rig.play_until(Stage::Upload);
+    rig.accept(0..QUORUM + 1);
+    rig.order(Decision::Seal);
+}
+
+#[test]
+fn too_few_confirmations() {
+    let mut rig = Rig::at(Stage::Confirm);
+    rig.send_confirmations(0..THRESHOLD - 1).send_confirmations(0..THRESHOLD - 1);
+    rig.is_given_up(AbortReason::TooFewConfirmations);
+}
+
+#[test]
+fn too_few_shares() {
+    let mut rig = Rig::at(Stage::Unmask);
+    rig.send_releases(0..THRESHOLD - 1).send_releases(0..THRESHOLD - 1);
+    assert!(!rig.ledger.can_unmask());
+    rig.is_given_up(AbortReason::TooFewShares);
+}
+
+#[test]
+fn bad_shares_when_a_dealer_shared_another_key_than_it_announced() {
+    let (mut rig, liar) = (Rig::at(Stage::Deal), INVITED - 1);
+    let deal = rig.deal(liar, |dealing| dealing.mask_key = rig.secrets(99).mask_key());
+    assert_eq!(rig.send(liar, SiteMessage::Deal(deal)), Outcome::Done);
+    rig.send_deals(0..liar).order(Decision::FormCohort);
+    rig.play_until(Stage::Unmask);
+    let sum = rig.send_releases(0..THRESHOLD).masked_sum();
+    rig.aborts_on(rig.unmask(&sum).err().unwrap(), AbortReason::BadShares);
+}
+
+#[test]
+fn batch_lost_after_the_seal() {
+    let mut rig = Rig::at(Stage::Upload);
+    let batch = rig.accept(0..QUORUM);
+    rig.order(Decision::Seal);
+    rig.aborts_on(Decision::Void(batch), AbortReason::BatchLost);
+}
+
+#[test]
+fn recalibrate_when_updates_are_too_fine_and_the_next_round_succeeds() {
+    let mut rig = Rig::at(Stage::Unmask);
+    rig.update = 1e-12;
+    let sum = rig.send_releases(0..THRESHOLD).masked_sum();
+    rig.aborts_on(rig.unmask(&sum).err().unwrap(), AbortReason::Recalibrate);
+    rig.play_until(Stage::Unmask);
+    rig.play_until(Stage::Ended);
+    assert_eq!(rig.version(), 1);
+}
+
+#[test]
+fn garbage_when_the_sum_is_not_of_the_counted_uploads() {
+    let mut rig = Rig::at(Stage::Unmask);
+    let one_upload = rig.send_releases(0..THRESHOLD).masked_update(0);
+    rig.aborts_on(rig.unmask(&one_upload).err().unwrap(), AbortReason::Garbage);
+}
+
+#[test]
+fn held_back_leaves_nothing_to_save() {
+    let mut rig = Rig::at(Stage::Unmask);
+    let new = rig.send_releases(0..THRESHOLD).new_version(&[0, 1]);
+    rig.aborts_on(Decision::Abort(AbortReason::HeldBack), AbortReason::HeldBack);
+    assert_eq!(rig.decide(Decision::Save(new)), Outcome::Moot);
+}
+
+#[test]
+fn operator_aborts_only_the_round_that_it_names() {
+    let mut rig = Rig::at(Stage::Upload);
+    rig.operate(Operation::AbortRound { round: 2 });
+    assert!(rig.ledger.round().is_some());
+    rig.operate(Operation::AbortRound { round: 1 });
+    rig.has_aborted(AbortReason::Operator);
+}
+
+fn opened_and_aborted() -> Rig {
+    let mut rig = Rig::at(Stage::Unmask);
+    rig.order(Decision::Abort(AbortReason::TooFewShares));
+    rig
+}
+
+impl Rig {
+    #[track_caller]
+    fn is_given_up(&mut self, reason: AbortReason) {
+        self.aborts_on(Leader::new(0..0).next(self).1, reason);
+    }
+
+    #[track_caller]
+    fn aborts_on(&mut self, decision: Decision, reason: AbortReason) {
+        self.order(decision);
+        self.has_aborted(reason);
+    }
+
+    #[track_caller]
+    fn has_aborted(&self, reason: AbortReason) {
+        assert_eq!(*self.last_event(), Event::Aborted { round: self.round(), reason });
+        assert!(self.ledger.round().is_none());
+        assert_eq!(self.version(), 0);
+    }
+}

@@ -1,0 +1,11 @@
+//! The ledger, one entry at a time, with real keys and masks. `crates/dst` runs it under faults.
+
+mod aborts;
+mod batches;
+mod fuzz;
+mod operator;
+mod refusals;
+mod repeats;
+mod rig;
+mod saving;
+mod waits;

@@ -1,0 +1,96 @@
+//! A proposer that hears nothing proposes again, so any entry may come twice, and much later.
+
+use std::collections::HashSet;
+use std::mem::discriminant;
+
+use wardround_identity::codec;
+use wardround_ledger::{Command, Decision, Entry, Ledger, Refused};
+use wardround_protocol::{AbortReason, Operation, Refusal, Stage};
+use wardround_secagg::encoding::Calibration;
+
+use crate::rig::*;
+
+#[test]
+fn the_eventful_study_has_every_kind_of_command_decision_operation_and_message() {
+    let mut kinds = (HashSet::new(), HashSet::new(), HashSet::new(), HashSet::new());
+    for Entry { command, .. } in eventful_study().entries {
+        kinds.0.insert(discriminant(&command));
+        match command {
+            Command::Decide { decision, .. } => _ = kinds.1.insert(discriminant(&decision)),
+            Command::Operate { operation, .. } => _ = kinds.2.insert(discriminant(&operation)),
+            Command::Site { message, .. } => _ = kinds.3.insert(discriminant(&message)),
+            _ => {}
+        }
+    }
+    assert!(kinds.0.len() >= 7 && kinds.1.len() >= 8 && kinds.2.len() >= 6 && kinds.3.len() >= 5);
+}
+
+#[test]
+fn every_command_but_a_refusal_is_idempotent() {
+    let (rig, mut ledger) = (eventful_study(), Ledger::default());
+    for entry in rig.entries {
+        ledger.apply(&rig.authority, entry.clone());
+        if !matches!(entry.command, Command::Refuse(_)) {
+            let before = codec::encode(&ledger);
+            ledger.apply(&rig.authority, entry.clone());
+            assert!(codec::encode(&ledger) == before, "changed again by {entry:?}");
+        }
+    }
+}
+
+/// An operator's act has no round, and a second pause is a pause.
+#[test]
+fn no_entry_of_a_node_or_site_changes_the_round_or_the_study_when_it_comes_again_later() {
+    let (rig, mut ledger) = (eventful_study(), Ledger::default());
+    let state = |ledger: &Ledger| {
+        codec::encode(&(ledger.round(), ledger.study(), ledger.roster(), ledger.life_of(2)))
+    };
+    for (index, entry) in rig.entries.iter().enumerate() {
+        ledger.apply(&rig.authority, entry.clone());
+        let before = state(&ledger);
+        for old in rig.entries[..index].iter().filter(|old| !matches!(old.command, Command::Operate { .. })) {
+            ledger.apply(&rig.authority, old.clone());
+            assert!(state(&ledger) == before, "changed after entry {index} by {old:?}");
+        }
+    }
+}
+
+#[test]
+fn a_ledger_restored_before_every_entry_ends_the_same() {
+    let (rig, mut snapshot) = (eventful_study(), codec::encode(&Ledger::default()));
+    for entry in &rig.entries {
+        let mut ledger: Ledger = codec::decode(&snapshot).unwrap();
+        ledger.apply(&rig.authority, entry.clone());
+        snapshot = codec::encode(&ledger);
+    }
+    assert!(snapshot == rig.snapshot());
+}
+
+/// A saved round with a voiding, and then the ways in which a round can end without a version.
+pub fn eventful_study() -> Rig {
+    let mut rig = Rig::at(Stage::Upload);
+    let lost = rig.accept([0, QUORUM]);
+    rig.send_withdrawals(QUORUM..QUORUM + 2).restart(2);
+    rig.order(Decision::Void(lost));
+    rig.play_until(Stage::Ended);
+    rig.operate(Operation::Pause { at_version: 1 });
+    rig.operate(Operation::Revoke(name(INVITED)));
+    rig.operate(Operation::Resume);
+    rig.apply(Command::Refuse(vec![Refused {
+        caller: None,
+        round: None,
+        reason: Refusal::TooSlow,
+        count: 1,
+    }]));
+    rig.apply(Command::Checkpoint);
+    rig.term += 1;
+    let endings = std::iter::repeat_n(Decision::Abort(AbortReason::RetryRule), 4);
+    for ending in [Decision::Recalibrate(Calibration::default())].into_iter().chain(endings) {
+        rig.play_until(Stage::Keys);
+        rig.order(ending);
+    }
+    rig.operate(Operation::AllowRetry);
+    rig.play_until(Stage::Keys);
+    rig.operate(Operation::AbortRound { round: rig.round() });
+    rig
+}

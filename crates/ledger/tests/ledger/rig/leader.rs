@@ -1,0 +1,73 @@
+//! A conductor on a clock that the test moves.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::time::Duration;
+
+use wardround_identity::Time;
+use wardround_ledger::{Command, Conductor, Decision, Ledger, Life, Sight};
+
+use super::{Rig, lives};
+
+pub struct Leader {
+    pub now: Duration,
+    pub online: Range<usize>,
+    pub alive: BTreeSet<Life>,
+    /// Whether some node lists the round's batches.
+    pub sees_batches: bool,
+    conductor: Conductor,
+}
+
+const TICK: Duration = Duration::from_millis(100);
+const FOR_EVER: Duration = Duration::from_secs(3_600);
+
+impl Leader {
+    /// One that has just taken over, and sees all nodes and the `online` sites.
+    pub fn new(online: Range<usize>) -> Self {
+        let alive = lives(&[0, 1, 2]).into_iter().collect();
+        Self { now: Duration::ZERO, online, alive, sees_batches: true, conductor: Conductor::new(1, 0) }
+    }
+
+    /// One whose takeover is too long ago to matter. `rig` must be between rounds.
+    pub fn settled(rig: &Rig, online: Range<usize>) -> Self {
+        let mut leader = Self::new(0..0);
+        assert_eq!(leader.within(Duration::from_secs(10), rig), None);
+        Self { online, ..leader }
+    }
+
+    pub fn look(&mut self, ledger: &Ledger, wall_clock: Time) -> Option<Decision> {
+        let batches =
+            ledger.round().filter(|_| self.sees_batches).into_iter().flat_map(|round| round.batches());
+        let sight = Sight {
+            now: self.now,
+            wall_clock,
+            online: &|site| self.online.contains(&(site as usize)),
+            alive: &self.alive,
+            held: &batches.map(|(id, _)| *id).collect(),
+        };
+        let Command::Decide { decision, .. } = self.conductor.decide(ledger, &sight)? else {
+            panic!("no decision")
+        };
+        Some(decision)
+    }
+
+    /// Its next decision, and how many milliseconds it waited first.
+    pub fn next(&mut self, rig: &Rig) -> (u128, Decision) {
+        self.within(FOR_EVER, rig).expect("it decides within an hour")
+    }
+
+    pub fn never_decides(&mut self, rig: &Rig) -> bool {
+        self.within(FOR_EVER, rig).is_none()
+    }
+
+    pub fn within(&mut self, span: Duration, rig: &Rig) -> Option<(u128, Decision)> {
+        let began = self.now;
+        while self.now - began < span {
+            if let Some(decision) = self.look(&rig.ledger, rig.now) {
+                return Some(((self.now - began).as_millis(), decision));
+            }
+            self.now += TICK;
+        }
+        None
+    }
+}

@@ -1,0 +1,180 @@
+//! A ledger with an alliance around it. Sites are known by their numbers.
+
+mod leader;
+mod sites;
+mod steps;
+
+use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Time, codec};
+use wardround_ledger::{Authority, Command, Decision, Entry, Ledger, Life, Outcome};
+use wardround_model::{DType, Model, Optimizer, Tensor};
+use wardround_protocol::{Charter, Event, Graph, Line, Operation, Settings, SiteMessage, Target};
+
+pub use self::leader::Leader;
+
+/// One more is enrolled, and never invited.
+pub const INVITED: usize = 7;
+pub const QUORUM: usize = 4;
+/// Of a committee of all the invited.
+pub const THRESHOLD: usize = 5;
+pub const VERSIONS: u64 = 2;
+pub const START: Time = Time(1_000_000);
+pub const MEMBERSHIPS_END: Time = Time(2_000_000);
+
+pub struct Rig {
+    pub ledger: Ledger,
+    pub authority: Authority,
+    pub now: Time,
+    pub term: u64,
+    pub model: Model,
+    /// Every element of every site's update.
+    pub update: f32,
+    pub entries: Vec<Entry>,
+    pub events: Vec<Event>,
+    invited: usize,
+    quorum: usize,
+    serial: u64,
+}
+
+impl Rig {
+    /// Three nodes have joined, the sites are enrolled and the study has started.
+    pub fn new() -> Self {
+        Self::sized(INVITED, QUORUM)
+    }
+
+    pub fn sized(invited: usize, quorum: usize) -> Self {
+        let mut rig = Self::without_study(invited, quorum);
+        assert_eq!(rig.apply(rig.start_study(&[0, 1])), Outcome::Done);
+        rig
+    }
+
+    pub fn without_study(invited: usize, quorum: usize) -> Self {
+        let cluster_key = SigningKey::from_seed([254; 32]);
+        let cluster_membership = admit("cluster", Role::Cluster, &cluster_key);
+        let mut rig = Self {
+            ledger: Ledger::default(),
+            authority: Authority {
+                root: root().public(),
+                cluster_key,
+                cluster_membership,
+                voters: [0, 1, 2].into(),
+            },
+            now: START,
+            term: 1,
+            model: Model::from_tensors([(Tensor::new("weight", [8], DType::F32), [0; 32])]).unwrap(),
+            update: 0.25,
+            entries: Vec::new(),
+            events: Vec::new(),
+            invited,
+            quorum,
+            serial: 0,
+        };
+        lives(&[0, 1, 2]).into_iter().for_each(|life| _ = rig.apply(Command::Join { life, replaces: None }));
+        rig.operate(Operation::Enrol((0..=invited).map(|site| membership(site, &key(site))).collect()));
+        rig
+    }
+
+    pub fn start_study(&self, keepers: &[u64]) -> Command {
+        let charter = root().sign(Charter {
+            name: "sepsis".parse().unwrap(),
+            signed_at: START,
+            first_model: Digest::of(self.model.bytes()),
+            least_quorum: self.quorum as u32,
+            colluders: 1,
+            max_weight: 100,
+            max_abs_update: 1.0,
+        });
+        let settings = Settings {
+            rounds: VERSIONS,
+            invite: self.invited as u32,
+            quorum: self.quorum as u32,
+            expected_training_ms: 1_000,
+            graph: Graph::Ring,
+            optimizer: Optimizer::default(),
+            target: Target::default(),
+            trainer_settings: "{}".into(),
+        };
+        let bytes = self.model.bytes().len() as u64;
+        Command::StartStudy { by: operator(), charter, settings, bytes, keepers: lives(keepers) }
+    }
+
+    pub fn apply(&mut self, command: Command) -> Outcome {
+        let entry = Entry { at: self.now, command };
+        self.entries.push(entry.clone());
+        let applied = self.ledger.apply(&self.authority, entry);
+        self.events
+            .extend(applied.lines.iter().map(|text| serde_json::from_str::<Line>(text).unwrap().event));
+        applied.outcome
+    }
+
+    pub fn operate(&mut self, operation: Operation) -> Outcome {
+        self.apply(Command::Operate { by: operator(), operation })
+    }
+
+    pub fn send(&mut self, site: usize, message: SiteMessage) -> Outcome {
+        self.apply(Command::Site { sender: name(site), message })
+    }
+
+    pub fn decide(&mut self, decision: Decision) -> Outcome {
+        let round = self.round() + u64::from(matches!(decision, Decision::Invite(_)));
+        self.apply(Command::Decide { term: self.term, round, decision })
+    }
+
+    /// The node comes back in a new life.
+    pub fn restart(&mut self, node: u64) -> Life {
+        let replaces = self.ledger.life_of(node);
+        let life = Life { node, nonce: self.entries.len() as u64 };
+        assert_eq!(self.apply(Command::Join { life, replaces }), Outcome::Done);
+        life
+    }
+
+    pub fn round(&self) -> u64 {
+        self.ledger.cursor().round
+    }
+
+    pub fn accepted(&self) -> usize {
+        self.ledger.round().map_or(0, |round| round.accepted())
+    }
+
+    pub fn version(&self) -> u64 {
+        self.ledger.study().unwrap().newest().number
+    }
+
+    pub fn snapshot(&self) -> Vec<u8> {
+        codec::encode(&self.ledger)
+    }
+
+    /// Checkpoints aside.
+    pub fn last_event(&self) -> &Event {
+        self.events.iter().rfind(|event| !matches!(event, Event::Checkpoint { .. })).unwrap()
+    }
+}
+
+pub fn root() -> SigningKey {
+    SigningKey::from_seed([255; 32])
+}
+
+pub fn key(site: usize) -> SigningKey {
+    SigningKey::from_seed([site as u8; 32])
+}
+
+pub fn name(site: usize) -> Name {
+    format!("site-{site:02}").parse().unwrap()
+}
+
+pub fn membership(site: usize, key: &SigningKey) -> Signed<Membership> {
+    admit(name(site).as_str(), Role::Site, key)
+}
+
+pub fn admit(name: &str, role: Role, key: &SigningKey) -> Signed<Membership> {
+    let name = name.parse().unwrap();
+    root().sign(Membership { name, role, key: key.public(), region: None, not_after: MEMBERSHIPS_END })
+}
+
+pub fn operator() -> Membership {
+    admit("operator", Role::Operator, &key(253)).body
+}
+
+/// The first lives of these nodes.
+pub fn lives(nodes: &[u64]) -> Vec<Life> {
+    nodes.iter().map(|&node| Life { node, nonce: 0 }).collect()
+}

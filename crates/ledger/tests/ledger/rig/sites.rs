@@ -1,0 +1,108 @@
+//! What honest sites would send, given the ledger's news.
+
+use wardround_identity::{Digest, Signed};
+use wardround_model::Evaluation;
+use wardround_protocol::{
+    Confirmation, Cursor, Deal, Dealing, Keys, Notice, Placement, Release, SiteMessage, Upload, Withdrawal,
+    WithdrawalCause, binding,
+};
+use wardround_secagg::{Secret, Secrets};
+
+use super::{Rig, key, name};
+
+macro_rules! heard {
+    ($rig:expr, $site:expr, $kind:path) => {
+        $rig.notices($site)
+            .into_iter()
+            .find_map(|notice| if let $kind(it) = notice { Some(it) } else { None })
+            .unwrap()
+    };
+}
+
+const WEIGHT: u32 = 10;
+
+impl Rig {
+    pub fn notices(&self, site: usize) -> Vec<Notice> {
+        self.ledger.news(&name(site), Cursor::default()).map_or_else(Vec::new, |news| news.notices)
+    }
+
+    pub fn placement(&self, site: usize) -> Placement {
+        heard!(self, site, Notice::Placement)
+    }
+
+    pub fn secrets(&self, site: usize) -> Secrets {
+        Secrets::from_seed(*Digest::of_value("test secrets", &(site, self.round())).as_bytes())
+    }
+
+    pub fn keys(&self, site: usize, edit: impl FnOnce(&mut Keys)) -> SiteMessage {
+        let share_key = self.secrets(site).share_key();
+        let mut keys = Keys { study: self.study(), round: self.round(), site: name(site), share_key };
+        edit(&mut keys);
+        SiteMessage::Keys(key(site).sign(keys))
+    }
+
+    pub fn deal(&self, site: usize, edit: impl FnOnce(&mut Dealing)) -> Deal {
+        let (seated, secrets) = (heard!(self, site, Notice::Committee), self.secrets(site));
+        let (study, round, committee) = (self.study(), self.round(), seated.digest());
+        let share_keys: Vec<_> = seated.holders.iter().map(|holder| holder.keys.body.share_key).collect();
+        let binding = binding(&study, round, &committee, &name(site));
+        let (terms, parcels) = secrets.deal(binding.as_bytes(), &share_keys, seated.threshold(1)).unwrap();
+        let mask_key = secrets.mask_key();
+        let mut dealing =
+            Dealing { study, round, site: name(site), committee, mask_key, weight: WEIGHT, terms };
+        edit(&mut dealing);
+        Deal { dealing: key(site).sign(dealing), parcels }
+    }
+
+    /// The ledger never sees the bytes, so any hash will do.
+    pub fn upload(&self, site: usize, edit: impl FnOnce(&mut Upload)) -> Signed<Upload> {
+        let context = self.ledger.round().and_then(|round| round.context());
+        let context = context.map_or(Digest::of(b"none"), |context| context.digest());
+        let mut upload =
+            Upload { round: self.round(), site: name(site), context, hash: Digest::of(&[site as u8]) };
+        edit(&mut upload);
+        key(site).sign(upload)
+    }
+
+    pub fn masked_update(&self, site: usize) -> Vec<u32> {
+        let (Placement { context, own, neighbours }, layout) = (self.placement(site), self.model.layout());
+        let encoding = layout.encoding(1.0, &context.calibration, context.weights).unwrap();
+        let update = vec![self.update; layout.parameters()];
+        let mut words =
+            encoding.encode(update, WEIGHT, &Evaluation::to_words(None), own.place).unwrap().words;
+        let keys: Vec<_> =
+            neighbours.iter().map(|other| (other.place, other.member.dealing.body.mask_key)).collect();
+        self.secrets(site).masks(context.digest().as_bytes(), own.place, &keys).unwrap().apply(0, &mut words);
+        words
+    }
+
+    pub fn confirmation(&self, site: usize, edit: impl FnOnce(&mut Confirmation)) -> Signed<Confirmation> {
+        let (context, seal) = (heard!(self, 0, Notice::Holding).context, heard!(self, 0, Notice::Sealed));
+        let mut confirmation =
+            Confirmation { round: self.round(), context: context.digest(), seal: seal.digest() };
+        edit(&mut confirmation);
+        key(site).sign(confirmation)
+    }
+
+    pub fn release(&self, site: usize, edit: impl FnOnce(&mut Release)) -> Signed<Release> {
+        let (holding, seal) = (heard!(self, site, Notice::Holding), heard!(self, site, Notice::Sealed));
+        let seat = heard!(self, site, Notice::Committee).seat_of(&name(site)).unwrap();
+        let dealt = holding.cohort.members.iter().zip(&holding.parcels).zip(seal.counted());
+        let shares = dealt.map(|((member, parcel), counted)| {
+            let (dealing, which) = (&member.dealing.body, Secret::to_release(counted));
+            self.secrets(site).open(dealing.binding().as_bytes(), &dealing.terms, seat, parcel, which).ok()
+        });
+        let mut release =
+            Release { round: self.round(), context: holding.context.digest(), shares: shares.collect() };
+        edit(&mut release);
+        key(site).sign(release)
+    }
+
+    pub fn withdrawal(&self) -> SiteMessage {
+        SiteMessage::Withdraw(Withdrawal { round: self.round(), cause: WithdrawalCause::KeysLost })
+    }
+
+    fn study(&self) -> Digest {
+        self.ledger.study().unwrap().charter.body.digest()
+    }
+}

@@ -1,0 +1,109 @@
+//! The steps of an honest round. Each must succeed.
+
+use std::ops::Range;
+
+use wardround_identity::{Digest, Signed};
+use wardround_ledger::{Batch, Command, Decision, NewVersion, Outcome, Unmasked, Verdict};
+use wardround_protocol::{SiteMessage, Stage, Upload};
+
+use super::{Rig, lives, name};
+
+impl Rig {
+    /// A first round that has just entered `stage`.
+    pub fn at(stage: Stage) -> Self {
+        let mut rig = Self::new();
+        rig.play_until(stage);
+        rig
+    }
+
+    /// All the invited sites take part, and the first of them make up a bare quorum.
+    pub fn play_until(&mut self, stage: Stage) {
+        let everyone = 0..self.invited;
+        while self.ledger.cursor().stage != stage {
+            match self.ledger.cursor().stage {
+                Stage::Ended => self.order(Decision::Invite(everyone.clone().map(name).collect())),
+                Stage::Keys => self.send_keys(everyone.clone()).order(Decision::FormCommittee),
+                Stage::Deal => self.send_deals(everyone.clone()).order(Decision::FormCohort),
+                Stage::Upload => {
+                    self.accept(self.accepted()..self.quorum);
+                    self.order(Decision::Seal);
+                }
+                Stage::Confirm => _ = self.send_confirmations(everyone.clone()),
+                Stage::Unmask => {
+                    let new = self.send_releases(everyone.clone()).new_version(&[0, 1]);
+                    self.order(Decision::Save(new));
+                }
+            }
+        }
+    }
+
+    pub fn order(&mut self, decision: Decision) {
+        assert_eq!(self.decide(decision), Outcome::Done);
+    }
+
+    pub fn send_keys(&mut self, sites: Range<usize>) -> &mut Self {
+        self.send_each(sites, |rig, site| rig.keys(site, |_| {}))
+    }
+
+    pub fn send_deals(&mut self, sites: Range<usize>) -> &mut Self {
+        self.send_each(sites, |rig, site| SiteMessage::Deal(rig.deal(site, |_| {})))
+    }
+
+    pub fn send_confirmations(&mut self, sites: Range<usize>) -> &mut Self {
+        self.send_each(sites, |rig, site| SiteMessage::Confirm(rig.confirmation(site, |_| {})))
+    }
+
+    pub fn send_releases(&mut self, sites: Range<usize>) -> &mut Self {
+        self.send_each(sites, |rig, site| SiteMessage::Release(rig.release(site, |_| {})))
+    }
+
+    pub fn send_withdrawals(&mut self, sites: Range<usize>) -> &mut Self {
+        self.send_each(sites, |rig, _| rig.withdrawal())
+    }
+
+    /// Node 0's next batch, which node 1 keeps too.
+    pub fn batch_of(&mut self, uploads: Vec<Signed<Upload>>) -> Batch {
+        let (round, keepers) = (self.round(), lives(&[0, 1]));
+        self.serial += 1;
+        Batch { round, maker: keepers[0], serial: self.serial, parent: None, uploads, keepers }
+    }
+
+    pub fn batch(&mut self, sites: impl IntoIterator<Item = usize>) -> Batch {
+        self.batch_of(sites.into_iter().map(|site| self.upload(site, |_| {})).collect())
+    }
+
+    pub fn judge(&mut self, batch: &Batch) -> Vec<Verdict> {
+        let Outcome::Judged(verdicts) = self.apply(Command::Batch(batch.clone())) else {
+            panic!("not judged")
+        };
+        verdicts
+    }
+
+    pub fn accept(&mut self, sites: impl IntoIterator<Item = usize>) -> Digest {
+        let batch = self.batch(sites);
+        assert!(self.judge(&batch).iter().all(|verdict| matches!(verdict, Verdict::Accepted { .. })));
+        batch.id()
+    }
+
+    /// Of the uploads of the first quorum.
+    pub fn masked_sum(&self) -> Vec<u32> {
+        let add =
+            |sum: Vec<u32>, words: Vec<u32>| sum.iter().zip(words).map(|(a, b)| a.wrapping_add(b)).collect();
+        (0..self.quorum).map(|site| self.masked_update(site)).reduce(add).unwrap()
+    }
+
+    pub fn unmask(&self, sum: &[u32]) -> Result<Unmasked, Decision> {
+        self.ledger.unmasking().unwrap().run(&[sum], &self.model, None)
+    }
+
+    pub fn new_version(&self, keepers: &[u64]) -> NewVersion {
+        NewVersion { keepers: lives(keepers), ..self.unmask(&self.masked_sum()).unwrap().new }
+    }
+
+    fn send_each(&mut self, sites: Range<usize>, message: impl Fn(&Self, usize) -> SiteMessage) -> &mut Self {
+        for site in sites {
+            assert!(matches!(self.send(site, message(self, site)), Outcome::Done | Outcome::Moot));
+        }
+        self
+    }
+}

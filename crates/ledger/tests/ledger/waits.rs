@@ -1,0 +1,150 @@
+//! How long the conductor waits, in virtual milliseconds.
+
+use std::time::Duration;
+
+use wardround_ledger::Decision;
+use wardround_protocol::{AbortReason, Stage};
+
+use crate::rig::*;
+
+/// For a study whose training takes a second. The wait ends on the first look after it.
+const PATIENCE: u128 = 15_000;
+const LOOK: u128 = 100;
+
+#[test]
+fn no_round_starts_without_a_quorum_online() {
+    assert!(Leader::new(0..QUORUM - 1).never_decides(&Rig::new()));
+}
+
+#[test]
+fn only_the_first_round_waits_for_sites_to_gather() {
+    let mut rig = Rig::new();
+    assert_eq!(Leader::new(0..INVITED).next(&rig).0, 0);
+    assert_eq!(Leader::new(0..QUORUM).next(&rig).0, 2_000);
+    rig.play_until(Stage::Keys);
+    rig.play_until(Stage::Ended);
+    assert_eq!(Leader::new(0..QUORUM).next(&rig).0, 0);
+}
+
+#[test]
+fn online_sites_are_invited_first() {
+    let (_, Decision::Invite(mut sites)) = Leader::new(1..INVITED + 1).next(&Rig::new()) else { panic!() };
+    sites.sort();
+    assert_eq!(sites, Vec::from_iter((1..=INVITED).map(name)));
+}
+
+#[test]
+fn rounds_that_keep_failing_back_off_up_to_half_a_minute() {
+    let mut rig = Rig::new();
+    let waits = [(); 10].map(|()| {
+        rig.play_until(Stage::Keys);
+        rig.order(Decision::Abort(AbortReason::TooFewKeys));
+        Leader::new(0..INVITED).next(&rig).0
+    });
+    assert_eq!(waits, [0, 300, 500, 1_000, 2_000, 4_000, 8_000, 16_000, 30_000, 30_000]);
+}
+
+#[test]
+fn after_the_retry_rule_strikes_the_opened_set_is_invited_again() {
+    let mut rig = Rig::at(Stage::Unmask);
+    rig.order(Decision::Abort(AbortReason::TooFewShares));
+    rig.play_until(Stage::Keys);
+    rig.order(Decision::Abort(AbortReason::RetryRule));
+    assert_eq!(Leader::new(0..INVITED).next(&rig).1, Decision::Invite((0..QUORUM).map(name).collect()));
+}
+
+#[test]
+fn nobody_waits_for_the_keys_or_deals_of_offline_sites() {
+    let (mut rig, mut leader) = (Rig::at(Stage::Keys), Leader::new(0..QUORUM));
+    assert_eq!(leader.next(rig.send_keys(0..QUORUM)), (0, Decision::FormCommittee));
+    rig.order(Decision::FormCommittee);
+    assert_eq!(leader.next(rig.send_deals(0..QUORUM)), (0, Decision::FormCohort));
+}
+
+#[test]
+fn an_online_site_gets_a_moment_for_its_keys_and_longer_for_the_deal_that_they_promise() {
+    let mut rig = Rig::new();
+    let mut leader = Leader::settled(&rig, 0..INVITED);
+    rig.play_until(Stage::Keys);
+    assert_eq!(leader.next(rig.send_keys(1..INVITED)), (LOOK, Decision::FormCommittee));
+    rig.play_until(Stage::Deal);
+    assert_eq!(leader.next(rig.send_deals(1..INVITED)), (1_600, Decision::FormCohort));
+}
+
+#[test]
+fn the_sites_of_a_lost_node_get_time_to_move() {
+    let mut rig = Rig::new();
+    let mut leader = Leader::settled(&rig, 0..INVITED);
+    rig.play_until(Stage::Keys);
+    leader.alive.pop_last();
+    assert_eq!(leader.next(rig.send_keys(1..INVITED)), (3_000, Decision::FormCommittee));
+}
+
+#[test]
+fn each_stage_waits_with_patience_for_sites_that_are_gone_and_longest_once_the_sum_is_open() {
+    let stages = [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Unmask];
+    let waits = stages.map(|stage| Leader::new(0..0).next(&Rig::at(stage)).0 - LOOK);
+    assert_eq!(waits, [1, 1, 1, 1, 3].map(|times| times * PATIENCE));
+}
+
+#[test]
+fn a_round_that_cannot_reach_its_quorum_is_given_up_at_once() {
+    for stage in [Stage::Keys, Stage::Deal, Stage::Upload] {
+        let decided = Leader::new(0..INVITED).next(Rig::at(stage).send_withdrawals(QUORUM - 1..INVITED));
+        assert!(matches!(decided, (0, Decision::Abort(_))), "{stage:?}");
+    }
+}
+
+#[test]
+fn trainers_that_are_online_get_minutes_and_more_after_each_abort() {
+    let mut rig = Rig::new();
+    for minutes in [5, 10] {
+        rig.play_until(Stage::Upload);
+        let (waited, abort) = Leader::new(0..INVITED).next(&rig);
+        assert_eq!(waited, minutes * 60_000 + LOOK);
+        rig.order(abort);
+    }
+}
+
+#[test]
+fn a_quorum_is_sealed_without_the_stragglers() {
+    let mut rig = Rig::at(Stage::Upload);
+    rig.accept(0..QUORUM);
+    assert_eq!(Leader::new(0..INVITED).next(&rig), (0, Decision::Seal));
+}
+
+#[test]
+fn every_answer_renews_the_wait() {
+    let (mut rig, mut leader) = (Rig::at(Stage::Confirm), Leader::new(0..INVITED));
+    assert_eq!(leader.within(Duration::from_secs(14), &rig), None);
+    assert_eq!(leader.next(rig.send_confirmations(0..1)).0, PATIENCE + LOOK);
+}
+
+#[test]
+fn time_in_which_the_leader_was_frozen_counts_against_nobody() {
+    let (rig, mut leader) = (Rig::at(Stage::Confirm), Leader::new(0..INVITED));
+    leader.look(&rig.ledger, rig.now);
+    leader.now += Duration::from_secs(3_600);
+    assert!(leader.next(&rig).0 > PATIENCE - 1_000);
+}
+
+#[test]
+fn a_round_with_enough_shares_is_never_given_up() {
+    assert!(Leader::new(0..0).never_decides(Rig::at(Stage::Unmask).send_releases(0..THRESHOLD)));
+}
+
+#[test]
+fn a_batch_whose_keepers_are_gone_is_voided_and_not_sealed() {
+    let (mut rig, mut leader) = (Rig::at(Stage::Upload), Leader::new(0..INVITED));
+    let batch = rig.accept(0..QUORUM);
+    (leader.sees_batches, leader.alive) = (false, lives(&[2]).into_iter().collect());
+    assert_eq!(leader.next(&rig), (3_000, Decision::Void(batch)));
+}
+
+#[test]
+fn a_batch_that_a_living_keeper_does_not_list_is_voided_only_much_later() {
+    let (mut rig, mut leader) = (Rig::at(Stage::Upload), Leader::new(0..INVITED));
+    let batch = rig.accept([0]);
+    leader.sees_batches = false;
+    assert_eq!(leader.next(&rig), (30_000, Decision::Void(batch)));
+}
