@@ -85,7 +85,7 @@ fn settings(plan: &Plan) -> Settings {
         invite: plan.invite,
         quorum: plan.quorum,
         expected_training_ms: TRAINING_MS,
-        inclusion_hundredths: 50,
+        inclusion_hundredths: plan.inclusion_hundredths,
         graph: Graph::Ring,
         optimizer: if plan.momentum > 0.0 { with_momentum } else { Optimizer::default() },
         target: Target::default(),

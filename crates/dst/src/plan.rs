@@ -27,6 +27,8 @@ pub struct Plan {
     /// When the last site's membership ends, if it does so anywhere near the study.
     pub membership_ends: Option<Ms>,
     pub storm: Storm,
+    /// How long the closing rule waits beyond the quorum.
+    pub inclusion_hundredths: u32,
     pub bug: Option<Bug>,
     /// Whether to keep the run's story.
     pub narrate: bool,
@@ -96,6 +98,7 @@ impl Plan {
             drift: rng.random_bool(0.2),
             membership_ends: rng.random_bool(0.15).then(|| pick(rng, &[2_000, 5_000, 10_000, 3_600_000])),
             storm: Storm::draw(rng),
+            inclusion_hundredths: pick(rng, &[0, 50, 500]),
             bug: None,
             narrate: false,
         }

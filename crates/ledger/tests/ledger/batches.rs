@@ -55,14 +55,14 @@ fn a_stale_keeper_does_not_count_for_a_batch() {
 #[test]
 fn a_batch_supersedes_its_parent_and_no_other_can_do_so_again() {
     let mut rig = Rig::at(Stage::Upload);
-    let parent = Some(rig.accept([0]));
-    let [child, sibling] = [1, 2].map(|site| Batch { parent, ..rig.batch([site]) });
+    let parent = rig.accept([0]);
+    let [child, sibling] = [1, 2].map(|site| Batch { parent: Some(parent), ..rig.batch([site]) });
     rig.judge(&child);
     assert_eq!(rig.judge(&sibling), [Verdict::Again]);
     let standing: Vec<_> =
         rig.ledger.round().unwrap().batches().map(|(id, kept)| (*id, kept.sites.clone())).collect();
     assert_eq!(standing, [(child.id(), vec![name(0), name(1)])]);
-    assert_eq!(rig.decide(Decision::Void(parent.unwrap())), Outcome::Moot);
+    assert_eq!(rig.decide(Decision::Void(parent)), Outcome::Moot);
 }
 
 #[test]

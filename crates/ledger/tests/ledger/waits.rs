@@ -63,21 +63,16 @@ fn nobody_waits_for_the_keys_or_deals_of_offline_sites() {
 
 #[test]
 fn an_online_site_gets_a_moment_for_its_keys_and_longer_for_the_deal_that_they_promise() {
-    let mut rig = Rig::new();
-    let mut leader = Leader::settled(&rig, 0..INVITED);
-    rig.play_until(Stage::Keys);
+    let (mut rig, mut leader) = (Rig::at(Stage::Keys), Leader::new(0..INVITED));
     assert_eq!(leader.next(rig.send_keys(1..INVITED)), (LOOK, Decision::FormCommittee));
     rig.play_until(Stage::Deal);
     assert_eq!(leader.next(rig.send_deals(1..INVITED)), (1_600, Decision::FormCohort));
 }
 
 #[test]
-fn the_sites_of_a_lost_node_get_time_to_move() {
-    let mut rig = Rig::new();
-    let mut leader = Leader::settled(&rig, 0..INVITED);
-    rig.play_until(Stage::Keys);
-    leader.alive.pop_last();
-    assert_eq!(leader.next(rig.send_keys(1..INVITED)), (3_000, Decision::FormCommittee));
+fn when_many_sites_are_missing_they_get_time_to_leave_a_frozen_node() {
+    let mut rig = Rig::at(Stage::Keys);
+    assert_eq!(Leader::new(0..INVITED).next(rig.send_keys(0..QUORUM)), (3_000, Decision::FormCommittee));
 }
 
 #[test]
@@ -101,7 +96,7 @@ fn trainers_that_are_online_get_minutes_and_more_after_each_abort() {
     for minutes in [5, 10] {
         rig.play_until(Stage::Upload);
         let (waited, abort) = Leader::new(0..INVITED).next(&rig);
-        assert_eq!(waited, minutes * 60_000 + LOOK);
+        assert_eq!(waited, minutes * 60_000);
         rig.order(abort);
     }
 }

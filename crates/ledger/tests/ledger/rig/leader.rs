@@ -28,13 +28,6 @@ impl Leader {
         Self { now: Duration::ZERO, online, alive, sees_batches: true, conductor: Conductor::new(1, 0) }
     }
 
-    /// One whose takeover is too long ago to matter. `rig` must be between rounds.
-    pub fn settled(rig: &Rig, online: Range<usize>) -> Self {
-        let mut leader = Self::new(0..0);
-        assert_eq!(leader.within(Duration::from_secs(10), rig), None);
-        Self { online, ..leader }
-    }
-
     pub fn look(&mut self, ledger: &Ledger, wall_clock: Time) -> Option<Decision> {
         let batches =
             ledger.round().filter(|_| self.sees_batches).into_iter().flat_map(|round| round.batches());

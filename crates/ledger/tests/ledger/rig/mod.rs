@@ -88,6 +88,7 @@ impl Rig {
             invite: self.invited as u32,
             quorum: self.quorum as u32,
             expected_training_ms: 1_000,
+            inclusion_hundredths: 0,
             graph: Graph::Ring,
             optimizer: Optimizer::default(),
             target: Target::default(),
