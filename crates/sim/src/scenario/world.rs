@@ -109,6 +109,9 @@ pub struct Task {
     pub held_out_records: usize,
 }
 
+/// Far more than one machine can play. Reading a scenario takes memory for each.
+const MOST_SITES: usize = 100_000;
+
 impl Study {
     pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
         let enrolled = table.required("enrolled")?;
@@ -121,6 +124,9 @@ impl Study {
             aggregators: table.or("aggregators", 0)?,
             colluders: table.optional("colluders")?,
         };
+        if enrolled > MOST_SITES {
+            return Err(table.bad("enrolled", &format!("must be at most {MOST_SITES}")));
+        }
         if study.replicas == 0 {
             return Err(table.bad("replicas", "must be at least 1"));
         }
