@@ -168,3 +168,41 @@ fn check_finite(mut update: &[f32], layout: &Layout) -> Result<(), Failure> {
 fn invalid(what: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, what)
 }
+
+#[cfg(test)]
+mod tests {
+    use wardround_fuzz::{Shape, fuzz};
+    use wardround_model::{DType, Tensor};
+
+    use super::*;
+
+    #[test]
+    fn nothing_that_a_trainer_writes_upsets_the_agent() {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
+        let layout = Layout::new(vec![Tensor::new("w", [2], DType::F32)]);
+        // Four equals signs are a float of about 0.05.
+        let answers = [
+            concat!(
+                r#"{"kind":"evaluation","records":2,"loss":0.5,"positives":1,"negatives":1}"#,
+                "\n========",
+                r#"{"kind":"update","values":2}"#,
+                "\n========",
+            ),
+            "{\"kind\":\"exception\",\"message\":\"no\"}\n",
+            "{\"kind\":\"wrong_shape\",\"message\":\"no\"}\n",
+        ];
+        let seeds =
+            answers.map(|answer| format!("{{\"kind\":\"ready\",\"samples\":5}}\n{answer}").into_bytes());
+        fuzz("trainer", Shape::Text, &seeds, |bytes| {
+            runtime.block_on(async {
+                let (agent, mut trainer) = UnixStream::pair().unwrap();
+                let write = async move { trainer.write_all(bytes).await };
+                let read = async {
+                    let (mut reader, _writer) = split(agent);
+                    reader.ready().await.is_ok() && reader.answer(&layout, 3).await.is_ok()
+                };
+                tokio::join!(write, read).1
+            })
+        });
+    }
+}

@@ -1,0 +1,5 @@
+//! Every decoder, on mutations of what a real round sends and stores.
+
+mod files;
+mod story;
+mod wire;

@@ -1,0 +1,186 @@
+//! One honest round between a real ledger and real sites, with all that passed between them.
+
+use std::sync::LazyLock;
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use wardround_identity::{Digest, Membership, Role, Signed, SigningKey, Time};
+use wardround_ledger::{Authority, Batch, Command, Decision, Entry, Ledger, Life};
+use wardround_model::{DType, Model, Tensor};
+use wardround_protocol::*;
+use wardround_site::machine::{Effect, Identity, Input, Memory, Outgoing, Site};
+use wardround_trainer::Trained;
+
+pub static STORY: LazyLock<Story> = LazyLock::new(Story::play);
+pub const NOW: Time = Time(1_000);
+pub const STUDY: &str = r#"name = "sepsis"
+model = "first.safetensors"
+rounds = 1
+invite = 4
+quorum = 4
+colluders = 1
+expected_training_s = 600
+max_abs_update = 1.0
+max_samples = 1000
+[optimizer]
+name = "fedadam"
+[target]
+auroc = 0.9
+[settings]
+epochs = 2
+"#;
+
+const SITES: u8 = 4;
+const LIFE: Life = Life { node: 1, nonce: 1 };
+
+pub struct Story {
+    pub authority: Authority,
+    pub study: NewStudy,
+    pub entries: Vec<Entry>,
+    /// After each entry.
+    pub ledgers: Vec<Ledger>,
+    pub lines: Vec<String>,
+    /// At each stage: what the first site had stored, and all that it would hear after a reboot.
+    pub news: Vec<(Memory, News)>,
+    pub uploads: Vec<Outgoing>,
+}
+
+pub fn model() -> Model {
+    let tensors = [("a", vec![8, 4], DType::F32), ("b", vec![], DType::I64), ("c", vec![3], DType::F16)];
+    let tensors = tensors.map(|(name, shape, dtype)| Tensor::new(name, shape, dtype));
+    Model::from_tensors(tensors.map(|tensor| (tensor.clone(), vec![0; tensor.byte_len()]))).unwrap()
+}
+
+pub fn site(index: u8, memory: Memory) -> Site {
+    let name = format!("site-{index}").parse().unwrap();
+    Site::new(Identity { name, key: key(index), root: root().public() }, memory, 100)
+}
+
+/// Steps a site, and trains and masks for it. Returns its other effects.
+pub fn step(site: &mut Site, input: Input, rng: &mut StdRng) -> Vec<Effect> {
+    let perform = |effect| match effect {
+        Effect::Train(Invitation { round, .. }) => {
+            let layout = model().layout().clone();
+            let trained = Trained { update: vec![0.25; layout.parameters()], evaluation: None };
+            Err(Input::Trained { round, layout, trained })
+        }
+        Effect::Mask(job) => Err(Input::Masked(job.run())),
+        other => Ok(other),
+    };
+    let effects = site.step(input, NOW, rng).into_iter().map(perform);
+    effects.flat_map(|next| next.map_or_else(|input| step(site, input, rng), |effect| vec![effect])).collect()
+}
+
+pub fn member(name: &str, role: Role, key: &SigningKey) -> Signed<Membership> {
+    let (name, key) = (name.parse().unwrap(), key.public());
+    root().sign(Membership { name, role, key, region: None, not_after: Time(2_000) })
+}
+
+impl Story {
+    fn play() -> Self {
+        let (mut story, mut rng) = (Self::new(), StdRng::seed_from_u64(0));
+        let mut sites: Vec<_> =
+            (0..SITES).map(|index| (site(index, Memory::default()), Memory::default())).collect();
+        story.open_study();
+        let names = (0..SITES).map(|index| format!("site-{index}").parse().unwrap()).collect();
+        for decision in [Decision::Invite(names), Decision::FormCommittee, Decision::FormCohort] {
+            story.decide(decision);
+            story.tell(&mut sites, &mut rng);
+        }
+        let uploads = story.uploads.iter().map(|outgoing| outgoing.upload.clone()).collect();
+        let batch = Batch { round: 1, maker: LIFE, serial: 0, parent: None, uploads, keepers: vec![LIFE] };
+        story.apply(Command::Batch(batch));
+        story.decide(Decision::Seal);
+        story.tell(&mut sites, &mut rng);
+        story.tell(&mut sites, &mut rng);
+        story.save();
+        story
+    }
+
+    fn new() -> Self {
+        let folder = tempfile::tempdir().unwrap();
+        std::fs::write(folder.path().join("first.safetensors"), model().bytes()).unwrap();
+        std::fs::write(folder.path().join("study.toml"), STUDY).unwrap();
+        let study = StudyFile::load(&folder.path().join("study.toml")).unwrap().define(NOW).unwrap();
+        let first_model = model().bytes().clone();
+        let study = NewStudy { charter: root().sign(study.charter), settings: study.settings, first_model };
+        let cluster_membership = member("cluster", Role::Cluster, &key(101));
+        let authority = Authority {
+            root: root().public(),
+            cluster_key: key(101),
+            cluster_membership,
+            voters: [1].into(),
+        };
+        let (entries, lines, news, uploads) = Default::default();
+        Self { authority, study, entries, ledgers: vec![Ledger::default()], lines, news, uploads }
+    }
+
+    fn open_study(&mut self) {
+        let by = member("operator", Role::Operator, &key(102)).body;
+        let sites = (0..SITES).map(|index| member(&format!("site-{index}"), Role::Site, &key(index)));
+        let NewStudy { charter, settings, first_model } = self.study.clone();
+        self.apply(Command::Join { life: LIFE, replaces: None });
+        self.apply(Command::Operate { by: by.clone(), operation: Operation::Enrol(sites.collect()) });
+        self.apply(Command::StartStudy {
+            by,
+            charter,
+            settings,
+            bytes: first_model.len() as u64,
+            keepers: vec![LIFE],
+        });
+    }
+
+    fn tell(&mut self, sites: &mut [(Site, Memory)], rng: &mut StdRng) {
+        let ledger = self.ledger().clone();
+        for (index, (site, stored)) in sites.iter_mut().enumerate() {
+            let sender = format!("site-{index}").parse().unwrap();
+            if index == 0 {
+                self.news.push((stored.clone(), ledger.news(&sender, Cursor::default()).unwrap()));
+            }
+            let news = ledger.news(&sender, site.cursor()).unwrap();
+            for effect in step(site, Input::News(news), rng) {
+                match effect {
+                    Effect::Persist(memory) => *stored = memory,
+                    Effect::Send(message) => self.apply(Command::Site { sender: sender.clone(), message }),
+                    Effect::Upload(outgoing) => self.uploads.push(outgoing),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    fn save(&mut self) {
+        let words = |outgoing: &Outgoing| -> Vec<u32> {
+            outgoing.rest(0).unwrap().as_chunks().0.iter().map(|word| u32::from_le_bytes(*word)).collect()
+        };
+        let uploads: Vec<_> = self.uploads.iter().map(words).collect();
+        let sums: Vec<_> = uploads.iter().map(Vec::as_slice).collect();
+        let mut new = self.ledger().unmasking().unwrap().run(&sums, &model(), None).ok().unwrap().new;
+        new.keepers = vec![LIFE];
+        self.decide(Decision::Save(new));
+        assert_ne!(self.ledger().study().unwrap().newest().hash, Digest::of(model().bytes()));
+    }
+
+    fn decide(&mut self, decision: Decision) {
+        self.apply(Command::Decide { term: 1, round: 1, decision });
+    }
+
+    fn apply(&mut self, command: Command) {
+        let (entry, mut ledger) = (Entry { at: NOW, command }, self.ledger().clone());
+        self.lines.extend(ledger.apply(&self.authority, entry.clone()).lines);
+        self.entries.push(entry);
+        self.ledgers.push(ledger);
+    }
+
+    fn ledger(&self) -> &Ledger {
+        self.ledgers.last().unwrap()
+    }
+}
+
+fn root() -> SigningKey {
+    key(100)
+}
+
+fn key(index: u8) -> SigningKey {
+    SigningKey::from_seed([index; 32])
+}

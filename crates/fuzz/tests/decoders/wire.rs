@@ -1,0 +1,118 @@
+//! What goes between sites, operators and nodes, and what nodes log.
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use wardround_fuzz::{Shape, fuzz};
+use wardround_identity::codec;
+use wardround_ledger::Command;
+use wardround_protocol::*;
+use wardround_site::machine::Input;
+
+use crate::story::{self, NOW, STORY};
+
+#[test]
+fn no_message_from_a_site_upsets_a_node_at_any_stage() {
+    let sender = "site-0".parse().unwrap();
+    let messages = commands(|command| match command {
+        Command::Site { message, .. } => Some(message.clone()),
+        _ => None,
+    });
+    fuzz_value("site message", &messages, |message| {
+        STORY.ledgers.iter().for_each(|ledger| _ = ledger.screen(&sender, &message));
+    });
+    let uploads: Vec<_> = STORY.uploads.iter().map(|outgoing| outgoing.upload.clone()).collect();
+    fuzz_value("offer", &uploads, |upload| {
+        let is_welcome =
+            STORY.ledgers.iter().rev().step_by(4).any(|ledger| ledger.admit(&upload, NOW).is_ok());
+        assert!(!is_welcome || uploads.contains(&upload));
+    });
+    fuzz_value("poll", &[Poll { after: Cursor::default(), hold_ms: 1000 }], |poll| {
+        STORY.ledgers.iter().for_each(|ledger| _ = ledger.news(&sender, poll.after));
+    });
+}
+
+#[test]
+fn no_news_upsets_a_site_at_any_stage() {
+    let mut rng = StdRng::seed_from_u64(0);
+    for (memory, news) in &STORY.news {
+        fuzz_value(&format!("news at {:?}", news.cursor.stage), std::slice::from_ref(news), |news| {
+            story::step(&mut story::site(0, memory.clone()), Input::News(news), &mut rng);
+        });
+    }
+}
+
+#[test]
+fn no_changed_receipt_verifies() {
+    let upload = &STORY.uploads[0].upload.body;
+    let line = STORY.lines.iter().find(|line| line.contains("\"accepted\"")).unwrap().clone();
+    let root = wardround_merkle::Tree::new([&line]).root();
+    let checkpoint = STORY.authority.cluster_key.sign(Checkpoint { size: 1, root });
+    let genuine =
+        Receipt { line, proof: Vec::new(), checkpoint, signer: STORY.authority.cluster_membership.clone() };
+    let offers = [Offer::Accepted(genuine.clone().into()), Offer::SendFrom(4096), Offer::Wait];
+    fuzz_value("answer to an offer", &offers, |offer| {
+        if let Offer::Accepted(receipt) = offer {
+            assert_eq!(receipt.verify(upload, &STORY.authority.root).is_ok(), *receipt == genuine);
+        }
+    });
+}
+
+#[test]
+fn no_request_from_an_operator_upsets_a_node() {
+    let mut operations = commands(|command| match command {
+        Command::Operate { operation, .. } => Some(operation.clone()),
+        _ => None,
+    });
+    operations.extend([Operation::Revoke("site-1".parse().unwrap()), Operation::Pause { at_version: 3 }]);
+    fuzz_value("operation", &operations, drop);
+    fuzz_value("new study", std::slice::from_ref(&STORY.study), |study| {
+        _ = study.settings.check(&study.charter.body)
+    });
+}
+
+#[test]
+fn no_reply_in_json_upsets_a_client() {
+    let problem = Problem { detail: "no".into(), reason: Some(Refusal::Late), seq: Some(7) };
+    fuzz_json("problem", &[problem], drop);
+    let rounds = STORY.ledgers.iter().filter_map(|ledger| Some(ledger.round()?.progress()));
+    fuzz_json("progress", &Vec::from_iter(rounds), drop);
+    fuzz_json("version", &STORY.ledgers.last().unwrap().study().unwrap().versions, drop);
+}
+
+#[test]
+fn no_entry_snapshot_or_memory_upsets_its_reader() {
+    fuzz_value("log entry", &STORY.entries, drop);
+    fuzz_value("snapshot", &STORY.ledgers, |ledger| _ = (ledger.cursor(), ledger.audit_frontier().root()));
+    let memories: Vec<_> = STORY.news.iter().map(|(memory, _)| memory.clone()).collect();
+    fuzz_value("site's memory", &memories, |memory| _ = story::site(0, memory));
+}
+
+#[test]
+fn a_megabyte_of_one_byte_entries_is_refused() {
+    const ENTRIES: usize = 1 << 20;
+    let list = |entry: Vec<u8>| [codec::encode(&ENTRIES), entry.repeat(ENTRIES)].concat();
+    let news = [codec::encode(&Cursor::default()), list(codec::encode(&Notice::Closed)), vec![0]].concat();
+    assert!(codec::decode::<News>(&news).is_err());
+    assert!(codec::decode::<Seal>(&list(vec![0])).is_err());
+    assert!(codec::decode::<Release>(&[vec![0; 33], list(vec![0])].concat()).is_err());
+}
+
+fn commands<T>(pick: impl Fn(&Command) -> Option<T>) -> Vec<T> {
+    STORY.entries.iter().filter_map(|entry| pick(&entry.command)).collect()
+}
+
+/// Mutates the bytes. Then mutates the values, by way of JSON, so that every field is reached in a valid encoding.
+fn fuzz_value<T: Serialize + DeserializeOwned>(name: &str, values: &[T], mut take: impl FnMut(T)) {
+    let seeds: Vec<_> = values.iter().map(codec::encode).collect();
+    fuzz(name, Shape::Binary, &seeds, |bytes| codec::decode(bytes).map(&mut take).is_ok());
+    fuzz_json(&format!("{name}, by value"), values, |value| {
+        _ = codec::decode(&codec::encode(&value)).map(&mut take)
+    });
+}
+
+fn fuzz_json<T: Serialize + DeserializeOwned>(name: &str, values: &[T], mut take: impl FnMut(T)) {
+    let seeds: Vec<_> = values.iter().map(|value| serde_json::to_vec_pretty(value).unwrap()).collect();
+    fuzz(name, Shape::Text, &seeds, |text| serde_json::from_slice(text).map(&mut take).is_ok());
+}
