@@ -2,25 +2,19 @@
 //!
 //! The coordinator sets the end, and the site allows for its own link, which it knows best.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use tokio::time::Instant;
 
 /// However slow the link, this share of the box is for training.
 const LEAST_SHARE: f64 = 0.25;
-/// Arriving late wastes the whole round's work, and arriving early only a little of it.
-const MARGIN: f64 = 1.25;
 /// Until an upload has been timed: uplinks are commonly this much thinner than downlinks.
 const UPLOAD_PER_DOWNLOAD: u32 = 4;
 
 /// Clones share what has been learned of the link.
 #[derive(Clone, Default)]
-pub(super) struct TimeBox {
-    /// From the first offer to the receipt; 0 before the first upload.
-    upload_us: Arc<AtomicU64>,
-}
+pub(super) struct TimeBox(Arc<Mutex<Option<UploadTime>>>);
 
 /// Times one upload, until it is dropped.
 pub(super) struct Stopwatch {
@@ -29,11 +23,18 @@ pub(super) struct Stopwatch {
     arrived: bool,
 }
 
+/// From the first offer to the receipt, smoothed as TCP does round trips (RFC 6298).
+#[derive(Clone, Copy)]
+struct UploadTime {
+    mean: Duration,
+    deviation: Duration,
+}
+
 impl TimeBox {
     /// `None` if the round sets no time.
     pub fn time_left(&self, length: Duration, download: Duration) -> Option<Duration> {
-        let upload = self.upload().unwrap_or(download * UPLOAD_PER_DOWNLOAD);
-        let left = length.saturating_sub(download + upload.mul_f64(MARGIN));
+        let upload = self.upload().unwrap_or(UploadTime::first(download * UPLOAD_PER_DOWNLOAD));
+        let left = length.saturating_sub(download + upload.allowance());
         (!length.is_zero()).then(|| left.max(length.mul_f64(LEAST_SHARE)))
     }
 
@@ -41,18 +42,37 @@ impl TimeBox {
         Stopwatch { time_box: self.clone(), began: Instant::now(), arrived: false }
     }
 
-    fn upload(&self) -> Option<Duration> {
-        Some(Duration::from_micros(self.upload_us.load(Relaxed))).filter(|upload| !upload.is_zero())
+    fn upload(&self) -> MutexGuard<'_, Option<UploadTime>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// An upload that the close cut short shows only that the link is slower than that.
     fn learn(&self, took: Duration, arrived: bool) {
-        let estimate = match self.upload() {
-            Some(before) if arrived => (before + took) / 2,
-            None if arrived => took,
-            before => before.unwrap_or_default().max(took.mul_f64(MARGIN)),
+        let mut upload = self.upload();
+        *upload = match *upload {
+            Some(known) if arrived || took > known.mean => Some(known.after(took)),
+            None if arrived => Some(UploadTime::first(took)),
+            known => known,
         };
-        self.upload_us.store(estimate.as_micros() as u64, Relaxed);
+    }
+}
+
+impl UploadTime {
+    fn first(took: Duration) -> Self {
+        Self { mean: took, deviation: took / 8 }
+    }
+
+    fn after(self, took: Duration) -> Self {
+        Self {
+            mean: (self.mean * 3 + took) / 4,
+            deviation: (self.deviation * 7 + self.mean.abs_diff(took)) / 8,
+        }
+    }
+
+    /// Arriving late wastes the whole round's work, and arriving early only a little of it. So a link that breaks
+    /// now and then gets far more than its mean.
+    fn allowance(self) -> Duration {
+        self.mean + (4 * self.deviation).max(self.mean / 4)
     }
 }
 
@@ -76,22 +96,28 @@ mod tests {
         Duration::from_secs(seconds)
     }
 
+    /// Of a ten-minute box, after a download of ten seconds.
+    fn time_left_after(uploads: &[(u64, bool)]) -> u64 {
+        let time_box = TimeBox::default();
+        uploads.iter().for_each(|&(took, arrived)| time_box.learn(seconds(took), arrived));
+        time_box.time_left(seconds(600), seconds(10)).unwrap().as_secs()
+    }
+
     #[test]
     fn a_thin_link_gets_less_time_to_train_but_never_none() {
-        let time_box = TimeBox::default();
-        assert_eq!(time_box.time_left(seconds(600), seconds(10)), Some(seconds(540)));
-        time_box.learn(seconds(64), true);
-        assert_eq!(time_box.time_left(seconds(600), seconds(10)), Some(seconds(510)));
-        time_box.learn(seconds(6400), false);
-        assert_eq!(time_box.time_left(seconds(600), seconds(10)), Some(seconds(150)));
-        assert_eq!(time_box.time_left(Duration::ZERO, seconds(10)), None);
+        assert_eq!(time_left_after(&[]), 530);
+        assert_eq!(time_left_after(&[(64, true); 20]), 510);
+        assert_eq!(time_left_after(&[(6400, true)]), 150);
+    }
+
+    #[test]
+    fn an_unsteady_link_gets_less_than_a_steady_one_of_the_same_mean() {
+        assert!(time_left_after(&[(34, true), (94, true)].repeat(10)) < 420);
     }
 
     #[test]
     fn an_upload_cut_short_never_makes_the_link_look_faster() {
-        let time_box = TimeBox::default();
-        time_box.learn(seconds(64), true);
-        time_box.learn(seconds(1), false);
-        assert_eq!(time_box.upload(), Some(seconds(64)));
+        assert_eq!(time_left_after(&[(64, true), (1, false)]), time_left_after(&[(64, true)]));
+        assert!(time_left_after(&[(64, true), (100, false)]) < time_left_after(&[(64, true)]));
     }
 }
