@@ -30,7 +30,7 @@ impl Child {
         exit_on_panic();
         match self.0 {
             Role::Node { folder, id, listen, peers } => node(&folder, id, listen, peers).await,
-            Role::Sites { folder } => site::host(folder).await,
+            Role::Sites { folder } => site::host(folder, tokio::io::stdin(), std::io::stdout()).await,
         }
     }
 }
@@ -73,7 +73,7 @@ async fn node(
 }
 
 /// A panic in a background task would otherwise go unnoticed, and it is a violation.
-fn exit_on_panic() {
+pub fn exit_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         report(panic);

@@ -1,15 +1,19 @@
-//! What the runner and its child processes say to each other: JSON lines on the child's standard input and output.
+//! What the runner and its child processes say to each other: JSON lines on the child's standard input and output,
+//! or on a connection from a host on another machine.
 //!
 //! Every decision is the runner's. A site stops at each [`Point`] until it is told to proceed, and any order that the
 //! point triggers arrives first. That is what makes a fault hit its moment exactly.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::path::PathBuf;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Certificate, NodeAddress, Time};
 
 use crate::folder::RunFolder;
 use crate::record::Entry;
+use crate::runner::Usage;
 use crate::scenario::GarbageKind;
 use crate::world::Part;
 
@@ -20,6 +24,12 @@ pub enum Role {
     Node { folder: RunFolder, id: u64, listen: SocketAddr, peers: Vec<NodeAddress> },
     /// A host for site agents.
     Sites { folder: RunFolder },
+}
+
+/// The first line to a host on another machine: its part of the run's folder.
+#[derive(Serialize, Deserialize)]
+pub struct Welcome {
+    pub files: BTreeMap<PathBuf, String>,
 }
 
 /// From the runner to a host.
@@ -95,6 +105,8 @@ pub enum Word {
     Stopped {
         site: usize,
     },
+    /// A host's last word.
+    Used(Usage),
 }
 
 /// A place in a site's round. The scenario's moments are worked out from these.

@@ -3,7 +3,7 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 
@@ -20,6 +20,12 @@ pub struct RunFolder {
 impl RunFolder {
     pub fn at(root: &Path) -> Self {
         Self { root: root.into(), site_states: root.join("sites") }
+    }
+
+    pub(crate) fn fresh(root: &Path) -> anyhow::Result<Self> {
+        let is_empty = root.read_dir().map_or(true, |mut entries| entries.next().is_none());
+        ensure!(is_empty, "{} is not empty; give a run a folder of its own", root.display());
+        Ok(Self::at(&std::path::absolute(root)?))
     }
 
     pub fn world(&self) -> anyhow::Result<World> {

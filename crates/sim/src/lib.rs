@@ -5,6 +5,7 @@
 
 mod child;
 mod control;
+pub mod fleet;
 mod folder;
 mod garbage;
 mod network;
@@ -18,11 +19,11 @@ pub mod world;
 
 use std::path::Path;
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 pub use child::Child;
 pub use folder::RunFolder;
 pub use random::RandomScenario;
-pub use runner::Launcher;
+pub use runner::{Fleet, Launcher, Venue};
 pub use verdict::{
     Auroc, CoordinatorReport, FaultReport, Report, SiteReport, VersionReport, broken_promises,
 };
@@ -30,19 +31,19 @@ pub use verdict::{
 /// Plays the scenario in `text`. All that the run leaves behind is in `folder`, which must be new or empty.
 ///
 /// `settings` are lines of `study.toml`, for trying other values than the defaults.
-pub async fn run(text: &str, settings: &str, folder: &Path, launcher: Launcher) -> anyhow::Result<Report> {
+pub async fn run(text: &str, settings: &str, folder: &Path, venue: Venue) -> anyhow::Result<Report> {
     let many_sites = scenario::Scenario::parse(text)?.study.enrolled > runner::MOST_PROCESSES;
     let settings =
         settings.parse().context("a setting is not a line of study.toml; write it as key=value")?;
-    let is_empty = folder.read_dir().map_or(true, |mut entries| entries.next().is_none());
-    ensure!(is_empty, "{} is not empty; give a run a folder of its own", folder.display());
-    let mut folder = RunFolder::at(&std::path::absolute(folder)?);
+    let mut folder = RunFolder::fresh(folder)?;
     // Thousands of hospitals do not share one disk's fsyncs.
-    let in_memory = many_sites.then(|| tempfile::tempdir_in("/dev/shm").ok()).flatten();
+    let in_memory = (many_sites && matches!(venue, Venue::Here(_)))
+        .then(|| tempfile::tempdir_in("/dev/shm").ok())
+        .flatten();
     in_memory.iter().for_each(|states| folder.site_states = states.path().into());
     folder.create(text).with_context(|| format!("cannot write to {}", folder.root.display()))?;
     let outcome = tokio::select! {
-        outcome = runner::play(folder.clone(), launcher, settings) => outcome?,
+        outcome = runner::play(folder.clone(), venue, settings) => outcome?,
         _ = tokio::signal::ctrl_c() => anyhow::bail!("interrupted"),
     };
     tokio::task::spawn_blocking(move || verdict::judge(&folder, outcome)).await?

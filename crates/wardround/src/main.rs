@@ -5,6 +5,7 @@ mod audit;
 mod dev;
 mod enrol;
 mod files;
+mod fleet;
 mod model;
 mod node;
 mod roster;
@@ -54,6 +55,9 @@ enum Command {
     Alliance(alliance::Command),
     /// Play a scenario against real processes, to test faults or to try a study before running it
     Sim(sim::Args),
+    /// Help a simulation that runs on several machines
+    #[command(subcommand)]
+    Fleet(fleet::Command),
     #[command(hide = true)]
     SimChild { child: wardround_sim::Child },
 }
@@ -83,6 +87,7 @@ async fn run(command: Command) -> Result<()> {
         Command::Enrol(command) => enrol::run(command),
         Command::Alliance(command) => alliance::run(command),
         Command::Sim(args) => sim::run(args).await,
+        Command::Fleet(command) => fleet::run(command).await,
         Command::SimChild { child } => child.run().await,
     }
 }

@@ -1,10 +1,12 @@
 //! `wardround sim`: plays a scenario against real processes.
 
 use std::fs;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use wardround_sim::{Launcher, RandomScenario, Report};
+use wardround_identity::Root;
+use wardround_sim::{Fleet, Launcher, RandomScenario, Report, Venue};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,6 +34,15 @@ pub struct Args {
     /// Print the random scenario instead of playing it
     #[arg(long)]
     print: bool,
+    /// Start no nodes, and play against the running ones of this new alliance; see docs/machines.md
+    #[arg(long, value_name = "DIR", requires = "listen")]
+    root: Option<PathBuf>,
+    /// With --root: where to wait for `wardround fleet host`. Whoever connects is given sites' keys
+    #[arg(long, value_name = "IP:PORT", requires = "root")]
+    listen: Option<SocketAddr>,
+    /// With --root: how many hosts share the sites
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
+    hosts: u16,
     /// Play nothing, and check the record in this kept run's folder against the promises
     #[arg(long, value_name = "DIR", exclusive = true)]
     check: Option<PathBuf>,
@@ -51,8 +62,7 @@ pub async fn run(args: Args) -> Result<()> {
         Some(folder) => folder.clone(),
         None => tempfile::Builder::new().prefix("wardround-sim-").tempdir()?.keep(),
     };
-    let launcher = Launcher { program: std::env::current_exe()?, arguments: vec!["sim-child".into()] };
-    let report = wardround_sim::run(&scenario, &args.settings.join("\n"), &folder, launcher).await;
+    let report = wardround_sim::run(&scenario, &args.settings.join("\n"), &folder, args.venue()?).await;
     let report = report.with_context(|| format!("the run in {} broke off", folder.display()))?;
     summarize(&report);
     args.report.iter().try_for_each(|path| write(&report, path))?;
@@ -65,6 +75,18 @@ pub async fn run(args: Args) -> Result<()> {
 }
 
 impl Args {
+    fn venue(&self) -> Result<Venue> {
+        Ok(match self.root.as_ref().zip(self.listen) {
+            Some((root, listen)) => {
+                Venue::Fleet(Fleet { root: Root::load(root)?, listen, hosts: self.hosts.into() }.into())
+            }
+            None => Venue::Here(Launcher {
+                program: std::env::current_exe()?,
+                arguments: vec!["sim-child".into()],
+            }),
+        })
+    }
+
     fn scenario_text(&self) -> Result<String> {
         let Some(path) = &self.scenario else {
             let (seed, replicas, faults) = (self.random.unwrap_or_default(), self.replicas, self.faults);

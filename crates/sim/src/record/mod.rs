@@ -16,7 +16,7 @@ use crate::scenario::{DiskOnReturn, FaultAction};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
-    /// Microseconds since the Unix epoch. All processes share one machine's clock.
+    /// Microseconds since the Unix epoch. The machines of a fleet must agree on the time.
     pub at_us: u64,
     #[serde(flatten)]
     pub fact: Fact,
@@ -112,7 +112,13 @@ impl Recorder {
     }
 
     pub fn create(path: &Path) -> io::Result<Self> {
-        let file = File::options().append(true).create_new(true).open(path)?;
+        File::create_new(path)?;
+        Self::append_to(path)
+    }
+
+    /// Several processes may, since each line is one write.
+    pub fn append_to(path: &Path) -> io::Result<Self> {
+        let file = File::options().append(true).open(path)?;
         Ok(Self::new(move |entry| {
             if let Err(error) = (&file).write_all(&json_line(&entry)) {
                 tracing::error!(%error, "the record is incomplete");

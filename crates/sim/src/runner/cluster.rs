@@ -9,7 +9,7 @@ use wardround_disk::faulty;
 
 use super::process::{Process, Usage};
 use super::wiring::Cut;
-use super::{Stage, disks};
+use super::{Stage, Venue, disks};
 use crate::control::Role;
 use crate::record::{Fact, Fault};
 use crate::scenario::{DiskOnReturn, FaultAction};
@@ -33,7 +33,7 @@ struct Node {
 impl Cluster {
     pub fn start(stage: Arc<Stage>) -> anyhow::Result<Self> {
         let ids = stage.wiring.direct().into_iter().map(|address| address.id);
-        let nodes = ids.map(|id| Ok((id, Node { process: Some(spawn(&stage, id)?), ..Node::default() })));
+        let nodes = ids.map(|id| Ok((id, Node { process: spawn(&stage, id)?, ..Node::default() })));
         Ok(Self { nodes: Mutex::new(nodes.collect::<anyhow::Result<_>>()?), stage })
     }
 
@@ -75,7 +75,7 @@ impl Cluster {
             tokio::task::spawn_blocking(move || damage(&disk, action, on_return)).await??;
             *node.count(fault.action) -= 1;
             if node.down == 0 && node.process.is_none() {
-                node.process = Some(spawn(&self.stage, *id)?);
+                node.process = spawn(&self.stage, *id)?;
             }
             node.freeze_as_counted();
         }
@@ -144,10 +144,12 @@ impl Node {
     }
 }
 
-fn spawn(stage: &Stage, id: u64) -> anyhow::Result<Process> {
+/// A fleet's nodes are not the runner's to start.
+fn spawn(stage: &Stage, id: u64) -> anyhow::Result<Option<Process>> {
+    let Venue::Here(launcher) = &stage.venue else { return Ok(None) };
     let (listen, peers) = (stage.wiring.listening(id), stage.wiring.for_node(id));
     let role = Role::Node { folder: stage.folder.clone(), id, listen, peers };
-    stage.launcher.spawn(&role, &stage.folder.log(&format!("node-{id}")))
+    launcher.spawn(&role, &stage.folder.log(&format!("node-{id}"))).map(Some)
 }
 
 fn damage(disk: &std::path::Path, action: FaultAction, on_return: DiskOnReturn) -> anyhow::Result<()> {

@@ -17,6 +17,7 @@ mod senders;
 mod sites;
 mod stage;
 mod strikes;
+mod venue;
 mod wiring;
 
 use std::sync::Arc;
@@ -33,6 +34,7 @@ pub use self::process::{Launcher, Usage};
 pub use self::sites::MOST_PROCESSES;
 use self::sites::Sites;
 use self::stage::Stage;
+pub use self::venue::{Fleet, Venue};
 use crate::folder::RunFolder;
 use crate::world::seconds;
 
@@ -41,6 +43,8 @@ use crate::world::seconds;
 pub struct Outcome {
     pub violations: Vec<String>,
     pub not_run: Vec<String>,
+    /// How the venue differed from the real thing, or limited what could be measured.
+    pub notes: Vec<String>,
     pub coordinator: Usage,
     pub unmask_cpu_s: f64,
     pub peak_scratch_mb: f64,
@@ -54,14 +58,14 @@ const LAST_FAULTS: Duration = Duration::from_secs(10);
 const CATCHING_UP: Duration = Duration::from_secs(60);
 
 /// Fails only if the run could not begin. Whatever goes wrong after that is a violation.
-pub async fn play(folder: RunFolder, launcher: Launcher, settings: toml::Table) -> anyhow::Result<Outcome> {
+pub async fn play(folder: RunFolder, venue: Venue, settings: toml::Table) -> anyhow::Result<Outcome> {
     wardround_net::raise_open_file_limit();
-    let stage = Arc::new(Stage::new(folder, launcher, settings)?);
+    let stage = Arc::new(Stage::new(folder, venue, settings)?);
     let cluster = Arc::new(Cluster::start(stage.clone())?);
     open_study(&stage, &cluster).await?;
 
     let scenario = &stage.world.scenario;
-    let (mut sites, mut asks) = Sites::new(stage.clone());
+    let (mut sites, mut asks) = Sites::gather(stage.clone()).await?;
     (0..scenario.study.enrolled).try_for_each(|site| sites.start(site))?;
     let (lookout, mut lines) = Lookout::start(&stage);
     let mut onlookers = JoinSet::new();
@@ -120,6 +124,7 @@ async fn wind_up(stage: &Stage, mut director: Director, played: anyhow::Result<(
     Outcome {
         violations,
         not_run: [scenario.not_run.clone(), missed, director.script.senders.never_found(scenario)].concat(),
+        notes: stage.venue.notes(scenario),
         coordinator,
         unmask_cpu_s: director.meter.unmask_cpu_s,
         peak_scratch_mb: director.meter.peak_scratch_mb(),

@@ -8,6 +8,7 @@ use std::process::{ExitStatus, Stdio};
 
 use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
+use serde::{Deserialize, Serialize};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
 use crate::control::Role;
@@ -22,7 +23,7 @@ pub struct Launcher {
 /// Killed when dropped.
 pub struct Process(Child);
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Usage {
     pub cpu_s: f64,
     pub peak_rss_mb: f64,
@@ -69,29 +70,18 @@ impl Process {
     }
 
     pub fn usage(&self) -> Usage {
-        Usage {
-            cpu_s: self.cpu_s(),
-            peak_rss_mb: self.figure("status", "VmHWM:") * 1024.0 / 1e6,
-            disk_written_mb: self.figure("io", "write_bytes:") / 1e6,
+        self.id().map(Usage::of).unwrap_or_default()
+    }
+}
+
+impl Usage {
+    pub fn of(process: u32) -> Self {
+        let read = |file| fs::read_to_string(format!("/proc/{process}/{file}")).unwrap_or_default();
+        Self {
+            cpu_s: cpu_s(&read("stat")),
+            peak_rss_mb: figure(&read("status"), "VmHWM:") * 1024.0 / 1e6,
+            disk_written_mb: figure(&read("io"), "write_bytes:") / 1e6,
         }
-    }
-
-    fn cpu_s(&self) -> f64 {
-        let stat = self.read("stat");
-        // User and system time are fields 14 and 15. The name, field 2, may hold spaces.
-        let after_name = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
-        let ticks: f64 = after_name.skip(11).take(2).filter_map(|ticks| ticks.parse::<f64>().ok()).sum();
-        ticks / rustix::param::clock_ticks_per_second() as f64
-    }
-
-    fn figure(&self, file: &str, key: &str) -> f64 {
-        let text = self.read(file);
-        let rest = text.lines().find_map(|line| line.strip_prefix(key));
-        rest.and_then(|rest| rest.split_whitespace().next()?.parse().ok()).unwrap_or(0.0)
-    }
-
-    fn read(&self, file: &str) -> String {
-        self.0.id().and_then(|pid| fs::read_to_string(format!("/proc/{pid}/{file}")).ok()).unwrap_or_default()
     }
 }
 
@@ -101,4 +91,16 @@ impl AddAssign for Usage {
         self.peak_rss_mb = self.peak_rss_mb.max(other.peak_rss_mb);
         self.disk_written_mb += other.disk_written_mb;
     }
+}
+
+fn cpu_s(stat: &str) -> f64 {
+    // User and system time are fields 14 and 15. The name, field 2, may hold spaces.
+    let after_name = stat.rsplit(')').next().unwrap_or_default().split_whitespace();
+    let ticks: f64 = after_name.skip(11).take(2).filter_map(|ticks| ticks.parse::<f64>().ok()).sum();
+    ticks / rustix::param::clock_ticks_per_second() as f64
+}
+
+fn figure(text: &str, key: &str) -> f64 {
+    let rest = text.lines().find_map(|line| line.strip_prefix(key));
+    rest.and_then(|rest| rest.split_whitespace().next()?.parse().ok()).unwrap_or(0.0)
 }

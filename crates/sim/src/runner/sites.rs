@@ -6,16 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
-use futures::future::join_all;
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
-use tokio::process::{ChildStdin, ChildStdout};
+use futures::future::{OptionFuture, join_all};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use wardround_disk::faulty;
 
 use super::process::{Process, Usage};
-use super::{Stage, disks};
+use super::{Fleet, Stage, Venue, disks};
 use crate::control::{Order, Point, Role, SiteOrder, Word};
 use crate::record::{Recorder, json_line};
 use crate::scenario::DiskOnReturn;
@@ -46,11 +46,13 @@ pub struct Ask {
 }
 
 struct Host {
-    process: Process,
+    /// None on another machine.
+    process: Option<Process>,
     orders: mpsc::UnboundedSender<Order>,
     /// The site that the host last said it had stopped.
     stopped: watch::Receiver<Option<usize>>,
-    listening: JoinHandle<()>,
+    /// Ends with the host, and with what it said that it had used.
+    listening: JoinHandle<Option<Usage>>,
 }
 
 /// Events may overlap, so they are counted.
@@ -61,12 +63,19 @@ struct Troubles {
 }
 
 impl Sites {
-    pub fn new(stage: Arc<Stage>) -> (Self, mpsc::UnboundedReceiver<Ask>) {
+    /// Waits for a fleet's hosts. Those on this machine are started when they are needed.
+    pub async fn gather(stage: Arc<Stage>) -> anyhow::Result<(Self, mpsc::UnboundedReceiver<Ask>)> {
         let sites = stage.world.scenario.study.enrolled;
-        let per_host = if sites > MOST_PROCESSES { sites.div_ceil(SHARED_PROCESSES) } else { 1 };
         let (asks, heard) = mpsc::unbounded_channel();
-        let (hosts, troubles, used) = Default::default();
-        (Self { stage, per_host, hosts, troubles, asks, used }, heard)
+        let (per_host, hosts) = match &stage.venue {
+            Venue::Fleet(fleet) => {
+                (sites.div_ceil(fleet.hosts), Host::await_all(&stage, fleet, &asks).await?)
+            }
+            Venue::Here(_) if sites > MOST_PROCESSES => (sites.div_ceil(SHARED_PROCESSES), BTreeMap::new()),
+            Venue::Here(_) => (1, BTreeMap::new()),
+        };
+        let (troubles, used) = Default::default();
+        Ok((Self { stage, per_host, hosts, troubles, asks, used }, heard))
     }
 
     /// Starts a site's agent, and its host if need be.
@@ -98,8 +107,8 @@ impl Sites {
     pub async fn power_off(&mut self, site: usize) -> anyhow::Result<()> {
         self.troubles.entry(site).or_default().down += 1;
         if self.per_host == 1 {
-            if let Some(host) = self.hosts.remove(&site) {
-                self.used += host.process.kill().await;
+            if let Some(process) = self.hosts.remove(&site).and_then(|host| host.process) {
+                self.used += process.kill().await;
             }
         } else if let Some(host) = self.hosts.get_mut(&(site / self.per_host)) {
             host.stopped.mark_unchanged();
@@ -137,11 +146,10 @@ impl Sites {
     /// Ends every host, and says what they all used.
     pub async fn finish(&mut self) -> Usage {
         let finish = async |host: Host| {
-            let used = host.process.usage();
             let _ = host.orders.send(Order::Finish);
-            let _ = timeout(WINDING_UP, host.listening).await;
-            host.process.kill().await;
-            used
+            let said = timeout(WINDING_UP, host.listening).await.ok().and_then(|said| said.ok()?);
+            let seen = OptionFuture::from(host.process.map(Process::kill)).await;
+            said.or(seen).unwrap_or_default()
         };
         for used in join_all(std::mem::take(&mut self.hosts).into_values().map(finish)).await {
             self.used += used;
@@ -158,18 +166,46 @@ impl Ask {
 
 impl Host {
     fn spawn(stage: &Stage, name: &str, asks: mpsc::UnboundedSender<Ask>) -> anyhow::Result<Self> {
+        let Venue::Here(launcher) = &stage.venue else { anyhow::bail!("{name} has no host") };
         let role = Role::Sites { folder: stage.folder.clone() };
-        let mut process = stage.launcher.spawn(&role, &stage.folder.log(name))?;
+        let mut process = launcher.spawn(&role, &stage.folder.log(name))?;
         let (input, output) = process.take_pipes().context("a new process has no pipes")?;
+        Ok(Self { process: Some(process), ..Self::over(stage, input, output, asks) })
+    }
+
+    async fn await_all(
+        stage: &Stage,
+        fleet: &Fleet,
+        asks: &mpsc::UnboundedSender<Ask>,
+    ) -> anyhow::Result<BTreeMap<usize, Self>> {
+        let listener = TcpListener::bind(fleet.listen).await;
+        let listener = listener.with_context(|| format!("cannot listen on {}", fleet.listen))?;
+        let (sites, mut hosts) = (stage.world.scenario.study.enrolled, BTreeMap::new());
+        let per_host = sites.div_ceil(fleet.hosts);
+        tracing::info!("waiting for {} hosts at {}", fleet.hosts, fleet.listen);
+        for index in 0..fleet.hosts {
+            let share = index * per_host..sites.min((index + 1) * per_host);
+            let (output, input) = Fleet::welcome(&listener, &stage.folder, share).await?.into_split();
+            hosts.insert(index, Self::over(stage, input, output, asks.clone()));
+        }
+        Ok(hosts)
+    }
+
+    fn over(
+        stage: &Stage,
+        input: impl AsyncWrite + Unpin + Send + 'static,
+        output: impl AsyncRead + Unpin + Send + 'static,
+        asks: mpsc::UnboundedSender<Ask>,
+    ) -> Self {
         let ((orders, queued), (on_stopped, stopped)) = (mpsc::unbounded_channel(), watch::channel(None));
         tokio::spawn(speak(input, queued));
         let listening =
             tokio::spawn(listen(output, stage.recorder.clone(), asks, orders.clone(), on_stopped));
-        Ok(Self { process, orders, stopped, listening })
+        Self { process: None, orders, stopped, listening }
     }
 }
 
-async fn speak(mut input: ChildStdin, mut orders: mpsc::UnboundedReceiver<Order>) {
+async fn speak(mut input: impl AsyncWrite + Unpin, mut orders: mpsc::UnboundedReceiver<Order>) {
     while let Some(order) = orders.recv().await {
         if input.write_all(&json_line(&order)).await.is_err() {
             return;
@@ -178,12 +214,12 @@ async fn speak(mut input: ChildStdin, mut orders: mpsc::UnboundedReceiver<Order>
 }
 
 async fn listen(
-    output: ChildStdout,
+    output: impl AsyncRead + Unpin,
     recorder: Recorder,
     asks: mpsc::UnboundedSender<Ask>,
     host: mpsc::UnboundedSender<Order>,
     stopped: watch::Sender<Option<usize>>,
-) {
+) -> Option<Usage> {
     let mut lines = BufReader::new(output).lines();
     // A host that is killed may leave half a line.
     while let Some(word) =
@@ -195,6 +231,8 @@ async fn listen(
                 _ = asks.send(Ask { site, round, point, id, host: host.clone() })
             }
             Word::Stopped { site } => _ = stopped.send_replace(Some(site)),
+            Word::Used(used) => return Some(used),
         }
     }
+    None
 }

@@ -8,7 +8,7 @@ use wardround_identity::{Kit, Membership, Name, Role, Root, Signed, Terms, Time}
 use wardround_protocol::client::Client;
 use wardround_protocol::{NewStudy, Operation, StudyFile};
 
-use super::process::Launcher;
+use super::venue::Venue;
 use super::wiring::Wiring;
 use crate::folder::RunFolder;
 use crate::record::{Fact, Recorder, Reply, Request};
@@ -18,7 +18,7 @@ pub struct Stage {
     pub world: World,
     pub folder: RunFolder,
     pub recorder: Recorder,
-    pub launcher: Launcher,
+    pub venue: Venue,
     pub wiring: Wiring,
     pub root: Root,
     /// It reaches the nodes past every proxy, and never gives up.
@@ -33,10 +33,18 @@ const ENROLMENT_BATCH: usize = 500;
 
 impl Stage {
     /// Founds the alliance, and writes the nodes' and the operator's kits.
-    pub fn new(folder: RunFolder, launcher: Launcher, settings: toml::Table) -> anyhow::Result<Self> {
+    pub fn new(folder: RunFolder, venue: Venue, settings: toml::Table) -> anyhow::Result<Self> {
         let world = folder.world()?;
-        let wiring = Wiring::new(&world.scenario).context("cannot listen on loopback")?;
-        let root = Root::generate(wiring.direct());
+        let (root, wiring) = match &venue {
+            Venue::Here(_) => {
+                let wiring = Wiring::new(&world.scenario).context("cannot listen on loopback")?;
+                (Root::generate(wiring.direct()), wiring)
+            }
+            Venue::Fleet(fleet) => {
+                fleet.check(&world.scenario)?;
+                (fleet.root.clone(), Wiring::straight_to(fleet.root.nodes.clone()))
+            }
+        };
         let operator = root.kit("operator".parse()?, Role::Operator, &Terms::default());
         let nodes = root.nodes.iter().map(|node| root.node_kit(node.id, &Terms::default()));
         nodes.chain([operator.clone()]).try_for_each(|kit| kit.save_unsynced(folder.kit(&kit.name())))?;
@@ -49,7 +57,7 @@ impl Stage {
             operator: Client::new(&operator).with_patience(Duration::from_secs(365 * 24 * 3600)),
             world,
             folder,
-            launcher,
+            venue,
             settings,
             wiring,
             root,

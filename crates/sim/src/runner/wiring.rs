@@ -12,8 +12,9 @@ use crate::network::{Direction, Path, Proxy, Rate};
 use crate::scenario::{FaultAction, Scenario};
 use crate::world::seconds;
 
+#[derive(Default)]
 pub struct Wiring {
-    voters: u64,
+    direct: Vec<NodeAddress>,
     listening: BTreeMap<u64, SocketAddr>,
     /// By the node that they lead to.
     for_sites: BTreeMap<u64, Proxy>,
@@ -36,11 +37,20 @@ impl Wiring {
         let listening = free_addresses(scenario.study.replicas + scenario.study.aggregators)?;
         let pairs = listening.keys().flat_map(|a| listening.keys().map(|b| (*a, *b))).filter(|(a, b)| a != b);
         let is_cut = pairs.map(|pair| (pair, watch::Sender::new(false))).collect();
-        let (for_sites, between_nodes, cuts) = Default::default();
-        let mut wiring =
-            Self { voters: scenario.study.replicas, listening, for_sites, between_nodes, is_cut, cuts };
+        let address = |(&id, listen)| NodeAddress {
+            id,
+            url: format!("https://{listen}"),
+            voter: id <= scenario.study.replicas,
+        };
+        let direct = listening.iter().map(address).collect();
+        let mut wiring = Self { direct, listening, is_cut, ..Self::default() };
         wiring.start_proxies(scenario)?;
         Ok(wiring)
+    }
+
+    /// For nodes on other machines, whose network is real.
+    pub fn straight_to(direct: Vec<NodeAddress>) -> Self {
+        Self { direct, ..Self::default() }
     }
 
     pub fn listening(&self, node: u64) -> SocketAddr {
@@ -49,7 +59,7 @@ impl Wiring {
 
     /// The addresses past every proxy, for the operator and readers.
     pub fn direct(&self) -> Vec<NodeAddress> {
-        self.addresses(|_| None)
+        self.direct.clone()
     }
 
     pub fn for_sites(&self) -> Vec<NodeAddress> {
@@ -74,11 +84,11 @@ impl Wiring {
     }
 
     fn addresses<'a>(&self, proxy_to: impl Fn(u64) -> Option<&'a Proxy>) -> Vec<NodeAddress> {
-        let address = |(&id, &direct): (&u64, &SocketAddr)| {
-            let url = format!("https://{}", proxy_to(id).map_or(direct, |proxy| proxy.address));
-            NodeAddress { id, url, voter: id <= self.voters }
+        let address = |node: NodeAddress| match proxy_to(node.id) {
+            Some(proxy) => NodeAddress { url: format!("https://{}", proxy.address), ..node },
+            None => node,
         };
-        self.listening.iter().map(address).collect()
+        self.direct().into_iter().map(address).collect()
     }
 
     fn start_proxies(&mut self, scenario: &Scenario) -> io::Result<()> {

@@ -1,7 +1,9 @@
 //! A site's own link, as its region describes it. The proxies run in the site's process, so they scale with sites.
 
+use std::net::ToSocketAddrs;
 use std::sync::Arc;
 
+use anyhow::Context;
 use rand::RngExt;
 use rand_distr::Exp1;
 use tokio::sync::Notify;
@@ -33,7 +35,8 @@ impl LastMile {
             resets: Arc::default(),
         };
         for node in nodes {
-            let proxy = Proxy::start(node.url.trim_start_matches("https://").parse()?, path.clone())?;
+            let address = node.url.trim_start_matches("https://").to_socket_addrs()?.next();
+            let proxy = Proxy::start(address.context("a node's host has no address")?, path.clone())?;
             node.url = format!("https://{}", proxy.address);
             last_mile.proxies.push(proxy);
         }

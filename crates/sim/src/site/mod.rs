@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio_util::task::TaskTracker;
@@ -29,6 +29,7 @@ use self::trainer::Sleeper;
 use crate::control::{Order, Point, SiteOrder, Word};
 use crate::folder::RunFolder;
 use crate::record::{Fact, Recorder, json_line};
+use crate::runner::Usage;
 use crate::scenario::SiteAction;
 use crate::world::{Updates, World};
 
@@ -38,20 +39,29 @@ struct Host {
     world: World,
     updates: Updates,
     recorder: Recorder,
+    voice: Voice,
     /// Uploads on their way, which may outlive their agents.
     uploads: TaskTracker,
     asked: AtomicU64,
     unanswered: Mutex<BTreeMap<u64, oneshot::Sender<()>>>,
 }
 
+/// The way to the runner.
+#[derive(Clone)]
+struct Voice(Arc<Mutex<dyn Write + Send>>);
+
 /// How long delayed uploads get to arrive at the end of a run.
 const LAST_UPLOADS: Duration = Duration::from_secs(10);
 
 /// Obeys the runner until it says to finish, or is gone.
-pub async fn host(folder: RunFolder) -> anyhow::Result<()> {
-    let host = Arc::new(Host::new(folder)?);
+pub async fn host(
+    folder: RunFolder,
+    orders: impl AsyncRead + Unpin,
+    runner: impl Write + Send + 'static,
+) -> anyhow::Result<()> {
+    let host = Arc::new(Host::new(folder, Voice(Arc::new(Mutex::new(runner))))?);
     let (mut actors, mut agents) = (BTreeMap::new(), BTreeMap::<usize, JoinHandle<()>>::new());
-    let mut orders = BufReader::new(tokio::io::stdin()).lines();
+    let mut orders = BufReader::new(orders).lines();
     while let Some(order) = orders.next_line().await? {
         match serde_json::from_str(&order)? {
             Order::Site { site, order } => {
@@ -76,18 +86,19 @@ pub async fn host(folder: RunFolder) -> anyhow::Result<()> {
 }
 
 impl Host {
-    fn new(folder: RunFolder) -> anyhow::Result<Self> {
+    fn new(folder: RunFolder, voice: Voice) -> anyhow::Result<Self> {
         let world = folder.world()?;
-        let recorder = Recorder::new(|entry| say(&Word::Note(Box::new(entry))));
+        let to_runner = voice.clone();
+        let recorder = Recorder::new(move |entry| to_runner.say(&Word::Note(Box::new(entry))));
         let (uploads, asked, unanswered) = Default::default();
-        Ok(Self { updates: Updates::new(&world), folder, world, recorder, uploads, asked, unanswered })
+        Ok(Self { updates: Updates::new(&world), folder, world, recorder, voice, uploads, asked, unanswered })
     }
 
     /// Waits until the runner lets the site go on.
     async fn ask(&self, site: usize, round: u64, point: Point) {
         let (ask, (answer, answered)) = (self.asked.fetch_add(1, Relaxed), oneshot::channel());
         self.unanswered.lock().expect("nothing panics under this lock").insert(ask, answer);
-        say(&Word::Reached { ask, site, round, point });
+        self.voice.say(&Word::Reached { ask, site, round, point });
         let _ = answered.await;
     }
 
@@ -100,7 +111,8 @@ impl Host {
     async fn finish(&self) {
         self.uploads.close();
         let _ = tokio::time::timeout(LAST_UPLOADS, self.uploads.wait()).await;
-        let _whole_lines = io::stdout().lock();
+        self.voice.say(&Word::Used(Usage::of(std::process::id())));
+        let _whole_lines = self.voice.0.lock();
         std::process::exit(0);
     }
 
@@ -133,10 +145,13 @@ async fn stop_agent(actor: Arc<Actor>, agent: Option<JoinHandle<()>>) {
     while agent.as_ref().is_some_and(|agent| !agent.is_finished()) || actor.host.open_disk(&actor).is_err() {
         tokio::time::sleep(Duration::from_millis(1)).await;
     }
-    say(&Word::Stopped { site: actor.site });
+    actor.host.voice.say(&Word::Stopped { site: actor.site });
 }
 
-/// If the runner is gone there is nobody to tell, and the end of its orders is about to end this process.
-fn say(word: &Word) {
-    let _ = io::stdout().lock().write_all(&json_line(word));
+impl Voice {
+    /// If the runner is gone there is nobody to tell, and the end of its orders is about to end this process.
+    fn say(&self, word: &Word) {
+        let line = json_line(word);
+        let _ = self.0.lock().expect("nothing panics under this lock").write_all(&line);
+    }
 }

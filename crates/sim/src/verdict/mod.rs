@@ -18,9 +18,8 @@ pub use self::report::{CoordinatorReport, FaultReport, Report, SiteReport, Versi
 use self::timeline::Timeline;
 use crate::folder::RunFolder;
 use crate::record;
-use crate::runner::{MOST_PROCESSES, Outcome};
+use crate::runner::Outcome;
 use crate::scenario::Moment;
-use crate::world::World;
 
 pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
     let (world, record) = (folder.world()?, record::read(&folder.record())?);
@@ -46,7 +45,7 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
         ]
         .concat(),
         not_run: outcome.not_run,
-        notes: notes(&world, folder, &timeline),
+        notes: [outcome.notes, notes(folder, &timeline)].concat(),
         saved_versions: timeline.saved.len() as u64,
         aborted_rounds: timeline
             .lines
@@ -80,9 +79,7 @@ pub fn broken_promises(folder: &Path) -> anyhow::Result<Vec<String>> {
     Ok(wardround_checker::check(&run).iter().map(ToString::to_string).collect())
 }
 
-fn notes(world: &World, folder: &RunFolder, timeline: &Timeline) -> Vec<String> {
-    let shared =
-        (world.scenario.study.enrolled > MOST_PROCESSES).then(|| "several sites shared each process".into());
+fn notes(folder: &RunFolder, timeline: &Timeline) -> Vec<String> {
     let in_memory =
         (!folder.site_states.starts_with(&folder.root)).then(|| "sites kept their state in memory".into());
     let late =
@@ -95,5 +92,5 @@ fn notes(world: &World, folder: &RunFolder, timeline: &Timeline) -> Vec<String> 
         );
     let late =
         late.map(|outage| format!("{} came after its round's version was proposed", outage.fault.event));
-    shared.into_iter().chain(in_memory).chain(late).collect()
+    in_memory.into_iter().chain(late).collect()
 }
