@@ -100,7 +100,10 @@ fn too_few_shares() {
 #[test]
 fn bad_shares_when_a_dealer_shared_another_key_than_it_announced() {
     let (mut rig, liar) = (Rig::at(Stage::Deal), INVITED - 1);
-    let deal = rig.deal(liar, |dealing| dealing.mask_key = rig.secrets(99).mask_key());
+    let deal = rig.deal(liar, |dealing| {
+        dealing.mask_key = rig.secrets(99).mask_key();
+        dealing.possession = rig.secrets(99).prove_mask_key(dealing.binding().as_bytes());
+    });
     assert_eq!(rig.send(liar, SiteMessage::Deal(deal)), Outcome::Done);
     rig.send_deals(0..liar).order(Decision::FormCohort);
     rig.play_until(Stage::Unmask);

@@ -147,6 +147,19 @@ fn duplicate_is_a_mask_key_copied_from_another_site() {
 }
 
 #[test]
+fn convicted_is_a_dealer_of_a_key_that_it_does_not_own_until_it_is_reinstated() {
+    let mut rig = Rig::at(Stage::Deal);
+    let unowned = rig.deal(0, |dealing| dealing.mask_key = rig.secrets(99).mask_key());
+    assert!(matches!(
+        rig.send(0, SiteMessage::Deal(unowned)),
+        Outcome::Refused { reason: Refusal::Convicted, .. }
+    ));
+    rig.refuses(0, SiteMessage::Deal(rig.deal(0, |_| {})), Refusal::Convicted);
+    rig.operate(Operation::Reinstate(name(0)));
+    assert_eq!(rig.send(0, SiteMessage::Deal(rig.deal(0, |_| {}))), Outcome::Done);
+}
+
+#[test]
 fn not_in_cohort_is_a_site_that_did_not_deal_or_has_a_new_key() {
     let mut rig = Rig::at(Stage::Deal);
     rig.send_deals(0..QUORUM).order(Decision::FormCohort);

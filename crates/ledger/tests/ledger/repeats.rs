@@ -22,7 +22,7 @@ fn the_eventful_study_has_every_kind_of_command_decision_operation_and_message()
             _ => {}
         }
     }
-    assert!(kinds.0.len() >= 7 && kinds.1.len() >= 8 && kinds.2.len() >= 6 && kinds.3.len() >= 5);
+    assert!(kinds.0.len() >= 7 && kinds.1.len() >= 8 && kinds.2.len() >= 7 && kinds.3.len() >= 5);
 }
 
 #[test]
@@ -75,6 +75,7 @@ pub fn eventful_study() -> Rig {
     rig.play_until(Stage::Ended);
     rig.operate(Operation::Pause { at_version: 1 });
     rig.operate(Operation::Revoke(name(INVITED)));
+    rig.operate(Operation::Reinstate(name(0)));
     rig.operate(Operation::Resume);
     rig.apply(Command::Refuse(vec![Refused {
         caller: None,

@@ -62,11 +62,19 @@ fn nobody_waits_for_the_keys_or_deals_of_offline_sites() {
 }
 
 #[test]
-fn an_online_site_gets_a_moment_for_its_keys_and_longer_for_the_deal_that_they_promise() {
-    let (mut rig, mut leader) = (Rig::at(Stage::Keys), Leader::new(0..INVITED));
-    assert_eq!(leader.next(rig.send_keys(1..INVITED)), (LOOK, Decision::FormCommittee));
-    rig.play_until(Stage::Deal);
-    assert_eq!(leader.next(rig.send_deals(1..INVITED)), (1_600, Decision::FormCohort));
+fn an_online_site_gets_a_moment_for_its_keys() {
+    let mut rig = Rig::at(Stage::Keys);
+    assert_eq!(Leader::new(0..INVITED).next(rig.send_keys(1..INVITED)), (LOOK, Decision::FormCommittee));
+}
+
+#[test]
+fn a_site_that_sent_keys_gets_longer_for_its_deal_when_the_round_has_none_to_spare() {
+    for (dealers, wait) in [(INVITED - 1, 400), (QUORUM, 1_600)] {
+        let (mut rig, mut leader) = (Rig::at(Stage::Keys), Leader::new(0..INVITED));
+        assert_eq!(leader.within(Duration::from_secs(5), &rig), None);
+        rig.play_until(Stage::Deal);
+        assert_eq!(leader.next(rig.send_deals(0..dealers)), (wait, Decision::FormCohort));
+    }
 }
 
 #[test]

@@ -47,9 +47,17 @@ impl Rig {
         let share_keys: Vec<_> = seated.holders.iter().map(|holder| holder.keys.body.share_key).collect();
         let binding = binding(&study, round, &committee, &name(site));
         let (terms, parcels) = secrets.deal(binding.as_bytes(), &share_keys, seated.threshold(1)).unwrap();
-        let mask_key = secrets.mask_key();
-        let mut dealing =
-            Dealing { study, round, site: name(site), committee, mask_key, weight: WEIGHT, terms };
+        let (mask_key, possession) = (secrets.mask_key(), secrets.prove_mask_key(binding.as_bytes()));
+        let mut dealing = Dealing {
+            study,
+            round,
+            site: name(site),
+            committee,
+            mask_key,
+            possession,
+            weight: WEIGHT,
+            terms,
+        };
         edit(&mut dealing);
         Deal { dealing: key(site).sign(dealing), parcels }
     }
