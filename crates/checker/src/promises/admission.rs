@@ -13,6 +13,7 @@ use crate::signatures::Membership;
 struct Roster<'a> {
     members: BTreeMap<&'a str, &'a Membership>,
     revoked_keys: BTreeSet<&'a str>,
+    convicted: BTreeSet<&'a str>,
 }
 
 pub fn check(run: &Run, found: &mut Findings) {
@@ -29,6 +30,8 @@ pub fn check(run: &Run, found: &mut Findings) {
                     .revoked_keys
                     .extend(roster.members.get(site.as_str()).map(|member| member.key.as_str()));
             }
+            Event::Convicted { site } => _ = roster.convicted.insert(site),
+            Event::Reinstated { site } => _ = roster.convicted.remove(site.as_str()),
             Event::Accepted(acceptance) => {
                 authorized(&roster, line, acceptance, found);
                 timely(&rounds[&acceptance.upload.round], line.seq, acceptance, found);
@@ -45,6 +48,8 @@ fn authorized(roster: &Roster, line: &Line, acceptance: &Acceptance, found: &mut
     };
     let revoked = roster.revoked_keys.contains(member.key.as_str());
     require!(found, "admission.unrevoked", !revoked, "line {seq} accepts {site}, which was revoked");
+    let convicted = roster.convicted.contains(site);
+    require!(found, "admission.unconvicted", !convicted, "line {seq} accepts {site}, which was convicted");
     let signed = acceptance.upload.is_signed_by(&member.key, &acceptance.signature);
     require!(found, "admission.site_signed", signed, "line {seq} does not bear {site}'s signature");
 }

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::doctor::breaks;
+use crate::doctor::{breaks, broken_by};
 use crate::signing;
 use crate::story::Story;
 
@@ -72,6 +72,16 @@ fn an_acceptance_after_the_membership_ended_is_caught() {
 #[test]
 fn a_revoked_site_that_is_accepted_is_caught() {
     breaks("admission.unrevoked", |story| story.line(json!({"kind": "revoked"}))["site"] = json!("a"));
+}
+
+#[test]
+fn a_convicted_site_may_be_accepted_only_once_it_is_reinstated() {
+    let say = |story: &mut Story, kind| {
+        story.insert_above(json!({"kind": "accepted"}), json!({"kind": kind, "site": "a"}));
+    };
+    breaks("admission.unconvicted", |story| say(story, "convicted"));
+    let broken = broken_by(|story| ["convicted", "reinstated"].into_iter().for_each(|kind| say(story, kind)));
+    assert!(!broken.contains(&"admission.unconvicted"));
 }
 
 #[test]
