@@ -80,7 +80,9 @@ impl Closing {
 
     fn rush_is_near(&self, tally: Tally, price: f64) -> bool {
         let wait = tally.time_box.mul_f64(RUSH.1).saturating_sub(tally.age).as_secs_f64();
-        wait > 0.0 && self.punctuality * tally.awaited as f64 * price >= wait
+        // Sites that cut their training short to be in time are not turned away for the last moments of the box.
+        let owed = self.punctuality > 0.5 && tally.age >= tally.time_box.mul_f64(RUSH.0);
+        wait > 0.0 && (owed || self.punctuality * tally.awaited as f64 * price >= wait)
     }
 
     fn learn_from_rush(&mut self, after: Tally) {

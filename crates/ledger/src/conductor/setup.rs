@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use wardround_identity::Name;
 use wardround_protocol::AbortReason;
+use wardround_secagg::MAX_HOLDERS;
 
 use super::Scene;
 use crate::{Decision, Round};
@@ -36,7 +37,10 @@ impl Scene<'_> {
         }
         let nearly_all = answers.expected * 20 <= answers.done;
         let rest_are_gone = !self.many_may_be_moving(round, &answers) && self.pace.has_dried_up(KEYS_GRACE);
-        (nearly_all || rest_are_gone).then_some(Decision::FormCommittee)
+        // With every seat taken, later answers only spread the committee over more regions.
+        let spread_enough =
+            answers.done >= MAX_HOLDERS as usize && self.pace.round_age() >= self.idle_time() / 10;
+        (nearly_all || rest_are_gone || spread_enough).then_some(Decision::FormCommittee)
     }
 
     pub(super) fn gather_deals(&self, round: &Round) -> Option<Decision> {
@@ -50,10 +54,15 @@ impl Scene<'_> {
         let rest_are_gone = match (answers.under_way > 0, is_tight) {
             (true, true) => self.pace.has_dried_up(4 * grace),
             (true, false) | (false, true) => self.pace.has_dried_up(grace),
-            (false, false) => self.pace.round_age() >= grace,
+            (false, false) => self.pace.round_age() >= self.idle_time().max(grace),
         };
         let all_in = answers.under_way + answers.expected == 0;
         (all_in || rest_are_gone && !self.many_may_be_moving(round, &answers)).then_some(Decision::FormCohort)
+    }
+
+    /// Hardly any site has finished training before the round is this old, so waiting until then is free.
+    fn idle_time(&self) -> Duration {
+        (self.expected_training() / 4).min(MOST_DEAL_GRACE)
     }
 
     fn give_up(&self, round: &Round, answers: &Answers, reason: AbortReason) -> Option<Decision> {
