@@ -21,5 +21,8 @@ pub use offence::{Conviction, Offence, Packed};
 pub use receipt::{BadReceipt, Checkpoint, Receipt};
 pub use refusal::{AbortReason, Problem, Refusal};
 pub use round::*;
-pub use study::{Charter, Graph, InvalidStudy, MAX_INVITED, MAX_MODEL_BYTES, Settings, Target, Version};
+pub use study::{
+    Charter, Graph, InvalidStudy, MAX_COLLUDERS, MAX_INVITED, MAX_MODEL_BYTES, Settings, Target, Version,
+    usual_colluders,
+};
 pub use study_file::{Definition, StudyFile, StudyFileError, TargetTable};

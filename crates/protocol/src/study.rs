@@ -11,7 +11,7 @@ pub const MAX_INVITED: u32 = 10_000;
 pub const MAX_MODEL_BYTES: usize = 4 << 30;
 
 /// Half of the largest committee, which then still unmasks with a quarter of its holders gone.
-const MAX_COLLUDERS: u32 = wardround_secagg::MAX_HOLDERS / 2;
+pub const MAX_COLLUDERS: u32 = wardround_secagg::MAX_HOLDERS / 2;
 
 /// The limits of a study, signed by the offline root. Sites hold the coordinator to them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -99,6 +99,11 @@ pub enum InvalidStudy {
     BadUpdateLimit,
     #[error("max_samples is 0; set it to the most samples that one site may count for")]
     NoWeight,
+}
+
+/// 5% of the invited, from 1 to 30, and no more than the quorum can bear.
+pub fn usual_colluders(invite: u32, quorum: u32) -> u32 {
+    wardround_secagg::default_colluders(invite).min(quorum.saturating_sub(2)).max(1)
 }
 
 impl Charter {

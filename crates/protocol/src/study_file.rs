@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Time};
 use wardround_model::{Model, ModelError, OptimizerError, OptimizerSettings};
 
-use crate::{Charter, Graph, InvalidStudy, Settings, Target};
+use crate::{Charter, Graph, InvalidStudy, Settings, Target, usual_colluders};
 
 const DEFAULT_MAX_SAMPLES: u32 = 1_000_000;
 /// Enough to wait out the rush at the end of a time box, and too little to wait for a long tail.
@@ -26,7 +26,7 @@ pub struct StudyFile {
     pub quorum: u32,
     pub expected_training_s: f64,
     pub max_abs_update: f32,
-    /// Default: 5% of `invite`, from 1 to 30, and no more than the quorum can bear.
+    /// Default: [`usual_colluders`].
     pub colluders: Option<u32>,
     /// A site with more samples weighs this much. Default: a million.
     pub max_samples: Option<u32>,
@@ -95,14 +95,13 @@ impl StudyFile {
     /// Reads the first model, and checks everything.
     pub fn define(&self, now: Time) -> Result<Definition, StudyFileError> {
         let first_model = self.first_model()?;
-        let usual_colluders =
-            wardround_secagg::default_colluders(self.invite).min(self.quorum.saturating_sub(2));
+
         let charter = Charter {
             name: self.name.clone(),
             signed_at: now,
             first_model: Digest::of(first_model.bytes()),
             least_quorum: self.quorum,
-            colluders: self.colluders.unwrap_or(usual_colluders.max(1)),
+            colluders: self.colluders.unwrap_or(usual_colluders(self.invite, self.quorum)),
             max_weight: self.max_samples.unwrap_or(DEFAULT_MAX_SAMPLES),
             max_abs_update: self.max_abs_update,
         };

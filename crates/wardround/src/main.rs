@@ -8,6 +8,7 @@ mod files;
 mod fleet;
 mod model;
 mod node;
+mod plan;
 mod roster;
 mod session;
 mod sim;
@@ -53,6 +54,8 @@ enum Command {
     /// On the offline machine: create the alliance and admit its members
     #[command(subcommand)]
     Alliance(alliance::Command),
+    /// Work out a study's parameters, speed, bytes and chance of aborts, without running anything
+    Plan(plan::Args),
     /// Play a scenario against real processes, to test faults or to try a study before running it
     Sim(sim::Args),
     /// Help a simulation that runs on several machines
@@ -86,6 +89,7 @@ async fn run(command: Command) -> Result<()> {
         Command::Roster(command) => roster::run(command).await,
         Command::Enrol(command) => enrol::run(command),
         Command::Alliance(command) => alliance::run(command),
+        Command::Plan(args) => plan::run(&args),
         Command::Sim(args) => sim::run(args).await,
         Command::Fleet(command) => fleet::run(command).await,
         Command::SimChild { child } => child.run().await,

@@ -1,0 +1,127 @@
+//! `wardround plan`: what a study's numbers imply, before anyone runs it.
+
+mod forecast;
+
+use std::str::FromStr;
+
+use anyhow::{Context, Result, ensure};
+use wardround_protocol::{MAX_COLLUDERS, MAX_INVITED, usual_colluders};
+
+use self::forecast::Forecast;
+
+#[derive(Clone, clap::Args)]
+pub struct Args {
+    /// Sites invited to each round
+    #[arg(long, default_value_t = 300)]
+    invite: u32,
+    /// The fewest updates that make a version
+    #[arg(long, default_value_t = 200)]
+    quorum: u32,
+    /// Sites that may side with a lying coordinator [default: as in study.toml]
+    #[arg(long)]
+    colluders: Option<u32>,
+    /// The model's size
+    #[arg(long, default_value_t = 20_000_000)]
+    parameters: u64,
+    /// The median site's training time
+    #[arg(long, default_value_t = 600.0)]
+    training_s: f64,
+    /// How many times longer the 99th percentile takes
+    #[arg(long, default_value_t = 20.0)]
+    p99_over_median: f64,
+    /// Trainers stop when `task.should_stop` says so
+    #[arg(long)]
+    time_boxed: bool,
+    /// A kind of link, and how many sites have it for each that has another kind; repeat it for each kind
+    #[arg(long = "link", value_name = "SITES:UP_MBIT:DOWN_MBIT:RTT_MS", default_value = "1:100:100:40")]
+    links: Vec<Link>,
+    /// The share of invited sites that vanish between dealing and uploading
+    #[arg(long, default_value_t = 0.1)]
+    dropouts: f64,
+    /// Coordinator nodes, aggregators included
+    #[arg(long, default_value_t = 3)]
+    nodes: u32,
+    /// Each node's link
+    #[arg(long, default_value_t = 10_000.0)]
+    node_mbit: f64,
+    /// Each node's cores
+    #[arg(long, default_value_t = 8)]
+    node_cores: u32,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Link {
+    sites: f64,
+    up_mbit: f64,
+    down_mbit: f64,
+    rtt_ms: f64,
+}
+
+pub fn run(args: &Args) -> Result<()> {
+    args.check()?;
+    let forecast = Forecast::of(args);
+    println!("{}", if args.json { serde_json::to_string(&forecast)? } else { describe(&forecast) });
+    Ok(())
+}
+
+impl Args {
+    fn colluders(&self) -> u32 {
+        self.colluders.unwrap_or(usual_colluders(self.invite, self.quorum))
+    }
+
+    fn check(&self) -> Result<()> {
+        let colluders = self.colluders();
+        ensure!(
+            self.invite <= MAX_INVITED,
+            "--invite is above {MAX_INVITED}; invite fewer sites to each round"
+        );
+        ensure!(self.quorum <= self.invite, "--quorum is more than --invite; invite more sites");
+        ensure!((1..=MAX_COLLUDERS).contains(&colluders), "--colluders must be from 1 to {MAX_COLLUDERS}");
+        ensure!(self.quorum >= colluders + 2, "--quorum must be at least --colluders + 2");
+        ensure!((0.0..=1.0).contains(&self.dropouts), "--dropouts is a share, from 0 to 1");
+        ensure!(self.training_s >= 0.0, "--training-s must not be negative");
+        ensure!(self.p99_over_median >= 1.0, "--p99-over-median must be at least 1");
+        ensure!(self.nodes > 0 && self.node_cores > 0 && self.node_mbit > 0.0, "nodes need cores and a link");
+        Ok(())
+    }
+}
+
+impl FromStr for Link {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let numbers: Option<Vec<f64>> = text.split(':').map(|part| part.parse().ok()).collect();
+        let link = match numbers.as_deref() {
+            Some(&[sites, up_mbit, down_mbit, rtt_ms]) => Some(Self { sites, up_mbit, down_mbit, rtt_ms }),
+            _ => None,
+        };
+        let is_sound = |link: &Self| {
+            link.sites > 0.0 && link.up_mbit > 0.0 && link.down_mbit > 0.0 && link.rtt_ms >= 0.0
+        };
+        link.filter(is_sound).context("give four positive numbers, such as 100:2:10:120")
+    }
+}
+
+fn describe(forecast: &Forecast) -> String {
+    let Forecast { colluders, neighbours, holders, threshold, counted, round_s, versions_per_hour, .. } =
+        forecast;
+    let Forecast { site_up_mb, site_down_mb, coordinator_in_gb, coordinator_out_gb, abort_chance, .. } =
+        forecast;
+    let aborts = match abort_chance {
+        0.0 => format!("none in {} trials", forecast::TRIALS),
+        chance => format!("{:.1}% of rounds", 100.0 * chance),
+    };
+    format!(
+        "privacy      holds against the coordinator and any {colluders} site(s)\n\
+         masks        {neighbours} neighbours for each site\n\
+         shares       {holders} holders, of which {threshold} must answer\n\
+         a round      {round_s:.1} s, with {counted:.0} sites counted\n\
+         versions     {versions_per_hour:.1} an hour\n\
+         aborts       {aborts}\n\
+         a site       {site_up_mb:.1} MB up and {site_down_mb:.1} MB down for each round\n\
+         coordinator  {coordinator_in_gb:.2} GB in and {coordinator_out_gb:.2} GB out for each round"
+    )
+}
