@@ -65,7 +65,7 @@ impl Node {
             life: Life { node: id, nonce: rand::random() },
             cluster_key,
             files: Files::open(disk.sub("models")?, peers.clone()).context("cannot open the model store")?,
-            intake: Intake::new(disk.sub("scratch")?.path().to_owned(), disk.sub("batches")?)?,
+            intake: Intake::new(disk.sub("scratch")?.path().to_owned()),
             replica: Replica::start(raft, disk.sub("log")?, machine.clone(), RaftNetwork::new(kit, id)),
             machine,
             peers,

@@ -71,13 +71,7 @@ pub async fn keep_batch(call: Call, body: Body) -> Reply<Vec<u8>> {
     if !rest.is_empty() {
         return Err(Failure::unavailable("the batch ended early"));
     }
-    let (sum, shelf) = (Arc::new(sum), &call.node.intake.shelf);
-    if !label.single {
-        call.node.intake.batches.keep_proposed(&label, sum.clone());
-    }
-    if label.single || shelf.keeping == crate::intake::keeping::Keeping::Fsync {
-        shelf.put(label.id, label.round, sum).await?;
-    }
+    call.node.intake.batches.keep_proposed(&label, Arc::new(sum));
     Ok(promise)
 }
 

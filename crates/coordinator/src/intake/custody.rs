@@ -31,15 +31,6 @@ pub async fn run(node: Arc<Node>) {
     let mut fetches = FuturesUnordered::new();
     loop {
         node.intake.batches.sweep(&node.ledger());
-        let (held, open, keeping) =
-            (node.intake.batches.ids(), node.ledger().cursor().round, node.intake.shelf.keeping);
-        let keeps_uploads = keeping == super::keeping::Keeping::Uploads;
-        let (shelf, is_needed) = (node.intake.shelf.clone(), move |id: &Digest, round| {
-            held.contains(id) || (keeps_uploads && round >= open)
-        });
-        if keeping != super::keeping::Keeping::Memory {
-            shelf.sweep(is_needed).await;
-        }
         fetches.extend(
             lacking(&node)
                 .into_iter()

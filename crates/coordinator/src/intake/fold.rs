@@ -12,7 +12,6 @@ use wardround_identity::{Digest, Time};
 use wardround_ledger::{Admission, Batch, Command, Life, Outcome, Verdict};
 use wardround_protocol::Stage;
 
-use super::keeping::Keeping;
 use super::slot::{Room, Slot};
 use super::words::Words;
 use crate::node::{Node, RETRY_PAUSE, blocking};
@@ -81,21 +80,8 @@ async fn commit(
     let sum = node.intake.pool.take(words);
     let sum = Arc::new(blocking(move || add_up(sum, parent.as_deref(), &rooms)).await?);
     let Batch { round, parent, serial, .. } = batch;
-    let label = BatchLabel {
-        id: batch.id(),
-        round,
-        parent,
-        maker_nonce: node.life.nonce,
-        serial,
-        words,
-        single: false,
-    };
-    if node.intake.shelf.keeping == Keeping::Uploads {
-        let each = uploads.iter().map(|(slot, room)| keep_upload(node, label, slot, room));
-        futures::future::try_join_all(each).await?;
-    }
-    node.intake.batches.keep_proposed(&label, sum.clone());
-    batch.keepers = keep(node, label, sum).await?;
+    let label = BatchLabel { id: batch.id(), round, parent, maker_nonce: node.life.nonce, serial, words };
+    batch.keepers = keep(node, label, sum).await;
     match node.insist(Command::Batch(batch)).await {
         Outcome::Judged(verdicts) => Ok(verdicts),
         other => unreachable!("the ledger judges every batch, but answered {other:?}"),
@@ -115,27 +101,14 @@ fn add_up(mut sum: Words, parent: Option<&Words>, uploads: &[Arc<Room>]) -> io::
 }
 
 /// Copies go to the next nodes by id, so that each node carries about as many as it makes.
-async fn keep(node: &Node, label: BatchLabel, sum: Arc<Words>) -> io::Result<Vec<Life>> {
+async fn keep(node: &Node, label: BatchLabel, sum: Arc<Words>) -> Vec<Life> {
+    node.intake.batches.keep_proposed(&label, sum.clone());
     let mut peers: Vec<_> = node.peers.all().collect();
     peers.sort_by_key(|peer| (peer.id < node.life.node, peer.id));
     let copies = node.machine.authority.copies() - 1;
-    let shelf = &node.intake.shelf;
-    let here = async {
-        match label.single || shelf.keeping == Keeping::Fsync {
-            true => shelf.put(label.id, label.round, sum.clone()).await,
-            false => Ok(()),
-        }
-    };
-    let (written, mut keepers) =
-        tokio::join!(here, spread(node, &peers, copies, |peer| peer.keep_batch(label, sum.share())));
+    let mut keepers = spread(node, &peers, copies, |peer| peer.keep_batch(label, sum.share())).await;
     keepers.push(node.life);
-    written.map(|()| keepers)
-}
-
-async fn keep_upload(node: &Node, batch: BatchLabel, slot: &Slot, room: &Arc<Room>) -> io::Result<Vec<Life>> {
-    let (words, room) = (node.intake.pool.take(batch.words), room.clone());
-    let words = blocking(move || add_up(words, None, &[room])).await?;
-    keep(node, BatchLabel { id: slot.upload.body.hash, single: true, ..batch }, Arc::new(words)).await
+    keepers
 }
 
 /// Uploads that got no verdict of their own stay staged for the next batch.

@@ -3,7 +3,6 @@
 pub mod batches;
 pub mod custody;
 pub mod fold;
-pub mod keeping;
 pub mod slot;
 pub mod staging;
 pub mod words;
@@ -23,19 +22,16 @@ pub struct Intake {
     pub staging: Staging,
     pub batches: Batches,
     pub pool: Pool,
-    pub shelf: keeping::Shelf,
     /// For files that need not outlast the process.
     pub scratch: PathBuf,
     upload_words: OnceCell<usize>,
 }
 
 impl Intake {
-    pub fn new(scratch: PathBuf, shelf: wardround_disk::Disk) -> io::Result<Self> {
+    pub fn new(scratch: PathBuf) -> Self {
         let pool = Pool::default();
         let staging = Staging::new(pool.clone(), scratch.clone());
-        let batches = Batches::default();
-        let shelf = keeping::Shelf::open(shelf, &batches, &pool)?;
-        Ok(Self { staging, batches, pool, shelf, scratch, upload_words: OnceCell::new() })
+        Self { staging, batches: Batches::default(), pool, scratch, upload_words: OnceCell::new() }
     }
 }
 

@@ -67,8 +67,6 @@ pub struct BatchLabel {
     pub maker_nonce: u64,
     pub serial: u64,
     pub words: usize,
-    /// One upload rather than a sum.
-    pub single: bool,
 }
 
 impl Peers {
