@@ -6,6 +6,8 @@ mod dev;
 mod enrol;
 mod files;
 mod fleet;
+#[cfg(target_os = "linux")]
+mod huge_pages;
 mod model;
 mod node;
 mod plan;

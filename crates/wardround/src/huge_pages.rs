@@ -1,0 +1,45 @@
+//! The system's allocator, with a hint that large blocks should get huge pages.
+//!
+//! Every round fills several fresh buffers of a model's size, on sites and nodes alike. In pages of 4 KiB that is
+//! 20,000 faults for each. Many distributions give huge pages only to programs that ask.
+#![expect(unsafe_code, reason = "an allocator cannot be written without it")]
+
+use std::alloc::{GlobalAlloc, Layout, System};
+
+use rustix::mm::{Advice, madvise};
+
+#[global_allocator]
+static ALLOCATOR: HugePages = HugePages;
+
+/// From here on a block has a mapping of its own, so the hint never fattens the heap of small objects.
+const LARGE_BYTES: usize = 32 << 20;
+
+struct HugePages;
+
+// SAFETY: every call goes to `System` unchanged, and so does its result.
+unsafe impl GlobalAlloc for HugePages {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        hint(unsafe { System.alloc(layout) }, layout.size())
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        hint(unsafe { System.alloc_zeroed(layout) }, layout.size())
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        hint(unsafe { System.realloc(block, layout, size) }, size)
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { System.dealloc(block, layout) }
+    }
+}
+
+fn hint(block: *mut u8, size: usize) -> *mut u8 {
+    if size >= LARGE_BYTES && !block.is_null() {
+        let into_page = block.addr() % rustix::param::page_size();
+        // SAFETY: the block keeps these pages mapped, and this advice changes neither their contents nor their access.
+        _ = unsafe { madvise(block.wrapping_sub(into_page).cast(), into_page + size, Advice::LinuxHugepage) };
+    }
+    block
+}
