@@ -14,6 +14,9 @@ use super::nodes::Nodes;
 use super::route::{Activity, Outcome, Route};
 use super::{Link, Stopped};
 
+/// BLAKE3 is several times faster on whole, aligned runs than on pieces as the network cuts them.
+const HASH_STRIDE: usize = 128 << 10;
+
 /// One version's bytes, in memory only. They outlive their round, whole or not, since an abort brings the same again.
 pub(super) struct Download {
     version: Version,
@@ -68,19 +71,24 @@ impl Download {
                 if piece.len() as u64 > self.missing() {
                     return Err(self.start_over(&activity));
                 }
-                self.hasher.update(&piece);
                 self.so_far.extend_from_slice(&piece);
+                self.hash_up_to(self.so_far.len() - self.so_far.len() % HASH_STRIDE);
                 activity.reached(self.offset());
             }
         }
         if self.missing() > 0 {
             return Err(Error::Unavailable("the model ended early".into()));
         }
+        self.hash_up_to(self.so_far.len());
         if Digest::from(self.hasher.finalize()) != self.version.hash {
             return Err(self.start_over(&activity));
         }
         self.whole = Some(mem::take(&mut self.so_far).into());
         Ok(())
+    }
+
+    fn hash_up_to(&mut self, end: usize) {
+        self.hasher.update(self.so_far.get(self.hasher.count() as usize..end).unwrap_or_default());
     }
 
     fn start_over(&mut self, activity: &Activity) -> Error {
