@@ -31,6 +31,10 @@ pub async fn run(node: Arc<Node>) {
     let mut fetches = FuturesUnordered::new();
     loop {
         node.intake.batches.sweep(&node.ledger());
+        if cursor.borrow().stage > Stage::Upload {
+            // Unmasking needs several more buffers, which would otherwise come on top of staging's.
+            node.intake.pool.drain();
+        }
         fetches.extend(
             lacking(&node)
                 .into_iter()

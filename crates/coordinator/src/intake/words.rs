@@ -23,6 +23,11 @@ impl Pool {
         let spare = self.0.lock().pop().filter(|spare| spare.len() == len);
         Words { words: spare.unwrap_or_else(|| vec![0; len]), pool: self.clone() }
     }
+
+    /// Gives the idle buffers back to the system.
+    pub fn drain(&self) {
+        let _freed_outside_the_lock = mem::take(&mut *self.0.lock());
+    }
 }
 
 impl Words {
