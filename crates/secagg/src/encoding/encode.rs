@@ -119,7 +119,7 @@ struct Survey {
     nonzero: usize,
 }
 
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 fn survey(floats: &[u32], limit: f32) -> Survey {
     // Separate sums for each lane let the compiler use vector instructions without reordering anything.
     const LANES: usize = 8;
@@ -166,7 +166,7 @@ impl Dither {
 }
 
 /// Replaces a tensor's floats by whole numbers of steps.
-#[multiversion(targets("x86_64+avx2"))]
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 fn round(grid: &Grid, scale: f64, words: &mut [u32], dither: &mut Dither) {
     let limit = grid.slot.limit;
     let mut steps = |bits: u32| dither.round(cut(bits, limit) * scale);
