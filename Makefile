@@ -4,11 +4,16 @@ CARGO_TARGET_DIR ?= $(CURDIR)/target
 # Python code runs straight from the checkout.
 export PYTHONPATH := $(CURDIR)/python
 
-.PHONY: demo test lint test-rust test-python planted-bugs
+.PHONY: bench demo test lint test-rust test-python planted-bugs
 
 demo: .venv-demo/ready
 	cargo build --release --locked -p wardround
 	WARDROUND=$(CARGO_TARGET_DIR)/release/wardround .venv-demo/bin/python examples/sepsis/demo.py
+
+# Needs a quiet machine with about 64 GB of memory. `BENCH=--help` lists the options.
+bench:
+	cargo build --release --locked -p wardround -p wardround-yardstick
+	$(PYTHON) bench/run.py $(CARGO_TARGET_DIR)/release $(BENCH)
 
 test: lint test-rust test-python
 

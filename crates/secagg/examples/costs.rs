@@ -1,4 +1,4 @@
-//! What secure aggregation costs on one core: masking, dealing, and recovery as sites go absent.
+//! What secure aggregation costs: masking, dealing, and recovery as sites go absent.
 //!
 //! Run it with `cargo run --release -p wardround-secagg --example costs`.
 
@@ -16,13 +16,16 @@ use wardround_secagg::{
 const CONTEXT: [u8; 32] = [1; 32];
 const BINDING: [u8; 32] = [2; 32];
 const UPDATE_WORDS: usize = 20_000_000;
+const PIECE_WORDS: usize = 1 << 15;
 
 fn main() {
     let mask_s = masking();
     steps();
-    println!("\nRecovery, on a ring sized for two thirds counted. Strip times are masks x the time above.\n");
     println!(
-        "| sites | absent | neighbours | masks | rebuild s | strip s | complete graph: masks | strip s |"
+        "\nRecovery, on a ring sized for two thirds counted. The complete graph's time is masks x the time above.\n"
+    );
+    println!(
+        "| sites | absent | neighbours | masks | rebuild s | strip s, all cores | complete graph: masks | core-s |"
     );
     println!("|---|---|---|---|---|---|---|---|");
     for size in [100, 300, 1000, 3000] {
@@ -75,13 +78,18 @@ fn recovery(cohort: &Cohort, absent: u32, mask_s: f64) {
     let dealers = cohort.release(absent);
     let one_core = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread starts");
     let rebuild = || one_core.install(|| unmask(&CONTEXT, ring, cohort.threshold, &dealers));
-    let masks = rebuild().expect("the dealers are honest").len();
+    let masks = rebuild().expect("the dealers are honest");
+    let mut sum = vec![1; UPDATE_WORDS];
+    let began = Instant::now();
+    sum.par_chunks_mut(PIECE_WORDS)
+        .enumerate()
+        .for_each(|(index, piece)| masks.apply(index * PIECE_WORDS, piece));
+    let (strip_s, masks) = (began.elapsed().as_secs_f64(), masks.len());
     let complete = (size - absent) * (1 + absent);
     println!(
-        "| {size} | {absent} | {} | {masks} | {:.3} | {:.1} | {complete} | {:.1} |",
+        "| {size} | {absent} | {} | {masks} | {:.3} | {strip_s:.2} | {complete} | {:.1} |",
         ring.degree(),
         best_s(rebuild),
-        masks as f64 * mask_s,
         f64::from(complete) * mask_s,
     );
 }

@@ -1,0 +1,126 @@
+"""Each target, worked out from the simulator's reports and held against its yardstick."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from statistics import mean
+
+UPDATE_GB = 0.08
+# Flower 1.42 on one core, for a round like flat_out's. `flower_secagg.py` measures it on this machine.
+FLOWER_UNMASK_S = 232.0
+
+# What a round of flat_out.toml must do, in passes over one update, on a ring of 48 neighbours.
+INVITED, COUNTED, NEIGHBOURS, REPLICAS = 300, 270, 48, 3
+TRANSFERS = INVITED + COUNTED
+PASSES = {
+    "mask": COUNTED * (NEIGHBOURS + 2) + (INVITED - COUNTED) * NEIGHBOURS * COUNTED / INVITED,
+    "hash": INVITED + 2 * COUNTED,
+    "encrypt": 2 * TRANSFERS,
+    "fold": COUNTED,
+    "loopback": TRANSFERS,
+}
+
+
+@dataclass
+class Target:
+    what: str
+    scenarios: tuple[str, ...]
+    # Takes one report for each scenario.
+    figure: Callable[..., float]
+    bound: float | None = None
+    yardstick: str = ""
+    at_least: bool = False
+
+    def is_met(self, figure: float) -> bool:
+        return figure >= self.bound if self.at_least else figure <= self.bound
+
+
+def targets(limits: dict, flower_s: float) -> list[Target]:
+    return [
+        *full_size_round(limits, flower_s),
+        *resources("flat_out"),
+        *resources("larkspur")[:1],
+        *resources("slow_uploads")[:3],
+        Target("larkspur: wall / ideal", ("larkspur",), over_ideal, 1.25, "ideal_s"),
+        Target("larkspur: worst round over ideal, s", ("larkspur",), worst_excess_s, 5, "ideal_s"),
+        Target("slow_uploads: wall / ideal", ("slow_uploads",), over_ideal),
+        Target("fanout: node CPU-s", ("fanout",), node_cpu_s),
+        Target("fanout: node CPU / a tenth's", ("fanout", "fanout_tenth"), cpu_ratio, 15, "10 if linear"),
+        Target("small_rounds: versions a second", ("small_rounds",), versions_per_s, 10, at_least=True),
+    ]
+
+
+def full_size_round(limits: dict, flower_s: float) -> list[Target]:
+    floor_s, shared_s = floors_s(limits)
+    floors = f"floor {floor_s:.1f} s, or {shared_s:.1f} s at the rates of all cores at once"
+    flower, run = f"Flower {flower_s:.0f} s on one core", ("flat_out",)
+    return [
+        Target("flat_out: round, s", run, each_round(lambda r: r["wall_s"]), 2 * floor_s, floors),
+        Target("flat_out: last upload to saved, s", run, close_to_saved_s, flower_s / 100, flower),
+        Target("flat_out: unmasking CPU-s", run, each_round(unmask_cpu_s), yardstick=flower),
+        Target("flat_out: node CPU-s a round", run, each_round(node_cpu_s)),
+    ]
+
+
+def resources(name: str) -> list[Target]:
+    def field(part: str, key: str) -> Callable[[dict], float]:
+        return lambda report: report[part][key]
+
+    run, update_mb = (name,), UPDATE_GB * 1000
+    return [
+        Target(f"{name}: node resident, MB", run, field("coordinator", "peak_rss_mb"), 2000),
+        Target(
+            f"{name}: node scratch, MB", run, field("coordinator", "peak_scratch_mb"), INVITED * update_mb
+        ),
+        Target(f"{name}: disk writes / uploaded", run, written_share, 0.1),
+        Target(f"{name}: site CPU-s a round", run, field("site", "cpu_s_per_round"), 0.6),
+        Target(f"{name}: site resident, MB", run, field("site", "peak_rss_mb"), 300),
+        Target(f"{name}: site upload, MB", run, field("site", "up_mb_per_round"), 1.01 * update_mb, "80 MB"),
+    ]
+
+
+def floors_s(limits: dict) -> tuple[float, float]:
+    """The least time for a round if every core were as fast as one alone, and at the rates that all reach."""
+
+    def work_s(rates: dict, cores_per_transfer: int) -> float:
+        passes = PASSES | {"loopback": cores_per_transfer * PASSES["loopback"]}
+        return sum(count * UPDATE_GB / rates[kind] for kind, count in passes.items())
+
+    disk_s = REPLICAS * UPDATE_GB / limits["disk"]
+    return work_s(limits["one"], 2) / limits["cores"] + disk_s, work_s(limits["all"], 1) + disk_s
+
+
+def each_round(total: Callable[[dict], float]) -> Callable[[dict], float]:
+    return lambda report: total(report) / report["saved_versions"]
+
+
+def node_cpu_s(report: dict) -> float:
+    return report["coordinator"]["cpu_s"]
+
+
+def unmask_cpu_s(report: dict) -> float:
+    return report["coordinator"]["unmask_cpu_s"]
+
+
+def cpu_ratio(large: dict, small: dict) -> float:
+    return node_cpu_s(large) / node_cpu_s(small)
+
+
+def close_to_saved_s(report: dict) -> float:
+    return mean(version["close_to_saved_s"] for version in report["versions"])
+
+
+def over_ideal(report: dict) -> float:
+    return report["wall_s"] / report["ideal_s"]
+
+
+def worst_excess_s(report: dict) -> float:
+    return max(version["seconds"] - version["ideal_s"] for version in report["versions"])
+
+
+def written_share(report: dict) -> float:
+    uploaded_mb = sum(version["counted"] for version in report["versions"]) * UPDATE_GB * 1000
+    return report["coordinator"]["disk_written_mb"] / uploaded_mb
+
+
+def versions_per_s(report: dict) -> float:
+    return report["saved_versions"] / report["wall_s"]
