@@ -34,7 +34,7 @@ struct Shared {
     cache: Mutex<VecDeque<(Digest, Bytes)>>,
     /// So that 300 sites that ask at once cause one read, and a file is never removed while it is being kept.
     turns: Mutex<BTreeMap<(Digest, Work), Weak<Turn>>>,
-    /// Old versions are checked one at a time, since that takes each into memory whole.
+    /// Old versions are checked one at a time, so that their readers cannot keep the disk and the cores busy.
     checking: Arc<Turn>,
     failure: watch::Sender<Option<String>>,
 }
@@ -108,7 +108,9 @@ impl Files {
         // The turn must outlast a caller that hangs up, as the read does.
         let checking = tokio::spawn(async move {
             let _turn = turn;
-            if files.read(hash).await.is_some() { Ok(()) } else { files.restore(hash).await }
+            let disk = files.0.disk.clone();
+            let is_sound = blocking(move || hash_of_file(&disk, hash)).await.is_ok_and(|found| found == hash);
+            if is_sound { Ok(()) } else { files.restore(hash).await }
         });
         checking.await?
     }
@@ -243,4 +245,16 @@ pub fn checked(hash: Digest, bytes: impl Into<Bytes>) -> io::Result<Bytes> {
     } else {
         Err(io::Error::new(io::ErrorKind::InvalidData, "its bytes do not match its hash"))
     }
+}
+
+/// A piece at a time: the allocator keeps much of what whole files leave behind, once for each thread.
+fn hash_of_file(disk: &Disk, name: Digest) -> io::Result<Digest> {
+    let (file, mut hasher) = (disk.open_file(&name.to_string())?, blake3::Hasher::new());
+    let (len, mut piece) = (file.len()?, Vec::new());
+    for offset in (0..len).step_by(READ_PIECE_BYTES as usize) {
+        piece.resize((len - offset).min(READ_PIECE_BYTES) as usize, 0);
+        file.read_at(offset, &mut piece)?;
+        hasher.update(&piece);
+    }
+    Ok(hasher.finalize().into())
 }
