@@ -112,8 +112,11 @@ impl Machine {
     }
 
     fn announce(&self) {
-        let now = self.ledger().cursor();
-        self.cursor.send_if_modified(|cursor| std::mem::replace(cursor, now) != now);
+        let ledger = self.ledger();
+        let (now, finished) = (ledger.cursor(), ledger.study().is_some_and(|study| study.finished));
+        drop(ledger);
+        // A study that is stopped between rounds is news to every site, though the cursor stays.
+        self.cursor.send_if_modified(|cursor| std::mem::replace(cursor, now) != now || finished);
         self.changes.send_replace(());
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, Signed};
-use wardround_protocol::{AbortReason, Charter, Event, InvalidStudy, Operation, Settings};
+use wardround_protocol::{AbortReason, Charter, Event, InvalidStudy, Operation, Restoration, Settings};
 
 use crate::audit::Audit;
 use crate::nodes::OnMajority;
@@ -24,10 +24,16 @@ pub enum Rejection {
     ForeignCharter,
     #[error(transparent)]
     InvalidStudy(InvalidStudy),
-    #[error("this cluster already has the study {0}; use a new cluster for another")]
+    #[error("the study {0} is still running; stop it, or wait until it has finished")]
     AnotherStudy(Name),
     #[error("no study has been started; start one first")]
     NoStudy,
+    #[error("the study has finished; sign and start another")]
+    Finished,
+    #[error("version {0} is not one of this study's; choose one that is")]
+    NoSuchVersion(u64),
+    #[error("another version was saved meanwhile; pause the study, and try again")]
+    Overtaken,
     #[error("an operator cannot revoke its own kit; use another operator's")]
     OwnKit,
     #[error("no site is called {0}; find its name with `wardround roster list`")]
@@ -46,18 +52,22 @@ impl Ledger {
         let limits = charter.verify(&authority.root).map_err(|_| Rejection::ForeignCharter)?;
         settings.check(limits).map_err(Rejection::InvalidStudy)?;
         match &self.study {
-            Some(study) if study.charter == charter && study.settings == settings => {}
-            Some(study) => return Err(Rejection::AnotherStudy(study.charter.body.name.clone())),
-            None => {
-                let by = by.clone();
-                audit.record(Event::StudyStarted {
-                    charter: charter.clone(),
-                    settings: settings.clone(),
-                    by,
-                });
-                self.study = Some(Study::start(charter, settings, bytes, kept));
+            Some(study) if study.charter == charter && study.settings == settings => return Ok(()),
+            Some(study) if !study.finished => {
+                return Err(Rejection::AnotherStudy(study.charter.body.name.clone()));
             }
+            // Sites refuse a charter older than one that they have joined.
+            Some(study) if limits.signed_at <= study.charter.body.signed_at => {
+                return Err(Rejection::Finished);
+            }
+            _ => {}
         }
+        audit.record(Event::StudyStarted {
+            charter: charter.clone(),
+            settings: settings.clone(),
+            by: by.clone(),
+        });
+        self.study = Some(Study::start((charter, settings, bytes), self.study.take(), kept));
         Ok(())
     }
 
@@ -93,6 +103,9 @@ impl Ledger {
             Operation::AbortRound { round } => {
                 drop(self.abort(round, AbortReason::Operator, authority, audit))
             }
+            Operation::Stop => self.stop(by, authority, audit)?,
+            Operation::Amend(settings) => self.amend(settings, by, audit)?,
+            Operation::Restore(restoration) => self.restore(restoration, by, authority, audit)?,
             Operation::AllowRetry => {
                 let study = self.study_mut()?;
                 if study.retry_blocked() {
@@ -115,6 +128,56 @@ impl Ledger {
             Ok(()) => act(self, audit).map_or_else(Outcome::Rejected, |()| Outcome::Done),
             Err(reason) => audit.refuse(self.last_round, &operator.name, reason),
         }
+    }
+
+    fn stop(&mut self, by: &Name, authority: &Authority, audit: &mut Audit) -> Result<(), Rejection> {
+        if !self.study_mut()?.finished {
+            audit.record(Event::Stopped { by: by.clone() });
+            self.abort(self.last_round, AbortReason::Operator, authority, audit);
+            self.study_mut()?.finish(audit);
+        }
+        Ok(())
+    }
+
+    fn amend(&mut self, settings: Settings, by: &Name, audit: &mut Audit) -> Result<(), Rejection> {
+        let study = self.study.as_mut().ok_or(Rejection::NoStudy)?;
+        if *study.amendment.as_ref().unwrap_or(&study.settings) == settings {
+            return Ok(());
+        }
+        if study.finished {
+            return Err(Rejection::Finished);
+        }
+        settings.check(&study.charter.body).map_err(Rejection::InvalidStudy)?;
+        audit.record(Event::Amended { settings: settings.clone(), by: by.clone() });
+        study.amendment = Some(settings);
+        if self.round.is_none() {
+            study.between_rounds(audit);
+        }
+        Ok(())
+    }
+
+    fn restore(
+        &mut self,
+        Restoration { from_version, version, opened }: Restoration,
+        by: &Name,
+        authority: &Authority,
+        audit: &mut Audit,
+    ) -> Result<(), Rejection> {
+        let study = self.study_mut()?;
+        let earlier = study.version(from_version).filter(|_| from_version >= study.first_version);
+        let earlier = earlier.ok_or(Rejection::NoSuchVersion(from_version))?;
+        if from_version < version && study.version(version).is_some_and(|made| made.hash == earlier.hash) {
+            return Ok(());
+        }
+        if version != study.newest().number + 1 {
+            return Err(Rejection::Overtaken);
+        }
+        self.abort(self.last_round, AbortReason::Operator, authority, audit);
+        let study = self.study.as_mut().filter(|study| !study.finished).ok_or(Rejection::Finished)?;
+        audit.record(Event::Restored { version, from_version, hash: earlier.hash, by: by.clone() });
+        study.restore(earlier, opened);
+        study.between_rounds(audit);
+        Ok(())
     }
 
     fn study_mut(&mut self) -> Result<&mut Study, Rejection> {

@@ -19,13 +19,17 @@ const RETRY_RULE_ABORTS: u32 = 4;
 pub struct Study {
     pub charter: Signed<Charter>,
     pub settings: Settings,
-    /// By number.
+    /// By number, those of earlier studies included.
     pub versions: Vec<Version>,
+    /// The number of the charter's first model.
+    pub first_version: u64,
     /// Belongs to the newest version.
     pub optimizer_state: Option<Digest>,
     pub calibration: Calibration,
     pub metrics: Option<Metrics>,
     pub finished: bool,
+    /// Waiting for the round under way to end.
+    pub(crate) amendment: Option<Settings>,
     pub(crate) pause_at_version: Option<u64>,
     pub(crate) attempts: Attempts,
 }
@@ -53,6 +57,11 @@ impl Study {
         self.optimizer_state.into_iter().chain(self.versions.iter().rev().map(|version| version.hash))
     }
 
+    /// The version with which the study ends, unless it reaches its target sooner.
+    pub fn last_version(&self) -> u64 {
+        self.first_version.saturating_add(self.settings.rounds)
+    }
+
     pub fn paused(&self) -> bool {
         self.pause_at_version.is_some_and(|version| self.newest().number >= version)
     }
@@ -65,9 +74,18 @@ impl Study {
         !(self.finished || self.paused() || self.retry_blocked())
     }
 
-    pub(crate) fn start(charter: Signed<Charter>, settings: Settings, bytes: u64, _: OnMajority) -> Self {
+    pub(crate) fn start(
+        (charter, settings, bytes): (Signed<Charter>, Settings, u64),
+        before: Option<Self>,
+        _: OnMajority,
+    ) -> Self {
+        let mut versions = before.map_or_else(Vec::new, |before| before.versions);
+        let first_version = versions.len() as u64;
+        versions.push(Version { number: first_version, hash: charter.body.first_model, bytes });
         Self {
-            versions: vec![Version { number: 0, hash: charter.body.first_model, bytes }],
+            versions,
+            first_version,
+            amendment: None,
             charter,
             settings,
             optimizer_state: None,
@@ -114,10 +132,35 @@ impl Study {
         self.calibration = calibration;
         self.metrics = metrics.or(self.metrics);
         self.attempts = Attempts::default();
-        self.finished = version.number >= self.settings.rounds
-            || metrics.is_some_and(|metrics| reached(&self.settings.target, &metrics));
-        if self.finished {
-            audit.record(Event::StudyFinished { version: version.number });
+        if metrics.is_some_and(|metrics| reached(&self.settings.target, &metrics)) {
+            self.finish(audit);
+        }
+        self.between_rounds(audit);
+    }
+
+    /// The optimizer starts from rest, and the scales are learned anew.
+    pub(crate) fn restore(&mut self, earlier: Version, opened: Vec<Vec<Name>>) {
+        self.versions.push(Version { number: self.newest().number + 1, ..earlier });
+        (self.optimizer_state, self.metrics, self.calibration) = (None, None, Calibration::default());
+        self.attempts =
+            Attempts { opened: opened.into_iter().map(BTreeSet::from_iter).collect(), ..Attempts::default() };
+    }
+
+    /// Lets an amendment take effect, and ends the study if it has its versions.
+    pub(crate) fn between_rounds(&mut self, audit: &mut Audit) {
+        if let Some(settings) = self.amendment.take() {
+            // One optimizer's moments mean nothing to another.
+            self.optimizer_state.take_if(|_| settings.optimizer.name() != self.settings.optimizer.name());
+            self.settings = settings;
+        }
+        if self.newest().number >= self.last_version() {
+            self.finish(audit);
+        }
+    }
+
+    pub(crate) fn finish(&mut self, audit: &mut Audit) {
+        if !std::mem::replace(&mut self.finished, true) {
+            audit.record(Event::StudyFinished { version: self.newest().number });
         }
     }
 
@@ -130,6 +173,7 @@ impl Study {
                 audit.record(Event::RetryBlocked { round });
             }
         }
+        self.between_rounds(audit);
     }
 }
 

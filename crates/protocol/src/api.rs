@@ -101,10 +101,27 @@ pub enum Operation {
         round: u64,
     },
     AllowRetry,
+    /// End the study now, aborting the round under way.
+    Stop,
+    /// For the rounds after the one under way, within the same charter.
+    Amend(Settings),
+    /// Make an earlier version's model the next version, aborting the round under way.
+    Restore(Restoration),
     /// Invite this site again, whatever it was convicted of or owes to an inquest.
     Reinstate(Name),
 }
 
+/// Nothing is withdrawn: the versions in between stay as they were.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Restoration {
+    pub from_version: u64,
+    /// The number that it is to have. If another version has taken that meanwhile, nothing happens.
+    pub version: u64,
+    /// The sets whose sums were opened on that model, from the audit log, for the retry rule.
+    pub opened: Vec<Vec<Name>>,
+}
+
+/// It may follow a finished study. Version numbers then go on, and its first model takes the next.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NewStudy {
     pub charter: Signed<Charter>,
@@ -118,7 +135,7 @@ pub struct Status {
     pub study: Option<Name>,
     /// The newest saved version; 0 before any study too.
     pub version: u64,
-    /// Versions to save.
+    /// The version with which the study ends.
     pub rounds: u64,
     pub round: u64,
     pub stage: Stage,

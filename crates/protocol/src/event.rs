@@ -41,10 +41,25 @@ pub enum Event {
         site: Name,
         by: Name,
     },
-    /// Version 0 is the charter's first model.
+    /// The charter's first model is version 0, or the next version if there was a study before.
     StudyStarted {
         charter: Signed<Charter>,
         settings: Settings,
+        by: Name,
+    },
+    /// For the rounds invited from here on.
+    Amended {
+        settings: Settings,
+        by: Name,
+    },
+    /// An earlier version's model, as a new version.
+    Restored {
+        version: u64,
+        from_version: u64,
+        hash: Digest,
+        by: Name,
+    },
+    Stopped {
         by: Name,
     },
     /// No round starts while the newest version is `at_version` or later.

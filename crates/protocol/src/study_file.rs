@@ -118,7 +118,8 @@ impl StudyFile {
         model.map_err(|error| StudyFileError::Model { path: path(), error })
     }
 
-    fn operator_settings(&self) -> Result<Settings, StudyFileError> {
+    /// All that the charter does not fix.
+    pub fn operator_settings(&self) -> Result<Settings, StudyFileError> {
         const WEEK_S: f64 = 7.0 * 24.0 * 3600.0;
         if !(0.0..=WEEK_S).contains(&self.expected_training_s) {
             return Err(StudyFileError::TrainingTime);

@@ -80,11 +80,7 @@ async fn list(session: &Session, json: bool) -> Result<()> {
         println!("{}", serde_json::to_string(&sites)?);
         return Ok(());
     }
-    let width = sites.iter().map(|site| site.membership.name.as_str().len()).fold(4, usize::max);
-    println!(
-        "{:width$}  {:26}  online   invited  counted    wasted  {:64}  region",
-        "site", "standing", "key"
-    );
+    let width = sites.iter().map(|site| site.membership.name.as_str().len()).max().unwrap_or(0);
     for SiteStatus { membership: Membership { name, key, region, not_after, .. }, barred, online, turnout } in
         &sites
     {
@@ -94,10 +90,10 @@ async fn list(session: &Session, json: bool) -> Result<()> {
             Some(reason) => serde_json::to_value(reason)?.as_str().unwrap_or_default().to_owned(),
         };
         let Turnout { invited, counted, wasted_ms, .. } = turnout;
-        let (online, wasted_min) = (if *online { "yes" } else { "no" }, wasted_ms / 60_000);
+        let (online, wasted_min) = (if *online { "online" } else { "offline" }, wasted_ms / 60_000);
         let region = region.as_ref().map_or("-", Name::as_str);
         println!(
-            "{name:width$}  {standing:26}  {online:7}  {invited:7}  {counted:7}  {wasted_min:4} min  {key}  {region}"
+            "{name:width$}  {standing:26}  {online:7}  counted in {counted:4} of {invited:4}  {wasted_min:4} min wasted  {key}  {region}"
         );
     }
     let left_out = sites.iter().filter(|site| site.turnout.invited > 0 && site.turnout.counted == 0).count();

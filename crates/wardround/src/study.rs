@@ -1,9 +1,11 @@
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
-use wardround_identity::{Root, Signed, Time};
-use wardround_protocol::{Charter, Definition, NewStudy, Operation, StudyFile};
+use wardround_identity::{Digest, Name, Root, Signed, Time};
+use wardround_protocol::{Charter, Definition, Event, Line, NewStudy, Operation, Restoration, StudyFile};
 
+use crate::audit::each_line;
 use crate::files;
 use crate::session::Session;
 
@@ -20,7 +22,7 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
-    /// Start a signed study
+    /// Start a signed study, or the next once one has finished
     Start {
         study: PathBuf,
         /// Made by `wardround study sign`
@@ -39,6 +41,24 @@ pub enum Command {
     },
     /// End a pause
     Resume(Session),
+    /// End the study now; its versions stay, and another study can follow with the same sites
+    Stop(Session),
+    /// Change the settings of later rounds to those in a study file
+    ///
+    /// The signed limits stay as they are: the name, the first model, colluders, max_samples, max_abs_update and the
+    /// least quorum.
+    Amend {
+        study: PathBuf,
+        #[command(flatten)]
+        session: Session,
+    },
+    /// Go on from an earlier version's model, which becomes a new version
+    Restore {
+        #[arg(value_name = "VERSION")]
+        from_version: u64,
+        #[command(flatten)]
+        session: Session,
+    },
     /// Abort a round; the next starts by itself
     AbortRound {
         round: u64,
@@ -60,6 +80,12 @@ pub async fn run(command: Command) -> Result<()> {
             (session, Operation::Pause { at_version }, "The pause is set.")
         }
         Command::Resume(session) => (session, Operation::Resume, "The study goes on."),
+        Command::Stop(session) => (session, Operation::Stop, "The study has ended."),
+        Command::Amend { study, session } => {
+            let settings = StudyFile::load(&study)?.operator_settings()?;
+            (session, Operation::Amend(settings), "The next round has the new settings.")
+        }
+        Command::Restore { from_version, session } => return restore(from_version, &session).await,
         Command::AbortRound { round, session } => {
             (session, Operation::AbortRound { round }, "That round is over.")
         }
@@ -97,4 +123,41 @@ async fn start(study: &Path, charter_path: &Path, session: &Session) -> Result<(
     session.client()?.start_study(&study).await?;
     println!("Started {}. Follow it with `wardround status`.", study.charter.body.name);
     Ok(())
+}
+
+async fn restore(from_version: u64, session: &Session) -> Result<()> {
+    let client = session.client()?;
+    let hash = client.version(Some(from_version)).await?.hash;
+    let mut history = Openings::default();
+    each_line(&client, false, &mut |line: &[u8]| {
+        Ok(serde_json::from_slice(line).map(|line| history.note(line))?)
+    })
+    .await?;
+    let (version, opened) =
+        (client.status().await?.version + 1, history.by_model.remove(&hash).unwrap_or_default());
+    client.operate(&Operation::Restore(Restoration { from_version, version, opened })).await?;
+    println!("Version {version} is the model of version {from_version}, and the study goes on from it.");
+    Ok(())
+}
+
+/// Which sets' sums were opened on which model. Training on one again gives nearly the same updates.
+#[derive(Default)]
+struct Openings {
+    newest: Digest,
+    sealed: Vec<Name>,
+    by_model: BTreeMap<Digest, Vec<Vec<Name>>>,
+}
+
+impl Openings {
+    fn note(&mut self, line: Line) {
+        match line.event {
+            Event::StudyStarted { charter, .. } => self.newest = charter.body.first_model,
+            Event::Saved { hash, .. } | Event::Restored { hash, .. } => self.newest = hash,
+            Event::Sealed { sites, .. } => self.sealed = sites,
+            Event::Opened { .. } => {
+                self.by_model.entry(self.newest).or_default().push(self.sealed.split_off(0))
+            }
+            _ => {}
+        }
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use wardround_identity::Name;
+use wardround_identity::{Digest, Name};
 use wardround_protocol::InvalidStudy;
 
 #[derive(Debug, thiserror::Error)]
@@ -77,8 +77,10 @@ pub enum Flaw {
     InvalidStudy(InvalidStudy),
     #[error("no study is running")]
     NoStudy,
-    #[error("the log already has a study, and a second would start the versions over")]
+    #[error("a study starts while another is still running")]
     SecondStudy,
+    #[error("the model {0} is restored, but is not that version of this study")]
+    NeverSaved(Digest),
     #[error("it names version {found} where version {expected} belongs")]
     WrongVersion { expected: u64, found: u64 },
     #[error("the version's parent is not the version before it")]

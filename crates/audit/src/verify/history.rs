@@ -1,5 +1,7 @@
 //! Replaying the events against the promises. It shares no logic with the ledger, so it can catch its bugs.
 
+use std::collections::BTreeMap;
+
 use wardround_identity::{Digest, Name, PublicKey, Signed, Time};
 use wardround_protocol::{Charter, Event, Line, Settings, Upload};
 
@@ -29,6 +31,8 @@ pub(super) struct History {
     charter: Option<Charter>,
     /// Set while a study is running.
     quorum: Option<u32>,
+    /// The running study's versions.
+    models: BTreeMap<u64, Digest>,
     last_round: Option<u64>,
     open: Option<Round>,
     tally: Tally,
@@ -49,6 +53,10 @@ impl History {
             Event::Reinstated { site, .. } => _ = self.roster.convicted.remove(&site),
             Event::StudyStarted { charter, settings, .. } => {
                 self.start_study(&charter, &settings, root_key)?
+            }
+            Event::Amended { settings, .. } => self.amend(&settings)?,
+            Event::Restored { version, from_version, hash, .. } => {
+                self.restore(version, from_version, hash)?
             }
             Event::Invited { round, base_version, quorum, sites } => {
                 self.invite(round, base_version, quorum, sites)?
@@ -81,6 +89,7 @@ impl History {
             // These change neither who may be counted nor who was.
             Event::Paused { .. }
             | Event::Resumed { .. }
+            | Event::Stopped { .. }
             | Event::RetryBlocked { .. }
             | Event::RetryAllowed { .. }
             | Event::Withdrew { .. }
@@ -100,13 +109,34 @@ impl History {
         settings: &Settings,
         root_key: &PublicKey,
     ) -> Result<(), Flaw> {
-        ensure(self.tally.newest.is_none(), Flaw::SecondStudy)?;
+        ensure(self.quorum.is_none(), Flaw::SecondStudy)?;
         let charter = charter.verify(root_key).or(Err(Flaw::ForgedCharter))?;
         settings.check(charter).map_err(Flaw::InvalidStudy)?;
         self.charter = Some(charter.clone());
         self.quorum = Some(settings.quorum);
-        self.tally.newest = Some((0, charter.first_model));
+        self.models.clear();
+        self.add_version(charter.first_model);
         Ok(())
+    }
+
+    fn amend(&mut self, settings: &Settings) -> Result<(), Flaw> {
+        let charter = self.charter.as_ref().filter(|_| self.quorum.is_some()).ok_or(Flaw::NoStudy)?;
+        settings.check(charter).map_err(Flaw::InvalidStudy)?;
+        self.quorum = Some(settings.quorum);
+        Ok(())
+    }
+
+    fn restore(&mut self, version: u64, from_version: u64, hash: Digest) -> Result<(), Flaw> {
+        self.between_rounds(version.wrapping_sub(1))?;
+        ensure(self.models.get(&from_version) == Some(&hash), Flaw::NeverSaved(hash))?;
+        self.add_version(hash);
+        Ok(())
+    }
+
+    fn add_version(&mut self, hash: Digest) {
+        let version = self.tally.newest.map_or(0, |(newest, _)| newest + 1);
+        self.models.insert(version, hash);
+        self.tally.newest = Some((version, hash));
     }
 
     fn invite(&mut self, round: u64, base_version: u64, quorum: u32, sites: Vec<Name>) -> Result<(), Flaw> {
@@ -131,7 +161,7 @@ impl History {
         let (newest, newest_hash) = self.tally.newest.ok_or(Flaw::NoStudy)?;
         ensure(version == newest + 1, Flaw::WrongVersion { expected: newest + 1, found: version })?;
         ensure(parent == newest_hash, Flaw::WrongParent)?;
-        self.tally.newest = Some((version, hash));
+        self.add_version(hash);
         self.tally.saved += 1;
         Ok(())
     }

@@ -46,7 +46,9 @@ pub async fn start_study(call: Call, body: Body) -> Reply<Vec<u8>> {
             "the first model is not the one that was signed, or cannot be used: {error}"
         ))
     })?;
-    let (bytes, files) = (model.len() as u64, [(FileLabel { hash, round: 0 }, model)]);
+    call.node.barrier().await?;
+    let round = call.node.ledger().cursor().round + 1;
+    let (bytes, files) = (model.len() as u64, [(FileLabel { hash, round }, model)]);
     let keepers = tokio::select! {
         keepers = keep_on_majority(&call.node, &files) => keepers?,
         () = call.node.cut_off() => return Err(Failure::cut_off()),

@@ -5,7 +5,7 @@
 use axum::Json;
 use axum::response::Response;
 use wardround_identity::{Role, Time};
-use wardround_ledger::{Ledger, Round};
+use wardround_ledger::{Ledger, Round, Study};
 use wardround_protocol::{ModelQuery, Progress, Refusal, SiteStatus, Status, Version, VersionQuery};
 
 use super::call::Call;
@@ -56,7 +56,7 @@ pub async fn status(call: Call) -> Reply<Json<Status>> {
     Ok(Json(Status {
         study: study.map(|study| study.charter.body.name.clone()),
         version: study.map_or(0, |study| study.newest().number),
-        rounds: study.map_or(0, |study| study.settings.rounds),
+        rounds: study.map_or(0, Study::last_version),
         round: cursor.round,
         stage: cursor.stage,
         invited: round.map_or(0, Round::invited) as u32,

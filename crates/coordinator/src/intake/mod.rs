@@ -10,7 +10,7 @@ pub mod words;
 use std::io;
 use std::path::PathBuf;
 
-use tokio::sync::OnceCell;
+use parking_lot::Mutex;
 use wardround_model::Model;
 
 use self::batches::Batches;
@@ -24,23 +24,25 @@ pub struct Intake {
     pub pool: Pool,
     /// For files that need not outlast the process.
     pub scratch: PathBuf,
-    upload_words: OnceCell<usize>,
+    /// With the first version of the study that it was measured for.
+    upload_words: Mutex<Option<(u64, usize)>>,
 }
 
 impl Intake {
     pub fn new(scratch: PathBuf) -> Self {
         let pool = Pool::default();
         let staging = Staging::new(pool.clone(), scratch.clone());
-        Self { staging, batches: Batches::default(), pool, scratch, upload_words: OnceCell::new() }
+        Self { staging, batches: Batches::default(), pool, scratch, upload_words: Mutex::default() }
     }
 }
 
 /// The length of every upload and every sum of the study.
 pub async fn upload_words(node: &Node) -> io::Result<usize> {
-    let measure = || async {
-        let newest = node.ledger().study().map(|study| study.newest().hash);
-        let model = node.files.load(newest.ok_or_else(|| io::Error::other("no study has started"))?).await?;
-        Ok(Model::parse(model).map_err(io::Error::other)?.layout().upload_words())
-    };
-    node.intake.upload_words.get_or_try_init(measure).await.copied()
+    let versions = node.ledger().study().map(|study| (study.first_version, study.newest()));
+    let (study, newest) = versions.ok_or_else(|| io::Error::other("no study has started"))?;
+    if let Some((_, words)) = node.intake.upload_words.lock().filter(|&(measured, _)| measured == study) {
+        return Ok(words);
+    }
+    let model = Model::parse(node.files.load(newest.hash).await?).map_err(io::Error::other)?;
+    Ok(node.intake.upload_words.lock().insert((study, model.layout().upload_words())).1)
 }

@@ -55,7 +55,7 @@ pub struct Wanted {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct FileLabel {
     pub hash: Digest,
-    /// The round that made it, or 0 for a first model.
+    /// The round that made it, or the first that could train on it.
     pub round: u64,
 }
 

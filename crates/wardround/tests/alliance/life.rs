@@ -9,7 +9,7 @@ use wardround_trainer::{Failure, Task, Trained, Trainer};
 use crate::cluster::{Cluster, sleep_past};
 use crate::office::{GIVE_UP, PARAMETERS, eventually};
 
-const STEP: f32 = 0.125;
+pub const STEP: f32 = 0.125;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_study_outlives_every_certificate_a_revoked_site_and_its_leader() {
@@ -83,7 +83,7 @@ async fn check_the_exports(cluster: &Cluster) {
     assert!(!cluster.audit("--site d --reason revoked").await.is_empty());
 }
 
-fn run_site(cluster: &Cluster, name: &str) -> JoinHandle<Result<(), Stopped>> {
+pub fn run_site(cluster: &Cluster, name: &str) -> JoinHandle<Result<(), Stopped>> {
     let disk = Disk::open(cluster.office.path(&format!("{name}.state"))).unwrap();
     tokio::spawn(Agent::new(cluster.office.kit(name), disk, Steady).run())
 }

@@ -7,3 +7,4 @@ mod life;
 mod mistakes;
 mod office;
 mod roles;
+mod steering;
