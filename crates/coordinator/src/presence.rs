@@ -1,4 +1,4 @@
-//! Which sites are online. It only guides the leader's waiting, so it lives in memory and may be wrong.
+//! Which sites are online. It only guides waiting, so it lives in memory and may be wrong.
 
 use std::time::{Duration, Instant};
 
@@ -41,6 +41,11 @@ impl Presence {
         let Some(&last) = sites.iter().max() else { return };
         let (mut all, now) = (self.covering(last), Instant::now());
         sites.iter().for_each(|&site| all[site as usize].elsewhere = Some(now));
+    }
+
+    pub fn was_lately_elsewhere(&self, site: u32) -> bool {
+        let elsewhere = self.0.lock().get(site as usize).and_then(|seen| seen.elsewhere);
+        elsewhere.is_some_and(|at| at.elapsed() < LINGER)
     }
 
     /// By enrolment number, for the whole cluster.

@@ -21,6 +21,11 @@ pub async fn offer(mut call: Call, body: Body) -> Reply<Vec<u8>> {
         call.site_saying(body, MAX_OFFER_BYTES, |upload: &Signed<Upload>| upload.body.round).await?;
     call.insist_on(upload.body.site == site, Refusal::WrongSender).await?;
     let node = &call.node;
+    // The node that this site has just left may have accepted its upload, and died before telling either of us.
+    let number = node.ledger().roster().get(&site).map(|enrolment| enrolment.number);
+    if number.is_some_and(|number| node.presence.was_lately_elsewhere(number)) {
+        node.barrier().await?;
+    }
     let offer = match admit(&call, &upload).await? {
         Admission::Accepted { seq } => Offer::Accepted(receipt(node, seq).await?.into()),
         Admission::Welcome => {
