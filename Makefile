@@ -4,7 +4,7 @@ CARGO_TARGET_DIR ?= $(CURDIR)/target
 # Python code runs straight from the checkout.
 export PYTHONPATH := $(CURDIR)/python
 
-.PHONY: bench demo test lint test-rust test-python planted-bugs
+.PHONY: bench demo test lint test-rust test-python planted-bugs fuzz
 
 demo: .venv-demo/ready
 	cargo build --release --locked -p wardround
@@ -35,6 +35,10 @@ test-python: .venv/ready .venv-flower/ready
 # Not part of `test`, since it builds the system again for each bug.
 planted-bugs:
 	scripts/planted-bugs
+
+# `test` tries a few thousand inputs on each decoder. This gives each a minute.
+fuzz:
+	WARDROUND_FUZZ_S=60 cargo test --locked -p wardround-fuzz -p wardround-trainer -- --nocapture upsets changed
 
 # The demo needs no PyTorch, and Flower pins too many packages to share an environment.
 .venv-demo/ready: PACKAGES = 'numpy>=1.24'

@@ -36,3 +36,21 @@ Each that a fault test, a simulation or a review found: what found it, its cause
 - **Found by** `wardround sim --random 6 --replicas 5`, started in the background: all five nodes ended with SIGHUP during a `pause`.
 - **Cause.** In the simulator, not the system. The nodes shared the runner's process group, and a group that is orphaned while a member is stopped is hung up on.
 - **Fix.** Each child has a process group of its own. A 12 s pause whose shell exits meanwhile failed before and passes now, as does the unchanged seed.
+## A refusal of a lapsed credential named the wrong round
+
+- **Found by** the promise checker, on `scenarios/outsiders.toml`: an offer for round 2 was refused as `certificate_expired` in a line for round 3.
+- **Cause.** The credential was checked before the request was read, so the line took whichever round was current.
+- **Fix.** A site's request is read first. One that a flood forces into a line without its round is counted, but gets no verdict. Test:
+  `outsiders_lapsed_credentials_and_visible_garbage_are_refused_and_cost_no_round`.
+
+## Four refusals were counted as one
+
+- **Found by** the promise checker, on the same scenario with seeds 1 and 2.
+- **Cause.** All the requests that waited for one staged upload were told of the ledger's line for it, whose count is 1.
+- **Fix.** The first is, and the others get a line as any refusal does. The same test covers it, in the runs where requests overlap.
+
+## Unread downloads could fill a node's memory
+
+- **Found by** reading for unbounded sizes, as were the other gaps in bold in `floods.md`. The test then failed our first fix on two cores.
+- **Cause.** Each response held its whole model, and checking an old version read it whole.
+- **Fix.** Both go a piece at a time. Test: `downloads_of_old_versions_that_are_never_read_hold_little_memory`.
