@@ -55,12 +55,12 @@ The second looked right, as only one file was ever in memory. The likely cause i
 
 ## Fuzzing
 
-`crates/fuzz` mutates what a real round sends and stores: as bytes, minding varints and lengths; as tokens; and as values, by way of JSON, so that
+`crates/fuzz` mutates what a real round sends and stores: as bytes, minding varints and lengths; as tokens; and as values, written as text, so that
 every field is reached inside a valid encoding. What decodes goes on to the code that uses it: news to a real site at each stage, messages to
 the ledger's screen. A panic fails, and so does memory out of proportion to the input. It is not guided by coverage, which needs a nightly compiler.
 
 `WARDROUND_FUZZ_S=45 cargo test -p wardround-fuzz -p wardround-trainer -- --nocapture` ran 48 targets for 45 s each: 42.9 million inputs, of which 9.6
-million were taken, and no failure. The one-byte entries were found by reading, and fixed before it ran. The nodes' own Raft messages are not fuzzed.
+million were taken, and no failure. Values were then written as JSON; they are now RON, whose maps can have any key. The one-byte entries were found by reading, and fixed before it ran. The nodes' own Raft messages are not fuzzed.
 
 ## What is not bounded
 

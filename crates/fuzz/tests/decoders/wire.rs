@@ -2,6 +2,7 @@
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use ron::extensions::Extensions;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use wardround_fuzz::{Shape, fuzz};
@@ -103,12 +104,15 @@ fn commands<T>(pick: impl Fn(&Command) -> Option<T>) -> Vec<T> {
     STORY.entries.iter().filter_map(|entry| pick(&entry.command)).collect()
 }
 
-/// Mutates the bytes. Then mutates the values, by way of JSON, so that every field is reached in a valid encoding.
+/// Mutates the bytes. Then mutates the values, written as text, so that every field is reached in a valid encoding.
 fn fuzz_value<T: Serialize + DeserializeOwned>(name: &str, values: &[T], mut take: impl FnMut(T)) {
     let seeds: Vec<_> = values.iter().map(codec::encode).collect();
     fuzz(name, Shape::Binary, &seeds, |bytes| codec::decode(bytes).map(&mut take).is_ok());
-    fuzz_json(&format!("{name}, by value"), values, |value| {
-        _ = codec::decode(&codec::encode(&value)).map(&mut take)
+    let ron = ron::Options::default().with_default_extension(Extensions::UNWRAP_NEWTYPES);
+    let text = |value| ron.to_string_pretty(value, Default::default()).unwrap().into_bytes();
+    fuzz(&format!("{name}, by value"), Shape::Text, &Vec::from_iter(values.iter().map(text)), |text| {
+        let value = ron.from_bytes::<T>(text);
+        value.is_ok_and(|value| codec::decode(&codec::encode(&value)).map(&mut take).is_ok())
     });
 }
 
