@@ -4,8 +4,8 @@ use std::collections::HashSet;
 use std::mem::discriminant;
 
 use wardround_identity::codec;
-use wardround_ledger::{Command, Decision, Entry, Ledger, Refused};
-use wardround_protocol::{AbortReason, Operation, Refusal, Stage};
+use wardround_ledger::{Command, Decision, Entry, Ledger, Outcome, Refused};
+use wardround_protocol::{AbortReason, Operation, Refusal, Restoration, Settings, Stage};
 use wardround_secagg::encoding::Calibration;
 
 use crate::rig::*;
@@ -22,7 +22,7 @@ fn the_eventful_study_has_every_kind_of_command_decision_operation_and_message()
             _ => {}
         }
     }
-    assert!(kinds.0.len() >= 7 && kinds.1.len() >= 8 && kinds.2.len() >= 7 && kinds.3.len() >= 5);
+    assert!(kinds.0.len() >= 7 && kinds.1.len() >= 8 && kinds.2.len() >= 10 && kinds.3.len() >= 5);
 }
 
 #[test]
@@ -93,5 +93,10 @@ pub fn eventful_study() -> Rig {
     rig.operate(Operation::AllowRetry);
     rig.play_until(Stage::Keys);
     rig.operate(Operation::AbortRound { round: rig.round() });
+    let settings = Settings { rounds: VERSIONS + 5, ..rig.ledger.study().unwrap().settings.clone() };
+    let restoration = Restoration { from_version: 0, version: 2, opened: Default::default() };
+    for operation in [Operation::Amend(settings), Operation::Restore(restoration), Operation::Stop] {
+        assert_eq!(rig.operate(operation), Outcome::Done);
+    }
     rig
 }
