@@ -18,8 +18,8 @@ use wardround_identity::Digest;
 use crate::node::blocking;
 use crate::peers::{FileLabel, Peers};
 
-/// A base model and its successor, each with an optimizer's state at most.
-const CACHED_FILES: usize = 3;
+/// A base model and its successor, an optimizer's state and a compact step.
+const CACHED_FILES: usize = 4;
 const CACHED_PIECE_BYTES: u64 = 1 << 20;
 const READ_PIECE_BYTES: u64 = 256 << 10;
 
@@ -211,7 +211,8 @@ impl Files {
         self.0.cache.lock().iter().find(|(cached, _)| *cached == hash).map(|(_, bytes)| bytes.clone())
     }
 
-    fn remember(&self, hash: Digest, bytes: Bytes) {
+    /// In memory only, for as long as it is in use.
+    pub fn remember(&self, hash: Digest, bytes: Bytes) {
         let mut cache = self.0.cache.lock();
         cache.retain(|(cached, _)| *cached != hash);
         cache.push_back((hash, bytes));

@@ -129,7 +129,10 @@ async fn finish(node: &Node, term: u64, unmasking: Unmasking) -> io::Result<()> 
     let round = unmasking.round;
     let decide = |decision| node.insist(Command::Decide { term, round, decision });
     let outcome = match unmask(node, unmasking).await? {
-        Ok(Unmasked { files, mut new }) => {
+        Ok(Unmasked { files, compact_step, mut new }) => {
+            if let Some((hash, step)) = new.compact_step.zip(compact_step) {
+                node.files.remember(hash, step.into());
+            }
             let model = Bytes::from(files.model);
             if validate::passes(node, new.version.number, &model).await {
                 let state = new.optimizer_state.zip(files.state.map(Bytes::from));

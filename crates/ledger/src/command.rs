@@ -95,6 +95,8 @@ pub enum Decision {
 pub struct NewVersion {
     pub version: Version,
     pub optimizer_state: Option<Digest>,
+    /// Unlike the other files it is only in memory, since sites can do without it.
+    pub compact_step: Option<Digest>,
     pub calibration: Calibration,
     pub clipped_sites: u32,
     pub metrics: Option<Metrics>,

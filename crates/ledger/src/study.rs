@@ -25,6 +25,8 @@ pub struct Study {
     pub first_version: u64,
     /// Belongs to the newest version.
     pub optimizer_state: Option<Digest>,
+    /// Leads to the newest version from the one before.
+    pub compact_step: Option<Digest>,
     pub calibration: Calibration,
     pub metrics: Option<Metrics>,
     pub finished: bool,
@@ -89,6 +91,7 @@ impl Study {
             charter,
             settings,
             optimizer_state: None,
+            compact_step: None,
             calibration: Calibration::default(),
             metrics: None,
             finished: false,
@@ -116,7 +119,9 @@ impl Study {
         _: OnMajority,
         audit: &mut Audit,
     ) {
-        let NewVersion { version, optimizer_state, calibration, clipped_sites, metrics, .. } = new;
+        let NewVersion {
+            version, optimizer_state, compact_step, calibration, clipped_sites, metrics, ..
+        } = new;
         let (parent, hash) = (self.newest().hash, version.hash);
         audit.record(Event::Saved {
             round,
@@ -128,7 +133,7 @@ impl Study {
             metrics,
         });
         self.versions.push(version);
-        self.optimizer_state = optimizer_state;
+        (self.optimizer_state, self.compact_step) = (optimizer_state, compact_step);
         self.calibration = calibration;
         self.metrics = metrics.or(self.metrics);
         self.attempts = Attempts::default();
@@ -141,7 +146,7 @@ impl Study {
     /// The optimizer starts from rest, and the scales are learned anew.
     pub(crate) fn restore(&mut self, earlier: Version, opened: Vec<Vec<Name>>) {
         self.versions.push(Version { number: self.newest().number + 1, ..earlier });
-        (self.optimizer_state, self.metrics, self.calibration) = (None, None, Calibration::default());
+        (self.optimizer_state, self.compact_step, self.metrics, self.calibration) = Default::default();
         self.attempts =
             Attempts { opened: opened.into_iter().map(BTreeSet::from_iter).collect(), ..Attempts::default() };
     }

@@ -23,6 +23,7 @@ pub struct Unmasking {
     pub batches: Vec<Digest>,
     charter: Charter,
     optimizer: Optimizer,
+    compact_steps: bool,
     context: Context,
     threshold: u32,
     dealers: Vec<Dealer>,
@@ -32,6 +33,7 @@ pub struct Unmasking {
 /// A model that is not saved yet, and that nobody may see.
 pub struct Unmasked {
     pub files: Next,
+    pub compact_step: Option<Vec<u8>>,
     /// To propose once its `keepers` are filled in.
     pub new: NewVersion,
 }
@@ -61,6 +63,7 @@ impl Ledger {
             batches: round.batches().map(|(id, _)| *id).collect(),
             charter: study.charter.body.clone(),
             optimizer: study.settings.optimizer,
+            compact_steps: study.settings.compact_steps,
             context: dealt.context.clone(),
             threshold: dealt.seated.threshold,
             dealers: dealers.collect(),
@@ -84,7 +87,7 @@ impl Unmasking {
         match encoding.decode(sum, self.counted, self.charter.colluders) {
             Verdict::Good { mean, extra, next, clipped_sites } => {
                 let files = self.optimizer.step(base, state, &mean).map_err(|_| garbage)?;
-                Ok(self.describe(files, next, clipped_sites, Metrics::from_sum(&extra)))
+                Ok(self.describe(base, files, next, clipped_sites, Metrics::from_sum(&extra)))
             }
             Verdict::Recalibrate { next } => Err(Decision::Recalibrate(next)),
             Verdict::Garbage => Err(garbage),
@@ -110,18 +113,30 @@ impl Unmasking {
 
     fn describe(
         &self,
-        files: Next,
+        base: &Model,
+        mut files: Next,
         calibration: Calibration,
         clipped_sites: u32,
         metrics: Option<Metrics>,
     ) -> Unmasked {
+        let step = self.compact_steps.then(|| base.compact_step_to(&mut files.model)).flatten();
+        let compact_step = step.as_deref().map(Digest::of);
         let (number, bytes) = (self.base.number + 1, files.model.len() as u64);
         let version = Version { number, hash: Digest::of(&files.model), bytes };
         let optimizer_state = files.state.as_deref().map(Digest::of);
         let keepers = Vec::new();
         Unmasked {
             files,
-            new: NewVersion { version, optimizer_state, calibration, clipped_sites, metrics, keepers },
+            compact_step: step,
+            new: NewVersion {
+                version,
+                optimizer_state,
+                compact_step,
+                calibration,
+                clipped_sites,
+                metrics,
+                keepers,
+            },
         }
     }
 }

@@ -104,6 +104,10 @@ impl Model {
         Some((&self.layout.tensors()[index], &self.bytes[self.ranges[index].clone()]))
     }
 
+    pub(crate) fn into_parts(self) -> (Bytes, Layout, Vec<Range<usize>>) {
+        (self.bytes, self.layout, self.ranges)
+    }
+
     /// Copies the header into `file`, which is as long as this one, and returns the room for each
     /// tensor's bytes in layout order.
     pub(crate) fn lay_out<'a>(&self, file: &'a mut [u8]) -> Vec<&'a mut [u8]> {

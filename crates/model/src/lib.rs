@@ -2,6 +2,7 @@
 //!
 //! An *update* is a flat `Vec<f32>` in [`Layout`] order: a site's new weights minus the old ones.
 
+mod compact;
 mod dtype;
 mod evaluation;
 mod file;

@@ -62,6 +62,9 @@ pub struct UploadQuery {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ModelQuery {
     pub version: u64,
+    /// Ask for the compact step from the version before instead. Only the newest may have one.
+    #[serde(default)]
+    pub compact: bool,
     #[serde(default)]
     pub offset: u64,
 }

@@ -41,6 +41,8 @@ pub struct Settings {
     pub expected_training_ms: u64,
     /// Once the quorum is in: how much longer a round may take for 1% more sites, in hundredths of a percent.
     pub inclusion_hundredths: u32,
+    /// Round each step of a large tensor to 15 bits, so that sites can fetch it in place of the whole model.
+    pub compact_steps: bool,
     pub graph: Graph,
     pub optimizer: Optimizer,
     /// Stop early once the sites' evaluation reaches this.

@@ -32,6 +32,8 @@ pub struct StudyFile {
     pub max_samples: Option<u32>,
     /// How many percent longer a round may take to count 1% more sites. 0 closes at the quorum. Default: 0.5.
     pub inclusion: Option<f64>,
+    /// Halves downloads, and adds an error of about 1e-4 of each step. Default: true.
+    pub compact_steps: Option<bool>,
     #[serde(default)]
     pub graph: Graph,
     #[serde(default)]
@@ -135,6 +137,7 @@ impl StudyFile {
             quorum: self.quorum,
             expected_training_ms: (self.expected_training_s * 1e3).round() as u64,
             inclusion_hundredths: (inclusion * 100.0).round() as u32,
+            compact_steps: self.compact_steps.unwrap_or(true),
             graph: self.graph,
             optimizer: self.optimizer.validate()?,
             target: self.target.validate()?,

@@ -192,6 +192,7 @@ pub fn started(charter: Signed<Charter>, quorum: u32) -> Event {
         quorum,
         expected_training_ms: 600_000,
         inclusion_hundredths: 0,
+        compact_steps: true,
         graph: Graph::Ring,
         optimizer: wardround_model::Optimizer::default(),
         target: Target::default(),

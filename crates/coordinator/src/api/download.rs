@@ -3,11 +3,13 @@
 //! A body that held its whole file would let a member fill memory by asking for many versions and reading none.
 
 use std::io;
+use std::ops::Range;
 
 use axum::body::Body;
 use axum::http::header::CONTENT_LENGTH;
 use axum::response::{IntoResponse, Response};
 use futures::stream;
+use wardround_identity::Digest;
 use wardround_protocol::Version;
 
 use super::failure::{Failure, Reply};
@@ -23,13 +25,27 @@ pub async fn send(node: &Node, version: Version, offset: u64) -> Reply<Response>
         }
         node.files.check(version.hash).await?;
     }
-    let pieces = stream::try_unfold((node.files.clone(), offset), move |(files, offset)| async move {
-        if offset == version.bytes {
+    Ok(in_pieces(node, version.hash, offset..version.bytes))
+}
+
+/// Steps live only in memory, so there may be none to be had. The site then fetches the whole model.
+pub async fn send_compact_step(node: &Node, version: Version, offset: u64) -> Reply<Response> {
+    let none = || Failure::Rejected(format!("there is no compact step to version {}", version.number));
+    let hash =
+        node.ledger().study().filter(|study| study.newest() == version).and_then(|study| study.compact_step);
+    let hash = hash.ok_or_else(none)?;
+    let len = node.files.load(hash).await.map_err(|_| none())?.len() as u64;
+    Ok(in_pieces(node, hash, offset.min(len)..len))
+}
+
+fn in_pieces(node: &Node, hash: Digest, Range { start, end }: Range<u64>) -> Response {
+    let pieces = stream::try_unfold((node.files.clone(), start), move |(files, offset)| async move {
+        if offset == end {
             return io::Result::Ok(None);
         }
-        let piece = files.piece(version.hash, offset..version.bytes).await?;
+        let piece = files.piece(hash, offset..end).await?;
         let next = offset + piece.len() as u64;
         Ok(Some((piece, (files, next))))
     });
-    Ok(([(CONTENT_LENGTH, version.bytes - offset)], Body::from_stream(pieces)).into_response())
+    ([(CONTENT_LENGTH, end - start)], Body::from_stream(pieces)).into_response()
 }

@@ -14,11 +14,15 @@ use super::failure::{Failure, Reply};
 
 pub async fn model(call: Call) -> Reply<Response> {
     call.member(may_read_models).await?;
-    let ModelQuery { version, offset } = call.query().await?;
+    let ModelQuery { version, compact, offset } = call.query().await?;
     let saved = find(&call, Some(version)).await?;
     let saved = saved.ok_or_else(|| Failure::Rejected(format!("version {version} is not saved")))?;
     call.insist_on(offset <= saved.bytes, Refusal::Malformed).await?;
-    download::send(&call.node, saved, offset).await
+    if compact {
+        download::send_compact_step(&call.node, saved, offset).await
+    } else {
+        download::send(&call.node, saved, offset).await
+    }
 }
 
 pub async fn version(call: Call) -> Reply<Json<Option<Version>>> {

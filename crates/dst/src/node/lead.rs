@@ -102,7 +102,7 @@ impl Node {
         Some(unmasking.run(&sums?, &base, state))
     }
 
-    fn begin_saving(&mut self, Unmasked { files, new }: Unmasked, env: &mut Env) -> Saving {
+    fn begin_saving(&mut self, Unmasked { files, new, .. }: Unmasked, env: &mut Env) -> Saving {
         let (round, errand) = (self.ledger.cursor().round, new.version.hash);
         let state = new.optimizer_state.zip(files.state.map(Bytes::from));
         let files: Files = [(new.version.hash, files.model.into())].into_iter().chain(state).collect();

@@ -190,7 +190,7 @@ fn rank(status: &Status) -> (u64, bool, u64) {
 }
 
 async fn download(node: &Node, version: Version, bytes: &mut Vec<u8>) -> Result<(), Error> {
-    let query = ModelQuery { version: version.number, offset: bytes.len() as u64 };
+    let query = ModelQuery { version: version.number, offset: bytes.len() as u64, compact: false };
     let mut download = within(SILENCE, node, node.model(query)).await?;
     while let Some(piece) = within(SILENCE, node, download.next()).await? {
         bytes.extend_from_slice(&piece);

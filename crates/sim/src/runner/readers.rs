@@ -45,7 +45,9 @@ pub async fn pry(stage: Arc<Stage>, kit: Kit, replica: usize) {
     loop {
         sleep(seconds(stage.world.scenario.readers.poll_s)).await;
         let exchange = recorder.begin(&name, node.id(), Request::Model { version, offset: 0 });
-        let Ok(answer) = timeout(PATIENCE, node.model(ModelQuery { version, offset: 0 })).await else {
+        let Ok(answer) =
+            timeout(PATIENCE, node.model(ModelQuery { version, offset: 0, compact: false })).await
+        else {
             continue;
         };
         if exchange.end_with(answer, |_| Reply::Model { hash: None }).is_ok() {
@@ -69,8 +71,9 @@ pub async fn fetch(
     let mut exchange = recorder.begin(party, node.id(), Request::Model { version, offset: 0 });
     let silent = |_| Error::Unavailable("the node went silent".into());
     let download = async {
-        let mut download =
-            timeout(PATIENCE, node.model(ModelQuery { version, offset: 0 })).await.map_err(silent)??;
+        let mut download = timeout(PATIENCE, node.model(ModelQuery { version, offset: 0, compact: false }))
+            .await
+            .map_err(silent)??;
         let mut hasher = blake3::Hasher::new();
         while let Some(piece) = timeout(PATIENCE, download.next()).await.map_err(silent)?? {
             exchange.exchange.down_bytes += piece.len() as u64;

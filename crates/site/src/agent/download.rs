@@ -10,6 +10,7 @@ use wardround_identity::Digest;
 use wardround_protocol::client::Error;
 use wardround_protocol::{ModelQuery, Version};
 
+use super::compact::CompactDownload;
 use super::nodes::Nodes;
 use super::route::{Activity, Outcome, Route};
 use super::{Link, Stopped};
@@ -20,6 +21,8 @@ const HASH_STRIDE: usize = 128 << 10;
 /// One version's bytes, in memory only. They outlive their round, whole or not, since an abort brings the same again.
 pub(super) struct Download {
     version: Version,
+    /// Tried first, by a site that has the version before.
+    compact: Option<CompactDownload>,
     so_far: Vec<u8>,
     hasher: blake3::Hasher,
     whole: Option<Bytes>,
@@ -30,6 +33,11 @@ impl Download {
     pub fn of(version: Version, slot: &mut Option<Self>) -> Result<&mut Self, TryReserveError> {
         let download = match slot.take() {
             Some(same) if same.version == version => same,
+            Some(Self { version: parent, whole: Some(bytes), .. })
+                if version.number.checked_sub(1) == Some(parent.number) =>
+            {
+                Self { compact: CompactDownload::after(bytes), ..Self::new(version, Vec::new())? }
+            }
             other => Self::new(version, other.map(Self::into_buffer).unwrap_or_default())?,
         };
         Ok(slot.insert(download))
@@ -37,6 +45,7 @@ impl Download {
 
     /// The whole file, which matches the version's hash.
     pub async fn finish(&mut self, nodes: &Nodes<impl Link>) -> Result<Bytes, Stopped> {
+        self.try_compact(nodes).await?;
         let mut route = Route::new(nodes);
         loop {
             if let Some(whole) = &self.whole {
@@ -51,10 +60,22 @@ impl Download {
         }
     }
 
+    async fn try_compact(&mut self, nodes: &Nodes<impl Link>) -> Result<(), Stopped> {
+        let Some(compact) = &mut self.compact else { return Ok(()) };
+        let (mut route, version) = (Route::new(nodes), self.version);
+        while let Outcome::Again =
+            route.attempt(|link, activity| compact.resume(version.number, link, activity)).await?
+        {}
+        if let Some(compact) = self.compact.take() {
+            self.whole = compact.apply(version).await;
+        }
+        Ok(())
+    }
+
     fn new(version: Version, mut so_far: Vec<u8>) -> Result<Self, TryReserveError> {
         so_far.clear();
         so_far.try_reserve_exact(version.bytes.try_into().unwrap_or(usize::MAX))?;
-        Ok(Self { version, so_far, hasher: blake3::Hasher::new(), whole: None })
+        Ok(Self { version, compact: None, so_far, hasher: blake3::Hasher::new(), whole: None })
     }
 
     /// A cancelled trainer may still be reading the model, and then keeps it.
@@ -64,8 +85,9 @@ impl Download {
 
     async fn resume(&mut self, link: &impl Link, activity: Activity) -> Result<(), Error> {
         if self.missing() > 0 {
-            let mut pieces =
-                link.model(ModelQuery { version: self.version.number, offset: self.offset() }).await?;
+            let mut pieces = link
+                .model(ModelQuery { version: self.version.number, offset: self.offset(), compact: false })
+                .await?;
             // Reading to the end lets the connection be used again.
             while let Some(piece) = pieces.try_next().await? {
                 if piece.len() as u64 > self.missing() {

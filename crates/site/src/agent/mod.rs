@@ -1,5 +1,6 @@
 //! The shell around the state machine.
 
+mod compact;
 mod download;
 mod driver;
 mod evidence;

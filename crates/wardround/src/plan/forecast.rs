@@ -12,6 +12,8 @@ use super::{Args, Link};
 
 pub const TRIALS: usize = 2_000;
 
+/// Of a download, for a site that has the version before.
+const COMPACT_SAVING: f64 = 0.525;
 const Z_99: f64 = 2.326_347_874;
 /// One core, with room to spare on the processors that we have measured.
 const MASKING_BYTES_PER_S: f64 = 10e9;

@@ -11,6 +11,9 @@ use self::forecast::Forecast;
 
 #[derive(Clone, clap::Args)]
 pub struct Args {
+    /// Sites on the roster [default: a third more than are invited]
+    #[arg(long)]
+    sites: Option<u32>,
     /// Sites invited to each round
     #[arg(long, default_value_t = 300)]
     invite: u32,
@@ -72,11 +75,21 @@ impl Args {
         self.colluders.unwrap_or(usual_colluders(self.invite, self.quorum))
     }
 
+    /// The share of a round's invited sites that were invited to the round before, since invitations go by turns.
+    fn invited_twice_running(&self) -> f64 {
+        let sites_per_place = self.sites.map_or(4.0 / 3.0, |sites| f64::from(sites) / f64::from(self.invite));
+        (2.0 - sites_per_place).max(0.0)
+    }
+
     fn check(&self) -> Result<()> {
         let colluders = self.colluders();
         ensure!(
             self.invite <= MAX_INVITED,
             "--invite is above {MAX_INVITED}; invite fewer sites to each round"
+        );
+        ensure!(
+            self.sites.is_none_or(|sites| sites >= self.invite),
+            "--invite is more than --sites; invite fewer"
         );
         ensure!(self.quorum <= self.invite, "--quorum is more than --invite; invite more sites");
         ensure!((1..=MAX_COLLUDERS).contains(&colluders), "--colluders must be from 1 to {MAX_COLLUDERS}");

@@ -136,7 +136,7 @@ impl Caller {
                 node.poll(&Poll { after, hold_ms: u32::MAX }).await.map(drop)
             }
             UnreadDownload => {
-                let _unread = node.model(ModelQuery { version: 0, offset: 0 }).await?;
+                let _unread = node.model(ModelQuery { version: 0, offset: 0, compact: false }).await?;
                 std::future::pending().await
             }
         }

@@ -58,7 +58,7 @@ async fn downloads_of_old_versions_that_are_never_read_hold_little_memory() {
     let ward = Ward::open(1, MODEL_BYTES as usize / 4, VERSIONS).await;
     ward.run_study().await;
     let (node, before) = (&Node::all(&ward.hostile_sites()[0])[0], ward.largest_memory("VmRSS:"));
-    let ask = |version| node.model(ModelQuery { version, offset: 0 });
+    let ask = |version| node.model(ModelQuery { version, offset: 0, compact: false });
     let mut unread = join_all((1..=VERSIONS).cycle().take(48).map(ask)).await;
     let growth = ward.largest_memory("VmRSS:").saturating_sub(before);
     println!("{} MB more memory", growth / MB);

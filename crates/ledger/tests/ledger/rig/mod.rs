@@ -89,6 +89,7 @@ impl Rig {
             quorum: self.quorum as u32,
             expected_training_ms: 1_000,
             inclusion_hundredths: 0,
+            compact_steps: true,
             graph: Graph::Ring,
             optimizer: Optimizer::default(),
             target: Target::default(),
