@@ -69,6 +69,9 @@ class Cluster:
         replica = self._replica(number)
         replica["pid"] = self._start(f"replica-{number}", replica["command"]).pid
 
+    def steer(self, act: str) -> None:
+        self._ask("study", act)
+
     def status(self) -> dict:
         return json.loads(self._ask("status", "--json"))
 

@@ -93,7 +93,7 @@ impl<'a> Model<'a> {
             holders,
             threshold: threshold(holders, colluders),
             up_bytes: bytes,
-            down_bytes: bytes,
+            down_bytes: bytes * (1.0 - COMPACT_SAVING * args.invited_twice_running()),
         }
     }
 

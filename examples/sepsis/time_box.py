@@ -1,0 +1,71 @@
+"""Does boxing the training time reach a good model sooner? Runs real studies on slowed-down hospitals.
+
+Each way of training gets the same hospitals, the same speeds and the same length of time. Versions are scored
+on the tenth of the patients that nobody trains on.
+"""
+
+import argparse
+import json
+import sys
+import time
+from pathlib import Path
+
+import network
+import records
+import study
+import wardround
+from cluster import Cluster, wait_for
+from score import auroc_of
+from train_paced import MEDIAN_S, WAYS
+
+GOAL = 0.80
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("data", type=Path, help="a folder of .psv files")
+    parser.add_argument("out", type=Path, help="a new folder for logs, models and results.json")
+    parser.add_argument("--seed", type=int, default=1, help="for the hospitals' speeds and their batches")
+    parser.add_argument("--sites", type=int, default=100)
+    parser.add_argument("--seconds", type=int, default=200, help="how long each study runs")
+    arguments = parser.parse_args()
+    arguments.out.mkdir(parents=True)
+    test, results = records.held_out(arguments.data), {}
+    for way in WAYS:
+        curve, counted = run_study(arguments, way, test)
+        reached = next((f"after {seconds:.0f} s" for seconds, auroc in curve if auroc >= GOAL), "never")
+        print(
+            f"{way}: AUROC {GOAL} {reached}; {curve[-1][1]:.4f} at the end; "
+            f"{len(curve)} versions; {counted} sites counted",
+            flush=True,
+        )
+        results[way] = curve
+    (arguments.out / "results.json").write_text(json.dumps(results))
+
+
+def run_study(arguments: argparse.Namespace, way: str, test: records.Records) -> tuple[list, int]:
+    """Returns each version's time and AUROC, and how many sites were ever counted."""
+    sites, folder = arguments.sites, arguments.out / way
+    folder.mkdir()
+    wardround.save_model(network.initial("small"), folder / study.DEFAULT["model"])
+    size = {"rounds": 10_000, "invite": sites * 3 // 4, "quorum": sites // 2, "expected_training_s": MEDIAN_S}
+    closing = {"inclusion": 0} if way == "whole" else {}
+    trainer = [sys.executable, Path(__file__).with_name("train_paced.py"), way, arguments.seed]
+    with Cluster(folder, study.write(folder, study.DEFAULT | size | closing), sites) as cluster:
+        # The clock starts once every hospital has loaded its records.
+        cluster.steer("pause")
+        for site in range(sites):
+            cluster.start_site(site, [*trainer, "--data", arguments.data, "--sites", sites, "--site", site])
+        wait_for(lambda: cluster.status()["sites_online"] == sites, "the sites to start")
+        cluster.steer("resume")
+        time.sleep(arguments.seconds)
+        cluster.steer("stop")
+        began, saved = cluster.audit("resumed")[0]["at"], cluster.audit("saved")
+        curve = [
+            ((line["at"] - began) / 1e3, auroc_of(cluster.model(line["version"]), test)) for line in saved
+        ]
+        return curve, len({site for line in saved for site in line["sites"]})
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,59 @@
+"""`train_numpy.py`, slowed to the speed of a drawn hospital, for `time_box.py`.
+
+Its first two arguments are one of `WAYS` and a seed.
+"""
+
+import sys
+import time
+from collections.abc import Iterator
+
+import numpy as np
+
+import wardround
+from recipe import Recipe
+from records import Records, from_command_line
+from train_numpy import train
+
+WAYS = ("whole", "boxed", "normalized")
+"""Every step however long it takes; the steps that fit the time box; and those, weighed as in FedNova."""
+MEDIAN_S = 3.0
+SIGMA = np.log(20) / 2.326
+"""The 99th percentile takes 20 times the median."""
+PERSISTENT_SHARE = 0.8
+MEAN_WORK = 0.7
+"""About the share of its steps that the mean site does in the box: FedNova's effective number of steps."""
+
+
+def main() -> None:
+    way, seed = sys.argv.pop(1), int(sys.argv.pop(1))
+    records, site = from_command_line(__doc__)
+    for task in wardround.connect(samples=len(records)):
+        recipe = Recipe(**task.settings)
+        step_s = training_s(seed, site, task.version) / recipe.steps
+        batches = list(paced(recipe.batches(records, 1000 * seed + site, task.version), step_s, task, way))
+        start, weights = task.weights, train(task.weights, batches, recipe)
+        if way == "normalized" and batches:
+            scale = MEAN_WORK * recipe.steps / len(batches)
+            weights = {name: start[name] + scale * (weights[name] - start[name]) for name in weights}
+        task.submit(weights)
+
+
+def training_s(seed: int, site: int, version: int) -> float:
+    fixed, fresh = (np.random.default_rng(key).normal() for key in ([seed, site], [seed, site, version + 1]))
+    return MEDIAN_S * np.exp(SIGMA * (PERSISTENT_SHARE**0.5 * fixed + (1 - PERSISTENT_SHARE) ** 0.5 * fresh))
+
+
+def paced(batches: Iterator[Records], step_s: float, task: wardround.Task, way: str) -> Iterator[Records]:
+    """Yields each batch when a slow machine would have finished it."""
+    due = time.monotonic()
+    for batch in batches:
+        due += step_s
+        while (wait := due - time.monotonic()) > 0:
+            if task.cancelled if way == "whole" else task.should_stop:
+                return
+            time.sleep(min(wait, 0.02))
+        yield batch
+
+
+if __name__ == "__main__":
+    main()
