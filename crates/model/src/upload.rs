@@ -1,6 +1,7 @@
 //! The one place that says how a model's update and evaluation become an upload's words.
 
 use wardround_secagg::encoding::{Calibration, Encoding, EncodingError, Extent, Weights};
+use wardround_secagg::inquest::Shape;
 
 use crate::{DType, Evaluation, Layout};
 
@@ -19,6 +20,10 @@ impl Layout {
     pub fn upload_words(&self) -> usize {
         // Limits have no bearing on the length.
         Encoding::words_for(&self.extents(1.0), Evaluation::WORDS)
+    }
+
+    pub fn upload_shape(&self) -> Shape {
+        Encoding::shape_for(&self.extents(1.0))
     }
 
     fn extents(&self, max_abs_update: f64) -> Vec<Extent> {

@@ -22,6 +22,10 @@ pub(crate) enum Label {
     ProofNonce,
     Possession,
     EdgeOpening,
+    Projection,
+    Coins,
+    EdgeBlindings,
+    Blinding,
 }
 
 impl Label {
@@ -64,6 +68,10 @@ impl Label {
             Self::ProofNonce => "wardround secagg v1 proof nonce",
             Self::Possession => "wardround secagg v1 possession",
             Self::EdgeOpening => "wardround secagg v1 edge opening",
+            Self::Projection => "wardround secagg v1 projection",
+            Self::Coins => "wardround secagg v1 coins",
+            Self::EdgeBlindings => "wardround secagg v1 edge blindings",
+            Self::Blinding => "wardround secagg v1 blinding",
         }
     }
 }

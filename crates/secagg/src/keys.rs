@@ -10,9 +10,9 @@ use curve25519_dalek::traits::IsIdentity;
 use curve25519_dalek::{EdwardsPoint, RistrettoPoint, Scalar};
 use serde::{Deserialize, Serialize};
 
+use crate::KeyProof;
 use crate::kdf::Label;
 use crate::proof::Purpose;
-use crate::{Disclosure, KeyProof};
 
 /// The key from which a site and each neighbour agree on their pairwise mask: a ristretto255 point.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -43,13 +43,6 @@ impl MaskKey {
     /// Whether the dealer named by `binding` knows this key's secret, and so has not made it from another's key.
     pub fn is_owned(&self, binding: &[u8; 32], proof: &KeyProof) -> bool {
         self.point().is_some_and(|key| proof.holds(Purpose(Label::Possession, binding), key, &[]))
-    }
-
-    /// Whether this key's owner has disclosed the true point on which it agrees with `other`.
-    pub fn has_opened(&self, context: &[u8; 32], other: &Self, opening: &Disclosure) -> bool {
-        let keys = self.point().zip(other.point());
-        keys.and_then(|(own, other)| opening.agreed(Purpose(Label::EdgeOpening, context), own, other))
-            .is_some()
     }
 
     pub(crate) fn of(secret: &Scalar) -> Self {

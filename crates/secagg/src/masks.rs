@@ -3,6 +3,7 @@
 use std::fmt;
 
 use curve25519_dalek::Scalar;
+use curve25519_dalek::ristretto::CompressedRistretto;
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
@@ -30,6 +31,11 @@ impl Masks {
         expand(self.0.iter().map(|mask| (&mask.seed, mask.sign)), first_word, words);
     }
 
+    /// The masks that cancel these.
+    pub fn negated(self) -> Self {
+        Self(self.0.into_iter().map(Mask::negated).collect())
+    }
+
     /// How many masks [`Self::apply`] expands, which is what it costs.
     pub fn len(&self) -> usize {
         self.0.len()
@@ -55,10 +61,10 @@ pub(crate) struct Mask {
 }
 
 /// One end of an edge of the ring.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct End {
-    pub(crate) place: u32,
-    pub(crate) key: MaskKey,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct End {
+    pub place: u32,
+    pub key: MaskKey,
 }
 
 impl Mask {
@@ -78,7 +84,11 @@ impl Mask {
         other: End,
     ) -> Result<Self, InvalidMaskKey> {
         let point = other.key.point().ok_or(InvalidMaskKey { place: other.place })?;
-        let agreed = Zeroizing::new((point * secret).compress());
+        Ok(Self::agreed(context, &Zeroizing::new((point * secret).compress()), own, other))
+    }
+
+    /// The same, from the point on which the two ends agree.
+    pub(crate) fn agreed(context: &[u8; 32], agreed: &CompressedRistretto, own: End, other: End) -> Self {
         let (low, high, sign) =
             if own < other { (own, other, Sign::Plus) } else { (other, own, Sign::Minus) };
         let seed = Label::PairMask.bytes(&[
@@ -89,7 +99,15 @@ impl Mask {
             high.key.as_bytes(),
             agreed.as_bytes(),
         ]);
-        Ok(Self { seed, sign })
+        Self { seed, sign }
+    }
+
+    pub(crate) fn seed(&self) -> &[u8; 16] {
+        &self.seed
+    }
+
+    pub(crate) fn is_added(&self) -> bool {
+        matches!(self.sign, Sign::Plus)
     }
 
     pub(crate) fn negated(mut self) -> Self {

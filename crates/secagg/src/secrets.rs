@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use crate::deal::Dealing;
+use crate::inquest::{Edge, Projector};
 use crate::kdf::Label;
 use crate::masks::{End, Mask};
 use crate::proof::Purpose;
@@ -107,6 +108,18 @@ impl Secrets {
             .chain(pairwise)
             .collect::<Result<_, _>>()
             .map(Masks)
+    }
+
+    /// What the site at `place` knows of its mask with `other`, in an inquest.
+    pub fn edge(
+        &self,
+        context: &[u8; 32],
+        projector: &Projector,
+        place: u32,
+        other: End,
+    ) -> Result<Edge, InvalidMaskKey> {
+        let mask = Mask::pairwise(context, &self.mask_secret(), End { place, key: self.mask_key() }, other)?;
+        Ok(Edge::of(mask, projector))
     }
 
     fn mask_secret(&self) -> Zeroizing<Scalar> {

@@ -56,6 +56,17 @@ pub fn unmask(
     threshold: u32,
     dealers: &[Dealer],
 ) -> Result<Masks, UnmaskError> {
+    let by_place = unmask_each(context, ring, threshold, dealers)?;
+    Ok(Masks(by_place.into_iter().flat_map(|masks| masks.0).collect()))
+}
+
+/// The same masks, by the place whose upload holds what they cancel.
+pub fn unmask_each(
+    context: &[u8; 32],
+    ring: Ring,
+    threshold: u32,
+    dealers: &[Dealer],
+) -> Result<Vec<Masks>, UnmaskError> {
     if dealers.len() != ring.size() as usize {
         return Err(UnmaskError::WrongCohortSize { dealers: dealers.len(), places: ring.size() });
     }
@@ -72,8 +83,11 @@ pub fn unmask(
             cohort.cancel(quorum.place, &weights[&quorum.seats].combine(quorum.shares.iter().copied()))
         })
         .collect();
-    let masks: Vec<_> = masks.into_iter().collect::<Result<_, _>>()?;
-    Ok(Masks(masks.concat()))
+    let mut by_place = vec![Masks::default(); dealers.len()];
+    for cancelling in masks {
+        cancelling?.into_iter().for_each(|(place, mask)| by_place[place as usize].0.push(mask));
+    }
+    Ok(by_place)
 }
 
 /// The shares from which one dealer's secret is rebuilt.
@@ -106,14 +120,17 @@ impl Cohort<'_> {
         self.dealer(place).counted || self.counted_neighbours(place).next().is_some()
     }
 
-    /// Checks a rebuilt secret, and returns the masks that cancel what it left in the sum.
-    fn cancel(&self, place: u32, secret: &Scalar) -> Result<Vec<Mask>, UnmaskError> {
+    /// Checks a rebuilt secret, and returns the masks that cancel what it left in each counted upload.
+    fn cancel(&self, place: u32, secret: &Scalar) -> Result<Vec<(u32, Mask)>, UnmaskError> {
         let dealer = self.dealer(place);
         if dealer.counted && dealer.terms.commits_to(&dealer.binding, secret) {
-            Ok(vec![Mask::own(self.context, place, secret).negated()])
+            Ok(vec![(place, Mask::own(self.context, place, secret).negated())])
         } else if !dealer.counted && MaskKey::of(secret) == dealer.mask_key {
             // Each counted neighbour's mask is cancelled by the one that the absent site would have added.
-            let edge = |other| Mask::pairwise(self.context, secret, self.end(place), self.end(other));
+            let edge = |other| {
+                Mask::pairwise(self.context, secret, self.end(place), self.end(other))
+                    .map(|mask| (other, mask))
+            };
             Ok(self.counted_neighbours(place).map(edge).collect::<Result<_, _>>()?)
         } else {
             Err(UnmaskError::WrongSecret { place })

@@ -15,6 +15,8 @@ pub struct Calibration {
     pub(super) truce: u8,
     /// Recalibrations since the last saved version.
     pub(super) streak: u8,
+    /// Set for a guarded round: how many times the budget for a site's norm is halved.
+    pub(super) guard: Option<u8>,
 }
 
 /// One tensor's calibration. It gives a range for the bound, not the bound, because the precision to spare
@@ -36,6 +38,15 @@ pub(super) type Class = u8;
 pub(super) const TOP_CLASS: Class = 95;
 
 impl Calibration {
+    /// For one round, after a failure that no conviction explained.
+    ///
+    /// Neighbours who collude can pool their bounds in an inquest, so the budget shrinks until `colluders` of them
+    /// cannot cover the ring, and accuracy yields to it. Only what no site could pass an inquest with aborts such a
+    /// round. The rest is repaired.
+    pub fn guarded(self, colluders: u32) -> Self {
+        Self { guard: Some(colluders.next_power_of_two().ilog2().saturating_sub(1) as u8), ..self }
+    }
+
     pub(super) fn tensor(&self, index: usize) -> Option<Learned> {
         self.tensors.get(index).copied()
     }

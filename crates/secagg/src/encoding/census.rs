@@ -2,10 +2,10 @@
 
 use super::calibration::{Class, TOP_CLASS};
 
-/// The sum of the counted sites' control words.
+/// The sum of the counted sites' control words. A part is `None` unless well-formed entries could add up to it.
 pub(super) struct Census<'a> {
-    pub tensors: Vec<Sizes<'a>>,
-    pub clipped_sites: u32,
+    pub tensors: Vec<Option<Sizes<'a>>>,
+    pub clipped_sites: Option<u32>,
 }
 
 /// The census of one tensor.
@@ -18,7 +18,7 @@ pub(super) struct Sizes<'a> {
 }
 
 const CLASSES: usize = TOP_CLASS as usize + 1;
-const TENSOR_WORDS: usize = CLASSES + 1;
+pub(crate) const TENSOR_WORDS: usize = CLASSES + 1;
 const FULL: u32 = 1 << 15;
 
 impl<'a> Census<'a> {
@@ -34,15 +34,17 @@ impl<'a> Census<'a> {
         words
     }
 
-    /// `None` unless `counted` well-formed entries could add up to `words`.
-    pub fn read(words: &'a [u32], counted: u32) -> Option<Self> {
-        let (&clipped_sites, entries) = words.split_last()?;
-        let tensors = entries.as_chunks::<TENSOR_WORDS>().0.iter().map(|[sites @ .., density]| {
+    pub fn read(words: &'a [u32], counted: u32) -> Self {
+        let (entries, clipping) = words.as_chunks::<TENSOR_WORDS>();
+        let tensors = entries.iter().map(|[sites @ .., density]| {
             let total: u64 = sites.iter().copied().map(u64::from).sum();
             (total == u64::from(counted) && *density <= counted * FULL)
                 .then_some(Sizes { sites, density: *density })
         });
-        (clipped_sites <= counted).then_some(Self { tensors: tensors.collect::<Option<_>>()?, clipped_sites })
+        Self {
+            tensors: tensors.collect(),
+            clipped_sites: clipping.first().copied().filter(|&sites| sites <= counted),
+        }
     }
 }
 

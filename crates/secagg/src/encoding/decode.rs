@@ -4,10 +4,13 @@ use std::fmt;
 
 use rayon::prelude::*;
 
+use super::calibration::Learned;
 use super::census::{Census, Sizes};
 use super::grid::{Grid, LOW_BITS, signed};
+use super::repair::repair;
 use super::review::{Complaint, Review};
 use super::{Calibration, Encoding, Weights};
+use crate::inquest::Bounds;
 
 /// What the sum of a round's uploads amounts to.
 #[derive(Clone, PartialEq)]
@@ -21,50 +24,83 @@ pub enum Verdict {
         next: Calibration,
         /// How many sites had any tensor clipped.
         clipped_sites: u32,
+        /// Honest sites cannot have made the sum, and it was cut down to one that they could. Hold an inquest.
+        repaired: bool,
     },
     /// The scales did not suit the updates. Abort the round, and run the next with `next`.
     Recalibrate { next: Calibration },
-    /// Sites that follow the protocol cannot have made this sum. Abort the round.
+    /// Sites that follow the protocol cannot have made this sum. Abort the round, and hold an inquest.
     Garbage,
 }
 
 impl Encoding {
     /// Judges `sum`, the unmasked sum of the `counted` sites' words. Up to `colluders` of them may lie about
     /// their sizes without moving the bounds. The verdict does not depend on the number of threads.
-    pub fn decode(&self, sum: Vec<u32>, counted: Weights, colluders: u32) -> Verdict {
-        let Some((reviews, clipped_sites)) = self.review(&sum, counted, colluders) else {
-            return Verdict::Garbage;
-        };
-        let Calibration { truce, streak, .. } = self.calibration;
-        let tensors = reviews.iter().map(|review| review.learned).collect();
-        let complaint = reviews.iter().filter_map(|review| review.complaint).max();
-        let retry = match complaint.filter(|_| streak < LONGEST_STREAK) {
-            Some(Complaint::OfMany) => Some(truce),
-            Some(Complaint::OfFew) if truce == 0 => Some(TRUCE_VERSIONS),
-            _ => None,
-        };
-        if let Some(truce) = retry {
-            return Verdict::Recalibrate { next: Calibration { tensors, truce, streak: streak + 1 } };
-        }
-        let extra = sum[sum.len() - self.extra_words..].to_vec();
-        let next = Calibration { tensors, truce: truce.saturating_sub(1), streak: 0 };
-        Verdict::Good { mean: self.mean(sum, counted), extra, next, clipped_sites }
-    }
-
-    /// Each tensor's review and the number of clipped sites, or `None` for garbage.
-    fn review(&self, sum: &[u32], counted: Weights, colluders: u32) -> Option<(Vec<Review>, u32)> {
+    pub fn decode(&self, mut sum: Vec<u32>, counted: Weights, colluders: u32) -> Verdict {
         let in_cohort = counted.sites <= self.cohort.sites && counted.total <= self.cohort.total;
         if sum.len() != self.words() || !counted.is_possible() || !in_cohort {
-            return None;
+            return Verdict::Garbage;
         }
-        let census = Census::read(&sum[self.value_words()..sum.len() - self.extra_words], counted.sites)?;
+        let (reviews, clipped_sites) = self.review(&sum, counted, colluders);
+        let repaired = clipped_sites.is_none() || reviews.iter().any(Result::is_err);
+        if repaired && (self.calibration.guard.is_none() || self.is_beyond_repair(&sum, counted)) {
+            return Verdict::Garbage;
+        }
+        let Calibration { truce, streak, .. } = self.calibration;
+        let learned = |(index, review): (usize, &Result<Review, _>)| match review {
+            Ok(review) => review.learned,
+            Err(_) => self.calibration.tensor(index).unwrap_or(Learned::IDLE),
+        };
+        let tensors = reviews.iter().enumerate().map(learned).collect();
+        if let Some(truce) = self.truce_after_retry(&reviews).filter(|_| !repaired) {
+            return Verdict::Recalibrate {
+                next: Calibration { tensors, truce, streak: streak + 1, guard: None },
+            };
+        }
+        for (grid, review) in self.grids.iter().zip(&reviews) {
+            if let Err(Limits { largest, norm }) = *review {
+                repair(grid, &mut sum, counted.sites, largest, norm);
+            }
+        }
+        let extra = sum[sum.len() - self.extra_words..].to_vec();
+        let next = Calibration { tensors, truce: truce.saturating_sub(1), streak: 0, guard: None };
+        let clipped_sites = clipped_sites.unwrap_or(counted.sites);
+        Verdict::Good { mean: self.mean(sum, counted), extra, next, clipped_sites, repaired }
+    }
+
+    /// Each tensor's review, or the limits that it should have kept; and the number of clipped sites, if it can be.
+    fn review(
+        &self,
+        sum: &[u32],
+        counted: Weights,
+        colluders: u32,
+    ) -> (Vec<Result<Review, Limits>>, Option<u32>) {
+        let census = Census::read(&sum[self.value_words()..sum.len() - self.extra_words], counted.sites);
         let tensors = self.grids.par_iter().zip(census.tensors).enumerate();
         let reviews = tensors.map(|(index, (grid, sizes))| {
-            let (norm, largest) = measure(grid, sum, counted.sites)?;
+            let limits = Limits::new(grid, sizes, counted, self.cohort);
+            let (sizes, (norm, largest)) = sizes.zip(measure(grid, sum, counted.sites)).ok_or(limits)?;
             let tally = Tally { grid, sizes, norm, counted, cohort: self.cohort, colluders };
-            tally.is_possible(largest).then(|| tally.review(self.calibration.tensor(index)))
+            let is_possible = largest <= limits.largest && norm <= limits.norm;
+            is_possible.then(|| tally.review(self.calibration.tensor(index))).ok_or(limits)
         });
-        Some((reviews.collect::<Option<_>>()?, census.clipped_sites))
+        (reviews.collect(), census.clipped_sites)
+    }
+
+    /// `None` unless a complaint is heard. Class words can be forged, so a guarded round hears none once the
+    /// study has its first calibration.
+    fn truce_after_retry(&self, reviews: &[Result<Review, Limits>]) -> Option<u8> {
+        let Calibration { ref tensors, truce, streak, guard } = self.calibration;
+        let listens = streak < LONGEST_STREAK && (guard.is_none() || tensors.is_empty());
+        match reviews.iter().flatten().filter_map(|review| review.complaint).max().filter(|_| listens)? {
+            Complaint::OfMany => Some(truce),
+            Complaint::OfFew => (truce == 0).then_some(TRUCE_VERSIONS),
+        }
+    }
+
+    /// Whether the elements are so large that whoever made them will fail an inquest, however they share it out.
+    fn is_beyond_repair(&self, sum: &[u32], counted: Weights) -> bool {
+        measure_words(&sum[..self.parameters()]).0.sqrt() > 1.5 * Bounds::SLACK * self.element_norm(counted)
     }
 
     fn mean(&self, mut sum: Vec<u32>, counted: Weights) -> Vec<f32> {
@@ -120,27 +156,38 @@ impl Tally<'_> {
     pub fn scale(&self) -> f64 {
         self.grid.scale * self.cohort.share(self.counted.total)
     }
+}
 
-    /// Whether the sum is within what the sites' limits and classes allow. Each site's rounding moves an
-    /// element by less than a step.
-    fn is_possible(&self, largest: f64) -> bool {
-        let (slot, sites) = (&self.grid.slot, f64::from(self.counted.sites));
-        let scale = self.scale() * (1.0 + 1e-6);
-        largest <= slot.largest_element(self.grid.bound) * scale + sites
-            && self.norm <= self.greatest_mean_norm() * scale + sites * slot.root()
-    }
+/// What the sites' limits and classes allow of one tensor's sum, in steps.
+#[derive(Clone, Copy)]
+struct Limits {
+    largest: f64,
+    norm: f64,
+}
 
-    /// The mean's norm if all updates point one way, the heaviest sites have the largest, and one more site
-    /// is at the bound without saying so.
-    fn greatest_mean_norm(&self) -> f64 {
-        let (bound, mut weight_left, mut norm) = (self.grid.bound, self.counted.total, 0.0);
-        for class in std::iter::once(bound).chain(self.sizes.descending()) {
-            let weight = weight_left.min(self.counted.heaviest.into());
-            norm += self.counted.share(weight) * self.grid.slot.edge(class.min(bound));
-            weight_left -= weight;
+impl Limits {
+    /// Each site's rounding moves an element by less than a step.
+    fn new(grid: &Grid, sizes: Option<Sizes>, counted: Weights, cohort: Weights) -> Self {
+        let (scale, sites) =
+            (grid.scale * cohort.share(counted.total) * (1.0 + 1e-6), f64::from(counted.sites));
+        let mean_norm = sizes.map_or(grid.norm_bound(), |sizes| greatest_mean_norm(grid, sizes, counted));
+        Self {
+            largest: grid.slot.largest_element(grid.bound) * scale + sites,
+            norm: mean_norm * scale + sites * grid.slot.root(),
         }
-        norm
     }
+}
+
+/// The mean's norm if all updates point one way, the heaviest sites have the largest, and one more site is at the
+/// bound without saying so.
+fn greatest_mean_norm(grid: &Grid, sizes: Sizes, counted: Weights) -> f64 {
+    let (mut weight_left, mut norm) = (counted.total, 0.0);
+    for class in std::iter::once(grid.bound).chain(sizes.descending()) {
+        let weight = weight_left.min(counted.heaviest.into());
+        norm += counted.share(weight) * grid.slot.edge(class.min(grid.bound));
+        weight_left -= weight;
+    }
+    norm
 }
 
 /// The norm and the largest magnitude of a tensor's sum, in steps. `None` if its low limbs are too large.
@@ -152,11 +199,15 @@ fn measure(grid: &Grid, sum: &[u32], sites: u32) -> Option<(f64, f64)> {
         }
         magnitudes(grid.slot.steps(sum).map(|steps| steps as f64))
     } else {
-        let part = |chunk: &[u32]| magnitudes(chunk.iter().map(|word| word.cast_signed().into()));
-        let parts: Vec<_> = sum[grid.slot.high.clone()].par_chunks(CHUNK).map(part).collect();
-        parts.into_iter().fold((0.0, 0.0), merge)
+        measure_words(&sum[grid.slot.high.clone()])
     };
     Some((squares.sqrt(), largest))
+}
+
+fn measure_words(words: &[u32]) -> (f64, f64) {
+    let part = |chunk: &[u32]| magnitudes(chunk.iter().map(|word| word.cast_signed().into()));
+    let parts: Vec<_> = words.par_chunks(CHUNK).map(part).collect();
+    parts.into_iter().fold((0.0, 0.0), merge)
 }
 
 /// The sum of squares and the largest magnitude.

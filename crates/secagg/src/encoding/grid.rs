@@ -24,6 +24,8 @@ pub(super) struct Grid {
     pub bound: Class,
     /// Steps for each unit of the whole cohort's mean.
     pub scale: f64,
+    /// As in the calibration.
+    pub guard: Option<u8>,
 }
 
 pub(super) const LOW_BITS: u32 = 16;
@@ -34,6 +36,9 @@ const RANGE: f64 = (3u32 << 29) as f64;
 /// The norm of the heaviest site's words, where accuracy allows. Far below the ring's size, so that a
 /// random projection can tell its words from noise.
 const HEAVIEST_NORM: f64 = (1u32 << 27) as f64;
+
+/// Enough for the most colluders that a study may tolerate.
+const MOST_HALVINGS: u8 = 5;
 
 /// Lays the tensors out: all elements in order, then the low limbs.
 pub(super) fn slots(tensors: &[Extent]) -> Vec<Slot> {
@@ -86,20 +91,22 @@ impl Slot {
     }
 
     /// Takes the widest bound that leaves twice the precision needed, or else the narrowest. Accuracy then
-    /// comes before the norm budget, and the ring's range before both.
-    pub fn grid(self, learned: Option<Learned>, cohort: Weights) -> Grid {
-        let Some(learned) = learned else {
-            return Grid { bound: TOP_CLASS, scale: self.scale_in_range(TOP_CLASS), slot: self };
+    /// comes before the norm budget unless the round is guarded, and the ring's range before both.
+    pub fn grid(self, learned: Option<Learned>, cohort: Weights, guard: Option<u8>) -> Grid {
+        let Some(learned) = learned.or(guard.map(|_| Learned::IDLE)) else {
+            return Grid { bound: TOP_CLASS, scale: self.scale_in_range(TOP_CLASS), slot: self, guard };
         };
         let widest = learned.widest.clamp(1, TOP_CLASS);
         let narrowest = learned.narrowest.clamp(1, widest);
         let needed =
             half_octaves(learned.fineness.into()) / (f64::from(self.limit) * cohort.dependable_share());
         let heaviest = cohort.share(cohort.heaviest.into());
-        let in_budget = |bound| self.steps_per_word() * self.budget / (heaviest * self.edge(bound));
+        let budget = self.budget / f64::from(1u32 << guard.unwrap_or(0).min(MOST_HALVINGS));
+        let in_budget = |bound| self.steps_per_word() * budget / (heaviest * self.edge(bound));
         let is_roomy = |&bound: &Class| in_budget(bound).min(self.scale_in_range(bound)) >= 2.0 * needed;
         let bound = (narrowest..=widest).rev().find(is_roomy).unwrap_or(narrowest);
-        Grid { bound, scale: in_budget(bound).max(needed).min(self.scale_in_range(bound)), slot: self }
+        let least = if guard.is_some() { 0.0 } else { needed };
+        Grid { bound, scale: in_budget(bound).max(least).min(self.scale_in_range(bound)), slot: self, guard }
     }
 
     /// No element of a clipped tensor exceeds the signed limit or its norm.
@@ -119,6 +126,11 @@ impl Slot {
 impl Grid {
     pub fn norm_bound(&self) -> f64 {
         self.slot.edge(self.bound)
+    }
+
+    /// The largest norm of this tensor's high words before rounding, for a site with all of the cohort's weight.
+    pub fn norm_in_words(&self) -> f64 {
+        self.norm_bound() * self.scale / self.slot.steps_per_word()
     }
 }
 

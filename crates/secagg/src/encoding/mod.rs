@@ -12,6 +12,7 @@ mod census;
 mod decode;
 mod encode;
 mod grid;
+mod repair;
 mod review;
 
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,9 @@ pub use calibration::Calibration;
 pub use decode::Verdict;
 pub use encode::{Clipped, EncodeError, Encoded};
 
+use crate::inquest::{Bounds, Shape};
 use census::Census;
+pub(crate) use census::TENSOR_WORDS;
 use grid::Grid;
 
 /// How one round's updates become words. The coordinator and every site derive the same one.
@@ -74,7 +77,9 @@ impl Encoding {
             return Err(EncodingError::Cohort(cohort));
         }
         let slots = grid::slots(tensors).into_iter().enumerate();
-        let grids = slots.map(|(index, slot)| slot.grid(calibration.tensor(index), cohort)).collect();
+        let grids = slots
+            .map(|(index, slot)| slot.grid(calibration.tensor(index), cohort, calibration.guard))
+            .collect();
         Ok(Self { grids, calibration: calibration.clone(), cohort, extra_words })
     }
 
@@ -82,6 +87,23 @@ impl Encoding {
     pub fn words_for(tensors: &[Extent], extra_words: usize) -> usize {
         let value_words: usize = grid::slots(tensors).iter().map(grid::Slot::words).sum();
         value_words + Census::words(tensors.len()) + extra_words
+    }
+
+    /// What an inquest needs to know of an upload, which is as fixed as its length.
+    pub fn shape_for(tensors: &[Extent]) -> Shape {
+        shape_of(&grid::slots(tensors))
+    }
+
+    pub fn shape(&self) -> Shape {
+        shape_of(self.grids.iter().map(|grid| &grid.slot))
+    }
+
+    /// What a site of this weight must prove of its words in an inquest.
+    pub fn bounds(&self, weight: u32) -> Bounds {
+        let Shape { limbs, tensors, .. } = self.shape();
+        let (limbs, tensors) = (f64::from(limbs), f64::from(tensors));
+        let norm = self.element_norm(Weights::of([weight]));
+        Bounds::for_norms(norm, f64::from(1 << 15) * (limbs + tensors).sqrt(), (tensors + 1.0).sqrt())
     }
 
     /// The length of an upload.
@@ -110,9 +132,24 @@ impl Encoding {
         (words.len() == self.words()).then(|| values.collect())
     }
 
+    /// The sum over these sites of the largest norm that each one's elements can have, as words.
+    fn element_norm(&self, sites: Weights) -> f64 {
+        let squares: f64 = self.grids.iter().map(|grid| grid.norm_in_words() * grid.norm_in_words()).sum();
+        let rounding = f64::from(sites.sites) * (self.parameters() as f64).sqrt();
+        squares.sqrt() * self.cohort.share(sites.total) + rounding
+    }
+
     fn value_words(&self) -> usize {
         self.grids.iter().map(|grid| grid.slot.words()).sum()
     }
+}
+
+fn shape_of<'a>(slots: impl IntoIterator<Item = &'a grid::Slot>) -> Shape {
+    slots.into_iter().fold(Shape { elements: 0, limbs: 0, tensors: 0 }, |shape, slot| Shape {
+        elements: shape.elements + slot.len() as u32,
+        limbs: shape.limbs + (slot.words() - slot.len()) as u32,
+        tensors: shape.tensors + 1,
+    })
 }
 
 impl Weights {

@@ -38,7 +38,11 @@ impl Tally<'_> {
         let learned = Learned { narrowest, widest, fineness: self.fineness(size) };
         Review {
             learned,
-            complaint: self.complaint(&self.grid.slot.clone().grid(Some(learned), self.cohort)),
+            complaint: self.complaint(&self.grid.slot.clone().grid(
+                Some(learned),
+                self.cohort,
+                self.grid.guard,
+            )),
         }
     }
 

@@ -1,0 +1,18 @@
+//! Finding the site that spoiled a sum, without seeing any honest site's update.
+//!
+//! A [`Challenge`] that sites did not know when they uploaded selects a random [`Projection`] of each upload. The
+//! masks that unmasking opened are subtracted from it. For every other mask, both ends of its [`Edge`] commit to its
+//! projection, and must agree. What is left is a commitment to the projection of the site's own words, and a
+//! [`Smallness`] proof shows that it is within [`Bounds`]. `docs/inquest.md` is the specification.
+
+mod edge;
+mod projection;
+mod sketch;
+mod smallness;
+#[cfg(test)]
+mod tests;
+
+pub use edge::{Commitments, Edge};
+pub use projection::{Bounds, Challenge, Projection, Projector, ROWS, Shape};
+pub use sketch::{BLOCK_WORDS, Sketch};
+pub use smallness::{Claim, Smallness};

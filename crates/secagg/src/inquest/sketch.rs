@@ -1,0 +1,128 @@
+//! Computes a projection in one pass. Every upload of every round goes through this, so it must be cheap.
+//!
+//! Dense rows over millions of words would not be. So elements are first scattered into buckets, in a way that
+//! vector instructions can follow: a random rotation for each block, and a random sign and lane for each word.
+
+use multiversion::multiversion;
+
+use super::projection::{CONTROL_ROWS, Coins, ELEMENT_ROWS, LIMB_ROWS};
+use super::{Projection, Projector};
+use crate::encoding::TENSOR_WORDS;
+
+/// Two errors of 2^31 cancel if they fall in one bucket, which a cheat can make as likely as 1 in twice this.
+pub const BLOCK_WORDS: usize = 1 << 16;
+
+/// One random word has a sign and a lane for this many words, one in each stripe of a block.
+const STRIPES: usize = 16;
+/// Words that dense rows take at a time: they stay in the first-level cache with their coins.
+const TILE_WORDS: usize = 2048;
+
+/// A projection under way.
+pub struct Sketch {
+    projector: Projector,
+    absorbed: usize,
+    /// Two lanes of a block each, or the elements themselves if they fit.
+    buckets: Vec<u32>,
+    /// The words after the elements.
+    tail: Vec<u32>,
+    coins: Vec<u32>,
+}
+
+impl Sketch {
+    /// Takes the next [`BLOCK_WORDS`] words, or all that are left. Words beyond the shape are ignored.
+    pub fn absorb(&mut self, block: &[u32]) {
+        let (shape, first) = (self.projector.shape, self.absorbed);
+        let (elements, rest) =
+            block.split_at(block.len().min((shape.elements as usize).saturating_sub(first)));
+        if self.coins.is_empty() {
+            self.buckets.extend(elements);
+        } else if !elements.is_empty() {
+            self.scatter(first / self.projector.block, elements);
+        }
+        self.tail.extend(rest.iter().take(shape.tail_words() - self.tail.len()));
+        self.absorbed += block.len();
+    }
+
+    /// Missing words count as zeros.
+    pub fn finish(mut self) -> Projection {
+        let shape = self.projector.shape;
+        self.tail.resize(shape.tail_words(), 0);
+        let (limbs, census) = self.tail.split_at(shape.limbs as usize);
+        let (tensors, clipping) = census.as_chunks::<TENSOR_WORDS>();
+        let densities = tensors.iter().map(|[.., density]| *density);
+        let classes = || tensors.iter().map(|[classes @ .., _]| classes);
+        let limbs: Vec<_> = limbs.iter().copied().chain(densities).collect();
+        let control: Vec<_> = classes().flatten().chain(clipping).copied().collect();
+        let sums: Vec<_> = classes().map(|words| words.iter().copied().fold(0, u32::wrapping_add)).collect();
+
+        let mut projection = Projection::default();
+        self.add_dense_rows(Coins::Elements, &self.buckets, &mut projection.rows_mut()[ELEMENT_ROWS]);
+        self.add_dense_rows(Coins::Limbs, &limbs, &mut projection.rows_mut()[LIMB_ROWS]);
+        self.add_dense_rows(Coins::Control, &control, &mut projection.rows_mut()[CONTROL_ROWS]);
+        self.projector.add_exact_rows(&sums, &mut projection);
+        projection
+    }
+
+    pub(super) fn new(projector: Projector) -> Self {
+        let block = projector.block;
+        let scatters = projector.shape.elements as usize > 2 * block;
+        let zeros = |len| if scatters { vec![0; len] } else { Vec::new() };
+        Self {
+            projector,
+            absorbed: 0,
+            buckets: zeros(2 * block),
+            tail: Vec::new(),
+            coins: zeros(block / STRIPES),
+        }
+    }
+
+    fn scatter(&mut self, index: usize, elements: &[u32]) {
+        let (block, stripe, mut rotation) = (self.projector.block, self.coins.len(), [0]);
+        self.projector.draw(Coins::Rotations, index, &mut rotation);
+        self.projector.draw(Coins::Scatter, index * stripe, &mut self.coins);
+        let (left, right) = self.buckets.split_at_mut(block);
+        for (number, words) in elements.chunks(stripe).enumerate() {
+            let start = (rotation[0] as usize + number * stripe) % block;
+            let (fits, bit) = (words.len().min(block - start), 2 * number as u32);
+            add_to_lanes(words, &self.coins, bit, &mut left[start..], &mut right[start..]);
+            add_to_lanes(&words[fits..], &self.coins[fits..], bit, left, right);
+        }
+    }
+
+    fn add_dense_rows(&self, coins: Coins, words: &[u32], rows: &mut [u32]) {
+        let mut drawn = [0; 2 * TILE_WORDS];
+        for (index, tile) in words.chunks(TILE_WORDS).enumerate() {
+            self.projector.draw(coins, index * drawn.len(), &mut drawn);
+            let (plus, minus) = drawn.split_at(TILE_WORDS);
+            add_tile(tile, plus, minus, rows);
+        }
+    }
+}
+
+/// Bit `bit` of each coin negates its word, and the next bit sends it to the right lane.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn add_to_lanes(words: &[u32], coins: &[u32], bit: u32, left: &mut [u32], right: &mut [u32]) {
+    for ((word, coin), (left, right)) in words.iter().zip(coins).zip(left.iter_mut().zip(right)) {
+        let (negate, is_right) = (spread(*coin, bit), spread(*coin, bit + 1));
+        let signed = (word ^ negate).wrapping_sub(negate);
+        *left = left.wrapping_add(signed & !is_right);
+        *right = right.wrapping_add(signed & is_right);
+    }
+}
+
+/// A word's coefficient in row `r` is bit `r` of its first coin, less bit `r` of its second.
+#[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
+fn add_tile(words: &[u32], plus: &[u32], minus: &[u32], rows: &mut [u32]) {
+    for (bit, row) in (0..).zip(rows) {
+        let terms = (words.iter().zip(plus).zip(minus)).map(|((word, plus), minus)| {
+            (word & spread(*plus, bit)).wrapping_sub(word & spread(*minus, bit))
+        });
+        *row = terms.fold(*row, u32::wrapping_add);
+    }
+}
+
+/// All ones if that bit is set.
+#[inline(always)]
+fn spread(coin: u32, bit: u32) -> u32 {
+    (coin.wrapping_shl(31u32.wrapping_sub(bit)).cast_signed() >> 31).cast_unsigned()
+}
