@@ -28,6 +28,7 @@ pub struct Machine {
     repairing: Mutex<()>,
     changes: watch::Sender<()>,
     cursor: watch::Sender<Cursor>,
+    milestones: watch::Sender<(Cursor, u64)>,
     peers: Peers,
 }
 
@@ -41,6 +42,7 @@ impl Machine {
             repairing: Mutex::default(),
             changes: watch::Sender::default(),
             cursor: watch::Sender::default(),
+            milestones: watch::Sender::default(),
             peers,
         })
     }
@@ -54,7 +56,11 @@ impl Machine {
         self.changes.subscribe()
     }
 
-    /// Changes a few times a round, so thousands of long polls can wait on it.
+    /// Changes with the cursor and with new disputes. That is a few times a round, so thousands of long polls can wait on it.
+    pub fn milestones(&self) -> watch::Receiver<(Cursor, u64)> {
+        self.milestones.subscribe()
+    }
+
     pub fn cursor(&self) -> watch::Receiver<Cursor> {
         self.cursor.subscribe()
     }
@@ -113,10 +119,13 @@ impl Machine {
 
     fn announce(&self) {
         let ledger = self.ledger();
-        let (now, finished) = (ledger.cursor(), ledger.study().is_some_and(|study| study.finished));
+        let (now, disputes) = (ledger.cursor(), ledger.disputes_raised());
+        let finished = ledger.study().is_some_and(|study| study.finished);
         drop(ledger);
+        self.cursor.send_if_modified(|cursor| std::mem::replace(cursor, now) != now);
         // A study that is stopped between rounds is news to every site, though the cursor stays.
-        self.cursor.send_if_modified(|cursor| std::mem::replace(cursor, now) != now || finished);
+        let now = (now, disputes);
+        self.milestones.send_if_modified(|before| std::mem::replace(before, now) != now || finished);
         self.changes.send_replace(());
     }
 }

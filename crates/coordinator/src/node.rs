@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use parking_lot::RwLockReadGuard;
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use wardround_identity::{ClusterKey, Role, Time};
 use wardround_ledger::{Authority, Command, Entry, Ledger, Life, Outcome};
@@ -38,6 +39,8 @@ pub struct Node {
     pub files: Files,
     pub intake: Intake,
     pub refusals: Refusals,
+    /// Bounds the cores that check answers to inquests, so that rounds go on meanwhile.
+    pub examiners: Arc<Semaphore>,
     caught_up: AtomicBool,
 }
 
@@ -72,6 +75,7 @@ impl Node {
             gossip: Gossip::default(),
             presence: Presence::default(),
             refusals: Refusals::default(),
+            examiners: Arc::new(Semaphore::new(rayon::current_num_threads().div_ceil(2))),
             caught_up: AtomicBool::new(false),
             config,
         }))

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use wardround_identity::Signed;
+use wardround_identity::{Digest, Signed};
 use wardround_ledger::NodeId;
 use wardround_protocol::{Cursor, News, Refusal, SiteMessage, Upload};
 
@@ -36,7 +36,8 @@ pub struct Call {
 
 #[derive(Clone)]
 pub enum Request {
-    Poll(Cursor),
+    /// With the digest of the last docket.
+    Poll(Cursor, Digest),
     Message(SiteMessage),
     /// An offer, and the bytes with it if the site has them.
     Upload(Signed<Upload>, Option<Bytes>),

@@ -8,7 +8,9 @@ use wardround_model::Metrics;
 use wardround_protocol::{AbortReason, Charter, Operation, Refusal, Settings, SiteMessage, Upload, Version};
 use wardround_secagg::encoding::Calibration;
 
-use crate::{Life, Rejection};
+use wardround_secagg::inquest::Projection;
+
+use crate::{Finding, Inquiry, Life, Rejection};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
@@ -41,6 +43,11 @@ pub enum Command {
         message: SiteMessage,
     },
     Batch(Batch),
+    /// See [`Examination`](crate::Examination).
+    Examined {
+        round: u64,
+        finding: Finding,
+    },
     /// Records requests that a node turned away by itself.
     Refuse(Vec<Refused>),
     /// A leader's decision. It is void once a leader of a later term has made one.
@@ -64,6 +71,8 @@ pub struct Batch {
     pub serial: u64,
     pub parent: Option<Digest>,
     pub uploads: Vec<Signed<Upload>>,
+    /// Of each upload, by [`Round::challenge`](crate::Round::challenge), in case of an inquest.
+    pub projections: Vec<Projection>,
     pub keepers: Vec<Life>,
 }
 
@@ -88,6 +97,8 @@ pub enum Decision {
     /// Aborts, and has the next round use these scales.
     Recalibrate(Calibration),
     Abort(AbortReason),
+    /// Aborts, and opens an inquest. With a calibration the round is recalibrated, and without, it is garbage.
+    Investigate(Inquiry, Option<Calibration>),
 }
 
 /// What a round has made, once `keepers` have it on disk.
@@ -100,6 +111,7 @@ pub struct NewVersion {
     pub calibration: Calibration,
     pub clipped_sites: u32,
     pub metrics: Option<Metrics>,
+    pub inquiry: Option<Inquiry>,
     pub keepers: Vec<Life>,
 }
 

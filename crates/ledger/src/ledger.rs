@@ -9,8 +9,11 @@ use wardround_merkle::Frontier;
 use wardround_protocol::{AbortReason, Event, SiteMessage};
 
 use crate::audit::{Audit, Tail};
+use crate::inquest::Inquests;
 use crate::nodes::Nodes;
-use crate::{Command, Decision, Entry, Life, NewVersion, NodeId, Outcome, Refused, Roster, Round, Study};
+use crate::{
+    Command, Decision, Entry, Inquiry, Life, NewVersion, NodeId, Outcome, Refused, Roster, Round, Study,
+};
 
 /// Its canonical encoding is the snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -21,6 +24,7 @@ pub struct Ledger {
     pub(crate) round: Option<Round>,
     /// Each attempt has a number of its own, from 1.
     pub(crate) last_round: u64,
+    pub(crate) inquests: Inquests,
     pub(crate) nodes: Nodes,
     /// The latest term in which a leader decided anything.
     term: u64,
@@ -96,12 +100,26 @@ impl Ledger {
         authority: &Authority,
         audit: &mut Audit,
     ) -> Outcome {
+        self.abort_with(round, why, None, authority, audit)
+    }
+
+    fn abort_with(
+        &mut self,
+        round: u64,
+        why: AbortReason,
+        inquiry: Option<Inquiry>,
+        authority: &Authority,
+        audit: &mut Audit,
+    ) -> Outcome {
         let (Some(study), Some(ended)) = (&mut self.study, self.round.take_if(|open| open.number() == round))
         else {
             return Outcome::Moot;
         };
         self.roster.note_round_end(&ended, &[], audit.at);
         study.abort(round, why, audit);
+        if let Some(inquiry) = inquiry {
+            self.open_inquest(ended, inquiry, audit);
+        }
         audit.checkpoint(authority);
         Outcome::Done
     }
@@ -120,6 +138,7 @@ impl Ledger {
             }),
             Command::Site { sender, message } => self.hear(&sender, message, audit),
             Command::Batch(batch) => self.take_batch(batch, authority, audit),
+            Command::Examined { round, finding } => self.take_finding(round, finding, audit),
             Command::Refuse(refusals) => self.record_refusals(refusals, audit),
             Command::Decide { term, .. } if term < self.term => Outcome::Moot,
             Command::Decide { term, round, decision } => {
@@ -177,7 +196,7 @@ impl Ledger {
         match decision {
             Decision::Invite(_) => Outcome::Moot,
             Decision::FormCommittee => round.form_committee(),
-            Decision::FormCohort => round.form_cohort(study, audit),
+            Decision::FormCohort => round.form_cohort(study, authority, audit),
             Decision::Void(batch) if round.is_sealed() && round.batches().any(|(id, _)| *id == batch) => {
                 self.abort(number, AbortReason::BatchLost, authority, audit)
             }
@@ -185,8 +204,15 @@ impl Ledger {
             Decision::Seal => round.seal(study, &self.roster, audit),
             Decision::Save(new) => self.save(new, authority, audit),
             Decision::Recalibrate(calibration) => {
-                study.calibration = calibration;
+                study.recalibrate(calibration);
                 self.abort(number, AbortReason::Recalibrate, authority, audit)
+            }
+            Decision::Investigate(..) if round.unmaskable().is_none() => Outcome::Moot,
+            Decision::Investigate(inquiry, calibration) => {
+                let reason =
+                    if calibration.is_some() { AbortReason::Recalibrate } else { AbortReason::Garbage };
+                calibration.into_iter().for_each(|calibration| study.recalibrate(calibration));
+                self.abort_with(number, reason, Some(inquiry), authority, audit)
             }
             Decision::Abort(reason) => self.abort(number, reason, authority, audit),
         }
@@ -196,31 +222,40 @@ impl Ledger {
         let Some(study) = self.study.as_ref().filter(|study| study.wants_round()) else {
             return Outcome::Moot;
         };
-        let sites: BTreeSet<_> =
-            sites.into_iter().filter(|site| self.roster.standing(site, audit.at).is_ok()).collect();
+        let suspended = self.suspended();
+        let sites: BTreeSet<_> = sites
+            .into_iter()
+            .filter(|site| self.roster.standing(site, audit.at).is_ok() && !suspended.contains(site))
+            .collect();
         let (quorum, base_version) = (study.settings.quorum, study.newest().number);
         if self.round.is_some() || number != self.last_round + 1 || sites.len() < quorum as usize {
             return Outcome::Moot;
         }
+        let invitation = study.invitation(number);
+        self.settle_inquests(audit);
+        self.inquests.suspend(self.last_round, audit);
         audit.record(Event::Invited {
             round: number,
             base_version,
             quorum,
             sites: sites.iter().cloned().collect(),
         });
-        self.round = Some(Round::new(study.invitation(number), sites, audit.at));
+        self.round = Some(Round::new(invitation, sites, audit.at));
         self.last_round = number;
         Outcome::Done
     }
 
-    fn save(&mut self, new: NewVersion, authority: &Authority, audit: &mut Audit) -> Outcome {
+    fn save(&mut self, mut new: NewVersion, authority: &Authority, audit: &mut Audit) -> Outcome {
         let (Some(study), Some(round)) = (&mut self.study, &self.round) else { return Outcome::Moot };
         let follows = new.version.number == study.newest().number + 1;
         let Some(sites) = round.unmaskable_sites().filter(|_| follows) else { return Outcome::Moot };
         let Some(kept) = self.nodes.on_majority(&new.keepers, authority) else { return Outcome::NotKept };
         self.roster.note_round_end(round, &sites, audit.at);
+        let inquiry = new.inquiry.take();
         study.save(round.number(), sites, new, kept, audit);
-        self.round = None;
+        if let Some((ended, inquiry)) = self.round.take().zip(inquiry) {
+            self.open_inquest(ended, inquiry, audit);
+        }
         audit.checkpoint(authority);
         Outcome::Done
     }

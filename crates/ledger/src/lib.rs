@@ -7,6 +7,7 @@
 mod audit;
 mod command;
 mod conductor;
+mod inquest;
 mod ledger;
 mod news;
 mod nodes;
@@ -19,6 +20,7 @@ mod unmasking;
 
 pub use command::{Batch, Command, Decision, Entry, NewVersion, Outcome, Refused, Verdict};
 pub use conductor::{Conductor, Sight};
+pub use inquest::{Examination, Finding, Inquiry};
 pub use ledger::{Applied, Authority, Ledger};
 pub use nodes::{Life, NodeId};
 pub use operate::Rejection;

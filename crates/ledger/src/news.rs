@@ -1,6 +1,6 @@
 //! What each site is told. It is read from the ledger, so no site hears of a step before the log has it.
 
-use wardround_identity::Name;
+use wardround_identity::{Digest, Name};
 use wardround_protocol::{Cursor, Holding, News, Notice, Placement, Stage};
 
 use crate::round::{Dealt, Phase};
@@ -13,21 +13,25 @@ impl Ledger {
         Cursor { round: self.last_round, stage, voidings }
     }
 
-    /// What `site` has yet to hear, or `None` if nothing since `after` concerns it.
-    pub fn news(&self, site: &Name, after: Cursor) -> Option<News> {
+    /// What `site` has yet to hear, or `None` if nothing since `after` and the docket `heard` concerns it.
+    pub fn news(&self, site: &Name, after: Cursor, heard: Digest) -> Option<News> {
         let (cursor, finished) = (self.cursor(), self.study.as_ref().is_some_and(|study| study.finished));
+        let docket = self.inquests.docket(site, heard);
+        let is_summoned =
+            docket.digest != heard && (cursor.round, cursor.stage) >= (after.round, after.stage);
         if cursor <= after && !finished {
-            return None;
+            return is_summoned.then(|| News { docket: Some(docket), ..News::nothing(cursor) });
         }
         let heard = (after.round == cursor.round).then_some(after.stage);
         let round = self.round.as_ref().filter(|round| round.invited.contains(site));
         let notices = round.map_or_else(Vec::new, |round| round.notices(site, heard));
         let ends_a_round = after.stage != Stage::Ended && (heard.is_none() || cursor.stage == Stage::Ended);
         let voided = round.is_some() && cursor.voidings > after.voidings;
-        (finished || ends_a_round || voided || !notices.is_empty()).then_some(News {
+        (finished || is_summoned || ends_a_round || voided || !notices.is_empty()).then_some(News {
             cursor,
             notices,
             finished,
+            docket: Some(docket),
         })
     }
 }
@@ -62,7 +66,7 @@ impl Round {
 }
 
 impl Dealt {
-    fn placement(&self, place: u32) -> Placement {
+    pub fn placement(&self, place: u32) -> Placement {
         let neighbours =
             self.context.ring.neighbours(place).map(|neighbour| self.placed(neighbour)).collect();
         Placement { context: self.context.clone(), own: self.placed(place), neighbours }

@@ -1,5 +1,7 @@
 //! The operator's acts.
 
+use std::mem;
+
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, Signed};
 use wardround_protocol::{AbortReason, Charter, Event, InvalidStudy, Operation, Restoration, Settings};
@@ -86,13 +88,18 @@ impl Ledger {
                 return Err(Rejection::UnknownSite(site));
             }
             Operation::Reinstate(site) => {
-                if self.roster.pardon(&site) {
+                if self.roster.pardon(&site) | self.inquests.excuse(&site) {
                     audit.record(Event::Reinstated { site, by: by.clone() });
                 }
             }
             Operation::Pause { at_version } => {
                 if self.study_mut()?.pause_at_version.replace(at_version) != Some(at_version) {
                     audit.record(Event::Paused { at_version, by: by.clone() });
+                }
+            }
+            Operation::SpotCheck => {
+                if !mem::replace(&mut self.study_mut()?.vigil.spot_check_requested, true) {
+                    audit.record(Event::SpotCheckRequested { by: by.clone() });
                 }
             }
             Operation::Resume => {
@@ -114,6 +121,7 @@ impl Ledger {
                 }
             }
         }
+        self.settle_inquests(audit);
         Ok(())
     }
 

@@ -155,6 +155,11 @@ impl Roster {
         }
     }
 
+    /// Whether the site can still speak with this key, for all that the log can tell without a clock.
+    pub(crate) fn still_has(&self, member: &Membership) -> bool {
+        self.is_current(member) && !self.convicted.contains(&member.name)
+    }
+
     fn is_current(&self, member: &Membership) -> bool {
         !self.revoked.contains(&member.name)
             && self.sites.get(&member.name).is_some_and(|site| site.membership.body.key == member.key)

@@ -59,6 +59,7 @@ impl Round {
                 of_length(&release.body.shares, releasing.openings.len())?;
                 return Ok(!releasing.released.contains(&seat()?) && self.unmaskable().is_none());
             }
+            (SiteMessage::Testify(_), _) => Stage::Ended,
             (SiteMessage::Keys(_), _) => Stage::Keys,
             (SiteMessage::Deal(_), _) => Stage::Deal,
             (SiteMessage::Confirm(_), _) => Stage::Confirm,

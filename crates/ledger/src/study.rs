@@ -10,6 +10,7 @@ use wardround_secagg::encoding::Calibration;
 
 use crate::NewVersion;
 use crate::audit::Audit;
+use crate::inquest::Vigil;
 use crate::nodes::OnMajority;
 
 /// After this many rounds that the retry rule would not let seal, only the operator can decide.
@@ -34,6 +35,7 @@ pub struct Study {
     pub(crate) amendment: Option<Settings>,
     pub(crate) pause_at_version: Option<u64>,
     pub(crate) attempts: Attempts,
+    pub(crate) vigil: Vigil,
 }
 
 /// The failed rounds on the newest version.
@@ -97,6 +99,7 @@ impl Study {
             finished: false,
             pause_at_version: None,
             attempts: Attempts::default(),
+            vigil: Vigil::default(),
         }
     }
 
@@ -133,6 +136,7 @@ impl Study {
             metrics,
         });
         self.versions.push(version);
+        self.vigil.note_version(version.number);
         (self.optimizer_state, self.compact_step) = (optimizer_state, compact_step);
         self.calibration = calibration;
         self.metrics = metrics.or(self.metrics);
@@ -167,6 +171,17 @@ impl Study {
         if !std::mem::replace(&mut self.finished, true) {
             audit.record(Event::StudyFinished { version: self.newest().number });
         }
+    }
+
+    pub(crate) fn recalibrate(&mut self, calibration: Calibration) {
+        self.calibration = calibration;
+        self.vigil.note_recalibration();
+    }
+
+    /// For a round that forms its cohort now.
+    pub(crate) fn next_calibration(&self) -> Calibration {
+        let calibration = self.calibration.clone();
+        if self.is_guarded() { calibration.guarded(self.charter.body.colluders) } else { calibration }
     }
 
     pub(crate) fn abort(&mut self, round: u64, reason: AbortReason, audit: &mut Audit) {

@@ -4,13 +4,14 @@
 //! deterministic, so any leader makes the same bytes.
 
 use rayon::prelude::*;
-use wardround_identity::Digest;
+use wardround_identity::{Digest, Name};
 use wardround_model::{Metrics, Model, Next, Optimizer};
-use wardround_protocol::{AbortReason, Charter, Context, Version, weights_of};
+use wardround_protocol::{AbortReason, Charter, Context, InquestCause, Version, weights_of};
 use wardround_secagg::Dealer;
-use wardround_secagg::encoding::{Calibration, Verdict, Weights};
+use wardround_secagg::encoding::{Calibration, Encoding, Verdict, Weights};
+use wardround_secagg::inquest::{Challenge, Claim, Projection, Projector};
 
-use crate::{Decision, Ledger, NewVersion};
+use crate::{Decision, Inquiry, Ledger, NewVersion};
 
 /// Words that one thread sums and strips at a time: few enough to stay in its cache between the two.
 const PIECE_WORDS: usize = 1 << 15;
@@ -28,6 +29,11 @@ pub struct Unmasking {
     threshold: u32,
     dealers: Vec<Dealer>,
     counted: Weights,
+    challenge: Challenge,
+    /// By counted place: the site's weight, and its upload's projection.
+    uploads: Vec<(u32, u32, Projection)>,
+    spot_check: bool,
+    doubts_recalibrations: bool,
 }
 
 /// A model that is not saved yet, and that nobody may see.
@@ -56,7 +62,16 @@ impl Ledger {
             counted: opening.counted,
             shares: opening.shares.clone(),
         });
+        let upload = |(site, &place): (&Name, &u32)| {
+            let intake = &releasing.sealed.intake;
+            let weight = dealt.cohort.members[place as usize].dealing.body.weight;
+            intake.accepted.contains_key(site).then(|| (place, weight, intake.projections[site]))
+        };
         Some(Unmasking {
+            challenge: dealt.challenge,
+            uploads: dealt.places.iter().filter_map(upload).collect(),
+            spot_check: study.wants_spot_check(&dealt.challenge),
+            doubts_recalibrations: study.vigil.doubts_recalibrations(),
             round: round.number(),
             base: study.newest(),
             optimizer_state: study.optimizer_state,
@@ -85,12 +100,22 @@ impl Unmasking {
         let encoding = encoding.map_err(|_| garbage.clone())?;
         let sum = self.strip(sums, encoding.words())?;
         match encoding.decode(sum, self.counted, self.charter.colluders) {
-            Verdict::Good { mean, extra, next, clipped_sites } => {
+            Verdict::Good { mean, extra, next, clipped_sites, repaired } => {
                 let files = self.optimizer.step(base, state, &mean).map_err(|_| garbage)?;
-                Ok(self.describe(base, files, next, clipped_sites, Metrics::from_sum(&extra)))
+                let mut unmasked = self.describe(base, files, next, clipped_sites, Metrics::from_sum(&extra));
+                if repaired || self.spot_check {
+                    let cause = if repaired { InquestCause::Repaired } else { InquestCause::SpotCheck };
+                    unmasked.new.inquiry = Some(self.inquiry(cause, &encoding)?);
+                }
+                Ok(unmasked)
+            }
+            Verdict::Recalibrate { next } if self.doubts_recalibrations => {
+                Err(Decision::Investigate(self.inquiry(InquestCause::Recalibrations, &encoding)?, Some(next)))
             }
             Verdict::Recalibrate { next } => Err(Decision::Recalibrate(next)),
-            Verdict::Garbage => Err(garbage),
+            Verdict::Garbage => {
+                Err(Decision::Investigate(self.inquiry(InquestCause::Garbage, &encoding)?, None))
+            }
         }
     }
 
@@ -109,6 +134,24 @@ impl Unmasking {
             masks.apply(first, piece);
         });
         Ok(total)
+    }
+
+    /// It expands the open masks again, site by site, and so costs as much as stripping them did.
+    fn inquiry(&self, cause: InquestCause, encoding: &Encoding) -> Result<Inquiry, Decision> {
+        let (context, shape) = (self.context.digest(), encoding.shape());
+        let masks = wardround_secagg::unmask_each(
+            context.as_bytes(),
+            self.context.ring,
+            self.threshold,
+            &self.dealers,
+        )
+        .map_err(|_| Decision::Abort(AbortReason::BadShares))?;
+        let projector = Projector::new(&self.challenge, shape);
+        let claims = self.uploads.par_iter().map(|&(place, weight, upload)| {
+            let residue = projector.residue(upload, &masks[place as usize]);
+            (place, Claim { residue, bounds: encoding.bounds(weight) })
+        });
+        Ok(Inquiry { cause, shape, claims: claims.collect() })
     }
 
     fn describe(
@@ -135,6 +178,7 @@ impl Unmasking {
                 calibration,
                 clipped_sites,
                 metrics,
+                inquiry: None,
                 keepers,
             },
         }

@@ -112,6 +112,8 @@ pub enum Operation {
     Restore(Restoration),
     /// Invite this site again, whatever it was convicted of or owes to an inquest.
     Reinstate(Name),
+    /// Hold an inquest on the next round that is saved.
+    SpotCheck,
 }
 
 /// Nothing is withdrawn: the versions in between stay as they were.
@@ -178,6 +180,8 @@ pub struct SiteStatus {
     pub membership: Membership,
     /// Why it would be refused, if it is not in good standing.
     pub barred: Option<Refusal>,
+    /// It is not invited until it answers an inquest.
+    pub suspended: bool,
     pub online: bool,
     pub turnout: Turnout,
 }

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Signed, codec};
 use wardround_merkle::{Hash, Tree};
+use wardround_secagg::End;
 use wardround_secagg::encoding::Weights;
 
 use crate::Dealing;
@@ -46,12 +47,20 @@ impl Cohort {
 }
 
 impl Member {
+    pub fn end(&self, place: u32) -> End {
+        End { place, key: self.dealing.body.mask_key }
+    }
+
     pub fn site(&self) -> &Name {
         &self.dealing.body.site
     }
 }
 
 impl Placed {
+    pub fn end(&self) -> End {
+        self.member.end(self.place)
+    }
+
     pub fn is_in(&self, root: &Hash, cohort_size: u32) -> bool {
         let leaf = codec::encode(&self.member);
         wardround_merkle::verify_inclusion(&leaf, self.place.into(), cohort_size.into(), &self.proof, root)

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Signature, Signed, Time};
 use wardround_model::Metrics;
 
-use crate::{AbortReason, Charter, Checkpoint, Conviction, Refusal, Settings, WithdrawalCause};
+use crate::{AbortReason, Charter, Checkpoint, Conviction, InquestCause, Refusal, Settings, WithdrawalCause};
 
 /// One line of JSON, and one leaf of the audit tree.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -144,6 +144,31 @@ pub enum Event {
     Aborted {
         round: u64,
         reason: AbortReason,
+    },
+    /// The round takes coarser steps and repairs a bad sum, because an earlier one was lost with nobody convicted.
+    Guarded {
+        round: u64,
+    },
+    SpotCheckRequested {
+        by: Name,
+    },
+    /// Every site counted in the round that has just ended must prove that its upload was within bounds.
+    InquestOpened {
+        round: u64,
+        cause: InquestCause,
+    },
+    /// The site's proof holds, and it owes this inquest nothing more.
+    Answered {
+        round: u64,
+        site: Name,
+    },
+    /// The site is not invited until it has answered this inquest.
+    Suspended {
+        round: u64,
+        site: Name,
+    },
+    InquestClosed {
+        round: u64,
     },
     StudyFinished {
         version: u64,

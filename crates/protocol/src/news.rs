@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use wardround_identity::Digest;
 use wardround_secagg::Parcel;
 
-use crate::{Cohort, Committee, Context, Endorsement, Invitation, Placed, Seal};
+use crate::{Cohort, Committee, Context, Docket, Endorsement, Invitation, Placed, Seal};
 
 /// How far a site has heard. Cursors only grow, so a node that lags has nothing to say rather than something old.
 ///
@@ -37,6 +38,8 @@ pub struct Poll {
     pub after: Cursor,
     /// The node answers by then even if nothing happened, so that silence means trouble.
     pub hold_ms: u32,
+    /// The digest of the last [`Docket`] heard.
+    pub docket: Digest,
 }
 
 /// What a site has not heard yet. A later round, or [`Stage::Ended`], ends the round that it was in.
@@ -48,6 +51,15 @@ pub struct News {
     pub notices: Vec<Notice>,
     /// The study has saved its last version.
     pub finished: bool,
+    /// `None` if there is no news, and `cursor` may be only the poll's own.
+    pub docket: Option<Docket>,
+}
+
+impl News {
+    /// For a poll that has been held for long enough.
+    pub fn nothing(cursor: Cursor) -> Self {
+        Self { cursor, notices: Vec::new(), finished: false, docket: None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

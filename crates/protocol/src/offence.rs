@@ -4,7 +4,7 @@ use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use wardround_identity::{Membership, PublicKey, Signed, codec};
 
-use crate::{Charter, Dealing};
+use crate::{Answer, Charter, Dealing, FalseEdge, Question};
 
 /// A charge against one site, with all that is needed to check it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,6 +21,10 @@ pub struct Conviction {
 pub enum Offence {
     /// A dealing whose mask key the site has not shown to be its own.
     UnownedKey(Packed<Signed<Dealing>>),
+    /// An answer to an inquest that does not prove what it says.
+    FailedProof(Packed<Signed<Answer>>),
+    /// Commitments to a mask that are not those of the mask.
+    FalseEdge(Packed<FalseEdge>),
 }
 
 /// Evidence that is the hexadecimal of its canonical encoding in JSON, so that an audit line stays legible.
@@ -31,7 +35,15 @@ impl Conviction {
     /// Whether the evidence shows that this site committed the offence, in this round of this study.
     pub fn is_proved(&self, root: &PublicKey, charter: &Charter) -> bool {
         let Ok(accused) = self.membership.verify(root) else { return false };
+        let is_here =
+            |question: &Question| (question.study, question.round) == (charter.digest(), self.round);
         match &self.offence {
+            Offence::FailedProof(Packed(answer)) => answer
+                .verify(&accused.key)
+                .is_ok_and(|answer| is_here(&answer.question) && !answer.holds(&accused.key)),
+            Offence::FalseEdge(Packed(edge)) => {
+                edge.claim.verify(&accused.key).is_ok_and(|claim| is_here(&claim.question)) && edge.is_shown()
+            }
             Offence::UnownedKey(Packed(dealing)) => {
                 self.dealing_of(accused, dealing, charter).is_some_and(|dealing| !dealing.owns_mask_key())
             }

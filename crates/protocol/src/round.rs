@@ -5,7 +5,7 @@ use wardround_identity::{Digest, Membership, Name, Signature, Signed, Statement}
 use wardround_secagg::encoding::{Calibration, Weights};
 use wardround_secagg::{DealTerms, KeyProof, MaskKey, Parcel, Ring, Share, ShareKey};
 
-use crate::{Charter, Version};
+use crate::{Charter, Testimony, Version};
 
 /// Asks a site to take part in a round.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,6 +98,14 @@ pub struct Seal {
     pub uploads: Vec<Option<Signed<Upload>>>,
 }
 
+/// Enough of a [`Seal`] to check what the holders confirmed, without every site's signature.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SealSummary {
+    /// By place.
+    pub counted: Vec<bool>,
+    pub uploads: Digest,
+}
+
 /// A holder's word that this is the only counted set that it will help to unmask.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Confirmation {
@@ -152,6 +160,8 @@ pub enum SiteMessage {
     Confirm(Signed<Confirmation>),
     Release(Signed<Release>),
     Withdraw(Withdrawal),
+    /// The only kind that belongs to a round that has ended.
+    Testify(Testimony),
 }
 
 impl Committee {
@@ -198,12 +208,22 @@ impl Context {
 
 impl Seal {
     pub fn digest(&self) -> Digest {
-        Digest::of_value("wardround seal v1", self)
+        self.summary().digest()
+    }
+
+    pub fn summary(&self) -> SealSummary {
+        SealSummary { counted: self.counted(), uploads: Digest::of_value("wardround uploads v1", self) }
     }
 
     /// By place.
     pub fn counted(&self) -> Vec<bool> {
         self.uploads.iter().map(Option::is_some).collect()
+    }
+}
+
+impl SealSummary {
+    pub fn digest(&self) -> Digest {
+        Digest::of_value("wardround seal v1", self)
     }
 }
 
@@ -215,6 +235,7 @@ impl SiteMessage {
             Self::Confirm(confirmation) => confirmation.body.round,
             Self::Release(release) => release.body.round,
             Self::Withdraw(withdrawal) => withdrawal.round,
+            Self::Testify(testimony) => testimony.round(),
         }
     }
 }

@@ -12,6 +12,7 @@ use crate::{Charter, Graph, InvalidStudy, Settings, Target, usual_colluders};
 const DEFAULT_MAX_SAMPLES: u32 = 1_000_000;
 /// Enough to wait out the rush at the end of a time box, and too little to wait for a long tail.
 const DEFAULT_INCLUSION: f64 = 0.5;
+const DEFAULT_SPOT_CHECK_RATE: f64 = 0.01;
 const MAX_TRAINER_SETTINGS_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,6 +35,9 @@ pub struct StudyFile {
     pub inclusion: Option<f64>,
     /// Halves downloads, and adds an error of about 1e-4 of each step. Default: true.
     pub compact_steps: Option<bool>,
+    /// The share of saved rounds after which each site must prove that it kept to its bounds. That costs it a second
+    /// or two of one core. Default: 0.01.
+    pub spot_check_rate: Option<f64>,
     #[serde(default)]
     pub graph: Graph,
     #[serde(default)]
@@ -72,6 +76,8 @@ pub enum StudyFileError {
     Model { path: PathBuf, error: ModelError },
     #[error("expected_training_s must be a number of seconds from 0 to a week")]
     TrainingTime,
+    #[error("spot_check_rate must be from 0 (never) to 1 (after every round)")]
+    SpotCheckRate,
     #[error("inclusion must be from 0 (close at the quorum) to 1000 (wait for nearly every site)")]
     Inclusion,
     #[error("in [target], auroc and auprc must be from 0 to 1, and loss must not be negative")]
@@ -126,6 +132,10 @@ impl StudyFile {
         if !(0.0..=WEEK_S).contains(&self.expected_training_s) {
             return Err(StudyFileError::TrainingTime);
         }
+        let spot_check_rate = self.spot_check_rate.unwrap_or(DEFAULT_SPOT_CHECK_RATE);
+        if !(0.0..=1.0).contains(&spot_check_rate) {
+            return Err(StudyFileError::SpotCheckRate);
+        }
         let inclusion = self.inclusion.unwrap_or(DEFAULT_INCLUSION);
         if !(0.0..=1000.0).contains(&inclusion) {
             return Err(StudyFileError::Inclusion);
@@ -136,6 +146,7 @@ impl StudyFile {
             invite: self.invite,
             quorum: self.quorum,
             expected_training_ms: (self.expected_training_s * 1e3).round() as u64,
+            spot_check_millionths: (spot_check_rate * 1e6).round() as u32,
             inclusion_hundredths: (inclusion * 100.0).round() as u32,
             compact_steps: self.compact_steps.unwrap_or(true),
             graph: self.graph,

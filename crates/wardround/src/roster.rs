@@ -81,10 +81,16 @@ async fn list(session: &Session, json: bool) -> Result<()> {
         return Ok(());
     }
     let width = sites.iter().map(|site| site.membership.name.as_str().len()).max().unwrap_or(0);
-    for SiteStatus { membership: Membership { name, key, region, not_after, .. }, barred, online, turnout } in
-        &sites
+    for SiteStatus {
+        membership: Membership { name, key, region, not_after, .. },
+        barred,
+        suspended,
+        online,
+        turnout,
+    } in &sites
     {
         let standing = match barred {
+            None if *suspended => "suspended by an inquest".into(),
             None => format!("until {not_after}"),
             Some(Refusal::MembershipEnded) => format!("ended {not_after}"),
             Some(reason) => serde_json::to_value(reason)?.as_str().unwrap_or_default().to_owned(),

@@ -70,6 +70,8 @@ pub enum Command {
     /// Two sums over the same model, from nearly the same sites, differ by nearly one site's update. When no set of
     /// sites avoids that, the study stops. This lets the next round go ahead regardless, and records who decided.
     AllowRetry(Session),
+    /// Have the sites of the next saved round prove that they kept to their bounds
+    SpotCheck(Session),
 }
 
 pub async fn run(command: Command) -> Result<()> {
@@ -88,6 +90,9 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Restore { from_version, session } => return restore(from_version, &session).await,
         Command::AbortRound { round, session } => {
             (session, Operation::AbortRound { round }, "That round is over.")
+        }
+        Command::SpotCheck(session) => {
+            (session, Operation::SpotCheck, "The next saved round will be checked.")
         }
         Command::AllowRetry(session) => (session, Operation::AllowRetry, "The next round may go ahead."),
     };

@@ -111,6 +111,16 @@ pub enum Flaw {
     Dropped(Name),
     #[error("only {sites} sites are counted, and the quorum is {quorum}")]
     BelowQuorum { sites: usize, quorum: u32 },
+
+    // Inquests.
+    #[error("round {0} has not just ended with its sum opened, so there can be no inquest on it")]
+    GroundlessInquest(u64),
+    #[error("no inquest on round {0} is open")]
+    InquestNotOpen(u64),
+    #[error("{0} owes that inquest no answer")]
+    OwesNothing(Name),
+    #[error("{0} had not answered an inquest, and nobody had excused it")]
+    StillOwes(Name),
 }
 
 impl From<serde_json::Error> for Flaw {

@@ -6,6 +6,7 @@ use wardround_identity::{Digest, Name, PublicKey, Signed, Time};
 use wardround_protocol::{Charter, Event, Line, Settings, Upload};
 
 use super::flaw::{Flaw, ensure};
+use super::inquests::Inquests;
 use super::roster::Roster;
 use super::round::Round;
 
@@ -35,22 +36,35 @@ pub(super) struct History {
     models: BTreeMap<u64, Digest>,
     last_round: Option<u64>,
     open: Option<Round>,
+    inquests: Inquests,
     tally: Tally,
 }
 
 impl History {
     pub fn record(&mut self, line: Line, root_key: &PublicKey) -> Result<(), Flaw> {
         match line.event {
-            Event::Enrolled { site, membership, .. } => self.roster.enrol(site, &membership, root_key)?,
-            Event::Revoked { site, key, .. } => self.roster.revoke(&site, key),
+            Event::Enrolled { site, membership, .. } => {
+                if self.roster.key_of(&site) != Some(membership.body.key) {
+                    self.excuse(&site);
+                }
+                self.roster.enrol(site, &membership, root_key)?;
+            }
+            Event::Revoked { site, key, .. } => {
+                self.excuse(&site);
+                self.roster.revoke(&site, key);
+            }
             Event::Convicted { site, conviction } => {
                 let charter = self.charter.as_ref().ok_or(Flaw::NoStudy)?;
                 let proved =
                     conviction.membership.body.name == site && conviction.is_proved(root_key, charter);
                 ensure(proved, Flaw::Framed(site.clone()))?;
+                self.inquests.excuse(&site);
                 self.roster.convicted.insert(site);
             }
-            Event::Reinstated { site, .. } => _ = self.roster.convicted.remove(&site),
+            Event::Reinstated { site, .. } => {
+                self.inquests.excuse(&site);
+                self.roster.convicted.remove(&site);
+            }
             Event::StudyStarted { charter, settings, .. } => {
                 self.start_study(&charter, &settings, root_key)?
             }
@@ -82,6 +96,10 @@ impl History {
                 self.tally.aborted += 1;
                 self.tally.in_aborted_rounds += self.close_round();
             }
+            Event::InquestOpened { round, .. } => self.inquests.open(round, &self.roster.convicted)?,
+            Event::Answered { round, site } => self.inquests.answer(round, site)?,
+            Event::Suspended { round, site } => self.inquests.suspend(round, site)?,
+            Event::InquestClosed { round } => self.inquests.close(round)?,
             Event::StudyFinished { version } => {
                 self.between_rounds(version)?;
                 self.quorum = None;
@@ -90,6 +108,8 @@ impl History {
             Event::Paused { .. }
             | Event::Resumed { .. }
             | Event::Stopped { .. }
+            | Event::Guarded { .. }
+            | Event::SpotCheckRequested { .. }
             | Event::RetryBlocked { .. }
             | Event::RetryAllowed { .. }
             | Event::Withdrew { .. }
@@ -145,6 +165,8 @@ impl History {
         // A number used twice would let the first round's signatures be replayed in the second.
         ensure(self.last_round < Some(round), Flaw::RoundReused(round))?;
         sites.iter().try_for_each(|site| self.roster.is_innocent(site))?;
+        sites.iter().try_for_each(|site| self.inquests.may_invite(site))?;
+        self.inquests.just_ended = None;
         self.last_round = Some(round);
         self.open = Some(Round::new(round, quorum, sites));
         Ok(())
@@ -155,6 +177,12 @@ impl History {
         self.round(upload.body.round)?.accept(&upload.body)?;
         self.tally.accepted += 1;
         Ok(())
+    }
+
+    /// A site that has lost its key can answer neither for past rounds nor for the open one.
+    fn excuse(&mut self, site: &Name) {
+        self.inquests.excuse(site);
+        self.open.iter_mut().for_each(|round| round.excuse(site));
     }
 
     fn extend_chain(&mut self, version: u64, hash: Digest, parent: Digest) -> Result<(), Flaw> {
@@ -182,6 +210,9 @@ impl History {
 
     /// Returns the number of acceptances that stood.
     fn close_round(&mut self) -> u64 {
-        self.open.take().map_or(0, |round| round.standing())
+        let Some(round) = self.open.take() else { return 0 };
+        let standing = round.standing();
+        self.inquests.just_ended = round.into_witnesses();
+        standing
     }
 }

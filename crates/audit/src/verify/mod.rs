@@ -6,6 +6,7 @@
 mod evidence;
 mod flaw;
 mod history;
+mod inquests;
 mod roster;
 mod round;
 

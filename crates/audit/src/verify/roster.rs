@@ -34,6 +34,10 @@ impl Roster {
         self.revoked.extend(key);
     }
 
+    pub fn key_of(&self, site: &Name) -> Option<PublicKey> {
+        self.sites.get(site).map(|membership| membership.key)
+    }
+
     pub fn is_innocent(&self, site: &Name) -> Result<(), Flaw> {
         ensure(!self.convicted.contains(site), Flaw::StillConvicted(site.clone()))
     }

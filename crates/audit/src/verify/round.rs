@@ -14,6 +14,8 @@ pub(super) struct Round {
     phase: Phase,
     /// Accepted and not voided.
     standing: BTreeSet<Name>,
+    /// Accepted sites that have lost their keys since, and so can answer no inquest.
+    excused: BTreeSet<Name>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -27,11 +29,27 @@ enum Phase {
 impl Round {
     pub fn new(number: u64, quorum: u32, invited: Vec<Name>) -> Self {
         let invited = invited.into_iter().collect();
-        Self { number, quorum, invited, phase: Phase::Forming, standing: BTreeSet::new() }
+        Self {
+            number,
+            quorum,
+            invited,
+            phase: Phase::Forming,
+            standing: BTreeSet::new(),
+            excused: BTreeSet::new(),
+        }
     }
 
     pub fn standing(&self) -> u64 {
         self.standing.len() as u64
+    }
+
+    pub fn excuse(&mut self, site: &Name) {
+        self.excused.extend(self.standing.get(site).cloned());
+    }
+
+    /// The round's number and counted sites, if its sum was opened.
+    pub fn into_witnesses(self) -> Option<(u64, BTreeSet<Name>)> {
+        (self.phase == Phase::Opened).then(|| (self.number, &self.standing - &self.excused))
     }
 
     pub fn form(&mut self, context: Digest) -> Result<(), Flaw> {

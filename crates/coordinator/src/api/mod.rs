@@ -8,6 +8,7 @@ mod operator;
 mod peer;
 mod read;
 mod site;
+mod testimony;
 mod upload;
 
 use std::sync::Arc;

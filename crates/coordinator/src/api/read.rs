@@ -41,10 +41,12 @@ pub async fn sites(call: Call) -> Reply<Json<Vec<SiteStatus>>> {
     // An operator expects to see what it has just done. With no majority, a stale list is better than none.
     _ = call.node.replica.barrier().await;
     let (online, ledger, now) = (call.node.presence.online(), call.node.ledger(), Time::now());
+    let suspended = ledger.suspended();
     let sites = ledger.roster().sites().map(|(name, site)| SiteStatus {
         membership: site.membership.body.clone(),
         barred: ledger.roster().standing(name, now).err(),
         online: online.get(site.number as usize) == Some(&true),
+        suspended: suspended.contains(name),
         turnout: site.turnout,
     });
     Ok(Json(sites.collect()))

@@ -9,10 +9,12 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use tracing::warn;
 use wardround_identity::{Digest, Time};
-use wardround_ledger::{Admission, Batch, Command, Life, Outcome, Verdict};
+use wardround_ledger::{Admission, Batch, Command, Life, Outcome, Round, Verdict};
 use wardround_protocol::Stage;
+use wardround_secagg::inquest::{BLOCK_WORDS, Projection, Projector};
 
 use super::slot::{Room, Slot};
+use super::upload_format;
 use super::words::Words;
 use crate::node::{Node, RETRY_PAUSE, blocking};
 use crate::peers::BatchLabel;
@@ -35,6 +37,7 @@ pub async fn run(node: Arc<Node>) {
             serial,
             parent: parent.as_ref().map(|(id, _)| *id),
             uploads: uploads.iter().map(|(slot, _)| slot.upload.clone()).collect(),
+            projections: Vec::new(),
             keepers: Vec::new(),
         };
         let id = batch.id();
@@ -77,11 +80,19 @@ async fn commit(
 ) -> io::Result<Vec<Verdict>> {
     let words = uploads[0].0.len / 4;
     let rooms: Vec<_> = uploads.iter().map(|(_, room)| room.clone()).collect();
+    let challenge =
+        node.ledger().round().filter(|round| round.number() == batch.round).and_then(Round::challenge);
+    let Some(challenge) = challenge else { return Ok(vec![Verdict::Again; uploads.len()]) };
+    let (projector, whole) = (Projector::new(&challenge, upload_format(node).await?.1), rooms.clone());
+    let projecting =
+        blocking(move || whole.par_iter().map(|upload| project(&projector, upload, words)).collect());
     let sum = node.intake.pool.take(words);
     let sum = Arc::new(blocking(move || add_up(sum, parent.as_deref(), &rooms)).await?);
     let Batch { round, parent, serial, .. } = batch;
     let label = BatchLabel { id: batch.id(), round, parent, maker_nonce: node.life.nonce, serial, words };
-    batch.keepers = keep(node, label, sum).await;
+    // Copying waits for the network, so projecting meanwhile delays nothing.
+    let (keepers, projections) = tokio::join!(keep(node, label, sum), projecting);
+    (batch.keepers, batch.projections) = (keepers, projections?);
     match node.insist(Command::Batch(batch)).await {
         Outcome::Judged(verdicts) => Ok(verdicts),
         other => unreachable!("the ledger judges every batch, but answered {other:?}"),
@@ -98,6 +109,15 @@ fn add_up(mut sum: Words, parent: Option<&Words>, uploads: &[Arc<Room>]) -> io::
         uploads.iter().try_for_each(|upload| upload.add_to(first, piece))
     })?;
     Ok(sum)
+}
+
+/// Taken now, because an upload is gone once it is part of a sum.
+fn project(projector: &Projector, upload: &Room, words: usize) -> io::Result<Projection> {
+    let mut sketch = projector.sketch();
+    for first in (0..words).step_by(BLOCK_WORDS) {
+        sketch.absorb(&upload.read(first, BLOCK_WORDS.min(words - first))?);
+    }
+    Ok(sketch.finish())
 }
 
 /// Copies go to the next nodes by id, so that each node carries about as many as it makes.

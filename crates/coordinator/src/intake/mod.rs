@@ -12,6 +12,7 @@ use std::path::PathBuf;
 
 use parking_lot::Mutex;
 use wardround_model::Model;
+use wardround_secagg::inquest::Shape;
 
 use self::batches::Batches;
 use self::staging::Staging;
@@ -24,25 +25,34 @@ pub struct Intake {
     pub pool: Pool,
     /// For files that need not outlast the process.
     pub scratch: PathBuf,
-    /// With the first version of the study that it was measured for.
-    upload_words: Mutex<Option<(u64, usize)>>,
+    /// Every upload's length in words and its shape, with the first version of the study that they were measured for.
+    format: Mutex<Option<(u64, (usize, Shape))>>,
 }
 
 impl Intake {
     pub fn new(scratch: PathBuf) -> Self {
         let pool = Pool::default();
         let staging = Staging::new(pool.clone(), scratch.clone());
-        Self { staging, batches: Batches::default(), pool, scratch, upload_words: Mutex::default() }
+        Self { staging, batches: Batches::default(), pool, scratch, format: Mutex::default() }
     }
 }
 
 /// The length of every upload and every sum of the study.
 pub async fn upload_words(node: &Node) -> io::Result<usize> {
+    Ok(upload_format(node).await?.0)
+}
+
+async fn upload_format(node: &Node) -> io::Result<(usize, Shape)> {
     let versions = node.ledger().study().map(|study| (study.first_version, study.newest()));
     let (study, newest) = versions.ok_or_else(|| io::Error::other("no study has started"))?;
-    if let Some((_, words)) = node.intake.upload_words.lock().filter(|&(measured, _)| measured == study) {
-        return Ok(words);
+    if let Some((_, format)) = node.intake.format.lock().filter(|&(measured, _)| measured == study) {
+        return Ok(format);
     }
     let model = Model::parse(node.files.load(newest.hash).await?).map_err(io::Error::other)?;
-    Ok(node.intake.upload_words.lock().insert((study, model.layout().upload_words())).1)
+    Ok(node
+        .intake
+        .format
+        .lock()
+        .insert((study, (model.layout().upload_words(), model.layout().upload_shape())))
+        .1)
 }

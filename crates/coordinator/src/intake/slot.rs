@@ -1,5 +1,6 @@
 //! One site's upload on its way in.
 
+use std::borrow::Cow;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -163,17 +164,20 @@ impl Slot {
 impl Room {
     /// Adds this upload's words from `first` on to `sum`.
     pub fn add_to(&self, first: usize, sum: &mut [u32]) -> io::Result<()> {
-        let mut read = Vec::new();
-        let words = match self {
-            Self::Memory(words, _) => &words[first..],
-            Self::Scratch(file) => {
-                read.resize(sum.len(), 0u32);
-                file.read_exact_at(bytemuck::cast_slice_mut(&mut read), first as u64 * 4)?;
-                &read
-            }
-        };
-        sum.iter_mut().zip(words).for_each(|(total, word)| *total = total.wrapping_add(*word));
+        let words = self.read(first, sum.len())?;
+        sum.iter_mut().zip(&*words).for_each(|(total, word)| *total = total.wrapping_add(*word));
         Ok(())
+    }
+
+    pub fn read(&self, first: usize, len: usize) -> io::Result<Cow<'_, [u32]>> {
+        match self {
+            Self::Memory(words, _) => Ok(words[first..][..len].into()),
+            Self::Scratch(file) => {
+                let mut words = vec![0; len];
+                file.read_exact_at(bytemuck::cast_slice_mut(&mut words), first as u64 * 4)?;
+                Ok(words.into())
+            }
+        }
     }
 }
 

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use wardround_identity::{Digest, Name, Signed};
 use wardround_ledger::{Admission, Batch, Command, Outcome, Verdict};
 use wardround_protocol::{Stage, Upload};
+use wardround_secagg::inquest::Projector;
 
 use super::batches::Held;
 use super::peers::Spread;
@@ -90,10 +91,12 @@ impl Node {
         let parent = self.fold.last_accepted.and_then(|id| Some((id, self.standing_sum(&id)?)));
         let mut sum = parent.map_or_else(|| vec![0; first.bytes.len() / 4], |(_, held)| held.sum.to_vec());
         for staged in self.fold.staged.values().chain(env.planted(Bug::AddedTwice).then_some(first)) {
-            let words = staged.bytes.as_chunks().0.iter().map(|&word| u32::from_le_bytes(word));
-            sum.iter_mut().zip(words).for_each(|(total, word)| *total = total.wrapping_add(word));
+            sum.iter_mut().zip(staged.words()).for_each(|(total, word)| *total = total.wrapping_add(word));
         }
+        let projector =
+            Projector::new(&self.ledger.round()?.challenge()?, env.cast.first_model.layout().upload_shape());
         let batch = Batch {
+            projections: self.fold.staged.values().map(|staged| projector.project(&staged.words())).collect(),
             round: first.upload.body.round,
             maker: self.life,
             serial: self.fold.serial,
@@ -113,6 +116,12 @@ impl Node {
     fn standing_sum(&self, id: &Digest) -> Option<&Held> {
         let stands = self.ledger.round()?.batches().any(|(standing, _)| standing == id);
         self.batches.get(id).filter(|_| stands)
+    }
+}
+
+impl Staged {
+    fn words(&self) -> Vec<u32> {
+        self.bytes.as_chunks().0.iter().map(|&word| u32::from_le_bytes(word)).collect()
     }
 }
 

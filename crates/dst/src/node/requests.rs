@@ -3,8 +3,8 @@
 use std::mem;
 
 use bytes::Bytes;
-use wardround_identity::{Name, Signed};
-use wardround_ledger::{Admission, Command, Ledger, Outcome, Refused};
+use wardround_identity::{Digest, Name, Signed};
+use wardround_ledger::{Admission, Command, Examination, Ledger, Outcome, Refused};
 use wardround_protocol::{Cursor, News, Refusal, SiteMessage, Upload};
 
 use super::Node;
@@ -17,7 +17,7 @@ use crate::network::{Call, Packet, Reply, Request};
 #[derive(Default)]
 pub(super) struct Requests {
     /// Each with when it must be answered.
-    polls: Vec<(Call, Cursor, Ms)>,
+    polls: Vec<(Call, Cursor, Digest, Ms)>,
     /// Those whose refusal is on its way to the audit log.
     refusals: Vec<(Call, Refusal)>,
 }
@@ -32,7 +32,7 @@ pub const POLL_HOLD: Ms = 1_000;
 impl Node {
     pub fn serve(&mut self, call: Call, request: Request, env: &mut Env) {
         let round = match &request {
-            Request::Poll(_) => None,
+            Request::Poll(..) => None,
             Request::Message(message) => Some(message.round()),
             Request::Upload(upload, _) => Some(upload.body.round),
         };
@@ -48,15 +48,14 @@ impl Node {
     }
 
     pub(super) fn answer_polls(&mut self, env: &mut Env) {
-        for (call, after, deadline) in mem::take(&mut self.requests.polls) {
+        for (call, after, docket, deadline) in mem::take(&mut self.requests.polls) {
             self.gossip.note_poll(call.site, self.uptime);
-            let nothing =
-                News { cursor: after.max(self.ledger.cursor()), notices: Vec::new(), finished: false };
-            match self.ledger.news(&env.cast.hospitals[call.site].identity.name, after) {
+            let nothing = News::nothing(after.max(self.ledger.cursor()));
+            match self.ledger.news(&env.cast.hospitals[call.site].identity.name, after, docket) {
                 Some(news) => self.reply(call, Reply::News(news), env),
                 None if !self.in_touch() => self.reply(call, Reply::Unavailable, env),
                 None if self.uptime >= deadline => self.reply(call, Reply::News(nothing), env),
-                None => self.requests.polls.push((call, after, deadline)),
+                None => self.requests.polls.push((call, after, docket, deadline)),
             }
         }
     }
@@ -93,7 +92,9 @@ impl Node {
             (env.cast.hospitals[call.site].membership.body.clone(), env.wall_clock(self.party()));
         self.judge(|ledger| ledger.roster().check(&member, now), env)?;
         match request {
-            Request::Poll(after) => self.requests.polls.push((call, after, self.uptime + POLL_HOLD)),
+            Request::Poll(after, docket) => {
+                self.requests.polls.push((call, after, docket, self.uptime + POLL_HOLD))
+            }
             Request::Message(message) => self.take_message(call, message, env)?,
             Request::Upload(upload, bytes) => self.take_upload(call, upload, bytes, env)?,
         }
@@ -102,10 +103,16 @@ impl Node {
 
     fn take_message(&mut self, call: Call, message: SiteMessage, env: &mut Env) -> Result<(), Failure> {
         let sender = caller(call, env);
-        if self.judge(|ledger| ledger.screen(&sender, &message), env)? {
-            self.propose(Purpose::Answer(call), Command::Site { sender, message }, env);
+        let command = if let SiteMessage::Testify(testimony) = &message {
+            let examination = self.judge(|ledger| ledger.examination(&sender, testimony), env)?;
+            examination.map(Examination::run).transpose().map_err(Failure::Refused)?
         } else {
-            self.reply(call, Reply::Done, env);
+            let is_wanted = self.judge(|ledger| ledger.screen(&sender, &message), env)?;
+            is_wanted.then_some(Command::Site { sender, message })
+        };
+        match command {
+            Some(command) => self.propose(Purpose::Answer(call), command, env),
+            None => self.reply(call, Reply::Done, env),
         }
         Ok(())
     }

@@ -26,7 +26,7 @@ impl Agent {
     }
 
     pub(super) fn call(&mut self, env: &mut Env) {
-        self.polls.call(self.number, || Request::Poll(self.machine.cursor()), env);
+        self.polls.call(self.number, || Request::Poll(self.machine.cursor(), self.machine.docket()), env);
         if let Some(message) = self.outbox.front() {
             self.messages.call(self.number, || Request::Message(message.clone()), env);
         }

@@ -105,11 +105,18 @@ impl Agent {
                 self.work.record(&outgoing.upload.body, env.cast.hospitals[self.number].samples, env);
                 self.offer = Some(Offer { outgoing, line: Line::default(), closed: self.work.is_stopped() });
             }
+            Effect::Testify(job) => {
+                let testimony =
+                    job.run(&mut env.rng).expect("an honest site has an answer for an honest coordinator");
+                self.outbox.push_back(SiteMessage::Testify(testimony));
+            }
+            Effect::CannotTestify { .. } => {}
             Effect::StopWork => self.stop_work(),
             Effect::RoundOver => {
                 self.stop_work();
                 self.work.begin_next_round();
-                (self.outbox, self.messages) = Default::default();
+                self.outbox.retain(|message| matches!(message, SiteMessage::Testify(_)));
+                self.messages = Line::default();
             }
             Effect::Caught { lie, .. } => {
                 env.coverage.reach("site: sat a round out");

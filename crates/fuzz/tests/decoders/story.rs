@@ -88,7 +88,15 @@ impl Story {
             story.tell(&mut sites, &mut rng);
         }
         let uploads = story.uploads.iter().map(|outgoing| outgoing.upload.clone()).collect();
-        let batch = Batch { round: 1, maker: LIFE, serial: 0, parent: None, uploads, keepers: vec![LIFE] };
+        let batch = Batch {
+            round: 1,
+            maker: LIFE,
+            serial: 0,
+            parent: None,
+            uploads,
+            projections: vec![Default::default(); story.uploads.len()],
+            keepers: vec![LIFE],
+        };
         story.apply(Command::Batch(batch));
         story.decide(Decision::Seal);
         story.tell(&mut sites, &mut rng);
@@ -135,9 +143,12 @@ impl Story {
         for (index, (site, stored)) in sites.iter_mut().enumerate() {
             let sender = format!("site-{index}").parse().unwrap();
             if index == 0 {
-                self.news.push((stored.clone(), ledger.news(&sender, Cursor::default()).unwrap()));
+                self.news.push((
+                    stored.clone(),
+                    ledger.news(&sender, Cursor::default(), Default::default()).unwrap(),
+                ));
             }
-            let news = ledger.news(&sender, site.cursor()).unwrap();
+            let news = ledger.news(&sender, site.cursor(), site.docket()).unwrap();
             for effect in step(site, Input::News(news), rng) {
                 match effect {
                     Effect::Persist(memory) => *stored = memory,

@@ -14,12 +14,16 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(30);
 
 impl Scene<'_> {
     pub(super) fn invite(&mut self, seed: u64) -> Option<Decision> {
-        if !self.study.wants_round() || self.pace.phase_age() < backoff(self.study.attempts.aborts) {
+        if !self.study.wants_round()
+            || self.awaits_answers()
+            || self.pace.phase_age() < backoff(self.study.attempts.aborts)
+        {
             return None;
         }
         let mut sites: Vec<_> = (self.ledger.roster.in_good_standing(self.sight.wall_clock))
             .map(|(name, site)| (name, (self.sight.online)(site.number)))
             .collect();
+        self.keep_invitable(&mut sites);
         let online = sites.iter().filter(|(_, online)| *online).count();
         let wanted = sites.len().min(self.study.settings.invite as usize);
         let gathering =

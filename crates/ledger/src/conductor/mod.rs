@@ -9,6 +9,7 @@ mod invite;
 mod pace;
 mod setup;
 mod uploads;
+mod witnesses;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -70,7 +71,11 @@ impl Conductor {
     pub fn decide(&mut self, ledger: &Ledger, sight: &Sight) -> Option<Command> {
         let since_last_look = self.last_look.replace(sight.now).map(|last| sight.now.saturating_sub(last));
         self.clock += since_last_look.unwrap_or_default().min(LONGEST_BLINK);
-        self.pace.observe(self.clock, ledger.cursor(), ledger.round().map_or(0, arrivals));
+        self.pace.observe(
+            self.clock,
+            ledger.cursor(),
+            ledger.round().map_or(ledger.inquests.findings, arrivals),
+        );
         let mut scene =
             Scene { ledger, study: ledger.study()?, sight, pace: &mut self.pace, closing: &mut self.closing };
         let (round, decision) = match ledger.round() {

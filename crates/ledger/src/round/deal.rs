@@ -4,16 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Membership, Name, Signed};
+use wardround_identity::{Digest, Membership, Name, Signed, Statement};
 use wardround_merkle::Tree;
 use wardround_protocol::{
     Cohort, Committee, Context, Conviction, Deal, Event, Graph, Member, Offence, Placed, Refusal,
 };
+use wardround_secagg::inquest::Challenge;
 use wardround_secagg::{Parcel, Ring};
 
 use super::{Intake, Phase, Round, require};
 use crate::audit::Audit;
-use crate::{Outcome, Roster, Study};
+use crate::{Authority, Outcome, Roster, Study};
 
 /// The committee, with what follows from it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,6 +40,7 @@ pub(crate) struct Dealt {
     pub parcels: Vec<Vec<Parcel>>,
     pub context: Context,
     pub context_digest: Digest,
+    pub challenge: Challenge,
     #[serde(skip)]
     tree: OnceLock<Arc<Tree>>,
 }
@@ -82,7 +84,7 @@ impl Round {
         Ok(Outcome::Done)
     }
 
-    pub(crate) fn form_cohort(&mut self, study: &Study, audit: &mut Audit) -> Outcome {
+    pub(crate) fn form_cohort(&mut self, study: &Study, authority: &Authority, audit: &mut Audit) -> Outcome {
         let quorum = self.quorum();
         let Phase::Deal(taking) = &mut self.phase else { return Outcome::Moot };
         // One that has withdrawn already would only cost the recovery of its masks.
@@ -91,7 +93,7 @@ impl Round {
         if members.len() < quorum {
             return Outcome::Moot;
         }
-        let dealt = Dealt::new(Cohort::arrange(members), taking, self.invitation.round, study);
+        let dealt = Dealt::new(Cohort::arrange(members), taking, self.invitation.round, study, authority);
         audit.record(Event::CohortFormed {
             round: self.invitation.round,
             context: dealt.context_digest,
@@ -100,6 +102,9 @@ impl Round {
             threshold: dealt.seated.threshold,
             neighbours: dealt.context.ring.neighbours(0).count() as u32,
         });
+        if study.is_guarded() {
+            audit.record(Event::Guarded { round: self.invitation.round });
+        }
         self.phase = Phase::Upload(Intake::new(dealt));
         Outcome::Done
     }
@@ -115,7 +120,7 @@ impl Dealt {
         Placed { place, member: self.cohort.members[place as usize].clone(), proof: tree.prove(place.into()) }
     }
 
-    fn new(cohort: Cohort, taking: &mut Taking, round: u64, study: &Study) -> Self {
+    fn new(cohort: Cohort, taking: &mut Taking, round: u64, study: &Study, authority: &Authority) -> Self {
         let (size, quorum, charter) =
             (cohort.members.len() as u32, study.settings.quorum, &study.charter.body);
         let tree = cohort.tree();
@@ -131,7 +136,7 @@ impl Dealt {
             },
             quorum,
             weights: cohort.weights(),
-            calibration: study.calibration.clone(),
+            calibration: study.next_calibration(),
         };
         let sites = || cohort.members.iter().map(Member::site);
         Self {
@@ -142,9 +147,21 @@ impl Dealt {
                 .map(|(_, parcels)| parcels)
                 .collect(),
             context_digest: context.digest(),
+            challenge: draw_challenge(context.digest(), authority),
             context,
             cohort: Arc::new(cohort),
             tree: Arc::new(tree).into(),
         }
     }
+}
+
+/// Applying an entry has no randomness. But every node makes the same signature, and no site can.
+fn draw_challenge(context: Digest, authority: &Authority) -> Challenge {
+    #[derive(Serialize)]
+    struct Draw(Digest);
+    impl Statement for Draw {
+        const DOMAIN: &'static str = "wardround draw v1";
+    }
+    let unguessable = authority.cluster_key.sign(Draw(context)).signature;
+    Challenge(*Digest::of_value("wardround challenge v1", &unguessable).as_bytes())
 }

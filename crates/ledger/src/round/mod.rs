@@ -15,6 +15,7 @@ use wardround_identity::{Digest, Membership, Name, Signed, Time};
 use wardround_protocol::{
     Context, Event, Holder, Invitation, Progress, Refusal, SiteMessage, Stage, WithdrawalCause,
 };
+use wardround_secagg::inquest::Challenge;
 
 pub(crate) use self::confirm::Confirming;
 pub(crate) use self::deal::{Dealt, Seated, Taking};
@@ -68,6 +69,11 @@ impl Round {
     /// Known once the cohort is formed.
     pub fn context(&self) -> Option<&Context> {
         self.intake().map(|intake| &intake.dealt.context)
+    }
+
+    /// Selects the projections of uploads. No site may learn it before the round has ended.
+    pub fn challenge(&self) -> Option<Challenge> {
+        self.intake().map(|intake| intake.dealt.challenge)
     }
 
     /// The batches whose sums together hold each accepted upload exactly once.
@@ -125,6 +131,7 @@ impl Round {
             return Err(Refusal::NotInvited);
         }
         match message {
+            SiteMessage::Testify(_) => Err(Refusal::WrongRound),
             SiteMessage::Keys(keys) => self.take_keys(sender, keys),
             SiteMessage::Deal(deal) => self.take_deal(sender, deal, roster, audit),
             SiteMessage::Confirm(confirmation) => {
@@ -212,6 +219,6 @@ impl Round {
     }
 }
 
-fn require(holds: bool, otherwise: Refusal) -> Result<(), Refusal> {
+pub(crate) fn require(holds: bool, otherwise: Refusal) -> Result<(), Refusal> {
     if holds { Ok(()) } else { Err(otherwise) }
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signed, Time};
 use wardround_protocol::{Event, Refusal, Upload, WithdrawalCause};
+use wardround_secagg::inquest::Projection;
 
 use super::{Dealt, Phase, Round, require};
 use crate::audit::Audit;
@@ -33,6 +34,8 @@ pub struct Kept {
 pub(crate) struct Intake {
     pub dealt: Dealt,
     pub accepted: BTreeMap<Name, Signed<Upload>>,
+    /// Of each site's upload that was last accepted.
+    pub projections: BTreeMap<Name, Projection>,
     /// Accepted sites that could not send again. They withdraw if their batch is lost.
     pub leaving: BTreeMap<Name, WithdrawalCause>,
     pub batches: BTreeMap<Digest, Kept>,
@@ -76,6 +79,7 @@ impl Ledger {
         let whole = verdicts.iter().all(|verdict| *verdict == Verdict::Again)
             && !sites.is_empty()
             && sites.len() == batch.uploads.len()
+            && sites.len() == batch.projections.len()
             && self.nodes.outlast_minority(&batch.keepers, authority);
         let round = self.round.as_mut().filter(|round| round.number() == batch.round);
         if let Some(Phase::Upload(intake)) = round.map(|round| &mut round.phase)
@@ -112,6 +116,7 @@ impl Intake {
         Self {
             dealt,
             accepted: BTreeMap::new(),
+            projections: BTreeMap::new(),
             leaving: BTreeMap::new(),
             batches: BTreeMap::new(),
             retired: BTreeSet::new(),
@@ -135,7 +140,9 @@ impl Intake {
         self.retired.extend(batch.parent);
         let inherited = batch.parent.and_then(|parent| self.batches.remove(&parent));
         let mut sites = inherited.map_or_else(Vec::new, |parent| parent.sites);
-        sites.extend(batch.uploads.iter().map(|upload| upload.body.site.clone()));
+        let own = batch.uploads.iter().map(|upload| upload.body.site.clone());
+        sites.extend(own.clone());
+        self.projections.extend(own.zip(batch.projections));
         self.batches.insert(id, Kept { keepers: batch.keepers, sites });
         batch.uploads.into_iter().map(|upload| self.accept_one(upload, roster, audit)).collect()
     }

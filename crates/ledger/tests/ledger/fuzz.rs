@@ -99,6 +99,7 @@ fn signed_again(mut command: Command) -> Command {
             batch.uploads.iter_mut().for_each(|upload| sign(upload, &key_of(&upload.body.site)))
         }
         Command::Site { sender, message } => match message {
+            SiteMessage::Testify(_) => {}
             SiteMessage::Keys(keys) => sign(keys, &key_of(sender)),
             SiteMessage::Deal(deal) => sign(&mut deal.dealing, &key_of(sender)),
             SiteMessage::Confirm(confirmation) => sign(confirmation, &key_of(sender)),
@@ -118,7 +119,7 @@ fn screen(ledger: &Ledger, entry: &Entry) {
 
 fn read_everything(ledger: &Ledger) {
     codec::decode::<Ledger>(&codec::encode(ledger)).expect("a snapshot restores");
-    (0..INVITED).for_each(|site| _ = ledger.news(&name(site), Cursor::default()));
+    (0..INVITED).for_each(|site| _ = ledger.news(&name(site), Cursor::default(), Default::default()));
     _ = ledger.round().map(|round| round.progress());
     if let Some(unmasking) = ledger.unmasking() {
         _ = unmasking.run(&[&vec![0; STUDY.model.layout().upload_words()]], &STUDY.model, None);

@@ -116,7 +116,7 @@ fn no_round_follows_the_last_version() {
     }
     assert_eq!(*rig.last_event(), Event::StudyFinished { version: VERSIONS });
     assert_eq!(rig.decide(Decision::Invite((0..INVITED).map(name).collect())), Outcome::Moot);
-    assert!(rig.ledger.news(&name(INVITED), rig.ledger.cursor()).unwrap().finished);
+    assert!(rig.ledger.news(&name(INVITED), rig.ledger.cursor(), Default::default()).unwrap().finished);
 }
 
 fn ready() -> (Rig, NewVersion) {

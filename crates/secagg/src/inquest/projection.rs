@@ -28,7 +28,7 @@ pub struct Challenge(pub [u8; 32]);
 pub struct Shape {
     pub elements: u32,
     pub limbs: u32,
-    pub tensors: u16,
+    pub tensors: u32,
 }
 
 /// The most that one site's words may project to, in each group of rows.
@@ -69,8 +69,13 @@ impl Shape {
         self.elements as usize + self.tail_words()
     }
 
+    /// Projecting a shape from elsewhere that is not could take all the memory.
+    pub fn is_plausible(&self) -> bool {
+        self.tail_words() <= 1 << 26
+    }
+
     pub(super) fn tail_words(&self) -> usize {
-        self.limbs as usize + usize::from(self.tensors) * TENSOR_WORDS + 1
+        self.limbs as usize + self.tensors as usize * TENSOR_WORDS + 1
     }
 }
 
@@ -128,7 +133,7 @@ impl Projector {
     /// what they should be. For an honest site, only its masks with counted neighbours keep this from being small.
     pub fn residue(&self, upload: Projection, cancel: &Masks) -> Projection {
         let mut expected = Projection::default();
-        self.add_exact_rows(&vec![1; self.shape.tensors.into()], &mut expected);
+        self.add_exact_rows(&vec![1; self.shape.tensors as usize], &mut expected);
         upload + self.project_masks(cancel) - expected
     }
 

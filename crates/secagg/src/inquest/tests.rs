@@ -35,13 +35,13 @@ fn passes(projector: &Projector, words: &[u32], rows: std::ops::Range<usize>) ->
     rows.into_iter().all(|row| residue.rows()[row].cast_signed().unsigned_abs() <= bounds().of_row(row))
 }
 
-/// The share of 4,000 challenges that the tampered words pass in these rows.
+/// The share of 40,000 challenges that the tampered words pass in these rows.
 fn luck(rows: std::ops::Range<usize>, tamper: impl Fn(&mut [u32])) -> f64 {
     let mut rng = SmallRng::seed_from_u64(1);
     let mut words = honest_words(&mut rng);
     tamper(&mut words);
     let share =
-        (0..4000).filter(|_| passes(&weak_projector(&mut rng), &words, rows.clone())).count() as f64 / 4e3;
+        (0..40_000).filter(|_| passes(&weak_projector(&mut rng), &words, rows.clone())).count() as f64 / 4e4;
     println!("rows {rows:?}: {share}");
     share
 }
@@ -113,7 +113,7 @@ fn honest_words_at_their_bound_always_pass() {
 fn a_flipped_top_bit_passes_each_row_half_the_time() {
     for rows in 1..=4 {
         let bound = 0.5f64.powi(rows);
-        assert!((luck(0..rows as usize, |words| words[7] ^= TOP_BIT) / bound - 1.0).abs() < 0.15);
+        assert!((luck(0..rows as usize, |words| words[7] ^= TOP_BIT) / bound - 1.0).abs() < 0.06);
     }
 }
 
@@ -122,8 +122,8 @@ fn top_bits_in_two_blocks_cancel_once_in_twice_the_blocks_length() {
     let flip = |indices: &'static [usize]| {
         move |words: &mut [u32]| indices.iter().for_each(|&i| words[i] ^= TOP_BIT)
     };
-    assert!((luck(ELEMENT_ROWS, flip(&[7, 39])) * 64.0 - 1.0).abs() < 0.3);
-    assert!(luck(ELEMENT_ROWS, flip(&[0, 16, 32, 48])) * 64.0 < 1.3);
+    assert!((luck(ELEMENT_ROWS, flip(&[7, 39])) * 64.0 - 1.0).abs() < 0.12);
+    assert!(luck(ELEMENT_ROWS, flip(&[0, 16, 32, 48])) * 64.0 < 1.12);
     assert_eq!(luck(ELEMENT_ROWS, flip(&[7, 8])), 0.0);
 }
 
@@ -131,7 +131,7 @@ fn top_bits_in_two_blocks_cancel_once_in_twice_the_blocks_length() {
 fn a_tenfold_update_passes_each_row_three_times_in_five() {
     let boost = |words: &mut [u32]| words[..1000].iter_mut().for_each(|word| *word = word.wrapping_mul(10));
     assert!((luck(0..1, boost) / 0.604 - 1.0).abs() < 0.1);
-    assert!((luck(0..4, boost) / 0.604f64.powi(4) - 1.0).abs() < 0.25);
+    assert!((luck(0..4, boost) / 0.604f64.powi(4) - 1.0).abs() < 0.1);
     assert!(luck(ELEMENT_ROWS, boost) < 1e-3);
 }
 
@@ -163,7 +163,7 @@ fn a_proof_holds_for_its_own_claim_edges_and_binding_alone() {
 fn garbage_cannot_be_proved_small_and_a_proof_of_wider_bounds_is_no_use() {
     let mut rng = SmallRng::seed_from_u64(4);
     let (projector, mut words) = (weak_projector(&mut rng), honest_words(&mut rng));
-    words[3] += 1 << 20;
+    words[3] = 1 << 20;
     let mut witness = Witness::new(&projector, words);
     assert!(witness.prove().is_none());
     witness.claim.bounds = Bounds::for_norms(1e12, 1e12, 1e12);

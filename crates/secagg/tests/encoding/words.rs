@@ -29,7 +29,9 @@ fn the_test_vector_of_the_specification_holds() {
     let signed = |words: &[u32]| words.iter().map(|&word| word as i32).collect::<Vec<_>>();
     let control: Vec<_> =
         first.iter().copied().enumerate().skip(6006).filter(|&(_, word)| word != 0).collect();
-    let Verdict::Good { mean, extra, next, clipped_sites: 0 } = encoding.decode(sum, cohort, 0) else {
+    let Verdict::Good { mean, extra, next, clipped_sites: 0, repaired: false } =
+        encoding.decode(sum, cohort, 0)
+    else {
         panic!("the sum was refused");
     };
     let calibrated = Encoding::new(&PAIR, &next, cohort, 1).unwrap();

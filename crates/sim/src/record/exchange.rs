@@ -53,6 +53,10 @@ pub enum Request {
         context: Digest,
         shares: Digest,
     },
+    /// An answer to an inquest, or the opening of an edge.
+    Testify {
+        round: u64,
+    },
     Withdraw {
         round: u64,
         cause: WithdrawalCause,
@@ -208,6 +212,7 @@ impl From<&SiteMessage> for Request {
                 let shares = Digest::of_value("wardround sim release", &signed.body.shares);
                 Self::Release { round, context: signed.body.context, shares }
             }
+            SiteMessage::Testify(_) => Self::Testify { round },
             SiteMessage::Withdraw(withdrawal) => Self::Withdraw { round, cause: withdrawal.cause },
         }
     }

@@ -25,7 +25,7 @@ use super::time_box::TimeBox;
 use super::training::{self, Bench};
 use super::upload::Uploader;
 use super::{Link, Stopped, blocking, pace};
-use crate::machine::{Effect, Input, MaskJob, Misbehaviour, Outgoing, Site};
+use crate::machine::{Effect, Input, MaskJob, Misbehaviour, Outgoing, Site, TestimonyJob};
 
 pub(super) struct Driver<T, L> {
     nodes: Arc<Nodes<L>>,
@@ -36,6 +36,7 @@ pub(super) struct Driver<T, L> {
     time_box: TimeBox,
     tasks: JoinSet<TaskResult>,
     round: RoundTasks,
+    study_over: CancellationToken,
     hold: Duration,
     longest_hold: Duration,
 }
@@ -76,6 +77,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             time_box,
             tasks: JoinSet::new(),
             round: RoundTasks::default(),
+            study_over: CancellationToken::new(),
             hold: pace::FIRST_HOLD,
             longest_hold,
         }
@@ -137,6 +139,11 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             Effect::Train(invitation) => self.train(invitation),
             Effect::Mask(job) => self.mask(job),
             Effect::Upload(outgoing) => self.upload(outgoing),
+            Effect::Testify(job) => self.testify(*job),
+            Effect::CannotTestify { round } => warn!(
+                round,
+                "an inquest asks about a round of which the state folder holds nothing; ask the operator to reinstate the site"
+            ),
             Effect::StopWork => self.round.work_stopped.cancel(),
             Effect::RoundOver => mem::take(&mut self.round).cancel(),
             Effect::Caught { round, lie } => self.caught(round, &lie)?,
@@ -146,8 +153,9 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     }
 
     fn poll(&mut self, site: &Site) {
-        let (nodes, after, hold) = (self.nodes.clone(), site.cursor(), self.hold.min(self.longest_hold));
-        self.spawn(async move { Ok(Some(Input::News(nodes.news(after, hold).await?))) });
+        let (after, docket) = (site.cursor(), site.docket());
+        let (nodes, hold) = (self.nodes.clone(), self.hold.min(self.longest_hold));
+        self.spawn(async move { Ok(Some(Input::News(nodes.news(after, docket, hold).await?))) });
     }
 
     fn send(&mut self, message: SiteMessage) {
@@ -195,6 +203,21 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         }
     }
 
+    fn testify(&mut self, job: TestimonyJob) {
+        let (nodes, round) = (self.nodes.clone(), job.round());
+        info!(round, "answering an inquest");
+        self.spawn_until(self.study_over.clone(), async move {
+            match blocking(|| job.run(&mut rand::rng())).await.map(SiteMessage::Testify) {
+                Ok(message) => {
+                    let verdict = Route::new(&nodes).insist(|link| link.send(&message)).await?;
+                    verdict.unwrap_or_else(|reason| warn!(round, "the inquest refused the answer: {reason}"));
+                }
+                Err(silence) => error!(round, "the site does not answer the inquest, because {silence}"),
+            }
+            Ok(None)
+        });
+    }
+
     fn caught(&self, round: u64, lie: &Misbehaviour) -> Result<(), Stopped> {
         if lie.rewrites_history() {
             return Err(self
@@ -209,6 +232,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     }
 
     async fn wind_up(self) -> Result<(), Stopped> {
+        self.study_over.cancel();
         let Self { mut tasks, round, bench, receipts, .. } = self;
         round.cancel();
         drop(receipts);

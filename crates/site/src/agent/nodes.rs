@@ -35,7 +35,8 @@ pub(super) enum Setback {
 #[derive(Default)]
 struct Learned {
     slack: Slack,
-    cursor: Cursor,
+    /// How far the site has heard, and its last docket.
+    heard: (Cursor, Digest),
 }
 
 /// The node that a site polls whenever it can.
@@ -63,12 +64,12 @@ impl<L: Link> Nodes<L> {
     }
 
     /// Polls until some node answers.
-    pub async fn news(&self, after: Cursor, hold: Duration) -> Result<News, Stopped> {
-        self.learned().cursor = after;
+    pub async fn news(&self, after: Cursor, docket: Digest, hold: Duration) -> Result<News, Stopped> {
+        self.learned().heard = (after, docket);
         let (mut backoff, mut outage) = (Backoff::default(), Outage::default());
         loop {
             let node = self.polled();
-            let error = match self.poll(node, after, hold).await {
+            let error = match self.poll(node, after, docket, hold).await {
                 Ok(news) => {
                     outage.end();
                     return Ok(news);
@@ -119,7 +120,8 @@ impl<L: Link> Nodes<L> {
     }
 
     pub async fn is_alive(&self, node: usize) -> bool {
-        let poll = Poll { after: self.learned().cursor, hold_ms: 0 };
+        let (after, docket) = self.learned().heard;
+        let poll = Poll { after, docket, hold_ms: 0 };
         let answer = timeout(self.slack(), self.links[node].poll(&poll)).await;
         matches!(answer, Ok(Ok(_) | Err(Error::Refused { .. })))
     }
@@ -145,8 +147,8 @@ impl<L: Link> Nodes<L> {
         self.learned().slack.get()
     }
 
-    async fn poll(&self, node: usize, after: Cursor, hold: Duration) -> Result<News, Error> {
-        let poll = Poll { after, hold_ms: hold.as_millis().try_into().unwrap_or(u32::MAX) };
+    async fn poll(&self, node: usize, after: Cursor, docket: Digest, hold: Duration) -> Result<News, Error> {
+        let poll = Poll { after, docket, hold_ms: hold.as_millis().try_into().unwrap_or(u32::MAX) };
         let (began, limit) = (Instant::now(), hold + self.slack().max(hold / 4));
         let Ok(answer) = timeout(limit, self.links[node].poll(&poll)).await else {
             self.learned().slack.missed();
@@ -155,7 +157,8 @@ impl<L: Link> Nodes<L> {
         let news = answer?;
         self.learned().slack.answered(began.elapsed().saturating_sub(hold));
         // A node that keeps answering at once, with nothing new, must not make the site spin.
-        if news.cursor <= after && !news.finished && began.elapsed() < hold / 10 {
+        let is_summoned = news.docket.as_ref().is_some_and(|new| new.digest != docket);
+        if news.cursor <= after && !news.finished && !is_summoned && began.elapsed() < hold / 10 {
             sleep(hold / 10).await;
         }
         Ok(news)

@@ -29,7 +29,7 @@ struct Owner {
 }
 
 const FILE: &str = "memory";
-/// A page, so that writing one copy never touches the other. The memory takes less than a quarter of it.
+/// A page, so that writing one copy never touches the other. The memory takes less than half of it.
 const COPY_BYTES: usize = 4096;
 
 impl Store {

@@ -8,7 +8,7 @@ use wardround_model::Layout;
 use wardround_protocol::{Invitation, News, Refusal, SiteMessage, Upload, WithdrawalCause};
 use wardround_trainer::Trained;
 
-use super::{MaskJob, Masked, Memory, Misbehaviour};
+use super::{MaskJob, Masked, Memory, Misbehaviour, TestimonyJob};
 
 /// Something that happened. An input for a round that the site has left is ignored.
 pub enum Input {
@@ -39,6 +39,10 @@ pub enum Effect {
     Mask(MaskJob),
     /// Offer this until it is accepted or refused, in place of any offer under way.
     Upload(Outgoing),
+    /// Run this job, which takes a while, and send what it makes until that is answered, whatever rounds end meanwhile.
+    Testify(Box<TestimonyJob>),
+    /// An inquest asks about a round of which the site has kept nothing. Only an operator can excuse it.
+    CannotTestify { round: u64 },
     /// Cancel the download, the training and the upload.
     StopWork,
     /// Stop work as well, and drop the messages not yet answered.

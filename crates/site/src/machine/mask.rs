@@ -7,6 +7,7 @@ use wardround_identity::{Digest, Name};
 use wardround_model::Evaluation;
 use wardround_protocol::WithdrawalCause;
 use wardround_secagg::encoding::{Clipped, EncodeError, Encoded, Encoding};
+use wardround_secagg::inquest::{Bounds, Shape};
 use wardround_trainer::Trained;
 
 use super::placement::CheckedMasks;
@@ -24,6 +25,8 @@ pub struct MaskJob {
 /// What [`MaskJob::run`] made. Its bytes are out of reach until the state machine has pledged them.
 pub struct Masked {
     round: u64,
+    pub(super) shape: Shape,
+    pub(super) bounds: Bounds,
     result: Result<Body, EncodeError>,
 }
 
@@ -41,7 +44,8 @@ impl MaskJob {
         let Self { round, encoding, masks, weight, rounding_seed, trained } = self;
         let metrics = Evaluation::to_words(trained.evaluation.as_ref());
         let encoded = encoding.encode(trained.update, weight, &metrics, rounding_seed);
-        Masked { round, result: encoded.map(|encoded| mask(encoded, &masks)) }
+        let (shape, bounds) = (encoding.shape(), encoding.bounds(weight));
+        Masked { round, shape, bounds, result: encoded.map(|encoded| mask(encoded, &masks)) }
     }
 }
 

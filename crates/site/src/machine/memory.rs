@@ -9,6 +9,7 @@ use zeroize::Zeroizing;
 
 use super::Misbehaviour;
 use super::invitation::Invited;
+use super::summons::Cases;
 
 /// A site's durable state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -19,6 +20,8 @@ pub struct Memory {
     pledges: Option<Pledges>,
     /// The last time that it sat a round out. The coordinator would wait for it until it hears this.
     sat_out: Option<Withdrawal>,
+    /// The rounds for which it may yet have to answer.
+    pub(super) cases: Cases,
 }
 
 /// What a round's invitation fixed.

@@ -96,6 +96,15 @@ pub enum Misbehaviour {
     TooFewConfirmations { signed: usize, threshold: u32 },
     #[error("the holder in seat {seat} did not confirm this set")]
     ForgedConfirmation { seat: u32 },
+
+    #[error("it summoned this site to an inquest on a set that does not count it")]
+    NotCounted,
+    #[error("it asked two different questions about one upload")]
+    SecondChallenge,
+    #[error("what it says of this site's upload is not true of the bytes that were sent")]
+    FalseResidue,
+    #[error("it asked for the mask with place {place}, which has signed nothing that contradicts this site")]
+    FalseDispute { place: u32 },
 }
 
 impl Misbehaviour {

@@ -4,9 +4,9 @@
 //! makes the value that the next phase needs:
 //!
 //! ```text
-//!                          +-> placement -> update (mask, upload)     as a member of the cohort
+//!                          +-> placement -> update -> summons -> testimony     as a member of the cohort
 //! invitation -> committee -+
-//!                          +-> holding -> seal -> release             as a holder
+//!                          +-> holding -> seal -> release                      as a holder
 //! ```
 //!
 //! To crash a site, drop it and make another from the last [`Memory`] that it asked to have stored.
@@ -24,10 +24,12 @@ mod placement;
 mod release;
 mod round;
 mod seal;
+mod summons;
+mod testimony;
 mod update;
 
 use rand::CryptoRng;
-use wardround_identity::{Name, PublicKey, SigningKey, Time};
+use wardround_identity::{Digest, Name, PublicKey, SigningKey, Time};
 use wardround_protocol::{
     Cursor, Invitation, News, Notice, Refusal, SiteMessage, Stage, Withdrawal, WithdrawalCause,
 };
@@ -38,6 +40,8 @@ pub use memory::Memory;
 pub use misbehaviour::Misbehaviour;
 use peers::Peers;
 use round::{Round, SitOut, Turn};
+use summons::Witness;
+pub use testimony::{Silence, TestimonyJob};
 
 /// One site's state machine.
 pub struct Site {
@@ -50,6 +54,7 @@ pub struct Site {
     round: Option<Round>,
     /// A withdrawal from before the boot, which may never have left.
     unsent: Option<Withdrawal>,
+    witness: Witness,
 }
 
 /// Who a site is, and whose word it takes on who else is one.
@@ -64,12 +69,17 @@ impl Site {
     /// A site that has just booted. One that has never run starts from [`Memory::default`].
     pub fn new(me: Identity, memory: Memory, samples: u64) -> Self {
         let (peers, cursor, unsent) = (Peers::new(me.root), memory.cursor_at_boot(), memory.sat_out());
-        Self { me, peers, memory, samples, cursor, round: None, unsent }
+        Self { me, peers, memory, samples, cursor, round: None, unsent, witness: Witness::default() }
     }
 
     /// What to poll after.
     pub fn cursor(&self) -> Cursor {
         self.cursor
+    }
+
+    /// The digest of the last docket heard, for the poll.
+    pub fn docket(&self) -> Digest {
+        self.witness.heard
     }
 
     /// Carry out the effects in order. `now` serves only to tell whether a peer's membership has ended.
@@ -83,10 +93,7 @@ impl Site {
             Input::Trained { round, layout, trained } => {
                 self.act(round, &mut effects, |round, turn| round.trained(turn, layout, trained));
             }
-            Input::Masked(masked) => self.act(masked.round(), &mut effects, |round, turn| {
-                round.masked(turn, masked);
-                Ok(())
-            }),
+            Input::Masked(masked) => self.masked(masked, &mut effects),
             Input::Failed { round, cause } => self.act(round, &mut effects, |round, turn| {
                 round.withdraw(turn, cause);
                 Ok(())
@@ -104,8 +111,19 @@ impl Site {
         effects
     }
 
+    fn masked(&mut self, masked: Masked, effects: &mut Vec<Effect>) {
+        let (number, mut signed) = (masked.round(), None);
+        self.act(number, effects, |round, turn| {
+            signed = round.masked(turn, masked);
+            Ok(())
+        });
+        if let Some((case, bytes)) = signed {
+            self.witness.keep(&mut self.memory.cases, number, case, bytes);
+        }
+    }
+
     fn hear(&mut self, news: News, rng: &mut impl CryptoRng, effects: &mut Vec<Effect>) {
-        let News { cursor, notices, finished } = news;
+        let News { cursor, notices, finished, docket } = news;
         let before = self.cursor;
         self.cursor = before.max(cursor);
         if before.stage != Stage::Ended && (cursor.round > before.round || self.cursor.stage == Stage::Ended)
@@ -114,6 +132,9 @@ impl Site {
         }
         if self.memory.open_round().is_some_and(|round| self.is_over(round)) {
             self.leave_round();
+        }
+        if let Some(docket) = docket {
+            effects.extend(self.witness.hear(&self.me, &mut self.memory.cases, cursor, docket));
         }
         let unsent = self.unsent.take().filter(|withdrawal| withdrawal.round == self.cursor.round);
         effects.extend(unsent.map(|withdrawal| Effect::Send(SiteMessage::Withdraw(withdrawal))));
@@ -129,6 +150,7 @@ impl Site {
         }
         if finished {
             self.leave_round();
+            self.memory.cases.clear();
             effects.push(Effect::Finished);
         }
     }

@@ -5,6 +5,7 @@
 
 use std::mem;
 
+use bytes::Bytes;
 use wardround_model::Layout;
 use wardround_protocol::{SiteMessage, Upload, Withdrawal, WithdrawalCause};
 use wardround_trainer::Trained;
@@ -13,6 +14,7 @@ use super::mask::rounding_seed;
 use super::memory::Contribution;
 use super::placement::CheckedMasks;
 use super::round::{Round, SitOut, Turn};
+use super::summons::Case;
 use super::{Effect, MaskJob, Masked, Misbehaviour, Outgoing};
 
 /// Training runs while the cohort forms, so the update and its masks may come in either order.
@@ -58,16 +60,19 @@ impl Round {
         Ok(())
     }
 
-    pub fn masked(&mut self, turn: &mut Turn, masked: Masked) {
-        let (State::Masking, Some(context)) = (&self.update.state, &self.context) else { return };
-        let (hash, bytes) = match masked.into_result() {
-            Ok(masked) => masked,
-            Err(cause) => return self.withdraw(turn, cause),
-        };
+    /// Returns what an inquest would need, if the site has signed an upload.
+    pub fn masked(&mut self, turn: &mut Turn, masked: Masked) -> Option<(Case, Bytes)> {
+        let (State::Masking, Some(context)) = (&self.update.state, &self.context) else { return None };
+        let (context, threshold) = (context.digest(), self.committee.as_ref()?.threshold());
+        let secrets = turn.pledges.secrets.clone();
+        let case =
+            Case { context, threshold, secrets, shape: masked.shape, bounds: masked.bounds, question: None };
+        let (hash, bytes) = masked.into_result().inspect_err(|&cause| self.withdraw(turn, cause)).ok()?;
         let (round, site, size) = (self.number(), turn.me.name.clone(), bytes.len() as u64);
-        let upload = turn.me.key.sign(Upload { round, site, context: context.digest(), hash });
+        let upload = turn.me.key.sign(Upload { round, site, context, hash });
         turn.pledges.contribution = Some(Contribution::Masked { upload: upload.clone(), size });
-        self.update.state = offer(turn, Outgoing { upload, size, bytes: Some(bytes) });
+        self.update.state = offer(turn, Outgoing { upload, size, bytes: Some(bytes.clone()) });
+        Some((case, bytes))
     }
 
     /// A batch was lost. Only a node can tell whether this site's upload was in it.

@@ -141,7 +141,7 @@ impl FakeNode {
 }
 
 impl Link for FakeNode {
-    async fn poll(&self, &Poll { after, hold_ms }: &Poll) -> Result<News, Error> {
+    async fn poll(&self, &Poll { after, hold_ms, .. }: &Poll) -> Result<News, Error> {
         self.arrive(Request::Poll).await?;
         let until = Instant::now() + Duration::from_millis(hold_ms.into());
         let has_news = |state: MutexGuard<State>| state.cursor > after || state.finished;
@@ -152,7 +152,7 @@ impl Link for FakeNode {
         let state = self.cluster.state();
         let unheard = state.notices.iter().filter(|(at, _)| *at > after && at.round == state.cursor.round);
         let notices = unheard.map(|(_, notice)| notice.clone()).collect();
-        Ok(News { cursor: state.cursor, notices, finished: state.finished })
+        Ok(News { cursor: state.cursor, notices, finished: state.finished, docket: Some(Default::default()) })
     }
 
     async fn send(&self, message: &SiteMessage) -> Result<(), Error> {

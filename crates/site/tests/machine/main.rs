@@ -42,6 +42,8 @@ fn kinds(effects: &[Effect]) -> Vec<&'static str> {
         Effect::Send(SiteMessage::Confirm(_)) => "confirm",
         Effect::Send(SiteMessage::Release(_)) => "release",
         Effect::Send(SiteMessage::Withdraw(_)) => "withdraw",
+        Effect::Send(SiteMessage::Testify(_)) | Effect::Testify(_) => "testify",
+        Effect::CannotTestify { .. } => "cannot testify",
         Effect::Train(_) => "train",
         Effect::Mask(_) => "mask",
         Effect::Upload(_) => "upload",

@@ -145,7 +145,15 @@ impl Play {
     }
 
     pub fn tell_at(&mut self, site: usize, cursor: Cursor, notices: impl Into<Vec<Notice>>) -> Vec<Effect> {
-        self.step(site, Input::News(News { cursor, notices: notices.into(), finished: false }))
+        self.step(
+            site,
+            Input::News(News {
+                cursor,
+                notices: notices.into(),
+                finished: false,
+                docket: Some(Docket::default()),
+            }),
+        )
     }
 
     /// For honest notices, which must upset nobody.
@@ -281,7 +289,7 @@ impl Sent {
             SiteMessage::Deal(deal) => drop(self.deals.insert(site, deal)),
             SiteMessage::Confirm(confirmation) => drop(self.confirmations.insert(site, confirmation)),
             SiteMessage::Release(release) => drop(self.releases.insert(site, release)),
-            SiteMessage::Withdraw(_) => {}
+            SiteMessage::Withdraw(_) | SiteMessage::Testify(_) => {}
         }
     }
 }

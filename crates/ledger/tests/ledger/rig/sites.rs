@@ -23,7 +23,9 @@ const WEIGHT: u32 = 10;
 
 impl Rig {
     pub fn notices(&self, site: usize) -> Vec<Notice> {
-        self.ledger.news(&name(site), Cursor::default()).map_or_else(Vec::new, |news| news.notices)
+        self.ledger
+            .news(&name(site), Cursor::default(), Default::default())
+            .map_or_else(Vec::new, |news| news.notices)
     }
 
     pub fn placement(&self, site: usize) -> Placement {

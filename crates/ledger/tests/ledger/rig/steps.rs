@@ -65,7 +65,8 @@ impl Rig {
     pub fn batch_of(&mut self, uploads: Vec<Signed<Upload>>) -> Batch {
         let (round, keepers) = (self.round(), lives(&[0, 1]));
         self.serial += 1;
-        Batch { round, maker: keepers[0], serial: self.serial, parent: None, uploads, keepers }
+        let projections = vec![Default::default(); uploads.len()];
+        Batch { round, maker: keepers[0], serial: self.serial, parent: None, uploads, projections, keepers }
     }
 
     pub fn batch(&mut self, sites: impl IntoIterator<Item = usize>) -> Batch {

@@ -1,0 +1,51 @@
+//! Inquests: only a round's counted sites are asked, and one that is suspended is not invited until it answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use wardround_identity::Name;
+
+use super::flaw::{Flaw, ensure};
+
+#[derive(Default)]
+pub(super) struct Inquests {
+    /// The round that ended last, with its counted sites, if its sum was opened and no round has begun since.
+    pub just_ended: Option<(u64, BTreeSet<Name>)>,
+    /// By round: the sites that have yet to answer, each with whether it is suspended.
+    owing: BTreeMap<u64, BTreeMap<Name, bool>>,
+}
+
+impl Inquests {
+    pub fn open(&mut self, round: u64, convicted: &BTreeSet<Name>) -> Result<(), Flaw> {
+        let (_, sites) =
+            self.just_ended.take_if(|(ended, _)| *ended == round).ok_or(Flaw::GroundlessInquest(round))?;
+        self.owing.insert(round, (&sites - convicted).into_iter().map(|site| (site, false)).collect());
+        Ok(())
+    }
+
+    pub fn answer(&mut self, round: u64, site: Name) -> Result<(), Flaw> {
+        ensure(self.of(round)?.remove(&site).is_some(), Flaw::OwesNothing(site))
+    }
+
+    pub fn suspend(&mut self, round: u64, site: Name) -> Result<(), Flaw> {
+        *self.of(round)?.get_mut(&site).ok_or(Flaw::OwesNothing(site.clone()))? = true;
+        Ok(())
+    }
+
+    pub fn close(&mut self, round: u64) -> Result<(), Flaw> {
+        let owing = self.owing.remove(&round).ok_or(Flaw::InquestNotOpen(round))?;
+        owing.into_keys().next().map_or(Ok(()), |site| Err(Flaw::StillOwes(site)))
+    }
+
+    /// For a site that was convicted, reinstated, revoked or given a new key.
+    pub fn excuse(&mut self, site: &Name) {
+        self.owing.values_mut().for_each(|owing| _ = owing.remove(site));
+    }
+
+    pub fn may_invite(&self, site: &Name) -> Result<(), Flaw> {
+        ensure(self.owing.values().all(|owing| owing.get(site) != Some(&true)), Flaw::StillOwes(site.clone()))
+    }
+
+    fn of(&mut self, round: u64) -> Result<&mut BTreeMap<Name, bool>, Flaw> {
+        self.owing.get_mut(&round).ok_or(Flaw::InquestNotOpen(round))
+    }
+}

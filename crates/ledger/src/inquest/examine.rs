@@ -1,0 +1,126 @@
+//! Checks answers and openings. That is too slow for the log, so the node that takes one does it, and logs its finding.
+
+use wardround_identity::{Membership, Name, Signed};
+use wardround_protocol::{
+    Answer, AnsweredEdge, Conviction, EdgeClaim, EdgeOpening, FalseEdge, Offence, Refusal, Testimony,
+};
+use wardround_secagg::Disclosure;
+
+use super::Finding;
+use super::record::Record;
+use crate::round::require;
+use crate::{Command, Ledger};
+
+/// The slow part of checking a testimony, which needs the ledger no more.
+pub struct Examination<'a>(Matter<'a>);
+
+enum Matter<'a> {
+    Answer {
+        answer: &'a Signed<Answer>,
+        signer: Box<Signed<Membership>>,
+    },
+    /// The opener's side first.
+    Opening {
+        sides: Box<[(Signed<Membership>, Signed<EdgeClaim>); 2]>,
+        disclosure: Disclosure,
+    },
+}
+
+/// Above the encoding of an [`AnsweredEdge`].
+const EDGE_BYTES: usize = 2200;
+
+impl Ledger {
+    /// `None` if the testimony is not wanted any more.
+    pub fn examination<'a>(
+        &self,
+        sender: &Name,
+        testimony: &'a Testimony,
+    ) -> Result<Option<Examination<'a>>, Refusal> {
+        let round = testimony.round();
+        let Some(record) = self.inquests.open.get(&round) else {
+            let is_over = round < self.last_round || round == self.last_round && self.round.is_none();
+            return require(is_over, Refusal::WrongRound).map(|()| None);
+        };
+        let Some((place, _)) = record.witness(sender) else { return Ok(None) };
+        let matter = match testimony {
+            Testimony::Answer(answer) => record.answer_of(place, answer)?,
+            Testimony::Opening(opening) => record.opening_by(place, opening)?,
+        };
+        Ok(matter.map(Examination))
+    }
+
+    /// How much longer than other messages an answer may now be.
+    pub fn answer_allowance(&self) -> usize {
+        let degrees = self.inquests.open.values().map(|record| record.dealt.context.ring.degree());
+        degrees.max().unwrap_or(0) as usize * EDGE_BYTES
+    }
+}
+
+impl Examination<'_> {
+    /// The entry to propose.
+    pub fn run(self) -> Result<Command, Refusal> {
+        match self.0 {
+            Matter::Answer { answer, signer } => judge_answer(answer, *signer),
+            Matter::Opening { sides, disclosure } => judge_opening(*sides, disclosure),
+        }
+    }
+}
+
+impl Record {
+    /// An answer to some other question proves nothing either way, and counts as silence.
+    fn answer_of<'a>(&self, place: u32, answer: &'a Signed<Answer>) -> Result<Option<Matter<'a>>, Refusal> {
+        let (witness, Answer { question, own, claim, edges, .. }) = (&self.witnesses[&place], &answer.body);
+        if witness.has_answered {
+            return Ok(None);
+        }
+        let ends = self.counted_neighbours(place).map(|other| self.end(other));
+        let is_asked = (*question, *own, *claim) == (self.question, self.end(place), witness.claim);
+        require(is_asked && ends.eq(edges.iter().map(|edge| edge.other)), Refusal::WrongContext)?;
+        Ok(Some(Matter::Answer { answer, signer: Box::new(self.member(place).membership.clone()) }))
+    }
+
+    fn opening_by(&self, place: u32, opening: &EdgeOpening) -> Result<Option<Matter<'static>>, Refusal> {
+        let EdgeOpening { other, disclosure, .. } = *opening;
+        if !self.is_disputed(place, other) {
+            // A node that has not heard of the dispute yet must not let the site think that it has done its part.
+            let has_answered = |place| self.witnesses.get(&place).is_none_or(|witness| witness.has_answered);
+            return require(has_answered(place) && has_answered(other), Refusal::WrongRound).map(|()| None);
+        }
+        let side = |(own, other)| {
+            let claim = self.unmatched[&(own, other)].signed(self.question, self.end(own), self.end(other));
+            (self.member(own).membership.clone(), claim)
+        };
+        Ok(Some(Matter::Opening { sides: Box::new([(place, other), (other, place)].map(side)), disclosure }))
+    }
+}
+
+fn judge_answer(signed: &Signed<Answer>, membership: Signed<Membership>) -> Result<Command, Refusal> {
+    let answer = signed.verify(&membership.body.key).map_err(|_| Refusal::BadSignature)?;
+    let round = answer.question.round;
+    let finding = if answer.holds(&membership.body.key) {
+        let attest = |edge: &AnsweredEdge| (edge.other.place, edge.attestation());
+        Finding::Sound { place: answer.own.place, edges: answer.edges.iter().map(attest).collect() }
+    } else {
+        Finding::Guilty(vec![Conviction {
+            round,
+            membership,
+            offence: Offence::FailedProof(signed.clone().into()),
+        }])
+    };
+    Ok(Command::Examined { round, finding })
+}
+
+/// The two claims differ, so at least one is false.
+fn judge_opening(
+    sides: [(Signed<Membership>, Signed<EdgeClaim>); 2],
+    disclosure: Disclosure,
+) -> Result<Command, Refusal> {
+    let EdgeClaim { question, own, other, .. } = sides[0].1.body;
+    let truth = question.true_edge((own, other), &disclosure).ok_or(Refusal::Malformed)?;
+    let liars = sides.into_iter().filter(|(_, claim)| claim.body.commitments != truth);
+    let convictions = liars.map(|(membership, claim)| {
+        let evidence = FalseEdge { by_signer: claim.body.own == own, claim, disclosure };
+        Conviction { round: question.round, membership, offence: Offence::FalseEdge(evidence.into()) }
+    });
+    Ok(Command::Examined { round: question.round, finding: Finding::Guilty(convictions.collect()) })
+}

@@ -1,0 +1,170 @@
+//! One inquest: who has yet to answer, and which edges have found no match.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::Name;
+use wardround_protocol::{Attestation, Endorsement, Event, InquestCause, Member, Question, SealSummary};
+use wardround_secagg::End;
+use wardround_secagg::inquest::Claim;
+
+use super::{Inquiry, ROUNDS_OF_GRACE};
+use crate::audit::Audit;
+use crate::round::{Dealt, Phase, Releasing};
+use crate::{Roster, Round};
+
+/// It holds no share and no sum.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Record {
+    pub question: Question,
+    /// Without its parcels.
+    pub dealt: Dealt,
+    pub seal: Arc<SealSummary>,
+    pub endorsement: Arc<Endorsement>,
+    cause: InquestCause,
+    /// The counted sites, by place, but for those that were excused.
+    pub witnesses: BTreeMap<u32, Witness>,
+    /// By signer, then other end. An edge that both ends sign alike is forgotten.
+    pub unmatched: BTreeMap<(u32, u32), Attestation>,
+    /// Edges whose ends differ, the later to answer first. Only that one owes the opening, so a site that has
+    /// answered need not keep its secrets for a neighbour that may never return.
+    pub disputes: BTreeSet<(u32, u32)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Witness {
+    pub claim: Claim,
+    pub has_answered: bool,
+    /// Until it has answered, and has opened the edges that it must.
+    pub owes: bool,
+    is_suspended: bool,
+}
+
+impl Record {
+    /// `None` unless the round's seal was endorsed, and the inquiry is of the sites that it counts.
+    pub fn new(round: Round, Inquiry { cause, shape, claims }: Inquiry) -> Option<Self> {
+        let Phase::Unmask(Releasing { sealed, endorsement, .. }) = round.phase else { return None };
+        let (mut dealt, seal) = (sealed.intake.dealt, sealed.seal.summary());
+        dealt.parcels = Vec::new();
+        let (context, challenge) = (dealt.context_digest, dealt.challenge);
+        let question =
+            Question { study: dealt.context.study, round: dealt.context.round, context, challenge, shape };
+        let counted = (0..).zip(&seal.counted).filter(|&(_, &counted)| counted).map(|(place, _)| place);
+        let witness =
+            |(place, claim)| (place, Witness { claim, has_answered: false, owes: true, is_suspended: false });
+        counted.eq(claims.keys().copied()).then(|| Self {
+            question,
+            dealt,
+            seal: Arc::new(seal),
+            endorsement,
+            cause,
+            witnesses: claims.into_iter().map(witness).collect(),
+            unmatched: BTreeMap::new(),
+            disputes: BTreeSet::new(),
+        })
+    }
+
+    pub fn member(&self, place: u32) -> &Member {
+        &self.dealt.cohort.members[place as usize]
+    }
+
+    pub fn end(&self, place: u32) -> End {
+        self.member(place).end(place)
+    }
+
+    pub fn witness(&self, site: &Name) -> Option<(u32, &Witness)> {
+        let place = *self.dealt.places.get(site)?;
+        Some((place, self.witnesses.get(&place)?))
+    }
+
+    pub fn concerns(&self, site: &Name) -> bool {
+        self.witness(site).is_some()
+    }
+
+    pub fn counted_neighbours(&self, place: u32) -> impl Iterator<Item = u32> {
+        self.dealt.context.ring.neighbours(place).filter(|&other| self.seal.counted[other as usize])
+    }
+
+    /// The neighbours whose match this site's edges have not found.
+    pub fn unmatched_with(&self, place: u32) -> impl Iterator<Item = u32> {
+        self.unmatched.range((place, 0)..=(place, u32::MAX)).map(|(&(_, other), _)| other)
+    }
+
+    pub fn is_disputed(&self, one: u32, other: u32) -> bool {
+        self.disputes.contains(&(one, other)) || self.disputes.contains(&(other, one))
+    }
+
+    /// The last round to which its debtors may be invited.
+    pub fn due_after(&self) -> u64 {
+        self.question.round + if self.cause.lost_the_round() { 0 } else { ROUNDS_OF_GRACE }
+    }
+
+    pub fn debtors(&self) -> impl Iterator<Item = &Name> {
+        self.witnesses.iter().filter(|(_, witness)| witness.owes).map(|(&place, _)| self.member(place).site())
+    }
+
+    /// The sites whose proofs rest on an edge that nobody else has vouched for.
+    pub fn uncleared(&self) -> impl Iterator<Item = &Name> {
+        let places = self.witnesses.keys().filter(|&&place| self.unmatched_with(place).next().is_some());
+        places.map(|&place| self.member(place).site())
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.debtors().next().is_some()
+    }
+
+    pub fn has_unmatched_edges(&self) -> bool {
+        self.uncleared().next().is_some()
+    }
+
+    /// Returns how many disputes it raised, or `None` if no answer was wanted.
+    pub fn take_answer(&mut self, place: u32, edges: Vec<(u32, Attestation)>) -> Option<usize> {
+        self.witnesses.get_mut(&place).filter(|witness| !witness.has_answered)?.has_answered = true;
+        let before = self.disputes.len();
+        for (other, own) in edges {
+            let theirs = self.unmatched.get(&(other, place)).map(|theirs| theirs.commitments);
+            if theirs == Some(own.commitments) {
+                self.unmatched.remove(&(other, place));
+                continue;
+            }
+            self.unmatched.insert((place, other), own);
+            if theirs.is_some() && self.witnesses.contains_key(&other) {
+                self.disputes.insert((place, other));
+            }
+        }
+        Some(self.disputes.len() - before)
+    }
+
+    /// Ends the site's debts and disputes, and says whether it was a witness. Its edges stay unmatched.
+    pub fn excuse(&mut self, site: &Name) -> bool {
+        let Some((place, _)) = self.witness(site) else { return false };
+        self.disputes.retain(|&(later, earlier)| later != place && earlier != place);
+        self.witnesses.remove(&place).is_some()
+    }
+
+    pub fn settle(&mut self, roster: &Roster, audit: &mut Audit) {
+        let members = self.witnesses.keys().map(|&place| &self.member(place).membership.body);
+        let gone: Vec<_> =
+            members.filter(|member| !roster.still_has(member)).map(|member| member.name.clone()).collect();
+        gone.iter().for_each(|site| _ = self.excuse(site));
+        for (&place, witness) in &mut self.witnesses {
+            let must_open = || self.disputes.range((place, 0)..=(place, u32::MAX)).next().is_some();
+            if witness.owes && witness.has_answered && !must_open() {
+                witness.owes = false;
+                let site = self.dealt.cohort.members[place as usize].site().clone();
+                audit.record(Event::Answered { round: self.question.round, site });
+            }
+        }
+    }
+
+    pub fn suspend(&mut self, audit: &mut Audit) {
+        for (&place, witness) in
+            self.witnesses.iter_mut().filter(|(_, witness)| witness.owes && !witness.is_suspended)
+        {
+            witness.is_suspended = true;
+            let site = self.dealt.cohort.members[place as usize].site().clone();
+            audit.record(Event::Suspended { round: self.question.round, site });
+        }
+    }
+}

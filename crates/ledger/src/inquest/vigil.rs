@@ -1,0 +1,77 @@
+//! How far a study still trusts its sites.
+//!
+//! Every check that can fail a round must name a site or repair the result, or it is a way to stall the study.
+//! An inquest names most culprits. A lost round that no conviction explains makes the next ones *guarded*: they take
+//! coarser steps, in which no few sites can pass an inquest with garbage, and repair whatever is less than that.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::Digest;
+use wardround_secagg::inquest::Challenge;
+
+use crate::Study;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Vigil {
+    /// Lost rounds that no conviction explains, each with the version at which its guard ends.
+    unexplained: BTreeMap<u64, u64>,
+    /// How many guards have run to their end.
+    lapsed: u32,
+    /// Grows with each recalibration and shrinks with each version, both in versions.
+    strain: u32,
+    pub spot_check_requested: bool,
+}
+
+/// It doubles each time, so sites that cannot be named cost a number of rounds that is logarithmic in the study's.
+const FIRST_GUARD_VERSIONS: u64 = 16;
+
+/// No inquest can tell class words that are forged with care from true ones. So the evidence of that is a study which
+/// recalibrates more than once in this many versions...
+const VERSIONS_PER_RECALIBRATION: u32 = 8;
+/// ...beyond this many times.
+const SPARE_RECALIBRATIONS: u32 = 12;
+
+impl Study {
+    pub(crate) fn is_guarded(&self) -> bool {
+        !self.vigil.unexplained.is_empty()
+    }
+
+    /// For the round with this challenge, of which its sites know nothing. After the last, they are gone.
+    pub(crate) fn wants_spot_check(&self, challenge: &Challenge) -> bool {
+        let [a, b, c, d, ..] = *Digest::of_value("wardround spot check v1", challenge).as_bytes();
+        let is_drawn = u32::from_le_bytes([a, b, c, d]) % 1_000_000 < self.settings.spot_check_millionths;
+        (is_drawn || self.vigil.spot_check_requested) && self.newest().number + 1 < self.settings.rounds
+    }
+
+    pub(crate) fn is_unexplained(&self, round: u64) -> bool {
+        self.vigil.unexplained.contains_key(&round)
+    }
+}
+
+impl Vigil {
+    /// `version` is the newest.
+    pub fn note_failure(&mut self, round: u64, version: u64) {
+        self.unexplained.insert(round, version + (FIRST_GUARD_VERSIONS << self.lapsed.min(32)));
+    }
+
+    /// A site has paid for this round.
+    pub fn explain(&mut self, round: u64) {
+        self.unexplained.remove(&round);
+    }
+
+    pub fn note_recalibration(&mut self) {
+        self.strain = self.strain.saturating_add(VERSIONS_PER_RECALIBRATION);
+    }
+
+    pub fn note_version(&mut self, version: u64) {
+        let was_guarded = !self.unexplained.is_empty();
+        self.unexplained.retain(|_, until| version < *until);
+        self.lapsed += u32::from(was_guarded && self.unexplained.is_empty());
+        self.strain = self.strain.saturating_sub(1);
+    }
+
+    pub fn doubts_recalibrations(&self) -> bool {
+        self.strain >= SPARE_RECALIBRATIONS * VERSIONS_PER_RECALIBRATION
+    }
+}

@@ -1,0 +1,207 @@
+//! What is asked and answered in an inquest. `docs/inquest.md` is the specification.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, PublicKey, Signature, Signed, Statement};
+use wardround_secagg::inquest::{
+    Challenge, Claim, Commitments, Edge, Projection, Projector, Shape, Smallness,
+};
+use wardround_secagg::{Disclosure, End};
+
+use crate::{Committee, Endorsement, Placement, SealSummary};
+
+/// Why a round's sites must answer for their uploads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum InquestCause {
+    /// The round aborted on a sum that honest sites cannot make.
+    Garbage,
+    /// The round aborted to recalibrate, as more have than an honest study needs.
+    Recalibrations,
+    /// The round was saved, with such a sum cut down to size.
+    Repaired,
+    /// The round was saved, and drawn by lot or asked for by an operator.
+    SpotCheck,
+}
+
+/// The inquests that concern one site, as of the news that brings it.
+///
+/// A site keeps a round's secrets until a docket from after that round leaves it out.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Docket {
+    /// Names what the site is asked to do. It is the default if there is nothing to say.
+    pub digest: Digest,
+    pub rounds: Vec<u64>,
+    /// For the rounds in which there is something to do. Left out if the site's poll had this digest.
+    pub summonses: Vec<Summons>,
+}
+
+/// It repeats all that the site once heard of the round, so that a site need keep only a few hashes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Summons {
+    pub placement: Placement,
+    pub committee: Arc<Committee>,
+    pub seal: Arc<SealSummary>,
+    pub endorsement: Arc<Endorsement>,
+    pub challenge: Challenge,
+    pub residue: Projection,
+    /// False once the log has the site's answer.
+    pub wants_answer: bool,
+    /// What neighbours signed that differs from what this site did, by their places.
+    pub disputes: Vec<(u32, Attestation)>,
+}
+
+/// What all the sites of one inquest are asked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Question {
+    pub study: Digest,
+    pub round: u64,
+    pub context: Digest,
+    pub challenge: Challenge,
+    pub shape: Shape,
+}
+
+/// A site's word on the projection of the mask that it shares with one neighbour.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EdgeClaim {
+    pub question: Question,
+    pub own: End,
+    pub other: End,
+    pub commitments: Digest,
+}
+
+/// A signed [`EdgeClaim`], less what its reader knows already.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attestation {
+    pub commitments: Digest,
+    pub signature: Signature,
+}
+
+/// What a site sends to an inquest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Testimony {
+    Answer(Box<Signed<Answer>>),
+    Opening(EdgeOpening),
+}
+
+/// A site's word that its upload hid nothing large. It can be checked without anything else.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    pub question: Question,
+    pub own: End,
+    pub claim: Claim,
+    /// One for each counted neighbour, by place.
+    pub edges: Vec<AnsweredEdge>,
+    pub proof: Smallness,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AnsweredEdge {
+    pub other: End,
+    pub commitments: Commitments,
+    /// Of the [`EdgeClaim`].
+    pub signature: Signature,
+}
+
+/// Makes one disputed mask public, so that anyone can see which end lied.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EdgeOpening {
+    pub round: u64,
+    pub other: u32,
+    pub disclosure: Disclosure,
+}
+
+/// A signed claim, with the opening that shows it to be false.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FalseEdge {
+    pub claim: Signed<EdgeClaim>,
+    pub disclosure: Disclosure,
+    /// Whether the claim's signer opened the edge, and not the other end.
+    pub by_signer: bool,
+}
+
+impl InquestCause {
+    pub fn lost_the_round(self) -> bool {
+        matches!(self, Self::Garbage | Self::Recalibrations)
+    }
+}
+
+impl Testimony {
+    pub fn round(&self) -> u64 {
+        match self {
+            Self::Answer(answer) => answer.body.question.round,
+            Self::Opening(opening) => opening.round,
+        }
+    }
+}
+
+impl Question {
+    pub fn projector(&self) -> Projector {
+        Projector::new(&self.challenge, self.shape)
+    }
+
+    /// What one site's [`Smallness`] proof is bound to.
+    pub fn binding(&self, site: End) -> Digest {
+        Digest::of_value("wardround answer binding v1", &(self, site))
+    }
+
+    pub fn edge_claim(&self, own: End, other: End, commitments: &Commitments) -> EdgeClaim {
+        EdgeClaim { question: *self, own, other, commitments: digest_of(commitments) }
+    }
+
+    /// What both ends should have signed, if `ends.0` has truly opened their edge.
+    pub fn true_edge(&self, ends: (End, End), disclosure: &Disclosure) -> Option<Digest> {
+        let edge = Edge::opened(self.context.as_bytes(), &self.projector(), ends, disclosure)?;
+        Some(digest_of(&edge.commitments()))
+    }
+}
+
+impl Attestation {
+    pub fn signed(&self, question: Question, own: End, other: End) -> Signed<EdgeClaim> {
+        Signed {
+            body: EdgeClaim { question, own, other, commitments: self.commitments },
+            signature: self.signature,
+        }
+    }
+}
+
+impl Answer {
+    /// Whether `signer` signed each edge, and the proof holds. It takes some tens of milliseconds.
+    pub fn holds(&self, signer: &PublicKey) -> bool {
+        let is_signed = |edge: &AnsweredEdge| {
+            edge.attestation().signed(self.question, self.own, edge.other).verify(signer).is_ok()
+        };
+        let edges = self.edges.iter().map(|edge| (&edge.commitments, self.own < edge.other));
+        self.edges.iter().all(is_signed)
+            && self.proof.holds(self.question.binding(self.own).as_bytes(), &self.claim, edges)
+    }
+}
+
+impl AnsweredEdge {
+    pub fn attestation(&self) -> Attestation {
+        Attestation { commitments: digest_of(&self.commitments), signature: self.signature }
+    }
+}
+
+impl FalseEdge {
+    /// Whether the claim is not what the opened mask gives. It expands that mask.
+    pub fn is_shown(&self) -> bool {
+        let EdgeClaim { question, own, other, commitments } = self.claim.body;
+        let ends = if self.by_signer { (own, other) } else { (other, own) };
+        question.shape.is_plausible()
+            && question.true_edge(ends, &self.disclosure).is_some_and(|truth| truth != commitments)
+    }
+}
+
+impl Statement for EdgeClaim {
+    const DOMAIN: &'static str = "wardround edge v1";
+}
+
+impl Statement for Answer {
+    const DOMAIN: &'static str = "wardround answer v1";
+}
+
+fn digest_of(commitments: &Commitments) -> Digest {
+    Digest::of_value("wardround commitments v1", commitments)
+}

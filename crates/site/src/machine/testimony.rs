@@ -1,0 +1,108 @@
+//! The heavy computation of an inquest: project the masks, commit to them, and prove the update small.
+
+use std::fmt;
+
+use bytes::Bytes;
+use rand::CryptoRng;
+use wardround_identity::{Digest, SigningKey};
+use wardround_protocol::{Answer, AnsweredEdge, EdgeOpening, Question, Testimony};
+use wardround_secagg::inquest::{Claim, Edge, Projection, Smallness};
+use wardround_secagg::{End, InvalidMaskKey, Secrets};
+
+use super::Misbehaviour;
+
+/// A summons that has been checked and pledged, so that it can be answered on any thread.
+pub struct TestimonyJob {
+    pub(super) question: Question,
+    pub(super) own: End,
+    pub(super) secrets: Secrets,
+    pub(super) key: SigningKey,
+    pub(super) task: Task,
+}
+
+pub(super) enum Task {
+    /// After a reboot there are no `bytes`, and the residue is taken on trust.
+    Answer { claim: Box<Claim>, counted: Vec<End>, absent: Vec<End>, bytes: Option<Bytes> },
+    /// `other` has signed `theirs`, and owns its key.
+    Open { other: End, theirs: Digest },
+}
+
+/// Why a site says nothing. A proof that fails would convict it, while silence only suspends it.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Silence {
+    #[error("the coordinator broke the protocol: {0}; tell the alliance")]
+    Misbehaved(#[from] Misbehaviour),
+    #[error(
+        "what the coordinator says of the upload is not within its bounds; ask the operator to reinstate the site"
+    )]
+    OutOfBounds,
+}
+
+impl TestimonyJob {
+    pub fn round(&self) -> u64 {
+        self.question.round
+    }
+
+    pub fn run(self, rng: &mut impl CryptoRng) -> Result<Testimony, Silence> {
+        match &self.task {
+            Task::Answer { claim, counted, absent, bytes } => {
+                if let Some(bytes) = bytes
+                    && self.residue(bytes, absent)? != claim.residue
+                {
+                    return Err(Misbehaviour::FalseResidue.into());
+                }
+                self.answer(**claim, counted, rng)
+            }
+            Task::Open { other, theirs } => Ok(self.open(*other, *theirs)?),
+        }
+    }
+
+    fn residue(&self, upload: &[u8], absent: &[End]) -> Result<Projection, Misbehaviour> {
+        let absent: Vec<_> = absent.iter().map(|end| (end.place, end.key)).collect();
+        let open =
+            self.secrets.masks(self.question.context.as_bytes(), self.own.place, &absent).map_err(invalid)?;
+        let projector = self.question.projector();
+        Ok(projector.residue(projector.project(bytemuck::cast_slice(upload)), &open.negated()))
+    }
+
+    fn answer(&self, claim: Claim, counted: &[End], rng: &mut impl CryptoRng) -> Result<Testimony, Silence> {
+        let (question, own) = (self.question, self.own);
+        let edges: Vec<_> = counted.iter().map(|&other| self.edge(other)).collect::<Result<_, _>>()?;
+        let proof = Smallness::prove(question.binding(own).as_bytes(), &claim, &edges, rng)
+            .ok_or(Silence::OutOfBounds)?;
+        let attest = |(&other, edge): (&End, &Edge)| {
+            let commitments = edge.commitments();
+            let signature = self.key.sign(question.edge_claim(own, other, &commitments)).signature;
+            AnsweredEdge { other, commitments, signature }
+        };
+        let edges = counted.iter().zip(&edges).map(attest).collect();
+        Ok(Testimony::Answer(Box::new(self.key.sign(Answer { question, own, claim, edges, proof }))))
+    }
+
+    /// Honest ends always agree, so no mask between two of them is ever opened.
+    fn open(&self, other: End, theirs: Digest) -> Result<Testimony, Misbehaviour> {
+        let own = self.question.edge_claim(self.own, other, &self.edge(other)?.commitments());
+        let disclosure = (own.commitments != theirs)
+            .then(|| self.secrets.open_edge(self.question.context.as_bytes(), &other.key))
+            .flatten()
+            .ok_or(Misbehaviour::FalseDispute { place: other.place })?;
+        Ok(Testimony::Opening(EdgeOpening { round: self.round(), other: other.place, disclosure }))
+    }
+
+    fn edge(&self, other: End) -> Result<Edge, Misbehaviour> {
+        let question = &self.question;
+        self.secrets
+            .edge(question.context.as_bytes(), &question.projector(), self.own.place, other)
+            .map_err(invalid)
+    }
+}
+
+impl fmt::Debug for TestimonyJob {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "TestimonyJob(round {}, redacted)", self.round())
+    }
+}
+
+fn invalid(InvalidMaskKey { place }: InvalidMaskKey) -> Misbehaviour {
+    Misbehaviour::InvalidMaskKey { place }
+}
