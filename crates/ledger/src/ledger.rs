@@ -120,6 +120,7 @@ impl Ledger {
         if let Some(inquiry) = inquiry {
             self.open_inquest(ended, inquiry, audit);
         }
+        self.settle_inquests(audit);
         audit.checkpoint(authority);
         Outcome::Done
     }
@@ -256,6 +257,7 @@ impl Ledger {
         if let Some((ended, inquiry)) = self.round.take().zip(inquiry) {
             self.open_inquest(ended, inquiry, audit);
         }
+        self.settle_inquests(audit);
         audit.checkpoint(authority);
         Outcome::Done
     }

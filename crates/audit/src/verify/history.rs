@@ -103,6 +103,7 @@ impl History {
             Event::StudyFinished { version } => {
                 self.between_rounds(version)?;
                 self.quorum = None;
+                self.inquests = Inquests::default();
             }
             // These change neither who may be counted nor who was.
             Event::Paused { .. }

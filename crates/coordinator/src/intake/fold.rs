@@ -84,8 +84,9 @@ async fn commit(
         node.ledger().round().filter(|round| round.number() == batch.round).and_then(Round::challenge);
     let Some(challenge) = challenge else { return Ok(vec![Verdict::Again; uploads.len()]) };
     let (projector, whole) = (Projector::new(&challenge, upload_format(node).await?.1), rooms.clone());
-    let projecting =
-        blocking(move || whole.par_iter().map(|upload| project(&projector, upload, words)).collect());
+    let projecting = blocking(move || {
+        whole.par_iter().map(|upload| project(&projector, upload, words)).collect::<io::Result<_>>()
+    });
     let sum = node.intake.pool.take(words);
     let sum = Arc::new(blocking(move || add_up(sum, parent.as_deref(), &rooms)).await?);
     let Batch { round, parent, serial, .. } = batch;

@@ -78,7 +78,6 @@ impl Ledger {
         }
         audit.record(Event::InquestOpened { round: number, cause });
         self.inquests.open.insert(number, record);
-        self.settle_inquests(audit);
     }
 
     pub(crate) fn take_finding(&mut self, round: u64, finding: Finding, audit: &mut Audit) -> Outcome {
@@ -106,7 +105,10 @@ impl Ledger {
 
     /// Lets go of the sites that can no longer answer, and closes the inquests of which nothing more can come.
     pub(crate) fn settle_inquests(&mut self, audit: &mut Audit) {
-        let Some(study) = &self.study else { return };
+        let Some(study) = self.study.as_ref().filter(|study| !study.finished) else {
+            // Sites forget everything when their study ends.
+            return self.inquests.open.clear();
+        };
         self.inquests.open.retain(|&round, record| {
             record.settle(&self.roster, audit);
             let stays_open =

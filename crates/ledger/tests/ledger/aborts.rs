@@ -1,7 +1,7 @@
 //! Each way in which a round can fail. All leave the version as it was.
 
 use wardround_ledger::{Decision, Outcome};
-use wardround_protocol::{AbortReason, Event, Operation, SiteMessage, Stage};
+use wardround_protocol::{AbortReason, Event, InquestCause, Operation, SiteMessage, Stage};
 
 use crate::rig::*;
 
@@ -134,7 +134,12 @@ fn recalibrate_when_updates_are_too_fine_and_the_next_round_succeeds() {
 fn garbage_when_the_sum_is_not_of_the_counted_uploads() {
     let mut rig = Rig::at(Stage::Unmask);
     let one_upload = rig.send_releases(0..THRESHOLD).masked_update(0);
-    rig.aborts_on(rig.unmask(&one_upload).err().unwrap(), AbortReason::Garbage);
+    rig.order(rig.unmask(&one_upload).err().unwrap());
+    let (reason, cause) = (AbortReason::Garbage, InquestCause::Garbage);
+    let ending = [Event::Aborted { round: 1, reason }, Event::InquestOpened { round: 1, cause }];
+    assert!(rig.events.split_last().unwrap().1.ends_with(&ending));
+    assert!(rig.ledger.round().is_none());
+    assert_eq!(rig.version(), 0);
 }
 
 #[test]

@@ -16,7 +16,7 @@ fn update(small: [f32; 3], large: f32) -> Vec<f32> {
 
 /// A calibration as a coordinator could send it.
 fn calibration(narrowest: u8, widest: u8, fineness: u8) -> Calibration {
-    postcard::from_bytes(&[2, narrowest, widest, fineness, narrowest, widest, fineness, 0, 0]).unwrap()
+    postcard::from_bytes(&[2, narrowest, widest, fineness, narrowest, widest, fineness, 0, 0, 0]).unwrap()
 }
 
 #[test]
