@@ -137,3 +137,11 @@ def test_a_script_run_by_hand_is_told_how_to_run_and_never_loads_torch():
 def test_samples_must_be_a_count(samples):
     with pytest.raises(ValueError, match="whole number above 0"):
         wardround.connect(samples=samples)
+
+
+def test_a_script_whose_agent_has_gone_says_so_without_a_traceback(capfd):
+    with Agent.running("for task in wardround.connect(samples=1): pass") as agent:
+        agent.receive()
+        agent.stream.close()
+        assert agent.process.wait(300) == 1
+    assert capfd.readouterr().err == "the site agent has gone; see its log, and start it again\n"

@@ -59,6 +59,10 @@ def _report_exceptions(link: Link) -> None:
     print_traceback, process = sys.excepthook, os.getpid()
 
     def hook(kind: type[BaseException], error: BaseException, traceback: TracebackType | None) -> None:
+        if isinstance(error, AgentError):
+            # The script is not at fault, and its traceback would only mislead.
+            print(error, file=sys.stderr)
+            return
         print_traceback(kind, error, traceback)
         if os.getpid() == process:
             with contextlib.suppress(AgentError):
