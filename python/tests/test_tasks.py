@@ -1,5 +1,6 @@
 """The package's side of the socket. Assertions inside the scripts run in the trainer."""
 
+import select
 import subprocess
 import sys
 
@@ -139,9 +140,14 @@ def test_samples_must_be_a_count(samples):
         wardround.connect(samples=samples)
 
 
-def test_a_script_whose_agent_has_gone_says_so_without_a_traceback(capfd):
+@pytest.mark.parametrize("unread", [False, True])
+def test_a_script_whose_agent_has_gone_says_so_without_a_traceback(capfd, unread):
     with Agent.running("for task in wardround.connect(samples=1): pass") as agent:
-        agent.receive()
+        if unread:
+            # Closing a socket with unread bytes resets it.
+            select.select([agent.stream], [], [])
+        else:
+            agent.receive()
         agent.stream.close()
         assert agent.process.wait(300) == 1
     assert capfd.readouterr().err == "the site agent has gone; see its log, and start it again\n"

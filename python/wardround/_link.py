@@ -2,9 +2,11 @@
 
 from __future__ import annotations
 
+import contextlib
 import json
 import os
 import socket
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
@@ -49,17 +51,16 @@ class Link:
         return cls(agent)
 
     def send(self, kind: str, *payload: NDArray[np.float32], **fields: Any) -> None:
-        try:
+        with _agent_present():
             self._socket.sendall(json.dumps({"kind": kind, **fields}, allow_nan=False).encode() + b"\n")
             for values in payload:
                 self._socket.sendall(values.reshape(-1).data)
-        except OSError as error:
-            raise AgentError(_GONE) from error
 
     def receive(self) -> dict[str, Any]:
         line = bytearray()
         while not line.endswith(b"\n"):
-            waiting = self._socket.recv(4096, socket.MSG_PEEK)
+            with _agent_present():
+                waiting = self._socket.recv(4096, socket.MSG_PEEK)
             if not waiting:
                 raise AgentError(_GONE)
             line += self.read(waiting.find(b"\n") + 1 or len(waiting))
@@ -70,19 +71,29 @@ class Link:
         data = bytearray(length)
         rest = memoryview(data)
         while rest:
-            count = self._socket.recv_into(rest)
+            with _agent_present():
+                count = self._socket.recv_into(rest)
             if count == 0:
                 raise AgentError(_GONE)
             rest = rest[count:]
         return data
 
     def has_news(self) -> bool:
-        """Whether the agent has said something, or gone."""
+        """Whether the agent has said something, or closed its end."""
         try:
-            self._socket.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
+            with _agent_present():
+                self._socket.recv(1, socket.MSG_PEEK | socket.MSG_DONTWAIT)
         except BlockingIOError:
             return False
         return True
 
 
 _GONE = "the site agent has gone; see its log, and start it again"
+
+
+@contextlib.contextmanager
+def _agent_present() -> Iterator[None]:
+    try:
+        yield
+    except ConnectionError as error:
+        raise AgentError(_GONE) from error
