@@ -32,3 +32,28 @@ there for studies that train for longer. The chosen row is among the quickest to
 
 Pooled training was tuned too, so that it is no straw man: six settings, of 1,000 steps a round, ended between 0.824 and
 0.841. The best (rate 0.1 / (1 + round / 10), decay 3e-4) is the baseline in `experiment.py`.
+
+## Through the real system
+
+`experiment.py FOLDER OUT`: 100 sites, 80 versions, 385 sites killed, and the leader killed at version 40. The held-out tenth
+was first scored here. Both runs that were made are shown; the documents use the second. The machine was very busy (load 100
+to 450 on 32 cores), so the times say little.
+
+| Run | wardround | Plain replay | Pooled | Alone | Updates counted of 6,400 invited | Aborts | Time |
+|---|---|---|---|---|---|---|---|
+| First, release build | 0.8453 | 0.8453 | 0.8466 | 0.7264 | 5,595 | 0 | 1,310 s |
+| Second, debug build | 0.8454 | 0.8457 | 0.8466 | 0.7264 | 6,046 | 0 | 407 s |
+
+- The first run found a stall. A site killed between its keys and its deal held the round for 20 s, as the leader gave extra
+  time to every site that had sent keys: 25 of the 33 rounds from version 2 to 34 waited so. Extra time now goes only to a site
+  that is online. The closing rule also changed between the runs.
+- After 80 versions, single weights differ from the replay's by up to 0.013, which looked like an error in the encoding. It is
+  training that amplifies rounding: the largest gap was 3e-8 after one version, 1e-7 after five and 8e-7 after ten.
+- A hospital alone uses the pooled settings, untuned for so few records. Its median barely moves after version 15, so stopping
+  early would not rescue it.
+- Rounding was first seeded by a site's place on the ring, which is random, so no two runs could have matched bit for bit.
+  It is now seeded by site and version, and a test compares a calm run's bytes with those of one whose leader dies.
+
+**20 million parameters.** `demo.py --size 20m --sites 8 --rounds 6 --data FOLDER`, with the leader killed: held-out AUROC
+0.530 at version 0, 0.742 at 2 and 0.779 at 6, in 153 s. No agent's peak memory (`VmHWM`, read every 3 s) was above 174 MB.
+The settings are those of the small model; this shows that the size works, not that it helps.
