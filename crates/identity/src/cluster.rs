@@ -51,6 +51,11 @@ impl ClusterKey {
 }
 
 impl NodeAddress {
+    /// One address for the whole cluster. No node has the id 0.
+    pub fn balancer(url: String) -> Self {
+        Self { id: 0, url, voter: true }
+    }
+
     /// Says what is wrong with a list of nodes, if anything.
     pub fn check_all(nodes: &[Self]) -> Result<(), String> {
         let mut ids = BTreeSet::new();

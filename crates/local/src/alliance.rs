@@ -97,6 +97,6 @@ impl LocalAlliance {
         }
         let first_model = first_model.bytes().to_vec().into();
         let study = NewStudy { charter: self.root.sign(charter), settings, first_model };
-        client.start_study(&study).await.context("cannot start the study")
+        client.start_study(&study, |_| {}).await.context("cannot start the study")
     }
 }

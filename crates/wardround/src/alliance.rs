@@ -4,11 +4,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use serde_json::json;
 use wardround_identity::{
     Admission, EnrolmentRequest, Kit, Name, NodeAddress, PublicKey, Role, Root, Signed, Terms, Time,
 };
 
 use crate::files;
+use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -78,17 +80,23 @@ pub struct Grant {
     /// How long the first certificate lasts; it renews itself
     #[arg(long, default_value = "24h", value_parser = certificate_lifetime, value_name = "TIME")]
     certificate_lifetime: Duration,
+    /// A TCP load balancer in front of the nodes, as https://HOST:PORT, to be the kit's only address
+    #[arg(long, value_name = "URL")]
+    via: Option<String>,
 }
 
-pub fn run(command: Command) -> Result<()> {
+pub fn run(command: Command, output: Output) -> Result<()> {
     match command {
-        Command::Create { root, nodes, aggregators } => create(&root, nodes, aggregators),
+        Command::Create { root, nodes, aggregators } => create(&root, nodes, aggregators, output),
         Command::Issue { role, name, grant, out } => {
             let kit = issue(role, name, &grant)?;
             kit.save(&out)?;
             let (name, end) = (kit.name(), kit.membership().body.not_after);
-            println!("{} is the kit of {name}, a member until {end}. It holds a private key.", out.display());
-            Ok(())
+            let text = format!(
+                "{} is the kit of {name}, a member until {end}. It holds a private key.",
+                out.display()
+            );
+            output.print(json!({ "membership": kit.membership().body }), text)
         }
         Command::Admit { request, expect_key, region, grant, out } => {
             let request: Signed<EnrolmentRequest> =
@@ -98,7 +106,7 @@ pub fn run(command: Command) -> Result<()> {
                 expect_key.is_none_or(|expected| expected == key),
                 "the request is for another key, {key}; do not admit it"
             );
-            admit(&request, &grant.root, &Terms { region, ..grant.terms() }, &out)
+            admit(&request, &grant.root()?, &Terms { region, ..grant.terms() }, &out, output)
         }
     }
 }
@@ -110,7 +118,7 @@ pub fn certificate_lifetime(text: &str) -> Result<Duration> {
     Ok(lifetime)
 }
 
-fn create(dir: &Path, voters: Vec<String>, aggregators: Vec<String>) -> Result<()> {
+fn create(dir: &Path, voters: Vec<String>, aggregators: Vec<String>, output: Output) -> Result<()> {
     let urls = voters.iter().map(|url| (url, true)).chain(aggregators.iter().map(|url| (url, false)));
     let address = |(id, (url, voter)): (u64, (&String, bool))| NodeAddress {
         id,
@@ -123,18 +131,21 @@ fn create(dir: &Path, voters: Vec<String>, aggregators: Vec<String>) -> Result<(
         tracing::warn!("with fewer than 3 replicas, the loss of any one stops the study");
     }
     let root = Root::create(dir, nodes)?;
-    println!("The alliance's root key is {}.", root.public());
-    println!("Keep {} offline, with a copy in a second place: nothing can replace it.", dir.display());
-    Ok(())
+    let (key, dir) = (root.public(), dir.display());
+    let text = format!(
+        "The alliance's root key is {key}.\nKeep {dir} offline, with a copy in a second place: nothing can replace it."
+    );
+    output.print(json!({ "root": key, "nodes": root.nodes }), text)
 }
 
 fn issue(role: Staff, name: Name, grant: &Grant) -> Result<Kit> {
-    let (root, terms) = (Root::load(&grant.root)?, grant.terms());
+    let (root, terms) = (grant.root()?, grant.terms());
     Ok(match role {
         Staff::Operator => root.kit(name, Role::Operator, &terms),
         Staff::Auditor => root.kit(name, Role::Auditor, &terms),
         Staff::Reader => root.kit(name, Role::Reader, &terms),
         Staff::Node => {
+            ensure!(grant.via.is_none(), "nodes must reach each other directly; leave out --via");
             let ids: Vec<u64> = root.nodes.iter().map(|node| node.id).collect();
             let id = name.as_str().parse().ok().filter(|id| ids.contains(id));
             root.node_kit(
@@ -145,22 +156,35 @@ fn issue(role: Staff, name: Name, grant: &Grant) -> Result<Kit> {
     })
 }
 
-fn admit(request: &Signed<EnrolmentRequest>, root: &Path, terms: &Terms, out: &Path) -> Result<()> {
-    let admission = Admission::grant(&Root::load(root)?, request, terms);
-    files::write_json(
-        out,
-        &admission.context("the request was altered; ask the hospital to send it again")?,
-    )?;
-    let EnrolmentRequest { name, key } = &request.body;
-    println!("Admitted {name}, with the key {key}, until {}.", terms.not_after);
-    println!(
-        "Give {} to the hospital for `enrol accept`, and to the operator for `roster add`.",
-        out.display()
+fn admit(
+    request: &Signed<EnrolmentRequest>,
+    root: &Root,
+    terms: &Terms,
+    out: &Path,
+    output: Output,
+) -> Result<()> {
+    let admission = Admission::grant(root, request, terms)
+        .context("the request was altered; ask the hospital to send it again")?;
+    files::write_json(out, &admission)?;
+    let (EnrolmentRequest { name, key }, end, out) = (&request.body, terms.not_after, out.display());
+    let text = format!(
+        "Admitted {name}, with the key {key}, until {end}.\n\
+         Give {out} to the hospital for `enrol accept`, and to the operator for `roster add`."
     );
-    Ok(())
+    output.print(json!({ "membership": admission.certificate.membership().body }), text)
 }
 
 impl Grant {
+    /// With the addresses that this kit is to have.
+    fn root(&self) -> Result<Root> {
+        let mut root = Root::load(&self.root)?;
+        if let Some(url) = &self.via {
+            root.nodes = vec![NodeAddress::balancer(url.trim_end_matches('/').into())];
+            NodeAddress::check_all(&root.nodes).map_err(|problem| anyhow!(problem))?;
+        }
+        Ok(root)
+    }
+
     fn terms(&self) -> Terms {
         Terms {
             region: None,

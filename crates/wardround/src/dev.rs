@@ -13,6 +13,7 @@ use wardround_identity::{Name, Time};
 use wardround_local::{LocalAlliance, Plan, Replica};
 use wardround_protocol::{Definition, StudyFile};
 
+use crate::output::Output;
 use crate::{alliance, files};
 
 #[derive(clap::Args)]
@@ -40,7 +41,7 @@ pub struct Args {
     certificate_lifetime: Duration,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(args: Args, output: Output) -> Result<()> {
     let study = StudyFile::load(&args.study)?.define(Time::now())?;
     let mut alliance = LocalAlliance::create(&args.dir, &std::env::current_exe()?, &args.plan(&study)?)?;
     for replica in &mut alliance.replicas {
@@ -49,7 +50,7 @@ pub async fn run(args: Args) -> Result<()> {
     let interruption = interruption()?;
     let mut nodes = JoinSet::new();
     let outcome = tokio::select! {
-        outcome = supervise(&alliance, study, &mut nodes) => outcome,
+        outcome = supervise(&alliance, study, &mut nodes, output) => outcome,
         () = interruption => Ok(()),
     };
     nodes.shutdown().await;
@@ -90,7 +91,12 @@ struct Running<'a> {
 }
 
 /// Returns only on failure. Each task in `nodes` owns a process, and ends with its obituary.
-async fn supervise(alliance: &LocalAlliance, study: Definition, nodes: &mut JoinSet<String>) -> Result<()> {
+async fn supervise(
+    alliance: &LocalAlliance,
+    study: Definition,
+    nodes: &mut JoinSet<String>,
+    output: Output,
+) -> Result<()> {
     let mut replicas = Vec::new();
     for replica in &alliance.replicas {
         let child = replica.spawn()?;
@@ -101,7 +107,7 @@ async fn supervise(alliance: &LocalAlliance, study: Definition, nodes: &mut Join
         started = alliance.start_study(study) => started?,
         Some(obituary) = nodes.join_next() => bail!(obituary?),
     }
-    announce(alliance, replicas)?;
+    announce(alliance, replicas, output)?;
     while let Some(obituary) = nodes.join_next().await {
         tracing::warn!("{}", obituary?);
     }
@@ -113,7 +119,7 @@ async fn obituary(replica: Replica, mut child: Child) -> String {
     format!("replica {} stopped ({cause}); its log is {}", replica.id, replica.log.display())
 }
 
-fn announce(alliance: &LocalAlliance, replicas: Vec<Running>) -> Result<()> {
+fn announce(alliance: &LocalAlliance, replicas: Vec<Running>, output: Output) -> Result<()> {
     let cluster = Cluster {
         replicas,
         root: alliance.dir.join("root"),
@@ -123,14 +129,13 @@ fn announce(alliance: &LocalAlliance, replicas: Vec<Running>) -> Result<()> {
         site_kits: alliance.sites.iter().map(|site| (site.name(), alliance.kit_dir(site))).collect(),
     };
     files::write_json(&alliance.dir.join("cluster.json"), &cluster)?;
-    let dir = alliance.dir.display();
-    println!(
-        "The study is waiting for its {} sites; see {dir}/cluster.json. Ctrl-C stops the cluster.",
-        alliance.sites.len()
+    let (dir, sites) = (alliance.dir.display(), alliance.sites.len());
+    let text = format!(
+        "The study is waiting for its {sites} sites; see {dir}/cluster.json. Ctrl-C stops the cluster.\n  \
+         wardround site --kit {dir}/site-0 --state {dir}/state-0 -- python train.py\n  \
+         wardround status --watch --kit {dir}/operator"
     );
-    println!("  wardround site --kit {dir}/site-0 --state {dir}/state-0 -- python train.py");
-    println!("  wardround status --kit {dir}/operator");
-    Ok(())
+    output.print(&cluster, text)
 }
 
 /// Listens from now on, so that no signal can end this process and leave its nodes behind.

@@ -3,9 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, ensure};
+use serde_json::json;
 use wardround_identity::{Admission, EnrolmentRequest, Name, NodeAddress, PublicKey};
 
 use crate::files;
+use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -34,17 +36,18 @@ pub enum Command {
     },
 }
 
-pub fn run(command: Command) -> Result<()> {
+pub fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Request { kit, name, out } => {
             let request = EnrolmentRequest::create(&kit, name)?;
             files::write_json(&out, &request)?;
-            println!("This hospital's key is {}.", request.body.key);
-            println!("Send {} to the alliance, and keep {} here.", out.display(), kit.display());
-            Ok(())
+            let (key, send, keep) = (request.body.key, out.display(), kit.display());
+            let text =
+                format!("This hospital's key is {key}.\nSend {send} to the alliance, and keep {keep} here.");
+            output.print(&request.body, text)
         }
         Command::Accept { admission, kit, expect_root } => {
-            accept(read_admission(&admission)?, &kit, expect_root)
+            accept(read_admission(&admission)?, &kit, expect_root, output)
         }
     }
 }
@@ -53,7 +56,7 @@ pub fn read_admission(path: &Path) -> Result<Admission> {
     files::read_json(path, "an admission from `wardround alliance admit`")
 }
 
-fn accept(admission: Admission, dir: &Path, expect_root: Option<PublicKey>) -> Result<()> {
+fn accept(admission: Admission, dir: &Path, expect_root: Option<PublicKey>, output: Output) -> Result<()> {
     let root = admission.root;
     ensure!(
         expect_root.is_none_or(|expected| expected == root),
@@ -62,15 +65,12 @@ fn accept(admission: Admission, dir: &Path, expect_root: Option<PublicKey>) -> R
     NodeAddress::check_all(&admission.nodes)
         .map_err(|problem| anyhow!("{problem}; ask for a new admission"))?;
     let kit = admission.accept(dir)?;
-    println!(
-        "{} is a member until {}, under the root key {root}.",
-        kit.name(),
-        kit.membership().body.not_after
-    );
+    let member = kit.membership().body;
+    let mut text =
+        format!("{} is a member until {}, under the root key {root}.", member.name, member.not_after);
     if expect_root.is_none() {
-        println!(
-            "Check that key with the alliance before you train: all that this hospital trusts rests on it."
-        );
+        text +=
+            "\nCheck that key with the alliance before you train: all that this hospital trusts rests on it.";
     }
-    Ok(())
+    output.print(json!({ "membership": member, "root": root }), text)
 }

@@ -2,6 +2,7 @@
 
 mod alliance;
 mod audit;
+mod completions;
 mod dev;
 mod enrol;
 mod files;
@@ -10,6 +11,7 @@ mod fleet;
 mod huge_pages;
 mod model;
 mod node;
+mod output;
 mod plan;
 mod roster;
 mod session;
@@ -22,13 +24,23 @@ use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::Parser;
+use clap::{CommandFactory, Parser, Subcommand};
 use tokio::runtime::{Builder, Runtime};
 use tracing_subscriber::EnvFilter;
+
+use crate::output::Output;
 
 /// Hospitals train one model together, and every patient record stays on site.
 #[derive(Parser)]
 #[command(name = "wardround", version, after_help = "Set WARDROUND_LOG=debug to see more of what happens.")]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    output: Output,
+}
+
+#[derive(Subcommand)]
 enum Command {
     /// Run a whole local cluster with a study, until interrupted
     Dev(dev::Args),
@@ -63,14 +75,16 @@ enum Command {
     /// Help a simulation that runs on several machines
     #[command(subcommand)]
     Fleet(fleet::Command),
+    /// Print the script that lets a shell complete these commands
+    Completions(completions::Args),
     #[command(hide = true)]
     SimChild { child: wardround_sim::Child },
 }
 
 fn main() -> ExitCode {
-    let command = Command::parse();
+    let Cli { command, output } = Cli::parse();
     start_logging();
-    match runtime(&command).and_then(|runtime| runtime.block_on(run(command))) {
+    match runtime(&command).and_then(|runtime| runtime.block_on(run(command, output))) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
@@ -79,21 +93,22 @@ fn main() -> ExitCode {
     }
 }
 
-async fn run(command: Command) -> Result<()> {
+async fn run(command: Command, output: Output) -> Result<()> {
     match command {
-        Command::Dev(args) => dev::run(args).await,
+        Command::Dev(args) => dev::run(args, output).await,
         Command::Site(args) => site::run(args).await,
         Command::Node(args) => node::run(args).await,
-        Command::Status(args) => status::run(args).await,
-        Command::Model(command) => model::run(command).await,
-        Command::Audit(command) => audit::run(command).await,
-        Command::Study(command) => study::run(command).await,
-        Command::Roster(command) => roster::run(command).await,
-        Command::Enrol(command) => enrol::run(command),
-        Command::Alliance(command) => alliance::run(command),
-        Command::Plan(args) => plan::run(&args),
-        Command::Sim(args) => sim::run(args).await,
+        Command::Status(args) => status::run(args, output).await,
+        Command::Model(command) => model::run(command, output).await,
+        Command::Audit(command) => audit::run(command, output).await,
+        Command::Study(command) => study::run(command, output).await,
+        Command::Roster(command) => roster::run(command, output).await,
+        Command::Enrol(command) => enrol::run(command, output),
+        Command::Alliance(command) => alliance::run(command, output),
+        Command::Plan(args) => plan::run(&args, output),
+        Command::Sim(args) => sim::run(args, output).await,
         Command::Fleet(command) => fleet::run(command).await,
+        Command::Completions(args) => completions::run(args, Cli::command()),
         Command::SimChild { child } => child.run().await,
     }
 }

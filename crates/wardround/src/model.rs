@@ -1,8 +1,10 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use serde_json::json;
 
 use crate::files;
+use crate::output::{self, Output};
 use crate::session::Session;
 
 #[derive(clap::Subcommand)]
@@ -19,11 +21,18 @@ pub enum Command {
     },
 }
 
-pub async fn run(Command::Get { session, version, out }: Command) -> Result<()> {
+pub async fn run(Command::Get { session, version, out }: Command, output: Output) -> Result<()> {
     let client = session.client()?;
     let version = client.version(version).await?;
     session.remember(&client);
-    files::write(&out, &client.model(version).await?)?;
-    eprintln!("Wrote version {} to {} (BLAKE3 {}).", version.number, out.display(), version.hash);
+    let bar = output::progress(format!("version {}", version.number), Some(version.bytes));
+    files::write(&out, &client.model_with_progress(version, |bytes| bar.set_position(bytes)).await?)?;
+    drop(bar);
+    if output.json {
+        println!("{}", json!({ "version": version.number, "hash": version.hash, "file": out }));
+    } else {
+        // The model itself may have gone to /dev/stdout.
+        eprintln!("Wrote version {} to {} (BLAKE3 {}).", version.number, out.display(), version.hash);
+    }
     Ok(())
 }

@@ -1,10 +1,12 @@
 use std::path::PathBuf;
 
 use anyhow::Result;
+use serde_json::json;
 use wardround_identity::{Membership, Name};
 use wardround_protocol::{Operation, Refusal, SiteStatus, Turnout};
 
 use crate::enrol::read_admission;
+use crate::output::Output;
 use crate::session::Session;
 
 #[derive(clap::Subcommand)]
@@ -33,36 +35,31 @@ pub enum Command {
     List {
         #[command(flatten)]
         session: Session,
-        /// Print JSON
-        #[arg(long)]
-        json: bool,
     },
 }
 
-pub async fn run(command: Command) -> Result<()> {
+pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
-        Command::Add { session, admissions } => add(&session, &admissions).await,
-        Command::Revoke { session, name } => revoke(&session, name).await,
+        Command::Add { session, admissions } => add(&session, &admissions, output).await,
+        Command::Revoke { session, name } => revoke(&session, name, output).await,
         Command::Reinstate { session, name } => {
             session.operate(Operation::Reinstate(name.clone())).await?;
-            println!("Reinstated {name}.");
-            Ok(())
+            output.print(json!({ "reinstated": name }), format!("Reinstated {name}."))
         }
-        Command::List { session, json } => list(&session, json).await,
+        Command::List { session } => list(&session, output).await,
     }
 }
 
-async fn add(session: &Session, admissions: &[PathBuf]) -> Result<()> {
+async fn add(session: &Session, admissions: &[PathBuf], output: Output) -> Result<()> {
     let membership = |path: &PathBuf| Ok(read_admission(path)?.certificate.membership().clone());
     session.operate(Operation::Enrol(admissions.iter().map(membership).collect::<Result<_>>()?)).await?;
-    println!("Added {} site(s).", admissions.len());
-    Ok(())
+    output.print(json!({ "added": admissions.len() }), format!("Added {} site(s).", admissions.len()))
 }
 
 /// The cluster knows only sites by name, so it revokes any name at all. A slip of the finger must not pass for success.
-async fn revoke(session: &Session, name: Name) -> Result<()> {
+async fn revoke(session: &Session, name: Name, output: Output) -> Result<()> {
     session.operate(Operation::Revoke(name.clone())).await?;
-    println!("Revoked {name}.");
+    output.print(json!({ "revoked": name }), format!("Revoked {name}."))?;
     if session
         .client()?
         .sites()
@@ -74,9 +71,9 @@ async fn revoke(session: &Session, name: Name) -> Result<()> {
     Ok(())
 }
 
-async fn list(session: &Session, json: bool) -> Result<()> {
+async fn list(session: &Session, output: Output) -> Result<()> {
     let sites = session.client()?.sites().await?;
-    if json {
+    if output.json {
         println!("{}", serde_json::to_string(&sites)?);
         return Ok(());
     }

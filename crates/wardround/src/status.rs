@@ -1,23 +1,82 @@
+use std::time::Duration;
+
 use anyhow::Result;
+use console::Term;
+use wardround_protocol::client::Error;
 use wardround_protocol::{Stage, Status};
 
+use crate::output::Output;
 use crate::session::Session;
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
     session: Session,
-    /// Print one JSON object
+    /// Show each change until the study ends, through any outage
     #[arg(long)]
-    json: bool,
+    watch: bool,
 }
 
-pub async fn run(Args { session, json }: Args) -> Result<()> {
+const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
+
+pub async fn run(Args { session, watch }: Args, output: Output) -> Result<()> {
+    if watch {
+        return follow(&session, output).await;
+    }
     let client = session.client()?;
     let status = client.status().await?;
     session.remember(&client);
-    println!("{}", if json { serde_json::to_string(&status)? } else { describe(&status) });
-    Ok(())
+    output.print(&status, describe(&status))
+}
+
+async fn follow(session: &Session, output: Output) -> Result<()> {
+    // An outage should show at once, and not leave the last good news standing.
+    let client = session.client()?.with_patience(Duration::ZERO);
+    let mut screen = Screen::new(output);
+    loop {
+        match client.status().await {
+            Ok(status) => {
+                session.remember(&client);
+                screen.show(if output.json { serde_json::to_string(&status)? } else { describe(&status) })?;
+                if status.finished {
+                    return Ok(());
+                }
+            }
+            Err(Error::Unavailable(trouble)) if output.json => tracing::warn!("{trouble}"),
+            Err(Error::Unavailable(trouble)) => screen.show(trouble)?,
+            Err(verdict) => return Err(verdict.into()),
+        }
+        tokio::time::sleep(BETWEEN_LOOKS).await;
+    }
+}
+
+/// Shows each new text: in the last one's place for a person at a terminal, and otherwise after it.
+struct Screen {
+    stdout: Term,
+    json: bool,
+    shown: String,
+}
+
+impl Screen {
+    fn new(Output { json }: Output) -> Self {
+        Self { stdout: Term::buffered_stdout(), json, shown: String::new() }
+    }
+
+    fn show(&mut self, text: String) -> Result<()> {
+        if text == self.shown {
+            return Ok(());
+        }
+        if !self.json && self.stdout.is_term() {
+            let columns = usize::from(self.stdout.size().1).max(1);
+            let rows = self.shown.lines().map(|line| console::measure_text_width(line).div_ceil(columns));
+            self.stdout.clear_last_lines(rows.sum())?;
+        } else if !self.json && !self.shown.is_empty() {
+            self.stdout.write_line("")?;
+        }
+        self.stdout.write_line(&text)?;
+        self.shown = text;
+        Ok(self.stdout.flush()?)
+    }
 }
 
 fn describe(status: &Status) -> String {

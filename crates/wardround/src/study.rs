@@ -2,11 +2,13 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use serde_json::json;
 use wardround_identity::{Digest, Name, Root, Signed, Time};
 use wardround_protocol::{Charter, Definition, Event, Line, NewStudy, Operation, Restoration, StudyFile};
 
 use crate::audit::each_line;
 use crate::files;
+use crate::output::{self, Output};
 use crate::session::Session;
 
 #[derive(clap::Subcommand)]
@@ -74,10 +76,10 @@ pub enum Command {
     SpotCheck(Session),
 }
 
-pub async fn run(command: Command) -> Result<()> {
+pub async fn run(command: Command, output: Output) -> Result<()> {
     let (session, operation, done) = match command {
-        Command::Sign { study, root, out } => return sign(&study, &root, &out),
-        Command::Start { study, charter, session } => return start(&study, &charter, &session).await,
+        Command::Sign { study, root, out } => return sign(&study, &root, &out, output),
+        Command::Start { study, charter, session } => return start(&study, &charter, &session, output).await,
         Command::Pause { at_version, session } => {
             (session, Operation::Pause { at_version }, "The pause is set.")
         }
@@ -87,7 +89,7 @@ pub async fn run(command: Command) -> Result<()> {
             let settings = StudyFile::load(&study)?.operator_settings()?;
             (session, Operation::Amend(settings), "The next round has the new settings.")
         }
-        Command::Restore { from_version, session } => return restore(from_version, &session).await,
+        Command::Restore { from_version, session } => return restore(from_version, &session, output).await,
         Command::AbortRound { round, session } => {
             (session, Operation::AbortRound { round }, "That round is over.")
         }
@@ -97,22 +99,21 @@ pub async fn run(command: Command) -> Result<()> {
         Command::AllowRetry(session) => (session, Operation::AllowRetry, "The next round may go ahead."),
     };
     session.operate(operation).await?;
-    println!("{done}");
-    Ok(())
+    output.print(json!({ "done": true }), done)
 }
 
-fn sign(study: &Path, root: &Path, out: &Path) -> Result<()> {
+fn sign(study: &Path, root: &Path, out: &Path, output: Output) -> Result<()> {
     let charter = Root::load(root)?.sign(StudyFile::load(study)?.define(Time::now())?.charter);
     files::write_json(out, &charter)?;
-    let Charter { name, least_quorum, colluders, .. } = charter.body;
-    println!(
-        "Signed {name}: no sum of fewer than {least_quorum} sites is opened, and {colluders} may collude."
+    let (Charter { name, least_quorum, colluders, .. }, out) = (&charter.body, out.display());
+    let text = format!(
+        "Signed {name}: no sum of fewer than {least_quorum} sites is opened, and {colluders} may collude.\n\
+         Give {out} to the operator for `study start`."
     );
-    println!("Give {} to the operator for `study start`.", out.display());
-    Ok(())
+    output.print(&charter.body, text)
 }
 
-async fn start(study: &Path, charter_path: &Path, session: &Session) -> Result<()> {
+async fn start(study: &Path, charter_path: &Path, session: &Session, output: Output) -> Result<()> {
     let charter: Signed<Charter> = files::read_json(charter_path, "a charter from `wardround study sign`")?;
     let Definition { charter: wanted, settings, first_model } =
         StudyFile::load(study)?.define(charter.body.signed_at)?;
@@ -125,12 +126,18 @@ async fn start(study: &Path, charter_path: &Path, session: &Session) -> Result<(
         charter_path.display(),
     );
     let study = NewStudy { charter, settings, first_model: first_model.bytes().to_vec().into() };
-    session.client()?.start_study(&study).await?;
-    println!("Started {}. Follow it with `wardround status`.", study.charter.body.name);
-    Ok(())
+    let bar = output::progress("the first model".into(), Some(study.first_model.len() as u64));
+    let sending = bar.clone();
+    session.client()?.start_study(&study, move |bytes| sending.set_position(bytes)).await?;
+    bar.finish_and_clear();
+    let name = &study.charter.body.name;
+    output.print(
+        json!({ "study": name }),
+        format!("Started {name}. Follow it with `wardround status --watch`."),
+    )
 }
 
-async fn restore(from_version: u64, session: &Session) -> Result<()> {
+async fn restore(from_version: u64, session: &Session, output: Output) -> Result<()> {
     let client = session.client()?;
     let hash = client.version(Some(from_version)).await?.hash;
     let mut history = Openings::default();
@@ -141,8 +148,9 @@ async fn restore(from_version: u64, session: &Session) -> Result<()> {
     let (version, opened) =
         (client.status().await?.version + 1, history.by_model.remove(&hash).unwrap_or_default());
     client.operate(&Operation::Restore(Restoration { from_version, version, opened })).await?;
-    println!("Version {version} is the model of version {from_version}, and the study goes on from it.");
-    Ok(())
+    let text =
+        format!("Version {version} is the model of version {from_version}, and the study goes on from it.");
+    output.print(json!({ "version": version, "from_version": from_version }), text)
 }
 
 /// Which sets' sums were opened on which model. Training on one again gives nearly the same updates.

@@ -11,7 +11,7 @@ use super::roster::Roster;
 use super::round::Round;
 
 /// What became of the rounds and the updates. `accepted` is the sum of the four counts that follow it.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
 pub struct Tally {
     pub saved: u64,
     pub aborted: u64,

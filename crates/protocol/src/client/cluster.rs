@@ -76,10 +76,19 @@ impl Client {
 
     /// The bytes of a version, checked against its hash. A broken download goes on at another node.
     pub async fn model(&self, version: Version) -> Result<Vec<u8>, Error> {
-        let bytes = &tokio::sync::Mutex::new(Vec::new());
+        self.model_with_progress(version, |_| {}).await
+    }
+
+    /// `progress` is told how many bytes have arrived.
+    pub async fn model_with_progress(
+        &self,
+        version: Version,
+        progress: impl Fn(u64),
+    ) -> Result<Vec<u8>, Error> {
+        let (bytes, progress) = (&tokio::sync::Mutex::new(Vec::new()), &progress);
         self.retry(Duration::MAX, |node| async move {
             let mut bytes = bytes.lock().await;
-            download(node, version, &mut bytes).await?;
+            download(node, version, &mut bytes, progress).await?;
             if Digest::of(&bytes) != version.hash {
                 bytes.clear();
                 return Err(node.unavailable("the model does not match its hash"));
@@ -97,10 +106,15 @@ impl Client {
         self.retry(2 * SILENCE, |node| node.operate(operation)).await
     }
 
-    pub async fn start_study(&self, study: &NewStudy) -> Result<(), Error> {
+    /// `progress` is told how many bytes have gone out.
+    pub async fn start_study(
+        &self,
+        study: &NewStudy,
+        progress: impl Fn(u64) + Clone + Send + Sync + 'static,
+    ) -> Result<(), Error> {
         const SLOW_LINK_BYTES_PER_S: usize = 1 << 20;
         let sending = Duration::from_secs((study.first_model.len() / SLOW_LINK_BYTES_PER_S) as u64);
-        self.retry(2 * SILENCE + sending, |node| node.start_study(study)).await
+        self.retry(2 * SILENCE + sending, |node| node.start_study(study, progress.clone())).await
     }
 
     /// Makes `attempt` at each node in turn, each for at most `limit`, until there is a verdict or patience runs out.
@@ -189,11 +203,17 @@ fn rank(status: &Status) -> (u64, bool, u64) {
     (status.version, status.in_touch, status.round)
 }
 
-async fn download(node: &Node, version: Version, bytes: &mut Vec<u8>) -> Result<(), Error> {
+async fn download(
+    node: &Node,
+    version: Version,
+    bytes: &mut Vec<u8>,
+    progress: impl Fn(u64),
+) -> Result<(), Error> {
     let query = ModelQuery { version: version.number, offset: bytes.len() as u64, compact: false };
     let mut download = within(SILENCE, node, node.model(query)).await?;
     while let Some(piece) = within(SILENCE, node, download.next()).await? {
         bytes.extend_from_slice(&piece);
+        progress(bytes.len() as u64);
         if bytes.len() as u64 > version.bytes {
             break;
         }

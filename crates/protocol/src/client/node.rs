@@ -1,9 +1,11 @@
 //! One attempt at one node. Nothing here has a time limit: callers know how long they can wait.
 
+use std::convert::Infallible;
 use std::error::Error as _;
 use std::{fmt, iter};
 
 use bytes::Bytes;
+use futures::stream;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use wardround_identity::{Certificate, Kit, NodeAddress, Signed, codec};
@@ -103,8 +105,20 @@ impl Node {
         self.post(route::OPERATE, operation).await
     }
 
-    pub async fn start_study(&self, study: &NewStudy) -> Result<(), Error> {
-        self.post(route::STUDY, study).await
+    /// `progress` is told how many bytes have gone out.
+    pub async fn start_study(
+        &self,
+        study: &NewStudy,
+        progress: impl Fn(u64) + Send + 'static,
+    ) -> Result<(), Error> {
+        const PIECE_BYTES: usize = 256 << 10;
+        let bytes = Bytes::from(codec::encode(study));
+        let pieces = (0..bytes.len()).step_by(PIECE_BYTES).map(move |sent| {
+            progress(sent as u64);
+            Ok::<_, Infallible>(bytes.slice(sent..bytes.len().min(sent + PIECE_BYTES)))
+        });
+        let request = self.http.post(self.at(route::STUDY)).body(Body::wrap_stream(stream::iter(pieces)));
+        self.start(request).await?.whole().await.map(drop)
     }
 
     /// Sends any request, and tells a verdict from trouble.

@@ -73,7 +73,9 @@ impl Stage {
         fs::write(self.folder.model(0), self.world.first_model()?.bytes())?;
         let study = self.study_file()?.define(Time::now())?;
         let (charter, first_model) = (self.root.sign(study.charter), study.first_model.bytes().clone());
-        self.operator.start_study(&NewStudy { charter, settings: study.settings, first_model }).await?;
+        self.operator
+            .start_study(&NewStudy { charter, settings: study.settings, first_model }, |_| {})
+            .await?;
         self.operate(Operation::Pause { at_version: 0 }).await
     }
 

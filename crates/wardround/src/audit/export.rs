@@ -1,10 +1,12 @@
-use std::io::{self, BufWriter, Write};
+use std::io::{self, BufWriter, IsTerminal, Write};
 
 use anyhow::{Context, Result};
+use indicatif::ProgressBar;
 use serde::Deserialize;
 use wardround_identity::Name;
 
 use super::each_line;
+use crate::output;
 use crate::session::Session;
 
 #[derive(clap::Args)]
@@ -20,7 +22,16 @@ pub struct Args {
 
 pub async fn run(Args { session, unsigned, filter }: Args) -> Result<()> {
     let mut out = BufWriter::new(io::stdout());
-    let mut print = |line: &[u8]| if filter.keeps(line)? { Ok(out.write_all(line)?) } else { Ok(()) };
+    // A bar would be drawn over the lines.
+    let bar = if io::stdout().is_terminal() {
+        ProgressBar::hidden()
+    } else {
+        output::progress("audit log".into(), None)
+    };
+    let mut print = |line: &[u8]| {
+        bar.inc(line.len() as u64);
+        if filter.keeps(line)? { Ok(out.write_all(line)?) } else { Ok(()) }
+    };
     let outcome = each_line(&session.client()?, unsigned, &mut print).await.and_then(|()| Ok(out.flush()?));
     match outcome {
         // A reader such as `head` has seen enough.

@@ -5,6 +5,7 @@ mod verify;
 use anyhow::Result;
 
 pub use self::download::each_line;
+use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -14,9 +15,9 @@ pub enum Command {
     Verify(verify::Args),
 }
 
-pub async fn run(command: Command) -> Result<()> {
+pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Export(args) => export::run(args).await,
-        Command::Verify(args) => verify::run(args),
+        Command::Verify(args) => verify::run(args, output),
     }
 }

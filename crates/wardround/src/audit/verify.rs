@@ -3,8 +3,11 @@ use std::io::BufReader;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use wardround_audit::{Evidence, verify};
+use serde_json::json;
+use wardround_audit::{Evidence, Report, verify};
 use wardround_identity::{Kit, PublicKey};
+
+use crate::output::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,7 +24,7 @@ pub struct Args {
     against: Vec<PathBuf>,
 }
 
-pub fn run(Args { file, kit, root, against }: Args) -> Result<()> {
+pub fn run(Args { file, kit, root, against }: Args, output: Output) -> Result<()> {
     let root = match root {
         Some(root) => root,
         None => Kit::load(kit.context("say which alliance to trust, with --kit DIR or --root KEY")?)?.root,
@@ -33,6 +36,12 @@ pub fn run(Args { file, kit, root, against }: Args) -> Result<()> {
     }
     let report = verify(open(&file)?, &root, &evidence)
         .with_context(|| format!("{} does not verify", file.display()))?;
+    if output.json {
+        let Report { checkpoint, until, tally } = report;
+        let summary = json!({ "root": root, "checkpoint": checkpoint, "until": until, "tally": tally, "checkpoints_borne_out": checkpoints });
+        println!("{summary}");
+        return Ok(());
+    }
     println!("{} verifies under the root key {root}.\n\n{report}\n", file.display());
     match checkpoints {
         0 => println!(

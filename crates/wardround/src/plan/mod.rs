@@ -8,6 +8,7 @@ use anyhow::{Context, Result, ensure};
 use wardround_protocol::{MAX_COLLUDERS, MAX_INVITED, usual_colluders};
 
 use self::forecast::Forecast;
+use crate::output::Output;
 
 #[derive(Clone, clap::Args)]
 pub struct Args {
@@ -50,9 +51,6 @@ pub struct Args {
     /// Each node's cores
     #[arg(long, default_value_t = 8)]
     node_cores: u32,
-    /// Print one JSON object
-    #[arg(long)]
-    json: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -63,11 +61,10 @@ struct Link {
     rtt_ms: f64,
 }
 
-pub fn run(args: &Args) -> Result<()> {
+pub fn run(args: &Args, output: Output) -> Result<()> {
     args.check()?;
     let forecast = Forecast::of(args);
-    println!("{}", if args.json { serde_json::to_string(&forecast)? } else { describe(&forecast) });
-    Ok(())
+    output.print(&forecast, describe(&forecast))
 }
 
 impl Args {

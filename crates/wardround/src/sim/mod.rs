@@ -1,12 +1,19 @@
 //! `wardround sim`: plays a scenario against real processes.
 
+mod chart;
+mod html;
+
 use std::fs;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use serde_json::json;
 use wardround_identity::Root;
 use wardround_sim::{Fleet, Launcher, RandomScenario, Report, Venue};
+
+use crate::files;
+use crate::output::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -16,6 +23,9 @@ pub struct Args {
     /// Write the report here, as JSON
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
+    /// Write the report here, as a web page with plots that needs no other file
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
     /// Run in this new folder and keep it. Otherwise a run's folder is kept only if the run fails
     #[arg(long, value_name = "DIR")]
     keep: Option<PathBuf>,
@@ -44,28 +54,31 @@ pub struct Args {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     hosts: u16,
     /// Play nothing, and check the record in this kept run's folder against the promises
-    #[arg(long, value_name = "DIR", exclusive = true)]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["scenario", "random", "report", "html", "keep", "settings", "root", "print"])]
     check: Option<PathBuf>,
 }
 
-pub async fn run(args: Args) -> Result<()> {
+pub async fn run(args: Args, output: Output) -> Result<()> {
     if let Some(folder) = &args.check {
-        return check(folder);
+        return check(folder, output);
     }
     let scenario = args.scenario_text()?;
     if args.print {
         print!("{scenario}");
         return Ok(());
     }
-    wardround_sim::scenario::Scenario::parse(&scenario)?;
+    let name = wardround_sim::scenario::Scenario::parse(&scenario)?.name;
     let folder = match &args.keep {
         Some(folder) => folder.clone(),
         None => tempfile::Builder::new().prefix("wardround-sim-").tempdir()?.keep(),
     };
     let report = wardround_sim::run(&scenario, &args.settings.join("\n"), &folder, args.venue()?).await;
     let report = report.with_context(|| format!("the run in {} broke off", folder.display()))?;
-    summarize(&report);
+    output.print(&report, summary(&report))?;
     args.report.iter().try_for_each(|path| write(&report, path))?;
+    args.html
+        .iter()
+        .try_for_each(|path| files::write(path, html::page(&name, &scenario, &report).as_bytes()))?;
     write(&report, &folder.join("report.json"))?;
     ensure!(report.passed(), "the scenario did not pass; its record and logs are in {}", folder.display());
     if args.keep.is_none() {
@@ -96,11 +109,13 @@ impl Args {
     }
 }
 
-fn check(folder: &Path) -> Result<()> {
+fn check(folder: &Path, output: Output) -> Result<()> {
     let broken = wardround_sim::broken_promises(folder)?;
-    broken.iter().for_each(|violation| println!("violation: {violation}"));
+    let violations: Vec<_> = broken.iter().map(|violation| format!("violation: {violation}")).collect();
+    let text =
+        if broken.is_empty() { "the record keeps every promise".into() } else { violations.join("\n") };
+    output.print(json!({ "violations": broken }), text)?;
     ensure!(broken.is_empty(), "the run broke promises; docs/promises.md explains each rule");
-    println!("the record keeps every promise");
     Ok(())
 }
 
@@ -109,12 +124,13 @@ fn write(report: &Report, path: &Path) -> Result<()> {
     fs::write(path, json).with_context(|| format!("cannot write the report to {}", path.display()))
 }
 
-fn summarize(report: &Report) {
+fn summary(report: &Report) -> String {
     let Report { saved_versions, aborted_rounds, wall_s, ideal_s, max_rel_l2_error, .. } = report;
-    println!(
+    let mut lines = vec![format!(
         "{saved_versions} versions saved in {wall_s:.1} s (ideal {ideal_s:.1} s), {aborted_rounds} rounds aborted, \
          largest error {max_rel_l2_error:.1e}"
-    );
-    report.violations.iter().for_each(|violation| println!("violation: {violation}"));
-    report.not_run.iter().for_each(|item| println!("not run: {item}"));
+    )];
+    lines.extend(report.violations.iter().map(|violation| format!("violation: {violation}")));
+    lines.extend(report.not_run.iter().map(|item| format!("not run: {item}")));
+    lines.join("\n")
 }

@@ -1,0 +1,38 @@
+//! What a command prints: sentences for people, or JSON for scripts. Progress, warnings and errors go to stderr.
+
+use std::fmt::Display;
+
+use anyhow::Result;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct Output {
+    /// Print the result as one line of JSON
+    #[arg(long, global = true, display_order = 900)]
+    pub json: bool,
+}
+
+impl Output {
+    pub fn print(self, value: impl Serialize, text: impl Display) -> Result<()> {
+        if self.json {
+            println!("{}", serde_json::to_string(&value)?);
+        } else {
+            println!("{text}");
+        }
+        Ok(())
+    }
+}
+
+/// A bar on stderr, drawn only if that is a terminal, and wiped when dropped.
+pub fn progress(what: String, total_bytes: Option<u64>) -> ProgressBar {
+    let (bar, template) = match total_bytes {
+        Some(total) => (
+            ProgressBar::new(total),
+            "{msg} {wide_bar} {decimal_bytes} of {decimal_total_bytes}, {decimal_bytes_per_sec}, {eta} left",
+        ),
+        None => (ProgressBar::no_length(), "{msg} {spinner} {decimal_bytes}, {decimal_bytes_per_sec}"),
+    };
+    let style = ProgressStyle::with_template(template).expect("the template is valid");
+    bar.with_style(style).with_message(what).with_finish(ProgressFinish::AndClear)
+}
