@@ -54,3 +54,9 @@ Each that a fault test, a simulation or a review found: what found it, its cause
 - **Found by** reading for unbounded sizes, as were the other gaps in bold in `floods.md`. The test then failed our first fix on two cores.
 - **Cause.** Each response held its whole model, and checking an old version read it whole.
 - **Fix.** Both go a piece at a time. Test: `downloads_of_old_versions_that_are_never_read_hold_little_memory`.
+
+## A repeated entry undid a resume, or counted a refusal twice
+
+- **Found by** the ledger's tests of repeats, which had to exempt both.
+- **Cause.** A node that hears nothing proposes again, and a frozen one may do so much later. Every other command can tell from the state that it is a repeat.
+- **Fix.** Both carry a random id, and the ledger remembers the latest outcomes. The tests in `repeats.rs` now exempt nothing.

@@ -109,7 +109,7 @@ async fn drain(node: Arc<Node>, caller: Option<Name>) {
             reason,
             count: waiting.count,
         };
-        let command = Command::Refuse(waiting.iter().map(line).collect());
+        let command = Command::Refuse { id: rand::random(), refusals: waiting.iter().map(line).collect() };
         if let Outcome::Recorded { first_seq } = node.insist(command).await {
             (first_seq..)
                 .zip(waiting.values())

@@ -21,6 +21,7 @@ pub const TICK: Ms = 50;
 pub struct Env {
     pub now: Ms,
     pub rng: StdRng,
+    last_id: u64,
     pub plan: Plan,
     pub cast: Cast,
     /// When the storm ended.
@@ -53,6 +54,7 @@ impl Env {
             now: 0,
             cast: Cast::draw(&plan, &mut rng),
             rng,
+            last_id: 0,
             plan,
             healed_at: None,
             ailments: BTreeMap::new(),
@@ -100,6 +102,12 @@ impl Env {
 
     pub fn true_time(&self) -> Time {
         Time(EPOCH.0 + self.now)
+    }
+
+    /// For commands that take effect once.
+    pub fn fresh_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
     }
 
     pub fn wall_clock(&self, party: Party) -> Time {

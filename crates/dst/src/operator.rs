@@ -14,7 +14,7 @@ impl Env {
         let (cast, by) = (&self.cast, self.cast.operator.clone());
         let memberships = cast.hospitals.iter().map(|hospital| hospital.membership.clone()).collect();
         let mut commands: Vec<_> = lives.iter().map(|&life| Command::Join { life, replaces: None }).collect();
-        commands.push(Command::Operate { by: by.clone(), operation: Operation::Enrol(memberships) });
+        commands.push(Command::Operate { id: 0, by: by.clone(), operation: Operation::Enrol(memberships) });
         commands.push(Command::StartStudy {
             by,
             charter: cast.charter.clone(),
@@ -31,7 +31,7 @@ impl Env {
     }
 
     pub fn operate(&mut self, operation: Operation) {
-        let command = Command::Operate { by: self.cast.operator.clone(), operation };
+        let command = Command::Operate { id: self.fresh_id(), by: self.cast.operator.clone(), operation };
         let proposal = self.proposal(Party::Operator, command);
         self.send(Packet::Proposal { from: Party::Operator, proposal });
     }

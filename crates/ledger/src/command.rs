@@ -34,7 +34,9 @@ pub enum Command {
         bytes: u64,
         keepers: Vec<Life>,
     },
+    /// The operator's client draws the `id`, and keeps it when it tries another node.
     Operate {
+        id: u64,
         by: Membership,
         operation: Operation,
     },
@@ -49,7 +51,10 @@ pub enum Command {
         finding: Finding,
     },
     /// Records requests that a node turned away by itself.
-    Refuse(Vec<Refused>),
+    Refuse {
+        id: u64,
+        refusals: Vec<Refused>,
+    },
     /// A leader's decision. It is void once a leader of a later term has made one.
     Decide {
         term: u64,

@@ -11,6 +11,7 @@ use wardround_protocol::{AbortReason, Event, SiteMessage};
 use crate::audit::{Audit, Tail};
 use crate::inquest::Inquests;
 use crate::nodes::Nodes;
+use crate::once::Once;
 use crate::{
     Command, Decision, Entry, Inquiry, Life, NewVersion, NodeId, Outcome, Refused, Roster, Round, Study,
 };
@@ -28,6 +29,8 @@ pub struct Ledger {
     pub(crate) nodes: Nodes,
     /// The latest term in which a leader decided anything.
     term: u64,
+    operations: Once,
+    refusals: Once,
     audit: Tail,
 }
 
@@ -134,13 +137,19 @@ impl Ledger {
                     ledger.start_study(&by.name, (charter, settings, bytes), kept, authority, audit)
                 })
             }
-            Command::Operate { by, operation } => self.as_operator(&by, audit, |ledger, audit| {
-                ledger.operate(&by.name, operation, authority, audit)
+            Command::Operate { id, by, operation } => self.operations.recall(id).unwrap_or_else(|| {
+                let act = |ledger: &mut Self, audit: &mut Audit| {
+                    ledger.operate(&by.name, operation, authority, audit)
+                };
+                let outcome = self.as_operator(&by, audit, act);
+                self.operations.remember(id, outcome)
             }),
             Command::Site { sender, message } => self.hear(&sender, message, audit),
             Command::Batch(batch) => self.take_batch(batch, authority, audit),
             Command::Examined { round, finding } => self.take_finding(round, finding, audit),
-            Command::Refuse(refusals) => self.record_refusals(refusals, audit),
+            Command::Refuse { id, refusals } => {
+                self.refusals.recall(id).unwrap_or_else(|| self.record_refusals(id, refusals, audit))
+            }
             Command::Decide { term, .. } if term < self.term => Outcome::Moot,
             Command::Decide { term, round, decision } => {
                 self.term = term;
@@ -167,7 +176,7 @@ impl Ledger {
         heard.unwrap_or_else(|reason| audit.refuse(number, sender, reason))
     }
 
-    fn record_refusals(&self, refusals: Vec<Refused>, audit: &mut Audit) -> Outcome {
+    fn record_refusals(&mut self, id: u64, refusals: Vec<Refused>, audit: &mut Audit) -> Outcome {
         let first_seq = audit.next_seq();
         for Refused { caller, round, reason, count } in refusals {
             audit.record(Event::Refused {
@@ -177,7 +186,7 @@ impl Ledger {
                 count,
             });
         }
-        Outcome::Recorded { first_seq }
+        self.refusals.remember(id, Outcome::Recorded { first_seq })
     }
 
     fn decide(

@@ -11,6 +11,7 @@ mod inquest;
 mod ledger;
 mod news;
 mod nodes;
+mod once;
 mod operate;
 mod roster;
 mod round;

@@ -34,7 +34,7 @@ pub mod route {
     pub const CONSISTENCY: &str = "/v1/audit/consistency";
     /// `POST` nothing, get a fresh `Certificate` for the caller's key.
     pub const RENEW: &str = "/v1/renew";
-    /// `POST` an `Operation`.
+    /// `POST` an `Operation` with an `OperateQuery`.
     pub const OPERATE: &str = "/v1/operate";
     /// `POST` a `NewStudy`.
     pub const STUDY: &str = "/v1/study";
@@ -88,6 +88,12 @@ pub struct AuditQuery {
 pub struct ConsistencyQuery {
     pub old_size: u64,
     pub new_size: u64,
+}
+
+/// Drawn at random, and kept when the operation is tried again, so that it takes effect once.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct OperateQuery {
+    pub id: Option<u64>,
 }
 
 /// An operator's act. Each is audited, and doing one twice is harmless.

@@ -31,19 +31,23 @@ fn the_ledgers_log_verifies_at_every_entry_though_the_nodes_clocks_disagree() {
 fn two_aborted_rounds(story: &mut Story) -> Vec<Command> {
     let Event::StudyStarted { charter, settings, .. } = story.event("start").clone() else { unreachable!() };
     let operator = || Membership { role: Role::Operator, ..membership("operator") };
-    let operate = |operation| Command::Operate { by: operator(), operation };
+    let ids = std::cell::Cell::new(0);
+    let operate = |operation| Command::Operate { id: ids.replace(ids.get() + 1), by: operator(), operation };
     let decide = |round, decision| Command::Decide { term: 1, round, decision };
     let enrol = |memberships: Vec<_>| {
         Operation::Enrol(memberships.into_iter().map(|body| story.root.sign(body)).collect())
     };
     let life = Life { node: 1, nonce: 1 };
     vec![
-        Command::Refuse(vec![Refused {
-            caller: None,
-            round: None,
-            reason: Refusal::UnknownCredential,
-            count: 7,
-        }]),
+        Command::Refuse {
+            id: 0,
+            refusals: vec![Refused {
+                caller: None,
+                round: None,
+                reason: Refusal::UnknownCredential,
+                count: 7,
+            }],
+        },
         Command::Join { life, replaces: None },
         operate(enrol(["a", "b", "c", "d"].map(membership).into())),
         Command::StartStudy { by: operator(), charter, settings, bytes: 100, keepers: vec![life] },

@@ -8,7 +8,7 @@ use tokio::time::timeout;
 use wardround_identity::{Role, Time, codec};
 use wardround_ledger::Command;
 use wardround_model::Model;
-use wardround_protocol::{MAX_MODEL_BYTES, NewStudy, Operation};
+use wardround_protocol::{MAX_MODEL_BYTES, NewStudy, OperateQuery, Operation};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
@@ -25,7 +25,8 @@ pub async fn operate(call: Call, body: Body) -> Reply<Vec<u8>> {
     let by = call.member(|role| role == Role::Operator).await?;
     let operation = call.read(body, MAX_OPERATION_BYTES).await?;
     let revokes = matches!(operation, Operation::Revoke(_));
-    call.propose(Command::Operate { by, operation }).await?;
+    let OperateQuery { id } = call.query().await?;
+    call.propose(Command::Operate { id: id.unwrap_or_else(rand::random), by, operation }).await?;
     if revokes {
         _ = timeout(REVOCATION_SPREAD, join_all(call.node.peers.all().map(|peer| peer.barrier()))).await;
     }

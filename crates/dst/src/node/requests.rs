@@ -42,7 +42,8 @@ impl Node {
             Err(Failure::Refused(reason)) => {
                 let refused = Refused { caller: Some(caller(call, env)), round, reason, count: 1 };
                 self.requests.refusals.push((call, reason));
-                self.propose(Purpose::Answer(call), Command::Refuse(vec![refused]), env);
+                let command = Command::Refuse { id: env.fresh_id(), refusals: vec![refused] };
+                self.propose(Purpose::Answer(call), command, env);
             }
         }
     }

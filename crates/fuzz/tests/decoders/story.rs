@@ -128,7 +128,7 @@ impl Story {
         let sites = (0..SITES).map(|index| member(&format!("site-{index}"), Role::Site, &key(index)));
         let NewStudy { charter, settings, first_model } = self.study.clone();
         self.apply(Command::Join { life: LIFE, replaces: None });
-        self.apply(Command::Operate { by: by.clone(), operation: Operation::Enrol(sites.collect()) });
+        self.apply(Command::Operate { id: 0, by: by.clone(), operation: Operation::Enrol(sites.collect()) });
         self.apply(Command::StartStudy {
             by,
             charter,

@@ -49,7 +49,11 @@ fn only_another_operator_can_revoke_one_and_its_acts_are_then_refused() {
     let mut rig = Rig::new();
     let revoke = Operation::Revoke(operator().name);
     assert_eq!(rig.operate(revoke.clone()), Outcome::Rejected(Rejection::OwnKit));
-    rig.apply(Command::Operate { by: admit("deputy", Role::Operator, &key(200)).body, operation: revoke });
+    rig.apply(Command::Operate {
+        id: u64::MAX,
+        by: admit("deputy", Role::Operator, &key(200)).body,
+        operation: revoke,
+    });
     assert!(matches!(rig.operate(Operation::Resume), Outcome::Refused { reason: Refusal::Revoked, .. }));
 }
 

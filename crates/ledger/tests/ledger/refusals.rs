@@ -209,7 +209,10 @@ fn refusals_that_nodes_make_by_themselves_get_consecutive_lines() {
         (Rig::at(Stage::Keys), [UnknownCredential, CertificateExpired, WrongSize, HashMismatch, TooSlow]);
     let first = rig.events.len();
     let refusals = reasons.map(|reason| Refused { caller: None, round: None, reason, count: 3 });
-    assert_eq!(rig.apply(Command::Refuse(refusals.into())), Outcome::Recorded { first_seq: first as u64 });
+    assert_eq!(
+        rig.apply(Command::Refuse { id: 0, refusals: refusals.into() }),
+        Outcome::Recorded { first_seq: first as u64 }
+    );
     assert_eq!(
         rig.events[first..],
         reasons.map(|reason| Event::Refused { round: 1, site: None, reason, count: 3 })

@@ -26,21 +26,18 @@ fn the_eventful_study_has_every_kind_of_command_decision_operation_and_message()
 }
 
 #[test]
-fn every_command_but_a_refusal_is_idempotent() {
+fn every_command_is_idempotent() {
     let (rig, mut ledger) = (eventful_study(), Ledger::default());
     for entry in rig.entries {
         ledger.apply(&rig.authority, entry.clone());
-        if !matches!(entry.command, Command::Refuse(_)) {
-            let before = codec::encode(&ledger);
-            ledger.apply(&rig.authority, entry.clone());
-            assert!(codec::encode(&ledger) == before, "changed again by {entry:?}");
-        }
+        let before = codec::encode(&ledger);
+        ledger.apply(&rig.authority, entry.clone());
+        assert!(codec::encode(&ledger) == before, "changed again by {entry:?}");
     }
 }
 
-/// An operator's act has no round, and a second pause is a pause.
 #[test]
-fn no_entry_of_a_node_or_site_changes_the_round_or_the_study_when_it_comes_again_later() {
+fn no_entry_changes_the_round_or_the_study_when_it_comes_again_later() {
     let (rig, mut ledger) = (eventful_study(), Ledger::default());
     let state = |ledger: &Ledger| {
         codec::encode(&(ledger.round(), ledger.study(), ledger.roster(), ledger.life_of(2)))
@@ -48,7 +45,7 @@ fn no_entry_of_a_node_or_site_changes_the_round_or_the_study_when_it_comes_again
     for (index, entry) in rig.entries.iter().enumerate() {
         ledger.apply(&rig.authority, entry.clone());
         let before = state(&ledger);
-        for old in rig.entries[..index].iter().filter(|old| !matches!(old.command, Command::Operate { .. })) {
+        for old in &rig.entries[..index] {
             ledger.apply(&rig.authority, old.clone());
             assert!(state(&ledger) == before, "changed after entry {index} by {old:?}");
         }
@@ -77,12 +74,10 @@ pub fn eventful_study() -> Rig {
     rig.operate(Operation::Revoke(name(INVITED)));
     rig.operate(Operation::Reinstate(name(0)));
     rig.operate(Operation::Resume);
-    rig.apply(Command::Refuse(vec![Refused {
-        caller: None,
-        round: None,
-        reason: Refusal::TooSlow,
-        count: 1,
-    }]));
+    rig.apply(Command::Refuse {
+        id: 0,
+        refusals: vec![Refused { caller: None, round: None, reason: Refusal::TooSlow, count: 1 }],
+    });
     rig.apply(Command::Checkpoint);
     rig.term += 1;
     let endings = std::iter::repeat_n(Decision::Abort(AbortReason::RetryRule), 4);

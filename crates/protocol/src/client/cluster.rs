@@ -103,7 +103,8 @@ impl Client {
     }
 
     pub async fn operate(&self, operation: &Operation) -> Result<(), Error> {
-        self.retry(2 * SILENCE, |node| node.operate(operation)).await
+        let id = rand::random();
+        self.retry(2 * SILENCE, |node| node.operate(id, operation)).await
     }
 
     /// `progress` is told how many bytes have gone out.

@@ -101,8 +101,8 @@ impl Node {
         self.post(route::RENEW, &()).await
     }
 
-    pub async fn operate(&self, operation: &Operation) -> Result<(), Error> {
-        self.post(route::OPERATE, operation).await
+    pub async fn operate(&self, id: u64, operation: &Operation) -> Result<(), Error> {
+        self.post(&format!("{}?id={id}", route::OPERATE), operation).await
     }
 
     /// `progress` is told how many bytes have gone out.

@@ -110,7 +110,7 @@ impl Rig {
     }
 
     pub fn operate(&mut self, operation: Operation) -> Outcome {
-        self.apply(Command::Operate { by: operator(), operation })
+        self.apply(Command::Operate { id: self.entries.len() as u64, by: operator(), operation })
     }
 
     pub fn send(&mut self, site: usize, message: SiteMessage) -> Outcome {
