@@ -21,6 +21,7 @@ class Agent:
         with ours, theirs:
             self.process = subprocess.Popen(command, stdin=theirs, env=environment)
             self.stream = ours.makefile("rwb")
+            self.descriptor = ours.fileno()
 
     @classmethod
     def running(cls, script: str, python: str = sys.executable) -> "Agent":

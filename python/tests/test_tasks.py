@@ -145,7 +145,7 @@ def test_a_script_whose_agent_has_gone_says_so_without_a_traceback(capfd, unread
     with Agent.running("for task in wardround.connect(samples=1): pass") as agent:
         if unread:
             # Closing a socket with unread bytes resets it.
-            select.select([agent.stream], [], [])
+            select.select([agent.descriptor], [], [])
         else:
             agent.receive()
         agent.stream.close()
