@@ -73,8 +73,10 @@ impl History {
             SiteMessage::Deal(deal) => round.deals.push(deal.clone()),
             SiteMessage::Confirm(signed) => round.confirmations.push((site.clone(), signed.body.clone())),
             SiteMessage::Release(signed) => round.releases.push((site.clone(), signed.body.clone())),
-            SiteMessage::Keys(_) | SiteMessage::Testify(_) => {}
-            SiteMessage::Withdraw(_) => {}
+            SiteMessage::Keys(_)
+            | SiteMessage::Complain(_)
+            | SiteMessage::Withdraw(_)
+            | SiteMessage::Testify(_) => {}
         }
     }
 

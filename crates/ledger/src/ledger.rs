@@ -224,6 +224,10 @@ impl Ledger {
                 calibration.into_iter().for_each(|calibration| study.recalibrate(calibration));
                 self.abort_with(number, reason, Some(inquiry), authority, audit)
             }
+            Decision::Abort(AbortReason::BadShares) => {
+                round.convict_wrong_dealers(&mut self.roster, audit);
+                self.abort(number, AbortReason::BadShares, authority, audit)
+            }
             Decision::Abort(reason) => self.abort(number, reason, authority, audit),
         }
     }

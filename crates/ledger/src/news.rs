@@ -73,7 +73,7 @@ impl Dealt {
     }
 
     fn holding(&self, seat: u32) -> Holding {
-        let parcels = self.parcels.iter().map(|by_seat| by_seat[seat as usize]).collect();
+        let parcels = (0..self.context.ring.size()).map(|place| self.delivery(place, seat)).collect();
         Holding { context: self.context.clone(), cohort: self.cohort.clone(), parcels }
     }
 }

@@ -60,6 +60,10 @@ impl Round {
                 return Ok(!releasing.released.contains(&seat()?) && self.unmaskable().is_none());
             }
             (SiteMessage::Testify(_), _) => Stage::Ended,
+            (SiteMessage::Complain(complaint), Phase::Upload(_) | Phase::Confirm(_) | Phase::Unmask(_)) => {
+                return Ok(!self.has_upheld(complaint.body.place, seat()?));
+            }
+            (SiteMessage::Complain(_), _) => Stage::Upload,
             (SiteMessage::Keys(_), _) => Stage::Keys,
             (SiteMessage::Deal(_), _) => Stage::Deal,
             (SiteMessage::Confirm(_), _) => Stage::Confirm,

@@ -55,13 +55,6 @@ impl Ledger {
         let releasing = round.unmaskable()?;
         let dealt = &releasing.sealed.intake.dealt;
         let places = || dealt.cohort.members.iter().zip(&releasing.openings);
-        let dealers = places().map(|(member, opening)| Dealer {
-            mask_key: member.dealing.body.mask_key,
-            terms: member.dealing.body.terms,
-            binding: *opening.binding.as_bytes(),
-            counted: opening.counted,
-            shares: opening.shares.clone(),
-        });
         let upload = |(site, &place): (&Name, &u32)| {
             let intake = &releasing.sealed.intake;
             let weight = dealt.cohort.members[place as usize].dealing.body.weight;
@@ -81,7 +74,7 @@ impl Ledger {
             compact_steps: study.settings.compact_steps,
             context: dealt.context.clone(),
             threshold: dealt.seated.threshold,
-            dealers: dealers.collect(),
+            dealers: releasing.dealers(),
             counted: weights_of(places().filter(|(_, opening)| opening.counted).map(|(member, _)| member)),
         })
     }

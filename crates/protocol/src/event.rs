@@ -126,11 +126,6 @@ pub enum Event {
     Opened {
         round: u64,
     },
-    /// A holder released a share that its dealer had not committed to. It was not used.
-    BadShare {
-        round: u64,
-        site: Name,
-    },
     /// `metrics` are the counted sites' evaluation of the parent, on which they trained.
     Saved {
         round: u64,

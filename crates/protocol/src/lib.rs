@@ -11,6 +11,7 @@ mod offence;
 mod receipt;
 mod refusal;
 mod round;
+mod shares;
 mod study;
 mod study_file;
 
@@ -23,6 +24,7 @@ pub use offence::{Conviction, Offence, Packed};
 pub use receipt::{BadReceipt, Checkpoint, Receipt};
 pub use refusal::{AbortReason, Problem, Refusal};
 pub use round::*;
+pub use shares::{Complaint, DealtShare, Exhibit, Grievance, WrongSecret, WrongShare};
 pub use study::{
     Charter, Graph, InvalidStudy, MAX_COLLUDERS, MAX_INVITED, MAX_MODEL_BYTES, Settings, Target, Version,
     usual_colluders,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::Digest;
-use wardround_secagg::Parcel;
+use wardround_secagg::Delivery;
 
 use crate::{Cohort, Committee, Context, Docket, Endorsement, Invitation, Placed, Seal};
 
@@ -92,5 +92,5 @@ pub struct Holding {
     pub context: Context,
     pub cohort: Arc<Cohort>,
     /// By place.
-    pub parcels: Vec<Parcel>,
+    pub parcels: Vec<Delivery>,
 }

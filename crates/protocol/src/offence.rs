@@ -3,8 +3,9 @@
 use serde::de::{DeserializeOwned, Error};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use wardround_identity::{Membership, PublicKey, Signed, codec};
+use wardround_secagg::Culprit;
 
-use crate::{Answer, Charter, Dealing, FalseEdge, Question};
+use crate::{Answer, Charter, Context, Dealing, FalseEdge, Grievance, Question, WrongSecret, WrongShare};
 
 /// A charge against one site, with all that is needed to check it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +26,14 @@ pub enum Offence {
     FailedProof(Packed<Signed<Answer>>),
     /// Commitments to a mask that are not those of the mask.
     FalseEdge(Packed<FalseEdge>),
+    /// A holder released a share that was not dealt to it.
+    WrongShare(Packed<WrongShare>),
+    /// A dealer's shares are not of its secret.
+    WrongSecret(Packed<WrongSecret>),
+    /// A dealer made a parcel that its holder cannot open.
+    UnreadableParcel(Packed<Grievance>),
+    /// A holder complained of a parcel, and did not show it to be unreadable.
+    FalseComplaint(Packed<Grievance>),
 }
 
 /// Evidence that is the hexadecimal of its canonical encoding in JSON, so that an audit line stays legible.
@@ -37,12 +46,27 @@ impl Conviction {
         let Ok(accused) = self.membership.verify(root) else { return false };
         let is_here =
             |question: &Question| (question.study, question.round) == (charter.digest(), self.round);
+        let is_this_round =
+            |context: &Context| (context.study, context.round) == (charter.digest(), self.round);
+        let has_dealt = |dealing| self.dealing_of(accused, dealing, charter).is_some();
         match &self.offence {
             Offence::FailedProof(Packed(answer)) => answer
                 .verify(&accused.key)
                 .is_ok_and(|answer| is_here(&answer.question) && !answer.holds(&accused.key)),
             Offence::FalseEdge(Packed(edge)) => {
                 edge.claim.verify(&accused.key).is_ok_and(|claim| is_here(&claim.question)) && edge.is_shown()
+            }
+            Offence::WrongShare(Packed(wrong)) => {
+                is_this_round(&wrong.exhibit.context) && wrong.convicts(accused)
+            }
+            Offence::WrongSecret(Packed(wrong)) => has_dealt(&wrong.dealing) && wrong.is_shown(),
+            Offence::UnreadableParcel(Packed(grievance)) => {
+                has_dealt(grievance.exhibit.dealing()) && grievance.culprit() == Some(Culprit::Dealer)
+            }
+            Offence::FalseComplaint(Packed(grievance)) => {
+                is_this_round(&grievance.exhibit.context)
+                    && grievance.complaint.verify(&accused.key).is_ok()
+                    && grievance.culprit() == Some(Culprit::Holder)
             }
             Offence::UnownedKey(Packed(dealing)) => {
                 self.dealing_of(accused, dealing, charter).is_some_and(|dealing| !dealing.owns_mask_key())

@@ -5,7 +5,7 @@ use wardround_identity::{Digest, Membership, Name, Signature, Signed, Statement}
 use wardround_secagg::encoding::{Calibration, Weights};
 use wardround_secagg::{DealTerms, KeyProof, MaskKey, Parcel, Ring, Share, ShareKey};
 
-use crate::{Charter, Testimony, Version};
+use crate::{Charter, Complaint, Testimony, Version};
 
 /// Asks a site to take part in a round.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -125,6 +125,8 @@ pub struct Endorsement {
 pub struct Release {
     pub round: u64,
     pub context: Digest,
+    /// Says which of each dealer's parcels the holder answers for.
+    pub seat: u32,
     /// `None` where the dealer's parcel did not open.
     #[serde(deserialize_with = "crate::bounded::by_place")]
     pub shares: Vec<Option<Share>>,
@@ -162,6 +164,7 @@ pub enum SiteMessage {
     Withdraw(Withdrawal),
     /// The only kind that belongs to a round that has ended.
     Testify(Testimony),
+    Complain(Signed<Complaint>),
 }
 
 impl Committee {
@@ -176,6 +179,17 @@ impl Committee {
     /// How many holders must confirm, and how many shares recover a secret.
     pub fn threshold(&self, colluders: u32) -> u32 {
         wardround_secagg::threshold(self.size(), colluders)
+    }
+
+    /// # Panics
+    /// If there is no such seat.
+    pub fn share_key(&self, seat: u32) -> ShareKey {
+        self.holders[seat as usize].keys.body.share_key
+    }
+
+    /// By seat.
+    pub fn share_keys(&self) -> Vec<ShareKey> {
+        (0..self.size()).map(|seat| self.share_key(seat)).collect()
     }
 
     pub fn seat_of(&self, site: &Name) -> Option<u32> {
@@ -234,6 +248,7 @@ impl SiteMessage {
             Self::Deal(deal) => deal.dealing.body.round,
             Self::Confirm(confirmation) => confirmation.body.round,
             Self::Release(release) => release.body.round,
+            Self::Complain(complaint) => complaint.body.round,
             Self::Withdraw(withdrawal) => withdrawal.round,
             Self::Testify(testimony) => testimony.round(),
         }

@@ -75,6 +75,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         ("upload", hex(&first.upload(&context))),
         ("seal", hex(&seal)),
         ("confirmation", hex(&confirmation)),
+        ("complaint", hex(&first.complaint(&context, &cohort.members[1].dealing.body))),
         ("release", hex(&first.release(&context, by_place().map(|index| &deals[index])))),
     ])
 }
@@ -97,7 +98,7 @@ impl Site {
     }
 
     fn deal(&self, study: Digest, committee: &Committee) -> Deal {
-        let keys: Vec<_> = committee.holders.iter().map(|holder| holder.keys.body.share_key).collect();
+        let keys = committee.share_keys();
         let binding = binding(&study, ROUND, &committee.digest(), &self.name());
         let (terms, parcels) = self.secrets.deal(binding.as_bytes(), &keys, committee.threshold(1)).unwrap();
         let (site, committee, mask_key) = (self.name(), committee.digest(), self.secrets.mask_key());
@@ -116,13 +117,24 @@ impl Site {
         })
     }
 
+    /// As the holder in seat 0, of the dealer at place 1. It is false, since the parcel opens.
+    fn complaint(&self, context: &Context, dealing: &Dealing) -> Signed<Complaint> {
+        let disclosure = self.secrets.complain(dealing.binding().as_bytes(), &dealing.terms);
+        self.key.sign(Complaint { round: ROUND, context: context.digest(), seat: 0, place: 1, disclosure })
+    }
+
     /// As the holder in seat 0, with every site counted.
     fn release<'a>(&self, context: &Context, deals: impl Iterator<Item = &'a Deal>) -> Signed<Release> {
         let open = |Deal { dealing, parcels }: &Deal| {
             let (binding, terms) = (dealing.body.binding(), &dealing.body.terms);
             Some(self.secrets.open(binding.as_bytes(), terms, 0, &parcels[0], Secret::SelfSeed).unwrap())
         };
-        self.key.sign(Release { round: ROUND, context: context.digest(), shares: deals.map(open).collect() })
+        self.key.sign(Release {
+            round: ROUND,
+            context: context.digest(),
+            seat: 0,
+            shares: deals.map(open).collect(),
+        })
     }
 }
 

@@ -9,8 +9,8 @@ use std::time::Instant;
 use rand::prelude::*;
 use rayon::prelude::*;
 use wardround_secagg::{
-    DealTerms, Dealer, MAX_HOLDERS, Parcel, Ring, Secret, Secrets, default_colluders, retry, threshold,
-    unmask,
+    DealTerms, Dealer, Delivery, MAX_HOLDERS, Parcel, Ring, Secret, Secrets, default_colluders, parcel_tree,
+    retry, threshold, unmask,
 };
 
 const CONTEXT: [u8; 32] = [1; 32];
@@ -58,7 +58,9 @@ fn steps() {
     let (terms, parcels) = deal();
     let bytes = postcard::to_stdvec(&parcels).expect("parcels serialize");
     report("deal to 128 holders", best_s(deal));
-    report("check that terms cover it", best_s(|| terms.covers(&BINDING, &parcels)));
+    report("check that terms cover it", best_s(|| terms.covers(&parcel_tree(&committee, &parcels))));
+    let delivery = Delivery { parcel: parcels[0], proof: parcel_tree(&committee, &parcels).prove(0) };
+    report("check one parcel's proof", best_s(|| terms.delivers(0, &committee[0], &delivery)));
     report("open one parcel", best_s(|| site(0).open(&BINDING, &terms, 0, &parcels[0], Secret::SelfSeed)));
     report("encode and decode 3,000 deals", best_s(|| (0..3000).for_each(|_| round_trip(&parcels, &bytes))));
     report("size a ring for 3,000 sites", best_s(|| Ring::for_cohort(black_box(3000), 2000, 30)));

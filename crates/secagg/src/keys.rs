@@ -4,10 +4,9 @@
 
 use std::fmt;
 
-use curve25519_dalek::edwards::CompressedEdwardsY;
 use curve25519_dalek::ristretto::CompressedRistretto;
 use curve25519_dalek::traits::IsIdentity;
-use curve25519_dalek::{EdwardsPoint, RistrettoPoint, Scalar};
+use curve25519_dalek::{RistrettoPoint, Scalar};
 use serde::{Deserialize, Serialize};
 
 use crate::KeyProof;
@@ -18,9 +17,9 @@ use crate::proof::Purpose;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct MaskKey([u8; 32]);
 
-/// The key to which dealers encrypt a holder's shares: an edwards25519 point.
+/// The key to which dealers encrypt a holder's shares: a ristretto255 point.
 ///
-/// It lives on the curve of Ed25519 so that a dealer's ephemeral key can prove its ownership by signing.
+/// The group has prime order, so a holder that complains cannot add a small-order point to what it discloses.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ShareKey([u8; 32]);
 
@@ -71,11 +70,11 @@ impl ShareKey {
     }
 
     pub(crate) fn of(secret: &Scalar) -> Self {
-        Self(EdwardsPoint::mul_base(secret).compress().0)
+        Self(RistrettoPoint::mul_base(secret).compress().0)
     }
 
-    pub(crate) fn point(&self) -> Option<EdwardsPoint> {
-        CompressedEdwardsY(self.0).decompress().filter(|point| !point.is_small_order())
+    pub(crate) fn point(&self) -> Option<RistrettoPoint> {
+        CompressedRistretto(self.0).decompress().filter(|point| !point.is_identity())
     }
 }
 

@@ -22,12 +22,13 @@ mod ring;
 mod secrets;
 mod shamir;
 mod sizing;
+mod terms;
 #[cfg(test)]
 mod tests;
 mod unmask;
 
 pub use committee::{MAX_HOLDERS, default_colluders, threshold};
-pub use deal::{DealError, DealTerms};
+pub use deal::DealError;
 pub use keys::{MaskKey, ShareKey};
 pub use masks::{End, InvalidMaskKey, Masks};
 pub use parcel::{OpenError, Parcel};
@@ -35,4 +36,5 @@ pub use proof::{Disclosure, KeyProof};
 pub use ring::Ring;
 pub use secrets::{Secret, Secrets};
 pub use shamir::Share;
-pub use unmask::{Dealer, UnmaskError, unmask, unmask_each};
+pub use terms::{Culprit, DealTerms, Delivery, parcel_tree};
+pub use unmask::{Dealer, UnmaskError, unmask, unmask_each, wrong_dealers};

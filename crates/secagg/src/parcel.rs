@@ -4,7 +4,7 @@ use std::fmt;
 
 use aes_gcm::aead::{Aead, Payload};
 use aes_gcm::{Aes256Gcm, KeyInit};
-use curve25519_dalek::EdwardsPoint;
+use curve25519_dalek::ristretto::CompressedRistretto;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
@@ -22,10 +22,10 @@ pub struct Parcel(#[serde(with = "serde_bytes")] [u8; Parcel::BYTES]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum OpenError {
     /// The parcel was damaged, or made for another holder, seat or binding.
-    #[error("the parcel does not decrypt for this holder, seat and round; release no share for its dealer")]
+    #[error("the parcel does not decrypt for this holder, seat and round; complain of its dealer")]
     Unreadable,
     /// The dealer encrypted one share and committed to another.
-    #[error("the parcel holds a share that its dealer did not commit to; release no share for that dealer")]
+    #[error("the parcel holds a share that its dealer did not commit to; complain of that dealer")]
     BrokenCommitment,
 }
 
@@ -56,7 +56,12 @@ impl Parcel {
     }
 
     /// `shares` is indexed by [`Secret`]; `agreed` is the Diffie-Hellman point of dealer and holder.
-    pub(crate) fn pack(binding: &[u8; 32], seat: u32, agreed: &EdwardsPoint, shares: &[Share; 2]) -> Self {
+    pub(crate) fn pack(
+        binding: &[u8; 32],
+        seat: u32,
+        agreed: &CompressedRistretto,
+        shares: &[Share; 2],
+    ) -> Self {
         let header = [Secret::SelfSeed, Secret::MaskKey]
             .map(|which| commitment(binding, seat, which, &shares[which as usize]));
         let plaintext = Zeroizing::new(shares.each_ref().map(|share| *share.as_bytes()));
@@ -73,14 +78,16 @@ impl Parcel {
         &self,
         binding: &[u8; 32],
         seat: u32,
-        agreed: &EdwardsPoint,
-        which: Secret,
-    ) -> Result<Share, OpenError> {
+        agreed: &CompressedRistretto,
+    ) -> Result<[Share; 2], OpenError> {
         let (aad, msg) = self.0.split_at(HEADER_BYTES);
         let plaintext = cipher(binding, seat, agreed).decrypt(&NONCE.into(), Payload { msg, aad });
         let plaintext = Zeroizing::new(plaintext.map_err(|_| OpenError::Unreadable)?);
-        let share = Share::from_bytes(plaintext.as_chunks().0[which as usize]);
-        self.commits_to(binding, seat, which, &share).then_some(share).ok_or(OpenError::BrokenCommitment)
+        let share = |which| {
+            let share = Share::from_bytes(plaintext.as_chunks().0[which as usize]);
+            self.commits_to(binding, seat, which, &share).then_some(share).ok_or(OpenError::BrokenCommitment)
+        };
+        Ok([share(Secret::SelfSeed)?, share(Secret::MaskKey)?])
     }
 }
 
@@ -94,9 +101,7 @@ fn commitment(binding: &[u8; 32], seat: u32, which: Secret, share: &Share) -> [u
     Label::ShareCommitment.bytes(&[binding, &seat.to_le_bytes(), &[which as u8], share.as_bytes()])
 }
 
-/// Clearing the cofactor keeps a key with a small-order component from probing the other side's secret.
-fn cipher(binding: &[u8; 32], seat: u32, agreed: &EdwardsPoint) -> Aes256Gcm {
-    let agreed = Zeroizing::new(agreed.mul_by_cofactor().compress());
+fn cipher(binding: &[u8; 32], seat: u32, agreed: &CompressedRistretto) -> Aes256Gcm {
     let key =
         Zeroizing::new(Label::ParcelKey.bytes::<32>(&[binding, &seat.to_le_bytes(), agreed.as_bytes()]));
     Aes256Gcm::new((&*key).into())

@@ -78,7 +78,20 @@ impl Secrets {
         Dealing::new(&self.seed, binding, holders, threshold)?.deal(&self.self_seed(), &self.mask_secret())
     }
 
-    /// As the holder in `seat`, takes one share out of a dealer's parcel. The share matches its commitment.
+    /// As the holder in `seat`, takes the shares out of a dealer's parcel. Both match their commitments, and are
+    /// indexed by [`Secret`].
+    pub fn unpack(
+        &self,
+        binding: &[u8; 32],
+        terms: &DealTerms,
+        seat: u32,
+        parcel: &Parcel,
+    ) -> Result<[Share; 2], OpenError> {
+        let ephemeral = terms.ephemeral_key.point().ok_or(OpenError::Unreadable)?;
+        parcel.open(binding, seat, &Zeroizing::new((ephemeral * *self.share_secret()).compress()))
+    }
+
+    /// One of the shares that [`Self::unpack`] gives.
     pub fn open(
         &self,
         binding: &[u8; 32],
@@ -87,8 +100,17 @@ impl Secrets {
         parcel: &Parcel,
         which: Secret,
     ) -> Result<Share, OpenError> {
-        let ephemeral = terms.ephemeral_key.point().ok_or(OpenError::Unreadable)?;
-        parcel.open(binding, seat, &Zeroizing::new(ephemeral * *self.share_secret()), which)
+        Ok(self.unpack(binding, terms, seat, parcel)?[which as usize].clone())
+    }
+
+    /// Lets anyone open this holder's parcel from one dealer, for [`DealTerms::judge`]. It discloses nothing if the
+    /// dealer's key may be another's, which is an offence in itself.
+    ///
+    /// Complain only of a parcel that the terms [deliver](DealTerms::delivers). Otherwise a coordinator could damage
+    /// an honest dealer's, and have the true one opened.
+    pub fn complain(&self, binding: &[u8; 32], terms: &DealTerms) -> Option<Disclosure> {
+        let purpose = Purpose(Label::Complaint, binding);
+        Some(Disclosure::new(purpose, &self.share_secret(), terms.owned_key(binding)?))
     }
 
     /// The masks that the site at `place` adds to its update: its own, and one for each neighbour.

@@ -90,6 +90,27 @@ pub fn unmask_each(
     Ok(by_place)
 }
 
+/// The index of each dealer whose `threshold` lowest seats give another secret than the one that it committed to.
+pub fn wrong_dealers(threshold: u32, dealers: &[Dealer]) -> Vec<u32> {
+    let mut weights = BTreeMap::new();
+    let mut is_wrong = |place, dealer: &Dealer| {
+        Quorum::choose(place, dealer, threshold).is_ok_and(|Quorum { seats, shares, .. }| {
+            let weights = weights.entry(seats).or_insert_with_key(|seats| Weights::of(seats));
+            !dealer.committed_to(&weights.combine(shares.into_iter()))
+        })
+    };
+    (0..).zip(dealers).filter(|(place, dealer)| is_wrong(*place, dealer)).map(|(place, _)| place).collect()
+}
+
+impl Dealer {
+    fn committed_to(&self, secret: &Scalar) -> bool {
+        match self.counted {
+            true => self.terms.commits_to(&self.binding, secret),
+            false => MaskKey::of(secret) == self.mask_key,
+        }
+    }
+}
+
 /// The shares from which one dealer's secret is rebuilt.
 struct Quorum<'a> {
     place: u32,
@@ -123,17 +144,17 @@ impl Cohort<'_> {
     /// Checks a rebuilt secret, and returns the masks that cancel what it left in each counted upload.
     fn cancel(&self, place: u32, secret: &Scalar) -> Result<Vec<(u32, Mask)>, UnmaskError> {
         let dealer = self.dealer(place);
-        if dealer.counted && dealer.terms.commits_to(&dealer.binding, secret) {
+        if !dealer.committed_to(secret) {
+            Err(UnmaskError::WrongSecret { place })
+        } else if dealer.counted {
             Ok(vec![(place, Mask::own(self.context, place, secret).negated())])
-        } else if !dealer.counted && MaskKey::of(secret) == dealer.mask_key {
+        } else {
             // Each counted neighbour's mask is cancelled by the one that the absent site would have added.
             let edge = |other| {
                 Mask::pairwise(self.context, secret, self.end(place), self.end(other))
                     .map(|mask| (other, mask))
             };
             Ok(self.counted_neighbours(place).map(edge).collect::<Result<_, _>>()?)
-        } else {
-            Err(UnmaskError::WrongSecret { place })
         }
     }
 

@@ -114,7 +114,6 @@ impl History {
             | Event::RetryBlocked { .. }
             | Event::RetryAllowed { .. }
             | Event::Withdrew { .. }
-            | Event::BadShare { .. }
             | Event::Checkpoint { .. } => {}
         }
         Ok(())

@@ -13,7 +13,6 @@ pub fn check(env: &Env) -> Finding {
         let accuses = matches!(
             event,
             Event::Aborted { reason: AbortReason::Garbage | AbortReason::BadShares, .. }
-                | Event::BadShare { .. }
                 | Event::Convicted { .. }
                 | Event::Refused {
                     reason: Refusal::BadSignature

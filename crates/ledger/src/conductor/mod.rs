@@ -93,6 +93,7 @@ impl Scene<'_> {
     fn conduct(&mut self, round: &Round) -> Option<Decision> {
         let give_up = |reason, patience| (self.pace.quiet() > patience).then_some(Decision::Abort(reason));
         match &round.phase {
+            _ if round.is_beyond_unmasking() => Some(Decision::Abort(AbortReason::BadShares)),
             Phase::Keys => self.gather_keys(round),
             Phase::Deal(_) => self.gather_deals(round),
             Phase::Upload(intake) => self.gather_uploads(round, intake),

@@ -9,9 +9,10 @@ use wardround_merkle::Tree;
 use wardround_protocol::{
     Cohort, Committee, Context, Conviction, Deal, Event, Graph, Member, Offence, Placed, Refusal,
 };
+use wardround_secagg::Ring;
 use wardround_secagg::inquest::Challenge;
-use wardround_secagg::{Parcel, Ring};
 
+use super::parcels::Parcels;
 use super::{Intake, Phase, Round, require};
 use crate::audit::Audit;
 use crate::{Authority, Outcome, Roster, Study};
@@ -27,7 +28,7 @@ pub(crate) struct Seated {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Taking {
     pub seated: Seated,
-    pub deals: BTreeMap<Name, (Member, Vec<Parcel>)>,
+    pub deals: BTreeMap<Name, (Member, Parcels)>,
 }
 
 /// All that is fixed before anyone uploads.
@@ -36,8 +37,8 @@ pub(crate) struct Dealt {
     pub seated: Seated,
     pub cohort: Arc<Cohort>,
     pub places: BTreeMap<Name, u32>,
-    /// By place, then by seat.
-    pub parcels: Vec<Vec<Parcel>>,
+    /// By place.
+    pub parcels: Vec<Parcels>,
     pub context: Context,
     pub context_digest: Digest,
     pub challenge: Challenge,
@@ -64,11 +65,9 @@ impl Round {
             dealing.study == charter.digest() && dealing.committee == seated.digest,
             Refusal::WrongContext,
         )?;
-        let well_formed = (1..=charter.max_weight).contains(&dealing.weight)
-            && dealing.mask_key.is_valid()
-            && deal.parcels.len() == seated.committee.holders.len()
-            && dealing.terms.covers(dealing.binding().as_bytes(), &deal.parcels);
+        let well_formed = (1..=charter.max_weight).contains(&dealing.weight) && dealing.mask_key.is_valid();
         require(well_formed, Refusal::Malformed)?;
+        let parcels = Parcels::under(&dealing.terms, deal.parcels, seated).ok_or(Refusal::Malformed)?;
         // Sites refuse a cohort in which a key occurs twice, so a copied key would let one site stall the study.
         let copied = deals.values().any(|(other, _)| other.dealing.body.mask_key == dealing.mask_key);
         require(!copied, Refusal::Duplicate)?;
@@ -77,10 +76,7 @@ impl Round {
             roster.convict(Conviction { round, membership: sender.clone(), offence }, audit);
             return Err(Refusal::Convicted);
         }
-        deals.insert(
-            site.clone(),
-            (Member { membership: sender.clone(), dealing: deal.dealing }, deal.parcels),
-        );
+        deals.insert(site.clone(), (Member { membership: sender.clone(), dealing: deal.dealing }, parcels));
         Ok(Outcome::Done)
     }
 

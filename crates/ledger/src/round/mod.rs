@@ -1,8 +1,10 @@
 //! One attempt at the next version. Each phase has a file, and holds what the phases before it fixed.
 
+mod complaint;
 mod confirm;
 mod deal;
 mod keys;
+mod parcels;
 mod release;
 mod seal;
 mod upload;
@@ -34,6 +36,8 @@ pub struct Round {
     /// Keys that come too late for the committee still show that their site is alive.
     pub(crate) answered: BTreeMap<Name, Holder>,
     pub(crate) withdrawn: BTreeSet<Name>,
+    /// By place, the seats whose complaints were upheld.
+    unreadable: BTreeMap<u32, BTreeSet<u32>>,
     pub(crate) phase: Phase,
 }
 
@@ -115,6 +119,7 @@ impl Round {
             invited,
             answered: BTreeMap::new(),
             withdrawn: BTreeSet::new(),
+            unreadable: BTreeMap::new(),
             phase: Phase::Keys,
         }
     }
@@ -137,7 +142,8 @@ impl Round {
             SiteMessage::Confirm(confirmation) => {
                 self.take_confirmation(&sender.body, confirmation, study, audit)
             }
-            SiteMessage::Release(release) => self.take_release(&sender.body, release, audit),
+            SiteMessage::Release(release) => self.take_release(sender, release, roster, audit),
+            SiteMessage::Complain(complaint) => self.take_complaint(sender, complaint, roster, audit),
             SiteMessage::Withdraw(withdrawal) => {
                 Ok(self.take_withdrawal(&sender.body.name, withdrawal.cause, audit))
             }

@@ -1,7 +1,7 @@
 //! Each way in which a round can fail. All leave the version as it was.
 
 use wardround_ledger::{Decision, Outcome};
-use wardround_protocol::{AbortReason, Event, InquestCause, Operation, SiteMessage, Stage};
+use wardround_protocol::{AbortReason, Event, InquestCause, Operation, Stage};
 
 use crate::rig::*;
 
@@ -95,20 +95,6 @@ fn too_few_shares() {
     rig.send_releases(0..THRESHOLD - 1).send_releases(0..THRESHOLD - 1);
     assert!(!rig.ledger.can_unmask());
     rig.is_given_up(AbortReason::TooFewShares);
-}
-
-#[test]
-fn bad_shares_when_a_dealer_shared_another_key_than_it_announced() {
-    let (mut rig, liar) = (Rig::at(Stage::Deal), INVITED - 1);
-    let deal = rig.deal(liar, |dealing| {
-        dealing.mask_key = rig.secrets(99).mask_key();
-        dealing.possession = rig.secrets(99).prove_mask_key(dealing.binding().as_bytes());
-    });
-    assert_eq!(rig.send(liar, SiteMessage::Deal(deal)), Outcome::Done);
-    rig.send_deals(0..liar).order(Decision::FormCohort);
-    rig.play_until(Stage::Unmask);
-    let sum = rig.send_releases(0..THRESHOLD).masked_sum();
-    rig.aborts_on(rig.unmask(&sum).err().unwrap(), AbortReason::BadShares);
 }
 
 #[test]

@@ -104,6 +104,7 @@ fn signed_again(mut command: Command) -> Command {
             SiteMessage::Deal(deal) => sign(&mut deal.dealing, &key_of(sender)),
             SiteMessage::Confirm(confirmation) => sign(confirmation, &key_of(sender)),
             SiteMessage::Release(release) => sign(release, &key_of(sender)),
+            SiteMessage::Complain(complaint) => sign(complaint, &key_of(sender)),
             SiteMessage::Withdraw(_) => {}
         },
         _ => {}

@@ -8,4 +8,5 @@ mod refusals;
 mod repeats;
 mod rig;
 mod saving;
+mod shares;
 mod waits;

@@ -2,8 +2,7 @@
 
 use wardround_ledger::{Command, Decision, NewVersion, Outcome};
 use wardround_model::{DType, Model};
-use wardround_protocol::{AbortReason, Event, SiteMessage, Stage};
-use wardround_secagg::Share;
+use wardround_protocol::{AbortReason, Event, Stage};
 
 use crate::rig::*;
 
@@ -18,17 +17,6 @@ fn a_round_saves_the_mean_with_the_sites_that_it_sealed() {
     rig.play_until(Stage::Ended);
     let Event::Saved { version: 1, sites, .. } = rig.last_event() else { panic!("not saved") };
     assert_eq!(*sites, Vec::from_iter((0..QUORUM).map(name)));
-}
-
-#[test]
-fn a_wrong_share_names_its_holder_and_the_others_suffice() {
-    let mut rig = Rig::at(Stage::Unmask);
-    let lie = rig.release(0, |release| release.shares[3] = Some(Share::from_bytes([1; 32])));
-    rig.send(0, SiteMessage::Release(lie));
-    assert_eq!(*rig.last_event(), Event::BadShare { round: 1, site: name(0) });
-    assert!(!rig.send_releases(1..THRESHOLD).ledger.can_unmask());
-    rig.play_until(Stage::Ended);
-    assert_eq!(rig.version(), 1);
 }
 
 #[test]

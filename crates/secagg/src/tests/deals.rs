@@ -1,9 +1,9 @@
 //! A parcel opens for one holder in one round, and whoever alters a deal or a share is caught.
 
-use curve25519_dalek::constants::EIGHT_TORSION;
-
 use super::{Round, Site};
-use crate::{DealError, DealTerms, OpenError, Parcel, Secret, Secrets, ShareKey};
+use crate::{
+    Culprit, DealError, DealTerms, Delivery, OpenError, Parcel, Secret, Secrets, ShareKey, parcel_tree,
+};
 
 fn committee(holders: u8) -> Vec<ShareKey> {
     (0..holders).map(|seat| Secrets::from_seed([seat; 32]).share_key()).collect()
@@ -35,40 +35,60 @@ fn a_parcel_with_any_byte_changed_is_neither_covered_nor_opened() {
     for index in 0..Parcel::BYTES {
         let mut parcels = parcels.clone();
         parcels[2] = Parcel::from_bytes(flipped(*parcels[2].as_bytes(), index));
-        assert!(!terms.covers(binding, &parcels));
+        assert!(!terms.covers(&parcel_tree(&committee(7), &parcels)));
         let opened = round.site(2).secrets.open(binding, terms, 2, &parcels[2], Secret::MaskKey);
         assert_eq!(opened, Err(OpenError::Unreadable));
     }
 }
 
 #[test]
-fn terms_cover_only_their_own_parcels_and_binding() {
+fn terms_cover_only_their_own_parcels_and_holders() {
     let round = Round::small();
-    let Site { binding, terms, parcels, .. } = round.site(8);
-    assert!(terms.covers(binding, parcels));
-    assert!(!terms.covers(&round.site(9).binding, parcels));
-    assert!(!terms.covers(binding, &parcels[..6]));
-    assert!(!terms.covers(binding, &parcels.iter().rev().copied().collect::<Vec<_>>()));
+    let Site { terms, parcels, .. } = round.site(8);
+    let covers = |holders: &[ShareKey], parcels: &[Parcel]| terms.covers(&parcel_tree(holders, parcels));
+    assert!(covers(&committee(7), parcels));
+    assert!(!covers(&committee(8)[1..], parcels));
+    assert!(!covers(&committee(7), &parcels[..6]));
+    assert!(!covers(&committee(7), &parcels.iter().rev().copied().collect::<Vec<_>>()));
 }
 
 #[test]
-fn terms_with_any_byte_changed_cover_nothing() {
+fn a_parcel_is_delivered_only_to_its_own_seat_and_key() {
+    let (round, keys) = (Round::small(), committee(7));
+    let Site { terms, parcels, .. } = round.site(8);
+    let delivery = Delivery { parcel: parcels[2], proof: parcel_tree(&keys, parcels).prove(2) };
+    assert!(terms.delivers(2, &keys[2], &delivery));
+    assert!(!terms.delivers(3, &keys[2], &delivery));
+    assert!(!terms.delivers(2, &keys[3], &delivery));
+    assert!(!round.site(9).terms.delivers(2, &keys[2], &delivery));
+    assert!(!terms.delivers(2, &keys[2], &Delivery { parcel: parcels[3], ..delivery }));
+}
+
+#[test]
+fn a_complaint_names_the_dealer_only_if_the_true_point_fails_to_open_the_parcel() {
     let round = Round::small();
     let Site { binding, terms, parcels, .. } = round.site(8);
-    let bytes: [u8; 160] = postcard::to_stdvec(terms).unwrap().try_into().unwrap();
-    for index in 0..bytes.len() {
-        assert!(!postcard::from_bytes::<DealTerms>(&flipped(bytes, index)).unwrap().covers(binding, parcels));
+    let judge = |parcel, disclosure: Option<_>| {
+        terms.judge(binding, 2, &committee(7)[2], parcel, disclosure.as_ref())
+    };
+    let [own, anothers] = [2, 3].map(|seat| round.site(seat).secrets.complain(binding, terms));
+    let of_another_dealer = round.site(2).secrets.complain(&round.site(9).binding, &round.site(9).terms);
+    assert_eq!(judge(&parcels[3], own), Culprit::Dealer);
+    assert_eq!(judge(&parcels[2], own), Culprit::Holder);
+    for false_point in [None, anothers, of_another_dealer] {
+        assert_eq!(judge(&parcels[2], false_point), Culprit::Holder);
     }
 }
 
 #[test]
-fn a_dealer_cannot_borrow_another_dealers_ephemeral_key_and_its_proof() {
+fn a_dealer_that_borrows_anothers_ephemeral_key_gets_nothing_disclosed_and_is_named() {
     let round = Round::small();
     let (thief, victim) = (round.site(8), round.site(9));
     let [own, stolen] = [thief, victim].map(|site| postcard::to_stdvec(&site.terms).unwrap());
-    let terms: DealTerms = postcard::from_bytes(&[&own[..64], &stolen[64..]].concat()).unwrap();
+    let terms: DealTerms = postcard::from_bytes(&[&own[..66], &stolen[66..]].concat()).unwrap();
     assert_eq!(terms.ephemeral_key, victim.terms.ephemeral_key);
-    assert!(!terms.covers(&thief.binding, &thief.parcels));
+    assert_eq!(round.site(2).secrets.complain(&thief.binding, &terms), None);
+    assert_eq!(terms.judge(&thief.binding, 2, &committee(7)[2], &thief.parcels[2], None), Culprit::Dealer);
 }
 
 #[test]
@@ -103,8 +123,8 @@ fn an_unusable_committee_is_refused() {
     for threshold in [0, 1, 6] {
         assert_eq!(deal(&committee(5), threshold), Err(DealError::BadThreshold { threshold, holders: 5 }));
     }
-    let off_the_curve = std::array::from_fn(|index| if index == 0 { 2 } else { 0 });
-    for bytes in EIGHT_TORSION.iter().map(|point| point.compress().0).chain([off_the_curve]) {
+    let (identity, no_point) = ([0; 32], [1; 32]);
+    for bytes in [identity, no_point] {
         let key = ShareKey::from_bytes(bytes);
         assert!(!key.is_valid());
         assert_eq!(deal(&[committee(2), vec![key]].concat(), 2), Err(DealError::InvalidShareKey { seat: 2 }));

@@ -57,6 +57,10 @@ pub enum Request {
     Testify {
         round: u64,
     },
+    Complain {
+        round: u64,
+        place: u32,
+    },
     Withdraw {
         round: u64,
         cause: WithdrawalCause,
@@ -213,6 +217,7 @@ impl From<&SiteMessage> for Request {
                 Self::Release { round, context: signed.body.context, shares }
             }
             SiteMessage::Testify(_) => Self::Testify { round },
+            SiteMessage::Complain(signed) => Self::Complain { round, place: signed.body.place },
             SiteMessage::Withdraw(withdrawal) => Self::Withdraw { round, cause: withdrawal.cause },
         }
     }

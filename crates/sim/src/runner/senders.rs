@@ -89,7 +89,7 @@ impl Mischiefs {
             return;
         }
         stage.recorder.note(Fact::Struck { site: site_name(sender), round, event, blow: kind.to_string() });
-        if !kind.is_a_bad_trainer() {
+        if !kind.is_a_bad_trainer() && !kind.spoils_shares() {
             self.order(sites, sender, Mischief { round, deed: Deed::Garbage(kind), per_s });
         }
     }

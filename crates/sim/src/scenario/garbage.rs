@@ -58,7 +58,7 @@ impl Garbage {
 impl GarbageKind {
     /// The kinds that are hidden by the mask are not simulated, and go to `not_run`.
     pub fn is_supported(self) -> bool {
-        self < Self::RandomMaskedPayload
+        self < Self::RandomMaskedPayload || self.spoils_shares()
     }
 
     /// Its agent is honest, and sends whatever it makes of the trainer's work.
@@ -66,8 +66,14 @@ impl GarbageKind {
         (Self::TrainerNan..=Self::SignFlippedUpdate).contains(&self)
     }
 
+    /// Its agent's messages are changed on their way out, and nothing is sent beside them.
+    pub fn spoils_shares(self) -> bool {
+        matches!(self, Self::InconsistentKeySharesThenDrop | Self::WrongUnmaskingHelp)
+    }
+
     pub fn can_be_counted(self) -> bool {
-        self > Self::TrainerNan || matches!(self, Self::SameUpdateToEveryReplica | Self::TwoDifferentUpdates)
+        (self > Self::TrainerNan && self != Self::InconsistentKeySharesThenDrop)
+            || matches!(self, Self::SameUpdateToEveryReplica | Self::TwoDifferentUpdates)
     }
 
     /// What the sender's trainer multiplies its update by.

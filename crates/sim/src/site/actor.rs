@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tokio::sync::watch;
 use wardround_identity::{Certificate, Kit, Name, Signed, Time};
 use wardround_protocol::client::Error;
-use wardround_protocol::{Context, Keys, Refusal, Upload};
+use wardround_protocol::{Committee, Context, Keys, Refusal, Upload};
 
 use super::Host;
 use crate::control::{Point, SiteOrder};
@@ -41,6 +41,7 @@ pub struct State {
     pub calm_after: u64,
     // The rest is the newest that the agent has sent or heard, for mischief to be made from.
     pub keys: Option<Keys>,
+    pub committee: Option<Arc<Committee>>,
     pub context: Option<Context>,
     pub neighbour: Option<Name>,
     pub update: Option<Arc<[f32]>>,
@@ -55,7 +56,9 @@ impl State {
 
     /// Whether garbage is sent in place of the agent's upload.
     pub fn withholds_upload(&self) -> bool {
-        self.part.garbage.is_some_and(|kind| !kind.is_a_bad_trainer())
+        self.part
+            .garbage
+            .is_some_and(|kind| !kind.is_a_bad_trainer() && kind != GarbageKind::WrongUnmaskingHelp)
     }
 
     pub fn has_expired(&self) -> bool {

@@ -13,7 +13,7 @@ use wardround_protocol::{
 use wardround_site::{Link, ModelPieces, UploadPieces};
 
 use super::actor::Actor;
-use super::{mischief, upload};
+use super::{mischief, shares, upload};
 use crate::control::Point;
 use crate::record::{Reply, Request};
 
@@ -32,6 +32,9 @@ impl Link for Watched {
             self.actor.reach(news.cursor.round, point).await;
         }
         for notice in &news.notices {
+            if let Notice::Committee(committee) = notice {
+                shares::note_committee(&self.actor, committee);
+            }
             if let Notice::Placement(placement) = notice {
                 self.actor.state.send_modify(|state| {
                     state.context = Some(placement.context.clone());
@@ -57,6 +60,8 @@ impl Link for Watched {
             self.actor.audible().await;
             self.actor.reach(message.round(), point).await;
         }
+        let spoiled = shares::spoil(&self.actor.state.borrow(), message);
+        let message = spoiled.as_ref().unwrap_or(message);
         self.exchange(message.into(), message, self.node.send(message), |()| Reply::Done).await?;
         if let Some(point) = after {
             self.actor.reach(message.round(), point).await;

@@ -4,6 +4,7 @@ mod actor;
 mod last_mile;
 mod link;
 mod mischief;
+mod shares;
 mod trainer;
 mod upload;
 

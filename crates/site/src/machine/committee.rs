@@ -55,10 +55,9 @@ impl Round {
     ) -> Result<Deal, Misbehaviour> {
         let (study, round, site) = (self.invited.study(), self.number(), turn.me.name.clone());
         let binding = binding(&study, round, &checked.digest, &site);
-        let share_keys: Vec<_> = committee.holders.iter().map(|holder| holder.keys.body.share_key).collect();
         let secrets = &turn.pledges.secrets;
         let (terms, parcels) = secrets
-            .deal(binding.as_bytes(), &share_keys, checked.threshold)
+            .deal(binding.as_bytes(), &committee.share_keys(), checked.threshold)
             .map_err(|_| Misbehaviour::UnusableCommittee)?;
         let (mask_key, weight) = (secrets.mask_key(), turn.pledges.weight);
         let (committee, possession) = (checked.digest, secrets.prove_mask_key(binding.as_bytes()));

@@ -1,18 +1,24 @@
 //! Phase 3, for a holder: check the whole cohort, on behalf of the members who see only their neighbours.
 
-use wardround_protocol::{Cohort, Context, Holding, Member};
-use wardround_secagg::Parcel;
+use std::sync::Arc;
 
-use super::Misbehaviour;
+use wardround_protocol::{Cohort, Complaint, Context, Holding, Member, SiteMessage};
+use wardround_secagg::{Delivery, Secret, Share};
+
 use super::context::check_member;
 use super::misbehaviour::require;
 use super::peers::distinct;
+use super::release::Endorsed;
 use super::round::{Round, SitOut, Turn};
+use super::{Effect, Misbehaviour};
 
 /// A cohort of distinct, real sites that all dealt to this committee, with what they dealt to this seat.
 pub(super) struct CheckedCohort {
-    holding: Holding,
+    context: Context,
+    cohort: Arc<Cohort>,
     seat: u32,
+    /// By place. `None` where the parcel did not open.
+    shares: Vec<Option<[Share; 2]>>,
 }
 
 impl Round {
@@ -28,14 +34,15 @@ impl Round {
         cohort.members.iter().try_for_each(|member| check_member(turn, context, member))?;
         require(cohort.weights() == context.weights, Misbehaviour::WrongWeights)?;
         require(Cohort::arrange(cohort.members.clone()) == **cohort, Misbehaviour::ChosenOrder)?;
-        self.cohort = Some(CheckedCohort { holding, seat });
+        let shares = unpack(turn, &holding, seat)?;
+        self.cohort = Some(CheckedCohort { context: holding.context, cohort: holding.cohort, seat, shares });
         Ok(())
     }
 }
 
 impl CheckedCohort {
     pub fn context(&self) -> &Context {
-        &self.holding.context
+        &self.context
     }
 
     pub fn seat(&self) -> u32 {
@@ -44,11 +51,38 @@ impl CheckedCohort {
 
     /// By place.
     pub fn members(&self) -> &[Member] {
-        &self.holding.cohort.members
+        &self.cohort.members
     }
 
-    /// By place.
-    pub fn parcels(&self) -> &[Parcel] {
-        &self.holding.parcels
+    /// By place: the share of the self seed where a site is counted, and of the mask key where it is not.
+    pub fn shares_for(&self, endorsed: &Endorsed) -> Vec<Option<Share>> {
+        let pick = |(shares, &counted): (&Option<[Share; 2]>, _)| {
+            Some(shares.as_ref()?[Secret::to_release(counted) as usize].clone())
+        };
+        self.shares.iter().zip(endorsed.counted()).map(pick).collect()
     }
+}
+
+/// Opens every parcel now, while others train: the release is then quick, and a bad dealer is named early.
+fn unpack(turn: &mut Turn, holding: &Holding, seat: u32) -> Result<Vec<Option<[Share; 2]>>, Misbehaviour> {
+    let dealt = || holding.cohort.members.iter().zip(&holding.parcels);
+    let (secrets, round, context) = (&turn.pledges.secrets, holding.context.round, holding.context.digest());
+    // A share from any other parcel could be shown as a wrong one, and a complaint of it would open the true one.
+    let key = secrets.share_key();
+    if let Some((member, _)) =
+        dealt().find(|(member, it)| !member.dealing.body.terms.delivers(seat, &key, it))
+    {
+        return Err(Misbehaviour::ForgedParcel { site: member.site().clone() });
+    }
+    let unpack = |(place, (member, delivery)): (u32, (&Member, &Delivery))| {
+        let (binding, terms) = (member.dealing.body.binding(), &member.dealing.body.terms);
+        let shares = secrets.unpack(binding.as_bytes(), terms, seat, &delivery.parcel).ok();
+        if shares.is_none() {
+            let disclosure = secrets.complain(binding.as_bytes(), terms);
+            let complaint = turn.me.key.sign(Complaint { round, context, seat, place, disclosure });
+            turn.effects.push(Effect::Send(SiteMessage::Complain(complaint)));
+        }
+        shares
+    };
+    Ok((0..).zip(dealt()).map(unpack).collect())
 }

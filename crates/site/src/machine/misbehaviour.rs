@@ -81,6 +81,8 @@ pub enum Misbehaviour {
     WrongCohort,
     #[error("the cohort is not in the order that its own hash sets")]
     ChosenOrder,
+    #[error("the parcel from {site} is not the one that it dealt to this holder")]
+    ForgedParcel { site: Name },
 
     #[error("the seal does not have one entry for each place on the ring")]
     SealSize,

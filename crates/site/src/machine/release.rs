@@ -6,17 +6,15 @@ use std::collections::BTreeMap;
 
 use wardround_identity::Signed;
 use wardround_protocol::{Confirmation, Endorsement, Release, SiteMessage};
-use wardround_secagg::{Secret, Secrets};
 
 use super::Misbehaviour;
 use super::committee::CheckedCommittee;
-use super::holding::CheckedCohort;
 use super::misbehaviour::require;
 use super::round::{Round, SitOut, Turn};
 use super::seal::CheckedSeal;
 
-/// The only set that any honest holder will help to unmask. Parcels are opened through it alone.
-struct Endorsed<'a>(&'a CheckedSeal);
+/// The only set that any honest holder will help to unmask. Shares are handed out for it alone.
+pub(super) struct Endorsed<'a>(&'a CheckedSeal);
 
 impl Round {
     pub fn endorsed(&mut self, turn: &mut Turn, endorsement: &Endorsement) -> Result<(), SitOut> {
@@ -24,13 +22,19 @@ impl Round {
             return Err(Misbehaviour::OutOfOrder.into());
         };
         let endorsed = Endorsed::check(seal, endorsement, self.checked_committee()?)?;
-        let release = endorsed.release(cohort, &turn.pledges.secrets);
+        let Confirmation { round, context, .. } = *seal.confirmation();
+        let release = Release { round, context, seat: cohort.seat(), shares: cohort.shares_for(&endorsed) };
         turn.send(SiteMessage::Release(turn.me.key.sign(release)));
         Ok(())
     }
 }
 
 impl<'a> Endorsed<'a> {
+    /// By place.
+    pub fn counted(&self) -> &[bool] {
+        self.0.counted()
+    }
+
     fn check(
         seal: &'a CheckedSeal,
         endorsement: &Endorsement,
@@ -45,15 +49,5 @@ impl<'a> Endorsed<'a> {
             require(is_genuine, Misbehaviour::ForgedConfirmation { seat })?;
         }
         Ok(Self(seal))
-    }
-
-    fn release(&self, cohort: &CheckedCohort, secrets: &Secrets) -> Release {
-        let dealt = std::iter::zip(cohort.members(), cohort.parcels());
-        let shares = dealt.zip(self.0.counted()).map(|((member, parcel), &counted)| {
-            let (dealing, which) = (&member.dealing.body, Secret::to_release(counted));
-            secrets.open(dealing.binding().as_bytes(), &dealing.terms, cohort.seat(), parcel, which).ok()
-        });
-        let Confirmation { round, context, .. } = *self.0.confirmation();
-        Release { round, context, shares: shares.collect() }
     }
 }

@@ -4,6 +4,7 @@ mod cohort_lies;
 mod committee_lies;
 mod honest_round;
 mod invitation_lies;
+mod parcels;
 #[path = "../play/mod.rs"]
 mod play;
 mod reboots;
@@ -44,6 +45,7 @@ fn kinds(effects: &[Effect]) -> Vec<&'static str> {
         Effect::Send(SiteMessage::Withdraw(_)) => "withdraw",
         Effect::Send(SiteMessage::Testify(_)) | Effect::Testify(_) => "testify",
         Effect::CannotTestify { .. } => "cannot testify",
+        Effect::Send(SiteMessage::Complain(_)) => "complain",
         Effect::Train(_) => "train",
         Effect::Mask(_) => "mask",
         Effect::Upload(_) => "upload",

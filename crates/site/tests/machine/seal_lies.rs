@@ -1,6 +1,6 @@
 use wardround_identity::Digest;
 use wardround_protocol::{Endorsement, Notice, Seal, Stage, Upload};
-use wardround_secagg::{Parcel, Secret};
+use wardround_secagg::Secret;
 use wardround_site::machine::{Effect, Misbehaviour};
 
 use crate::play::*;
@@ -130,14 +130,4 @@ fn a_holder_releases_nothing_for_a_set_that_it_has_not_checked() {
     play.tell_each(1..HOLDERS, Stage::Confirm, |play, _| Notice::Sealed(play.seal(&formed, &[]).into()));
     let endorsement = play.endorsement();
     assert_caught(&endorse(&mut play, 0, endorsement), Misbehaviour::OutOfOrder);
-}
-
-#[test]
-fn an_unreadable_parcel_costs_only_its_own_share() {
-    let (mut play, formed) = Play::confirmed(&[]);
-    let mut holding = play.holding(&formed, 0);
-    holding.parcels[5] = Parcel::from_bytes([0; Parcel::BYTES]);
-    play.tell(0, Stage::Unmask, [Notice::Holding(holding), Notice::Endorsed(play.endorsement().into())]);
-    let shares = &play.sent.releases[&0].body.shares;
-    assert!(shares.iter().enumerate().all(|(place, share)| share.is_some() == (place != 5)));
 }

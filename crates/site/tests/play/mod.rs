@@ -10,7 +10,7 @@ use std::sync::Arc;
 use wardround_identity::{Digest, Kit, NodeAddress, Role, Root, Signed, Terms, Time};
 use wardround_model::{DType, Model, Tensor};
 use wardround_protocol::*;
-use wardround_secagg::Ring;
+use wardround_secagg::{Delivery, Ring, parcel_tree};
 use wardround_site::machine::{Effect, Identity, Input, Memory, Outgoing, Site};
 use wardround_trainer::Trained;
 
@@ -42,6 +42,7 @@ pub struct Sent {
     pub uploads: BTreeMap<usize, Outgoing>,
     pub confirmations: BTreeMap<usize, Signed<Confirmation>>,
     pub releases: BTreeMap<usize, Signed<Release>>,
+    pub complaints: Vec<Signed<Complaint>>,
 }
 
 /// A cohort with the context that goes with it.
@@ -101,12 +102,14 @@ impl Play {
     pub fn uploaded() -> (Self, Formed) {
         let mut play = Self::dealt();
         let formed = play.form();
-        play.tell_each(0..SITES, Stage::Upload, |play, site| {
-            Notice::Placement(play.placement(&formed, site))
-        });
-        play.tell_each(0..HOLDERS, Stage::Upload, |play, site| Notice::Holding(play.holding(&formed, site)));
-        (0..SITES).for_each(|site| drop(play.train(site, site as f32 / 100.0)));
+        play.upload_all(&formed);
         (play, formed)
+    }
+
+    pub fn upload_all(&mut self, formed: &Formed) {
+        self.tell_each(0..SITES, Stage::Upload, |play, site| Notice::Placement(play.placement(formed, site)));
+        self.tell_each(0..HOLDERS, Stage::Upload, |play, site| Notice::Holding(play.holding(formed, site)));
+        (0..SITES).for_each(|site| drop(self.train(site, site as f32 / 100.0)));
     }
 
     /// Every holder has confirmed a set without the sites at the `absent` places.
@@ -253,7 +256,11 @@ impl Play {
     }
 
     pub fn holding(&self, formed: &Formed, seat: usize) -> Holding {
-        let parcel = |place| self.sent.deals[&self.site_at(formed, place)].parcels[seat];
+        let keys = self.committee().share_keys();
+        let parcel = |place| {
+            let parcels = &self.sent.deals[&self.site_at(formed, place)].parcels;
+            Delivery { parcel: parcels[seat], proof: parcel_tree(&keys, parcels).prove(seat as u64) }
+        };
         let parcels = (0..formed.cohort.members.len()).map(parcel).collect();
         Holding { context: formed.context.clone(), cohort: Arc::new(formed.cohort.clone()), parcels }
     }
@@ -290,6 +297,7 @@ impl Sent {
             SiteMessage::Confirm(confirmation) => drop(self.confirmations.insert(site, confirmation)),
             SiteMessage::Release(release) => drop(self.releases.insert(site, release)),
             SiteMessage::Withdraw(_) | SiteMessage::Testify(_) => {}
+            SiteMessage::Complain(complaint) => self.complaints.push(complaint),
         }
     }
 }

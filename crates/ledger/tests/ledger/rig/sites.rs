@@ -1,10 +1,12 @@
 //! What honest sites would send, given the ledger's news.
 
+use std::sync::Arc;
+
 use wardround_identity::{Digest, Signed};
 use wardround_model::Evaluation;
 use wardround_protocol::{
-    Confirmation, Cursor, Deal, Dealing, Keys, Notice, Placement, Release, SiteMessage, Upload, Withdrawal,
-    WithdrawalCause, binding,
+    Committee, Confirmation, Cursor, Deal, Dealing, Holding, Keys, Notice, Placement, Release, SiteMessage,
+    Upload, Withdrawal, WithdrawalCause, binding,
 };
 use wardround_secagg::{Secret, Secrets};
 
@@ -32,6 +34,14 @@ impl Rig {
         heard!(self, site, Notice::Placement)
     }
 
+    pub fn holding(&self, site: usize) -> Holding {
+        heard!(self, site, Notice::Holding)
+    }
+
+    pub fn committee(&self) -> Arc<Committee> {
+        heard!(self, 0, Notice::Committee)
+    }
+
     pub fn secrets(&self, site: usize) -> Secrets {
         Secrets::from_seed(*Digest::of_value("test secrets", &(site, self.round())).as_bytes())
     }
@@ -46,9 +56,9 @@ impl Rig {
     pub fn deal(&self, site: usize, edit: impl FnOnce(&mut Dealing)) -> Deal {
         let (seated, secrets) = (heard!(self, site, Notice::Committee), self.secrets(site));
         let (study, round, committee) = (self.study(), self.round(), seated.digest());
-        let share_keys: Vec<_> = seated.holders.iter().map(|holder| holder.keys.body.share_key).collect();
         let binding = binding(&study, round, &committee, &name(site));
-        let (terms, parcels) = secrets.deal(binding.as_bytes(), &share_keys, seated.threshold(1)).unwrap();
+        let (terms, parcels) =
+            secrets.deal(binding.as_bytes(), &seated.share_keys(), seated.threshold(1)).unwrap();
         let (mask_key, possession) = (secrets.mask_key(), secrets.prove_mask_key(binding.as_bytes()));
         let mut dealing = Dealing {
             study,
@@ -98,12 +108,18 @@ impl Rig {
         let (holding, seal) = (heard!(self, site, Notice::Holding), heard!(self, site, Notice::Sealed));
         let seat = heard!(self, site, Notice::Committee).seat_of(&name(site)).unwrap();
         let dealt = holding.cohort.members.iter().zip(&holding.parcels).zip(seal.counted());
-        let shares = dealt.map(|((member, parcel), counted)| {
+        let shares = dealt.map(|((member, delivery), counted)| {
             let (dealing, which) = (&member.dealing.body, Secret::to_release(counted));
-            self.secrets(site).open(dealing.binding().as_bytes(), &dealing.terms, seat, parcel, which).ok()
+            self.secrets(site)
+                .open(dealing.binding().as_bytes(), &dealing.terms, seat, &delivery.parcel, which)
+                .ok()
         });
-        let mut release =
-            Release { round: self.round(), context: holding.context.digest(), shares: shares.collect() };
+        let mut release = Release {
+            round: self.round(),
+            context: holding.context.digest(),
+            seat,
+            shares: shares.collect(),
+        };
         edit(&mut release);
         key(site).sign(release)
     }

@@ -1,0 +1,239 @@
+//! Whoever spoils a share is convicted, on evidence that holds against nobody else.
+
+use wardround_identity::{Signed, codec};
+use wardround_ledger::{Decision, Outcome};
+use wardround_protocol::{
+    AbortReason, Complaint, Conviction, Deal, DealtShare, Event, Exhibit, Grievance, Offence, Refusal,
+    SiteMessage, Stage, WrongSecret, WrongShare,
+};
+use wardround_secagg::{Delivery, Parcel, Secret, Share, parcel_tree};
+
+use crate::rig::*;
+
+/// Never among the first quorum, so it is absent from the sum.
+const LIAR: usize = INVITED - 1;
+const SPARE_HOLDERS: usize = INVITED - THRESHOLD;
+
+#[test]
+fn a_wrong_share_convicts_its_holder_and_the_others_suffice() {
+    let mut rig = Rig::at(Stage::Unmask);
+    let lie = rig.release(0, |release| release.shares[3] = Some(Share::from_bytes([1; 32])));
+    rig.send(0, SiteMessage::Release(lie));
+    assert!(matches!(rig.only_conviction(0), Offence::WrongShare(_)));
+    assert!(!rig.send_releases(1..THRESHOLD).ledger.can_unmask());
+    assert_eq!(rig.send_releases(THRESHOLD..INVITED).save().version(), 1);
+}
+
+#[test]
+fn a_holder_that_releases_nothing_costs_nothing() {
+    let mut rig = Rig::at(Stage::Unmask);
+    rig.send(0, SiteMessage::Release(rig.release(0, |release| release.shares.fill(None))));
+    assert_eq!(rig.send_releases(1..THRESHOLD + 1).save().version(), 1);
+    assert!(rig.convictions().is_empty());
+}
+
+#[test]
+fn a_holder_cannot_answer_for_another_seat() {
+    let mut rig = Rig::at(Stage::Unmask);
+    let outcome = rig.send(0, SiteMessage::Release(rig.release(0, |release| release.seat = 1)));
+    assert!(matches!(outcome, Outcome::Refused { reason: Refusal::WrongContext, .. }));
+}
+
+#[test]
+fn shares_of_a_wrong_secret_convict_their_dealer_whether_or_not_it_is_counted() {
+    for liar in [0, LIAR] {
+        let mut rig = Rig::at(Stage::Deal);
+        let mut deal = rig.deal(liar, |dealing| {
+            dealing.mask_key = rig.secrets(99).mask_key();
+            dealing.possession = rig.secrets(99).prove_mask_key(dealing.binding().as_bytes());
+        });
+        // The commitment to the self seed.
+        edit_terms(liar, &mut deal, |terms| terms[2] ^= 1);
+        rig.form_cohort_with(liar, deal).play_until(Stage::Unmask);
+        let sum = rig.send_releases(0..THRESHOLD).masked_sum();
+        rig.order(rig.unmask(&sum).err().unwrap());
+        assert!(matches!(rig.last_event(), Event::Aborted { reason: AbortReason::BadShares, .. }));
+        assert!(matches!(rig.only_conviction(liar), Offence::WrongSecret(_)));
+    }
+}
+
+#[test]
+fn a_dealer_that_asks_for_another_threshold_is_refused() {
+    let mut rig = Rig::at(Stage::Deal);
+    let mut deal = rig.deal(LIAR, |_| {});
+    edit_terms(LIAR, &mut deal, |terms| terms[1] += 1);
+    let outcome = rig.send(LIAR, SiteMessage::Deal(deal));
+    assert!(matches!(outcome, Outcome::Refused { reason: Refusal::Malformed, .. }));
+}
+
+#[test]
+fn unreadable_parcels_convict_their_dealer_and_cost_no_round_while_enough_are_readable() {
+    let rig = Rig::with_unreadable_parcels(SPARE_HOLDERS);
+    assert!(matches!(rig.only_conviction(LIAR), Offence::UnreadableParcel(_)));
+    assert_eq!(rig.ledger.screen(&name(0), &SiteMessage::Complain(rig.complaint(0, LIAR))), Ok(false));
+    assert_eq!(Leader::new(0..INVITED).look(&rig.ledger, rig.now), None);
+}
+
+#[test]
+fn a_round_that_could_never_be_unmasked_aborts_before_anyone_has_trained() {
+    let rig = Rig::with_unreadable_parcels(SPARE_HOLDERS + 1);
+    assert_eq!(Leader::new(0..INVITED).next(&rig), (0, Decision::Abort(AbortReason::BadShares)));
+    rig.only_conviction(LIAR);
+}
+
+#[test]
+fn a_false_complaint_convicts_the_holder_whatever_it_discloses() {
+    for discloser in [Some(0), Some(1), None] {
+        let mut rig = Rig::at(Stage::Upload);
+        let disclosure = discloser.and_then(|site| rig.complaint(site, LIAR).body.disclosure);
+        let complaint = Complaint { disclosure, ..rig.complaint(0, LIAR).body };
+        assert_eq!(rig.send(0, SiteMessage::Complain(key(0).sign(complaint))), Outcome::Done);
+        assert!(matches!(rig.only_conviction(0), Offence::FalseComplaint(_)));
+    }
+}
+
+#[test]
+fn no_exhibit_makes_an_honest_release_look_wrong() {
+    let rig = Rig::at(Stage::Unmask);
+    let release = rig.release(0, |_| {});
+    for exhibit in rig.exhibits_true_and_doctored() {
+        assert!(!rig.proves(0, Offence::WrongShare(WrongShare { release: release.clone(), exhibit }.into())));
+    }
+}
+
+#[test]
+fn no_exhibit_makes_an_honest_dealers_parcel_look_unreadable() {
+    let rig = Rig::at(Stage::Upload);
+    // Holder 1 is in league with the coordinator, and discloses its own point for seat 0 as well.
+    let own = rig.complaint(1, LIAR);
+    for complaint in [key(1).sign(Complaint { seat: 0, ..own.body.clone() }), own] {
+        for exhibit in rig.exhibits_true_and_doctored() {
+            let grievance = Grievance { complaint: complaint.clone(), exhibit };
+            assert!(!rig.proves(LIAR, Offence::UnreadableParcel(grievance.into())));
+        }
+    }
+}
+
+#[test]
+fn no_exhibit_makes_a_just_complaint_look_false() {
+    let rig = Rig::with_unreadable_parcels(1);
+    for exhibit in rig.exhibits_true_and_doctored() {
+        let grievance = Grievance { complaint: rig.complaint(0, LIAR), exhibit };
+        assert!(!rig.proves(0, Offence::FalseComplaint(grievance.into())));
+    }
+}
+
+#[test]
+fn no_choice_of_shares_makes_an_honest_dealers_secret_look_wrong() {
+    let rig = Rig::at(Stage::Unmask);
+    let dealt = |seat: usize| {
+        let Exhibit { dealer, holder, delivery, .. } = rig.exhibit(0, seat);
+        let share = rig.release(seat, |_| {}).body.shares[dealer.place as usize].clone().unwrap();
+        DealtShare { seat: seat as u32, share, holder, delivery }
+    };
+    let honest: Vec<_> = (0..THRESHOLD).map(dealt).collect();
+    let but_first = |first: DealtShare| [&[first], &honest[1..]].concat();
+    let choices = [
+        honest.clone(),
+        honest[1..].to_vec(),
+        but_first(dealt(1)),
+        but_first(DealtShare { seat: 0, ..dealt(THRESHOLD) }),
+        but_first(DealtShare { share: dealt(1).share, ..dealt(0) }),
+    ];
+    for (shares, secret) in choices.iter().flat_map(|it| [(it, Secret::SelfSeed), (it, Secret::MaskKey)]) {
+        let wrong =
+            WrongSecret { dealing: rig.exhibit(0, 0).dealing().clone(), secret, shares: shares.clone() };
+        assert!(!rig.proves(0, Offence::WrongSecret(wrong.into())));
+    }
+}
+
+/// Every site is a holder, and its number is its seat.
+impl Rig {
+    /// The liar has spoiled the parcels of the first `seats` holders, and they have complained.
+    fn with_unreadable_parcels(seats: usize) -> Self {
+        let mut rig = Self::at(Stage::Deal);
+        let mut deal = rig.deal(LIAR, |_| {});
+        deal.parcels[..seats].fill(Parcel::from_bytes([0; Parcel::BYTES]));
+        let root = codec::encode(&parcel_tree(&rig.committee().share_keys(), &deal.parcels).root());
+        edit_terms(LIAR, &mut deal, |terms| terms[34..66].copy_from_slice(&root));
+        rig.form_cohort_with(LIAR, deal);
+        for site in 0..seats {
+            assert_eq!(rig.send(site, SiteMessage::Complain(rig.complaint(site, LIAR))), Outcome::Done);
+        }
+        rig
+    }
+
+    fn form_cohort_with(&mut self, site: usize, deal: Deal) -> &mut Self {
+        assert_eq!(self.send(site, SiteMessage::Deal(deal)), Outcome::Done);
+        self.send_deals(0..site).send_deals(site + 1..INVITED).order(Decision::FormCohort);
+        self
+    }
+
+    fn save(&mut self) -> &mut Self {
+        self.order(Decision::Save(self.new_version(&[0, 1])));
+        self
+    }
+
+    fn complaint(&self, site: usize, dealer: usize) -> Signed<Complaint> {
+        let exhibit = self.exhibit(dealer, site);
+        let (dealing, place) = (&exhibit.dealing().body, exhibit.dealer.place);
+        let disclosure = self.secrets(site).complain(dealing.binding().as_bytes(), &dealing.terms);
+        let (round, context) = (self.round(), exhibit.context.digest());
+        key(site).sign(Complaint { round, context, seat: site as u32, place, disclosure })
+    }
+
+    fn exhibit(&self, dealer: usize, seat: usize) -> Exhibit {
+        let (holding, dealer) = (self.holding(seat), self.placement(dealer).own);
+        let delivery = holding.parcels[dealer.place as usize].clone();
+        Exhibit { context: holding.context, dealer, holder: self.secrets(seat).share_key(), delivery }
+    }
+
+    /// Each part of one exhibit, with each other part of another.
+    fn exhibits_true_and_doctored(&self) -> Vec<Exhibit> {
+        let real = [(LIAR, 0), (LIAR, 1), (2, 0), (2, 1)].map(|(dealer, seat)| self.exhibit(dealer, seat));
+        let pairs = real.iter().flat_map(|one| real.iter().map(move |other| (one.clone(), other.clone())));
+        let mixed = pairs.flat_map(|(one, other)| {
+            let mut moved = other.clone();
+            moved.dealer.place = one.dealer.place;
+            let parcel = Delivery { parcel: other.delivery.parcel, ..one.delivery.clone() };
+            [
+                moved,
+                Exhibit { holder: other.holder, ..one.clone() },
+                Exhibit { delivery: parcel, ..one.clone() },
+                Exhibit { dealer: other.dealer, ..one },
+            ]
+        });
+        mixed.collect()
+    }
+
+    fn convictions(&self) -> Vec<&Conviction> {
+        let of = |event| {
+            if let &Event::Convicted { ref conviction, .. } = event { Some(conviction) } else { None }
+        };
+        self.events.iter().filter_map(of).collect()
+    }
+
+    /// Checks that `site` alone was convicted, and that the evidence in the log holds against it and no other.
+    #[track_caller]
+    fn only_conviction(&self, site: usize) -> Offence {
+        let [Conviction { membership, offence, .. }] = self.convictions()[..] else { panic!("not one") };
+        assert_eq!(membership.body.name, name(site));
+        assert!((0..INVITED).all(|accused| self.proves(accused, offence.clone()) == (accused == site)));
+        offence.clone()
+    }
+
+    fn proves(&self, site: usize, offence: Offence) -> bool {
+        let conviction =
+            Conviction { round: self.round(), membership: membership(site, &key(site)), offence };
+        conviction.is_proved(&root().public(), &self.ledger.study().unwrap().charter.body)
+    }
+}
+
+/// Changes the terms' bytes, as `docs/protocol.md` lays them out, and signs them again.
+fn edit_terms(site: usize, deal: &mut Deal, edit: impl FnOnce(&mut [u8])) {
+    let mut dealing = deal.dealing.body.clone();
+    let mut terms = codec::encode(&dealing.terms);
+    edit(&mut terms);
+    dealing.terms = codec::decode(&terms).unwrap();
+    deal.dealing = key(site).sign(dealing);
+}

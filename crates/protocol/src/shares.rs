@@ -1,0 +1,122 @@
+//! Evidence about shares. Each piece hangs from a signature by the accused, through Merkle proofs that leave no choice
+//! of parcel, so a coordinator that lies to an honest site gains nothing to show against it.
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Membership, Signed, Statement};
+use wardround_secagg::{Culprit, Dealer, Delivery, Disclosure, Secret, Share, ShareKey, wrong_dealers};
+
+use crate::{Context, Dealing, Placed, Release};
+
+/// A holder's word that the parcel which the dealer at `place` made for it does not open.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Complaint {
+    pub round: u64,
+    pub context: Digest,
+    pub seat: u32,
+    pub place: u32,
+    /// Lets anyone try the parcel. `None` if the dealer's ephemeral key may be another's.
+    pub disclosure: Option<Disclosure>,
+}
+
+/// One parcel, traced from a round's context.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Exhibit {
+    pub context: Context,
+    pub dealer: Placed,
+    pub holder: ShareKey,
+    pub delivery: Delivery,
+}
+
+/// A release with a share that its dealer never dealt.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WrongShare {
+    pub release: Signed<Release>,
+    pub exhibit: Exhibit,
+}
+
+/// A complaint, with the parcel that it is about.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grievance {
+    pub complaint: Signed<Complaint>,
+    pub exhibit: Exhibit,
+}
+
+/// A threshold of shares that their dealer committed to, and that do not give its secret.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WrongSecret {
+    pub dealing: Signed<Dealing>,
+    pub secret: Secret,
+    pub shares: Vec<DealtShare>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct DealtShare {
+    pub seat: u32,
+    pub share: Share,
+    pub holder: ShareKey,
+    pub delivery: Delivery,
+}
+
+impl Exhibit {
+    pub fn dealing(&self) -> &Signed<Dealing> {
+        &self.dealer.member.dealing
+    }
+
+    /// Whether a holder that took this seat in this context can have accepted no other parcel from this dealer.
+    fn is_traced(&self, context: Digest, seat: u32) -> bool {
+        self.context.digest() == context
+            && self.dealer.is_in(&self.context.cohort, self.context.ring.size())
+            && self.dealing().body.terms.delivers(seat, &self.holder, &self.delivery)
+    }
+}
+
+impl WrongShare {
+    /// A release does not say which of a dealer's two secrets it was asked for, so a share of either will do.
+    pub(crate) fn convicts(&self, holder: &Membership) -> bool {
+        let (Ok(release), exhibit) = (self.release.verify(&holder.key), &self.exhibit) else { return false };
+        let Some(Some(share)) = release.shares.get(exhibit.dealer.place as usize) else { return false };
+        let binding = exhibit.dealing().body.binding();
+        let is_of =
+            |secret| exhibit.delivery.parcel.commits_to(binding.as_bytes(), release.seat, secret, share);
+        exhibit.is_traced(release.context, release.seat)
+            && !is_of(Secret::SelfSeed)
+            && !is_of(Secret::MaskKey)
+    }
+}
+
+impl Grievance {
+    /// `None` if the exhibit is not the parcel that the complaint is about. It checks no signature.
+    pub fn culprit(&self) -> Option<Culprit> {
+        let (Complaint { context, seat, place, disclosure, .. }, exhibit) =
+            (&self.complaint.body, &self.exhibit);
+        let (dealing, parcel) = (&exhibit.dealing().body, &exhibit.delivery.parcel);
+        (exhibit.dealer.place == *place && exhibit.is_traced(*context, *seat)).then(|| {
+            dealing.terms.judge(
+                dealing.binding().as_bytes(),
+                *seat,
+                &exhibit.holder,
+                parcel,
+                disclosure.as_ref(),
+            )
+        })
+    }
+}
+
+impl WrongSecret {
+    /// It does not check the dealing's signature.
+    pub(crate) fn is_shown(&self) -> bool {
+        let Dealing { mask_key, terms, .. } = self.dealing.body;
+        let binding = *self.dealing.body.binding().as_bytes();
+        let was_dealt = |DealtShare { seat, share, holder, delivery }: &DealtShare| {
+            terms.delivers(*seat, holder, delivery)
+                && delivery.parcel.commits_to(&binding, *seat, self.secret, share)
+        };
+        let shares = self.shares.iter().map(|dealt| (dealt.seat, dealt.share.clone())).collect();
+        let dealer = Dealer { mask_key, terms, binding, counted: self.secret == Secret::SelfSeed, shares };
+        self.shares.iter().all(was_dealt) && !wrong_dealers(terms.threshold(), &[dealer]).is_empty()
+    }
+}
+
+impl Statement for Complaint {
+    const DOMAIN: &'static str = "wardround complaint v1";
+}

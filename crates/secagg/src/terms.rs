@@ -1,0 +1,116 @@
+//! What pins a dealer to its deal, so that whoever spoils a share can be named.
+
+use curve25519_dalek::{RistrettoPoint, Scalar};
+use serde::{Deserialize, Serialize};
+use wardround_merkle::{Hash, Tree, verify_inclusion};
+
+use crate::kdf::Label;
+use crate::proof::Purpose;
+use crate::{Disclosure, KeyProof, Parcel, ShareKey};
+
+/// The small public part of a deal, which the dealer signs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DealTerms {
+    holders: u8,
+    threshold: u8,
+    self_seed_commitment: [u8; 32],
+    /// Of [`parcel_tree`].
+    parcel_root: Hash,
+    pub(crate) ephemeral_key: ShareKey,
+    /// Without it a dealer could copy a victim's key, and honest holders who proved their parcels unreadable would
+    /// open the victim's.
+    ownership: KeyProof,
+}
+
+/// A parcel with the proof that its dealer made it for one seat and key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivery {
+    pub parcel: Parcel,
+    pub proof: Vec<Hash>,
+}
+
+/// Who is in the wrong when a holder complains of a parcel. One of the two always is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Culprit {
+    Dealer,
+    Holder,
+}
+
+/// The tree whose root a dealer signs. Each leaf has the holder's key too, so that no other can be claimed for it.
+pub fn parcel_tree(holders: &[ShareKey], parcels: &[Parcel]) -> Tree {
+    Tree::new(holders.iter().zip(parcels).map(|(holder, parcel)| leaf(holder, parcel)))
+}
+
+impl DealTerms {
+    /// How many shares the dealer says will give back its secret.
+    pub fn threshold(&self) -> u32 {
+        self.threshold.into()
+    }
+
+    /// Whether these terms are for exactly this [`parcel_tree`]. Only its holder can tell whether a parcel opens.
+    pub fn covers(&self, parcels: &Tree) -> bool {
+        (u64::from(self.holders), self.parcel_root) == (parcels.size(), parcels.root())
+    }
+
+    /// Whether this is the one parcel that the dealer made for `seat`, and `holder` the key that it made it for.
+    pub fn delivers(&self, seat: u32, holder: &ShareKey, delivery: &Delivery) -> bool {
+        let (leaf, size) = (leaf(holder, &delivery.parcel), self.holders.into());
+        verify_inclusion(&leaf, seat.into(), size, &delivery.proof, &self.parcel_root)
+    }
+
+    /// Judges what [`Secrets::complain`](crate::Secrets::complain) made. The terms must [deliver](Self::delivers)
+    /// the parcel.
+    pub fn judge(
+        &self,
+        binding: &[u8; 32],
+        seat: u32,
+        holder: &ShareKey,
+        parcel: &Parcel,
+        disclosure: Option<&Disclosure>,
+    ) -> Culprit {
+        let Some(ephemeral) = self.owned_key(binding) else { return Culprit::Dealer };
+        let purpose = Purpose(Label::Complaint, binding);
+        let agreed = disclosure.zip(holder.point()).and_then(|(it, own)| it.agreed(purpose, own, ephemeral));
+        match agreed {
+            Some(agreed) if parcel.open(binding, seat, &agreed).is_err() => Culprit::Dealer,
+            _ => Culprit::Holder,
+        }
+    }
+
+    /// The caller has checked the committee's size and the threshold.
+    pub(crate) fn new(
+        binding: &[u8; 32],
+        parcels: &Tree,
+        threshold: u32,
+        self_seed: &Scalar,
+        ephemeral: &Scalar,
+    ) -> Self {
+        Self {
+            holders: parcels.size() as u8,
+            threshold: threshold as u8,
+            self_seed_commitment: self_seed_commitment(binding, self_seed),
+            parcel_root: parcels.root(),
+            ephemeral_key: ShareKey::of(ephemeral),
+            ownership: KeyProof::new(Purpose(Label::Ownership, binding), ephemeral, &[]),
+        }
+    }
+
+    pub(crate) fn commits_to(&self, binding: &[u8; 32], self_seed: &Scalar) -> bool {
+        self.self_seed_commitment == self_seed_commitment(binding, self_seed)
+    }
+
+    /// The ephemeral key, if the dealer has shown it to be its own. Only a complaint needs that, so a clean round
+    /// never pays for the check.
+    pub(crate) fn owned_key(&self, binding: &[u8; 32]) -> Option<RistrettoPoint> {
+        let purpose = Purpose(Label::Ownership, binding);
+        self.ephemeral_key.point().filter(|key| self.ownership.holds(purpose, *key, &[]))
+    }
+}
+
+fn self_seed_commitment(binding: &[u8; 32], self_seed: &Scalar) -> [u8; 32] {
+    Label::SelfSeedCommitment.bytes(&[binding, self_seed.as_bytes()])
+}
+
+fn leaf(holder: &ShareKey, parcel: &Parcel) -> Vec<u8> {
+    [holder.as_bytes().as_slice(), parcel.as_bytes()].concat()
+}
