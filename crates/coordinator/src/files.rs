@@ -94,6 +94,18 @@ impl Files {
         Ok(bytes)
     }
 
+    /// Takes a file into memory alone. Whoever wants it meanwhile waits for it, and does not fetch it too.
+    pub async fn expect(
+        &self,
+        hash: Digest,
+        arrival: impl Future<Output = io::Result<Vec<u8>>>,
+    ) -> io::Result<()> {
+        let _turn = self.turn(hash, Work::Fetch).await;
+        let bytes = arrival.await?;
+        self.remember(hash, blocking(move || checked(hash, bytes)).await?);
+        Ok(())
+    }
+
     pub async fn load_local(&self, hash: Digest) -> Option<Bytes> {
         match self.cached(hash) {
             Some(bytes) => Some(bytes),

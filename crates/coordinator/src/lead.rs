@@ -11,13 +11,14 @@ use bytes::Bytes;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 use wardround_identity::Time;
-use wardround_ledger::{Command, Conductor, Decision, Life, Outcome, Sight, Unmasked, Unmasking};
+use wardround_ledger::{Command, Conductor, Decision, Life, NodeId, Outcome, Sight, Unmasked, Unmasking};
 use wardround_model::Model;
 use wardround_protocol::{AbortReason, Stage};
 
 use crate::node::{Node, RETRY_PAUSE, blocking};
-use crate::peers::FileLabel;
 use crate::peers::spread::spread;
+use crate::peers::{FileLabel, relay};
+use crate::strip::{self, Part};
 use crate::validate;
 
 const TICK: Duration = Duration::from_millis(50);
@@ -135,6 +136,7 @@ async fn finish(node: &Node, term: u64, unmasking: Unmasking) -> io::Result<()> 
             }
             let model = Bytes::from(files.model);
             if validate::passes(node, new.version.number, &model).await {
+                relay::begin(node, &beyond_the_majority(node), new.version.hash, model.clone());
                 let state = new.optimizer_state.zip(files.state.map(Bytes::from));
                 let files = [(new.version.hash, model)].into_iter().chain(state);
                 let files: Vec<_> = files.map(|(hash, bytes)| (FileLabel { hash, round }, bytes)).collect();
@@ -159,10 +161,19 @@ async fn unmask(node: &Node, unmasking: Unmasking) -> io::Result<Result<Unmasked
         Some(hash) => Some(node.files.load(hash).await?),
         None => None,
     };
-    let sums = node.intake.batches.wait_for(&unmasking.batches).await;
-    Ok(blocking(move || {
-        let sums: Vec<&[u32]> = sums.iter().map(|sum| &sum[..]).collect();
-        unmasking.run(&sums, &base, state.as_deref())
-    })
-    .await)
+    let (masks, unmasking) = match blocking(move || (unmasking.masks(), unmasking)).await {
+        (Ok(masks), unmasking) => (masks, unmasking),
+        (Err(failure), _) => return Ok(Err(failure)),
+    };
+    let (round, batches, words) =
+        (unmasking.round, unmasking.batches.clone(), 0..base.layout().upload_words());
+    let sum = strip::share_out(node, Part { round, batches, masks, words }).await;
+    Ok(blocking(move || unmasking.finish(sum, &base, state.as_deref())).await)
+}
+
+/// The nodes that [`keep_on_majority`] will pass over if all goes well.
+fn beyond_the_majority(node: &Node) -> Vec<NodeId> {
+    let alive = node.peers.all().filter(|peer| node.gossip.is_alive(peer.id));
+    let (voters, others): (Vec<_>, Vec<_>) = alive.partition(|peer| peer.voter);
+    voters.into_iter().skip(node.machine.authority.majority() - 1).chain(others).map(|peer| peer.id).collect()
 }

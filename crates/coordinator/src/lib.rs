@@ -1,7 +1,7 @@
 //! One coordinator node: the shell around the ledger.
 //!
 //! An update's way through it: `api::upload` takes the bytes into `intake::staging`, `intake::fold` adds them to a
-//! batch and has the log accept it, and `lead` unmasks the sealed batches and has `files` keep the next model.
+//! batch and has the log accept it, `strip` unmasks the sealed batches, and `lead` has `files` keep the next model.
 
 mod api;
 mod catch_up;
@@ -13,6 +13,7 @@ mod node;
 mod peers;
 mod presence;
 mod refusals;
+mod strip;
 mod validate;
 
 use std::net::SocketAddr;

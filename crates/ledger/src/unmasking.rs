@@ -7,14 +7,11 @@ use rayon::prelude::*;
 use wardround_identity::{Digest, Name};
 use wardround_model::{Metrics, Model, Next, Optimizer};
 use wardround_protocol::{AbortReason, Charter, Context, InquestCause, Version, weights_of};
-use wardround_secagg::Dealer;
 use wardround_secagg::encoding::{Calibration, Encoding, Verdict, Weights};
 use wardround_secagg::inquest::{Challenge, Claim, Projection, Projector};
+use wardround_secagg::{Dealer, Masks};
 
 use crate::{Decision, Inquiry, Ledger, NewVersion};
-
-/// Words that one thread sums and strips at a time: few enough to stay in its cache between the two.
-const PIECE_WORDS: usize = 1 << 15;
 
 /// All that the ledger knows of a round that has enough shares.
 pub struct Unmasking {
@@ -81,17 +78,34 @@ impl Ledger {
 }
 
 impl Unmasking {
-    /// Takes the sum of each of [`Self::batches`], the base model and its optimizer's state. If the round must fail
-    /// instead, the error is the decision to propose.
+    /// What to apply to the total of [`Self::batches`]. If the round must fail instead, the error is the decision to
+    /// propose.
+    pub fn masks(&self) -> Result<Masks, Decision> {
+        let context = self.context.digest();
+        wardround_secagg::unmask(context.as_bytes(), self.context.ring, self.threshold, &self.dealers)
+            .map_err(|_| Decision::Abort(AbortReason::BadShares))
+    }
+
+    /// All the work in one place, from the sum of each of [`Self::batches`].
     ///
     /// # Panics
     /// If a sum is not as long as an upload for `base`.
     pub fn run(&self, sums: &[&[u32]], base: &Model, state: Option<&[u8]>) -> Result<Unmasked, Decision> {
+        let mut total = vec![0u32; base.layout().upload_words()];
+        for sum in sums {
+            assert_eq!(sum.len(), total.len(), "nodes take only uploads of the model's length");
+            total.iter_mut().zip(*sum).for_each(|(word, part)| *word = word.wrapping_add(*part));
+        }
+        self.masks()?.apply(0, &mut total);
+        self.finish(total, base, state)
+    }
+
+    /// Takes the total with [`Self::masks`] applied, the base model and its optimizer's state.
+    pub fn finish(&self, sum: Vec<u32>, base: &Model, state: Option<&[u8]>) -> Result<Unmasked, Decision> {
         let garbage = Decision::Abort(AbortReason::Garbage);
         let Context { calibration, weights, .. } = &self.context;
         let encoding = base.layout().encoding(self.charter.max_abs_update.into(), calibration, *weights);
         let encoding = encoding.map_err(|_| garbage.clone())?;
-        let sum = self.strip(sums, encoding.words())?;
         match encoding.decode(sum, self.counted, self.charter.colluders) {
             Verdict::Good { mean, extra, next, clipped_sites, repaired } => {
                 let files = self.optimizer.step(base, state, &mean).map_err(|_| garbage)?;
@@ -110,23 +124,6 @@ impl Unmasking {
                 Err(Decision::Investigate(self.inquiry(InquestCause::Garbage, &encoding)?, None))
             }
         }
-    }
-
-    fn strip(&self, sums: &[&[u32]], words: usize) -> Result<Vec<u32>, Decision> {
-        assert!(sums.iter().all(|sum| sum.len() == words), "nodes take only uploads of the model's length");
-        let context = self.context.digest();
-        let masks =
-            wardround_secagg::unmask(context.as_bytes(), self.context.ring, self.threshold, &self.dealers)
-                .map_err(|_| Decision::Abort(AbortReason::BadShares))?;
-        let mut total = vec![0u32; words];
-        total.par_chunks_mut(PIECE_WORDS).enumerate().for_each(|(index, piece)| {
-            let first = index * PIECE_WORDS;
-            for sum in sums {
-                piece.iter_mut().zip(&sum[first..]).for_each(|(word, part)| *word = word.wrapping_add(*part));
-            }
-            masks.apply(first, piece);
-        });
-        Ok(total)
     }
 
     /// It expands the open masks again, site by site, and so costs as much as stripping them did.

@@ -42,6 +42,8 @@ pub fn router(node: Arc<Node>) -> Router {
         .route(peers::route::FILES, get(peer::files))
         .route(peers::route::FILE, get(peer::file).put(peer::keep_file))
         .route(peers::route::BATCH, get(peer::batch).put(peer::keep_batch))
+        .route(peers::route::STRIP, post(peer::strip))
+        .route(peers::route::RELAY, put(peer::relay))
         .route(peers::route::AUDIT, get(peer::audit))
         .fallback(call::no_such_route)
         .method_not_allowed_fallback(call::no_such_route)

@@ -7,17 +7,21 @@ use axum::body::Body;
 use bytes::Bytes;
 use wardround_identity::codec;
 use wardround_net::{Pace, PacedBody};
-use wardround_protocol::{AuditQuery, MAX_MODEL_BYTES};
+use wardround_protocol::{AuditQuery, MAX_MODEL_BYTES, Stage};
 
 use super::audit::PAGE_BYTES;
 use super::call::Call;
 use super::failure::{Failure, Reply};
 use crate::files;
+use crate::intake::words::as_bytes;
 use crate::node::blocking;
-use crate::peers::{BatchLabel, FileLabel, Wanted, gossip};
+use crate::peers::{BatchLabel, FileLabel, Wanted, WantedWords, gossip, relay};
+use crate::strip::{self, Part};
 
 /// A snapshot in the middle of the largest round is the longest.
 const MAX_RAFT_BYTES: usize = 1 << 30;
+/// Its masks take 17 bytes each.
+const MAX_PART_BYTES: usize = 256 << 20;
 
 pub async fn raft(call: Call, body: Body) -> Reply<Vec<u8>> {
     let from = call.peer().await?;
@@ -55,8 +59,24 @@ pub async fn keep_file(call: Call, body: Body) -> Reply<Vec<u8>> {
 
 pub async fn batch(call: Call) -> Reply<Bytes> {
     call.peer().await?;
-    let Wanted { id } = call.query().await?;
-    call.node.intake.batches.get(&id).map(|sum| sum.share()).ok_or(Failure::Missing)
+    let WantedWords { id, start, end } = call.query().await?;
+    let sum = call.node.intake.batches.get(&id).filter(|sum| start <= end && end <= sum.len());
+    Ok(as_bytes(sum.ok_or(Failure::Missing)?.range(start..end)))
+}
+
+pub async fn strip(call: Call, body: Body) -> Reply<Bytes> {
+    call.peer().await?;
+    let part: Part = codec::decode(&read(body, MAX_PART_BYTES).await?).map_err(Failure::unavailable)?;
+    let round = part.round;
+    tokio::select! {
+        stripped = strip::strip(&call.node, part) => Ok(as_bytes(stripped)),
+        () = call.node.machine.past(round, Stage::Unmask) => Err(Failure::unavailable("that round is over")),
+    }
+}
+
+pub async fn relay(call: Call, body: Body) -> Reply<()> {
+    call.peer().await?;
+    Ok(relay::receive(&call.node, call.query().await?, body).await?)
 }
 
 pub async fn keep_batch(call: Call, body: Body) -> Reply<Vec<u8>> {

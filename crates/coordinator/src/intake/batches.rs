@@ -30,11 +30,10 @@ impl Batches {
         self.0.borrow().get(id).map(|held| held.sum.clone())
     }
 
-    pub async fn wait_for(&self, ids: &[Digest]) -> Vec<Arc<Words>> {
+    pub async fn wait_for(&self, id: &Digest) -> Arc<Words> {
         let mut batches = self.0.subscribe();
-        let all = batches.wait_for(|held| ids.iter().all(|id| held.contains_key(id))).await;
-        let all = all.expect("this store holds the sender");
-        ids.iter().map(|id| all[id].sum.clone()).collect()
+        let held = batches.wait_for(|held| held.contains_key(id)).await;
+        held.expect("this store holds the sender")[id].sum.clone()
     }
 
     /// Keeps a batch that is about to be proposed. Its maker has one at a time, so of its earlier ones all but the

@@ -1,4 +1,4 @@
-//! Keeps every accepted batch on enough nodes as they come and go, and brings the sealed ones to the leader.
+//! Keeps every accepted batch on enough nodes as they come and go.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -51,7 +51,6 @@ pub async fn run(node: Arc<Node>) {
 
 fn lacking(node: &Node) -> Vec<Lacking> {
     let (holdings, own) = (node.gossip.holdings(), node.intake.batches.ids());
-    let leads = node.replica.status().borrow().is_leader;
     let ledger = node.ledger();
     let Some(round) = ledger.round() else { return Vec::new() };
     let lacks = |(&id, kept): (&Digest, &Kept)| {
@@ -60,9 +59,8 @@ fn lacking(node: &Node) -> Vec<Lacking> {
         // Of the nodes without it, those with the lowest ids make up the number.
         let ahead = others.iter().filter(|(life, _)| life.node < node.life.node).count();
         let is_short = holders.len() + ahead < node.machine.authority.copies();
-        let will_unmask = leads && round.stage() > Stage::Upload;
         let source = holders.get(rand::random_range(0..holders.len().max(1)))?.0.node;
-        (is_short || will_unmask).then_some(Lacking { id, round: round.number(), source })
+        is_short.then_some(Lacking { id, round: round.number(), source })
     };
     round.batches().filter(|(id, _)| !own.contains(*id)).filter_map(lacks).collect()
 }
@@ -71,7 +69,7 @@ async fn fetch(node: &Node, Lacking { id, round, source }: Lacking) -> Digest {
     let copy = async {
         let mut sum = node.intake.pool.take(upload_words(node).await?);
         let peer = node.peers.get(source).ok_or(io::ErrorKind::NotFound)?;
-        peer.batch(id, sum.bytes_mut()).await?;
+        peer.batch(id, 0, &mut sum).await?;
         node.intake.batches.keep_accepted(id, round, Arc::new(sum));
         io::Result::Ok(())
     };

@@ -1,7 +1,7 @@
 //! Buffers of an upload's length, used again and again: faulting in 80 MB of fresh pages costs more than hashing it.
 
 use std::mem;
-use std::ops::{Deref, DerefMut};
+use std::ops::{Deref, DerefMut, Range};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -41,14 +41,30 @@ impl Words {
 
     /// For sending, without a copy.
     pub fn share(self: &Arc<Self>) -> Bytes {
-        struct Shared(Arc<Words>);
-        impl AsRef<[u8]> for Shared {
-            fn as_ref(&self) -> &[u8] {
-                self.0.bytes()
+        as_bytes(self.range(0..self.len()))
+    }
+
+    /// Keeps the buffer out of its pool for as long as it lives.
+    pub fn range(self: &Arc<Self>, range: Range<usize>) -> impl AsRef<[u32]> + Send + Sync + use<> {
+        struct Shared(Arc<Words>, Range<usize>);
+        impl AsRef<[u32]> for Shared {
+            fn as_ref(&self) -> &[u32] {
+                &self.0[self.1.clone()]
             }
         }
-        Bytes::from_owner(Shared(self.clone()))
+        Shared(self.clone(), range)
     }
+}
+
+/// Without a copy.
+pub fn as_bytes(words: impl AsRef<[u32]> + Send + 'static) -> Bytes {
+    struct Cast<W>(W);
+    impl<W: AsRef<[u32]>> AsRef<[u8]> for Cast<W> {
+        fn as_ref(&self) -> &[u8] {
+            bytemuck::cast_slice(self.0.as_ref())
+        }
+    }
+    Bytes::from_owner(Cast(words))
 }
 
 impl Deref for Words {

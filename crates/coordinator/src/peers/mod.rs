@@ -1,6 +1,7 @@
 //! Calls to the other nodes. `api::peer` answers them.
 
 pub mod gossip;
+pub mod relay;
 pub mod spread;
 
 use std::collections::BTreeMap;
@@ -15,9 +16,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use wardround_identity::{Digest, Kit, codec};
 use wardround_ledger::{Life, NodeId};
-use wardround_net::reqwest::{Method, RequestBuilder, Response, StatusCode};
+use wardround_net::reqwest::{Body, Method, RequestBuilder, Response, StatusCode};
 
 use self::gossip::Report;
+use self::relay::Relay;
+use crate::strip::Part;
 
 pub mod route {
     pub const RAFT: &str = "/peer/raft";
@@ -26,6 +29,8 @@ pub mod route {
     pub const FILES: &str = "/peer/files";
     pub const FILE: &str = "/peer/file";
     pub const BATCH: &str = "/peer/batch";
+    pub const STRIP: &str = "/peer/strip";
+    pub const RELAY: &str = "/peer/relay";
     pub const AUDIT: &str = "/peer/audit";
 }
 
@@ -46,10 +51,18 @@ pub struct Peer {
 /// Has connections of its own, so that Raft never waits for one behind a transfer.
 pub struct RaftNetwork(Peers);
 
-/// Names a file or a batch.
+/// Names a file.
 #[derive(Serialize, Deserialize)]
 pub struct Wanted {
     pub id: Digest,
+}
+
+/// Names a range of a batch.
+#[derive(Serialize, Deserialize)]
+pub struct WantedWords {
+    pub id: Digest,
+    pub start: usize,
+    pub end: usize,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -137,13 +150,23 @@ impl Peer {
         self.push(route::BATCH, &label, bytes).await
     }
 
-    /// Fills all of `sum`.
-    pub async fn batch(&self, id: Digest, mut sum: &mut [u8]) -> io::Result<()> {
-        let mut response = self.fetch(route::BATCH, &Wanted { id }).await?;
-        while let Some(piece) = next_piece(&mut response).await? {
-            io::Write::write_all(&mut sum, &piece)?;
-        }
-        if sum.is_empty() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+    /// Fills all of `sum` with the batch's words from `start` on.
+    pub async fn batch(&self, id: Digest, start: usize, sum: &mut [u32]) -> io::Result<()> {
+        let wanted = WantedWords { id, start, end: start + sum.len() };
+        read_words(self.fetch(route::BATCH, &wanted).await?, sum).await
+    }
+
+    /// Waits for as long as the peer works.
+    pub async fn strip(&self, part: &Part) -> io::Result<Vec<u32>> {
+        let response = send(self.request(Method::POST, route::STRIP).body(codec::encode(part))).await?;
+        let mut stripped = vec![0; part.words.len()];
+        read_words(response, &mut stripped).await?;
+        Ok(stripped)
+    }
+
+    pub async fn relay(&self, relay: &Relay, model: Body) -> io::Result<()> {
+        let request = self.request(Method::PUT, route::RELAY).query(relay).body(model);
+        timeout(time_to_push(relay.bytes), send(request)).await?.map(drop)
     }
 
     fn request(&self, method: Method, route: &str) -> RequestBuilder {
@@ -155,7 +178,7 @@ impl Peer {
     }
 
     async fn push(&self, route: &str, label: &impl Serialize, bytes: Bytes) -> io::Result<Life> {
-        let limit = 2 * SILENCE + Duration::from_secs(bytes.len() as u64 / SLOW_LINK_BYTES_PER_S);
+        let limit = time_to_push(bytes.len());
         decode(timeout(limit, send(self.request(Method::PUT, route).query(label).body(bytes))).await??).await
     }
 }
@@ -174,6 +197,10 @@ impl wardround_replica::Network for RaftNetwork {
     }
 }
 
+fn time_to_push(bytes: usize) -> Duration {
+    2 * SILENCE + Duration::from_secs(bytes as u64 / SLOW_LINK_BYTES_PER_S)
+}
+
 async fn send(request: RequestBuilder) -> io::Result<Response> {
     let response = request.send().await.map_err(io::Error::other)?;
     match response.status() {
@@ -185,6 +212,14 @@ async fn send(request: RequestBuilder) -> io::Result<Response> {
 
 async fn next_piece(response: &mut Response) -> io::Result<Option<Bytes>> {
     timeout(SILENCE, response.chunk()).await?.map_err(io::Error::other)
+}
+
+async fn read_words(mut response: Response, words: &mut [u32]) -> io::Result<()> {
+    let mut rest: &mut [u8] = bytemuck::cast_slice_mut(words);
+    while let Some(piece) = next_piece(&mut response).await? {
+        io::Write::write_all(&mut rest, &piece)?;
+    }
+    if rest.is_empty() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
 }
 
 async fn read_all(mut response: Response) -> io::Result<Vec<u8>> {

@@ -1,4 +1,4 @@
-//! Gets enough peers to keep something, whichever of them are slow or gone.
+//! Gets enough peers to keep or to give something, whichever of them are slow or gone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -7,7 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, timeout};
 use tracing::debug;
-use wardround_ledger::{Life, NodeId};
+use wardround_ledger::NodeId;
 
 use super::Peer;
 use crate::node::{Node, RETRY_PAUSE};
@@ -16,28 +16,28 @@ use crate::node::{Node, RETRY_PAUSE};
 ///
 /// A transfer to a peer that goes quiet is left running while another starts, since that peer may only be busy.
 /// It never gives up, so drop it when the copies are no longer wanted.
-pub async fn spread<'a, F>(
+pub async fn spread<'a, T, F>(
     node: &Node,
     candidates: &[&'a Peer],
     needed: usize,
     send: impl Fn(&'a Peer) -> F,
-) -> Vec<Life>
+) -> Vec<T>
 where
-    F: Future<Output = io::Result<Life>>,
+    F: Future<Output = io::Result<T>>,
 {
-    let mut keepers: Vec<Life> = Vec::new();
+    let mut done = BTreeMap::<NodeId, T>::new();
     let mut sending = BTreeSet::<NodeId>::new();
     let mut failed_at = BTreeMap::<NodeId, Instant>::new();
     let mut transfers = FuturesUnordered::new();
-    while keepers.len() < needed {
+    while done.len() < needed {
         let promising = sending.iter().filter(|&&peer| node.gossip.is_alive(peer)).count();
         let mut idle: Vec<_> = (candidates.iter().copied())
             .filter(|peer| node.gossip.is_alive(peer.id) && !sending.contains(&peer.id))
-            .filter(|peer| keepers.iter().all(|keeper| keeper.node != peer.id))
+            .filter(|peer| !done.contains_key(&peer.id))
             .filter(|peer| failed_at.get(&peer.id).is_none_or(|at| at.elapsed() >= RETRY_PAUSE))
             .collect();
         idle.sort_by_key(|peer| failed_at.get(&peer.id).copied());
-        for peer in idle.into_iter().take(needed.saturating_sub(keepers.len() + promising)) {
+        for peer in idle.into_iter().take(needed.saturating_sub(done.len() + promising)) {
             sending.insert(peer.id);
             let transfer = send(peer);
             transfers.push(async move { (peer.id, transfer.await) });
@@ -46,9 +46,9 @@ where
             Ok(Some((peer, result))) => {
                 sending.remove(&peer);
                 match result {
-                    Ok(life) => keepers.push(life),
+                    Ok(answer) => _ = done.insert(peer, answer),
                     Err(error) => {
-                        debug!("node {peer} did not take a copy: {error}");
+                        debug!("a transfer with node {peer} failed: {error}");
                         failed_at.insert(peer, Instant::now());
                     }
                 }
@@ -57,5 +57,5 @@ where
             Err(_) => {}
         }
     }
-    keepers
+    done.into_values().collect()
 }

@@ -1,0 +1,68 @@
+//! Streams a new model into the nodes' memory down a chain, each passing on what it has while more is coming.
+//!
+//! So the leader sends it once, however many nodes are about to serve it. It promises nothing: a node that the chain
+//! does not reach fetches the model when it is asked for it.
+
+use std::io;
+use std::time::Duration;
+
+use axum::body::Body;
+use bytes::Bytes;
+use futures::channel::mpsc::unbounded;
+use futures::{Stream, StreamExt};
+use serde::{Deserialize, Serialize};
+use tracing::debug;
+use wardround_identity::Digest;
+use wardround_ledger::NodeId;
+use wardround_net::{Pace, PacedBody, reqwest};
+use wardround_protocol::MAX_MODEL_BYTES;
+
+use crate::node::Node;
+
+/// Sites wait for a model that is on its way, so a chain that stalls is soon given up.
+const PACE: Pace = Pace { min_bytes_per_s: 1 << 20, slack: Duration::from_secs(1) };
+
+#[derive(Serialize, Deserialize)]
+pub struct Relay {
+    pub hash: Digest,
+    pub bytes: usize,
+    /// The ids of the nodes after the receiver, with commas between.
+    pub onward: String,
+}
+
+/// Returns at once, and the transfer goes on by itself.
+pub fn begin(node: &Node, chain: &[NodeId], hash: Digest, model: Bytes) {
+    let chain: Vec<_> = chain.iter().map(NodeId::to_string).collect();
+    let relay = Relay { hash, bytes: model.len(), onward: chain.join(",") };
+    pass_on(node, &relay, futures::stream::iter([model]));
+}
+
+pub async fn receive(node: &Node, relay: Relay, body: Body) -> io::Result<()> {
+    let length = relay.bytes.min(MAX_MODEL_BYTES);
+    let receiving = async {
+        // Unbounded, so that a slow successor holds up nobody before it. It takes one model at most.
+        let (onward, pieces) = unbounded();
+        pass_on(node, &relay, pieces);
+        let (mut body, mut model) = (PacedBody::new(body, length, PACE), Vec::with_capacity(length));
+        while let Some(piece) = body.next().await.map_err(io::Error::other)? {
+            model.extend_from_slice(&piece);
+            _ = onward.unbounded_send(piece);
+        }
+        Ok(model)
+    };
+    node.files.expect(relay.hash, receiving).await
+}
+
+fn pass_on(node: &Node, relay: &Relay, pieces: impl Stream<Item = Bytes> + Send + 'static) {
+    let (next, onward) = relay.onward.split_once(',').unwrap_or((&relay.onward, ""));
+    let Ok(next) = next.parse() else { return };
+    let (peers, relay) = (node.peers.clone(), Relay { onward: onward.into(), ..*relay });
+    tokio::spawn(async move {
+        let body = reqwest::Body::wrap_stream(pieces.map(io::Result::Ok));
+        if let Some(peer) = peers.get(next)
+            && let Err(error) = peer.relay(&relay, body).await
+        {
+            debug!("node {next} did not take the relayed model: {error}");
+        }
+    });
+}

@@ -1,0 +1,127 @@
+//! Adds the sealed batches and strips their masks, each node a range of the coordinates.
+//!
+//! Batches stay where they are, and each node fetches only its range of them. So however many nodes there are, none
+//! moves much more than one batch's bytes. `journal/scale-out.md` compares this with a leader that works alone.
+
+use std::io;
+use std::ops::Range;
+use std::time::Duration;
+
+use futures::future::{join_all, pending};
+use rand::seq::SliceRandom;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+use tokio::sync::SetOnce;
+use tokio::time::{Instant, sleep};
+use tracing::debug;
+use wardround_identity::Digest;
+use wardround_secagg::Masks;
+
+use crate::node::{Node, RETRY_PAUSE, blocking};
+use crate::peers::Peer;
+use crate::peers::spread::spread;
+
+/// A part with fewer words of masks to expand is done sooner than it is handed out.
+const LEAST_WORK_WORDS: usize = 1 << 28;
+/// Words that one thread takes at a time.
+const PIECE_WORDS: usize = 1 << 15;
+/// A helper is late when it has taken this many times as long as the leader did for its own part.
+const LATE: u32 = 3;
+const LEAST_PATIENCE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Part {
+    pub round: u64,
+    pub batches: Vec<Digest>,
+    pub masks: Masks,
+    pub words: Range<usize>,
+}
+
+/// The leader's share. It does a helper's part itself if that helper fails, goes quiet or is late.
+pub async fn share_out(node: &Node, whole: Part) -> Vec<u32> {
+    let mut helpers: Vec<_> = node.peers.all().filter(|peer| node.gossip.is_alive(peer.id)).collect();
+    helpers.truncate(whole.words.len() * whole.masks.len() / LEAST_WORK_WORDS);
+    let (began, patience, parts) = (Instant::now(), SetOnce::new(), helpers.len() + 1);
+    let own = async {
+        let stripped = strip(node, whole.slice(0, parts)).await;
+        _ = patience.set(began + LEAST_PATIENCE.max(began.elapsed() * LATE));
+        stripped
+    };
+    let others =
+        (1..).zip(helpers).map(|(index, peer)| delegate(node, peer, whole.slice(index, parts), &patience));
+    let (own, others) = tokio::join!(own, join_all(others));
+    blocking(move || [own].into_iter().chain(others).collect::<Vec<_>>().concat()).await
+}
+
+/// Waits for as long as any batch is out of reach, so drop it when its round is over.
+pub async fn strip(node: &Node, Part { batches, masks, words, .. }: Part) -> Vec<u32> {
+    let (first, len) = (words.start, words.len());
+    let unmasking = blocking(move || {
+        let mut total = vec![0; len];
+        let pieces = total.par_chunks_mut(PIECE_WORDS).enumerate();
+        pieces.for_each(|(index, piece)| masks.apply(first + index * PIECE_WORDS, piece));
+        total
+    });
+    let sums = join_all(batches.into_iter().map(|id| range_of(node, id, words.clone())));
+    let (mut total, sums) = tokio::join!(unmasking, sums);
+    blocking(move || {
+        total.par_chunks_mut(PIECE_WORDS).enumerate().for_each(|(index, piece)| {
+            for sum in &sums {
+                let part = &(**sum).as_ref()[index * PIECE_WORDS..];
+                piece.iter_mut().zip(part).for_each(|(word, part)| *word = word.wrapping_add(*part));
+            }
+        });
+        total
+    })
+    .await
+}
+
+impl Part {
+    fn slice(&self, index: usize, of: usize) -> Self {
+        let bound = |index| self.words.start + self.words.len() * index / of;
+        Self { words: bound(index)..bound(index + 1), ..self.clone() }
+    }
+}
+
+async fn delegate(node: &Node, helper: &Peer, part: Part, patience: &SetOnce<Instant>) -> Vec<u32> {
+    let failed = SetOnce::new();
+    let there = async {
+        match helper.strip(&part).await {
+            Ok(stripped) => return stripped,
+            Err(error) => debug!("node {} did not strip its part: {error}", helper.id),
+        }
+        _ = failed.set(());
+        pending().await
+    };
+    let here = async {
+        let is_late = || patience.get().is_some_and(|due| Instant::now() > *due);
+        while !failed.initialized() && node.gossip.is_alive(helper.id) && !is_late() {
+            sleep(RETRY_PAUSE / 4).await;
+        }
+        strip(node, part.clone()).await
+    };
+    tokio::select! {
+        stripped = there => stripped,
+        stripped = here => stripped,
+    }
+}
+
+/// From memory, or from a peer. Those known to have it are asked first, in no order, so that they share the load.
+async fn range_of(node: &Node, id: Digest, words: Range<usize>) -> Box<dyn AsRef<[u32]> + Send + Sync> {
+    let holdings = node.gossip.holdings();
+    let is_listed =
+        |peer: &Peer| holdings.iter().any(|(life, held)| life.node == peer.id && held.contains(&id));
+    let mut peers: Vec<_> = node.peers.all().collect();
+    peers.shuffle(&mut rand::rng());
+    peers.sort_by_key(|peer| !is_listed(peer));
+    let fetch = async |peer: &Peer| {
+        let mut range = vec![0; words.len()];
+        peer.batch(id, words.start, &mut range).await?;
+        io::Result::Ok(range)
+    };
+    tokio::select! {
+        biased;
+        sum = node.intake.batches.wait_for(&id) => Box::new(sum.range(words.clone())),
+        mut copies = spread(node, &peers, 1, |peer| fetch(peer)) => Box::new(copies.remove(0)),
+    }
+}
