@@ -11,7 +11,7 @@ impl<T> Explain<T> for io::Result<T> {
     fn explain(self, action: &str, path: &Path) -> io::Result<T> {
         self.map_err(|error| {
             let problem = match error.kind() {
-                ErrorKind::StorageFull | ErrorKind::QuotaExceeded => {
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded | ErrorKind::FileTooLarge => {
                     "the disk is full; free some space or move the folder to a larger disk, then start again"
                         .to_owned()
                 }

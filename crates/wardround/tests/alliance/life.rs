@@ -1,15 +1,10 @@
 use serde_json::json;
-use tokio::task::JoinHandle;
 use tokio::time::timeout;
-use wardround_disk::Disk;
 use wardround_model::Model;
-use wardround_site::{Agent, Stopped};
-use wardround_trainer::{Failure, Task, Trained, Trainer};
 
 use crate::cluster::{Cluster, sleep_past};
-use crate::office::{GIVE_UP, PARAMETERS, eventually};
-
-pub const STEP: f32 = 0.125;
+use crate::office::{GIVE_UP, eventually};
+use crate::sites::{STEP, run_site};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_study_outlives_every_certificate_a_revoked_site_and_its_leader() {
@@ -81,21 +76,4 @@ async fn check_the_exports(cluster: &Cluster) {
     cluster.office.write("audit.jsonl", &exports[2]);
     cluster.office.run("audit verify audit.jsonl --kit auditor --against a.state/receipts.jsonl").await;
     assert!(!cluster.audit("--site d --reason revoked").await.is_empty());
-}
-
-pub fn run_site(cluster: &Cluster, name: &str) -> JoinHandle<Result<(), Stopped>> {
-    let disk = Disk::open(cluster.office.path(&format!("{name}.state"))).unwrap();
-    tokio::spawn(Agent::new(cluster.office.kit(name), disk, Steady).run())
-}
-
-struct Steady;
-
-impl Trainer for Steady {
-    async fn samples(&mut self) -> Result<u64, Failure> {
-        Ok(100)
-    }
-
-    async fn train(&mut self, _: Task) -> Result<Trained, Failure> {
-        Ok(Trained { update: vec![STEP; PARAMETERS], evaluation: None })
-    }
 }

@@ -3,8 +3,10 @@
 mod cluster;
 mod credentials;
 mod dev;
+mod disks;
 mod life;
 mod mistakes;
 mod office;
 mod roles;
+mod sites;
 mod steering;

@@ -4,8 +4,8 @@ use tokio::time::timeout;
 use wardround_model::{DType, Model, Tensor};
 
 use crate::cluster::Cluster;
-use crate::life::{STEP, run_site};
 use crate::office::{GIVE_UP, PARAMETERS, eventually};
+use crate::sites::{STEP, run_site};
 
 const SITES: [&str; 4] = ["a", "b", "c", "d"];
 
