@@ -8,8 +8,8 @@ See `recovery-gate.md` for old and empty disks. Alternatives without numbers wer
   near 64 MiB at most. So rot can never be served, a leader never reads the disk to feed a follower (the path of `openraft`
   issue 1795), and damage under a running node is repaired from memory. One thread writes whatever has gathered.
 - **A purge rewrites the file.** The log is small just then. It holds other writes up for several fsyncs, at most once a
-  second; that cost is not measured. The file system's own free blocks are beyond our reach, and a file that was set
-  aside as damaged keeps its bytes until an operator removes it.
+  second; that cost is not measured. The file system's own free blocks are beyond our reach. A file that was set
+  aside as damaged is removed at the next purge: when the node takes a peer's snapshot, or a round ends.
 - **Our own election timer.** `openraft`'s waits for the lease and then a whole timeout, and knows neither the gate nor
   the disk's speed. Ours asks for pre-votes after 0.9 to 1.2 s of silence.
 - **Our own check of the quorum.** A leader that hears no majority for 1.5 s steps down, by the same path as one that

@@ -63,6 +63,15 @@ impl LogFile {
         Some(self.disk.path().join(DAMAGED)).filter(|path| path.exists())
     }
 
+    /// A damaged file may hold the same secrets as the entries that replaced it, so it goes when those are purged.
+    pub fn forget_damaged(&self) -> Result<(), Fault> {
+        if self.set_aside().is_some() {
+            self.disk.remove(DAMAGED)?;
+            self.disk.sync_dir()?;
+        }
+        Ok(())
+    }
+
     pub fn commit(&self, changes: &Changes) -> Result<(), Fault> {
         let database = self.database.as_ref().expect("a failed replacement closes the store");
         guarded(|| commit(database, changes))

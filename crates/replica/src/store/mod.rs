@@ -168,6 +168,7 @@ impl Store {
             Ok(()) if changes.purges => {
                 changes = self.state().image.take_all();
                 file.rewrite(&changes)?;
+                file.forget_damaged()?;
             }
             result => result?,
         }
