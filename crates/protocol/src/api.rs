@@ -47,7 +47,7 @@ pub enum Offer {
     Accepted(Box<Receipt>),
     /// Send the bytes from this offset on, to this node. It may be their length.
     SendFrom(u64),
-    /// The node has no room yet, and has held the request for up to [`OFFER_HOLD_MS`]. Offer again at once.
+    /// The node has no room yet, and has held the request for up to [`OFFER_HOLD_MS`]. Offer again at once, at any node.
     Wait,
 }
 

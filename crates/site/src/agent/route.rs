@@ -117,6 +117,11 @@ impl<'a, L: Link> Route<'a, L> {
         self.backoff.wait_after_refusal().await;
     }
 
+    /// For a node that is full. Sites fall unevenly on nodes of uneven speed, and the fullest would set a round's pace.
+    pub fn look_for_room(&mut self) {
+        self.here = Visit::to(self.nodes.after(self.here.node));
+    }
+
     pub fn activity(&self) -> &Activity {
         &self.here.activity
     }

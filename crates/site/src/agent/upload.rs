@@ -110,6 +110,7 @@ impl<L: Link> Uploader<L> {
             Outcome::Answered(Offer::Wait) => {
                 // A node that says so at once, again and again, must not make the site spin.
                 sleep_until(next_offer).await;
+                route.look_for_room();
                 return Ok(None);
             }
             Outcome::Again => return Ok(None),
