@@ -131,12 +131,14 @@ async fn finish(node: &Node, term: u64, unmasking: Unmasking) -> io::Result<()> 
     let decide = |decision| node.insist(Command::Decide { term, round, decision });
     let outcome = match unmask(node, unmasking).await? {
         Ok(Unmasked { files, compact_step, mut new }) => {
-            if let Some((hash, step)) = new.compact_step.zip(compact_step) {
-                node.files.remember(hash, step.into());
+            if let Some((hash, step)) = new.compact_step.zip(compact_step.map(Bytes::from)) {
+                node.files.remember(hash, step.clone());
+                relay::begin(node, &relay_chain(node, 0), hash, step);
             }
             let model = Bytes::from(files.model);
             if validate::passes(node, new.version.number, &model).await {
-                relay::begin(node, &beyond_the_majority(node), new.version.hash, model.clone());
+                let keepers = node.machine.authority.majority() - 1;
+                relay::begin(node, &relay_chain(node, keepers), new.version.hash, model.clone());
                 let state = new.optimizer_state.zip(files.state.map(Bytes::from));
                 let files = [(new.version.hash, model)].into_iter().chain(state);
                 let files: Vec<_> = files.map(|(hash, bytes)| (FileLabel { hash, round }, bytes)).collect();
@@ -171,9 +173,9 @@ async fn unmask(node: &Node, unmasking: Unmasking) -> io::Result<Result<Unmasked
     Ok(blocking(move || unmasking.finish(sum, &base, state.as_deref())).await)
 }
 
-/// The nodes that [`keep_on_majority`] will pass over if all goes well.
-fn beyond_the_majority(node: &Node) -> Vec<NodeId> {
+/// The peers that seem alive, less the first `keepers` voters, which [`keep_on_majority`] will send to itself.
+fn relay_chain(node: &Node, keepers: usize) -> Vec<NodeId> {
     let alive = node.peers.all().filter(|peer| node.gossip.is_alive(peer.id));
     let (voters, others): (Vec<_>, Vec<_>) = alive.partition(|peer| peer.voter);
-    voters.into_iter().skip(node.machine.authority.majority() - 1).chain(others).map(|peer| peer.id).collect()
+    voters.into_iter().skip(keepers).chain(others).map(|peer| peer.id).collect()
 }
