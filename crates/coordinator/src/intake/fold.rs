@@ -5,8 +5,10 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rayon::prelude::*;
+use tokio::time::Instant;
 use tracing::warn;
 use wardround_identity::{Digest, Time};
 use wardround_ledger::{Admission, Batch, Command, Life, Outcome, Round, Verdict};
@@ -22,13 +24,15 @@ use crate::peers::spread::spread;
 
 /// Few enough to stay in a core's cache while every upload is added.
 const PIECE_WORDS: usize = 1 << 15;
+/// A batch that took longer was held up by a failure, not by its bytes.
+const LONGEST_REST: Duration = Duration::from_secs(2);
 
 type Whole = (Arc<Slot>, Arc<Room>);
 
 pub async fn run(node: Arc<Node>) {
-    let mut last_accepted = None;
+    let (mut last_accepted, mut rest_until) = (None, Instant::now());
     for serial in 0.. {
-        let uploads = welcome_uploads(&node).await;
+        let (uploads, began) = (welcome_uploads(&node, rest_until).await, Instant::now());
         let round = uploads[0].0.upload.body.round;
         let parent = last_accepted.and_then(|id| Some((id, standing_sum(&node, &id)?)));
         let batch = Batch {
@@ -45,6 +49,8 @@ pub async fn run(node: Arc<Node>) {
             verdicts = commit(&node, batch, parent.map(|(_, sum)| sum), &uploads) => verdicts,
             () = node.machine.past(round, Stage::Upload) => continue,
         };
+        // Copies share the link with uploads, so under load they are made half of the time at most.
+        rest_until = Instant::now() + began.elapsed().min(LONGEST_REST);
         if standing_sum(&node, &id).is_some() {
             last_accepted = Some(id);
         }
@@ -53,9 +59,9 @@ pub async fn run(node: Arc<Node>) {
 }
 
 /// Waits for uploads that the log would accept. Those of one call are all for one round.
-async fn welcome_uploads(node: &Node) -> Vec<Whole> {
+async fn welcome_uploads(node: &Node, rest_until: Instant) -> Vec<Whole> {
     loop {
-        let whole = node.intake.staging.whole_uploads().await;
+        let whole = node.intake.staging.whole_uploads(rest_until).await;
         let (ledger, now) = (node.ledger(), Time::now());
         let is_welcome = |(slot, _): &Whole| ledger.admit(&slot.upload, now) == Ok(Admission::Welcome);
         let (welcome, others): (Vec<_>, Vec<_>) = whole.into_iter().partition(is_welcome);

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use wardround_identity::{Name, Signed};
 use wardround_ledger::Verdict;
 use wardround_protocol::{Cursor, OFFER_HOLD_MS, Stage, Upload};
@@ -86,8 +86,10 @@ impl Staging {
         self.completed.notify_one();
     }
 
-    /// Waits until there are some. They stay until they are closed.
-    pub async fn whole_uploads(&self) -> Vec<(Arc<Slot>, Arc<Room>)> {
+    /// Waits until there are some, and up to `rest_until` for as long as most are still coming. They stay until they
+    /// are closed.
+    pub async fn whole_uploads(&self, rest_until: Instant) -> Vec<(Arc<Slot>, Arc<Room>)> {
+        while self.is_mostly_filling() && timeout_at(rest_until, self.completed.notified()).await.is_ok() {}
         loop {
             let whole: Vec<_> =
                 self.all().into_iter().filter_map(|slot| slot.whole().map(|room| (slot, room))).collect();
