@@ -43,11 +43,6 @@ impl Presence {
         sites.iter().for_each(|&site| all[site as usize].elsewhere = Some(now));
     }
 
-    pub fn was_lately_elsewhere(&self, site: u32) -> bool {
-        let elsewhere = self.0.lock().get(site as usize).and_then(|seen| seen.elsewhere);
-        elsewhere.is_some_and(|at| at.elapsed() < LINGER)
-    }
-
     /// By enrolment number, for the whole cluster.
     pub fn online(&self) -> Vec<bool> {
         let (sites, now) = (self.0.lock(), Instant::now());

@@ -20,24 +20,9 @@ pub async fn offer(mut call: Call, body: Body) -> Reply<Vec<u8>> {
     let (site, upload) =
         call.site_saying(body, MAX_OFFER_BYTES, |upload: &Signed<Upload>| upload.body.round).await?;
     call.insist_on(upload.body.site == site, Refusal::WrongSender).await?;
-    let node = &call.node;
-    // The node that this site has just left may have accepted its upload, and died before telling either of us.
-    let number = node.ledger().roster().get(&site).map(|enrolment| enrolment.number);
-    if number.is_some_and(|number| node.presence.was_lately_elsewhere(number)) {
-        node.barrier().await?;
-    }
     let offer = match admit(&call, &upload).await? {
-        Admission::Accepted { seq } => Offer::Accepted(receipt(node, seq).await?.into()),
-        Admission::Welcome => {
-            let words = upload_words(node).await?;
-            match unless_cut_off(node, node.intake.staging.open(&upload, words)).await?? {
-                Some(slot) => {
-                    call.insist_on(slot.upload.body == upload.body, Refusal::Duplicate).await?;
-                    Offer::SendFrom(slot.resume().1 as u64)
-                }
-                None => Offer::Wait,
-            }
-        }
+        Admission::Accepted { seq } => Offer::Accepted(receipt(&call.node, seq).await?.into()),
+        Admission::Welcome => make_room(&call, &upload).await?,
     };
     Ok(codec::encode(&offer))
 }
@@ -77,6 +62,24 @@ async fn admit(call: &Call, upload: &Signed<Upload>) -> Reply<Admission> {
         Admission::Accepted { .. } => {
             call.node.barrier().await?;
             admit().await
+        }
+    }
+}
+
+async fn make_room(call: &Call, upload: &Signed<Upload>) -> Reply<Offer> {
+    let (node, staging) = (&call.node, &call.node.intake.staging);
+    let words = upload_words(node).await?;
+    let Some(slot) = unless_cut_off(node, staging.open(upload, words)).await?? else {
+        return Ok(Offer::Wait);
+    };
+    call.insist_on(slot.upload.body == upload.body, Refusal::Duplicate).await?;
+    // Another node may have had these bytes accepted, and died before telling the site or this node.
+    node.barrier().await?;
+    match call.judge(|ledger| ledger.admit(upload, Time::now())).await? {
+        Admission::Welcome => Ok(Offer::SendFrom(slot.resume().1 as u64)),
+        Admission::Accepted { seq } => {
+            staging.close(&slot, Verdict::Again);
+            Ok(Offer::Accepted(receipt(node, seq).await?.into()))
         }
     }
 }
