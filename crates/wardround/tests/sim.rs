@@ -48,6 +48,11 @@ fn real_training_learns_as_much_as_a_plain_replay() {
 }
 
 #[test]
+fn the_leader_takes_over_the_ranges_of_nodes_that_fail_while_stripping_masks() {
+    assert_eq!(pass("shared_stripping.toml")["aborted_rounds"], 0);
+}
+
+#[test]
 fn an_unmet_expectation_and_a_fault_that_cannot_be_injected_both_fail_the_run() {
     let dir = tempfile::tempdir().unwrap();
     let scenario = r#"

@@ -4,6 +4,7 @@ mod cluster;
 mod credentials;
 mod dev;
 mod disks;
+mod fleet;
 mod life;
 mod mistakes;
 mod office;
