@@ -1,0 +1,144 @@
+//! A coordinator that says what it likes to whom it likes, and keeps all that it is sent.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use wardround_identity::Signed;
+use wardround_protocol::{Confirmation, Endorsement, Notice, Release, Seal, SiteMessage, Stage};
+use wardround_secagg::{Secret, Share};
+use wardround_site::machine::{Effect, Misbehaviour};
+
+use crate::play::*;
+
+/// A holder that hands over its secrets, and confirms whatever it is asked to.
+const COLLUDER: usize = 0;
+pub const HONEST_HOLDERS: Range<usize> = 1..HOLDERS;
+pub const VICTIM: usize = SITES - 1;
+
+/// The sites that caught a lie, each with its reason.
+pub type Refusals = BTreeMap<usize, Misbehaviour>;
+
+pub struct Coordinator {
+    pub play: Play,
+    confirmations: Vec<(usize, Signed<Confirmation>)>,
+    releases: Vec<(usize, Release)>,
+}
+
+pub fn all(sites: impl IntoIterator<Item = usize>, lie: Misbehaviour) -> Refusals {
+    sites.into_iter().map(|site| (site, lie.clone())).collect()
+}
+
+impl Coordinator {
+    pub fn new(play: Play) -> Self {
+        Self { play, confirmations: Vec::new(), releases: Vec::new() }
+    }
+
+    pub fn after_uploads() -> (Self, Formed) {
+        let (play, formed) = Play::uploaded();
+        (Self::new(play), formed)
+    }
+
+    pub fn tell(
+        &mut self,
+        sites: impl IntoIterator<Item = usize>,
+        stage: Stage,
+        notice: impl Fn(&Play, usize) -> Notice,
+    ) -> Refusals {
+        let mut refusals = Refusals::new();
+        for site in sites {
+            for effect in self.play.tell(site, stage, [notice(&self.play, site)]) {
+                match effect {
+                    Effect::Caught { lie, .. } => drop(refusals.insert(site, lie)),
+                    Effect::Send(SiteMessage::Confirm(signed)) => self.confirmations.push((site, signed)),
+                    Effect::Send(SiteMessage::Release(signed)) => self.releases.push((site, signed.body)),
+                    _ => {}
+                }
+            }
+        }
+        refusals
+    }
+
+    pub fn deal(&mut self) {
+        self.play.tell_each(0..SITES, Stage::Deal, |play, _| Notice::Committee(play.committee().into()));
+    }
+
+    /// Each site has an update ready, and uploads it if it takes its place.
+    pub fn place(&mut self, sites: impl IntoIterator<Item = usize> + Clone, formed: &Formed) -> Refusals {
+        sites.clone().into_iter().for_each(|site| drop(self.play.train(site, site as f32 / 100.0)));
+        self.tell(sites, Stage::Upload, |play, site| Notice::Placement(play.placement(formed, site)))
+    }
+
+    pub fn hold(&mut self, holders: impl IntoIterator<Item = usize>, formed: &Formed) -> Refusals {
+        self.tell(holders, Stage::Upload, |play, seat| Notice::Holding(play.holding(formed, seat)))
+    }
+
+    pub fn seal(&mut self, holders: impl IntoIterator<Item = usize>, seal: &Seal) -> Refusals {
+        self.tell(holders, Stage::Confirm, |_, _| Notice::Sealed(seal.clone().into()))
+    }
+
+    pub fn endorse(
+        &mut self,
+        holders: impl IntoIterator<Item = usize>,
+        endorsement: &Endorsement,
+    ) -> Refusals {
+        self.tell(holders, Stage::Unmask, |_, _| Notice::Endorsed(endorsement.clone().into()))
+    }
+
+    /// Has every honest holder confirm this seal and release its shares.
+    pub fn unmask(&mut self, seal: &Seal) {
+        assert_eq!(self.seal(HONEST_HOLDERS, seal), Refusals::new());
+        assert_eq!(self.endorse(HONEST_HOLDERS, &self.endorsement(seal)), Refusals::new());
+    }
+
+    /// The holder then hears the round again, as far as the uploads.
+    pub fn reboot(&mut self, holder: usize, formed: &Formed) {
+        self.play.reboot(holder);
+        self.play.tell(holder, Stage::Upload, self.play.story(formed, holder));
+    }
+
+    /// As if the victim's upload, which the coordinator has, had never come.
+    pub fn seal_without_victim(&self, formed: &Formed) -> Seal {
+        self.play.seal(formed, &[self.play.place_of(formed, VICTIM)])
+    }
+
+    /// The colluder's signature, and every other that was ever given for this seal.
+    pub fn endorsement(&self, seal: &Seal) -> Endorsement {
+        let upload = &seal.uploads.iter().flatten().next().unwrap().body;
+        let wanted = Confirmation { round: upload.round, context: upload.context, seal: seal.digest() };
+        let given = self.confirmations.iter().filter(|(_, signed)| signed.body == wanted);
+        let given = given.map(|(seat, signed)| (*seat as u32, signed.signature));
+        let colluders = (COLLUDER as u32, self.play.kits[COLLUDER].key.sign(wanted.clone()).signature);
+        Endorsement { signatures: [colluders].into_iter().chain(given).collect() }
+    }
+
+    /// Whether it can rebuild the victim's self seed, and its mask key.
+    pub fn secrets_of_victim(&self, formed: &Formed) -> (bool, bool) {
+        (self.knows(formed, VICTIM, Secret::SelfSeed), self.knows(formed, VICTIM, Secret::MaskKey))
+    }
+
+    /// The honest sites whose masks can all be removed.
+    pub fn bare_sites(&self, formed: &Formed) -> Vec<usize> {
+        let is_bare = |&site: &usize| {
+            let mut neighbours = formed.context.ring.neighbours(self.play.place_of(formed, site) as u32);
+            let has_key = |site| self.knows(formed, site, Secret::MaskKey);
+            self.knows(formed, site, Secret::SelfSeed)
+                && (has_key(site)
+                    || neighbours.all(|place| has_key(self.play.site_at(formed, place as usize))))
+        };
+        (0..SITES).filter(|&site| site != COLLUDER).filter(is_bare).collect()
+    }
+
+    /// Tells a share's secret by its dealer's commitment, and not by what the holder was asked for.
+    fn knows(&self, formed: &Formed, site: usize, secret: Secret) -> bool {
+        let (deal, place) = (&self.play.sent.deals[&site], self.play.place_of(formed, site));
+        let binding = deal.dealing.body.binding();
+        let is_of = |seat: usize, share: &Share| {
+            deal.parcels[seat].commits_to(binding.as_bytes(), seat as u32, secret, share)
+        };
+        let released = self.releases.iter().filter_map(|(seat, release)| {
+            release.shares[place].as_ref().is_some_and(|share| is_of(*seat, share)).then_some(*seat)
+        });
+        let seats: BTreeSet<_> = released.chain([COLLUDER]).collect();
+        site == COLLUDER || seats.len() >= deal.dealing.body.terms.threshold() as usize
+    }
+}
