@@ -8,8 +8,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use wardround_identity::{Digest, Name};
 use wardround_protocol::{
-    Committee, Confirmation, Deal, Event, Holding, Line, Notice, Refusal, Release, SiteMessage, Upload,
-    Version,
+    Committee, Confirmation, Deal, Event, Holding, Line, Notice, Refusal, Release, SiteMessage, Testimony,
+    Upload, Version,
 };
 use wardround_site::machine::Misbehaviour;
 
@@ -43,6 +43,8 @@ pub struct Transcript {
     pub updates: BTreeMap<Digest, Update>,
     pub confirmations: Vec<(Name, Confirmation)>,
     pub releases: Vec<(Name, Release)>,
+    /// The sites that opened a parcel or a pairwise mask to the public.
+    pub disclosers: Vec<Name>,
     /// Whether a node whose clock was wrong refused an upload, so that its site rightly gave up.
     pub misjudged: bool,
 }
@@ -73,10 +75,10 @@ impl History {
             SiteMessage::Deal(deal) => round.deals.push(deal.clone()),
             SiteMessage::Confirm(signed) => round.confirmations.push((site.clone(), signed.body.clone())),
             SiteMessage::Release(signed) => round.releases.push((site.clone(), signed.body.clone())),
-            SiteMessage::Keys(_)
-            | SiteMessage::Complain(_)
-            | SiteMessage::Withdraw(_)
-            | SiteMessage::Testify(_) => {}
+            SiteMessage::Complain(_) | SiteMessage::Testify(Testimony::Opening(_)) => {
+                round.disclosers.push(site.clone())
+            }
+            SiteMessage::Keys(_) | SiteMessage::Withdraw(_) | SiteMessage::Testify(Testimony::Answer(_)) => {}
         }
     }
 

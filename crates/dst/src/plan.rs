@@ -76,6 +76,8 @@ pub enum Bug {
     UnsyncedPledge,
     /// Holders also release the share that they should keep back.
     BothShares,
+    /// A site draws the same secrets for every round.
+    StaleSecrets,
     /// A site does not send its upload again after its batch was lost.
     NoResend,
 }

@@ -93,6 +93,11 @@ fn giving_both_shares_breaks_a_pledge_and_bares_a_site() {
 }
 
 #[test]
+fn secrets_that_serve_a_second_round_break_privacy() {
+    assert_caught(Bug::StaleSecrets, Promise::Privacy);
+}
+
+#[test]
 fn a_site_that_does_not_send_again_stalls_the_study() {
     assert_caught(Bug::NoResend, Promise::Progress);
 }

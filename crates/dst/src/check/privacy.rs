@@ -4,9 +4,9 @@
 //! over a group with no ties to the outside is bare once all its self seeds are known. A group of one is one site's
 //! update, and the protocol allows none smaller than the quorum less the colluders.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use wardround_protocol::{Committee, Holding};
+use wardround_protocol::{Committee, Dealing, Holding};
 use wardround_secagg::Secret;
 
 use super::pool::Pool;
@@ -24,6 +24,7 @@ struct Adversary<'a> {
 }
 
 pub fn check(env: &Env) -> Finding {
+    shares_are_all_there_is(env)?;
     let (least, everyone) = ((env.plan.quorum - env.plan.colluders) as usize, 1u32 << env.plan.sites);
     for (number, round) in &env.history.rounds {
         let (Some(committee), Some(holding)) = (&round.committee, &round.holding) else { continue };
@@ -36,6 +37,19 @@ pub fn check(env: &Env) -> Finding {
                     "in round {number}, the sum of places {group:?} can be unmasked"
                 );
             }
+        }
+    }
+    Ok(())
+}
+
+/// Pooling round by round leaves nothing out only if no secret serves twice, as in a retry, and none leaves by another way.
+fn shares_are_all_there_is(env: &Env) -> Finding {
+    let mut first_used = BTreeMap::new();
+    for (number, round) in &env.history.rounds {
+        ensure!(round.disclosers.is_empty(), "{:?} disclosed a key in round {number}", round.disclosers);
+        for Dealing { site, mask_key, .. } in round.deals.iter().map(|deal| &deal.dealing.body) {
+            let first = *first_used.entry(mask_key).or_insert(number);
+            ensure!(first == number, "{site} dealt the same secrets in rounds {first} and {number}");
         }
     }
     Ok(())

@@ -6,6 +6,8 @@ mod work;
 
 use std::collections::VecDeque;
 
+use rand::SeedableRng;
+use rand::rngs::StdRng;
 use wardround_identity::{Name, codec};
 use wardround_protocol::{Release, SiteMessage};
 use wardround_secagg::Secret;
@@ -80,7 +82,9 @@ impl Agent {
 
     fn step(&mut self, input: Input, env: &mut Env) {
         let is_pledge = matches!(input, Input::Masked(_));
-        for effect in self.machine.step(input, env.wall_clock(Party::Site(self.number)), &mut env.rng) {
+        let now = env.wall_clock(Party::Site(self.number));
+        let mut stale = env.planted(Bug::StaleSecrets).then(|| StdRng::seed_from_u64(self.number as u64));
+        for effect in self.machine.step(input, now, stale.as_mut().unwrap_or(&mut env.rng)) {
             match effect {
                 Effect::Persist(_) if is_pledge && env.planted(Bug::UnsyncedPledge) => {}
                 Effect::Upload(_) if !is_pledge && env.planted(Bug::NoResend) => {}
@@ -108,7 +112,7 @@ impl Agent {
             Effect::Testify(job) => {
                 let testimony =
                     job.run(&mut env.rng).expect("an honest site has an answer for an honest coordinator");
-                self.outbox.push_back(SiteMessage::Testify(testimony));
+                self.perform(Effect::Send(SiteMessage::Testify(testimony)), env);
             }
             Effect::CannotTestify { .. } => {}
             Effect::StopWork => self.stop_work(),
