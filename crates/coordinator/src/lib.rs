@@ -9,6 +9,7 @@ mod files;
 mod intake;
 mod lead;
 mod machine;
+mod monitor;
 mod node;
 mod peers;
 mod presence;
@@ -20,6 +21,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use wardround_disk::Disk;
 use wardround_identity::Kit;
@@ -35,6 +37,8 @@ pub struct Config {
     pub kit: Kit,
     pub disk: Disk,
     pub listen: SocketAddr,
+    /// Where to serve metrics and health checks, in plain HTTP.
+    pub monitor: Option<SocketAddr>,
     /// The operator's word that the disk has lost nothing. See [`wardround_replica::Config::trust_disk`].
     pub trust_disk: bool,
     /// A command that is given each new model's path, and holds the model back by failing.
@@ -45,9 +49,7 @@ pub struct Config {
 
 /// Runs the node until it is dropped, or until something that it cannot mend, such as a full disk.
 pub async fn run(config: Config) -> Result<()> {
-    let listener = wardround_net::listen(config.listen).with_context(|| {
-        format!("cannot listen on {}; stop what uses it or choose another port", config.listen)
-    })?;
+    let (listener, monitor) = (listen(config.listen)?, config.monitor.map(listen).transpose()?);
     let node = Node::start(config)?;
     let server =
         wardround_net::serve(listener, &node.config.kit, api::router(node.clone()), Limits::default());
@@ -59,6 +61,7 @@ pub async fn run(config: Config) -> Result<()> {
     tasks.spawn(intake::fold::run(node.clone()));
     tasks.spawn(intake::custody::run(node.clone()));
     tasks.spawn(lead::run(node.clone()));
+    tasks.spawn(monitor::run(node.clone(), monitor));
     tasks.spawn(node.clone().tidy_after_rounds());
 
     let error = tokio::select! {
@@ -67,4 +70,9 @@ pub async fn run(config: Config) -> Result<()> {
         Some(ended) = tasks.join_next() => anyhow!("a part of the node stopped, which is a bug: {ended:?}"),
     };
     Err(error.context(format!("node {} has stopped; nothing that it confirmed is lost", node.life.node)))
+}
+
+fn listen(address: SocketAddr) -> Result<TcpListener> {
+    wardround_net::listen(address)
+        .with_context(|| format!("cannot listen on {address}; stop what uses it or choose another port"))
 }

@@ -29,6 +29,12 @@ impl Disk {
         Self::open_on(path.as_ref(), Arc::new(Plain))
     }
 
+    /// How much more an unprivileged process may write here.
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        let stats = rustix::fs::statvfs(self.path())?;
+        Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }

@@ -70,6 +70,10 @@ impl Study {
         self.pause_at_version.is_some_and(|version| self.newest().number >= version)
     }
 
+    pub fn aborts_in_a_row(&self) -> u32 {
+        self.attempts.aborts
+    }
+
     pub fn retry_blocked(&self) -> bool {
         self.attempts.retry_rule_aborts >= RETRY_RULE_ABORTS
     }

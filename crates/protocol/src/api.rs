@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Membership, Name, Signed};
+use wardround_identity::{Membership, Name, Signed, Time};
 use wardround_model::Metrics;
 
 use crate::{Charter, Receipt, Refusal, Settings, Stage};
@@ -24,6 +24,8 @@ pub mod route {
     pub const VERSION: &str = "/v1/version";
     /// `GET` the `Status`.
     pub const STATUS: &str = "/v1/status";
+    /// `GET` the answering node's `Health`.
+    pub const HEALTH: &str = "/v1/health";
     /// `GET` the newest round's `Progress`, or null.
     pub const ROUND: &str = "/v1/round";
     /// `GET` a `SiteStatus` for every site that was ever enrolled.
@@ -168,12 +170,48 @@ pub struct Status {
     pub in_touch: bool,
 }
 
+/// One node's own condition.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Health {
+    pub node: u64,
+    pub release: String,
+    pub voter: bool,
+    pub leads: bool,
+    pub in_touch: bool,
+    pub term: u64,
+    pub clock: Time,
+    pub audit_lines: u64,
+    pub disk_free_bytes: Option<u64>,
+    /// What the study's remaining versions will take on this node's disk.
+    pub bytes_to_come: u64,
+    pub certificate_not_after: Time,
+    pub membership_not_after: Time,
+    pub cluster_key_not_after: Time,
+    /// All other nodes, including any that the caller cannot reach.
+    pub peers: Vec<PeerHealth>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PeerHealth {
+    pub node: u64,
+    pub voter: bool,
+    pub answers: bool,
+}
+
 /// Who has got how far in a round.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
     pub round: u64,
     pub base_version: u64,
+    pub began: Time,
+    /// From `began`. It is no deadline: a round that lacks its quorum waits on.
+    pub time_box_ms: u64,
     pub stage: Stage,
+    /// The answers that this stage has had, and the fewest with which it can end.
+    pub arrived: u32,
+    pub needed: u32,
+    /// The sites whose answer to this stage may yet come.
+    pub awaited: Vec<Name>,
     pub invited: Vec<Name>,
     pub holders: Vec<Name>,
     pub dealt: Vec<Name>,

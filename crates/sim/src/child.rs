@@ -65,6 +65,7 @@ async fn node(
         kit,
         disk,
         listen,
+        monitor: None,
         trust_disk: false,
         validate: None,
         certificate_lifetime,

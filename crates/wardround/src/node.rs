@@ -20,6 +20,9 @@ pub struct Args {
     /// [default: the port in this node's address, on every interface unless that address is loopback]
     #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
+    /// Serve /metrics, /healthz and /readyz here, in plain HTTP and to anyone. Keep it off the internet
+    #[arg(long, value_name = "IP:PORT")]
+    monitor: Option<SocketAddr>,
     /// Vouch that --data is neither wiped nor an old copy, so that the node need not hear from peers that are gone
     /// for good. If that is untrue, a saved model can be lost. Never leave it in a service file
     #[arg(long)]
@@ -32,7 +35,8 @@ pub struct Args {
     certificate_lifetime: Duration,
 }
 
-pub async fn run(Args { kit, data, listen, trust_disk, validate, certificate_lifetime }: Args) -> Result<()> {
+pub async fn run(args: Args) -> Result<()> {
+    let Args { kit, data, listen, monitor, trust_disk, validate, certificate_lifetime } = args;
     let kit = Kit::load(kit)?;
     let url = own_url(&kit)?;
     let listen =
@@ -40,7 +44,8 @@ pub async fn run(Args { kit, data, listen, trust_disk, validate, certificate_lif
     let disk = Disk::open(&data).with_context(|| format!("cannot use {} for --data", data.display()))?;
     let validate =
         validate.map(|command| vec!["sh".into(), "-c".into(), format!("{command} \"$@\""), "sh".into()]);
-    wardround_coordinator::run(Config { kit, disk, listen, trust_disk, validate, certificate_lifetime }).await
+    let config = Config { kit, disk, listen, monitor, trust_disk, validate, certificate_lifetime };
+    wardround_coordinator::run(config).await
 }
 
 fn own_url(kit: &Kit) -> Result<&str> {

@@ -30,6 +30,7 @@ pub fn router(node: Arc<Node>) -> Router {
         .route(route::MODEL, get(read::model))
         .route(route::VERSION, get(read::version))
         .route(route::STATUS, get(read::status))
+        .route(route::HEALTH, get(read::health))
         .route(route::ROUND, get(read::round))
         .route(route::SITES, get(read::sites))
         .route(route::AUDIT, get(audit::export))

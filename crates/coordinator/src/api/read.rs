@@ -5,12 +5,13 @@
 use axum::Json;
 use axum::response::Response;
 use wardround_identity::{Role, Time};
-use wardround_ledger::{Ledger, Round, Study};
-use wardround_protocol::{ModelQuery, Progress, Refusal, SiteStatus, Status, Version, VersionQuery};
+use wardround_ledger::{Ledger, Round};
+use wardround_protocol::{Health, ModelQuery, Progress, Refusal, SiteStatus, Status, Version, VersionQuery};
 
 use super::call::Call;
 use super::download;
 use super::failure::{Failure, Reply};
+use crate::monitor;
 
 pub async fn model(call: Call) -> Reply<Response> {
     call.member(may_read_models).await?;
@@ -54,30 +55,12 @@ pub async fn sites(call: Call) -> Reply<Json<Vec<SiteStatus>>> {
 
 pub async fn status(call: Call) -> Reply<Json<Status>> {
     call.member(|_| true).await?;
-    let node = &call.node;
-    let (replica, online) = (node.replica.status().borrow().clone(), node.presence.online());
-    let ledger = node.ledger();
-    let (study, round, cursor) = (ledger.study(), ledger.round(), ledger.cursor());
-    let sites = || ledger.roster().in_good_standing(Time::now()).map(|(_, site)| site.number as usize);
-    Ok(Json(Status {
-        study: study.map(|study| study.charter.body.name.clone()),
-        version: study.map_or(0, |study| study.newest().number),
-        rounds: study.map_or(0, Study::last_version),
-        round: cursor.round,
-        stage: cursor.stage,
-        invited: round.map_or(0, Round::invited) as u32,
-        accepted: round.map_or(0, Round::accepted) as u32,
-        quorum: study.map_or(0, |study| study.settings.quorum),
-        finished: study.is_some_and(|study| study.finished),
-        paused: study.is_some_and(|study| study.paused()),
-        retry_blocked: study.is_some_and(|study| study.retry_blocked()),
-        metrics: study.and_then(|study| study.metrics),
-        sites_enrolled: sites().count() as u32,
-        sites_online: sites().filter(|&site| online.get(site) == Some(&true)).count() as u32,
-        node: node.life.node,
-        leader: replica.leader.filter(|_| replica.in_touch),
-        in_touch: replica.in_touch,
-    }))
+    Ok(Json(monitor::status(&call.node)))
+}
+
+pub async fn health(call: Call) -> Reply<Json<Health>> {
+    call.member(|role| matches!(role, Role::Operator | Role::Auditor)).await?;
+    Ok(Json(monitor::health(&call.node)))
 }
 
 fn may_read_models(role: Role) -> bool {

@@ -74,7 +74,7 @@ impl Conductor {
         self.pace.observe(
             self.clock,
             ledger.cursor(),
-            ledger.round().map_or(ledger.inquests.findings, arrivals),
+            ledger.round().map_or(ledger.inquests.findings, |round| round.count().0),
         );
         let mut scene =
             Scene { ledger, study: ledger.study()?, sight, pace: &mut self.pace, closing: &mut self.closing };
@@ -117,16 +117,5 @@ impl Scene<'_> {
     fn presence(&self, round: &Round, site: &Name) -> Option<bool> {
         let enrolment = self.ledger.roster.standing(site, self.sight.wall_clock).ok()?;
         (!round.withdrawn.contains(site)).then(|| (self.sight.online)(enrolment.number))
-    }
-}
-
-/// How many answers the round's present phase has had.
-fn arrivals(round: &Round) -> usize {
-    match &round.phase {
-        Phase::Keys => round.answered.len(),
-        Phase::Deal(taking) => taking.deals.len(),
-        Phase::Upload(intake) => intake.accepted.len(),
-        Phase::Confirm(confirming) => confirming.signatures.len(),
-        Phase::Unmask(releasing) => releasing.released.len(),
     }
 }

@@ -5,6 +5,7 @@ mod confirm;
 mod deal;
 mod keys;
 mod parcels;
+mod progress;
 mod release;
 mod seal;
 mod upload;
@@ -14,9 +15,7 @@ use std::mem;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Signed, Time};
-use wardround_protocol::{
-    Context, Event, Holder, Invitation, Progress, Refusal, SiteMessage, Stage, WithdrawalCause,
-};
+use wardround_protocol::{Context, Event, Holder, Invitation, Refusal, SiteMessage, Stage, WithdrawalCause};
 use wardround_secagg::inquest::Challenge;
 
 pub(crate) use self::confirm::Confirming;
@@ -60,6 +59,10 @@ impl Round {
         &self.invitation
     }
 
+    pub fn began(&self) -> Time {
+        self.began
+    }
+
     pub fn stage(&self) -> Stage {
         match self.phase {
             Phase::Keys => Stage::Keys,
@@ -96,20 +99,6 @@ impl Round {
 
     pub fn accepted(&self) -> usize {
         self.intake().map_or(0, |intake| intake.accepted.len())
-    }
-
-    pub fn progress(&self) -> Progress {
-        let holders = self.seated().into_iter().flat_map(|seated| &seated.committee.holders);
-        Progress {
-            round: self.number(),
-            base_version: self.invitation.base.number,
-            stage: self.stage(),
-            invited: self.invited.iter().cloned().collect(),
-            holders: holders.map(|holder| holder.keys.body.site.clone()).collect(),
-            dealt: self.invited.iter().filter(|site| self.has_dealt(site)).cloned().collect(),
-            accepted: self.intake().into_iter().flat_map(|intake| intake.accepted.keys().cloned()).collect(),
-            withdrawn: self.withdrawn.iter().cloned().collect(),
-        }
     }
 
     pub(crate) fn new(invitation: Invitation, invited: BTreeSet<Name>, began: Time) -> Self {

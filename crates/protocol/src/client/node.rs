@@ -14,8 +14,8 @@ use wardround_net::reqwest::{self, Body, RequestBuilder, Response, StatusCode};
 
 use super::Error;
 use crate::{
-    AuditQuery, ConsistencyQuery, ModelQuery, NewStudy, News, Offer, Operation, Poll, Problem, Progress,
-    Receipt, SiteMessage, SiteStatus, Status, Upload, UploadQuery, Version, VersionQuery, route,
+    AuditQuery, ConsistencyQuery, Health, ModelQuery, NewStudy, News, Offer, Operation, Poll, Problem,
+    Progress, Receipt, SiteMessage, SiteStatus, Status, Upload, UploadQuery, Version, VersionQuery, route,
 };
 
 /// Bounds what a lying node can make a client hold. The largest honest reply is the news of a huge cohort.
@@ -78,6 +78,10 @@ impl Node {
 
     pub async fn status(&self) -> Result<Status, Error> {
         self.get(route::STATUS, &()).await
+    }
+
+    pub async fn health(&self) -> Result<Health, Error> {
+        self.get(route::HEALTH, &()).await
     }
 
     pub async fn progress(&self) -> Result<Option<Progress>, Error> {

@@ -1,0 +1,64 @@
+//! The study as one node sees it, and that node's own condition.
+
+use wardround_identity::Time;
+use wardround_ledger::{Round, Study};
+use wardround_protocol::{Health, PeerHealth, Status};
+
+use crate::node::Node;
+use crate::peers::Peer;
+
+pub fn status(node: &Node) -> Status {
+    let (replica, online) = (node.replica.status().borrow().clone(), node.presence.online());
+    let ledger = node.ledger();
+    let (study, round, cursor) = (ledger.study(), ledger.round(), ledger.cursor());
+    let sites = || ledger.roster().in_good_standing(Time::now()).map(|(_, site)| site.number as usize);
+    Status {
+        study: study.map(|study| study.charter.body.name.clone()),
+        version: study.map_or(0, |study| study.newest().number),
+        rounds: study.map_or(0, Study::last_version),
+        round: cursor.round,
+        stage: cursor.stage,
+        invited: round.map_or(0, Round::invited) as u32,
+        accepted: round.map_or(0, Round::accepted) as u32,
+        quorum: study.map_or(0, |study| study.settings.quorum),
+        finished: study.is_some_and(|study| study.finished),
+        paused: study.is_some_and(|study| study.paused()),
+        retry_blocked: study.is_some_and(|study| study.retry_blocked()),
+        metrics: study.and_then(|study| study.metrics),
+        sites_enrolled: sites().count() as u32,
+        sites_online: sites().filter(|&site| online.get(site) == Some(&true)).count() as u32,
+        node: node.life.node,
+        leader: replica.leader.filter(|_| replica.in_touch),
+        in_touch: replica.in_touch,
+    }
+}
+
+pub fn health(node: &Node) -> Health {
+    let (kit, replica) = (&node.config.kit, node.replica.status().borrow().clone());
+    let peer =
+        |peer: &Peer| PeerHealth { node: peer.id, voter: peer.voter, answers: node.gossip.is_alive(peer.id) };
+    let audit_lines = node.ledger().audit_frontier().size();
+    Health {
+        node: node.life.node,
+        release: env!("CARGO_PKG_VERSION").into(),
+        voter: node.is_voter(),
+        leads: replica.is_leader && replica.in_touch,
+        in_touch: replica.in_touch,
+        term: replica.term,
+        clock: Time::now(),
+        audit_lines,
+        disk_free_bytes: node.config.disk.free_bytes().ok(),
+        bytes_to_come: bytes_to_come(node),
+        certificate_not_after: kit.certificate().not_after(),
+        membership_not_after: kit.membership().body.not_after,
+        cluster_key_not_after: node.cluster_key.membership.body.not_after,
+        peers: node.peers.all().map(peer).collect(),
+    }
+}
+
+fn bytes_to_come(node: &Node) -> u64 {
+    let keeps_all = node.is_voter();
+    node.ledger().study().filter(|study| keeps_all && !study.finished).map_or(0, |study| {
+        study.last_version().saturating_sub(study.newest().number).saturating_mul(study.newest().bytes)
+    })
+}

@@ -1,0 +1,62 @@
+//! Who has got how far.
+
+use wardround_identity::Name;
+use wardround_protocol::Progress;
+
+use super::{Phase, Round};
+
+impl Round {
+    pub fn progress(&self) -> Progress {
+        let (arrived, needed) = self.count();
+        Progress {
+            round: self.number(),
+            base_version: self.invitation.base.number,
+            began: self.began,
+            time_box_ms: self.invitation.expected_training_ms,
+            stage: self.stage(),
+            arrived: arrived as u32,
+            needed: needed as u32,
+            awaited: self.awaited().into_iter().filter(|site| !self.withdrawn.contains(site)).collect(),
+            invited: self.invited.iter().cloned().collect(),
+            holders: self.holders().map(|(_, site)| site.clone()).collect(),
+            dealt: self.invited.iter().filter(|site| self.has_dealt(site)).cloned().collect(),
+            accepted: self.intake().into_iter().flat_map(|intake| intake.accepted.keys().cloned()).collect(),
+            withdrawn: self.withdrawn.iter().cloned().collect(),
+        }
+    }
+
+    /// How many answers the present stage has, and the least with which it can end.
+    pub fn count(&self) -> (usize, usize) {
+        let threshold = self.seated().map_or(0, |seated| seated.threshold as usize);
+        match &self.phase {
+            Phase::Keys => (self.answered.len(), self.quorum()),
+            Phase::Deal(taking) => (taking.deals.len(), self.quorum()),
+            Phase::Upload(intake) => (intake.accepted.len(), self.quorum()),
+            Phase::Confirm(confirming) => (confirming.signatures.len(), threshold),
+            Phase::Unmask(releasing) => (releasing.released.len(), threshold),
+        }
+    }
+
+    fn awaited(&self) -> Vec<Name> {
+        let sites =
+            |owes: &dyn Fn(&Name) -> bool| self.invited.iter().filter(|site| owes(site)).cloned().collect();
+        let holders = |answered: &dyn Fn(u32) -> bool| {
+            self.holders().filter(|&(seat, _)| !answered(seat)).map(|(_, site)| site.clone()).collect()
+        };
+        match &self.phase {
+            Phase::Keys => sites(&|site| !self.answered.contains_key(site)),
+            Phase::Deal(_) => sites(&|site| !self.has_dealt(site)),
+            Phase::Upload(intake) => {
+                sites(&|site| self.has_dealt(site) && !intake.accepted.contains_key(site))
+            }
+            Phase::Confirm(confirming) => holders(&|seat| confirming.signatures.contains_key(&seat)),
+            Phase::Unmask(releasing) => holders(&|seat| releasing.released.contains(&seat)),
+        }
+    }
+
+    /// Each with its seat.
+    fn holders(&self) -> impl Iterator<Item = (u32, &Name)> {
+        let holders = self.seated().into_iter().flat_map(|seated| &seated.committee.holders);
+        (0..).zip(holders.map(|holder| &holder.keys.body.site))
+    }
+}

@@ -1,0 +1,112 @@
+# Every node reports the whole study, so a rule about the study listens to the leader alone, and fires once.
+# docs/runbook.md has a section for each alert.
+groups:
+  - name: wardround-cluster
+    rules:
+      - alert: NoLeader
+        expr: (max(wardround_node_leads) or vector(0)) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No node leads, so nothing can be accepted or saved
+          runbook: docs/runbook.md#noleader
+
+      - alert: NodeDown
+        expr: up{job="wardround"} == 0 or wardround_node_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down, cut off or still catching up"
+          runbook: docs/runbook.md#nodedown
+
+      - alert: LeaderKeepsChanging
+        expr: max(changes(wardround_node_term[30m])) > 5
+        labels: {severity: warning}
+        annotations:
+          summary: More than five elections in half an hour
+          runbook: docs/runbook.md#leaderkeepschanging
+
+      - alert: DiskWillFill
+        expr: wardround_node_disk_free_bytes < wardround_node_bytes_to_come + 2 * 2^30
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has too little disk for the rest of the study"
+          runbook: docs/runbook.md#diskwillfill
+
+      - alert: DiskAlmostFull
+        expr: wardround_node_disk_free_bytes < 2^30 or predict_linear(wardround_node_disk_free_bytes[3h], 86400) < 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} will run out of disk within a day"
+          runbook: docs/runbook.md#diskalmostfull
+
+      - alert: ClockIsOff
+        expr: abs(wardround_node_clock_seconds - timestamp(wardround_node_clock_seconds)) > 300
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is more than five minutes off"
+          runbook: docs/runbook.md#clockisoff
+
+  - name: wardround-study
+    rules:
+      - alert: StudyStalled
+        expr: >
+          max((wardround_study_wait_seconds > 3 * wardround_study_time_box_seconds + 600)
+          and wardround_study_running == 1 and wardround_node_leads == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No version has been saved for {{ $value | humanizeDuration }}"
+          runbook: docs/runbook.md#studystalled
+
+      - alert: TooFewSites
+        expr: >
+          max((wardround_sites_online < wardround_study_quorum)
+          and wardround_study_running == 1 and wardround_node_leads == 1)
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Only {{ $value }} sites are online, which is below the quorum"
+          runbook: docs/runbook.md#toofewsites
+
+      - alert: RetryBlocked
+        expr: max(wardround_study_retry_blocked == 1 and wardround_node_leads == 1)
+        labels: {severity: critical}
+        annotations:
+          summary: The retry rule has stopped the study until an operator decides
+          runbook: docs/runbook.md#retryblocked
+
+      - alert: RoundsKeepAborting
+        expr: max(wardround_study_aborts_in_a_row >= 3 and wardround_study_running == 1 and wardround_node_leads == 1)
+        labels: {severity: warning}
+        annotations:
+          summary: "The last {{ $value }} rounds were all aborted"
+          runbook: docs/runbook.md#roundskeepaborting
+
+      - alert: SitesShutOut
+        expr: max(wardround_sites_convicted + wardround_sites_suspended > 0 and wardround_node_leads == 1)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} sites are convicted or suspended"
+          runbook: docs/runbook.md#sitesshutout
+
+      - alert: ManyRefusals
+        expr: max by (reason) (rate(wardround_refusals_total{reason!="late"}[10m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "More than one request a second is refused as {{ $labels.reason }}"
+          runbook: docs/runbook.md#manyrefusals
+
+      - alert: MembershipEnding
+        expr: >
+          min(wardround_node_membership_end_seconds) - time() < 30 * 86400
+          or min(wardround_sites_membership_end_seconds) - time() < 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "A membership ends in {{ $value | humanizeDuration }}"
+          runbook: docs/runbook.md#membershipending
