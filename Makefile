@@ -6,9 +6,10 @@ export PYTHONPATH := $(CURDIR)/python
 
 .PHONY: bench demo test lint test-rust test-python planted-bugs fuzz
 
+# `DEMO=--stay` keeps the dashboard up after the study.
 demo: .venv-demo/ready
 	cargo build --release --locked -p wardround
-	WARDROUND=$(CARGO_TARGET_DIR)/release/wardround .venv-demo/bin/python examples/sepsis/demo.py
+	WARDROUND=$(CARGO_TARGET_DIR)/release/wardround .venv-demo/bin/python examples/sepsis/demo.py $(DEMO)
 
 # Needs a quiet machine with about 64 GB of memory. `BENCH=--help` lists the options.
 bench:

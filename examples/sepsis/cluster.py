@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -55,6 +56,11 @@ class Cluster:
         command = [self._program, "site", "--kit", kit, "--state", state, "--", *trainer]
         self.sites[number] = self._start(f"site-{number}", command)
 
+    def start_dashboard(self) -> str:
+        """Returns its first sign-in link. The later ones are in its log."""
+        self._start("dashboard", [self._program, "dashboard", "--kit", self._layout["operator_kit"]])
+        return wait_for(lambda: re.search(r"(http://\S+)\n", self.log("dashboard")), "the dashboard")[1]
+
     def kill_site(self, number: int) -> None:
         site = self.sites.pop(number)
         site.kill()
@@ -62,11 +68,11 @@ class Cluster:
 
     def kill_leader(self) -> int:
         leader = wait_for(lambda: self.status()["leader"], "a leader")
-        os.kill(self._replica(leader)["pid"], signal.SIGKILL)
+        os.kill(self.replica(leader)["pid"], signal.SIGKILL)
         return leader
 
     def restart_replica(self, number: int) -> None:
-        replica = self._replica(number)
+        replica = self.replica(number)
         replica["pid"] = self._start(f"replica-{number}", replica["command"]).pid
 
     def steer(self, act: str) -> None:
@@ -109,11 +115,11 @@ class Cluster:
             if site.wait(PATIENCE_S) != 0:
                 raise RuntimeError(f"site-{number} failed:\n{self.log(f'site-{number}')}")
 
+    def replica(self, number: int) -> dict:
+        return next(replica for replica in self._layout["replicas"] if replica["id"] == number)
+
     def log(self, name: str) -> str:
         return (self.folder / f"{name}.log").read_text()
-
-    def _replica(self, number: int) -> dict:
-        return next(replica for replica in self._layout["replicas"] if replica["id"] == number)
 
     def _start(self, name: str, command: Sequence[object]) -> subprocess.Popen:
         # Many trainers share this machine, so each gets one thread.

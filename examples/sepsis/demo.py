@@ -26,6 +26,7 @@ def main() -> None:
     parser.add_argument("--trainer", choices=["numpy", "torch"], default="numpy")
     parser.add_argument("--size", choices=network.SIZES, default="small")
     parser.add_argument("--out", type=Path, help="where to keep the last model")
+    parser.add_argument("--stay", action="store_true", help="keep the dashboard up after the study")
     arguments = parser.parse_args()
     if arguments.sites < 5:
         parser.error("a sum needs a crowd to hide in; use at least 5 sites")
@@ -34,6 +35,7 @@ def main() -> None:
     folder = Path(tempfile.mkdtemp(prefix="wardround-demo-"))
     print(f"Starting 3 coordinators and {arguments.sites} sites. Their logs are in {folder}.", flush=True)
     with Cluster(folder, write_study(folder, arguments), arguments.sites) as cluster:
+        print(f"Dashboard: {cluster.start_dashboard()}", flush=True)
         share = ["--data", arguments.data, "--sites", arguments.sites] if arguments.data else []
         for site in range(arguments.sites):
             trainer = HERE / f"train_{arguments.trainer}.py"
@@ -43,6 +45,8 @@ def main() -> None:
         summarize(cluster)
         if arguments.out:
             shutil.copy(cluster.fetch(arguments.rounds), arguments.out)
+        if arguments.stay:
+            input("Press Enter to stop the cluster and its dashboard. ")
     shutil.rmtree(folder)
     print(f"Final AUROC {auroc:.3f}, on patients that no site trained on.")
 

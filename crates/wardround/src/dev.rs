@@ -1,6 +1,7 @@
 //! A local cluster for trying a trainer. It runs no site and restarts nothing, so that faults can be tried too.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use tokio::process::Child;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use wardround_identity::{Name, Time};
-use wardround_local::{LocalAlliance, Plan, Replica};
+use wardround_local::{LocalAlliance, Plan, Replica, free_ports};
 use wardround_protocol::{Definition, StudyFile};
 
 use crate::output::Output;
@@ -44,13 +45,15 @@ pub struct Args {
 pub async fn run(args: Args, output: Output) -> Result<()> {
     let study = StudyFile::load(&args.study)?.define(Time::now())?;
     let mut alliance = LocalAlliance::create(&args.dir, &std::env::current_exe()?, &args.plan(&study)?)?;
-    for replica in &mut alliance.replicas {
+    let monitors = monitors(&alliance)?;
+    for (replica, monitor) in alliance.replicas.iter_mut().zip(&monitors) {
+        replica.command.push(format!("--monitor={monitor}"));
         replica.command.extend(args.validate.iter().map(|command| format!("--validate={command}")));
     }
     let interruption = interruption()?;
     let mut nodes = JoinSet::new();
     let outcome = tokio::select! {
-        outcome = supervise(&alliance, study, &mut nodes, output) => outcome,
+        outcome = supervise(&alliance, &monitors, study, &mut nodes, output) => outcome,
         () = interruption => Ok(()),
     };
     nodes.shutdown().await;
@@ -87,20 +90,29 @@ struct Cluster<'a> {
 struct Running<'a> {
     #[serde(flatten)]
     replica: &'a Replica,
+    monitor: SocketAddr,
     pid: Option<u32>,
+}
+
+/// An address for each node's metrics. The nodes have yet to take their own ports, so those still seem free.
+fn monitors(alliance: &LocalAlliance) -> Result<Vec<SocketAddr>> {
+    let nodes = &alliance.replicas;
+    let free = free_ports(2 * nodes.len())?.into_iter().map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
+    Ok(free.filter(|&address| nodes.iter().all(|node| node.listen != address)).take(nodes.len()).collect())
 }
 
 /// Returns only on failure. Each task in `nodes` owns a process, and ends with its obituary.
 async fn supervise(
     alliance: &LocalAlliance,
+    monitors: &[SocketAddr],
     study: Definition,
     nodes: &mut JoinSet<String>,
     output: Output,
 ) -> Result<()> {
     let mut replicas = Vec::new();
-    for replica in &alliance.replicas {
+    for (replica, &monitor) in alliance.replicas.iter().zip(monitors) {
         let child = replica.spawn()?;
-        replicas.push(Running { replica, pid: child.id() });
+        replicas.push(Running { replica, monitor, pid: child.id() });
         nodes.spawn(obituary(replica.clone(), child));
     }
     tokio::select! {
@@ -133,6 +145,7 @@ fn announce(alliance: &LocalAlliance, replicas: Vec<Running>, output: Output) ->
     let text = format!(
         "The study is waiting for its {sites} sites; see {dir}/cluster.json. Ctrl-C stops the cluster.\n  \
          wardround site --kit {dir}/site-0 --state {dir}/state-0 -- python train.py\n  \
+         wardround dashboard --kit {dir}/operator\n  \
          wardround status --watch --kit {dir}/operator"
     );
     output.print(&cluster, text)

@@ -3,6 +3,7 @@
 mod alliance;
 mod audit;
 mod completions;
+mod dashboard;
 mod dev;
 mod enrol;
 mod files;
@@ -32,7 +33,11 @@ use crate::output::Output;
 
 /// Hospitals train one model together, and every patient record stays on site.
 #[derive(Parser)]
-#[command(name = "wardround", version, after_help = "Set WARDROUND_LOG=debug to see more of what happens.")]
+#[command(
+    name = "wardround",
+    version,
+    after_help = "Set WARDROUND_LOG=debug to see more, and WARDROUND_LOG_FORMAT=json for a log collector."
+)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -50,6 +55,8 @@ enum Command {
     Node(node::Args),
     /// Show how far the study has got
     Status(status::Args),
+    /// Serve a page that shows the study, to a browser on this machine
+    Dashboard(dashboard::Args),
     /// Fetch saved models
     #[command(subcommand)]
     Model(model::Command),
@@ -99,6 +106,7 @@ async fn run(command: Command, output: Output) -> Result<()> {
         Command::Site(args) => site::run(args).await,
         Command::Node(args) => node::run(args).await,
         Command::Status(args) => status::run(args, output).await,
+        Command::Dashboard(args) => dashboard::run(args, output).await,
         Command::Model(command) => model::run(command, output).await,
         Command::Audit(command) => audit::run(command, output).await,
         Command::Study(command) => study::run(command, output).await,
@@ -127,5 +135,10 @@ fn start_logging() {
     let filter = EnvFilter::try_from_env("WARDROUND_LOG")
         .unwrap_or_else(|_| "warn,openraft=off,wardround=info".into());
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
-    logs.with_writer(io::stderr).with_ansi(io::stderr().is_terminal()).init();
+    let logs = logs.with_writer(io::stderr);
+    if std::env::var("WARDROUND_LOG_FORMAT").is_ok_and(|format| format == "json") {
+        logs.json().flatten_event(true).init();
+    } else {
+        logs.with_ansi(io::stderr().is_terminal()).init();
+    }
 }

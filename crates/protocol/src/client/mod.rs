@@ -1,5 +1,6 @@
 //! Talks to a coordinator: [`Node`] makes one attempt at one node, and [`Client`] finds a node that answers.
 
+mod audit;
 mod cluster;
 mod node;
 

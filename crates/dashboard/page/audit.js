@@ -1,0 +1,79 @@
+// The audit log, searched from the newest line backwards.
+
+import { byId, count, dot, fill, html, table, words } from "./dom.js";
+
+const PAGE_LINES = 25;
+const TONES = { saved: "healthy", accepted: "ready", aborted: "critical", refused: "warning", voided: "warning", convicted: "barred" };
+/** They prove the line, and tell a reader nothing. */
+const UNSHOWN = new Set(["seq", "at", "kind", "signature", "signer", "context", "key"]);
+
+export class AuditLog {
+  #ask;
+  /** The search on show. An answer to any other is dropped. */
+  #search;
+
+  constructor(ask) {
+    this.#ask = ask;
+    byId("search").onsubmit = (event) => {
+      event.preventDefault();
+      this.#start();
+    };
+    byId("older").onclick = () => this.#page({ words: this.#search.words, before: this.#search.before });
+    document.addEventListener("click", ({ target }) => {
+      if (!target.dataset?.words) return;
+      byId("words").value = target.dataset.words;
+      byId("audit").scrollIntoView({ block: "nearest" });
+      this.#start();
+    });
+  }
+
+  /** Until someone searches or points at it, it follows the end of the log. */
+  draw({ history, nodes }) {
+    const size = Math.max(history.lines_read, ...nodes.map((node) => node.health?.audit_lines ?? 0));
+    const behind = history.lines_read < 0.9 * size;
+    fill("audit-size", behind ? `Read ${count(history.lines_read)} of ${count(size)} lines so far` : `${count(size)} lines`);
+    const follows = !this.#search || (this.#search.follows && this.#search.done && !byId("lines").matches(":hover"));
+    if (follows && !behind && this.#search?.end !== history.lines_read) this.#page({ words: "", follows: true, end: history.lines_read });
+  }
+
+  #start() {
+    const text = byId("words").value.trim();
+    fill("searched", "Searching…");
+    this.#page({ words: text, follows: !text });
+  }
+
+  async #page(search) {
+    this.#search = search;
+    const lines = [];
+    try {
+      do {
+        const before = search.before === undefined ? {} : { before: search.before };
+        const found = await this.#ask(`api/audit?${new URLSearchParams({ words: search.words, ...before })}`);
+        if (this.#search !== search) return;
+        lines.push(...found.lines);
+        search.before = found.before;
+        fill("lines", table(["Line", "Time (UTC)", "Kind", "Details"], lines.map(row), "No line matches."));
+        fill("searched", search.before ? `Searched back to line ${count(search.before)}.` : "Searched back to the first line.");
+        byId("older").hidden = !search.before;
+      } while (search.before > 0 && lines.length < PAGE_LINES);
+    } catch (error) {
+      fill("searched", `The search failed: ${error.message}`);
+      search.end = undefined;
+    }
+    search.done = true;
+  }
+}
+
+function row(line) {
+  const time = new Date(line.at).toJSON()?.slice(0, 19).replace("T", " ") ?? "";
+  return [count(line.seq), time, dot(TONES[line.kind] ?? "idle", words(line.kind)), html("span", {}, ...details(line))];
+}
+
+function details(object) {
+  const shown = Object.entries(object).filter(([name, value]) => !UNSHOWN.has(name) && value !== null);
+  return shown.flatMap(([name, value]) => {
+    if (typeof value === "object" && !Array.isArray(value)) return details(value);
+    const text = [value].flat().join(", ");
+    return [html("small", {}, `${words(name)} `), /^[0-9a-f]{64}/.test(text) ? html("span", { title: text }, text.slice(0, 10)) : text, " "];
+  });
+}

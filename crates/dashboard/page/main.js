@@ -1,0 +1,78 @@
+// Signs in, and then draws the dashboard's view once a second.
+
+import { AuditLog } from "./audit.js";
+import { byId, fill, html } from "./dom.js";
+import { drawRound, drawSites } from "./round.js";
+import { drawCredentials, drawInquests, drawNodes, drawReasons } from "./standing.js";
+import { drawCurves, drawFigures, drawTimes, drawTurnout } from "./study.js";
+
+const INTERVAL_MS = 1000;
+const PATIENCE_MS = 30_000;
+const PANELS = [drawFigures, drawRound, drawSites, drawCurves, drawTimes, drawTurnout, drawNodes, drawCredentials, drawInquests, drawReasons];
+const SIGN_IN = { level: "resting", title: "Sign in", doing: "Open the newest link that `wardround dashboard` printed. Each works once." };
+const STOPPED = { level: "critical", title: "Not connected", doing: "`wardround dashboard` does not answer, so what follows is old." };
+
+class SignedOut extends Error {}
+
+const main = document.querySelector("main");
+const auditLog = new AuditLog(async (path) => (await call(path)).json());
+
+async function call(path, method = "GET") {
+  const headers = { Authorization: `Bearer ${localStorage.session}` };
+  const response = await fetch(path, { method, headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+  if (response.status === 401) throw new SignedOut();
+  if (!response.ok) throw new Error(await response.text());
+  return response;
+}
+
+/** The token comes after `#`, which no browser sends, so a link preview cannot use it up. */
+async function signIn() {
+  const token = location.hash.slice(1);
+  if (!token) return;
+  history.replaceState(null, "", location.pathname);
+  const response = await fetch("api/sign-in", { method: "POST", body: token });
+  if (response.ok) localStorage.session = await response.text();
+}
+
+async function refresh() {
+  const view = await call("api/view").then((response) => response.json()).catch((error) => error);
+  if (view instanceof SignedOut) {
+    // Starting afresh leaves nothing of the study in the page.
+    if (!main.hidden) location.reload();
+    drawVerdict(SIGN_IN);
+  } else if (view instanceof Error) {
+    drawVerdict(STOPPED);
+  } else {
+    draw(view);
+  }
+}
+
+function draw({ member, verdict, cluster }) {
+  drawVerdict(verdict);
+  fill("member", `${member.name}, ${member.role}`);
+  byId("sign-out").hidden = false;
+  main.hidden = !cluster;
+  if (!cluster) return;
+  fill("study", cluster.status.study ?? "");
+  for (const panel of PANELS) panel(cluster, member);
+  auditLog.draw(cluster);
+}
+
+function drawVerdict({ level, title, doing, concerns = [] }) {
+  document.title = `${title} · wardround`;
+  byId("verdict").className = level;
+  main.classList.toggle("stale", level === "critical" && !concerns.length);
+  fill("title", title);
+  fill("doing", ...doing.split("`").map((part, index) => (index % 2 ? html("code", {}, part) : part)));
+  const item = ({ level, text, runbook }) => html("li", { className: `dot ${level}` }, text, html("small", {}, `Runbook: ${runbook}`));
+  fill("concerns", ...concerns.map(item));
+}
+
+byId("sign-out").onclick = () => call("api/sign-out", "POST").then(refresh);
+byId("site-filter").oninput = refresh;
+window.onhashchange = signIn;
+await signIn();
+for (;;) {
+  await refresh().catch(reportError);
+  await new Promise((resolve) => setTimeout(resolve, INTERVAL_MS));
+}

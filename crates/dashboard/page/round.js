@@ -1,0 +1,79 @@
+// The live round: its stage, its arrivals against the quorum and the time box, and every site's state.
+
+import { Chart, integers, times } from "./chart.js";
+import { byId, byName, count, duration, fill, html, words } from "./dom.js";
+
+const STAGES = ["keys", "deal", "upload", "confirm", "unmask"];
+const STATES = {
+  accepted: "update accepted",
+  ready: "answered",
+  awaited: "awaited",
+  silent: "awaited, offline",
+  withdrew: "withdrew",
+  missed: "left behind",
+  barred: "barred",
+  idle: "not invited",
+  offline: "offline",
+};
+const MOST_NAMED = 48;
+const GRID_HEIGHT = 190;
+
+export function drawRound({ now, round, history }) {
+  const last = history.rounds.at(-1);
+  const shown = round ?? last;
+  fill("round-name", shown ? `Round ${count(shown.round)}` : "No round yet");
+  fill("round-age", round ? `Running for ${duration(Math.max(0, now - round.began))}` : ending(last));
+  fill("stages", ...STAGES.map((stage, index) => step(stage, index - STAGES.indexOf(round?.stage), round)));
+  if (!last || (round && last.round < round.round - 1)) return Chart.empty("arrivals", "Updates show here as they arrive.");
+  drawArrivals(last, history, last.ended_ms ?? now - last.began, round?.time_box_ms ?? history.time_box_ms);
+}
+
+export function drawSites({ sites }) {
+  const [grid, named, order] = [byId("sites"), sites.length <= MOST_NAMED, Object.keys(STATES)];
+  // A few sites keep their places. Thousands are grouped by state, so that the areas can be compared.
+  const byState = (a, b) => (named ? 0 : order.indexOf(a.state) - order.indexOf(b.state));
+  const sorted = sites.toSorted((a, b) => byState(a, b) || byName(a.name, b.name));
+  const side = Math.min(26, Math.max(5, 0.88 * Math.sqrt((grid.clientWidth * GRID_HEIGHT) / sites.length)));
+  grid.style.setProperty("--tile", `${named ? 104 : Math.floor(side)}px`);
+  grid.classList.toggle("named", named);
+  while (grid.childElementCount > sorted.length) grid.lastChild.remove();
+  for (let tiles = grid.childElementCount; tiles < sorted.length; tiles++) grid.append(html("div", {}));
+  [...grid.children].forEach((tile, index) => paint(tile, sorted[index], named));
+
+  const groups = Map.groupBy(sites, (site) => site.state);
+  const entry = (state) => html("li", { className: state }, html("b", {}, count(groups.get(state).length)), ` ${STATES[state]}`);
+  fill("states", ...order.filter((state) => groups.has(state)).map(entry));
+}
+
+function ending(last) {
+  if (last?.aborted) return `Aborted: ${words(last.aborted)}`;
+  return last?.version ? `Saved as version ${count(last.version)} after ${duration(last.ended_ms)}` : "";
+}
+
+function step(stage, ahead, round) {
+  if (round && ahead === 0) return html("li", { className: "awaited" }, `${stage} ${count(round.arrived)} / ${count(round.needed)}`);
+  return html("li", { className: round && ahead < 0 ? "accepted" : "idle" }, stage);
+}
+
+function drawArrivals(round, { arrivals }, ageMs, timeBoxMs) {
+  const steps = [[0, 0]];
+  for (const [ms, accepted] of [...arrivals, [ageMs, round.accepted]]) {
+    // Nodes' clocks differ a little, so a later line may bear an earlier time.
+    const [before, level] = steps.at(-1);
+    steps.push([Math.max(ms, before), level], [Math.max(ms, before), accepted]);
+  }
+  new Chart("arrivals", times(1.05 * Math.max(steps.at(-1)[0], timeBoxMs)), integers(0, round.invited))
+    .area("accepted", steps)
+    .level(round.quorum, `quorum ${count(round.quorum)}`)
+    .moment(timeBoxMs, `time box ${duration(timeBoxMs)}`)
+    .show(`${round.accepted} updates accepted of ${round.invited} invited; the quorum is ${round.quorum}`);
+}
+
+function paint(tile, site, named) {
+  const state = site.state === "barred" ? words(site.barred ?? "suspended") : STATES[site.state];
+  const title = `${site.name}${site.region ? ` (${site.region})` : ""}: ${state}`;
+  const textContent = named ? site.name : "";
+  if (tile.title === title && tile.textContent === textContent) return;
+  Object.assign(tile, { title, textContent, className: site.state });
+  tile.dataset.words = site.name;
+}

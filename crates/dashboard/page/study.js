@@ -1,0 +1,83 @@
+// The study so far: its key figures, learning curves and round times, and who is counted how often.
+
+import { Chart, integers, numbers, times } from "./chart.js";
+import { byId, byName, count, duration, fill, html, note, table } from "./dom.js";
+
+const LEAST_BARS = 12;
+const MOST_ROWS = 6;
+
+export function drawFigures({ status, nodes, history }) {
+  const ended = history.rounds.filter((round) => round.ended_ms !== null);
+  const saved = ended.filter((round) => round.version !== null);
+  const perVersionMs = ended.reduce((sum, round) => sum + round.ended_ms, 0) / saved.length;
+  const running = saved.length > 0 && !status.finished;
+  const auroc = history.curve.at(-1)?.auroc;
+  const figure = (name, value, aside) =>
+    html("div", { id: name.toLowerCase().replaceAll(" ", "-") }, html("dt", {}, name), html("dd", {}, value, html("small", {}, aside)));
+  fill(
+    "figures",
+    figure("Version", count(status.version), `of ${count(status.rounds)}`),
+    figure("Sites online", count(status.sites_online), `of ${count(status.sites_enrolled)}`),
+    figure("Last counted", saved.length ? count(saved.at(-1).accepted) : "–", `quorum ${count(status.quorum)}`),
+    figure("AUROC", auroc?.toFixed(3) ?? "–", ""),
+    figure("Time a version", saved.length ? duration(perVersionMs) : "–", running ? `${duration(perVersionMs * (status.rounds - status.version))} to go` : ""),
+    figure("Nodes up", nodes.filter((node) => node.answers).length, `of ${nodes.length}, ${status.leader ? `node ${status.leader} leads` : "no leader"}`),
+  );
+}
+
+export function drawCurves({ history }) {
+  drawCurve("quality", ["auroc", "auprc"], history);
+  drawCurve("loss", ["loss"], history);
+}
+
+export function drawTimes({ history }) {
+  const rounds = history.rounds.filter((round) => round.ended_ms !== null);
+  if (!rounds.length) return Chart.empty("times", "No round has ended yet.");
+  const [first, longest] = [rounds[0].round, Math.max(...rounds.map((round) => round.ended_ms))];
+  const chart = new Chart("times", integers(first - 0.5, first + Math.max(rounds.length, LEAST_BARS) - 0.5), times(longest));
+  for (const { round, cohort_ms, sealed_ms, ended_ms, aborted, accepted } of rounds) {
+    const tooltip = `Round ${round}: ${duration(ended_ms)}, ${aborted ?? `${accepted} sites counted`}`;
+    const bar = (tone, ...span) => chart.bar(tone, [round - 0.4, round + 0.4], span, tooltip);
+    if (aborted) {
+      bar("aborted", 0, ended_ms);
+    } else {
+      bar("setup", 0, cohort_ms);
+      bar("training", cohort_ms, sealed_ms);
+      bar("finishing", sealed_ms, ended_ms);
+    }
+  }
+  chart.show(`The times of the last ${rounds.length} rounds`);
+}
+
+export function drawTurnout({ sites }) {
+  const filter = byId("site-filter").value.trim();
+  const asked = sites.filter((site) => site.invited > 0 && (site.name.includes(filter) || site.region?.includes(filter)));
+  const percent = (site) => Math.round((100 * site.counted) / site.invited);
+  const least = asked.toSorted((a, b) => percent(a) - percent(b) || b.invited - a.invited || byName(a.name, b.name));
+  const row = (site) => [site.name, `${count(site.counted)} of ${count(site.invited)}`, `${percent(site)}%`, duration(site.wasted_ms)];
+  const never = asked.filter((site) => site.counted === 0).length;
+  fill(
+    "turnout",
+    table(["Least counted", "Rounds", "Share", "Time for nothing"], least.slice(0, MOST_ROWS).map(row), "No such site has been invited."),
+    note(asked.length ? `${count(never)} of ${count(asked.length)} invited sites have never been counted.` : ""),
+  );
+  if (!asked.length) return Chart.empty("shares", "");
+  const tenths = Map.groupBy(asked, (site) => Math.min(90, 10 * Math.floor(percent(site) / 10)));
+  const tallest = Math.max(...[...tenths.values()].map((group) => group.length));
+  const chart = new Chart("shares", { ...numbers(0, 100), word: (value) => `${value}%` }, integers(0, 1.15 * tallest));
+  for (const [from, { length }] of tenths) {
+    chart.bar("training", [from + 0.5, from + 9.5], [0, length], `${length} sites were counted in ${from} to ${from + 10}% of their rounds`);
+  }
+  chart.caption("Sites, by the share of rounds counted").show("Sites by the share of their invitations in which they were counted");
+}
+
+function drawCurve(id, names, { curve, first_version }) {
+  const series = names.map((name) => curve.filter((point) => point[name] !== null).map((point) => [point.version, point[name]]));
+  const values = series.flat().map(([, value]) => value);
+  if (!values.length) return Chart.empty(id, "Nothing yet. Trainers report it with task.evaluate().");
+  const [least, most] = [Math.min(...values), Math.max(...values)];
+  const room = Math.max(0.08 * (most - least), 0.005);
+  const chart = new Chart(id, integers(first_version, curve.at(-1).version), numbers(Math.max(0, least - room), most + room));
+  names.forEach((name, index) => chart.line(name, series[index]));
+  chart.show(`${names.join(" and ")} by version`);
+}

@@ -1,0 +1,226 @@
+//! What the audit log says of the present study, in memory that does not grow with the log.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use serde::Serialize;
+use wardround_identity::Time;
+use wardround_protocol::{AbortReason, Event, InquestCause, Line, Refusal};
+
+use crate::thinned::Thinned;
+
+const RECENT_ROUNDS: usize = 60;
+const MAX_INQUESTS: usize = 32;
+
+#[derive(Clone, Default, Serialize)]
+pub struct History {
+    pub lines_read: u64,
+    pub first_version: u64,
+    pub time_box_ms: u64,
+    pub curve: Thinned<Point>,
+    /// The last of them may be under way.
+    pub rounds: VecDeque<Round>,
+    /// In the last round: milliseconds since it began, and how many updates stood accepted.
+    pub arrivals: Thinned<(u64, usize)>,
+    pub inquests: VecDeque<Inquest>,
+    pub aborts: BTreeMap<AbortReason, u64>,
+    pub refusals: BTreeMap<Refusal, u64>,
+    pub aborts_in_a_row: u64,
+    #[serde(skip)]
+    newest_version: Option<u64>,
+}
+
+/// The counted sites' pooled evaluation of one version.
+#[derive(Clone, Serialize)]
+pub struct Point {
+    version: u64,
+    auroc: Option<f64>,
+    auprc: Option<f64>,
+    loss: Option<f64>,
+}
+
+/// Each moment is in milliseconds since `began`.
+#[derive(Clone, Default, Serialize)]
+pub struct Round {
+    round: u64,
+    began: Time,
+    quorum: u32,
+    invited: usize,
+    accepted: usize,
+    cohort_ms: Option<u64>,
+    sealed_ms: Option<u64>,
+    ended_ms: Option<u64>,
+    version: Option<u64>,
+    aborted: Option<AbortReason>,
+}
+
+#[derive(Clone, Serialize)]
+pub struct Inquest {
+    pub round: u64,
+    pub cause: InquestCause,
+    pub open: bool,
+    asked: usize,
+    answered: u64,
+    convicted: u64,
+}
+
+impl History {
+    /// A line of a kind that only a later release knows is counted and passed over.
+    pub fn read(&mut self, line: &[u8]) {
+        self.lines_read += 1;
+        if let Ok(Line { at, event, .. }) = serde_json::from_slice(line) {
+            self.follow_study(at, &event);
+            self.follow_round(at, &event);
+            self.follow_inquests(&event);
+        }
+    }
+
+    fn follow_study(&mut self, at: Time, event: &Event) {
+        match *event {
+            Event::StudyStarted { ref settings, .. } => {
+                let first_version = self.newest_version.map_or(0, |newest| newest + 1);
+                *self = Self {
+                    lines_read: self.lines_read,
+                    first_version,
+                    time_box_ms: settings.expected_training_ms,
+                    newest_version: Some(first_version),
+                    ..Self::default()
+                };
+            }
+            Event::Amended { ref settings, .. } => self.time_box_ms = settings.expected_training_ms,
+            Event::Invited { round, quorum, ref sites, .. } => {
+                if self.rounds.len() == RECENT_ROUNDS {
+                    self.rounds.pop_front();
+                }
+                self.rounds.push_back(Round {
+                    round,
+                    began: at,
+                    quorum,
+                    invited: sites.len(),
+                    ..Round::default()
+                });
+                self.arrivals = Thinned::default();
+            }
+            Event::Saved { version, metrics, .. } => {
+                (self.newest_version, self.aborts_in_a_row) = (Some(version), 0);
+                let Some(metrics) = metrics else { return };
+                let figure = |millionths: Option<u64>| millionths.map(|value| value as f64 / 1e6);
+                self.curve.push(Point {
+                    version: version.saturating_sub(1),
+                    auroc: figure(metrics.auroc_millionths.map(u64::from)),
+                    auprc: figure(metrics.auprc_millionths.map(u64::from)),
+                    loss: figure(metrics.loss_millionths),
+                });
+            }
+            Event::Restored { version, .. } => {
+                (self.newest_version, self.aborts_in_a_row) = (Some(version), 0)
+            }
+            Event::Aborted { reason, .. } => {
+                *self.aborts.entry(reason).or_default() += 1;
+                self.aborts_in_a_row += 1;
+            }
+            Event::Refused { reason, count, .. } => *self.refusals.entry(reason).or_default() += count,
+            _ => {}
+        }
+    }
+
+    fn follow_round(&mut self, at: Time, event: &Event) {
+        let Some(round) = self.rounds.back_mut() else { return };
+        let (age_ms, before) = (at.since(round.began).as_millis() as u64, round.accepted);
+        match *event {
+            Event::CohortFormed { .. } => round.cohort_ms = Some(age_ms),
+            Event::Accepted { .. } => round.accepted += 1,
+            Event::Voided { ref sites, .. } => round.accepted = before.saturating_sub(sites.len()),
+            Event::Sealed { .. } => round.sealed_ms = Some(age_ms),
+            Event::Saved { version, .. } => (round.ended_ms, round.version) = (Some(age_ms), Some(version)),
+            Event::Aborted { reason, .. } => (round.ended_ms, round.aborted) = (Some(age_ms), Some(reason)),
+            _ => {}
+        }
+        if round.accepted != before {
+            self.arrivals.push((age_ms, round.accepted));
+        }
+    }
+
+    fn follow_inquests(&mut self, event: &Event) {
+        let mut change = |round, change: fn(&mut Inquest)| {
+            self.inquests.iter_mut().filter(|inquest| inquest.round == round).for_each(change);
+        };
+        match *event {
+            Event::Answered { round, .. } => change(round, |inquest| inquest.answered += 1),
+            Event::Convicted { ref conviction, .. } => {
+                change(conviction.round, |inquest| inquest.convicted += 1)
+            }
+            Event::InquestClosed { round } => change(round, |inquest| inquest.open = false),
+            Event::InquestOpened { round, cause } => {
+                if self.inquests.len() == MAX_INQUESTS {
+                    self.inquests.remove(self.inquests.iter().position(|inquest| !inquest.open).unwrap_or(0));
+                }
+                let asked = self.rounds.back().map_or(0, |round| round.accepted);
+                self.inquests.push_back(Inquest {
+                    round,
+                    cause,
+                    open: true,
+                    asked,
+                    answered: 0,
+                    convicted: 0,
+                });
+            }
+            _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn play(history: &mut History, round: u64, closes_inquest: bool) {
+        let (zeros, sites) = ("0".repeat(64), ["a", "b", "c"]);
+        let metrics = json!({"sites": 3, "records": 9, "loss_millionths": round});
+        let accepted = json!({"kind": "accepted", "site": "a", "weight": 1, "context": zeros, "hash": zeros,
+            "signature": zeros.repeat(2)});
+        let events = [
+            json!({"kind": "invited", "base_version": round - 1, "quorum": 3, "sites": sites}),
+            accepted.clone(),
+            accepted,
+            json!({"kind": "voided", "sites": ["a"]}),
+            json!({"kind": "from_a_later_release"}),
+            json!({"kind": "saved", "version": round, "hash": zeros, "parent": zeros, "sites": sites,
+                "clipped_sites": 0, "metrics": metrics}),
+            json!({"kind": "inquest_opened", "cause": "spot_check"}),
+            json!({"kind": if closes_inquest { "inquest_closed" } else { "opened" }}),
+        ];
+        for (step, mut line) in (0..).zip(events) {
+            (line["seq"], line["round"]) = (history.lines_read.into(), round.into());
+            line["at"] = (1000 * round + 10 * step).into();
+            history.read(line.to_string().as_bytes());
+        }
+    }
+
+    #[test]
+    fn a_round_is_followed_through_a_voided_batch_and_an_unknown_line() {
+        let mut history = History::default();
+        play(&mut history, 1, true);
+        let seen = serde_json::to_value(&history).unwrap();
+        assert_eq!(seen["arrivals"], json!([[10, 1], [20, 2], [30, 1]]));
+        assert_eq!((&seen["rounds"][0]["ended_ms"], &seen["lines_read"]), (&json!(50), &json!(8)));
+        assert_eq!(
+            seen["curve"],
+            json!([{"version": 0, "auroc": Value::Null, "auprc": Value::Null, "loss": 1e-6}])
+        );
+    }
+
+    #[test]
+    fn thirty_thousand_rounds_take_no_more_room_than_four_hundred_and_lose_no_open_inquest() {
+        let mut history = History::default();
+        let mut size_after = |rounds: std::ops::Range<u64>| {
+            rounds.for_each(|round| play(&mut history, round, round != 7));
+            serde_json::to_vec(&history).unwrap().len()
+        };
+        let (early, late) = (size_after(1..400), size_after(400..30_001));
+        assert!(late <= early, "{early} bytes, then {late}");
+        assert_eq!(history.curve.iter().last().unwrap().version, 29_999);
+        assert!(history.inquests.iter().any(|inquest| inquest.round == 7 && inquest.open));
+    }
+}

@@ -1,0 +1,100 @@
+//! The dashboard: a page served on loopback by a process that reads the cluster as any other member does.
+//!
+//! A browser has no kit, and does not trust the nodes' certificates. So it talks only to this process, which outlives
+//! any node and can only read. `look` and `history` gather, `verdict` judges, and the files in `page/` only draw.
+
+mod history;
+mod look;
+mod search;
+mod server;
+mod sign_in;
+mod sites;
+mod thinned;
+mod verdict;
+mod view;
+
+use std::convert::Infallible;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::net::TcpListener;
+use tokio::time::sleep;
+use wardround_identity::{Kit, Membership};
+use wardround_protocol::AuditQuery;
+use wardround_protocol::client::{Client, Error};
+
+use crate::history::History;
+use crate::look::Look;
+use crate::sign_in::SignIn;
+
+const INTERVAL: Duration = Duration::from_millis(500);
+/// Short, since a page that says "no answer" is better than one that seems to be current.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+/// Serves until the cluster refuses the kit, and returns that refusal.
+///
+/// `announce` is given a sign-in token at the start, and a fresh one whenever the last has been used.
+pub async fn run(kit: &Kit, listener: TcpListener, announce: impl Fn(&str) + Send + Sync + 'static) -> Error {
+    let dashboard = Arc::new(Dashboard {
+        client: Client::new(kit).with_patience(PATIENCE),
+        member: kit.membership().body,
+        sign_in: SignIn::new(Box::new(announce)),
+        latest: Mutex::default(),
+        history: Mutex::default(),
+    });
+    let serving = async {
+        _ = axum::serve(listener, server::router(dashboard.clone())).await;
+        std::future::pending().await
+    };
+    let Err(refusal) = tokio::select! {
+        ended = dashboard.keep_looking() => ended,
+        ended = dashboard.follow_audit_log() => ended,
+        ended = serving => ended,
+    };
+    refusal
+}
+
+struct Dashboard {
+    client: Client,
+    member: Membership,
+    sign_in: SignIn,
+    latest: Mutex<Latest>,
+    history: Mutex<History>,
+}
+
+#[derive(Clone, Default)]
+struct Latest {
+    /// The last that succeeded.
+    look: Option<Arc<Look>>,
+    /// Why none has since.
+    trouble: Option<String>,
+}
+
+impl Dashboard {
+    async fn keep_looking(&self) -> Result<Infallible, Error> {
+        loop {
+            match Look::take(&self.client).await {
+                Ok(look) => *self.latest.lock() = Latest { look: Some(look.into()), trouble: None },
+                Err(refusal @ Error::Refused { .. }) => return Err(refusal),
+                Err(trouble) => self.latest.lock().trouble = Some(trouble.to_string()),
+            }
+            sleep(INTERVAL).await;
+        }
+    }
+
+    async fn follow_audit_log(&self) -> Result<Infallible, Error> {
+        loop {
+            let query = AuditQuery { from: self.history.lock().lines_read, unsigned: true };
+            let visit = |line: &[u8]| {
+                self.history.lock().read(line);
+                ControlFlow::<()>::Continue(())
+            };
+            if let Err(refusal @ Error::Refused { .. }) = self.client.each_audit_line(query, visit).await {
+                return Err(refusal);
+            }
+            sleep(INTERVAL).await;
+        }
+    }
+}

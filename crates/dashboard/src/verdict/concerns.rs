@@ -1,0 +1,124 @@
+//! What an operator should act on. The alert rules in `deploy/monitoring` watch the same things.
+
+use std::time::Duration;
+
+use wardround_identity::Time;
+use wardround_protocol::{InquestCause, Refusal};
+
+use super::Level::{Critical, Warning};
+use super::{Concern, Level, Scene, names, some};
+use crate::sites::State;
+
+/// Time for sites to find another node, and for a round of no training to run.
+const GRACE: Duration = Duration::from_secs(10);
+/// The root is offline, and a hospital's change process is slow.
+const RENEWAL_NOTICE: Duration = Duration::from_secs(30 * 86_400);
+const DISK_RESERVE_BYTES: u64 = 2 << 30;
+const MANY_ABORTS: u64 = 3;
+
+impl Scene<'_> {
+    pub(super) fn concerns(&self) -> Vec<Concern> {
+        let stall = self.no_majority().or_else(|| self.retry_blocked()).or_else(|| self.too_few_sites());
+        let stall = stall.or_else(|| self.overdue());
+        let others = [self.aborts(), self.nodes_down(), self.disks(), self.inquests(), self.convictions()];
+        [stall].into_iter().chain(others).chain(self.memberships()).flatten().collect()
+    }
+
+    fn no_majority(&self) -> Option<Concern> {
+        let text = "No majority of the replicas is in touch, so nothing can be accepted or saved.";
+        concern(!self.look.status.in_touch, Critical, "NoLeader", text.into())
+    }
+
+    fn retry_blocked(&self) -> Option<Concern> {
+        let text = "Another retry could isolate one site's update, so no round starts.";
+        concern(self.look.status.retry_blocked, Critical, "RetryBlocked", text.into())
+    }
+
+    fn too_few_sites(&self) -> Option<Concern> {
+        let status = &self.look.status;
+        let Some(round) = &self.look.progress else {
+            let running = status.study.is_some() && !status.finished && !status.paused;
+            let text =
+                format!("{} online, and the quorum is {}.", some(status.sites_online, "site"), status.quorum);
+            return concern(running && status.sites_online < status.quorum, Critical, "TooFewSites", text);
+        };
+        let within_reach = round.arrived as usize + self.those(|site| site.state == State::Awaited).len();
+        let gone = match &self.those(|site| site.state == State::Silent)[..] {
+            [] => String::new(),
+            silent => format!(" Offline: {}.", names(silent)),
+        };
+        let text = format!(
+            "The round needs {} answers, and only {within_reach} are within reach.{gone}",
+            round.needed
+        );
+        let stuck = within_reach < round.needed as usize && self.look.clock.since(round.began) > GRACE;
+        concern(stuck, Critical, "TooFewSites", text)
+    }
+
+    fn overdue(&self) -> Option<Concern> {
+        let round = self.look.progress.as_ref()?;
+        let overdue =
+            self.look.clock.since(round.began) > 3 * Duration::from_millis(round.time_box_ms) + GRACE;
+        let text = format!("Round {} has run for more than three times its time box.", round.round);
+        concern(overdue, Warning, "StudyStalled", text)
+    }
+
+    fn aborts(&self) -> Option<Concern> {
+        let count = self.history.aborts_in_a_row;
+        let text = format!("The last {count} rounds were all aborted.");
+        concern(count >= MANY_ABORTS && !self.look.status.finished, Warning, "RoundsKeepAborting", text)
+    }
+
+    fn nodes_down(&self) -> Option<Concern> {
+        let nodes = self.look.nodes.iter();
+        let down =
+            nodes.filter(|node| !node.answers || node.health.as_ref().is_some_and(|health| !health.in_touch));
+        let down = listed(down.map(|node| node.id))?;
+        concern(true, Warning, "NodeDown", format!("Down or cut off: {down}."))
+    }
+
+    fn disks(&self) -> Option<Concern> {
+        let short = self.look.healths().filter(|health| {
+            health
+                .disk_free_bytes
+                .is_some_and(|free| free < health.bytes_to_come.saturating_add(DISK_RESERVE_BYTES))
+        });
+        let short = listed(short.map(|health| health.node))?;
+        concern(true, Warning, "DiskWillFill", format!("Too little disk for the rest of the study: {short}."))
+    }
+
+    fn inquests(&self) -> Option<Concern> {
+        let mut inquests = self.history.inquests.iter();
+        let inquest = inquests.rfind(|inquest| inquest.open && inquest.cause != InquestCause::SpotCheck)?;
+        let text = format!("An inquest is seeking the site that spoiled round {}.", inquest.round);
+        concern(true, Warning, "SitesShutOut", text)
+    }
+
+    fn convictions(&self) -> Option<Concern> {
+        let convicted = self.those(|site| site.barred == Some(Refusal::Convicted));
+        let text = format!("Convicted, and neither reinstated nor revoked: {}.", names(&convicted));
+        concern(!convicted.is_empty(), Warning, "SitesShutOut", text)
+    }
+
+    fn memberships(&self) -> [Option<Concern>; 2] {
+        let soon = |end: Time| end < self.look.clock + RENEWAL_NOTICE;
+        let sites = self.those(|site| site.barred.is_none() && soon(site.not_after));
+        let nodes =
+            self.look.healths().map(|health| health.membership_not_after.min(health.cluster_key_not_after));
+        let own = nodes.chain([self.member.not_after]).any(soon);
+        let of_sites = format!("Memberships that end within 30 days: {}.", names(&sites));
+        let of_own = "A membership of the nodes, or your own, ends within 30 days.";
+        [
+            concern(!sites.is_empty(), Warning, "MembershipEnding", of_sites),
+            concern(own, Warning, "MembershipEnding", of_own.into()),
+        ]
+    }
+}
+
+fn concern(holds: bool, level: Level, runbook: &'static str, text: String) -> Option<Concern> {
+    holds.then_some(Concern { level, runbook, text })
+}
+
+fn listed(nodes: impl Iterator<Item = u64>) -> Option<String> {
+    nodes.map(|id| format!("node {id}")).reduce(|list, node| format!("{list}, {node}"))
+}

@@ -1,0 +1,134 @@
+//! Whether the study is healthy, and what it is waiting for, in words.
+
+mod concerns;
+#[cfg(test)]
+mod tests;
+
+use std::time::Duration;
+
+use serde::Serialize;
+use wardround_identity::Membership;
+use wardround_protocol::{Progress, Stage};
+
+use crate::history::History;
+use crate::look::Look;
+use crate::sites::{Site, State};
+
+/// Longer than an election, so that a failover is no alarm.
+const STALE_AFTER: Duration = Duration::from_secs(8);
+const MOST_NAMED: usize = 4;
+
+#[derive(Debug, Serialize)]
+pub struct Verdict {
+    level: Level,
+    title: &'static str,
+    doing: String,
+    /// The gravest first.
+    concerns: Vec<Concern>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Level {
+    Critical,
+    Warning,
+    Healthy,
+    Resting,
+}
+
+#[derive(Debug, Serialize)]
+struct Concern {
+    level: Level,
+    /// The heading in `docs/runbook.md` that says what to do.
+    runbook: &'static str,
+    text: String,
+}
+
+pub struct Scene<'a> {
+    pub look: &'a Look,
+    pub sites: &'a [Site],
+    pub history: &'a History,
+    pub member: &'a Membership,
+}
+
+impl Verdict {
+    pub fn unknown(trouble: Option<String>) -> Self {
+        let (level, title, doing) = match trouble {
+            Some(trouble) => (Level::Critical, "No answer", format!("Cannot read the cluster: {trouble}.")),
+            None => (Level::Resting, "Connecting", "Asking the cluster.".into()),
+        };
+        Self { level, title, doing, concerns: Vec::new() }
+    }
+}
+
+impl Scene<'_> {
+    pub fn verdict(&self, trouble: Option<String>) -> Verdict {
+        let (age, status) = (self.look.taken.elapsed(), &self.look.status);
+        if age > STALE_AFTER {
+            let why = trouble.unwrap_or_else(|| "no node answers".into());
+            return Verdict::unknown(Some(format!("{why}. What follows is {} s old", age.as_secs())));
+        }
+        let concerns = self.concerns();
+        let (level, title) = match concerns.first().map(|concern| concern.level) {
+            Some(Level::Critical) => (Level::Critical, "Stalled"),
+            Some(_) => (Level::Warning, "Needs attention"),
+            None if status.study.is_none() => (Level::Resting, "No study"),
+            None if status.finished => (Level::Resting, "Finished"),
+            None if status.paused && self.look.progress.is_none() => (Level::Resting, "Paused"),
+            None => (Level::Healthy, "Healthy"),
+        };
+        Verdict { level, title, doing: self.doing(), concerns }
+    }
+
+    fn doing(&self) -> String {
+        let status = &self.look.status;
+        match &self.look.progress {
+            _ if status.study.is_none() => "Start one with `wardround study start`.".into(),
+            _ if status.finished => format!("The study ended with version {}.", status.version),
+            _ if !status.in_touch => "Waiting for a majority of the replicas.".into(),
+            Some(round) => self.round_waits_for(round),
+            None if status.retry_blocked => "Waiting for the operator to allow a retry.".into(),
+            None if status.paused => "Waiting for `wardround study resume`.".into(),
+            None => match status.quorum.saturating_sub(status.sites_online) {
+                0 => "The next round is about to begin.".into(),
+                short => {
+                    format!("The next round is waiting for {} to come online.", some(short, "more site"))
+                }
+            },
+        }
+    }
+
+    fn round_waits_for(&self, &Progress { round, stage, arrived, needed, .. }: &Progress) -> String {
+        let answer = match stage {
+            Stage::Keys => "more key",
+            Stage::Deal => "more deal",
+            Stage::Upload => "more update",
+            Stage::Confirm => "more confirmation",
+            Stage::Unmask | Stage::Ended => "more release",
+        };
+        match needed.saturating_sub(arrived) {
+            0 if stage > Stage::Upload => format!("Round {round} is unmasking the sum and saving the model."),
+            0 => format!("Round {round} has its quorum, and is giving the other sites a moment."),
+            short => {
+                let awaited = self.those(|site| matches!(site.state, State::Awaited | State::Silent));
+                let from = if awaited.len() > short as usize { "from any of" } else { "from" };
+                format!("Round {round} is waiting for {}, {from} {}.", some(short, answer), names(&awaited))
+            }
+        }
+    }
+
+    fn those(&self, test: impl Fn(&Site) -> bool) -> Vec<&Site> {
+        self.sites.iter().filter(|site| test(site)).collect()
+    }
+}
+
+fn some(count: u32, thing: &str) -> String {
+    format!("{count} {thing}{}", if count == 1 { "" } else { "s" })
+}
+
+fn names(sites: &[&Site]) -> String {
+    match sites.len() {
+        1..=MOST_NAMED => sites.iter().map(|site| site.name.as_str()).collect::<Vec<_>>().join(", "),
+        count => format!("{count} sites"),
+    }
+}

@@ -1,0 +1,60 @@
+//! All that the page draws, but for the audit log's lines.
+
+use serde::Serialize;
+use wardround_identity::{Membership, Time};
+use wardround_protocol::{Progress, Stage, Status};
+
+use crate::history::History;
+use crate::look::NodeView;
+use crate::sites::{self, Site};
+use crate::verdict::{Scene, Verdict};
+use crate::{Dashboard, Latest};
+
+#[derive(Serialize)]
+pub struct View {
+    member: Membership,
+    verdict: Verdict,
+    /// `None` until the cluster has answered once.
+    cluster: Option<Cluster>,
+}
+
+#[derive(Serialize)]
+struct Cluster {
+    now: Time,
+    status: Status,
+    round: Option<Round>,
+    nodes: Vec<NodeView>,
+    sites: Vec<Site>,
+    history: History,
+}
+
+/// [`Progress`] without its lists, which are in the sites' states.
+#[derive(Serialize)]
+struct Round {
+    round: u64,
+    began: Time,
+    time_box_ms: u64,
+    stage: Stage,
+    arrived: u32,
+    needed: u32,
+}
+
+pub fn of(dashboard: &Dashboard) -> View {
+    let (Latest { look, trouble }, member) = (dashboard.latest.lock().clone(), dashboard.member.clone());
+    let Some(look) = look else { return View { member, verdict: Verdict::unknown(trouble), cluster: None } };
+    let (sites, history) =
+        (sites::describe(&look.sites, look.progress.as_ref()), dashboard.history.lock().clone());
+    let verdict = Scene { look: &look, sites: &sites, history: &history, member: &member }.verdict(trouble);
+    let round = look.progress.as_ref().map(
+        |&Progress { round, began, time_box_ms, stage, arrived, needed, .. }| Round {
+            round,
+            began,
+            time_box_ms,
+            stage,
+            arrived,
+            needed,
+        },
+    );
+    let (now, status, nodes) = (look.clock, look.status.clone(), look.nodes.clone());
+    View { member, verdict, cluster: Some(Cluster { now, status, round, nodes, sites, history }) }
+}
