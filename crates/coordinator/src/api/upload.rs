@@ -95,7 +95,7 @@ async fn fill(call: &Call, slot: &Arc<Slot>, offset: u64, body: Body) -> Reply<(
         match body.next().await {
             Ok(Some(piece)) => {
                 received += piece.len();
-                staging.note_received(piece.len());
+                staging.note_received(slot, piece.len());
                 if let Err(interrupted) = slot.append(turn, &piece) {
                     break Err(interrupted);
                 }

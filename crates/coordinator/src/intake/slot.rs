@@ -126,6 +126,10 @@ impl Slot {
         }
     }
 
+    pub fn fills_memory(&self) -> bool {
+        matches!(&*self.state.lock(), State::Filling(filling) if matches!(filling.room, Room::Memory(..)))
+    }
+
     pub fn idles_in_memory(&self, span: Duration) -> bool {
         let idle = |filling: &Filling| {
             matches!(filling.room, Room::Memory(..)) && filling.last_stride.elapsed() > span

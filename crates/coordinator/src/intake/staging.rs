@@ -23,16 +23,19 @@ use super::slot::{Room, Slot};
 use super::words::Pool;
 use crate::node::blocking;
 
-const MEMORY_KIB: usize = 800 << 10;
+const MEMORY_KIB: usize = 640 << 10;
 /// An upload that has sent next to nothing for this long gives its memory to one that waits.
 const STALLED: Duration = Duration::from_secs(1);
-/// A node that takes in less than this while its memory is full is waiting for its sites' links, not for its cores.
+/// Full memory that takes in less than this is waiting for its sites' links, not for this node's cores or its own link.
 const BUSY_BYTES_PER_S: u64 = 100 << 20;
+/// About what a disk takes. Beyond it, more scratch files would not bring the uploads in any sooner.
+const SCRATCH_BYTES_PER_S: u64 = 400 << 20;
 
 pub struct Staging {
     slots: Mutex<Slots>,
     memory_kib: Arc<Semaphore>,
-    received_bytes: AtomicU64,
+    bytes_to_memory: AtomicU64,
+    bytes_to_scratch: AtomicU64,
     completed: Notify,
     pool: Pool,
     scratch: PathBuf,
@@ -47,11 +50,12 @@ struct Slots {
 
 impl Staging {
     pub fn new(pool: Pool, scratch: PathBuf) -> Self {
-        let (slots, received_bytes, completed) = Default::default();
+        let (slots, bytes_to_memory, bytes_to_scratch, completed) = Default::default();
         Self {
             slots,
             memory_kib: Arc::new(Semaphore::new(MEMORY_KIB)),
-            received_bytes,
+            bytes_to_memory,
+            bytes_to_scratch,
             completed,
             pool,
             scratch,
@@ -78,8 +82,9 @@ impl Staging {
         Ok(Some(slots.by_site.entry(site.clone()).or_insert_with(new).clone()))
     }
 
-    pub fn note_received(&self, bytes: usize) {
-        self.received_bytes.fetch_add(bytes as u64, Relaxed);
+    pub fn note_received(&self, slot: &Slot, bytes: usize) {
+        let total = if slot.fills_memory() { &self.bytes_to_memory } else { &self.bytes_to_scratch };
+        total.fetch_add(bytes as u64, Relaxed);
     }
 
     pub fn note_completed(&self) {
@@ -123,16 +128,21 @@ impl Staging {
         // However large the model, two uploads fit: one arrives while the other's batch is being copied.
         let kib = (words * 4).div_ceil(1024).min(MEMORY_KIB / 2) as u32;
         let mut waiting = pin!(self.memory_kib.clone().acquire_many_owned(kib));
-        let received_before = self.received_bytes.load(Relaxed);
+        let received = || (self.bytes_to_memory.load(Relaxed), self.bytes_to_scratch.load(Relaxed));
+        let (memory_before, scratch_before) = received();
         for _ in 0..LOOKS {
             if let Ok(permit) = timeout(hold / LOOKS, &mut waiting).await {
                 return Ok(Some(Room::Memory(self.pool.take(words), permit.map_err(io::Error::other)?)));
             }
             self.evict_stalled().await?;
         }
-        let received = self.received_bytes.load(Relaxed) - received_before;
-        let links_are_slow = received < BUSY_BYTES_PER_S * hold.as_secs() && self.is_mostly_filling();
-        links_are_slow.then(|| tempfile::tempfile_in(&self.scratch).map(Room::Scratch)).transpose()
+        let (memory, scratch) = received();
+        let links_are_slow =
+            memory - memory_before < BUSY_BYTES_PER_S * hold.as_secs() && self.is_mostly_filling();
+        let disk_keeps_up = scratch - scratch_before < SCRATCH_BYTES_PER_S * hold.as_secs();
+        (links_are_slow && disk_keeps_up)
+            .then(|| tempfile::tempfile_in(&self.scratch).map(Room::Scratch))
+            .transpose()
     }
 
     /// Otherwise memory is waiting for a batch, as during an election, and will be free as soon as anything can count.
