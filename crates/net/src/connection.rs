@@ -110,7 +110,7 @@ type Reader = Box<dyn AsyncRead + Send + Sync + Unpin>;
 type Stream = tokio_rustls::server::TlsStream<Join<Reader, OwnedWriteHalf>>;
 
 const SOCKET_BUFFER_BYTES: usize = 128 << 10;
-const MEMBER_BUFFER_BYTES: usize = 512 << 10;
+const MEMBER_BUFFER_BYTES: usize = 256 << 10;
 const STRANGER_BUFFER_BYTES: usize = 16 << 10;
 const LINGER: Duration = Duration::from_secs(5);
 const LINGER_BYTES: u64 = 32 << 20;
