@@ -1,17 +1,23 @@
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use reqwest::{IntoUrl, Method, NoProxy, Proxy, RequestBuilder};
+use reqwest::{IntoUrl, Method, NoProxy, Proxy, RequestBuilder, Response};
 use wardround_identity::{Certificate, Kit};
 
-use crate::tls;
+use crate::lanes::{LANES, Lane, MOST_MISSES};
+use crate::tls::{self, Target};
 
 /// A client that talks only to nodes of the kit's alliance, and with `expect_node` only to that one.
 ///
 /// It goes through `HTTPS_PROXY`, except to loopback and the hosts in `NO_PROXY`; or through `WARDROUND_PROXY` without
 /// exception. Requests have no time limit unless the caller sets one, since long polls and uploads take minutes.
 pub fn client(kit: &Kit, expect_node: Option<u64>) -> Client {
-    Client(Arc::new(Shared { kit: kit.clone(), expect_node, current: Mutex::new(None) }))
+    Client::new(kit, expect_node.map_or(Target::AnyNode, Target::Node))
+}
+
+/// Clients for a load balancer's address, each of which keeps to another of the nodes behind it.
+pub fn lanes(kit: &Kit) -> [Client; LANES] {
+    Lane::all().map(|lane| Client::new(kit, Target::Lane(lane)))
 }
 
 /// Clones share connections. After a renewal, no request uses a connection made with the old certificate.
@@ -32,33 +38,91 @@ impl Client {
     }
 
     pub fn request(&self, method: Method, url: impl IntoUrl) -> RequestBuilder {
-        let Shared { kit, expect_node, current } = &*self.0;
-        let mut current = current.lock().unwrap_or_else(PoisonError::into_inner);
-        let certificate = kit.certificate();
-        current.take_if(|(used, _)| *used != certificate);
-        let (_, http) = current.get_or_insert_with(|| {
-            let http = build(tls::client_config(kit, &certificate, *expect_node), proxy(environment));
-            (certificate, http)
+        self.http().request(method, url)
+    }
+
+    /// A lane dials again when it has reached the wrong node, unless the body is a stream. Nothing was sent by then.
+    pub async fn send(&self, request: RequestBuilder) -> reqwest::Result<Response> {
+        let Target::Lane(lane) = &self.0.target else { return request.send().await };
+        let request = request.build()?;
+        // As long as it takes to give up on its own node, and then on finding a free one.
+        for _ in 0..2 * (MOST_MISSES + 1) {
+            let Some(copy) = request.try_clone() else { break };
+            let turned_away = lane.turned_away();
+            match self.http().execute(copy).await {
+                Err(error) if error.is_connect() && lane.turned_away() > turned_away => {}
+                outcome => return outcome,
+            }
+        }
+        self.http().execute(request).await
+    }
+
+    /// Later requests use new connections. Those under way go on.
+    pub fn hang_up(&self) {
+        self.connections().open = None;
+    }
+
+    /// Uses no connection again that has been idle for longer, since a firewall may have dropped it without a word.
+    pub fn limit_idleness(&self, limit: Duration) {
+        *self.connections() = Connections { idle_limit: limit.min(LONGEST_IDLE), open: None };
+    }
+
+    fn new(kit: &Kit, target: Target) -> Self {
+        let connections = Mutex::new(Connections { idle_limit: LONGEST_IDLE, open: None });
+        Self(Arc::new(Shared { kit: kit.clone(), target, connections }))
+    }
+
+    fn http(&self) -> reqwest::Client {
+        let Connections { idle_limit, open } = &mut *self.connections();
+        let Shared { kit, target, .. } = &*self.0;
+        let (certificate, generation) = (kit.certificate(), target.generation());
+        open.take_if(|open| open.certificate != certificate || open.generation != generation);
+        let open = open.get_or_insert_with(|| {
+            let http = build(
+                tls::client_config(kit, &certificate, target.clone(), generation),
+                proxy(environment),
+                *idle_limit,
+            );
+            Open { certificate, generation, http }
         });
-        http.request(method, url)
+        open.http.clone()
+    }
+
+    fn connections(&self) -> MutexGuard<'_, Connections> {
+        self.0.connections.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
+
+/// Well under the server's idle timeout, so that a request never races the server's closing.
+const LONGEST_IDLE: Duration = Duration::from_secs(45);
 
 #[derive(Debug)]
 struct Shared {
     kit: Kit,
-    expect_node: Option<u64>,
-    current: Mutex<Option<(Certificate, reqwest::Client)>>,
+    target: Target,
+    connections: Mutex<Connections>,
 }
 
-fn build(tls: rustls::ClientConfig, proxy: Option<Proxy>) -> reqwest::Client {
+#[derive(Debug)]
+struct Connections {
+    idle_limit: Duration,
+    open: Option<Open>,
+}
+
+#[derive(Debug)]
+struct Open {
+    certificate: Certificate,
+    generation: u64,
+    http: reqwest::Client,
+}
+
+fn build(tls: rustls::ClientConfig, proxy: Option<Proxy>, idle_limit: Duration) -> reqwest::Client {
     let builder = reqwest::Client::builder()
         .tls_backend_preconfigured(tls)
         .https_only(true)
         .redirect(reqwest::redirect::Policy::none())
         .connect_timeout(Duration::from_secs(20))
-        // Well under the server's idle timeout, so that a request never races the server's closing.
-        .pool_idle_timeout(Duration::from_secs(45))
+        .pool_idle_timeout(idle_limit)
         .pool_max_idle_per_host(32)
         // Keeps long polls alive through firewalls that cut idle connections.
         .tcp_keepalive(Duration::from_secs(15))
@@ -102,7 +166,11 @@ mod tests {
             (name == setting).then(|| url.clone()).or((name == "NO_PROXY").then(|| no_proxy.into()))
         };
         let kit = Root::generate(vec![]).node_kit(1, &Terms::default());
-        let http = build(tls::client_config(&kit, &kit.certificate(), None), proxy(variable));
+        let http = build(
+            tls::client_config(&kit, &kit.certificate(), Target::AnyNode, 0),
+            proxy(variable),
+            LONGEST_IDLE,
+        );
         tokio::select! {
             _ = listener.accept() => true,
             _ = http.get(format!("https://{host}:1")).send() => false,

@@ -6,13 +6,14 @@
 mod body;
 mod client;
 mod connection;
+mod lanes;
 mod limits;
 mod pool;
 mod server;
 mod tls;
 
 pub use body::{BodyError, Pace, PacedBody, read_body};
-pub use client::{Client, client};
+pub use client::{Client, client, lanes};
 pub use limits::{Limits, raise_open_file_limit};
 pub use reqwest;
 pub use server::{listen, serve};

@@ -17,6 +17,23 @@ use rustls::{
 };
 use wardround_identity::{Certificate, Kit, PublicKey, Role, Time};
 
+use crate::lanes::Lane;
+
+/// Which of the alliance's nodes a client will talk to.
+#[derive(Clone, Debug)]
+pub enum Target {
+    AnyNode,
+    Node(u64),
+    Lane(Lane),
+}
+
+impl Target {
+    /// Connections of an earlier generation lead to a node that is no longer wanted.
+    pub fn generation(&self) -> u64 {
+        if let Self::Lane(lane) = self { lane.generation() } else { 0 }
+    }
+}
+
 pub fn server_config(kit: &Kit) -> ServerConfig {
     let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])
@@ -29,12 +46,12 @@ pub fn server_config(kit: &Kit) -> ServerConfig {
     config
 }
 
-pub fn client_config(kit: &Kit, certificate: &Certificate, expect_node: Option<u64>) -> ClientConfig {
+pub fn client_config(kit: &Kit, certificate: &Certificate, target: Target, generation: u64) -> ClientConfig {
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(NodeOfAlliance { root: kit.root, id: expect_node }))
+        .with_custom_certificate_verifier(Arc::new(NodeOfAlliance { root: kit.root, target, generation }))
         .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(certified(certificate, tls_key(kit)))));
     config.resumption = Resumption::disabled();
     config
@@ -132,7 +149,8 @@ impl ClientCertVerifier for AnyKeyHolder {
 #[derive(Debug)]
 struct NodeOfAlliance {
     root: PublicKey,
-    id: Option<u64>,
+    target: Target,
+    generation: u64,
 }
 
 impl NodeOfAlliance {
@@ -140,8 +158,13 @@ impl NodeOfAlliance {
         let certificate = Certificate::from_der(der)?;
         let role = certificate.verify(&self.root)?.role;
         certificate.check_time(Time::now())?;
-        match role {
-            Role::Node { id } if self.id.is_none_or(|expected| expected == id) => Ok(()),
+        match (role, &self.target) {
+            (Role::Node { .. }, Target::AnyNode) => Ok(()),
+            (Role::Node { id }, Target::Node(expected)) if id == *expected => Ok(()),
+            (Role::Node { id }, Target::Lane(lane)) if lane.admits(id, self.generation) => Ok(()),
+            (Role::Node { id }, Target::Lane(_)) => {
+                Err(format!("node {id} is not the one that was wanted").into())
+            }
             _ => Err(format!("it has the role {role}; check the addresses in the kit's cluster.toml").into()),
         }
     }

@@ -17,7 +17,7 @@ pub struct Args {
     /// from a backup
     #[arg(long, value_name = "DIR")]
     state: PathBuf,
-    /// The longest that a request waits in silence for news. Lower it if a proxy cuts such requests
+    /// The longest that a connection is left silent. Lower it if a firewall cuts idle connections sooner
     #[arg(long, default_value = "20s", value_parser = humantime::parse_duration, value_name = "TIME")]
     longest_poll: Duration,
     /// The command that trains, such as `python train.py`

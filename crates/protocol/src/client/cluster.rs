@@ -143,6 +143,7 @@ impl Client {
                     return verdict;
                 }
             };
+            self.try_another_behind_a_balancer();
             if (tries + 1) % self.nodes.len() == 0 {
                 if Instant::now() >= deadline {
                     return Err(Error::Unavailable(format!(
@@ -153,6 +154,13 @@ impl Client {
             }
         }
         Err(Error::Rejected("the kit lists no nodes; add them to its cluster.toml".into()))
+    }
+
+    /// An open connection would lead to the same node again.
+    fn try_another_behind_a_balancer(&self) {
+        if let [only] = &self.nodes[..] {
+            only.connections().hang_up();
+        }
     }
 
     /// Whether it succeeded. Trouble is no error, since the old certificate may still do.
@@ -184,6 +192,9 @@ impl Client {
                 }
                 (Err(_), Ok(_)) => {}
             }
+        }
+        if best.as_ref().is_ok_and(|status| !status.in_touch) {
+            self.try_another_behind_a_balancer();
         }
         best.inspect(|status| _ = self.highest_version.fetch_max(status.version, Relaxed))
     }

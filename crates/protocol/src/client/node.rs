@@ -40,6 +40,16 @@ impl Node {
         kit.nodes.iter().map(|address| Self { address: address.clone(), http: http.clone() }).collect()
     }
 
+    /// Like [`Self::all`], but each keeps to one node even if the kit has a single address, which may be a balancer's.
+    pub fn distinct(kit: &Kit) -> Vec<Self> {
+        let [address] = &kit.nodes[..] else { return Self::all(kit) };
+        wardround_net::lanes(kit).map(|http| Self { address: address.clone(), http }).into()
+    }
+
+    pub fn connections(&self) -> &wardround_net::Client {
+        &self.http
+    }
+
     pub fn id(&self) -> u64 {
         self.address.id
     }
@@ -127,7 +137,7 @@ impl Node {
 
     /// Sends any request, and tells a verdict from trouble.
     pub async fn start(&self, request: RequestBuilder) -> Result<Download, Error> {
-        let response = request.send().await.map_err(|error| self.broken(&error))?;
+        let response = self.http.send(request).await.map_err(|error| self.broken(&error))?;
         let status = response.status();
         let download = Download { node: self.clone(), response };
         if status.is_success() {
@@ -144,7 +154,10 @@ impl Node {
     }
 
     pub(super) fn unavailable(&self, why: impl fmt::Display) -> Error {
-        Error::Unavailable(format!("node {} at {}: {why}", self.id(), self.url()))
+        Error::Unavailable(match self.id() {
+            0 => format!("{}: {why}", self.url()),
+            id => format!("node {id} at {}: {why}", self.url()),
+        })
     }
 
     fn at(&self, route: &str) -> String {

@@ -38,7 +38,6 @@ pub(super) struct Driver<T, L> {
     round: RoundTasks,
     study_over: CancellationToken,
     hold: Duration,
-    longest_hold: Duration,
 }
 
 type TaskResult = Result<Option<Input>, Stopped>;
@@ -59,14 +58,7 @@ struct RoundTasks {
 const WIND_UP: Duration = Duration::from_secs(2);
 
 impl<T: Trainer, L: Link> Driver<T, L> {
-    pub fn new(
-        nodes: Nodes<L>,
-        store: Store,
-        receipts: Receipts,
-        evidence: Evidence,
-        trainer: T,
-        longest_hold: Duration,
-    ) -> Self {
+    pub fn new(nodes: Nodes<L>, store: Store, receipts: Receipts, evidence: Evidence, trainer: T) -> Self {
         let time_box = TimeBox::default();
         Self {
             nodes: Arc::new(nodes),
@@ -79,7 +71,6 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             round: RoundTasks::default(),
             study_over: CancellationToken::new(),
             hold: pace::FIRST_HOLD,
-            longest_hold,
         }
     }
 
@@ -154,7 +145,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
 
     fn poll(&mut self, site: &Site) {
         let (after, docket) = (site.cursor(), site.docket());
-        let (nodes, hold) = (self.nodes.clone(), self.hold.min(self.longest_hold));
+        let (nodes, hold) = (self.nodes.clone(), self.hold);
         self.spawn(async move { Ok(Some(Input::News(nodes.news(after, docket, hold).await?))) });
     }
 

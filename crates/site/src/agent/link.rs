@@ -1,6 +1,7 @@
 //! One node, as the agent sees it.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
@@ -37,6 +38,9 @@ pub trait Link: Send + Sync + 'static {
     fn consistency(&self, query: ConsistencyQuery) -> impl Future<Output = Result<Vec<Hash>, Error>> + Send;
 
     fn renew(&self) -> impl Future<Output = Result<Certificate, Error>> + Send;
+
+    /// From now on, a connection that has been idle for longer is not used again.
+    fn limit_idleness(&self, _limit: Duration) {}
 }
 
 impl Link for Node {
@@ -69,5 +73,9 @@ impl Link for Node {
 
     async fn renew(&self) -> Result<Certificate, Error> {
         Node::renew(self).await
+    }
+
+    fn limit_idleness(&self, limit: Duration) {
+        self.connections().limit_idleness(limit);
     }
 }

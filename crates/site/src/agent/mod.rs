@@ -10,6 +10,7 @@ mod pace;
 mod receipts;
 mod renewal;
 mod route;
+mod silence;
 mod stopped;
 mod store;
 mod time_box;
@@ -46,7 +47,7 @@ pub struct Agent<T, L = Node> {
 impl<T: Trainer> Agent<T> {
     /// `disk` is the site's state folder, which it must find again after a reboot.
     pub fn new(kit: Kit, disk: Disk, trainer: T) -> Self {
-        Self { links: Node::all(&kit), kit, disk, trainer, longest_hold: pace::LONGEST_HOLD }
+        Self { links: Node::distinct(&kit), kit, disk, trainer, longest_hold: pace::LONGEST_HOLD }
     }
 }
 
@@ -69,7 +70,7 @@ impl<T: Trainer, L: Link> Agent<T, L> {
             return Err(Stopped::NotASite(kit.role()));
         }
         let me = Identity { name: kit.name(), key: kit.key.clone(), root: kit.root };
-        let nodes = Nodes::new(kit, links)?;
+        let nodes = Nodes::new(kit, links, longest_hold)?;
         let evidence = Evidence::open(disk.clone())?;
         let (store, memory) = Store::open(&disk, &me)?;
         let (receipts, witness) = Receipts::open(disk, me.root)?;
@@ -77,7 +78,7 @@ impl<T: Trainer, L: Link> Agent<T, L> {
         // A site that polls counts as online, and would be invited to rounds that it cannot train for.
         let samples = samples(&mut trainer).await;
         info!(site = %me.name, "the trainer is ready; waiting for an invitation");
-        Driver::new(nodes, store, receipts, evidence, trainer, longest_hold)
+        Driver::new(nodes, store, receipts, evidence, trainer)
             .run(Site::new(me, memory, samples), witness)
             .await
     }

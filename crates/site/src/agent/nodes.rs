@@ -12,6 +12,7 @@ use wardround_protocol::{Cursor, News, Poll, Refusal};
 
 use super::pace::{Backoff, Slack, jittered};
 use super::renewal::Renewal;
+use super::silence::Silence;
 use super::{Link, Stopped};
 
 /// The cluster's nodes, in this site's own order of preference.
@@ -32,8 +33,8 @@ pub(super) enum Setback {
     Refused(Refusal),
 }
 
-#[derive(Default)]
 struct Learned {
+    silence: Silence,
     slack: Slack,
     /// How far the site has heard, and its last docket.
     heard: (Cursor, Digest),
@@ -47,10 +48,11 @@ const WORTH_A_WARNING: Duration = Duration::from_secs(10);
 
 impl<L: Link> Nodes<L> {
     /// Each site ranks the nodes by a hash, so that sites spread evenly, and so do those of a node that dies.
-    pub fn new(kit: Kit, links: Vec<L>) -> Result<Self, Stopped> {
+    pub fn new(kit: Kit, links: Vec<L>, longest_hold: Duration) -> Result<Self, Stopped> {
         if links.is_empty() {
             return Err(Stopped::NoNodes);
         }
+        links.iter().for_each(|link| link.limit_idleness(longest_hold));
         let mut links: Vec<_> = (0u64..).zip(links).collect();
         links.sort_by_cached_key(|(index, _)| {
             Digest::of_value("wardround node rank v1", &(kit.name(), index))
@@ -58,7 +60,11 @@ impl<L: Link> Nodes<L> {
         Ok(Self {
             links: links.into_iter().map(|(_, link)| link).collect(),
             polled: watch::Sender::new(HOME),
-            learned: Mutex::default(),
+            learned: Mutex::new(Learned {
+                silence: Silence::new(longest_hold),
+                slack: Slack::default(),
+                heard: Default::default(),
+            }),
             renewal: Renewal::new(kit),
         })
     }
@@ -68,10 +74,11 @@ impl<L: Link> Nodes<L> {
         self.learned().heard = (after, docket);
         let (mut backoff, mut outage) = (Backoff::default(), Outage::default());
         loop {
-            let node = self.polled();
+            let (node, hold, began) = (self.polled(), self.learned().silence.hold(hold), Instant::now());
             let error = match self.poll(node, after, docket, hold).await {
                 Ok(news) => {
                     outage.end();
+                    self.note_answer();
                     return Ok(news);
                 }
                 Err(error) => error,
@@ -85,6 +92,7 @@ impl<L: Link> Nodes<L> {
                 }
                 Setback::Trouble(trouble) => {
                     outage.note(&trouble);
+                    self.learned().silence.failed(hold, began.elapsed());
                     self.leave(node);
                     backoff.wait().await;
                 }
@@ -162,6 +170,15 @@ impl<L: Link> Nodes<L> {
             sleep(hold / 10).await;
         }
         Ok(news)
+    }
+
+    fn note_answer(&self) {
+        let silence = &mut self.learned().silence;
+        let before = silence.limit();
+        silence.answered();
+        if silence.limit() != before {
+            self.links.iter().for_each(|link| link.limit_idleness(silence.limit()));
+        }
     }
 
     fn leave(&self, node: usize) {
