@@ -1,4 +1,5 @@
 import os
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
@@ -6,6 +7,7 @@ import pytest
 
 import wardround
 from agent import ROOT
+from alliance import Alliance
 
 # Many trainers share a few cores.
 os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
@@ -18,6 +20,12 @@ def model(tmp_path: Path) -> Path:
     path = tmp_path / "first.safetensors"
     wardround.save_model({"w": np.ones((2, 2), np.float32), "b": np.zeros(1, np.float32)}, path)
     return path
+
+
+@pytest.fixture
+def alliance(tmp_path: Path) -> Iterator[Alliance]:
+    with Alliance(tmp_path) as alliance:
+        yield alliance
 
 
 @pytest.fixture

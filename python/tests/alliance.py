@@ -1,0 +1,139 @@
+"""An alliance that is set up command by command, so that a test can put things between its members."""
+
+import contextlib
+import json
+import os
+import random
+import shlex
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+
+import study
+import wardround
+from cluster import PATIENCE_S, wait_for
+
+NODES = (1, 2, 3)
+SITES = ("a", "b", "c")
+STEP = 0.125
+
+TRAINER = f"""
+import time, wardround
+for task in wardround.connect(samples=10):
+    time.sleep(task.settings["training_s"])
+    task.submit({{name: array + {STEP} for name, array in task.weights.items()}})
+"""
+
+# Every site is in the quorum, so none can be lost on the way unnoticed.
+STUDY = {
+    "name": "test",
+    "model": "first.safetensors",
+    "rounds": 2,
+    "invite": len(SITES),
+    "quorum": len(SITES),
+    "expected_training_s": 600,
+    "max_abs_update": 1.0,
+    "settings": {"training_s": 0},
+}
+
+
+class Alliance(contextlib.ExitStack):
+    """Leaving the `with` block ends every process that was started through it."""
+
+    def __init__(self, folder: Path) -> None:
+        super().__init__()
+        self.folder = folder
+        self.ports = {node: free_port() for node in NODES}
+        self.processes: dict[str, subprocess.Popen] = {}
+        nodes = " ".join(f"--node https://127.0.0.1:{port}" for port in self.ports.values())
+        self.run(f"alliance create --root root {nodes}")
+        self.run("alliance issue operator operator --root root --out operator")
+        for node in NODES:
+            self.run(f"alliance issue node {node} --root root --out node-{node}")
+        (folder / "train.py").write_text(TRAINER)
+
+    def start_node(self, node: int, **environment: str) -> None:
+        self.start(f"node-{node}", command(f"node --kit node-{node} --data data-{node}"), **environment)
+
+    def start_nodes(self) -> None:
+        for node in NODES:
+            self.start_node(node)
+
+    def admit(self, site: str, options: str = "") -> None:
+        self.run(f"enrol request --kit {site} --name {site} --out {site}.request")
+        self.run(f"alliance admit {site}.request --root root --out {site}.admission {options}")
+        self.run(f"enrol accept {site}.admission --kit {site}")
+
+    def enrol(self, options: str = "") -> None:
+        for site in SITES:
+            self.admit(site, options)
+            self.operate(f"roster add {site}.admission")
+
+    def write_study(self, parameters: int = 1000, **changes) -> None:
+        wardround.save_model({"w": np.zeros(parameters, np.float32)}, self.folder / "first.safetensors")
+        study.write(self.folder, STUDY | changes)
+
+    def start_study(self, parameters: int = 1000, **changes) -> None:
+        self.write_study(parameters, **changes)
+        self.run("study sign study.toml --root root --out charter.json")
+        self.operate("study start study.toml --charter charter.json")
+
+    def start_sites(self, options: str = "", **environment: str) -> None:
+        for site in SITES:
+            line = f"site --kit {site} --state {site}.state {options} -- {sys.executable} train.py"
+            self.start(site, command(line), WARDROUND_LOG="warn,wardround=debug", **environment)
+
+    def wait_for_version(self, version: int) -> None:
+        wait_for(lambda: self.operate("status")["version"] >= version, f"version {version} in {self.folder}")
+
+    def finish(self) -> None:
+        """Waits for the study's end, and checks that each version took every site's step."""
+        for site in SITES:
+            assert self.processes[site].wait(PATIENCE_S) == 0, self.log(site)
+        version = self.operate("model get --out last.safetensors")["version"]
+        weights = wardround.load_model(self.folder / "last.safetensors")["w"]
+        np.testing.assert_allclose(weights, version * STEP, rtol=1e-3)
+
+    def audit(self, kind: str) -> list[dict]:
+        lines = self.attempt(f"audit export --kit operator --kind {kind}", check=True).stdout.splitlines()
+        return list(map(json.loads, lines))
+
+    def operate(self, line: str):
+        return self.run(f"{line} --kit operator --patience {PATIENCE_S}s")
+
+    def run(self, line: str):
+        """The command's result, which every command can give as JSON."""
+        return json.loads(self.attempt(f"--json {line}", check=True).stdout)
+
+    def attempt(self, line: str, check=False, under=(), **environment: str) -> subprocess.CompletedProcess:
+        words, environment = [*under, *command(line)], os.environ | environment
+        run = subprocess.run(words, cwd=self.folder, env=environment, capture_output=True, text=True)
+        assert run.returncode == 0 or not check, f"`{line}` failed: {run.stderr}"
+        return run
+
+    def start(self, name: str, words: list[str], **environment: str) -> subprocess.Popen:
+        with open(self.folder / f"{name}.log", "ab") as log:
+            streams = {"stdin": subprocess.DEVNULL, "stdout": log, "stderr": log}
+            process = subprocess.Popen(words, cwd=self.folder, env=os.environ | environment, **streams)
+        self.callback(process.wait)
+        self.callback(process.kill)
+        self.processes[name] = process
+        return process
+
+    def log(self, name: str) -> str:
+        return (self.folder / f"{name}.log").read_text()
+
+
+def command(line: str) -> list[str]:
+    return [os.environ["WARDROUND"], *shlex.split(line)]
+
+
+def free_port() -> int:
+    """Below the range of outgoing connections, so that none takes it while its server is down."""
+    while True:
+        with socket.socket() as probe, contextlib.suppress(OSError):
+            probe.bind(("127.0.0.1", random.randrange(10_000, 32_768)))
+            return probe.getsockname()[1]
