@@ -71,7 +71,8 @@ def start_squid(alliance: Alliance, allowed: list[int]) -> int:
 class Firewall:
     """Members are routed through it with `WARDROUND_PROXY`. TCP keep-alives do not count as traffic.
 
-    A connection is lost after `idle_s` of silence, or once it has sent `most_bytes`. If `silently`, neither end is told.
+    A connection is lost after `idle_s` of silence, or once it has sent `most_bytes`.
+    If `silently`, neither end is told.
     """
 
     def __init__(self, idle_s=float("inf"), most_bytes=float("inf"), silently=False) -> None:

@@ -5,6 +5,7 @@ mod audit;
 mod completions;
 mod dashboard;
 mod dev;
+mod doctor;
 mod enrol;
 mod files;
 mod fleet;
@@ -51,6 +52,8 @@ enum Command {
     Dev(dev::Args),
     /// At a hospital: take part in the study, until it ends
     Site(site::Args),
+    /// Check the kit, clock, route, disk and trainer, and say how to fix what is wrong
+    Doctor(doctor::Args),
     /// Run one node of the coordinator
     Node(node::Args),
     /// Show how far the study has got
@@ -104,6 +107,7 @@ async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Dev(args) => dev::run(args, output).await,
         Command::Site(args) => site::run(args).await,
+        Command::Doctor(args) => doctor::run(args, output).await,
         Command::Node(args) => node::run(args).await,
         Command::Status(args) => status::run(args, output).await,
         Command::Dashboard(args) => dashboard::run(args, output).await,

@@ -1,0 +1,54 @@
+//! What the kit shows without a network.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+use std::time::Duration;
+
+use wardround_identity::{Kit, Membership, Time};
+
+use super::Finding;
+
+/// The root is offline, so a new membership may take weeks.
+const NOTICE: Duration = Duration::from_secs(30 * 24 * 3600);
+const EXTEND: &str =
+    "A site repeats `wardround enrol request` in this folder. Anyone else asks the alliance for a new kit.";
+
+pub fn check(dir: &Path) -> (Option<Kit>, Vec<Finding>) {
+    match Kit::load(dir) {
+        Ok(kit) => {
+            let findings = [membership(&kit.membership().body)].into_iter().chain(exposed_key(dir)).collect();
+            (Some(kit), findings)
+        }
+        Err(_) if dir.join(KEY).exists() && !dir.join("certificate.pem").exists() => {
+            let fix = "Send the request to the alliance, and give its answer to `wardround enrol accept`.";
+            (None, vec![Finding::problem("kit_incomplete", "the kit has a key, but no admission", fix)])
+        }
+        Err(error) => {
+            let fix = "Point --kit at the whole folder, as the user who owns it.";
+            (None, vec![Finding::problem("kit_unusable", error, fix)])
+        }
+    }
+}
+
+const KEY: &str = "identity.key";
+
+fn membership(Membership { name, role, not_after, .. }: &Membership) -> Finding {
+    match not_after.since(Time::now()) {
+        Duration::ZERO => {
+            Finding::problem("kit_ended", format!("{name}'s membership ended at {not_after}"), EXTEND)
+        }
+        left if left < NOTICE => {
+            Finding::warning("kit_ending", format!("{name}'s membership ends at {not_after}"), EXTEND)
+        }
+        _ => Finding::ok("kit_ok", format!("{name} ({role}) is a member until {not_after}")),
+    }
+}
+
+fn exposed_key(dir: &Path) -> Option<Finding> {
+    let path = dir.join(KEY);
+    let is_exposed = fs::metadata(&path).ok()?.permissions().mode() & 0o077 != 0;
+    let fix = "Run `chmod 600` on it. If anyone may have copied it, ask the operator to revoke it.";
+    is_exposed
+        .then(|| Finding::warning("kit_key_exposed", format!("other users can read {}", path.display()), fix))
+}

@@ -1,0 +1,64 @@
+//! `wardround doctor`: finds what would keep a member from working, and says how to fix it.
+
+mod disk;
+mod finding;
+mod kit;
+mod route;
+mod trainer;
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+
+use self::finding::{Finding, Level};
+use crate::output::Output;
+
+#[derive(clap::Args)]
+#[command(after_help = "Give it what you give `wardround site`. It exits 1 if it finds a problem.")]
+pub struct Args {
+    /// The folder with your credentials
+    #[arg(long, env = "WARDROUND_KIT", value_name = "DIR")]
+    kit: PathBuf,
+    /// A site's state folder, or a node's data folder
+    #[arg(long, visible_alias = "data", value_name = "DIR")]
+    state: Option<PathBuf>,
+    /// Let the trainer train once on this study's first model. The result goes nowhere
+    #[arg(long, value_name = "FILE", requires = "trainer")]
+    study: Option<PathBuf>,
+    /// How long to wait for a node's answer
+    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
+    patience: Duration,
+    /// How long the trainer may take to reach its loop
+    #[arg(long, default_value = "5min", value_parser = humantime::parse_duration, value_name = "TIME")]
+    start_within: Duration,
+    /// The command that trains, such as `python train.py`
+    #[arg(last = true, value_name = "TRAINER")]
+    trainer: Vec<OsString>,
+}
+
+pub async fn run(args: Args, output: Output) -> Result<()> {
+    let mut findings = Vec::new();
+    let mut report = |found: Vec<Finding>| {
+        found.iter().filter(|_| !output.json).for_each(|finding| println!("{finding}"));
+        findings.extend(found);
+    };
+    let (kit, found) = kit::check(&args.kit);
+    report(found);
+    if let Some(kit) = &kit {
+        report(route::check(kit, args.patience).await);
+    }
+    if let Some(state) = &args.state {
+        report(disk::check(state));
+    }
+    if !args.trainer.is_empty() {
+        report(trainer::check(&args.trainer, args.start_within, args.study.as_deref()).await?);
+    }
+    if output.json {
+        println!("{}", serde_json::to_string(&findings)?);
+    }
+    let problems = findings.iter().filter(|finding| finding.level == Level::Problem).count();
+    ensure!(problems == 0, "{problems} problem(s) found; fix them, and run this again");
+    Ok(())
+}

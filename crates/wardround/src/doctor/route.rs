@@ -1,0 +1,138 @@
+//! Whether the nodes can be reached, what time they have, and whether they will have this member.
+
+use std::error::Error as _;
+use std::iter;
+use std::time::{Duration, SystemTime};
+
+use futures::future::join_all;
+use wardround_identity::Kit;
+use wardround_net::reqwest::{self, Response, header};
+use wardround_protocol::client::{Client, Error};
+use wardround_protocol::{Refusal, route};
+
+use super::{Finding, Level};
+
+/// Certificates bear 15 minutes, which leaves time to act.
+const NOTABLE_SKEW: Duration = Duration::from_secs(60);
+const SET_THE_CLOCK: &str =
+    "Set this machine's clock, as with `timedatectl set-ntp true`. If it is right, tell the operator.";
+
+/// The libraries tell these failures apart only in words. The first that matches counts.
+const CAUSES: [(&str, &str, &str); 9] = [
+    (
+        "proxy authorization required",
+        "route_proxy_password",
+        "Set HTTPS_PROXY=http://USER:PASSWORD@HOST:PORT.",
+    ),
+    (
+        "tunnel error: failed to create",
+        "route_proxy_unreachable",
+        "The proxy does not answer. Correct HTTPS_PROXY, or unset it.",
+    ),
+    (
+        "tunnel error",
+        "route_proxy_refuses",
+        "Have the proxy allow CONNECT to this host and port, or ask the alliance for an address on port 443.",
+    ),
+    (
+        "dns error",
+        "route_unknown_name",
+        "Check the name in the kit's cluster.toml. If only a proxy can look up outside names, set HTTPS_PROXY.",
+    ),
+    ("is in the future", "clock_behind", SET_THE_CLOCK),
+    ("expired at", "clock_ahead", SET_THE_CLOCK),
+    (
+        "certificate",
+        "route_impostor",
+        "Something else answered. Exempt this address from TLS inspection, and check it in the kit's cluster.toml.",
+    ),
+    (
+        "handshake",
+        "route_impostor",
+        "Something else answered. Exempt this address from TLS inspection, and check it in the kit's cluster.toml.",
+    ),
+    (
+        "timed out",
+        "route_silent",
+        "Have the firewall allow outbound TCP to this host and port, or set HTTPS_PROXY.",
+    ),
+];
+
+pub async fn check(kit: &Kit, patience: Duration) -> Vec<Finding> {
+    let http = &wardround_net::client(kit, None);
+    let visits = kit.nodes.iter().map(async |node| {
+        let answer = http.get(format!("{}{}", node.url, route::STATUS)).timeout(patience).send().await;
+        match answer {
+            Ok(response) => (Finding::ok("route_ok", format!("{} answers", node.url)), clock(&response)),
+            Err(error) => (diagnose(&node.url, &error), None),
+        }
+    });
+    let (mut findings, clocks): (Vec<_>, Vec<_>) = join_all(visits).await.into_iter().unzip();
+    if findings.iter().any(|finding| finding.level == Level::Ok) {
+        // One node is enough to work with.
+        for finding in findings.iter_mut().filter(|finding| finding.level == Level::Problem) {
+            finding.level = Level::Warning;
+        }
+        findings.extend(clocks.into_iter().flatten().min_by_key(|(skew, _)| *skew).map(judge_clock));
+        findings.push(standing(kit, patience).await);
+    }
+    findings
+}
+
+fn diagnose(url: &str, error: &reqwest::Error) -> Finding {
+    let causes: Vec<_> =
+        iter::successors(error.source(), |&cause| cause.source()).map(ToString::to_string).collect();
+    let (story, found) =
+        (causes.join(": ").to_lowercase(), format!("{url}: {}", causes.last().unwrap_or(&error.to_string())));
+    match CAUSES.into_iter().find(|(words, ..)| story.contains(words)) {
+        Some((_, code, fix)) => Finding::problem(code, found, fix),
+        None => Finding::problem(
+            "route_closed",
+            found,
+            "Check the address in the kit's cluster.toml, and that the firewall allows it. If so, the node is down: tell the operator.",
+        ),
+    }
+}
+
+/// How far this machine's clock is from the node's, and whether it is ahead.
+fn clock(response: &Response) -> Option<(Duration, bool)> {
+    let theirs = httpdate::parse_http_date(response.headers().get(header::DATE)?.to_str().ok()?).ok()?;
+    Some(
+        SystemTime::now()
+            .duration_since(theirs)
+            .map_or_else(|behind| (behind.duration(), false), |ahead| (ahead, true)),
+    )
+}
+
+fn judge_clock((skew, is_ahead): (Duration, bool)) -> Finding {
+    let seconds = skew.as_secs();
+    match is_ahead {
+        _ if skew < NOTABLE_SKEW => {
+            Finding::ok("clock_ok", format!("within {} s of the coordinator's", seconds + 1))
+        }
+        true => {
+            Finding::warning("clock_ahead", format!("{seconds} s ahead of the coordinator's"), SET_THE_CLOCK)
+        }
+        false => {
+            Finding::warning("clock_behind", format!("{seconds} s behind the coordinator's"), SET_THE_CLOCK)
+        }
+    }
+}
+
+/// Asks for the status only. A poll would make the site count as online, and get it invited.
+async fn standing(kit: &Kit, patience: Duration) -> Finding {
+    const OPERATORS: &str = "Nothing is wrong here. Tell the operator.";
+    match Client::new(kit).with_patience(patience).status().await {
+        Ok(status) if status.in_touch => Finding::ok("cluster_ok", "it has a majority, and accepts this kit"),
+        Ok(_) => Finding::warning("cluster_no_majority", "too few of its nodes are in touch", OPERATORS),
+        Err(Error::Refused { reason: Refusal::NotEnrolled, .. }) => Finding::problem(
+            "cluster_not_enrolled",
+            "this site is not on its roster",
+            "Ask the operator to run `wardround roster add` with this site's admission.",
+        ),
+        Err(refusal @ Error::Refused { .. }) => {
+            Finding::problem("cluster_refuses", refusal, "Ask the operator; the audit log says why.")
+        }
+        Err(trouble) => Finding::warning("cluster_no_majority", trouble, OPERATORS),
+    }
+}

@@ -1,0 +1,90 @@
+//! Starts the trainer as the agent would, and may give it one task.
+
+use std::ffi::OsString;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tokio::time::timeout;
+use wardround_identity::Time;
+use wardround_protocol::{Definition, StudyFile};
+use wardround_trainer::{ChildTrainer, Patience, Task, Trainer};
+
+use super::{Finding, Level};
+
+pub async fn check(
+    command: &[OsString],
+    start_within: Duration,
+    study: Option<&Path>,
+) -> Result<Vec<Finding>> {
+    let study = study.map(|path| StudyFile::load(path)?.define(Time::now())).transpose()?;
+    let mut trainer = match ChildTrainer::spawn(command, Patience::default()) {
+        Ok(trainer) => trainer,
+        Err(error) => {
+            let fix = "Give the program's whole path. A service has a shorter PATH than a shell.";
+            return Ok(vec![Finding::problem("trainer_missing", error, fix)]);
+        }
+    };
+    let mut findings = vec![start(&mut trainer, start_within).await];
+    if findings[0].level == Level::Ok {
+        if let Some(study) = study {
+            findings.push(train(&mut trainer, study).await);
+        }
+        trainer.finish().await;
+    }
+    Ok(findings)
+}
+
+async fn start(trainer: &mut ChildTrainer, limit: Duration) -> Finding {
+    match timeout(limit, trainer.samples()).await {
+        Ok(Ok(samples)) => Finding::ok("trainer_ok", format!("it reaches its loop, with {samples} samples")),
+        Ok(Err(failure)) => {
+            let fix =
+                "Check that this Python has the wardround package, and that this user can read the records.";
+            Finding::problem("trainer_does_not_start", failure, fix)
+        }
+        Err(_) => Finding::problem(
+            "trainer_silent",
+            format!("it has not reached its loop in {limit:?}"),
+            "It must loop over `wardround.connect(...)`. If it is only slow to load, raise --start-within.",
+        ),
+    }
+}
+
+async fn train(
+    trainer: &mut ChildTrainer,
+    Definition { charter, settings, first_model }: Definition,
+) -> Finding {
+    let time_left = Some(Duration::from_millis(settings.expected_training_ms)).filter(|time| !time.is_zero());
+    let settings_json = settings.trainer_settings;
+    let began = Instant::now();
+    let task = Task { version: 0, round: 0, model: first_model, settings_json, time_left, spare_words: 0 };
+    let update = match trainer.train(task).await {
+        Ok(trained) => trained.update,
+        Err(failure) => {
+            return Finding::problem(
+                "trainer_fails",
+                failure,
+                "Mend the script; docs/guides/data-scientist.md says what it must do.",
+            );
+        }
+    };
+    let (took, largest) =
+        (began.elapsed(), update.iter().fold(0.0, |largest, value| value.abs().max(largest)));
+    let found = format!("it trains in {took:.1?}, and moves a weight by up to {largest:.3}");
+    if largest > charter.max_abs_update {
+        Finding::warning(
+            "trainer_steps_too_far",
+            found,
+            "That is cut to the study's max_abs_update. Lower the learning rate.",
+        )
+    } else if time_left.is_some_and(|expected| took > 2 * expected) {
+        Finding::warning(
+            "trainer_slow",
+            found,
+            "Rounds will often close without this site. Stop training when `task.should_stop` says so.",
+        )
+    } else {
+        Finding::ok("trainer_trains", found)
+    }
+}

@@ -1,0 +1,168 @@
+"""Each thing that `wardround doctor` can find, brought about for real."""
+
+import json
+import socket
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+
+import pytest
+
+from alliance import Alliance, free_port
+from cluster import wait_for
+from middleboxes import OUTSIDE, start_squid, tool, wait_for_port
+
+
+@pytest.fixture(scope="module")
+def healthy(tmp_path_factory) -> Iterator[Alliance]:
+    with Alliance(tmp_path_factory.mktemp("doctor")) as alliance:
+        alliance.start_nodes()
+        alliance.enrol()
+        alliance.write_study()
+        yield alliance
+
+
+def examine(alliance: Alliance, options: str, **circumstances) -> dict[str, str]:
+    """The level of each finding that is not `ok`, by its code."""
+    run = alliance.attempt(f"--json doctor {options}", **circumstances)
+    findings = [finding for finding in json.loads(run.stdout) if finding["level"] != "ok"]
+    assert all(finding["fix"] for finding in findings)
+    assert run.returncode == any(finding["level"] == "problem" for finding in findings)
+    assert "secret" not in run.stdout + run.stderr
+    # The test's own folder may well be in memory.
+    return {f["code"]: f["level"] for f in findings if f["code"] != "disk_volatile" or "/dev/shm" in options}
+
+
+def test_a_healthy_site_passes_every_check(healthy):
+    findings = healthy.run(f"doctor --kit a --state a.state --study study.toml -- {sys.executable} train.py")
+    passed = {finding["code"] for finding in findings if finding["level"] == "ok"}
+    assert passed == {
+        "kit_ok",
+        "route_ok",
+        "clock_ok",
+        "cluster_ok",
+        "disk_ok",
+        "trainer_ok",
+        "trainer_trains",
+    }
+    assert healthy.operate("status")["sites_online"] == 0
+
+
+def test_it_finds_a_kit_that_is_missing_incomplete_or_exposed(healthy):
+    assert examine(healthy, "--kit nowhere") == {"kit_unusable": "problem"}
+    healthy.run("enrol request --kit half --name half --out half.request")
+    assert examine(healthy, "--kit half") == {"kit_incomplete": "problem"}
+    (healthy.folder / "b/identity.key").chmod(0o644)
+    assert examine(healthy, "--kit b") == {"kit_key_exposed": "warning"}
+
+
+def test_it_finds_a_membership_that_is_ending_or_has_ended(healthy):
+    healthy.run("alliance issue reader brief --root root --out brief --member-for 3days")
+    assert examine(healthy, "--kit brief") == {"kit_ending": "warning"}
+    healthy.run("alliance issue reader gone --root root --out gone --member-for 0s")
+    assert examine(healthy, "--kit gone")["kit_ended"] == "problem"
+
+
+def test_it_finds_a_site_that_is_not_enrolled_or_revoked(healthy):
+    healthy.admit("new")
+    assert examine(healthy, "--kit new") == {"cluster_not_enrolled": "problem"}
+    healthy.operate("roster revoke c")
+    wait_for(lambda: examine(healthy, "--kit c") == {"cluster_refuses": "problem"}, "the revocation to show")
+
+
+@pytest.mark.parametrize(
+    ("shift", "expected"),
+    [
+        ("+5m", {"clock_ahead": "warning"}),
+        ("-5m", {"clock_behind": "warning"}),
+        ("+2d", {"clock_ahead": "problem"}),
+        ("-1h", {"clock_behind": "problem"}),
+    ],
+)
+def test_it_finds_a_wrong_clock(healthy, shift, expected):
+    under = [tool("faketime"), "--exclude-monotonic", "-f", shift]
+    assert examine(healthy, "--kit a", under=under) == expected
+
+
+def via(alliance: Alliance, host: str, port: int) -> str:
+    kit = f"via-{host}-{port}".replace(".", "-")
+    alliance.run(f"alliance issue reader {kit} --root root --out {kit} --via https://{host}:{port}")
+    return f"--kit {kit}"
+
+
+def test_it_finds_an_address_that_is_closed_silent_or_unknown(healthy):
+    assert examine(healthy, via(healthy, "127.0.0.1", free_port())) == {"route_closed": "problem"}
+    with socket.create_server(("127.0.0.1", 0)) as mute:
+        assert examine(healthy, f"{via(healthy, *mute.getsockname())} --patience 1s") == {
+            "route_silent": "problem"
+        }
+    no_lookups = {"NO_PROXY": OUTSIDE, "RES_OPTIONS": "attempts:0"}
+    assert examine(healthy, via(healthy, OUTSIDE, 443), **no_lookups) == {"route_unknown_name": "problem"}
+
+
+@pytest.mark.parametrize("key", ["rsa:2048", "ed25519"])
+def test_it_finds_a_box_that_opens_tls(healthy, key):
+    openssl, port = tool("openssl"), free_port()
+    make = f"req -x509 -newkey {key} -nodes -subj /CN=inspector -keyout box.key -out box.pem"
+    subprocess.run([openssl, *make.split()], cwd=healthy.folder, check=True, capture_output=True)
+    healthy.start(
+        "box", [openssl, *f"s_server -www -accept 127.0.0.1:{port} -key box.key -cert box.pem".split()]
+    )
+    wait_for_port(healthy, "box", port)
+    assert examine(healthy, via(healthy, "127.0.0.1", port)) == {"route_impostor": "problem"}
+
+
+def test_it_finds_a_proxy_that_is_down_wants_a_password_or_forbids_the_port(healthy):
+    squid = start_squid(healthy, allowed=[healthy.ports[1]])
+    allowed, forbidden = (via(healthy, OUTSIDE, healthy.ports[node]) for node in (1, 2))
+    for kit, proxy, expected in [
+        (allowed, f"mercy:secret@127.0.0.1:{squid}", {}),
+        (allowed, f"mercy:secret@127.0.0.1:{free_port()}", {"route_proxy_unreachable": "problem"}),
+        (allowed, f"127.0.0.1:{squid}", {"route_proxy_password": "problem"}),
+        (forbidden, f"mercy:secret@127.0.0.1:{squid}", {"route_proxy_refuses": "problem"}),
+    ]:
+        assert examine(healthy, kit, HTTPS_PROXY=f"http://{proxy}") == expected
+
+
+def test_it_finds_a_cluster_without_a_majority_and_blames_the_cluster(alliance):
+    alliance.start_nodes()
+    alliance.enrol()
+    for node in ("node-2", "node-3"):
+        alliance.processes[node].kill()
+    expected = {"route_closed": "warning", "cluster_no_majority": "warning"}
+    wait_for(lambda: examine(alliance, "--kit operator") == expected, "the last node to notice")
+
+
+def test_it_finds_a_state_folder_that_is_unwritable_in_memory_or_holds_evidence(healthy):
+    assert examine(healthy, "--kit a --state train.py/state") == {"disk_unwritable": "problem"}
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as memory:
+        assert examine(healthy, f"--kit a --state {memory}")["disk_volatile"] == "warning"
+    (healthy.folder / "caught").mkdir()
+    (healthy.folder / "caught/evidence.json").touch()
+    assert examine(healthy, "--kit a --state caught") == {"disk_holds_evidence": "problem"}
+
+
+def test_it_finds_a_trainer_that_is_missing_crashes_or_never_connects(healthy):
+    assert examine(healthy, "--kit a -- no-such-python") == {"trainer_missing": "problem"}
+    crash = f"--kit a -- {sys.executable} -c 'import no_such_package'"
+    assert examine(healthy, crash) == {"trainer_does_not_start": "problem"}
+    assert examine(healthy, "--kit a --start-within 1s -- sleep 600") == {"trainer_silent": "problem"}
+
+
+@pytest.mark.parametrize(
+    ("work", "expected"),
+    [
+        ("task.submit({'w': [1.0]})", {"trainer_fails": "problem"}),
+        ("task.submit({'w': task.weights['w'] + 3})", {"trainer_steps_too_far": "warning"}),
+        ("time.sleep(0.1); task.submit(task.weights)", {"trainer_slow": "warning"}),
+    ],
+)
+def test_it_finds_a_trainer_that_fails_steps_too_far_or_is_slow(healthy, work, expected):
+    script = f"import time, wardround\nfor task in wardround.connect(samples=1):\n    {work}\n"
+    (healthy.folder / "odd.py").write_text(script)
+    healthy.write_study(expected_training_s=0.01)
+    try:
+        assert examine(healthy, f"--kit a --study study.toml -- {sys.executable} odd.py") == expected
+    finally:
+        healthy.write_study()
