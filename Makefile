@@ -4,7 +4,7 @@ CARGO_TARGET_DIR ?= $(CURDIR)/target
 # Python code runs straight from the checkout.
 export PYTHONPATH := $(CURDIR)/python
 
-.PHONY: bench demo test lint test-rust test-python planted-bugs fuzz
+.PHONY: bench demo test lint test-rust test-python wheel planted-bugs fuzz
 
 # `DEMO=--stay` keeps the dashboard up after the study.
 demo: .venv-demo/ready
@@ -30,8 +30,13 @@ test-rust:
 
 # Building the tests builds the command too, without compiling any dependency a second time.
 test-python: .venv/ready .venv-flower/ready
+	scripts/test-tools
 	cargo build --workspace --bins --tests --locked
 	WARDROUND=$(CARGO_TARGET_DIR)/debug/wardround .venv/bin/pytest
+
+# The command and the Python package in one file, for machines with this one's processor and no older C library.
+wheel: .venv-wheel/ready
+	.venv-wheel/bin/maturin build --release --locked --out dist
 
 # Not part of `test`, since it builds the system again for each bug.
 planted-bugs:
@@ -43,11 +48,12 @@ fuzz:
 
 # The demo needs no PyTorch, and Flower pins too many packages to share an environment.
 .venv-demo/ready: PACKAGES = 'numpy>=1.24'
+.venv-wheel/ready: PACKAGES = 'maturin>=1.9,<2'
 .venv-flower/ready: PACKAGES = 'flwr~=1.42'
 .venv/ready: PACKAGES = -r python/requirements-test.txt
 .venv/ready: python/requirements-test.txt
 
-.venv/ready .venv-demo/ready .venv-flower/ready:
+.venv/ready .venv-demo/ready .venv-flower/ready .venv-wheel/ready:
 	$(PYTHON) -m venv $(@D)
 	$(@D)/bin/pip install --quiet $(PACKAGES)
 	touch $@
