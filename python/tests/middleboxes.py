@@ -81,7 +81,7 @@ class Firewall:
         self.connections_lost = self.bytes_sent = 0
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.url = f"http://127.0.0.1:{self._listener.getsockname()[1]}"
-        self._stop = threading.Event()
+        self._stop, self._closing = threading.Event(), asyncio.Event()
         self._thread = threading.Thread(target=lambda: asyncio.run(self._serve()))
 
     def __enter__(self) -> "Firewall":
@@ -95,6 +95,7 @@ class Firewall:
     async def _serve(self) -> None:
         server = await asyncio.start_server(self._connect, sock=self._listener)
         await asyncio.to_thread(self._stop.wait)
+        self._closing.set()
         server.close()
 
     async def _connect(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -109,7 +110,7 @@ class Firewall:
                 self.bytes_sent += flow.sent
                 self.connections_lost += flow.is_lost
                 if flow.is_lost and self.silently:
-                    await asyncio.Future()
+                    await self._closing.wait()
 
 
 class _Flow:
