@@ -1,0 +1,37 @@
+# Three nodes behind one port, on one machine: for a trial, since they fail together. See README.md.
+name: wardround
+
+x-wardround: &wardround
+  image: wardround
+  build: { context: .., dockerfile: deploy/Dockerfile }
+  read_only: true
+  tmpfs: [/tmp]
+  cap_drop: [ALL]
+  security_opt: ["no-new-privileges:true"]
+  ulimits: { core: 0, nofile: 65536 }
+  # Only its owner can read a kit.
+  user: ${OWNER:?set it with export OWNER=$$(id -u)}
+
+x-node: &node
+  <<: *wardround
+  command: [node, --kit, kit, --data, data]
+  init: true
+  restart: unless-stopped
+
+services:
+  node-1: { <<: *node, volumes: ["./run/node-1:/var/lib/wardround"] }
+  node-2: { <<: *node, volumes: ["./run/node-2:/var/lib/wardround"] }
+  node-3: { <<: *node, volumes: ["./run/node-3:/var/lib/wardround"] }
+
+  balancer:
+    image: haproxy:3.2
+    volumes: ["./haproxy.cfg:/usr/local/etc/haproxy/haproxy.cfg:ro"]
+    environment: { LISTEN: ":8443", NODE_1: "node-1:7001", NODE_2: "node-2:7001", NODE_3: "node-3:7001" }
+    ports: ["443:8443"]
+    depends_on: [node-1, node-2, node-3]
+    restart: unless-stopped
+
+  cli:
+    <<: *wardround
+    profiles: [tools]
+    volumes: ["./run:/var/lib/wardround"]
