@@ -1,4 +1,4 @@
-"""The socket to the site agent. docs/trainers.md specifies the messages."""
+"""The socket to the site agent. docs/guides/data-scientist.md specifies the messages."""
 
 from __future__ import annotations
 

@@ -1,4 +1,4 @@
-//! Three nodes, set up by the commands in `docs/alliance.md`.
+//! Three nodes, set up by the commands in `docs/guides/operator.md`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
