@@ -28,10 +28,12 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1, help="for the hospitals' speeds and their batches")
     parser.add_argument("--sites", type=int, default=100)
     parser.add_argument("--seconds", type=int, default=200, help="how long each study runs")
+    parser.add_argument("--box", type=float, default=1, help="as a share of the median training time")
+    parser.add_argument("--ways", nargs="+", choices=WAYS, default=WAYS)
     arguments = parser.parse_args()
     arguments.out.mkdir(parents=True)
     test, results = records.held_out(arguments.data), {}
-    for way in WAYS:
+    for way in arguments.ways:
         curve, counted = run_study(arguments, way, test)
         reached = next((f"after {seconds:.0f} s" for seconds, auroc in curve if auroc >= GOAL), "never")
         print(
@@ -48,8 +50,8 @@ def run_study(arguments: argparse.Namespace, way: str, test: records.Records) ->
     sites, folder = arguments.sites, arguments.out / way
     folder.mkdir()
     wardround.save_model(network.initial("small"), folder / study.DEFAULT["model"])
-    size = {"rounds": 10_000, "invite": sites * 3 // 4, "quorum": sites // 2, "expected_training_s": MEDIAN_S}
-    closing = {"inclusion": 0} if way == "whole" else {}
+    size = {"rounds": 10_000, "invite": sites * 3 // 4, "quorum": sites // 2}
+    closing = {"expected_training_s": arguments.box * MEDIAN_S} | ({"inclusion": 0} if way == "whole" else {})
     trainer = [sys.executable, Path(__file__).with_name("train_paced.py"), way, arguments.seed]
     with Cluster(folder, study.write(folder, study.DEFAULT | size | closing), sites) as cluster:
         # The clock starts once every hospital has loaded its records.
