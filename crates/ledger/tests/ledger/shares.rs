@@ -207,10 +207,11 @@ impl Rig {
     }
 
     fn convictions(&self) -> Vec<&Conviction> {
-        let of = |event| {
-            if let &Event::Convicted { ref conviction, .. } = event { Some(conviction) } else { None }
-        };
-        self.events.iter().filter_map(of).collect()
+        let convictions = self.events.iter().filter_map(|event| match event {
+            Event::Convicted { conviction, .. } => Some(conviction),
+            _ => None,
+        });
+        convictions.collect()
     }
 
     /// Checks that `site` alone was convicted, and that the evidence in the log holds against it and no other.
