@@ -14,6 +14,8 @@ use crate::{Decision, Round};
 
 /// A site that misses the committee can still deal, so this wait is short.
 const KEYS_GRACE: Duration = Duration::from_millis(50);
+/// Keys that came late because a node was frozen must not stretch that wait, or the freeze is paid for twice.
+const MOST_KEYS_GRACE: Duration = Duration::from_millis(300);
 const LEAST_DEAL_GRACE: Duration = Duration::from_millis(400);
 const MOST_DEAL_GRACE: Duration = Duration::from_secs(5);
 /// Time for the sites of a frozen node to notice and go to another.
@@ -36,7 +38,8 @@ impl Scene<'_> {
             return self.give_up(round, &answers, AbortReason::TooFewKeys);
         }
         let nearly_all = answers.expected * 20 <= answers.done;
-        let rest_are_gone = !self.many_may_be_moving(round, &answers) && self.pace.has_dried_up(KEYS_GRACE);
+        let have_stopped = self.pace.has_dried_up(KEYS_GRACE) || self.pace.quiet() >= MOST_KEYS_GRACE;
+        let rest_are_gone = have_stopped && !self.many_may_be_moving(round, &answers);
         // With every seat taken, later answers only spread the committee over more regions.
         let spread_enough =
             answers.done >= MAX_HOLDERS as usize && self.pace.round_age() >= self.idle_time() / 10;

@@ -68,6 +68,13 @@ fn an_online_site_gets_a_moment_for_its_keys() {
 }
 
 #[test]
+fn keys_that_a_frozen_node_held_up_do_not_double_the_wait_for_the_rest() {
+    let (mut rig, mut leader) = (Rig::at(Stage::Keys), Leader::new(0..INVITED));
+    assert_eq!(leader.within(Duration::from_secs(2), &rig), None);
+    assert_eq!(leader.next(rig.send_keys(1..INVITED)), (300, Decision::FormCommittee));
+}
+
+#[test]
 fn a_site_that_sent_keys_gets_longer_for_its_deal_when_the_round_has_none_to_spare() {
     for (dealers, wait) in [(INVITED - 1, 400), (QUORUM, 1_600)] {
         let (mut rig, mut leader) = (Rig::at(Stage::Keys), Leader::new(0..INVITED));
