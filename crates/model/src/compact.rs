@@ -6,6 +6,7 @@
 //! 5e-4. See `journal/compact-steps.md`.
 
 use bytes::Bytes;
+use multiversion::multiversion;
 use rayon::prelude::*;
 
 use crate::{DType, Layout, Model, Tensor};
@@ -74,6 +75,7 @@ fn packed_len(tensor: &Tensor) -> usize {
     if is_rounded(tensor) { tensor.elements().div_ceil(BLOCK) * PACKED_BYTES } else { tensor.byte_len() }
 }
 
+#[multiversion(targets("x86_64+avx2"))]
 fn round_block(old: &[u8], new: &mut [u8], packed: &mut [u8; PACKED_BYTES]) {
     let mut changes = [0f32; BLOCK];
     for ((change, old), new) in changes.iter_mut().zip(old.as_chunks().0).zip(new.as_chunks().0) {
@@ -95,6 +97,7 @@ fn round_block(old: &[u8], new: &mut [u8], packed: &mut [u8; PACKED_BYTES]) {
 }
 
 /// One rounded product and one rounded sum, which every IEEE 754 machine gets alike. A weight that would overflow stays.
+#[multiversion(targets("x86_64+avx2"))]
 fn apply_block(values: &mut [u8], packed: &[u8; PACKED_BYTES]) {
     let ([scale], rows) = (packed[..4].as_chunks().0, packed[4..].as_chunks::<{ 2 * LANES }>().0) else {
         return;
