@@ -253,7 +253,7 @@ impl Index {
 
 pub fn checked(hash: Digest, bytes: impl Into<Bytes>) -> io::Result<Bytes> {
     let bytes = bytes.into();
-    if Digest::of(&bytes) == hash {
+    if Digest::of_large(&bytes) == hash {
         Ok(bytes)
     } else {
         Err(io::Error::new(io::ErrorKind::InvalidData, "its bytes do not match its hash"))

@@ -15,6 +15,11 @@ impl Digest {
         blake3::hash(bytes).into()
     }
 
+    /// The same as [`Self::of`], on all cores, for a model that a whole round is waiting for.
+    pub fn of_large(bytes: &[u8]) -> Self {
+        blake3::Hasher::new().update_rayon(bytes).finalize().into()
+    }
+
     /// Hashes the canonical encoding in BLAKE3's key derivation mode, so that no two domains, and no plain hash, collide.
     pub fn of_value(domain: &str, value: &(impl Serialize + ?Sized)) -> Self {
         Self(blake3::derive_key(domain, &codec::encode(value)))

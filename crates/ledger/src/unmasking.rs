@@ -153,10 +153,10 @@ impl Unmasking {
         metrics: Option<Metrics>,
     ) -> Unmasked {
         let step = self.compact_steps.then(|| base.compact_step_to(&mut files.model)).flatten();
-        let compact_step = step.as_deref().map(Digest::of);
+        let compact_step = step.as_deref().map(Digest::of_large);
         let (number, bytes) = (self.base.number + 1, files.model.len() as u64);
-        let version = Version { number, hash: Digest::of(&files.model), bytes };
-        let optimizer_state = files.state.as_deref().map(Digest::of);
+        let version = Version { number, hash: Digest::of_large(&files.model), bytes };
+        let optimizer_state = files.state.as_deref().map(Digest::of_large);
         let keepers = Vec::new();
         Unmasked {
             files,
