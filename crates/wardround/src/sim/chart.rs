@@ -18,7 +18,7 @@ const LEFT: f64 = 48.0;
 const TOP: f64 = 10.0;
 const BASE: f64 = HEIGHT - 26.0;
 const WIDEST_BAR: f64 = 64.0;
-const LETTER: f64 = 7.5;
+const LETTER: f64 = 6.5;
 
 impl Bar {
     pub fn new(label: impl ToString, value: f64, detail: String) -> Self {
@@ -31,8 +31,8 @@ pub fn chart(title: &str, caption: &str, bars: &[Bar]) -> Markup {
     let axis =
         Axis::up_to(bars.iter().map(|bar| bar.value.max(bar.reference.unwrap_or(0.0))).fold(0.0, f64::max));
     let slot = (WIDTH - LEFT) / bars.len() as f64;
-    let longest_label = bars.iter().map(|bar| bar.label.len()).max().unwrap_or(0);
-    let label_every = ((longest_label + 1) as f64 * LETTER / slot).ceil().max(1.0) as usize;
+    let letters = bars.windows(2).map(|pair| (pair[0].label.len() + pair[1].label.len()) / 2).max().unwrap_or(0);
+    let label_every = ((letters + 1) as f64 * LETTER / slot).ceil().max(1.0) as usize;
     html! {
         @if !bars.is_empty() {
             h2 { (title) }

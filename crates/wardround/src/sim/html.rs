@@ -26,6 +26,7 @@ pub fn page(name: &str, scenario: &str, report: &Report) -> String {
                 (counted(report))
                 (regions(report))
                 h2 { "Costs" }
+                p.caption { "Memory and scratch are the highest peaks. Transfers are for one round." }
                 (figures(&costs(report)))
                 (list("Convicted", &report.convicted))
                 (list("Notes", &report.notes))
@@ -55,11 +56,11 @@ fn costs(Report { coordinator, site, .. }: &Report) -> [(&'static str, String); 
     [
         ("Nodes' CPU", format!("{:.1} s", coordinator.cpu_s)),
         ("Of that, unmasking", format!("{:.2} s", coordinator.unmask_cpu_s)),
-        ("A node's peak memory", format!("{:.0} MB", coordinator.peak_rss_mb)),
-        ("A node's peak scratch", format!("{:.0} MB", coordinator.peak_scratch_mb)),
+        ("A node's memory", format!("{:.0} MB", coordinator.peak_rss_mb)),
+        ("A node's scratch", format!("{:.0} MB", coordinator.peak_scratch_mb)),
         ("Nodes' disk writes", format!("{:.0} MB", coordinator.disk_written_mb)),
         ("A site's CPU a round", format!("{:.3} s", site.cpu_s_per_round)),
-        ("A site's peak memory", format!("{:.0} MB", site.peak_rss_mb)),
+        ("A site's memory", format!("{:.0} MB", site.peak_rss_mb)),
         ("A site's upload", format!("{:.2} MB", site.up_mb_per_round)),
         ("A site's download", format!("{:.2} MB", site.down_mb_per_round)),
     ]
