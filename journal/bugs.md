@@ -62,3 +62,12 @@ Each that a fault test, a simulation or a review found: what found it, its cause
 - **Found by** the ledger's tests of repeats, which had to exempt both.
 - **Cause.** A node that hears nothing proposes again, and a frozen one may do so much later. Every other command can tell from the state that it is a repeat.
 - **Fix.** Both carry a random id, and the ledger remembers the latest outcomes. The tests in `repeats.rs` now exempt nothing.
+
+## Behind a load balancer, a site stayed at a cut-off node and sent its upload twice over
+
+Found by `python/tests/test_networks.py`. With one address in the kit, the next node was the same pooled connection, and a new connection was any node.
+Each link now keeps to one node by its certificate. See [hospital-networks.md](hospital-networks.md).
+
+## An offer waited 30 s on a connection that a firewall had dropped
+
+Found by the same tests. `--longest-poll` limited polls, but not the time that a connection lay in the pool. It now limits both.
