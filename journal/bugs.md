@@ -71,3 +71,26 @@ Each link now keeps to one node by its certificate. See [hospital-networks.md](h
 ## An offer waited 30 s on a connection that a firewall had dropped
 
 Found by the same tests. `--longest-poll` limited polls, but not the time that a connection lay in the pool. It now limits both.
+## Public rounding offsets let a lying coordinator read one site's signs
+
+- **Found by** an independent review of the protocol and its code, which ran the attack: with a coarse calibration and one heavy colluder, it guessed 87% of a victim's
+  signs on 0.6% of the coordinates among 15 honest sites, and 60 to 72% among 185.
+- **Cause.** The offsets were an arithmetic sequence from a public seed. At a coarse scale a site's word is non-zero only where its own offset is near a half.
+- **Fix.** They are now an AES stream, keyed by the update's own sums of squares. A secret seed alone would not do, since the sequence's stride shows in the spectrum of the sum.
+  A key from the site's identity would make two runs differ in their last bits. What remains: someone who guesses a site's whole update exactly can confirm the guess.
+  Test: `where_a_site_rounds_up_cannot_be_told_from_its_seed`.
+
+## One site could end a study, or block it
+
+- **Found by** the same review.
+- **Cause.** Evaluation words can be forged, and a reached target was final. And in a study that invites everyone, a site that stayed out of every retry left only sets that
+  isolate it, though smaller sets were safe.
+- **Fix.** `study amend` lets a finished study go on. The conductor tries a safe subset of the sites that did upload. Tests: `a_study_that_ended_early_goes_on_when_it_is_amended`,
+  `one_site_that_stays_out_of_every_retry_cannot_block_the_study`.
+
+## Smaller findings of that review
+
+- A study after the first had no spot checks: a version's number was compared with the count of rounds. Test: `a_later_study_has_its_spot_checks_too`.
+- An answer to an inquest that was refused as too slow was never sent again, so an honest site stayed suspended.
+- A caller that hung up after a hash mismatch left its slot dead for the rest of the round.
+- Not mended: a batch or a message that is proposed twice during a failover can have its refusal logged twice.

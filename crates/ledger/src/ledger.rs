@@ -119,7 +119,7 @@ impl Ledger {
             return Outcome::Moot;
         };
         self.roster.note_round_end(&ended, &[], audit.at);
-        study.abort(round, why, audit);
+        study.abort(&ended, why, audit);
         if let Some(inquiry) = inquiry {
             self.open_inquest(ended, inquiry, audit);
         }

@@ -30,7 +30,7 @@ pub enum Rejection {
     AnotherStudy(Name),
     #[error("no study has been started; start one first")]
     NoStudy,
-    #[error("the study has finished; sign and start another")]
+    #[error("the study has finished; amend it with more rounds, or sign and start another")]
     Finished,
     #[error("version {0} is not one of this study's; choose one that is")]
     NoSuchVersion(u64),
@@ -152,12 +152,13 @@ impl Ledger {
         if *study.amendment.as_ref().unwrap_or(&study.settings) == settings {
             return Ok(());
         }
-        if study.finished {
+        // Any site can forge the evaluation that reaches a target, so that must not be the last word.
+        if study.finished && study.newest().number - study.first_version >= settings.rounds {
             return Err(Rejection::Finished);
         }
         settings.check(&study.charter.body).map_err(Rejection::InvalidStudy)?;
         audit.record(Event::Amended { settings: settings.clone(), by: by.clone() });
-        study.amendment = Some(settings);
+        (study.amendment, study.finished) = (Some(settings), false);
         if self.round.is_none() {
             study.between_rounds(audit);
         }

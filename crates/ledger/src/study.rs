@@ -7,6 +7,9 @@ use wardround_identity::{Digest, Name, Signed};
 use wardround_model::Metrics;
 use wardround_protocol::{AbortReason, Charter, Event, Invitation, Settings, Target, Version};
 use wardround_secagg::encoding::Calibration;
+use wardround_secagg::retry;
+
+use crate::{Roster, Round};
 
 use crate::NewVersion;
 use crate::audit::Audit;
@@ -45,6 +48,8 @@ pub(crate) struct Attempts {
     pub retry_rule_aborts: u32,
     /// The sets whose sums count as revealed.
     pub opened: Vec<BTreeSet<Name>>,
+    /// The sites that had uploaded when the retry rule last ended a round.
+    pub unsealed: BTreeSet<Name>,
 }
 
 impl Study {
@@ -76,6 +81,15 @@ impl Study {
 
     pub fn retry_blocked(&self) -> bool {
         self.attempts.retry_rule_aborts >= RETRY_RULE_ABORTS
+    }
+
+    /// The retry rule. A convicted site has no claim to privacy, and hides nobody: otherwise shutting it out would block
+    /// the retry.
+    pub(crate) fn may_open<'a>(&self, sites: impl IntoIterator<Item = &'a Name>, roster: &Roster) -> bool {
+        let innocent = |site: &&Name| !roster.convicted().contains(*site);
+        let opened: Vec<_> =
+            self.attempts.opened.iter().map(|set| set.iter().filter(innocent).collect()).collect();
+        retry::is_safe(&opened, &sites.into_iter().filter(innocent).collect())
     }
 
     pub(crate) fn wants_round(&self) -> bool {
@@ -188,11 +202,14 @@ impl Study {
         if self.is_guarded() { calibration.guarded(self.charter.body.colluders) } else { calibration }
     }
 
-    pub(crate) fn abort(&mut self, round: u64, reason: AbortReason, audit: &mut Audit) {
+    pub(crate) fn abort(&mut self, ended: &Round, reason: AbortReason, audit: &mut Audit) {
+        let round = ended.number();
         audit.record(Event::Aborted { round, reason });
         self.attempts.aborts += 1;
         if reason == AbortReason::RetryRule {
             self.attempts.retry_rule_aborts += 1;
+            self.attempts.unsealed =
+                ended.intake().into_iter().flat_map(|intake| intake.accepted.keys().cloned()).collect();
             if self.retry_blocked() {
                 audit.record(Event::RetryBlocked { round });
             }

@@ -76,6 +76,11 @@ impl Mask {
         }
     }
 
+    /// The offsets with which a site rounds its update. They hide nothing, and are never added to an upload.
+    pub(crate) fn dither(seed: u32, squares: &[u8]) -> Self {
+        Self { seed: Label::Dither.bytes(&[&seed.to_le_bytes(), squares]), sign: Sign::Plus }
+    }
+
     /// The mask of an edge as `own` applies it. The lower place adds it and the higher subtracts it.
     pub(crate) fn pairwise(
         context: &[u8; 32],

@@ -48,7 +48,8 @@ pub enum Command {
     /// Change the settings of later rounds to those in a study file
     ///
     /// The signed limits stay as they are: the name, the first model, colluders, max_samples, max_abs_update and the
-    /// least quorum.
+    /// least quorum. A study that has finished goes on if the file leaves it rounds to do; sites must then start their
+    /// agents again.
     Amend {
         study: PathBuf,
         #[command(flatten)]

@@ -140,7 +140,7 @@ impl History {
     }
 
     fn amend(&mut self, settings: &Settings) -> Result<(), Flaw> {
-        let charter = self.charter.as_ref().filter(|_| self.quorum.is_some()).ok_or(Flaw::NoStudy)?;
+        let charter = self.charter.as_ref().ok_or(Flaw::NoStudy)?;
         settings.check(charter).map_err(Flaw::InvalidStudy)?;
         self.quorum = Some(settings.quorum);
         Ok(())

@@ -113,9 +113,8 @@ async fn fill(call: &Call, slot: &Arc<Slot>, offset: u64, body: Body) -> Reply<(
         }
         Err(Interrupted::Superseded) => Err(offer_again()),
         Err(Interrupted::HashMismatch) => {
-            let failure = call.refuse(Refusal::HashMismatch).await;
-            staging.close(slot, Verdict::Again);
-            Err(failure)
+            staging.forget(slot);
+            Err(call.refuse(Refusal::HashMismatch).await)
         }
         Err(Interrupted::Scratch(error)) => Err(error.into()),
     }

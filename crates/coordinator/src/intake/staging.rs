@@ -106,11 +106,16 @@ impl Staging {
     }
 
     pub fn close(&self, slot: &Arc<Slot>, verdict: Verdict) {
+        self.forget(slot);
+        slot.close(verdict);
+    }
+
+    /// Lets the site begin again, and tells nobody.
+    pub fn forget(&self, slot: &Arc<Slot>) {
         let (mut slots, site) = (self.slots.lock(), &slot.upload.body.site);
         if slots.by_site.get(site).is_some_and(|current| Arc::ptr_eq(current, slot)) {
             slots.by_site.remove(site);
         }
-        slot.close(verdict);
     }
 
     /// Drops every upload that is too late at this point.

@@ -25,10 +25,9 @@ pub fn check(env: &Env) -> Finding {
                 let counted = sites.iter().map(|site| transcript.updates.get(uploads.get(&(round, site))?));
                 let counted: Vec<_> =
                     counted.collect::<Option<_>>().ok_or("an upload is counted that no site made")?;
-                let mean = weighted_mean(&counted, &norm_bounds(transcript, *clipped_sites, env), env);
+                let (mean, size) =
+                    weighted_mean(&counted, &norm_bounds(transcript, *clipped_sites, env), env);
                 let (new, old) = (weights(hash, env), weights(parent, env));
-                let values = counted.iter().flat_map(|update| &update.values);
-                let size = values.fold(0.0, |largest, value| f64::from(value.abs()).max(largest));
                 for (index, last) in last_step.iter_mut().enumerate() {
                     let (step, expected) = (new[index] - old[index], mean[index] + env.plan.momentum * *last);
                     let rounding = 2.0 * f64::from(f32::EPSILON) * (new[index].abs() + old[index].abs());
@@ -43,21 +42,23 @@ pub fn check(env: &Env) -> Finding {
     Ok(())
 }
 
-fn weighted_mean(updates: &[&Update], norm_bounds: &[f64], env: &Env) -> Vec<f64> {
+/// And the largest value that went into it, after clipping.
+fn weighted_mean(updates: &[&Update], norm_bounds: &[f64], env: &Env) -> (Vec<f64>, f64) {
     let weight = |update: &Update| update.samples.min(MAX_WEIGHT.into()) as f64;
     let total: f64 = updates.iter().map(|update| weight(update)).sum();
-    let mut mean = Vec::new();
+    let (mut mean, mut largest) = (Vec::new(), 0.0);
     for (len, bound) in env.cast.first_model.layout().lengths().into_iter().zip(norm_bounds) {
         let tensor = mean.len()..mean.len() + len;
         mean.resize(tensor.end, 0.0);
         for update in updates {
             let values = || update.values[tensor.clone()].iter().map(|&value| f64::from(value));
             let clip = (bound / values().map(|value| value * value).sum::<f64>().sqrt()).min(1.0);
+            largest = values().map(|value| clip * value.abs()).fold(largest, f64::max);
             let share = clip * weight(update) / total;
             mean[tensor.clone()].iter_mut().zip(values()).for_each(|(sum, value)| *sum += share * value);
         }
     }
-    mean
+    (mean, largest)
 }
 
 /// By tensor. No site may be clipped unless the log says that some were.

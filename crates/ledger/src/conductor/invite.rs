@@ -1,14 +1,18 @@
 //! When the next round starts, and with whom.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use wardround_identity::{Digest, Name};
 
 use super::Scene;
 use crate::Decision;
+use crate::study::Attempts;
 
 /// A study's sites start up at about the same time, and the first round should not leave the last few out.
 const GATHERING: Duration = Duration::from_secs(2);
+/// Two sets that the retry rule allows, and that are not the same, differ in this many sites.
+const LEAST_DIFFERENCE: usize = 3;
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(30);
 
@@ -31,8 +35,8 @@ impl Scene<'_> {
         if online < self.study.settings.quorum as usize || gathering {
             return None;
         }
-        if let Some(same_again) = self.repeat_opened_set(&sites) {
-            return Some(Decision::Invite(same_again));
+        if let Some(safe) = self.safe_retry(&sites) {
+            return Some(Decision::Invite(safe.into_iter().collect()));
         }
         // Offline sites fill the places that are left. Nobody waits for them, and one may be back in time.
         // Otherwise it goes by turns, so that a slow site is asked as often as a fast one.
@@ -43,15 +47,21 @@ impl Scene<'_> {
         Some(Decision::Invite(sites[..wanted].iter().map(|&(name, _)| name.clone()).collect()))
     }
 
-    /// A set that was opened before isolates nobody when it is opened again, and in a small study it may be the only
-    /// one that does not. So every other try after the retry rule has struck is with that very set.
-    fn repeat_opened_set(&self, sites: &[(&Name, bool)]) -> Option<Vec<Name>> {
-        let attempts = &self.study.attempts;
-        let opened = attempts.opened.last().filter(|_| attempts.retry_rule_aborts % 2 == 1)?;
-        let opened = opened - self.ledger.roster.convicted();
-        let online = sites.iter().filter(|&&(name, online)| online && opened.contains(name)).count();
-        let enough = online >= self.study.settings.quorum as usize;
-        (enough && online == opened.len()).then(|| opened.into_iter().collect())
+    /// In a small study, few sets may satisfy the retry rule, and arrivals may never happen to make one. So every other
+    /// try after it has struck invites just such a set: first the one that was opened, which isolates nobody when it is
+    /// opened again; and then, since one site can spoil that by staying away, fewer of those that did upload.
+    fn safe_retry(&self, sites: &[(&Name, bool)]) -> Option<BTreeSet<Name>> {
+        let Attempts { opened, unsealed, retry_rule_aborts, .. } = &self.study.attempts;
+        let last = opened.last().filter(|_| retry_rule_aborts % 2 == 1)? - self.ledger.roster.convicted();
+        let online: BTreeSet<Name> =
+            sites.iter().filter(|(_, online)| *online).map(|&(name, _)| name.clone()).collect();
+        let willing = unsealed & &online;
+        let same = (*retry_rule_aborts == 1 && last.is_subset(&online)).then_some(last);
+        let fewer = (0..=LEAST_DIFFERENCE).map(|left_out| willing.iter().skip(left_out).cloned().collect());
+        let is_enough = |set: &BTreeSet<Name>| set.len() >= self.study.settings.quorum as usize;
+        same.into_iter()
+            .chain(fewer)
+            .find(|set| is_enough(set) && self.study.may_open(set, &self.ledger.roster))
     }
 }
 

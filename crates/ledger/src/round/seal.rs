@@ -6,7 +6,6 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 use wardround_protocol::{AbortReason, Confirmation, Event, Seal};
-use wardround_secagg::retry;
 
 use super::{Confirming, Intake, Phase, Round};
 use crate::audit::Audit;
@@ -30,11 +29,7 @@ impl Round {
         if !dealt.context.ring.window_rule_holds(&counted, self.colluders()) {
             return Err(AbortReason::WindowRule);
         }
-        // A convicted site has no claim to privacy, and hides nobody. Without this, shutting it out would block the retry.
-        let innocent = |site: &&Name| !roster.convicted().contains(*site);
-        let opened: Vec<_> =
-            study.attempts.opened.iter().map(|set| set.iter().filter(innocent).collect()).collect();
-        if !retry::is_safe(&opened, &accepted.keys().filter(innocent).collect()) {
+        if !study.may_open(accepted.keys(), roster) {
             return Err(AbortReason::RetryRule);
         }
         Ok(())

@@ -170,3 +170,24 @@ impl Rig {
         assert_eq!(self.version(), 0);
     }
 }
+
+#[test]
+fn one_site_that_stays_out_of_every_retry_cannot_block_the_study() {
+    let mut rig = Rig::sized(12, 6);
+    rig.play_until(Stage::Upload);
+    rig.accept(0..12);
+    rig.order(Decision::Seal);
+    rig.play_until(Stage::Unmask);
+    rig.order(Decision::Recalibrate(Default::default()));
+    let mut invitations = Vec::new();
+    for _ in 0..3 {
+        let (_, invitation) = Leader::new(0..12).next(&rig);
+        invitations.push(invitation.clone());
+        rig.order(invitation);
+        rig.play_until(Stage::Upload);
+        rig.send_withdrawals(11..12).accept(0..11);
+        rig.order(Decision::Abort(AbortReason::RetryRule));
+    }
+    let (_, Decision::Invite(sites)) = Leader::new(0..12).next(&rig) else { panic!("after {invitations:?}") };
+    assert!(sites.len() == 9 && !sites.contains(&name(11)), "{sites:?}");
+}

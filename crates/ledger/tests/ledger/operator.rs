@@ -93,3 +93,31 @@ fn a_pause_lets_the_round_finish_and_starts_no_other() {
     rig.operate(Operation::Resume);
     rig.play_until(Stage::Keys);
 }
+
+#[test]
+fn a_later_study_has_its_spot_checks_too() {
+    let mut rig = Rig::new();
+    for stage in [Stage::Keys, Stage::Ended].repeat(VERSIONS as usize) {
+        rig.play_until(stage);
+    }
+    let mut next = rig.start_study(&[0, 1]);
+    if let Command::StartStudy { charter, .. } = &mut next {
+        *charter = root().sign(Charter { signed_at: MEMBERSHIPS_END, ..charter.body.clone() });
+    }
+    assert_eq!(rig.apply(next), Outcome::Done);
+    rig.operate(Operation::SpotCheck);
+    rig.play_until(Stage::Keys);
+    rig.play_until(Stage::Ended);
+    assert!(rig.events.iter().any(|event| matches!(event, Event::InquestOpened { .. })));
+}
+
+#[test]
+fn a_study_that_ended_early_goes_on_when_it_is_amended() {
+    let mut rig = Rig::new();
+    rig.operate(Operation::Stop);
+    let settings = rig.ledger.study().unwrap().settings.clone();
+    assert_eq!(rig.operate(Operation::Amend(Settings { rounds: VERSIONS + 1, ..settings })), Outcome::Done);
+    rig.play_until(Stage::Keys);
+    rig.play_until(Stage::Ended);
+    assert_eq!(rig.version(), 1);
+}

@@ -7,6 +7,7 @@ use multiversion::multiversion;
 use super::Encoding;
 use super::census::Census;
 use super::grid::{Grid, LOW_BITS};
+use crate::masks::{Mask, Masks};
 
 /// An update as words, ready to be masked.
 #[derive(Clone, PartialEq, Eq)]
@@ -44,8 +45,8 @@ impl Encoding {
     /// Turns `update` into words in the same buffer, which need not move if its capacity is
     /// [`words`](Self::words). The same arguments always give the same words.
     ///
-    /// `seed` is for the rounding. It need not be secret, but it must differ between the sites of a round,
-    /// or their rounding errors could add up instead of cancelling.
+    /// `seed` goes into the rounding's key. It need not be secret, but it must differ between the sites of a
+    /// round, or the rounding errors of equal updates would add up instead of cancelling.
     pub fn encode(
         &self,
         update: Vec<f32>,
@@ -57,10 +58,11 @@ impl Encoding {
         let mut words: Vec<u32> = bytemuck::cast_vec(update);
         words.reserve_exact(self.words() - words.len());
         words.resize(self.value_words(), 0);
-        let (mut clipped, mut dither) = (Clipped::default(), Dither::new(seed));
-        for (tensor, grid) in self.grids.iter().enumerate() {
+        let surveys: Vec<_> =
+            self.grids.iter().map(|grid| survey(&words[grid.slot.high.clone()], grid.slot.limit)).collect();
+        let (mut clipped, dither) = (Clipped::default(), dither(seed, &surveys));
+        for (tensor, (grid, survey)) in self.grids.iter().zip(surveys).enumerate() {
             let slot = &grid.slot;
-            let survey = survey(&words[slot.high.clone()], slot.limit);
             if !survey.largest.is_finite() {
                 return Err(EncodeError::NotFinite { tensor });
             }
@@ -73,7 +75,7 @@ impl Encoding {
                 clipped.to_norm.push(tensor);
                 scale *= grid.norm_bound() / survey.norm;
             }
-            round(grid, scale, &mut words, &mut dither);
+            round(grid, scale, &mut words, &dither);
             words.extend(Census::entry(class, survey.nonzero, slot.len()));
         }
         words.push(clipped.any().into());
@@ -110,6 +112,12 @@ impl fmt::Debug for Encoded {
 /// not worth a report.
 const LIMIT_TOLERANCE: f32 = 1.0001;
 
+/// Separate sums for each lane let the compiler use vector instructions without reordering anything.
+const LANES: usize = 8;
+
+/// Offsets are made for this many elements at a time, which stay in the cache.
+const DITHER_WORDS: usize = 1 << 14;
+
 /// A first pass over a tensor whose words still hold floats.
 struct Survey {
     /// After cutting each element to the limit.
@@ -117,12 +125,11 @@ struct Survey {
     /// The largest magnitude before cutting; not finite if any element is not.
     largest: f32,
     nonzero: usize,
+    squares: [f64; LANES],
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 fn survey(floats: &[u32], limit: f32) -> Survey {
-    // Separate sums for each lane let the compiler use vector instructions without reordering anything.
-    const LANES: usize = 8;
     let (mut squares, mut largest, mut nonzero) = ([0.0; LANES], 0, 0);
     for block in floats.chunks(512 * LANES) {
         // Without their signs, floats order as integers do, with NaN above infinity.
@@ -137,47 +144,52 @@ fn survey(floats: &[u32], limit: f32) -> Survey {
         add(rest);
     }
     let norm = squares.iter().sum::<f64>().sqrt();
-    Survey { norm, largest: f32::from_bits(largest.cast_unsigned()), nonzero }
+    Survey { norm, largest: f32::from_bits(largest.cast_unsigned()), nonzero, squares }
 }
 
-/// Offsets that are spread evenly over (-1/2, 1/2), and independent between sites. Added before rounding,
-/// they make it unbiased, so even equal updates have errors that grow only with the root of the sites.
-struct Dither {
-    phase: u32,
-    stride: u32,
-}
-
-impl Dither {
-    fn new(seed: u32) -> Self {
-        let key = blake3::derive_key("wardround 1 rounding dither", &seed.to_le_bytes());
-        let word = |index: usize| u32::from_le_bytes(key.as_chunks().0[index]);
-        // An odd phase and an even stride never reach -1/2.
-        Self { phase: word(0) | 1, stride: word(1) & !1 }
-    }
-
-    /// `value`, which is below 2^51, plus the next offset, to the nearest integer. Zero stays zero.
-    fn round(&mut self, value: f64) -> i64 {
-        // Adding this leaves the rounded value in the low bits. Unlike a cast, it uses vector instructions.
-        const SHIFTER: f64 = (3u64 << 51) as f64;
-        let offset = f64::from(self.phase.cast_signed()) / (1u64 << 32) as f64;
-        self.phase = self.phase.wrapping_add(self.stride);
-        (value + offset + SHIFTER).to_bits().wrapping_sub(SHIFTER.to_bits()).cast_signed()
-    }
+/// A random word for each element. Added before rounding, they make it unbiased, so even equal updates have errors
+/// that grow only with the root of the sites.
+///
+/// They must be secret and have no pattern. At a coarse scale a site's word is non-zero only where its own offset is
+/// near a half, so a coordinator that knew where would read that site's signs from the sum. The key comes from the
+/// update's own sums of squares: they are as secret as the update, and the same update always gives the same words.
+fn dither(seed: u32, surveys: &[Survey]) -> Masks {
+    let squares: Vec<u8> =
+        surveys.iter().flat_map(|survey| survey.squares).flat_map(f64::to_le_bytes).collect();
+    Masks(vec![Mask::dither(seed, &squares)])
 }
 
 /// Replaces a tensor's floats by whole numbers of steps.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn round(grid: &Grid, scale: f64, words: &mut [u32], dither: &mut Dither) {
-    let limit = grid.slot.limit;
-    let mut steps = |bits: u32| dither.round(cut(bits, limit) * scale);
-    let Some(low) = grid.slot.low.clone() else {
-        return words[grid.slot.high.clone()].iter_mut().for_each(|word| *word = steps(*word) as u32);
-    };
-    for (high, low) in grid.slot.high.clone().zip(low) {
-        let steps = steps(words[high]);
-        let carried = (steps + (1 << (LOW_BITS - 1))) >> LOW_BITS;
-        (words[high], words[low]) = (carried as u32, (steps - (carried << LOW_BITS)) as u32);
+fn round(grid: &Grid, scale: f64, words: &mut [u32], dither: &Masks) {
+    let (slot, mut offsets) = (&grid.slot, Vec::new());
+    let steps = |bits: u32, offset: u32| nearest(cut(bits, slot.limit) * scale, offset);
+    for first in slot.high.clone().step_by(DITHER_WORDS) {
+        offsets.clear();
+        offsets.resize(DITHER_WORDS.min(slot.high.end - first), 0);
+        dither.apply(first, &mut offsets);
+        let Some(low) = &slot.low else {
+            words[first..]
+                .iter_mut()
+                .zip(&offsets)
+                .for_each(|(word, &offset)| *word = steps(*word, offset) as u32);
+            continue;
+        };
+        for (high, &offset) in (first..).zip(&offsets) {
+            let (steps, low) = (steps(words[high], offset), low.start + high - slot.high.start);
+            let carried = (steps + (1 << (LOW_BITS - 1))) >> LOW_BITS;
+            (words[high], words[low]) = (carried as u32, (steps - (carried << LOW_BITS)) as u32);
+        }
     }
+}
+
+/// `value`, which is below 2^51, plus an offset, to the nearest integer. An odd offset never reaches -1/2, so zero
+/// stays zero.
+fn nearest(value: f64, offset: u32) -> i64 {
+    // Adding this leaves the rounded value in the low bits. Unlike a cast, it uses vector instructions.
+    const SHIFTER: f64 = (3u64 << 51) as f64;
+    let offset = f64::from((offset | 1).cast_signed()) / (1u64 << 32) as f64;
+    (value + offset + SHIFTER).to_bits().wrapping_sub(SHIFTER.to_bits()).cast_signed()
 }
 
 fn cut(bits: u32, limit: f32) -> f64 {

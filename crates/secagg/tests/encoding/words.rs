@@ -126,3 +126,17 @@ proptest! {
         }
     }
 }
+
+/// At a coarse scale a word is non-zero only where its offset is near a half. A coordinator that could tell where,
+/// from the seed and an update of its own, would read the site's signs from the sum.
+#[test]
+fn where_a_site_rounds_up_cannot_be_told_from_its_seed() {
+    let (len, weights) = (100_000, Weights::of([1, 99]));
+    let encoding = Encoding::new(&[Extent { len, limit: 1.0 }], &Calibration::default(), weights, 0).unwrap();
+    let rounded_up = |value: f32| encoding.encode(vec![value; len], 1, &[], 7).unwrap().words;
+    let (victim, guess) = (rounded_up(6.2e-10), rounded_up(6.3e-10));
+    let count = |words: &mut dyn Iterator<Item = u32>| words.take(len).filter(|&word| word == 1).count();
+    let foreseen = count(&mut victim.iter().zip(&guess).map(|(victim, guess)| victim & guess));
+    let all = count(&mut victim.into_iter());
+    assert!(all > 800 && foreseen < all / 20, "{foreseen} of {all}");
+}

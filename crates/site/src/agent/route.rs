@@ -73,8 +73,9 @@ impl<'a, L: Link> Route<'a, L> {
         loop {
             match self.attempt(|link, _| request(link)).await? {
                 Outcome::Answered(answer) => return Ok(Ok(answer)),
+                // That is a verdict on the link, and none on the request.
+                Outcome::Refused(Refusal::TooSlow) | Outcome::Again => {}
                 Outcome::Refused(reason) => return Ok(Err(reason)),
-                Outcome::Again => {}
             }
         }
     }

@@ -134,7 +134,7 @@ async fn the_state_folder_never_holds_an_update_or_a_model() {
     let (mut rig, _) = Rig::running().await;
     rig.upload().await;
     let bytes = state_folder(&rig);
-    assert!(bytes.iter().filter(|&&byte| byte != 0).count() < 4096);
+    assert!(bytes.iter().filter(|&&byte| byte != 0).count() < 4096 && bytes.len() < 3 * 4096);
     for planted in [codec::encode(&PLANTED), rig.play.model.bytes()[1000..1008].to_vec()] {
         assert!(!bytes.windows(planted.len()).any(|window| window == planted));
     }
