@@ -1,0 +1,257 @@
+//! The real ledger, conductor and site machines, with a network that loses nothing and a clock that jumps.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::prelude::*;
+use rayon::prelude::*;
+use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Time, codec};
+use wardround_ledger::{
+    Authority, Batch, Command, Conductor, Decision, Entry, Ledger, Life, NewVersion, Outcome, Sight,
+};
+use wardround_model::{DType, Model, Tensor};
+use wardround_protocol::{Event, Line, Operation, SiteMessage, StudyFile, Upload};
+use wardround_secagg::inquest::Projector;
+
+use crate::hospital::{Hospital, Sent};
+use crate::plot::Plot;
+
+/// Too many for low limbs.
+pub const ELEMENTS: usize = 6000;
+pub const NOW: Time = Time(1_000_000);
+const NODE: Life = Life { node: 0, nonce: 0 };
+const TICK: Duration = Duration::from_millis(250);
+
+pub struct Alliance {
+    pub ledger: Ledger,
+    pub hospitals: Vec<Hospital>,
+    pub plot: Plot,
+    pub model: Model,
+    pub events: Vec<Event>,
+    /// The chance that an honest site vanishes once its upload is sent, and for how many rounds at most.
+    pub dropouts: (f64, u64),
+    /// Every tick has a new leader, which starts from a snapshot, and every finding is proposed twice.
+    pub fails_over: bool,
+    authority: Authority,
+    conductor: Conductor,
+    clock: Duration,
+    export: String,
+    /// The round's one batch.
+    sum: Option<(Digest, Vec<u32>)>,
+    rng: StdRng,
+}
+
+impl Alliance {
+    /// `study` has the lines of study.toml that differ between tests.
+    pub fn new(enrolled: usize, study: &str) -> Self {
+        let cluster_key = SigningKey::from_seed([254; 32]);
+        let cluster_membership = admit("cluster".parse().unwrap(), Role::Cluster, &cluster_key);
+        let mut alliance = Self {
+            ledger: Ledger::default(),
+            hospitals: (0..enrolled).map(Hospital::new).collect(),
+            plot: Plot::default(),
+            model: Model::from_tensors([(Tensor::new("w", [ELEMENTS], DType::F32), vec![0; 4 * ELEMENTS])])
+                .unwrap(),
+            events: Vec::new(),
+            dropouts: (0.0, 1),
+            fails_over: false,
+            authority: Authority {
+                root: root().public(),
+                cluster_key,
+                cluster_membership,
+                voters: [0].into(),
+            },
+            conductor: Conductor::new(1, 0),
+            clock: Duration::ZERO,
+            export: String::new(),
+            sum: None,
+            rng: StdRng::seed_from_u64(1),
+        };
+        alliance.apply(Command::Join { life: NODE, replaces: None });
+        let memberships =
+            alliance.hospitals.iter().map(|site| admit(site.me.name.clone(), Role::Site, &site.me.key));
+        alliance.operate(Operation::Enrol(memberships.collect()));
+        alliance.start(study);
+        alliance
+    }
+
+    pub fn operate(&mut self, operation: Operation) {
+        assert_eq!(self.apply(Command::Operate { by: operator(), operation }), Outcome::Done);
+    }
+
+    pub fn save(&mut self, versions: u64) {
+        let target = self.version() + versions;
+        self.run_until(|alliance| alliance.version() >= target);
+    }
+
+    pub fn run_until(&mut self, holds: impl Fn(&Self) -> bool) {
+        for _ in 0..5000 {
+            if holds(self) {
+                return;
+            }
+            self.tick();
+        }
+        panic!("the study is stuck after {:?}", self.events.iter().rev().take(5).collect::<Vec<_>>());
+    }
+
+    pub fn version(&self) -> u64 {
+        self.ledger.study().unwrap().newest().number
+    }
+
+    pub fn count(&self, is_it: impl Fn(&Event) -> bool) -> usize {
+        self.events.iter().filter(|event| is_it(event)).count()
+    }
+
+    pub fn rounds_lost(&self) -> usize {
+        self.count(|event| matches!(event, Event::Aborted { .. }))
+    }
+
+    pub fn convicted(&self) -> Vec<usize> {
+        self.numbers(|name| self.ledger.roster().convicted().contains(name))
+    }
+
+    pub fn suspended(&self) -> Vec<usize> {
+        let suspended = self.ledger.suspended();
+        self.numbers(|name| suspended.contains(name))
+    }
+
+    /// The log so far, which must verify.
+    pub fn export(&mut self) -> String {
+        self.apply(Command::Checkpoint);
+        wardround_audit::verify(self.export.as_bytes(), &root().public(), &Default::default()).unwrap();
+        self.export.clone()
+    }
+
+    fn numbers(&self, is_it: impl Fn(&Name) -> bool) -> Vec<usize> {
+        (0..self.hospitals.len()).filter(|&site| is_it(&self.hospitals[site].me.name)).collect()
+    }
+
+    fn start(&mut self, study: &str) {
+        let folder = tempfile::tempdir().unwrap();
+        let common = "name = 's'\nmodel = 'm'\nrounds = 1000\nexpected_training_s = 1\nmax_abs_update = 1\n";
+        std::fs::write(folder.path().join("m"), self.model.bytes()).unwrap();
+        std::fs::write(folder.path().join("s"), format!("{common}{study}")).unwrap();
+        let study = StudyFile::load(&folder.path().join("s")).unwrap().define(NOW).unwrap();
+        let (charter, bytes) = (root().sign(study.charter), self.model.bytes().len() as u64);
+        self.apply(Command::StartStudy {
+            by: operator(),
+            charter,
+            settings: study.settings,
+            bytes,
+            keepers: vec![NODE],
+        });
+    }
+
+    fn tick(&mut self) {
+        self.clock += TICK;
+        if self.fails_over {
+            self.ledger = codec::decode(&codec::encode(&self.ledger)).unwrap();
+            self.conductor = Conductor::new(1, self.rng.random());
+        }
+        self.lead();
+        let (ledger, model) = (&self.ledger, &self.model);
+        self.plot.conspire(ledger, &self.hospitals, model);
+        let plot = &self.plot;
+        let sent: Vec<_> =
+            self.hospitals.par_iter_mut().flat_map_iter(|site| site.act(ledger, model, plot)).collect();
+        let commands: Vec<_> = sent.par_iter().filter_map(|(site, sent)| self.command(*site, sent)).collect();
+        for command in commands {
+            if self.fails_over {
+                self.apply(command.clone());
+            }
+            self.apply(command);
+        }
+        self.fold(sent);
+    }
+
+    pub fn lead(&mut self) {
+        let round = self.ledger.cursor().round;
+        let held: BTreeSet<_> = self.sum.iter().map(|(id, _)| *id).collect();
+        let online = &|site: u32| self.hospitals[site as usize].is_online(&self.ledger);
+        let sight = Sight { now: self.clock, wall_clock: NOW, online, alive: &[NODE].into(), held: &held };
+        let command = self.conductor.decide(&self.ledger, &sight);
+        command.into_iter().for_each(|command| _ = self.apply(command));
+        let Some(unmasking) = self.ledger.unmasking() else { return };
+        let decision = match unmasking.run(&[&self.sum.take().unwrap().1], &self.model, None) {
+            Ok(unmasked) => {
+                self.model = Model::parse(unmasked.files.model).unwrap();
+                Decision::Save(NewVersion { keepers: vec![NODE], ..unmasked.new })
+            }
+            Err(failure) => failure,
+        };
+        assert_eq!(self.apply(Command::Decide { term: 1, round, decision }), Outcome::Done);
+    }
+
+    fn command(&self, site: usize, sent: &Sent) -> Option<Command> {
+        let sender = self.hospitals[site].me.name.clone();
+        match sent {
+            Sent::Message(SiteMessage::Testify(testimony)) => {
+                let examination = self.ledger.examination(&sender, testimony);
+                let finding = examination.and_then(|examination| examination.map(|e| e.run()).transpose());
+                assert!(
+                    finding.is_ok() || self.plot.includes(site),
+                    "an honest site was refused: {finding:?}"
+                );
+                finding.ok()?
+            }
+            Sent::Message(message) => Some(Command::Site { sender, message: message.clone() }),
+            Sent::Upload(..) => None,
+        }
+    }
+
+    /// Hostile sites are always in time. The others make up the quorum, with a margin for the window rule.
+    fn fold(&mut self, sent: Vec<(usize, Sent)>) {
+        let upload = |(site, sent)| {
+            if let Sent::Upload(upload, words) = sent { Some((site, upload, words)) } else { None }
+        };
+        let mut uploads: Vec<(usize, Signed<Upload>, Vec<u32>)> =
+            sent.into_iter().filter_map(upload).collect();
+        uploads.retain(|(_, upload, _)| self.ledger.admit(upload, NOW).is_ok());
+        let Some(round) = self.ledger.round().filter(|_| !uploads.is_empty()) else { return };
+        uploads.shuffle(&mut self.rng);
+        uploads.sort_by_key(|(site, ..)| !self.plot.includes(*site));
+        uploads.truncate(round.invitation().quorum as usize * 21 / 20);
+        let projector = Projector::new(&round.challenge().unwrap(), self.model.layout().upload_shape());
+        let mut batch = Batch {
+            round: round.number(),
+            maker: NODE,
+            serial: round.number(),
+            parent: None,
+            uploads: Vec::new(),
+            projections: Vec::new(),
+            keepers: vec![NODE],
+        };
+        let mut sum = vec![0u32; uploads[0].2.len()];
+        for (site, upload, words) in uploads {
+            sum.iter_mut().zip(&words).for_each(|(total, word)| *total = total.wrapping_add(*word));
+            batch.uploads.push(upload);
+            batch.projections.push(projector.project(&words));
+            if !self.plot.includes(site) && self.rng.random_bool(self.dropouts.0) {
+                self.hospitals[site].away_through = batch.round + self.rng.random_range(1..=self.dropouts.1);
+            }
+        }
+        self.sum = Some((batch.id(), sum));
+        self.apply(Command::Batch(batch));
+    }
+
+    fn apply(&mut self, command: Command) -> Outcome {
+        let applied = self.ledger.apply(&self.authority, Entry { at: NOW, command });
+        for line in applied.lines {
+            self.events.push(serde_json::from_str::<Line>(&line).unwrap().event);
+            self.export += &(line + "\n");
+        }
+        applied.outcome
+    }
+}
+
+pub fn root() -> SigningKey {
+    SigningKey::from_seed([255; 32])
+}
+
+pub fn admit(name: Name, role: Role, key: &SigningKey) -> Signed<Membership> {
+    root().sign(Membership { name, role, key: key.public(), region: None, not_after: Time(2_000_000) })
+}
+
+fn operator() -> Membership {
+    admit("operator".parse().unwrap(), Role::Operator, &SigningKey::from_seed([253; 32])).body
+}

@@ -1,0 +1,146 @@
+//! Each kind of garbage, and each way of denying it.
+
+use wardround_protocol::{Conviction, Event, InquestCause, Offence, Operation};
+
+use crate::alliance::{Alliance, admit, root};
+use crate::plot::{Defence, Garbage, Plot};
+use crate::{assert_clean, small};
+
+fn convictions(alliance: &Alliance) -> Vec<Conviction> {
+    let conviction = |event: &Event| match event {
+        Event::Convicted { conviction, .. } => Some(conviction.clone()),
+        _ => None,
+    };
+    alliance.events.iter().filter_map(conviction).collect()
+}
+
+fn guarded_rounds(alliance: &Alliance) -> usize {
+    alliance.count(|event| matches!(event, Event::Guarded { .. }))
+}
+
+#[test]
+fn noise_a_corrupted_word_or_a_false_control_word_costs_one_round_and_convicts_its_sender() {
+    for garbage in [Garbage::Noise, Garbage::OneWord, Garbage::ExtraVote] {
+        let mut alliance = small([3], garbage, Defence::Bluff);
+        alliance.save(2);
+        assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![3]), "{garbage:?}");
+        assert!(matches!(convictions(&alliance)[0].offence, Offence::FailedProof(_)));
+        assert_eq!((alliance.suspended(), guarded_rounds(&alliance)), (vec![], 0));
+        assert_eq!(alliance.count(|event| matches!(event, Event::InquestClosed { .. })), 1);
+        assert_clean(&mut alliance);
+    }
+}
+
+#[test]
+fn silence_or_an_answer_to_another_question_suspends_the_site_by_name() {
+    for defence in [Defence::Silence, Defence::OtherResidue] {
+        let mut alliance = small([3], Garbage::Noise, defence);
+        alliance.save(3);
+        assert_eq!(
+            (alliance.rounds_lost(), alliance.convicted(), alliance.suspended()),
+            (1, vec![], vec![3])
+        );
+        assert_eq!(alliance.count(|event| matches!(event, Event::Suspended { .. })), 1);
+        assert_clean(&mut alliance);
+    }
+}
+
+#[test]
+fn a_false_edge_convicts_the_liar_and_not_its_neighbour() {
+    for liar in [0, 19] {
+        let mut alliance = small([liar], Garbage::Noise, Defence::FalseEdge);
+        alliance.save(2);
+        assert_eq!(
+            (alliance.rounds_lost(), alliance.convicted(), alliance.suspended()),
+            (1, vec![liar], vec![])
+        );
+        assert!(matches!(convictions(&alliance)[0].offence, Offence::FalseEdge(_)));
+        assert_clean(&mut alliance);
+    }
+}
+
+#[test]
+fn evidence_convicts_no_other_site_and_in_no_other_round() {
+    for defence in [Defence::Bluff, Defence::FalseEdge] {
+        let mut alliance = small([3], Garbage::Noise, defence);
+        alliance.save(1);
+        let (conviction, charter) =
+            (convictions(&alliance).remove(0), &alliance.ledger.study().unwrap().charter.body);
+        let is_proved = |conviction: Conviction| conviction.is_proved(&root().public(), charter);
+        assert!(is_proved(conviction.clone()));
+        assert!(!is_proved(Conviction { round: conviction.round + 1, ..conviction.clone() }));
+        let other = &alliance.hospitals[4].me;
+        let membership = admit(other.name.clone(), conviction.membership.body.role, &other.key);
+        assert!(!is_proved(Conviction { membership, ..conviction }));
+    }
+}
+
+#[test]
+fn neighbours_who_pool_their_bounds_get_away_once_and_then_cost_a_round_each() {
+    let mut alliance = small(0..4, Garbage::Noise, Defence::Pool);
+    alliance.run_until(|alliance| alliance.count(|event| matches!(event, Event::InquestClosed { .. })) == 1);
+    assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![]));
+    alliance.save(2);
+    assert_eq!((alliance.rounds_lost(), alliance.convicted()), (5, vec![0, 1, 2, 3]));
+    assert_clean(&mut alliance);
+}
+
+#[test]
+fn a_lie_too_small_to_prove_costs_one_round_and_is_repaired_from_then_on() {
+    let mut alliance = small([3], Garbage::NegativeVotes, Defence::Bluff);
+    alliance.save(3);
+    assert_eq!((alliance.rounds_lost(), alliance.convicted(), guarded_rounds(&alliance)), (1, vec![], 3));
+    assert_eq!(
+        alliance.count(|event| matches!(event, Event::InquestOpened { cause: InquestCause::Repaired, .. })),
+        3
+    );
+    assert_clean(&mut alliance);
+}
+
+#[test]
+fn a_boost_that_the_sum_hides_is_caught_by_a_spot_check_and_costs_no_round() {
+    let mut alliance = Alliance::new(20, "invite = 20\nquorum = 18\nspot_check_rate = 0");
+    alliance.save(1);
+    alliance.plot = Plot::new([3], Garbage::Boost, Defence::Bluff);
+    alliance.operate(Operation::SpotCheck);
+    alliance.save(2);
+    assert_eq!((alliance.rounds_lost(), alliance.convicted()), (0, vec![3]));
+    assert_eq!(
+        alliance.count(|event| matches!(event, Event::InquestOpened { cause: InquestCause::SpotCheck, .. })),
+        1
+    );
+    alliance.export();
+}
+
+#[test]
+fn a_site_that_hides_behind_absent_neighbours_is_convicted_when_one_returns() {
+    let mut alliance = small([3], Garbage::Noise, Defence::FalseEdge);
+    alliance.dropouts = (0.4, 1);
+    alliance.save(1);
+    alliance.dropouts.0 = 0.0;
+    alliance.save(3);
+    assert_eq!((alliance.rounds_lost(), alliance.convicted(), alliance.suspended()), (2, vec![3], vec![]));
+    assert_clean(&mut alliance);
+}
+
+#[test]
+fn a_site_that_hides_behind_neighbours_who_never_return_is_rested() {
+    let mut alliance = Alliance::new(40, "invite = 16\nquorum = 8\nspot_check_rate = 0");
+    alliance.save(1);
+    alliance.plot = Plot::new([3], Garbage::Noise, Defence::FalseEdge);
+    alliance.dropouts = (0.4, 1_000_000);
+    alliance.run_until(|alliance| alliance.rounds_lost() == 1);
+    alliance.dropouts.0 = 0.0;
+    alliance.run_until(|alliance| {
+        alliance
+            .ledger
+            .round()
+            .is_some_and(|round| round.progress().dealt.contains(&alliance.hospitals[3].me.name))
+    });
+    alliance.dropouts.0 = 0.4;
+    alliance.run_until(|alliance| alliance.rounds_lost() == 2);
+    alliance.dropouts.0 = 0.0;
+    alliance.save(8);
+    assert_eq!((alliance.rounds_lost(), alliance.convicted()), (2, vec![]));
+    assert_clean(&mut alliance);
+}

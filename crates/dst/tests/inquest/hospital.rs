@@ -1,0 +1,126 @@
+//! One site: the real state machine, with a plot between it and the coordinator if the site is hostile.
+
+use rand::prelude::*;
+use wardround_identity::{Digest, Signed, SigningKey};
+use wardround_ledger::Ledger;
+use wardround_model::Model;
+use wardround_protocol::{News, SiteMessage, Upload};
+use wardround_secagg::Secrets;
+use wardround_site::machine::{Effect, Identity, Input, Memory, Outgoing, Site};
+use wardround_trainer::Trained;
+
+use crate::alliance::{ELEMENTS, NOW, root};
+use crate::plot::Plot;
+
+/// Of every element of an honest update, give or take half.
+pub const STEP: f32 = 1e-3;
+
+pub struct Hospital {
+    pub me: Identity,
+    pub stored: Memory,
+    /// It is offline until a later round begins.
+    pub away_through: u64,
+    /// A hostile site keeps them for good, by round.
+    pub secrets: std::collections::BTreeMap<u64, Secrets>,
+    number: usize,
+    machine: Site,
+    rng: StdRng,
+}
+
+pub enum Sent {
+    Message(SiteMessage),
+    Upload(Signed<Upload>, Vec<u32>),
+}
+
+impl Hospital {
+    pub fn new(number: usize) -> Self {
+        let key = SigningKey::from_seed(*Digest::of(&number.to_le_bytes()).as_bytes());
+        let me = Identity { name: format!("site-{number:03}").parse().unwrap(), key, root: root().public() };
+        let (machine, rng) =
+            (Site::new(me.clone(), Memory::default(), 10), StdRng::seed_from_u64(number as u64));
+        Self {
+            me,
+            stored: Memory::default(),
+            away_through: 0,
+            secrets: Default::default(),
+            number,
+            machine,
+            rng,
+        }
+    }
+
+    pub fn reboot(&mut self) {
+        self.machine = Site::new(self.me.clone(), self.stored.clone(), 10);
+    }
+
+    pub fn is_online(&self, ledger: &Ledger) -> bool {
+        self.away_through == 0 || ledger.cursor().round > self.away_through
+    }
+
+    pub fn news(&self, ledger: &Ledger) -> Option<News> {
+        ledger.news(&self.me.name, self.machine.cursor(), self.machine.docket())
+    }
+
+    /// Polls once, and returns all that follows from it.
+    pub fn act(&mut self, ledger: &Ledger, model: &Model, plot: &Plot) -> Vec<(usize, Sent)> {
+        let is_heard = self.is_online(ledger) && ledger.roster().standing(&self.me.name, NOW).is_ok();
+        let Some(mut news) = is_heard.then(|| self.news(ledger)).flatten() else { return Vec::new() };
+        let mut sent = Vec::new();
+        if let Some(docket) = news.docket.as_mut().filter(|_| plot.includes(self.number)) {
+            let answers = docket
+                .summonses
+                .drain(..)
+                .filter_map(|summons| plot.testify(self, self.number, &summons, model));
+            sent.extend(answers.map(|testimony| Sent::Message(SiteMessage::Testify(testimony))));
+        }
+        let mut inputs = vec![Input::News(news)];
+        while let Some(input) = inputs.pop() {
+            for effect in self.step(input) {
+                match effect {
+                    Effect::Send(message) => sent.push(Sent::Message(message)),
+                    Effect::Train(invitation) => inputs.push(self.train(invitation.round, model)),
+                    Effect::Mask(job) => inputs.push(Input::Masked(job.run())),
+                    Effect::Upload(outgoing) => sent.extend(self.upload(outgoing, ledger, model, plot)),
+                    Effect::Testify(job) => {
+                        sent.push(Sent::Message(SiteMessage::Testify(job.run(&mut self.rng).unwrap())))
+                    }
+                    Effect::Caught { lie, .. } => panic!("an honest coordinator was accused: {lie}"),
+                    _ => {}
+                }
+            }
+        }
+        sent.into_iter().map(|sent| (self.number, sent)).collect()
+    }
+
+    pub fn step(&mut self, input: Input) -> Vec<Effect> {
+        let effects = self.machine.step(input, NOW, &mut self.rng);
+        if let Some(Effect::Persist(memory)) = effects.first() {
+            self.stored = memory.clone();
+        }
+        effects
+    }
+
+    fn train(&mut self, round: u64, model: &Model) -> Input {
+        let update = (0..ELEMENTS).map(|_| STEP * self.rng.random_range(0.5..1.5)).collect();
+        Input::Trained {
+            round,
+            layout: model.layout().clone(),
+            trained: Trained { update, evaluation: None },
+        }
+    }
+
+    fn upload(&mut self, outgoing: Outgoing, ledger: &Ledger, model: &Model, plot: &Plot) -> Option<Sent> {
+        let mut words: Vec<_> =
+            outgoing.bytes?.as_chunks().0.iter().map(|&word| u32::from_le_bytes(word)).collect();
+        if !plot.includes(self.number) {
+            return Some(Sent::Upload(outgoing.upload, words));
+        }
+        self.secrets.insert(outgoing.upload.body.round, self.stored.secrets()?.clone());
+        plot.tamper(self.number, &mut words, ledger.round()?.context()?, model, &mut self.rng);
+        let bytes: Vec<_> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
+        Some(Sent::Upload(
+            self.me.key.sign(Upload { hash: Digest::of(&bytes), ..outgoing.upload.body }),
+            words,
+        ))
+    }
+}

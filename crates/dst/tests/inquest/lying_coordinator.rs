@@ -1,0 +1,174 @@
+//! An inquest must not be a way to learn about an update, or to frame a site.
+
+use std::sync::Arc;
+
+use wardround_identity::{Digest, Role};
+use wardround_protocol::{Answer, Attestation, Conviction, FalseEdge, Offence, Summons, Testimony};
+use wardround_secagg::End;
+use wardround_secagg::inquest::Projection;
+use wardround_site::machine::{Effect, Input, Misbehaviour, Silence};
+
+use crate::alliance::{Alliance, admit, root};
+use crate::troubles::spot_checked;
+
+type Reaction = Result<Vec<Testimony>, Silence>;
+
+/// What the site makes of its summons, once `tamper` has been at it.
+fn summon(alliance: &mut Alliance, site: usize, tamper: impl FnOnce(&mut Summons)) -> Reaction {
+    let hospital = &mut alliance.hospitals[site];
+    let mut news = alliance.ledger.news(&hospital.me.name, Default::default(), Digest::default()).unwrap();
+    tamper(&mut news.docket.as_mut().unwrap().summonses[0]);
+    let react = |effect| match effect {
+        Effect::Testify(job) => Some(job.run(&mut rand::rng())),
+        Effect::Caught { lie, .. } => Some(Err(lie.into())),
+        _ => None,
+    };
+    hospital.step(Input::News(news)).into_iter().filter_map(react).collect()
+}
+
+fn answer(reaction: Reaction) -> Answer {
+    match reaction.unwrap().remove(0) {
+        Testimony::Answer(answer) => answer.body,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn nudge(summons: &mut Summons, by: u32) {
+    summons.residue = summons.residue + Projection::from_fn(|row| if row == 0 { by } else { 0 });
+}
+
+/// What `from` signed of its edge with `to`.
+fn dispute(from: &Answer, to: &Answer) -> (u32, Attestation) {
+    (from.own.place, from.edges.iter().find(|edge| edge.other == to.own).unwrap().attestation())
+}
+
+#[test]
+fn a_site_answers_one_challenge_even_across_reboots() {
+    let (mut alliance, counted) = spot_checked();
+    let first = answer(summon(&mut alliance, counted[0], |_| ()));
+    assert_eq!(summon(&mut alliance, counted[0], |_| ()), Ok(vec![]));
+    for _ in 0..2 {
+        let second = summon(&mut alliance, counted[0], |summons| summons.challenge.0[0] ^= 1);
+        assert_eq!(second, Err(Misbehaviour::SecondChallenge.into()));
+        alliance.hospitals[counted[0]].reboot();
+    }
+    assert_eq!(answer(summon(&mut alliance, counted[0], |_| ())).edges, first.edges);
+}
+
+#[test]
+fn a_false_residue_gets_no_answer_however_near_it_is() {
+    let (mut alliance, counted) = spot_checked();
+    for (site, by) in [(counted[0], 1), (counted[1], 1 << 31)] {
+        assert_eq!(
+            summon(&mut alliance, site, |summons| nudge(summons, by)),
+            Err(Misbehaviour::FalseResidue.into())
+        );
+    }
+}
+
+#[test]
+fn a_rebooted_site_considers_one_residue_and_never_signs_a_proof_that_fails() {
+    let (mut alliance, counted) = spot_checked();
+    alliance.hospitals[counted[0]].reboot();
+    assert_eq!(
+        summon(&mut alliance, counted[0], |summons| nudge(summons, 1 << 31)),
+        Err(Silence::OutOfBounds)
+    );
+    alliance.hospitals[counted[0]].reboot();
+    let again = summon(&mut alliance, counted[0], |summons| nudge(summons, 1 << 30));
+    assert_eq!(again, Err(Misbehaviour::SecondChallenge.into()));
+}
+
+#[test]
+fn there_is_no_inquest_on_a_set_that_the_holders_did_not_confirm() {
+    type Lie = (fn(&mut Summons), fn(&Misbehaviour) -> bool);
+    let lies: [Lie; 5] = [
+        (
+            |summons| _ = Arc::make_mut(&mut summons.endorsement).signatures.pop(),
+            |lie| matches!(lie, Misbehaviour::TooFewConfirmations { .. }),
+        ),
+        (
+            |summons| {
+                let signatures = &mut Arc::make_mut(&mut summons.endorsement).signatures;
+                signatures[1] = signatures[0];
+            },
+            |lie| matches!(lie, Misbehaviour::TooFewConfirmations { .. }),
+        ),
+        (
+            |summons| Arc::make_mut(&mut summons.seal).counted.fill(true),
+            |lie| matches!(lie, Misbehaviour::ForgedConfirmation { .. }),
+        ),
+        (
+            |summons| Arc::make_mut(&mut summons.committee).holders.reverse(),
+            |lie| matches!(lie, Misbehaviour::SecondContext),
+        ),
+        (
+            |summons| summons.placement.neighbours[0].member = summons.placement.neighbours[1].member.clone(),
+            |lie| matches!(lie, Misbehaviour::NotInCohort { .. }),
+        ),
+    ];
+    let (mut alliance, counted) = spot_checked();
+    for (site, (tamper, is_named)) in counted.into_iter().zip(lies) {
+        let reaction = summon(&mut alliance, site, tamper);
+        assert!(matches!(&reaction, Err(Silence::Misbehaved(lie)) if is_named(lie)), "{reaction:?}");
+    }
+}
+
+#[test]
+fn no_edge_between_honest_sites_is_opened() {
+    let (mut alliance, counted) = spot_checked();
+    let [own, same] = [0, 1].map(|index| answer(summon(&mut alliance, counted[index], |_| ())));
+    let (place, genuine) = dispute(&same, &own);
+    let forged = Attestation { commitments: Digest::of(b"other"), ..genuine };
+    let of_another_edge = same.edges.iter().find(|edge| edge.other != own.own).unwrap().attestation();
+    for attestation in [forged, of_another_edge, genuine] {
+        let reaction =
+            summon(&mut alliance, counted[0], |summons| summons.disputes.push((place, attestation)));
+        assert_eq!(reaction, Err(Misbehaviour::FalseDispute { place }.into()));
+    }
+}
+
+#[test]
+fn answers_to_different_challenges_cannot_be_set_against_each_other() {
+    let (mut alliance, counted) = spot_checked();
+    let own = answer(summon(&mut alliance, counted[0], |_| ()));
+    // What a neighbour would sign if it were told another challenge.
+    let neighbour = &alliance.hospitals[counted[1]];
+    let (key, secrets) = (neighbour.me.key.clone(), neighbour.stored.secrets().unwrap().clone());
+    let end = own.edges.iter().map(|edge| edge.other).find(|end| end.key == secrets.mask_key()).unwrap();
+    let mut question = own.question;
+    question.challenge.0[0] ^= 1;
+    let edge = secrets.edge(question.context.as_bytes(), &question.projector(), end.place, own.own).unwrap();
+    let signed = key.sign(question.edge_claim(end, own.own, &edge.commitments()));
+    let attestation = Attestation { commitments: signed.body.commitments, signature: signed.signature };
+    let reaction =
+        summon(&mut alliance, counted[0], |summons| summons.disputes.push((end.place, attestation)));
+    assert_eq!(reaction, Err(Misbehaviour::FalseDispute { place: end.place }.into()));
+}
+
+#[test]
+fn an_honest_answer_or_edge_is_no_evidence() {
+    let (mut alliance, counted) = spot_checked();
+    let secrets = alliance.hospitals[counted[0]].stored.secrets().unwrap().clone();
+    let own = answer(summon(&mut alliance, counted[0], |_| ()));
+    let (me, edge) = (&alliance.hospitals[counted[0]].me, &own.edges[0]);
+    let claim = edge.attestation().signed(own.question, own.own, edge.other);
+    let false_edge = |other: &End, by_signer| {
+        let disclosure = secrets.open_edge(own.question.context.as_bytes(), &other.key).unwrap();
+        Offence::FalseEdge(FalseEdge { claim: claim.clone(), disclosure, by_signer }.into())
+    };
+    let mut stripped = me.key.sign(own.clone());
+    stripped.body.proof = Default::default();
+    let offences = [
+        Offence::FailedProof(me.key.sign(own.clone()).into()),
+        Offence::FailedProof(stripped.into()),
+        false_edge(&edge.other, true),
+        false_edge(&edge.other, false),
+        false_edge(&own.edges[1].other, true),
+    ];
+    for offence in offences {
+        let membership = admit(me.name.clone(), Role::Site, &me.key);
+        let conviction = Conviction { round: own.question.round, membership, offence };
+        assert!(!conviction.is_proved(&root().public(), &alliance.ledger.study().unwrap().charter.body));
+    }
+}

@@ -1,0 +1,226 @@
+//! Hostile sites: what they hide in their uploads, and how they try to get away with it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::prelude::*;
+use wardround_ledger::Ledger;
+use wardround_model::Model;
+use wardround_protocol::{Answer, AnsweredEdge, Context, Placed, Question, Summons, Testimony};
+use wardround_secagg::End;
+use wardround_secagg::encoding::Encoding;
+use wardround_secagg::inquest::{Claim, Edge, Projection, Smallness};
+
+use crate::alliance::{ELEMENTS, NOW};
+use crate::hospital::Hospital;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Garbage {
+    #[default]
+    None,
+    /// In the elements alone, so that the control words stay true.
+    Noise,
+    OneWord,
+    /// Ten times the norm bound.
+    Boost,
+    /// A vote in a second class.
+    ExtraVote,
+    /// Moves a vote out of a class that has none. That spoils the census, and is too little for an inquest to tell.
+    NegativeVotes,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Defence {
+    /// Proves what it can, and otherwise signs an answer without a proof.
+    #[default]
+    Bluff,
+    Silence,
+    /// Answers a question of its own.
+    OtherResidue,
+    /// Moves all that is too large into one edge, with an absent neighbour if there is one.
+    FalseEdge,
+    /// Shares it out among hostile neighbours, who sign the same false edges.
+    Pool,
+}
+
+#[derive(Default)]
+pub struct Plot {
+    pub hostile: BTreeSet<usize>,
+    pub garbage: Garbage,
+    pub defence: Defence,
+    /// All of them send garbage, and not only the first that is invited.
+    pub together: bool,
+    /// All that have sent garbage.
+    pub spoilers: BTreeSet<usize>,
+    /// By round.
+    attackers: BTreeMap<u64, Vec<usize>>,
+    /// What is added to a mask's projection, by round, the place that lies, and the other end.
+    shifts: BTreeMap<(u64, u32, u32), Projection>,
+    planned: BTreeSet<(u64, usize)>,
+}
+
+impl Plot {
+    pub fn new(hostile: impl IntoIterator<Item = usize>, garbage: Garbage, defence: Defence) -> Self {
+        Self { hostile: hostile.into_iter().collect(), garbage, defence, ..Self::default() }
+    }
+
+    pub fn includes(&self, site: usize) -> bool {
+        self.hostile.contains(&site)
+    }
+
+    /// The plotters see all that any of them is told, and who is online.
+    pub fn conspire(&mut self, ledger: &Ledger, hospitals: &[Hospital], model: &Model) {
+        if let Some(round) = ledger.round().filter(|round| round.context().is_some()) {
+            let dealt = round.progress().dealt;
+            let can_act = |site: &usize| {
+                let name = &hospitals[*site].me.name;
+                dealt.contains(name)
+                    && ledger.roster().standing(name, NOW).is_ok()
+                    && self.garbage != Garbage::None
+            };
+            let able =
+                self.hostile.iter().copied().filter(can_act).take(if self.together { usize::MAX } else { 1 });
+            self.spoilers.extend(&*self.attackers.entry(round.number()).or_insert(able.collect()));
+        }
+        for site in self.spoilers.clone() {
+            let docket = hospitals[site].news(ledger).and_then(|news| news.docket).unwrap_or_default();
+            for summons in docket.summonses {
+                let round = summons.placement.context.round;
+                if self.attacks(site, round) && self.planned.insert((round, site)) {
+                    self.plan(&Case::new(&hospitals[site], &summons, model), ledger, hospitals);
+                }
+            }
+        }
+    }
+
+    pub fn tamper(&self, site: usize, words: &mut [u32], context: &Context, model: &Model, rng: &mut StdRng) {
+        let mut add = |index: usize, amount: i32| words[index] = words[index].wrapping_add_signed(amount);
+        match if self.attacks(site, context.round) { self.garbage } else { Garbage::None } {
+            Garbage::None => {}
+            Garbage::Noise => (0..ELEMENTS).for_each(|index| add(index, rng.random())),
+            Garbage::OneWord => add(rng.random_range(0..ELEMENTS), i32::MIN),
+            Garbage::Boost => {
+                let at_bound =
+                    encoding(context, model).encode(vec![1.0; ELEMENTS], 10, &[0; 1032], 0).unwrap();
+                (0..ELEMENTS)
+                    .for_each(|index| add(index, [9, -11][index % 2] * at_bound.words[index] as i32));
+            }
+            Garbage::ExtraVote => add(ELEMENTS + 1, 1),
+            Garbage::NegativeVotes => {
+                [(1, -1), (2, 1)].into_iter().for_each(|(class, by)| add(ELEMENTS + class, by))
+            }
+        }
+    }
+
+    /// Hostile sites never open an edge.
+    pub fn testify(
+        &self,
+        hospital: &Hospital,
+        site: usize,
+        summons: &Summons,
+        model: &Model,
+    ) -> Option<Testimony> {
+        let Case { question, own, mut claim, neighbours, edges } = Case::new(hospital, summons, model);
+        match self.defence {
+            _ if !summons.wants_answer => return None,
+            Defence::Silence if self.attacks(site, question.round) => return None,
+            Defence::OtherResidue => claim.residue = claim.residue - hidden(own, &claim, &neighbours, &edges),
+            _ => {}
+        }
+        let others = || neighbours.iter().map(Placed::end);
+        let shifted =
+            |(other, edge): (End, Edge)| match self.shifts.get(&(question.round, own.place, other.place)) {
+                Some(&shift) => Edge::new(edge.projection() + shift, [0; 32], own < other),
+                None => edge,
+            };
+        let edges: Vec<_> = others().zip(edges).map(shifted).collect();
+        let proof = Smallness::prove(question.binding(own).as_bytes(), &claim, &edges, &mut rand::rng());
+        let attest = |(other, edge): (End, &Edge)| {
+            let commitments = edge.commitments();
+            let signature = hospital.me.key.sign(question.edge_claim(own, other, &commitments)).signature;
+            AnsweredEdge { other, commitments, signature }
+        };
+        let edges = others().zip(&edges).map(attest).collect();
+        let answer = Answer { question, own, claim, edges, proof: proof.unwrap_or_default() };
+        Some(Testimony::Answer(Box::new(hospital.me.key.sign(answer))))
+    }
+
+    fn attacks(&self, site: usize, round: u64) -> bool {
+        self.attackers.get(&round).is_some_and(|attackers| attackers.contains(&site))
+    }
+
+    fn plan(&mut self, case: &Case, ledger: &Ledger, hospitals: &[Hospital]) {
+        let Case { question: Question { round, .. }, own, claim, neighbours, edges } = case;
+        let number = |placed: &Placed| {
+            hospitals.iter().position(|site| site.me.name == *placed.member.site()).unwrap()
+        };
+        let excess = hidden(*own, claim, neighbours, edges);
+        let towards = |other: &Placed, share| {
+            if own.place < other.place { share } else { Projection::default() - share }
+        };
+        match self.defence {
+            Defence::FalseEdge => {
+                let rank = |other: &&Placed| {
+                    (hospitals[number(other)].is_online(ledger), self.includes(number(other)))
+                };
+                let other = neighbours.iter().min_by_key(rank).unwrap();
+                self.shifts.insert((*round, own.place, other.place), towards(other, excess));
+            }
+            Defence::Pool => {
+                let pool: Vec<_> = neighbours.iter().filter(|other| self.includes(number(other))).collect();
+                let share =
+                    Projection::from_fn(|row| (excess.rows()[row] as i32 / (pool.len() as i32 + 1)) as u32);
+                let fits = |(row, &part): (usize, &u32)| {
+                    (part as i32).unsigned_abs() <= claim.bounds.of_row(row) / 10 * 9
+                };
+                for other in pool.into_iter().filter(|_| share.rows().iter().enumerate().all(fits)) {
+                    for (from, to) in [(own.place, other.place), (other.place, own.place)] {
+                        self.shifts.insert((*round, from, to), towards(other, share));
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+/// What a hostile site works out from its summons.
+struct Case {
+    question: Question,
+    own: End,
+    claim: Claim,
+    neighbours: Vec<Placed>,
+    edges: Vec<Edge>,
+}
+
+impl Case {
+    fn new(hospital: &Hospital, summons: &Summons, model: &Model) -> Self {
+        let (context, own) = (&summons.placement.context, summons.placement.own.end());
+        let (encoding, secrets) = (encoding(context, model), &hospital.secrets[&context.round]);
+        let Context { study, round, .. } = *context;
+        let question = Question {
+            study,
+            round,
+            context: context.digest(),
+            challenge: summons.challenge,
+            shape: encoding.shape(),
+        };
+        let mut neighbours = summons.placement.neighbours.clone();
+        neighbours.retain(|other| summons.seal.counted[other.place as usize]);
+        let edge = |other: &Placed| {
+            secrets.edge(question.context.as_bytes(), &question.projector(), own.place, other.end()).unwrap()
+        };
+        let claim = Claim { residue: summons.residue, bounds: encoding.bounds(10) };
+        Self { question, own, claim, edges: neighbours.iter().map(edge).collect(), neighbours }
+    }
+}
+
+/// The projection of what lies under a site's masks.
+fn hidden(own: End, claim: &Claim, neighbours: &[Placed], edges: &[Edge]) -> Projection {
+    neighbours.iter().zip(edges).fold(claim.residue, |rest, (other, edge)| {
+        if own.place < other.place { rest - edge.projection() } else { rest + edge.projection() }
+    })
+}
+
+fn encoding(context: &Context, model: &Model) -> Encoding {
+    model.layout().encoding(1.0, &context.calibration, context.weights).unwrap()
+}

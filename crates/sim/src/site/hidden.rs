@@ -1,0 +1,96 @@
+//! Garbage that a mask hides, and how its sender answers for it.
+//!
+//! The simulator changes the agent's masked update and signs it afresh. The agent would see that an inquest asks about
+//! other bytes than its own, and keep silent. So the simulator answers too: with a true proof if the garbage allows
+//! one, and otherwise with none.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::RngExt;
+use wardround_identity::{Digest, Kit, Time};
+use wardround_model::Evaluation;
+use wardround_protocol::{Answer, AnsweredEdge, Context, Docket, News, Placed, Question, SiteMessage, Summons, Testimony, Upload};
+use wardround_secagg::inquest::Claim;
+use wardround_site::machine::{Effect, Identity, Input, Memory, Site};
+
+use super::actor::Actor;
+use super::mischief::{encoding, encoding_in};
+use crate::garbage::{Sender, Signing};
+use crate::record::Fact;
+use crate::scenario::GarbageKind;
+
+/// `honest`, with garbage of this kind under its masks.
+pub fn spoil(actor: &Actor, kit: &Kit, honest: &Signing, kind: GarbageKind) -> Option<Signing> {
+    let Upload { round, site, context, .. } = honest.upload.body.clone();
+    let mut words: Vec<_> = honest.pieces.concat().as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
+    let (world, encoding) = (&actor.host.world, encoding(actor, round)?);
+    let mut rng = world.draws.of("hidden").site(actor.site).at(round).rng();
+    match kind {
+        GarbageKind::RandomMaskedPayload => rng.fill(&mut words[..]),
+        GarbageKind::BoostedUpdate => {
+            let (update, weight) = (actor.state.borrow().update.clone()?, world.samples(actor.site) as u32);
+            let own = encoding.encode(update.to_vec(), weight, &Evaluation::to_words(None), 0).ok()?.words;
+            let boosted = world.boosted(&encoding, &update, weight)?;
+            let changes = boosted.into_iter().zip(own).map(|(new, old)| new.wrapping_sub(old));
+            words.iter_mut().zip(changes).for_each(|(word, by)| *word = word.wrapping_add(by));
+        }
+        _ => words[rng.random_range(0..encoding.parameters())] ^= 1 << 31,
+    }
+    let bytes: Bytes = words.into_iter().flat_map(u32::to_le_bytes).collect();
+    let hash = Digest::of(&bytes);
+    if kind == GarbageKind::BoostedUpdate {
+        let Context { calibration, weights, .. } = actor.state.borrow().context.clone()?;
+        actor.host.recorder.note(Fact::Boosted { hash, calibration, weights });
+    }
+    actor.state.send_modify(|state| state.spoiled.push(round));
+    Some(Signing { upload: kit.key.sign(Upload { round, site, context, hash }), pieces: vec![bytes] })
+}
+
+/// Takes the summonses about spoiled rounds out of the agent's news, and answers them.
+pub fn intercept(actor: &Arc<Actor>, news: &mut News) {
+    let (Some(docket), state) = (&mut news.docket, actor.state.borrow()) else { return };
+    let is_spoiled = |summons: &mut Summons| state.spoiled.contains(&summons.placement.context.round);
+    for summons in docket.summonses.extract_if(.., is_spoiled).filter(|summons| summons.wants_answer) {
+        // The agent erases the round's secrets as soon as it has this news.
+        let memory = wardround_site::stored_memory(&actor.host.folder.site_state(&actor.name));
+        let Some((kit, memory)) = state.kit.clone().zip(memory) else { continue };
+        let docket = Docket { summonses: vec![summons], ..Docket::default() };
+        tokio::spawn(testify(actor.clone(), kit, memory, News { docket: Some(docket), ..News::nothing(news.cursor) }));
+    }
+}
+
+async fn testify(actor: Arc<Actor>, kit: Kit, memory: Memory, news: News) -> Option<()> {
+    let sender = Sender::new(actor.name.clone(), kit.clone(), actor.host.recorder.clone());
+    let bluff = bluff(&actor, &kit, news.docket.as_ref()?.summonses.first()?)?;
+    let proved = tokio::task::spawn_blocking(move || prove(&kit, memory, news)).await.ok()?;
+    let message = SiteMessage::Testify(proved.unwrap_or(bluff));
+    for turn in actor.site.. {
+        if sender.send(turn, &message).await {
+            break;
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    Some(())
+}
+
+/// A site that has just booted has no bytes to compare, and so proves whatever is within its bounds.
+fn prove(kit: &Kit, memory: Memory, news: News) -> Option<Testimony> {
+    let mut site = Site::new(Identity { name: kit.name(), key: kit.key.clone(), root: kit.root }, memory, 1);
+    site.step(Input::News(news), Time::now(), &mut rand::rng()).into_iter().find_map(|effect| match effect {
+        Effect::Testify(job) => job.run(&mut rand::rng()).ok(),
+        _ => None,
+    })
+}
+
+fn bluff(actor: &Actor, kit: &Kit, summons: &Summons) -> Option<Testimony> {
+    let (context, own) = (&summons.placement.context, &summons.placement.own);
+    let (encoding, challenge) = (encoding_in(actor, context)?, summons.challenge);
+    let question = Question { study: context.study, round: context.round, context: context.digest(), challenge, shape: encoding.shape() };
+    let claim = Claim { residue: summons.residue, bounds: encoding.bounds(own.member.dealing.body.weight) };
+    let counted = summons.placement.neighbours.iter().filter(|other| summons.seal.counted[other.place as usize]);
+    let edge = |other: &Placed| AnsweredEdge { other: other.end(), commitments: Default::default(), signature: [0; 64].into() };
+    let answer = Answer { question, own: own.end(), claim, edges: counted.map(edge).collect(), proof: Default::default() };
+    Some(Testimony::Answer(Box::new(kit.key.sign(answer))))
+}
