@@ -5,13 +5,16 @@ use std::collections::BTreeMap;
 use crate::record::{Entry, Fact};
 
 /// The blows after which uploads go out in a site's name that its agent did not send.
-const LIES: [&str; 13] = [
+const LIES: [&str; 16] = [
+    "boosted_update",
     "claims_other_sites_id",
     "endless_body",
     "enrolled_but_not_invited",
     "future_round",
     "one_byte_per_second",
     "one_element_short",
+    "one_masked_element_corrupted_before_signing",
+    "random_masked_payload",
     "random_protocol_bytes",
     "replay_previous_round",
     "revoke",

@@ -116,10 +116,13 @@ impl Unmasking {
                 }
                 Ok(unmasked)
             }
-            Verdict::Recalibrate { next } if self.doubts_recalibrations => {
+            Verdict::Recalibrate { next, .. } if self.doubts_recalibrations => {
                 Err(Decision::Investigate(self.inquiry(InquestCause::Recalibrations, &encoding)?, Some(next)))
             }
-            Verdict::Recalibrate { next } => Err(Decision::Recalibrate(next)),
+            Verdict::Recalibrate { next, swamped: true } => {
+                Err(Decision::Investigate(self.inquiry(InquestCause::Swamped, &encoding)?, Some(next)))
+            }
+            Verdict::Recalibrate { next, .. } => Err(Decision::Recalibrate(next)),
             Verdict::Garbage => {
                 Err(Decision::Investigate(self.inquiry(InquestCause::Garbage, &encoding)?, None))
             }

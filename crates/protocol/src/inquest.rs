@@ -19,6 +19,8 @@ pub enum InquestCause {
     Garbage,
     /// The round aborted to recalibrate, as more have than an honest study needs.
     Recalibrations,
+    /// The round aborted to recalibrate, because a few sites outweighed the rest. Honest ones can.
+    Swamped,
     /// The round was saved, with such a sum cut down to size.
     Repaired,
     /// The round was saved, and drawn by lot or asked for by an operator.
@@ -122,7 +124,8 @@ pub struct FalseEdge {
 }
 
 impl InquestCause {
-    pub fn lost_the_round(self) -> bool {
+    /// Whether a round was lost that honest sites would not have lost.
+    pub fn is_sabotage(self) -> bool {
         matches!(self, Self::Garbage | Self::Recalibrations)
     }
 }

@@ -105,10 +105,14 @@ impl Sender {
         exchange.end_with(Link::upload(node, query, pieces).await, Reply::of_receipt).is_ok()
     }
 
-    pub async fn send(&self, turn: usize, message: &SiteMessage) {
+    /// Says whether it got a verdict.
+    pub async fn send(&self, turn: usize, message: &SiteMessage) -> bool {
         let node = self.node(turn);
         let exchange = self.recorder.begin(&self.party, node.id(), message.into());
-        exchange.end(&node.send(message).await, |()| Reply::Done);
+        matches!(
+            exchange.end_with(node.send(message).await, |()| Reply::Done),
+            Ok(()) | Err(Error::Refused { .. })
+        )
     }
 
     /// Sends random bytes to each route that takes a site's messages, and to one that does not exist.

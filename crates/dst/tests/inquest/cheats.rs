@@ -1,6 +1,7 @@
 //! Each kind of garbage, and each way of denying it.
 
 use wardround_protocol::{Conviction, Event, InquestCause, Offence, Operation};
+use wardround_site::machine::Input;
 
 use crate::alliance::{Alliance, admit, root};
 use crate::plot::{Defence, Garbage, Plot};
@@ -99,7 +100,9 @@ fn a_lie_too_small_to_prove_costs_one_round_and_is_repaired_from_then_on() {
 
 #[test]
 fn a_boost_that_the_sum_hides_is_caught_by_a_spot_check_and_costs_no_round() {
-    let mut alliance = Alliance::new(20, "invite = 20\nquorum = 18\nspot_check_rate = 0");
+    let mut alliance = Alliance::new(20, "invite = 20\nquorum = 19\nspot_check_rate = 0");
+    // The sum has room for a giant at its bound, and so for a small site at ten times that.
+    alliance.hospitals[..2].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(5000)));
     alliance.save(1);
     alliance.plot = Plot::new([3], Garbage::Boost, Defence::Bluff);
     alliance.operate(Operation::SpotCheck);
@@ -113,11 +116,37 @@ fn a_boost_that_the_sum_hides_is_caught_by_a_spot_check_and_costs_no_round() {
 }
 
 #[test]
-fn a_site_that_hides_behind_absent_neighbours_is_convicted_when_one_returns() {
-    let mut alliance = small([3], Garbage::Noise, Defence::FalseEdge);
-    alliance.dropouts = (0.4, 1);
+fn a_boost_that_swamps_the_mean_costs_one_round_and_convicts_its_sender() {
+    let mut alliance = Alliance::new(20, "invite = 20\nquorum = 10\nspot_check_rate = 0");
+    alliance.hospitals[..15].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(200)));
     alliance.save(1);
-    alliance.dropouts.0 = 0.0;
+    alliance.plot = Plot::new([19], Garbage::Boost, Defence::Bluff);
+    alliance.save(2);
+    assert_eq!((alliance.rounds_lost(), alliance.convicted(), guarded_rounds(&alliance)), (1, vec![19], 0));
+    assert_eq!(
+        alliance.count(|event| matches!(event, Event::InquestOpened { cause: InquestCause::Swamped, .. })),
+        1
+    );
+    assert_clean(&mut alliance);
+}
+
+/// Site 3 spoils a round, in which an honest site is counted and then stays away for so many more.
+fn spoil_with_one_away(alliance: &mut Alliance, rounds: u64) {
+    let liar = alliance.hospitals[3].me.name.clone();
+    let accepted = |alliance: &Alliance| alliance.ledger.round().unwrap().progress().accepted;
+    alliance.run_until(|alliance| alliance.ledger.can_unmask() && accepted(alliance).contains(&liar));
+    let (counted, round) = (accepted(alliance), alliance.ledger.cursor().round);
+    let away =
+        alliance.hospitals.iter_mut().find(|site| site.me.name != liar && counted.contains(&site.me.name));
+    away.unwrap().away_through = round + rounds;
+    alliance.lead();
+}
+
+#[test]
+fn a_site_that_hides_behind_an_absent_neighbour_is_convicted_when_that_returns() {
+    let mut alliance = small([3], Garbage::Noise, Defence::FalseEdge);
+    (0..2).for_each(|_| spoil_with_one_away(&mut alliance, 1));
+    assert_eq!(alliance.convicted(), [0; 0]);
     alliance.save(3);
     assert_eq!((alliance.rounds_lost(), alliance.convicted(), alliance.suspended()), (2, vec![3], vec![]));
     assert_clean(&mut alliance);
@@ -125,21 +154,8 @@ fn a_site_that_hides_behind_absent_neighbours_is_convicted_when_one_returns() {
 
 #[test]
 fn a_site_that_hides_behind_neighbours_who_never_return_is_rested() {
-    let mut alliance = Alliance::new(40, "invite = 16\nquorum = 8\nspot_check_rate = 0");
-    alliance.save(1);
-    alliance.plot = Plot::new([3], Garbage::Noise, Defence::FalseEdge);
-    alliance.dropouts = (0.4, 1_000_000);
-    alliance.run_until(|alliance| alliance.rounds_lost() == 1);
-    alliance.dropouts.0 = 0.0;
-    alliance.run_until(|alliance| {
-        alliance
-            .ledger
-            .round()
-            .is_some_and(|round| round.progress().dealt.contains(&alliance.hospitals[3].me.name))
-    });
-    alliance.dropouts.0 = 0.4;
-    alliance.run_until(|alliance| alliance.rounds_lost() == 2);
-    alliance.dropouts.0 = 0.0;
+    let mut alliance = small([3], Garbage::Noise, Defence::FalseEdge);
+    (0..2).for_each(|_| spoil_with_one_away(&mut alliance, 1_000_000));
     alliance.save(8);
     assert_eq!((alliance.rounds_lost(), alliance.convicted()), (2, vec![]));
     assert_clean(&mut alliance);

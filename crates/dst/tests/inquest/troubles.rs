@@ -20,8 +20,10 @@ pub fn spot_checked() -> (Alliance, Vec<usize>) {
     (alliance, counted)
 }
 
+/// A liar that answers before its neighbours has a line too, and is left out.
 fn answers(alliance: &Alliance) -> usize {
-    alliance.count(|event| matches!(event, Event::Answered { .. }))
+    let convicted = alliance.ledger.roster().convicted();
+    alliance.count(|event| matches!(event, Event::Answered { site, .. } if !convicted.contains(site)))
 }
 
 #[test]

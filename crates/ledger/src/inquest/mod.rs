@@ -48,7 +48,7 @@ pub(crate) struct Inquests {
     disputes: u64,
 }
 
-/// After a saved round, sites have this many further rounds to answer, so that clean rounds need not wait.
+/// Without sabotage, sites have this many further rounds to answer, so that clean rounds need not wait.
 const ROUNDS_OF_GRACE: u64 = 2;
 
 impl Ledger {
@@ -70,10 +70,10 @@ impl Ledger {
         };
         let number = round.number();
         let Some(record) = Record::new(round, inquiry) else { return };
-        if cause.lost_the_round() {
+        if cause.is_sabotage() {
             let version = study.newest().number;
             study.vigil.note_failure(number, version);
-        } else {
+        } else if cause != InquestCause::Swamped {
             study.vigil.spot_check_requested = false;
         }
         audit.record(Event::InquestOpened { round: number, cause });

@@ -97,7 +97,7 @@ impl Record {
 
     /// The last round to which its debtors may be invited.
     pub fn due_after(&self) -> u64 {
-        self.question.round + if self.cause.lost_the_round() { 0 } else { ROUNDS_OF_GRACE }
+        self.question.round + if self.cause.is_sabotage() { 0 } else { ROUNDS_OF_GRACE }
     }
 
     pub fn debtors(&self) -> impl Iterator<Item = &Name> {

@@ -75,3 +75,36 @@ impl Vigil {
         self.strain >= SPARE_RECALIBRATIONS * VERSIONS_PER_RECALIBRATION
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many versions, from `first` on, are guarded after a failure.
+    fn guarded_versions(vigil: &mut Vigil, first: u64) -> usize {
+        vigil.note_failure(first, first - 1);
+        let is_guarded = |&version: &u64| (!vigil.unexplained.is_empty(), vigil.note_version(version)).0;
+        (first..).take_while(is_guarded).count()
+    }
+
+    #[test]
+    fn each_guard_lasts_twice_as_long_as_the_last_unless_a_conviction_ends_it() {
+        let mut vigil = Vigil::default();
+        vigil.note_failure(1, 0);
+        vigil.explain(1);
+        assert_eq!([1, 100, 200].map(|first| guarded_versions(&mut vigil, first)), [16, 32, 64]);
+    }
+
+    #[test]
+    fn recalibrating_is_doubted_only_when_it_is_frequent_for_long() {
+        for (versions_between, doubted_after) in [(0, Some(12)), (1, Some(14)), (8, None)] {
+            let mut vigil = Vigil::default();
+            let doubted = (1..1000).find(|_| {
+                vigil.note_recalibration();
+                (0..versions_between).for_each(|version| vigil.note_version(version));
+                vigil.doubts_recalibrations()
+            });
+            assert_eq!(doubted, doubted_after);
+        }
+    }
+}

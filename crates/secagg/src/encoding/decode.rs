@@ -28,7 +28,11 @@ pub enum Verdict {
         repaired: bool,
     },
     /// The scales did not suit the updates. Abort the round, and run the next with `next`.
-    Recalibrate { next: Calibration },
+    Recalibrate {
+        next: Calibration,
+        /// A few sites outweighed the rest. They may only have been clipped, or they may have ignored their bounds.
+        swamped: bool,
+    },
     /// Sites that follow the protocol cannot have made this sum. Abort the round, and hold an inquest.
     Garbage,
 }
@@ -52,9 +56,11 @@ impl Encoding {
             Err(_) => self.calibration.tensor(index).unwrap_or(Learned::IDLE),
         };
         let tensors = reviews.iter().enumerate().map(learned).collect();
-        if let Some(truce) = self.truce_after_retry(&reviews).filter(|_| !repaired) {
+        if let Some(complaint) = self.heard(&reviews).filter(|_| !repaired) {
+            let truce = if complaint == Complaint::OfMany { truce } else { TRUCE_VERSIONS };
             return Verdict::Recalibrate {
                 next: Calibration { tensors, truce, streak: streak + 1, guard: None },
+                swamped: complaint == Complaint::Swamped,
             };
         }
         for (grid, review) in self.grids.iter().zip(&reviews) {
@@ -87,15 +93,13 @@ impl Encoding {
         (reviews.collect(), census.clipped_sites)
     }
 
-    /// `None` unless a complaint is heard. Class words can be forged, so a guarded round hears none once the
-    /// study has its first calibration.
-    fn truce_after_retry(&self, reviews: &[Result<Review, Limits>]) -> Option<u8> {
+    /// The complaint that has the round run again, if any. Class words can be forged, so a guarded round hears none
+    /// once the study has its first calibration.
+    fn heard(&self, reviews: &[Result<Review, Limits>]) -> Option<Complaint> {
         let Calibration { ref tensors, truce, streak, guard } = self.calibration;
         let listens = streak < LONGEST_STREAK && (guard.is_none() || tensors.is_empty());
-        match reviews.iter().flatten().filter_map(|review| review.complaint).max().filter(|_| listens)? {
-            Complaint::OfMany => Some(truce),
-            Complaint::OfFew => (truce == 0).then_some(TRUCE_VERSIONS),
-        }
+        let complaint = reviews.iter().flatten().filter_map(|review| review.complaint).max();
+        complaint.filter(|&complaint| listens && (complaint == Complaint::OfMany || truce == 0))
     }
 
     /// Whether the elements are so large that whoever made them will fail an inquest, however they share it out.
@@ -125,7 +129,7 @@ impl fmt::Debug for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Good { clipped_sites, .. } => write!(f, "Good({clipped_sites} sites clipped)"),
-            Self::Recalibrate { next } => write!(f, "Recalibrate({next:?})"),
+            Self::Recalibrate { next, .. } => write!(f, "Recalibrate({next:?})"),
             Self::Garbage => f.write_str("Garbage"),
         }
     }

@@ -14,6 +14,8 @@ pub(super) struct Review {
 pub(super) enum Complaint {
     /// No more sites than may be colluding.
     OfFew,
+    /// As few, whose updates outweigh all the others'.
+    Swamped,
     /// More than that, so some of them are honest.
     OfMany,
 }
@@ -58,7 +60,7 @@ impl Tally<'_> {
         let complaints = [
             clipped_needlessly.then(|| by(clipped)),
             is_coarse.then(|| by(self.sizes.above(0))),
-            is_swamped.then_some(Complaint::OfFew),
+            is_swamped.then_some(Complaint::Swamped),
         ];
         complaints.into_iter().flatten().max()
     }

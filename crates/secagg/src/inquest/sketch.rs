@@ -84,8 +84,18 @@ impl Sketch {
         for (number, words) in elements.chunks(stripe).enumerate() {
             let start = (rotation[0] as usize + number * stripe) % block;
             let (fits, bit) = (words.len().min(block - start), 2 * number as u32);
-            add_to_lanes(words, &self.coins, bit, &mut left[start..], &mut right[start..]);
-            add_to_lanes(&words[fits..], &self.coins[fits..], bit, left, right);
+            // A rotation would leave every wide store straddling two cache lines.
+            let unaligned = left[start..].as_ptr().align_offset(64).min(fits);
+            for part in [0..unaligned, unaligned..fits, fits..words.len()] {
+                let first = (start + part.start) % block;
+                add_to_lanes(
+                    &words[part.clone()],
+                    &self.coins[part],
+                    bit,
+                    &mut left[first..],
+                    &mut right[first..],
+                );
+            }
         }
     }
 

@@ -1,10 +1,10 @@
 //! Buggy and hostile sites: noise is never saved, and a few liars can neither stall nor loosen a study.
 
 use rand::prelude::*;
-use wardround_secagg::encoding::Verdict;
+use wardround_secagg::encoding::{Calibration, Verdict};
 
 use crate::world::Dist::*;
-use crate::world::{Round, Study, tensor};
+use crate::world::{Round, Study, Tensor, tensor};
 
 const DENSE: usize = 20_000;
 const TENSOR_WORDS: usize = 97;
@@ -107,10 +107,64 @@ fn recalibration_stops_after_three_rounds_whatever_the_sites_do() {
     for factor in [1e3, 1e-6, 1e6, 1e-6] {
         study.multiply(factor);
         let verdict = study.round().decode();
-        if let Verdict::Recalibrate { next } = &verdict {
+        if let Verdict::Recalibrate { next, .. } = &verdict {
             study.calibration = next.clone();
         }
         verdicts.push(matches!(verdict, Verdict::Good { .. }));
     }
     assert_eq!(verdicts, [false, false, false, true]);
+}
+
+/// A calibrated study whose next round is guarded.
+fn guarded(tensors: &[Tensor], seed: u64) -> Study {
+    let mut study = Study::new(400, tensors, seed);
+    study.save();
+    study.calibration = study.calibration.clone().guarded(15);
+    study
+}
+
+#[test]
+fn a_guarded_round_keeps_fifteen_sites_bounds_within_the_ring_whatever_accuracy_needs() {
+    let mut study = guarded(&[tensor(Unrelated, DENSE, 2e-3), tensor(Zero, DENSE, 0.0)], 8);
+    for calibration in [study.calibration.clone(), Calibration::default().guarded(15)] {
+        study.calibration = calibration;
+        let round = study.round();
+        assert!(
+            15.0 * f64::from(round.encoding.bounds(round.counted.heaviest).of_row(0)) < 0.75 * 2f64.powi(31)
+        );
+    }
+}
+
+#[test]
+fn a_guarded_round_aborts_on_noise_and_repairs_the_rest() {
+    let mut round = guarded(&[tensor(Normal, DENSE, 2e-3), tensor(Normal, 10, 0.1)], 9).round();
+    let bounds = round.encoding.norm_bounds();
+    for index in [7, DENSE + 3, DENSE + 13, DENSE + 60, round.sum.len() - 1] {
+        let honest = round.sum[index];
+        round.sum[index] = honest.wrapping_add(1 << 27);
+        let Verdict::Good { mean, repaired: true, .. } = round.decode() else { panic!("word {index}") };
+        let norm = |values: &[f32]| values.iter().map(|&value| f64::from(value).powi(2)).sum::<f64>().sqrt();
+        assert!(norm(&mean[..DENSE]) <= bounds[0] && norm(&mean[DENSE..]) <= bounds[1], "word {index}");
+        round.sum[index] = honest;
+    }
+    SmallRng::seed_from_u64(9).fill(&mut round.sum[..DENSE]);
+    assert_eq!(round.decode(), Verdict::Garbage);
+}
+
+#[test]
+fn forged_votes_of_many_cannot_abort_a_guarded_round() {
+    let mut round = guarded(&[tensor(Normal, DENSE, 2e-3)], 10).round();
+    (0..2).for_each(|_| forge_class(&mut round, 95));
+    assert!(matches!(round.decode(), Verdict::Good { .. }));
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn errors_of_guarded_rounds() {
+    for (dist, len) in [(Student3, DENSE), (Student3, 2_000_000), (Unrelated, DENSE), (Unrelated, 2_000_000)]
+    {
+        let mut study = guarded(&[tensor(dist, len, 2e-3)], 11);
+        let [guarded, usual] = [(); 2].map(|()| study.save().error);
+        println!("{dist:?}, {len} elements: {guarded:.1e} guarded, {usual:.1e} not");
+    }
 }

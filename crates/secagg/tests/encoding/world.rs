@@ -114,7 +114,7 @@ impl Study {
                     let error = self.worst_error(&mean, &round.exact);
                     return Saved { aborts, error, clipped_sites, heaviest_norm: round.heaviest_norm };
                 }
-                Verdict::Recalibrate { next } => self.calibration = next,
+                Verdict::Recalibrate { next, .. } => self.calibration = next,
                 Verdict::Garbage => panic!("the sum was taken for garbage: {:?}", self.tensors),
             }
         }

@@ -11,6 +11,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 pub use exchange::{Counted, Exchange, Pending, Reply, Request};
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, PublicKey};
+use wardround_secagg::encoding::{Calibration, Weights};
 
 use crate::scenario::{DiskOnReturn, FaultAction};
 
@@ -67,6 +68,12 @@ pub enum Fact {
         hash: Digest,
         factor: f32,
         norm_bounds: Vec<f64>,
+    },
+    /// The bytes with this hash are a `boosted_update`, in the encoding that these give.
+    Boosted {
+        hash: Digest,
+        calibration: Calibration,
+        weights: Weights,
     },
     Fault(Fault),
     Healed {

@@ -111,8 +111,7 @@ impl Mischiefs {
 }
 
 fn roles(event: &Garbage) -> impl Iterator<Item = (GarbageKind, usize)> {
-    let kinds = event.kinds.iter().filter(|kind| kind.is_supported());
-    kinds.flat_map(|kind| (0..event.count).map(move |nth| (*kind, nth)))
+    event.kinds.iter().flat_map(|kind| (0..event.count).map(move |nth| (*kind, nth)))
 }
 
 /// Has a well-formed kit from another alliance, in the name of one of this alliance's sites.

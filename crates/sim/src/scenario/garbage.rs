@@ -56,11 +56,6 @@ impl Garbage {
 }
 
 impl GarbageKind {
-    /// The kinds that are hidden by the mask are not simulated, and go to `not_run`.
-    pub fn is_supported(self) -> bool {
-        self < Self::RandomMaskedPayload || self.spoils_shares()
-    }
-
     /// Its agent is honest, and sends whatever it makes of the trainer's work.
     pub fn is_a_bad_trainer(self) -> bool {
         (Self::TrainerNan..=Self::SignFlippedUpdate).contains(&self)
@@ -69,6 +64,11 @@ impl GarbageKind {
     /// Its agent's messages are changed on their way out, and nothing is sent beside them.
     pub fn spoils_shares(self) -> bool {
         matches!(self, Self::InconsistentKeySharesThenDrop | Self::WrongUnmaskingHelp)
+    }
+
+    /// No node can tell it from an honest message as it arrives.
+    pub fn is_hidden(self) -> bool {
+        self >= Self::RandomMaskedPayload
     }
 
     pub fn can_be_counted(self) -> bool {

@@ -132,9 +132,7 @@ impl Scenario {
             ("model.tensors: a trained tensor needs a [task]", is_trained && self.task.is_none()),
             ("expect.max_auroc_gap_to_plain_replay: needs a [task]", wants_auroc && self.task.is_none()),
         ];
-        let used = used.into_iter().filter(|(_, used)| *used).map(|(line, _)| line.into());
-        let kinds = self.garbage_kinds().filter(|kind| !kind.is_supported());
-        Vec::from_iter(used.chain(kinds.map(|kind| format!("garbage: {kind} is not supported")))).into_iter()
+        used.into_iter().filter(|(_, used)| *used).map(|(line, _)| line.into())
     }
 }
 

@@ -39,6 +39,8 @@ pub struct State {
     pub renew_from: Time,
     /// The last round whose mischief is over.
     pub calm_after: u64,
+    /// The rounds in which garbage was hidden under its masks.
+    pub spoiled: Vec<u64>,
     // The rest is the newest that the agent has sent or heard, for mischief to be made from.
     pub keys: Option<Keys>,
     pub committee: Option<Arc<Committee>>,

@@ -11,7 +11,9 @@ use bytes::Bytes;
 use rand::RngExt;
 use wardround_identity::{Digest, Kit, Time};
 use wardround_model::Evaluation;
-use wardround_protocol::{Answer, AnsweredEdge, Context, Docket, News, Placed, Question, SiteMessage, Summons, Testimony, Upload};
+use wardround_protocol::{
+    Answer, AnsweredEdge, Context, Docket, News, Placed, Question, SiteMessage, Summons, Testimony, Upload,
+};
 use wardround_secagg::inquest::Claim;
 use wardround_site::machine::{Effect, Identity, Input, Memory, Site};
 
@@ -24,7 +26,8 @@ use crate::scenario::GarbageKind;
 /// `honest`, with garbage of this kind under its masks.
 pub fn spoil(actor: &Actor, kit: &Kit, honest: &Signing, kind: GarbageKind) -> Option<Signing> {
     let Upload { round, site, context, .. } = honest.upload.body.clone();
-    let mut words: Vec<_> = honest.pieces.concat().as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
+    let mut words: Vec<_> =
+        honest.pieces.concat().as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
     let (world, encoding) = (&actor.host.world, encoding(actor, round)?);
     let mut rng = world.draws.of("hidden").site(actor.site).at(round).rng();
     match kind {
@@ -57,7 +60,12 @@ pub fn intercept(actor: &Arc<Actor>, news: &mut News) {
         let memory = wardround_site::stored_memory(&actor.host.folder.site_state(&actor.name));
         let Some((kit, memory)) = state.kit.clone().zip(memory) else { continue };
         let docket = Docket { summonses: vec![summons], ..Docket::default() };
-        tokio::spawn(testify(actor.clone(), kit, memory, News { docket: Some(docket), ..News::nothing(news.cursor) }));
+        tokio::spawn(testify(
+            actor.clone(),
+            kit,
+            memory,
+            News { docket: Some(docket), ..News::nothing(news.cursor) },
+        ));
     }
 }
 
@@ -87,10 +95,27 @@ fn prove(kit: &Kit, memory: Memory, news: News) -> Option<Testimony> {
 fn bluff(actor: &Actor, kit: &Kit, summons: &Summons) -> Option<Testimony> {
     let (context, own) = (&summons.placement.context, &summons.placement.own);
     let (encoding, challenge) = (encoding_in(actor, context)?, summons.challenge);
-    let question = Question { study: context.study, round: context.round, context: context.digest(), challenge, shape: encoding.shape() };
+    let question = Question {
+        study: context.study,
+        round: context.round,
+        context: context.digest(),
+        challenge,
+        shape: encoding.shape(),
+    };
     let claim = Claim { residue: summons.residue, bounds: encoding.bounds(own.member.dealing.body.weight) };
-    let counted = summons.placement.neighbours.iter().filter(|other| summons.seal.counted[other.place as usize]);
-    let edge = |other: &Placed| AnsweredEdge { other: other.end(), commitments: Default::default(), signature: [0; 64].into() };
-    let answer = Answer { question, own: own.end(), claim, edges: counted.map(edge).collect(), proof: Default::default() };
+    let counted =
+        summons.placement.neighbours.iter().filter(|other| summons.seal.counted[other.place as usize]);
+    let edge = |other: &Placed| AnsweredEdge {
+        other: other.end(),
+        commitments: Default::default(),
+        signature: [0; 64].into(),
+    };
+    let answer = Answer {
+        question,
+        own: own.end(),
+        claim,
+        edges: counted.map(edge).collect(),
+        proof: Default::default(),
+    };
     Some(Testimony::Answer(Box::new(kit.key.sign(answer))))
 }

@@ -13,7 +13,7 @@ use wardround_protocol::{
 use wardround_site::{Link, ModelPieces, UploadPieces};
 
 use super::actor::Actor;
-use super::{mischief, shares, upload};
+use super::{hidden, mischief, shares, upload};
 use crate::control::Point;
 use crate::record::{Reply, Request};
 
@@ -25,7 +25,7 @@ pub struct Watched {
 
 impl Link for Watched {
     async fn poll(&self, poll: &Poll) -> Result<News, Error> {
-        let news = self
+        let mut news = self
             .exchange(Request::Poll { after: poll.after }, poll, self.node.poll(poll), Reply::of_news)
             .await?;
         for point in points_in(&news).filter(|_| news.cursor > poll.after) {
@@ -43,6 +43,7 @@ impl Link for Watched {
             }
         }
         self.actor.audible().await;
+        hidden::intercept(&self.actor, &mut news);
         Ok(news)
     }
 

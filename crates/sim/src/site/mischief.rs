@@ -7,10 +7,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use wardround_identity::{Digest, Kit};
 use wardround_model::Evaluation;
-use wardround_protocol::{Keys, SiteMessage, Upload};
+use wardround_protocol::{Context, Keys, SiteMessage, Upload};
 use wardround_secagg::encoding::Encoding;
 
 use super::actor::{Actor, State};
+use super::hidden;
 use crate::control::{Deed, Mischief, Point};
 use crate::garbage::{Body, Sender, Signing, repeat};
 use crate::record::Fact;
@@ -65,6 +66,7 @@ fn needs_the_update(deed: Deed) -> bool {
 
 /// What is to be sent. A site that the round has left without a masked update makes one up.
 async fn signings(actor: &Arc<Actor>, sender: &Sender, round: u64, deed: Deed) -> Vec<Signing> {
+    use GarbageKind::{BoostedUpdate, OneMaskedElementCorruptedBeforeSigning, RandomMaskedPayload};
     let made_up = |round| sender.made_up(round, actor.name.clone());
     let (own, earlier) = {
         let state = actor.state.borrow();
@@ -89,6 +91,14 @@ async fn signings(actor: &Arc<Actor>, sender: &Sender, round: u64, deed: Deed) -
             let (actor, kit, first) = (actor.clone(), sender.kit.clone(), own.clone());
             let second = tokio::task::spawn_blocking(move || opposite(&actor, &kit, &first)).await;
             [own].into_iter().chain(second.ok().flatten()).collect()
+        }
+        Deed::Garbage(
+            kind @ (RandomMaskedPayload | OneMaskedElementCorruptedBeforeSigning | BoostedUpdate),
+        ) => {
+            let (actor, kit, honest) = (actor.clone(), sender.kit.clone(), own.clone());
+            let spoiled =
+                tokio::task::spawn_blocking(move || hidden::spoil(&actor, &kit, &honest, kind)).await;
+            vec![spoiled.ok().flatten().unwrap_or(own)]
         }
         _ => vec![own],
     }
@@ -151,12 +161,14 @@ fn opposite(actor: &Actor, kit: &Kit, first: &Signing) -> Option<Signing> {
     Some(Signing { upload: kit.key.sign(upload), pieces: vec![bytes] })
 }
 
-fn encoding(actor: &Actor, round: u64) -> Option<Encoding> {
-    let (world, context) = (&actor.host.world, actor.state.borrow().context.clone()?);
-    let limit = world.scenario.declared.max_abs_update.into();
+pub fn encoding(actor: &Actor, round: u64) -> Option<Encoding> {
+    encoding_in(actor, actor.state.borrow().context.as_ref().filter(|context| context.round == round)?)
+}
+
+pub fn encoding_in(actor: &Actor, context: &Context) -> Option<Encoding> {
+    let world = &actor.host.world;
     world
         .layout()
-        .encoding(limit, &context.calibration, context.weights)
+        .encoding(world.scenario.declared.max_abs_update.into(), &context.calibration, context.weights)
         .ok()
-        .filter(|_| context.round == round)
 }

@@ -1,6 +1,7 @@
 //! A host process: real site agents, each with a simulated trainer and with its links in the simulator's hands.
 
 mod actor;
+mod hidden;
 mod last_mile;
 mod link;
 mod mischief;

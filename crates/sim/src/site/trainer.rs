@@ -52,7 +52,7 @@ fn update(actor: &Actor, part: &Part, version: u64, base: Option<&Network>, spar
             let element = world.draws.of("nan").site(actor.site).at(version).uniform() * update.len() as f64;
             update[element as usize] = f32::NAN;
         }
-        Some(GarbageKind::TwoDifferentUpdates) => {
+        Some(GarbageKind::TwoDifferentUpdates | GarbageKind::BoostedUpdate) => {
             actor.state.send_modify(|state| state.update = Some(update[..].into()));
         }
         Some(kind) => update.iter_mut().for_each(|value| *value *= kind.factor()),

@@ -6,6 +6,7 @@ use anyhow::Context;
 use rayon::prelude::*;
 use wardround_identity::{Digest, Name};
 use wardround_protocol::Event;
+use wardround_secagg::encoding::Encoding;
 
 use super::timeline::{Saved, Timeline};
 use crate::record::{Entry, Fact};
@@ -19,6 +20,8 @@ pub struct Contributions<'a> {
     changes: BTreeMap<(u64, &'a Name), Vec<usize>>,
     /// The factor and the norm bounds of a hostile site's bytes, by their hash.
     encoded: BTreeMap<Digest, (f32, &'a [f64])>,
+    /// The encoding of a boosted update, by its hash.
+    boosted: BTreeMap<Digest, Encoding>,
     /// The weight and the hash in the audit log, by round and site.
     accepted: BTreeMap<(u64, &'a Name), (u32, Digest)>,
     /// The sites that overstate their samples in some round.
@@ -27,8 +30,9 @@ pub struct Contributions<'a> {
 
 impl<'a> Contributions<'a> {
     pub fn new(world: &'a World, record: &'a [Entry], timeline: &'a Timeline) -> Self {
-        let (changes, encoded, accepted, boasters) = Default::default();
-        let mut all = Self { world, updates: Updates::new(world), changes, encoded, accepted, boasters };
+        let (changes, encoded, boosted, accepted, boasters) = Default::default();
+        let mut all =
+            Self { world, updates: Updates::new(world), changes, encoded, boosted, accepted, boasters };
         record.iter().for_each(|entry| all.add(&entry.fact));
         for (_, line) in &timeline.lines {
             if let Event::Accepted { round, site, weight, hash, .. } = &line.event {
@@ -56,6 +60,12 @@ impl<'a> Contributions<'a> {
         if let Some((factor, norm_bounds)) = accepted.and_then(|(_, hash)| self.encoded.get(hash)) {
             update = update.distorted(*factor, norm_bounds);
         }
+        if let Some((&(weight, _), encoding)) =
+            accepted.and_then(|line| Some((line, self.boosted.get(&line.1)?)))
+        {
+            let words = world.boosted(encoding, &update.whole(0), weight)?;
+            update = update.replaced(&encoding.site_update(&words, weight)?);
+        }
         let boast = accepted.filter(|_| self.boasters.contains(&name));
         let boast = boast.map(|(weight, _)| world.scenario.declared.max_samples.min(*weight).into());
         Some((boast.unwrap_or_else(|| world.samples(site) as f64), update))
@@ -68,6 +78,15 @@ impl<'a> Contributions<'a> {
             }
             Fact::Encoded { hash, factor, norm_bounds, .. } => {
                 self.encoded.insert(*hash, (*factor, norm_bounds));
+            }
+            Fact::Boosted { hash, calibration, weights } => {
+                let limit = self.world.scenario.declared.max_abs_update.into();
+                self.boosted.extend(
+                    self.world
+                        .layout()
+                        .encoding(limit, calibration, *weights)
+                        .map(|encoding| (*hash, encoding)),
+                );
             }
             Fact::Struck { site, blow, .. } if *blow == GarbageKind::SampleCount2Pow40.to_string() => {
                 self.boasters.push(site);

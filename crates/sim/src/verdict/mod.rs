@@ -10,6 +10,7 @@ mod timeline;
 
 use std::path::Path;
 
+use wardround_identity::Name;
 use wardround_protocol::Event;
 
 use self::contributions::Contributions;
@@ -17,9 +18,9 @@ pub use self::replay::Auroc;
 pub use self::report::{CoordinatorReport, FaultReport, Report, SiteReport, VersionReport};
 use self::timeline::Timeline;
 use crate::folder::RunFolder;
-use crate::record;
+use crate::record::{self, Entry, Fact};
 use crate::runner::Outcome;
-use crate::scenario::Moment;
+use crate::scenario::{GarbageKind, Moment};
 
 pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
     let (world, record) = (folder.world()?, record::read(&folder.record())?);
@@ -34,6 +35,8 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
         None
     });
     unmet.extend(auroc.and_then(|auroc| auroc.violation(expected)));
+    let (convicted, framed) = convictions(&timeline, &record);
+    unmet.extend(framed.iter().map(|site| format!("{site} was convicted, and had sent no garbage")));
     let versions = figures::versions(&world, &timeline);
     Ok(Report {
         violations: [
@@ -68,8 +71,8 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
         site: figures::site(&timeline, outcome.sites),
         counted_share_by_region: figures::counted_share_by_region(&world, &timeline),
         sites_never_counted: figures::sites_never_counted(&world, &timeline),
-        convicted: Vec::new(),
-        honest_sites_convicted: 0,
+        convicted: convicted.iter().map(ToString::to_string).collect(),
+        honest_sites_convicted: framed.len(),
     })
 }
 
@@ -77,6 +80,21 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
 pub fn broken_promises(folder: &Path) -> anyhow::Result<Vec<String>> {
     let run = wardround_checker::Run::load(folder)?;
     Ok(wardround_checker::check(&run).iter().map(ToString::to_string).collect())
+}
+
+/// The convicted sites, and those of them that the scenario had not set to hide garbage.
+fn convictions(timeline: &Timeline, record: &[Entry]) -> (Vec<Name>, Vec<Name>) {
+    let convicted = timeline.lines.iter().filter_map(|(_, line)| match &line.event {
+        Event::Convicted { site, .. } => Some(site.clone()),
+        _ => None,
+    });
+    let is_hidden = |blow: &str| serde_json::from_value(blow.into()).is_ok_and(GarbageKind::is_hidden);
+    let is_honest = |name: &Name| {
+        !record.iter().any(
+            |entry| matches!(&entry.fact, Fact::Struck { site, blow, .. } if site == name && is_hidden(blow)),
+        )
+    };
+    (convicted.clone().collect(), convicted.filter(is_honest).collect())
 }
 
 fn notes(folder: &RunFolder, timeline: &Timeline) -> Vec<String> {

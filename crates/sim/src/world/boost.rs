@@ -19,9 +19,13 @@ impl World {
             let factor = if norm > 0.0 { bound / norm } else { 0.0 };
             stretched.extend(values.iter().map(|value| (f64::from(*value) * factor) as f32));
         }
-        let encode = |update| Some(encoding.encode(update, weight, &Evaluation::to_words(None), 0).ok()?.words);
+        let encode =
+            |update| Some(encoding.encode(update, weight, &Evaluation::to_words(None), 0).ok()?.words);
         let (mut words, at_bound) = (encode(update.to_vec())?, encode(stretched)?);
-        words[..update.len()].iter_mut().zip(at_bound).for_each(|(word, part)| *word = part.wrapping_mul(BOOST));
+        words[..update.len()]
+            .iter_mut()
+            .zip(at_bound)
+            .for_each(|(word, part)| *word = part.wrapping_mul(BOOST));
         Some(words)
     }
 }

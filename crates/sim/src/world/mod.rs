@@ -2,6 +2,7 @@
 //!
 //! Every process builds the same world from the same file. A site is known here by its index.
 
+mod boost;
 mod cast;
 mod draws;
 mod task;

@@ -111,6 +111,16 @@ impl Update<'_> {
         self
     }
 
+    /// These values instead, of all tensors one after another, whatever the limit.
+    pub fn replaced(mut self, mut whole: &[f64]) -> Self {
+        for values in &mut self.tensors {
+            let given = whole.split_off(..values.tensor.elements()).unwrap_or_default();
+            (values.source, values.factor) =
+                (Source::Given(given.iter().map(|&value| value as f32).collect()), 1.0);
+        }
+        Self { limit: f32::INFINITY, ..self }
+    }
+
     /// All tensors, one after another, with room for `spare` more words.
     pub fn whole(&self, spare: usize) -> Vec<f32> {
         let total: usize = self.tensors.iter().map(|values| values.tensor.elements()).sum();

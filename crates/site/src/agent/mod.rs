@@ -33,6 +33,7 @@ use self::pace::Backoff;
 use self::receipts::Receipts;
 pub use self::stopped::Stopped;
 use self::store::Store;
+pub use self::store::stored_memory;
 use crate::machine::{Identity, Site};
 
 /// One site, ready to run.

@@ -5,6 +5,7 @@
 //! a new file into place, which waits for the file system's journal.
 
 use std::io::{self, ErrorKind};
+use std::path::Path;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,12 @@ struct Owner {
 const FILE: &str = "memory";
 /// A page, so that writing one copy never touches the other. The memory takes less than half of it.
 const COPY_BYTES: usize = 4096;
+
+/// What the agent with this state folder last stored, secrets and all, for simulating a site that turns hostile.
+pub fn stored_memory(state_folder: &Path) -> Option<Memory> {
+    let bytes = Zeroizing::new(std::fs::read(state_folder.join(FILE)).ok()?);
+    bytes.chunks(COPY_BYTES).find_map(decode).map(|(_, memory)| memory)
+}
 
 impl Store {
     pub fn open(disk: &Disk, me: &Identity) -> Result<(Self, Memory), Stopped> {
