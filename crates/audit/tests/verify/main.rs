@@ -2,6 +2,7 @@
 
 mod evidence;
 mod forgeries;
+mod inquests;
 mod ledger;
 mod scale;
 mod story;

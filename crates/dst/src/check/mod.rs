@@ -79,7 +79,10 @@ pub(crate) fn judge(env: &Env) -> Vec<Violation> {
 
 impl Watch {
     pub fn look(&mut self, world: &World) -> Vec<Violation> {
+        // Inquests are slow, so a run that holds one for a wrong sum ends at once.
+        let has_suspects = !world.env.log.ledger.suspended().is_empty();
         violations([
+            (Promise::Honesty, if has_suspects { honesty::check(&world.env) } else { Ok(()) }),
             (Promise::BatchesKept, self.batches.look(world)),
             (Promise::FilesKept, files::look(world)),
             (Promise::Progress, self.progress.look(&world.env)),

@@ -76,7 +76,10 @@ impl Alliance {
     }
 
     pub fn operate(&mut self, operation: Operation) {
-        assert_eq!(self.apply(Command::Operate { by: operator(), operation }), Outcome::Done);
+        assert_eq!(
+            self.apply(Command::Operate { by: operator(), id: self.events.len() as _, operation }),
+            Outcome::Done
+        );
     }
 
     pub fn save(&mut self, versions: u64) {

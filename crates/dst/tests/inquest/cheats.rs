@@ -116,17 +116,14 @@ fn a_boost_that_the_sum_hides_is_caught_by_a_spot_check_and_costs_no_round() {
 }
 
 #[test]
-fn a_boost_that_swamps_the_mean_costs_one_round_and_convicts_its_sender() {
-    let mut alliance = Alliance::new(20, "invite = 20\nquorum = 10\nspot_check_rate = 0");
-    alliance.hospitals[..15].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(200)));
+fn a_boost_that_makes_the_study_recalibrate_convicts_its_sender() {
+    let mut alliance = Alliance::new(20, "invite = 20\nquorum = 19\nspot_check_rate = 0");
+    alliance.hospitals[..2].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(200)));
     alliance.save(1);
-    alliance.plot = Plot::new([19], Garbage::Boost, Defence::Bluff);
+    alliance.plot = Plot::new([3], Garbage::Boost, Defence::Bluff);
     alliance.save(2);
-    assert_eq!((alliance.rounds_lost(), alliance.convicted(), guarded_rounds(&alliance)), (1, vec![19], 0));
-    assert_eq!(
-        alliance.count(|event| matches!(event, Event::InquestOpened { cause: InquestCause::Swamped, .. })),
-        1
-    );
+    assert!(alliance.events.contains(&Event::InquestOpened { round: 2, cause: InquestCause::Swamped }));
+    assert_eq!((alliance.convicted(), guarded_rounds(&alliance)), (vec![3], 0));
     assert_clean(&mut alliance);
 }
 
