@@ -102,8 +102,9 @@ impl Sketch {
     fn add_dense_rows(&self, coins: Coins, words: &[u32], rows: &mut [u32]) {
         let mut drawn = [0; 2 * TILE_WORDS];
         for (index, tile) in words.chunks(TILE_WORDS).enumerate() {
-            self.projector.draw(coins, index * drawn.len(), &mut drawn);
-            let (plus, minus) = drawn.split_at(TILE_WORDS);
+            let (plus, minus) = drawn[..2 * tile.len()].split_at_mut(tile.len());
+            self.projector.draw(coins, 2 * index * TILE_WORDS, plus);
+            self.projector.draw(coins, (2 * index + 1) * TILE_WORDS, minus);
             add_tile(tile, plus, minus, rows);
         }
     }

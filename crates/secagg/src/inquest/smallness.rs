@@ -34,7 +34,7 @@ pub struct Claim {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Smallness {
     carries: Commitments,
-    ranges: Vec<ByteBuf>,
+    pub(super) ranges: [ByteBuf; ROWS * VALUES_PER_ROW / VALUES_PER_PROOF],
 }
 
 /// The library keeps 20 KiB of tables for each bit of a proof, so one proof of everything would take 160 MiB.
@@ -79,7 +79,9 @@ impl Smallness {
                 .chunks(VALUES_PER_PROOF)
                 .enumerate()
                 .map(prove)
-                .collect::<Option<_>>()?,
+                .collect::<Option<Vec<_>>>()?
+                .try_into()
+                .ok()?,
         })
     }
 
@@ -104,8 +106,7 @@ impl Smallness {
             )
             .ok()
         };
-        self.ranges.len() * VALUES_PER_PROOF == ROWS * VALUES_PER_ROW
-            && self.points(claim, edges).and_then(verify).is_some()
+        self.points(claim, edges).and_then(verify).is_some()
     }
 
     /// The commitments that must be in range, as the verifier derives them.

@@ -160,6 +160,26 @@ fn a_proof_holds_for_its_own_claim_edges_and_binding_alone() {
 }
 
 #[test]
+fn a_damaged_proof_fails_without_a_panic() {
+    let mut rng = SmallRng::seed_from_u64(6);
+    let witness = Witness::new(&weak_projector(&mut rng), honest_words(&mut rng));
+    let proof = witness.prove().unwrap();
+    for turn in 0..150 {
+        let mut damaged = proof.clone();
+        let bytes = &mut damaged.ranges[turn % 12];
+        let (len, at) = (bytes.len(), rng.random_range(0..bytes.len()));
+        match turn % 5 {
+            0 => bytes[at] ^= 1 << rng.random_range(0..8),
+            1 => bytes[0] = rng.random_range(2..8),
+            2 => bytes.truncate(1 + at / 64 * 32),
+            3 => bytes[1 + (at - 1) / 32 * 32..][..32].fill(0),
+            _ => (0..=at % 80).for_each(|_| bytes.extend_from_within(len - 64..len)),
+        }
+        assert!(!witness.is_shown_by(&damaged), "turn {turn}");
+    }
+}
+
+#[test]
 fn garbage_cannot_be_proved_small_and_a_proof_of_wider_bounds_is_no_use() {
     let mut rng = SmallRng::seed_from_u64(4);
     let (projector, mut words) = (weak_projector(&mut rng), honest_words(&mut rng));
