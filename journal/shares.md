@@ -32,17 +32,43 @@ multiplication for each share; they were not measured. Without them a dealer can
 
 A deal takes 7.8 ms, checking that its terms cover it 0.06 ms, and opening a parcel 0.04 ms. Encoding and decoding 3,000 deals takes 6.9 ms.
 
-## Two groups
+## One group
 
-Mask keys are ristretto255 points, so the secret is a scalar that Shamir's scheme shares directly, and there is no cofactor. Share keys are
-edwards25519 points, because the dealer must prove that it owns its ephemeral key, and there that proof is a library's Ed25519 signature and not
-a Schnorr proof of our own. Neither is X25519: opening one parcel or one edge needs a proof of equal logarithms, which needs points that can be added.
+All keys are ristretto255 points, so a secret is a scalar that Shamir's scheme shares directly, and there is no cofactor. None is X25519: opening one parcel or
+one edge needs a proof of equal logarithms, which needs points that can be added.
 
-**Left for the inquest.** Mask keys carry no proof of ownership. None is needed while no edge is ever opened. But a hostile site could
-announce a multiple of a victim's mask key, and an honest neighbour who opened the edge to it would reveal its own edge to the victim. So a site must
-see that proof from the other end before it opens an edge.
+Share keys were first edwards25519 points, so that a dealer could prove its ephemeral key with an Ed25519 signature. The review of the inquest showed the price: a holder that
+complains could add a small-order point to what it discloses, retry its proof about eight times, and have an honest dealer convicted. By then a library of sigma proofs was in use
+for mask keys, so the reason for a second group was gone. The ownership proof is now checked only when someone complains.
+
+## Naming whoever spoils a share
+
+The first design had a holder take its parcels on trust, and fetch all of a dealer's only if one failed. The review broke it: a dealer and the coordinator give a holder a parcel
+that opens but is not the signed one, and its honest share then convicts it.
+
+| Option | Cost | Outcome |
+|---|---|---|
+| The release repeats the commitment that the holder saw | 16 bytes a share | Not built. A liar would repeat a commitment of its own, and never be convicted. |
+| Every holder gets every parcel | 128 times the parcels' traffic | Not built |
+| **The terms hold a Merkle root, and each parcel comes with its proof** | 225 bytes a parcel, to holders only; nothing more in the log | Built. A complaint needs no further request, either. |
+
+The leaves hold the holders' keys, and a release names its seat. Without the first, a complainer could claim another key. Without the second, a dealer could put an honest holder's key at a second seat, with another parcel.
+
+Three runs of `costs` on each side, in turn, at a load of about 250:
+
+| | Before | After |
+|---|---|---|
+| Deal to 128 holders | 7.81 to 7.85 ms | 7.96 to 8.38 ms |
+| Check that the terms cover a deal | 0.06 ms | 0.05 ms |
+| Check one parcel's proof | | under 0.005 ms |
+| Open one parcel | 0.04 ms | 0.04 to 0.06 ms |
+
+A holder now opens its parcels when it hears the cohort, so that work has left the stretch between the last upload and the saved version. Whole rounds were not timed before and after.
+
+`scenarios/hostile.toml` was widened to 300 invited of 400, with 8 dealers of wrong secrets and 7 holders of wrong shares acting together for three rounds. One round was lost, and it convicted all 8
+dealers. Four of the 7 were convicted: a site must have a seat, and its release must come before there are enough good ones. Their audit lines took 59 KB and 23 KB each.
 
 ## Checking the specification
 
 A throwaway Python script with its own curve arithmetic, and the same derivations as `docs/protocol.md`, reproduced every key, share, parcel,
-set of terms, upload and ring size in `docs/vectors/secagg.json`. It had the same author as the code.
+set of terms, upload and ring size in `docs/vectors/secagg.json`. It had the same author as the code, and was not run again after the share keys and terms changed.
