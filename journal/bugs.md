@@ -65,8 +65,9 @@ Each that a fault test, a simulation or a review found: what found it, its cause
 
 ## Behind a load balancer, a site stayed at a cut-off node and sent its upload twice over
 
-Found by `python/tests/test_networks.py`. With one address in the kit, the next node was the same pooled connection, and a new connection was any node.
-Each link now keeps to one node by its certificate. See [hospital-networks.md](hospital-networks.md).
+- **Found by** `python/tests/test_networks.py`.
+- **Cause.** With one address in the kit, the next node was the same pooled connection, and a new connection was any node.
+- **Fix.** Each link keeps to one node by its certificate. See [hospital-networks.md](hospital-networks.md).
 
 ## An offer waited 30 s on a connection that a firewall had dropped
 
@@ -94,3 +95,6 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - An answer to an inquest that was refused as too slow was never sent again, so an honest site stayed suspended.
 - A caller that hung up after a hash mismatch left its slot dead for the rest of the round.
 - Not mended: a batch or a message that is proposed twice during a failover can have its refusal logged twice.
+- **Found by** the same tests.
+- **Cause.** `--longest-poll` limited polls, but not the time that a connection lay in the pool.
+- **Fix.** It limits both.
