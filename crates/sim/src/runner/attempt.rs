@@ -87,9 +87,10 @@ impl<Act> Attempt<Act> {
         self.advance(moment)
     }
 
-    /// Takes the acts that wait for a site that has not finished its upload, and so never will reach them.
+    /// Takes the acts that wait for a site that has not finished its upload, and so never will reach them. Once the
+    /// version is saved, so it is with a site whose upload was whole but came too late for a receipt.
     pub fn take_stragglers(&mut self, wanted: impl Fn(&Act) -> bool) -> Vec<Act> {
-        let finishing = self.finishing.clone();
+        let finishing = if self.latest < Moment::Saved { self.finishing.clone() } else { BTreeSet::new() };
         self.take(|cue| cue.site.is_some_and(|site| !finishing.contains(&site)) && wanted(&cue.act))
     }
 
