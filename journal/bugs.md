@@ -98,3 +98,26 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Found by** the same tests.
 - **Cause.** `--longest-poll` limited polls, but not the time that a connection lay in the pool.
 - **Fix.** It limits both.
+## A frozen leader's stall was paid for twice
+
+- **Found by** random faults: 2 of 44 pauses of the leader stalled a round for over 3 s, both at `invited`. Pausing it there twelve times gave up to 3.3 s.
+- **Cause.** The frozen node's sites take 2 s to move. The new leader then waited for the last two sites' keys for as long again as keys had been coming.
+- **Fix.** That wait is at most 300 ms. Test: `keys_that_a_frozen_node_held_up_do_not_double_the_wait_for_the_rest`.
+
+## The simulator recorded an upload under the round before
+
+- **Found by** random faults (`--random 2100`, one run in 89): `verdicts.really_sent` and `receipts.valid`. The system was right: the log, the receipt and the site's offer agree.
+- **Cause.** The simulator labelled an upload with its site's latest offer. A site that had left a frozen node asked after round 20's receipt between its offer and its upload for round 21.
+- **Fix.** Offers are kept by round. No rule of the checker changed.
+
+## The simulator missed an event at `after_upload`
+
+- **Found by** random faults: seeds 132 and 2601 each ended with a site event in `not_run`.
+- **Cause,** by reading: a picked site that sent its last byte but was too late for a receipt reached neither its moment nor the close's sweep of stragglers.
+- **Fix.** Such a site is hit when the version is saved.
+
+## Clocks that disagreed made a fleet's record look wrong
+
+- **Found by** the first two runs on separate machines: `versions.saved_first` and `holders.confirmed_first`, the latter by 6 and 8 ms.
+- **Cause.** Those rules compare times taken on different machines, whose clocks were spread over 70 ms.
+- **Fix.** The clocks are set to within about a millisecond before a run. The rules are unchanged, and no later run broke them.

@@ -1,5 +1,6 @@
 //! What the runner has told one site, for its links and its trainer to act on.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -31,8 +32,8 @@ pub struct State {
     pub delayed: Vec<u64>,
     /// The round whose upload has been caught by its delay, so that sending it again cannot overtake it.
     pub caught: Option<u64>,
-    /// The upload that was offered last.
-    pub offered: Option<Signed<Upload>>,
+    /// By round, since an agent may still be asking for one round's receipt while it uploads for the next.
+    pub offered: BTreeMap<u64, Signed<Upload>>,
     /// The running agent's, whose certificate it shares.
     pub kit: Option<Kit>,
     pub old_certificate: Option<Certificate>,

@@ -47,7 +47,7 @@ const RECORDED_WORDS: usize = 32;
 
 pub async fn send(link: &Watched, query: UploadQuery, pieces: UploadPieces) -> Answer {
     link.actor.audible().await;
-    let offered = link.actor.state.borrow().offered.clone();
+    let offered = link.actor.state.borrow().offered.get(&query.round).cloned();
     let upload = offered.ok_or_else(|| Error::Rejected("an upload must be offered first".into()))?;
     if link.actor.state.borrow().withholds_upload() {
         let pieces = pieces.try_collect().await.unwrap_or_default();
@@ -172,7 +172,7 @@ impl Body {
     fn hand_over(&mut self) {
         let Some(pieces) = self.kept.take() else { return };
         self.actor.state.send_modify(|state| {
-            let upload = state.offered.clone().filter(|upload| upload.body.round == self.round);
+            let upload = state.offered.get(&self.round).cloned();
             state.masked = upload.map(|upload| Signing { upload, pieces });
         });
     }
