@@ -6,6 +6,8 @@ const PAGE_LINES = 25;
 const TONES = { saved: "healthy", accepted: "ready", aborted: "critical", refused: "warning", voided: "warning", convicted: "barred" };
 /** They prove the line, and tell a reader nothing. */
 const UNSHOWN = new Set(["seq", "at", "kind", "signature", "signer", "context", "key"]);
+/** The later here, the earlier in a line. */
+const FIRST = ["reason", "site", "version", "round"];
 
 export class AuditLog {
   #ask;
@@ -71,7 +73,8 @@ function row(line) {
 
 function details(object) {
   const shown = Object.entries(object).filter(([name, value]) => !UNSHOWN.has(name) && value !== null);
-  return shown.flatMap(([name, value]) => {
+  const rank = ([name]) => -FIRST.indexOf(name);
+  return shown.toSorted((a, b) => rank(a) - rank(b)).flatMap(([name, value]) => {
     if (typeof value === "object" && !Array.isArray(value)) return details(value);
     const text = [value].flat().join(", ");
     return [html("small", {}, `${words(name)} `), /^[0-9a-f]{64}/.test(text) ? html("span", { title: text }, text.slice(0, 10)) : text, " "];

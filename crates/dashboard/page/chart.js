@@ -24,7 +24,7 @@ export class Chart {
     Object.assign(this, { id, across, up, root: svg("svg", { width, height, role: "img" }) });
     this.x = scale(across, MARGIN.left, width - MARGIN.right);
     this.y = scale(up, height - MARGIN.bottom, MARGIN.top);
-    for (const value of ticks(up, 4)) {
+    for (const value of ticks(up, 5)) {
       this.#rule("grid", [across.from, value], [across.to, value]);
       this.#add("text", { x: MARGIN.left - 6, y: this.y(value) + 4, "text-anchor": "end" }, up.word(value));
     }

@@ -49,7 +49,7 @@ async function refresh() {
 
 function draw({ member, verdict, cluster }) {
   drawVerdict(verdict);
-  fill("member", `${member.name}, ${member.role}`);
+  fill("member", `Signed in as ${member.name}`);
   byId("sign-out").hidden = false;
   main.hidden = !cluster;
   if (!cluster) return;

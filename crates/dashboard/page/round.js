@@ -18,14 +18,16 @@ const STATES = {
 const MOST_NAMED = 48;
 const GRID_HEIGHT = 190;
 
-export function drawRound({ now, round, history }) {
+export function drawRound({ now, status, round, history }) {
   const last = history.rounds.at(-1);
   const shown = round ?? last;
   fill("round-name", shown ? `Round ${count(shown.round)}` : "No round yet");
   fill("round-age", round ? `Running for ${duration(Math.max(0, now - round.began))}` : ending(last));
   fill("stages", ...STAGES.map((stage, index) => step(stage, index - STAGES.indexOf(round?.stage), round)));
-  if (!last || (round && last.round < round.round - 1)) return Chart.empty("arrivals", "Updates show here as they arrive.");
-  drawArrivals(last, history, last.ended_ms ?? now - last.began, round?.time_box_ms ?? history.time_box_ms);
+  if (!shown) return Chart.empty("arrivals", "Updates show here as they arrive.");
+  // The audit log is read apart from the rest, and may not have reached this round yet.
+  const logged = history.rounds.findLast((it) => it.round === shown.round) ?? { ...status, arrivals: [] };
+  drawArrivals(logged, logged.ended_ms ?? now - shown.began, round?.time_box_ms ?? history.time_box_ms);
 }
 
 export function drawSites({ sites }) {
@@ -33,7 +35,7 @@ export function drawSites({ sites }) {
   // A few sites keep their places. Thousands are grouped by state, so that the areas can be compared.
   const byState = (a, b) => (named ? 0 : order.indexOf(a.state) - order.indexOf(b.state));
   const sorted = sites.toSorted((a, b) => byState(a, b) || byName(a.name, b.name));
-  const side = Math.min(26, Math.max(5, 0.88 * Math.sqrt((grid.clientWidth * GRID_HEIGHT) / sites.length)));
+  const side = Math.min(26, Math.max(5, 0.95 * Math.sqrt((grid.clientWidth * GRID_HEIGHT) / sites.length)));
   grid.style.setProperty("--tile", `${named ? 104 : Math.floor(side)}px`);
   grid.classList.toggle("named", named);
   while (grid.childElementCount > sorted.length) grid.lastChild.remove();
@@ -55,9 +57,9 @@ function step(stage, ahead, round) {
   return html("li", { className: round && ahead < 0 ? "accepted" : "idle" }, stage);
 }
 
-function drawArrivals(round, { arrivals }, ageMs, timeBoxMs) {
+function drawArrivals(round, ageMs, timeBoxMs) {
   const steps = [[0, 0]];
-  for (const [ms, accepted] of [...arrivals, [ageMs, round.accepted]]) {
+  for (const [ms, accepted] of [...round.arrivals, [ageMs, round.accepted]]) {
     // Nodes' clocks differ a little, so a later line may bear an earlier time.
     const [before, level] = steps.at(-1);
     steps.push([Math.max(ms, before), level], [Math.max(ms, before), accepted]);

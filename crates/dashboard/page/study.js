@@ -19,7 +19,7 @@ export function drawFigures({ status, nodes, history }) {
     figure("Version", count(status.version), `of ${count(status.rounds)}`),
     figure("Sites online", count(status.sites_online), `of ${count(status.sites_enrolled)}`),
     figure("Last counted", saved.length ? count(saved.at(-1).accepted) : "–", `quorum ${count(status.quorum)}`),
-    figure("AUROC", auroc?.toFixed(3) ?? "–", ""),
+    figure("AUROC", auroc?.toFixed(3) ?? "–", "pooled"),
     figure("Time a version", saved.length ? duration(perVersionMs) : "–", running ? `${duration(perVersionMs * (status.rounds - status.version))} to go` : ""),
     figure("Nodes up", nodes.filter((node) => node.answers).length, `of ${nodes.length}, ${status.leader ? `node ${status.leader} leads` : "no leader"}`),
   );

@@ -9,6 +9,8 @@ use wardround_protocol::{AbortReason, Event, InquestCause, Line, Refusal};
 use crate::thinned::Thinned;
 
 const RECENT_ROUNDS: usize = 60;
+/// The log may be a round or two ahead of the look that is shown beside it.
+const ROUNDS_WITH_ARRIVALS: usize = 4;
 const MAX_INQUESTS: usize = 32;
 
 #[derive(Clone, Default, Serialize)]
@@ -19,8 +21,6 @@ pub struct History {
     pub curve: Thinned<Point>,
     /// The last of them may be under way.
     pub rounds: VecDeque<Round>,
-    /// In the last round: milliseconds since it began, and how many updates stood accepted.
-    pub arrivals: Thinned<(u64, usize)>,
     pub inquests: VecDeque<Inquest>,
     pub aborts: BTreeMap<AbortReason, u64>,
     pub refusals: BTreeMap<Refusal, u64>,
@@ -46,6 +46,8 @@ pub struct Round {
     quorum: u32,
     invited: usize,
     accepted: usize,
+    /// How many updates stood accepted at each moment.
+    arrivals: Thinned<(u64, usize)>,
     cohort_ms: Option<u64>,
     sealed_ms: Option<u64>,
     ended_ms: Option<u64>,
@@ -98,7 +100,9 @@ impl History {
                     invited: sites.len(),
                     ..Round::default()
                 });
-                self.arrivals = Thinned::default();
+                if let Some(old) = self.rounds.iter_mut().nth_back(ROUNDS_WITH_ARRIVALS) {
+                    old.arrivals = Thinned::default();
+                }
             }
             Event::Saved { version, metrics, .. } => {
                 (self.newest_version, self.aborts_in_a_row) = (Some(version), 0);
@@ -136,7 +140,7 @@ impl History {
             _ => {}
         }
         if round.accepted != before {
-            self.arrivals.push((age_ms, round.accepted));
+            round.arrivals.push((age_ms, round.accepted));
         }
     }
 
@@ -203,7 +207,7 @@ mod tests {
         let mut history = History::default();
         play(&mut history, 1, true);
         let seen = serde_json::to_value(&history).unwrap();
-        assert_eq!(seen["arrivals"], json!([[10, 1], [20, 2], [30, 1]]));
+        assert_eq!(seen["rounds"][0]["arrivals"], json!([[10, 1], [20, 2], [30, 1]]));
         assert_eq!((&seen["rounds"][0]["ended_ms"], &seen["lines_read"]), (&json!(50), &json!(8)));
         assert_eq!(
             seen["curve"],

@@ -75,7 +75,8 @@ struct Latest {
 impl Dashboard {
     async fn keep_looking(&self) -> Result<Infallible, Error> {
         loop {
-            match Look::take(&self.client).await {
+            let before = self.latest.lock().look.clone();
+            match Look::take(&self.client, before.as_deref()).await {
                 Ok(look) => *self.latest.lock() = Latest { look: Some(look.into()), trouble: None },
                 Err(refusal @ Error::Refused { .. }) => return Err(refusal),
                 Err(trouble) => self.latest.lock().trouble = Some(trouble.to_string()),

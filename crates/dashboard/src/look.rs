@@ -21,6 +21,8 @@ pub struct Look {
     pub progress: Option<Progress>,
     pub sites: Vec<SiteStatus>,
     pub nodes: Vec<NodeView>,
+    /// For how long no look has found a majority in touch.
+    pub out_of_touch_for: Duration,
 }
 
 #[derive(Clone, Serialize)]
@@ -30,24 +32,56 @@ pub struct NodeView {
     /// To this process or to its peers.
     pub answers: bool,
     pub health: Option<Health>,
+    /// For how long every look has found it down or cut off.
+    #[serde(skip)]
+    pub away_for: Duration,
 }
 
 impl Look {
-    pub async fn take(client: &Client) -> Result<Self, Error> {
-        let health_of = async |node: &Node| timeout(HEALTH_WAIT, node.health()).await.ok()?.ok();
-        let healths = join_all(client.nodes().iter().map(health_of)).await;
+    pub async fn take(client: &Client, before: Option<&Self>) -> Result<Self, Error> {
         let status = client.status().await?;
-        // Behind a load balancer there is one address, which is no node's.
-        let node = client.nodes().iter().find(|node| node.id() == status.node).unwrap_or(&client.nodes()[0]);
+        // A node that is cut off still answers, so the audit log too must be read from the one that knows best.
+        let node = client.prefer(status.node).expect("some node has just answered");
         let details = async { tokio::try_join!(node.health(), node.progress(), node.sites()) };
-        let silent = |_| Error::Unavailable(format!("node {} stopped answering", status.node));
-        let (health, progress, sites) = timeout(DETAIL_WAIT, details).await.map_err(silent)??;
+        let health_of = async |node: &Node| timeout(HEALTH_WAIT, node.health()).await.ok()?.ok();
+        let (details, healths) =
+            tokio::join!(timeout(DETAIL_WAIT, details), join_all(client.nodes().iter().map(health_of)));
+        // Even a refusal is only trouble here. If it stands, the next request for the status will meet it.
+        let Ok(Ok((health, progress, sites))) = details else {
+            return Err(Error::Unavailable(format!("node {} stopped answering", status.node)));
+        };
         let (clock, nodes) = (health.clock, nodes(health, healths.into_iter().flatten().collect()));
-        Ok(Self { taken: Instant::now(), clock, status, progress, sites, nodes })
+        let (taken, out_of_touch_for) = (Instant::now(), Duration::ZERO);
+        let mut look = Self { taken, clock, status, progress, sites, nodes, out_of_touch_for };
+        if let Some(before) = before {
+            look.follow(before);
+        }
+        Ok(look)
     }
 
     pub fn healths(&self) -> impl Iterator<Item = &Health> {
         self.nodes.iter().filter_map(|node| node.health.as_ref())
+    }
+
+    fn follow(&mut self, before: &Self) {
+        let interval = self.taken - before.taken;
+        if !self.status.in_touch {
+            self.out_of_touch_for = before.out_of_touch_for + interval;
+        }
+        for node in self.nodes.iter_mut().filter(|node| node.is_away()) {
+            let earlier = before.nodes.iter().find(|earlier| earlier.id == node.id);
+            node.away_for = earlier.map_or(Duration::ZERO, |earlier| earlier.away_for) + interval;
+        }
+    }
+}
+
+impl NodeView {
+    fn new(id: u64, voter: bool, answers_peers: bool, health: Option<Health>) -> Self {
+        Self { id, voter, answers: answers_peers || health.is_some(), health, away_for: Duration::ZERO }
+    }
+
+    fn is_away(&self) -> bool {
+        !self.answers || self.health.as_ref().is_some_and(|health| !health.in_touch)
     }
 }
 
@@ -55,10 +89,10 @@ impl Look {
 fn nodes(witness: Health, others: Vec<Health>) -> Vec<NodeView> {
     let peers = witness.peers.iter().map(|peer| {
         let health = others.iter().find(|health| health.node == peer.node).cloned();
-        NodeView { id: peer.node, voter: peer.voter, answers: peer.answers || health.is_some(), health }
+        NodeView::new(peer.node, peer.voter, peer.answers, health)
     });
     let mut nodes: Vec<_> = peers.collect();
-    nodes.push(NodeView { id: witness.node, voter: witness.voter, answers: true, health: Some(witness) });
+    nodes.push(NodeView::new(witness.node, witness.voter, true, Some(witness)));
     nodes.sort_by_key(|node| node.id);
     nodes
 }

@@ -6,7 +6,7 @@ use wardround_identity::Time;
 use wardround_protocol::{InquestCause, Refusal};
 
 use super::Level::{Critical, Warning};
-use super::{Concern, Level, Scene, names, some};
+use super::{BLINK, Concern, Level, Scene, names, some};
 use crate::sites::State;
 
 /// Time for sites to find another node, and for a round of no training to run.
@@ -26,7 +26,8 @@ impl Scene<'_> {
 
     fn no_majority(&self) -> Option<Concern> {
         let text = "No majority of the replicas is in touch, so nothing can be accepted or saved.";
-        concern(!self.look.status.in_touch, Critical, "NoLeader", text.into())
+        let level = if self.look.out_of_touch_for > BLINK { Critical } else { Warning };
+        concern(!self.look.status.in_touch, level, "NoLeader", text.into())
     }
 
     fn retry_blocked(&self) -> Option<Concern> {
@@ -70,9 +71,7 @@ impl Scene<'_> {
     }
 
     fn nodes_down(&self) -> Option<Concern> {
-        let nodes = self.look.nodes.iter();
-        let down =
-            nodes.filter(|node| !node.answers || node.health.as_ref().is_some_and(|health| !health.in_touch));
+        let down = self.look.nodes.iter().filter(|node| node.away_for > BLINK);
         let down = listed(down.map(|node| node.id))?;
         concern(true, Warning, "NodeDown", format!("Down or cut off: {down}."))
     }

@@ -14,8 +14,8 @@ use crate::history::History;
 use crate::look::Look;
 use crate::sites::{Site, State};
 
-/// Longer than an election, so that a failover is no alarm.
-const STALE_AFTER: Duration = Duration::from_secs(8);
+/// Longer than an election or a busy node's silence, so that neither is an alarm.
+const BLINK: Duration = Duration::from_secs(8);
 const MOST_NAMED: usize = 4;
 
 #[derive(Debug, Serialize)]
@@ -64,7 +64,7 @@ impl Verdict {
 impl Scene<'_> {
     pub fn verdict(&self, trouble: Option<String>) -> Verdict {
         let (age, status) = (self.look.taken.elapsed(), &self.look.status);
-        if age > STALE_AFTER {
+        if age > BLINK {
             let why = trouble.unwrap_or_else(|| "no node answers".into());
             return Verdict::unknown(Some(format!("{why}. What follows is {} s old", age.as_secs())));
         }

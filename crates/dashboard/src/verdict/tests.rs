@@ -36,7 +36,14 @@ fn healthy() -> Look {
         status: from_value(status).unwrap(),
         progress: from_value(progress).unwrap(),
         sites: ["a", "b", "c", "d", "e", "f"].map(site).into(),
-        nodes: vec![NodeView { id: 1, voter: true, answers: true, health: from_value(health).unwrap() }],
+        nodes: vec![NodeView {
+            id: 1,
+            voter: true,
+            answers: true,
+            health: from_value(health).unwrap(),
+            away_for: Duration::ZERO,
+        }],
+        out_of_touch_for: Duration::ZERO,
     }
 }
 
@@ -72,8 +79,9 @@ fn each_site_has_the_state_that_its_part_in_the_round_gives_it() {
 #[test]
 fn each_trouble_raises_its_own_concern_which_the_runbook_explains() {
     type Trouble = (fn(&mut Look), &'static str, Level);
-    let troubles: [Trouble; 9] = [
-        (|look| look.status.in_touch = false, "NoLeader", Level::Critical),
+    let troubles: [Trouble; 10] = [
+        (|look| look.status.in_touch = false, "NoLeader", Level::Warning),
+        (|look| (look.status.in_touch, look.out_of_touch_for) = (false, MINUTE), "NoLeader", Level::Critical),
         (|look| look.status.retry_blocked = true, "RetryBlocked", Level::Critical),
         (
             |look| look.sites[2..4].iter_mut().for_each(|site| site.online = false),
@@ -82,7 +90,7 @@ fn each_trouble_raises_its_own_concern_which_the_runbook_explains() {
         ),
         (|look| (look.progress, look.status.sites_online) = (None, 2), "TooFewSites", Level::Critical),
         (|look| look.clock = Time(0) + 31 * MINUTE, "StudyStalled", Level::Warning),
-        (|look| look.nodes[0].answers = false, "NodeDown", Level::Warning),
+        (|look| look.nodes[0].away_for = MINUTE, "NodeDown", Level::Warning),
         (
             |look| look.nodes[0].health.as_mut().unwrap().bytes_to_come = 1 << 40,
             "DiskWillFill",
@@ -108,5 +116,5 @@ fn a_paused_study_is_not_stalled_for_want_of_sites() {
 
 #[test]
 fn an_old_look_is_never_called_healthy() {
-    assert_eq!(judge(|look| look.taken -= 2 * STALE_AFTER).title, "No answer");
+    assert_eq!(judge(|look| look.taken -= 2 * BLINK).title, "No answer");
 }

@@ -51,6 +51,13 @@ impl Client {
         &self.nodes
     }
 
+    /// Has later requests try this node first, and returns it. Behind a load balancer there is only one to return.
+    pub fn prefer(&self, id: u64) -> Option<&Node> {
+        let index = self.nodes.iter().position(|node| node.id() == id).unwrap_or(0);
+        self.preferred.store(index, Relaxed);
+        self.nodes.get(index)
+    }
+
     pub async fn status(&self) -> Result<Status, Error> {
         self.retry(SILENCE, |_| self.best_status()).await
     }
