@@ -4,6 +4,8 @@ use std::io;
 
 use axum::Json;
 use axum::body::Body;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
 use futures::stream;
 use wardround_identity::Role;
 use wardround_ledger::Command;
@@ -16,7 +18,7 @@ use crate::node::Node;
 
 pub const PAGE_BYTES: usize = 1 << 20;
 
-pub async fn export(call: Call) -> Reply<Body> {
+pub async fn export(call: Call) -> Reply<impl IntoResponse> {
     call.member(|role| matches!(role, Role::Operator | Role::Auditor)).await?;
     let AuditQuery { from, unsigned } = call.query().await?;
     let node = call.node;
@@ -31,7 +33,7 @@ pub async fn export(call: Call) -> Reply<Body> {
             lines => Ok(Some((page, (node, from + lines)))),
         }
     });
-    Ok(Body::from_stream(pages))
+    Ok(([(CONTENT_TYPE, "application/jsonl")], Body::from_stream(pages)))
 }
 
 pub async fn consistency(call: Call) -> Reply<Json<Vec<Hash>>> {

@@ -6,7 +6,7 @@ use std::io;
 use std::ops::Range;
 
 use axum::body::Body;
-use axum::http::header::CONTENT_LENGTH;
+use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use futures::stream;
 use wardround_identity::Digest;
@@ -47,5 +47,6 @@ fn in_pieces(node: &Node, hash: Digest, Range { start, end }: Range<u64>) -> Res
         let next = offset + piece.len() as u64;
         Ok(Some((piece, (files, next))))
     });
-    ([(CONTENT_LENGTH, end - start)], Body::from_stream(pieces)).into_response()
+    ([(CONTENT_LENGTH, end - start)], [(CONTENT_TYPE, "application/octet-stream")], Body::from_stream(pieces))
+        .into_response()
 }

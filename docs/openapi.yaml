@@ -1,0 +1,528 @@
+openapi: 3.1.0
+info:
+  title: wardround
+  version: "1"
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+  description: |
+    A coordinator node's main port: HTTP/1.1 over mutual TLS. Any node answers any request. Present a kit's
+    `certificate.pem` and `identity.key`. A node's certificate names no host: it carries a membership, which the caller
+    checks against the alliance's root key.
+
+    `x-roles` lists who may use a route. Anyone else is refused as `forbidden`, or without a membership as
+    `unknown_credential`. A path or method that is not listed here is refused as `malformed`.
+
+    Binary bodies are in the canonical encoding of protocol.md, and are named here by their types in
+    `crates/protocol`. Times are milliseconds since 1970.
+servers:
+  - url: https://one.example.org:7001
+security:
+  - kit: []
+tags:
+  - {name: read, description: 'One node''s view, which may be stale and is never withdrawn.'}
+  - {name: site, description: A site's part in a round. Each request is safe to repeat.}
+  - {name: operate, description: 'Credentials, and an operator''s acts.'}
+  - {name: peer, description: Between nodes. These may change with any release.}
+
+paths:
+  /v1/status:
+    get:
+      summary: How far the study has got
+      tags: [read]
+      x-roles: [site, reader, auditor, operator, node]
+      responses:
+        "200":
+          description: The status.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/health:
+    get:
+      summary: The answering node's own condition
+      tags: [read]
+      x-roles: [auditor, operator]
+      responses:
+        "200":
+          description: Its health.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/round:
+    get:
+      summary: Who has got how far in the round under way
+      tags: [read]
+      x-roles: [auditor, operator]
+      responses:
+        "200":
+          description: Null between rounds.
+          content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Progress"}, {type: "null"}]}}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/sites:
+    get:
+      summary: Every site that was ever enrolled
+      tags: [read]
+      x-roles: [auditor, operator]
+      responses:
+        "200":
+          description: By name.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/SiteStatus"}}}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/version:
+    get:
+      summary: A saved version; without a number, the newest
+      tags: [read]
+      x-roles: [site, reader, operator]
+      parameters:
+        - {name: number, in: query, schema: {$ref: "#/components/schemas/Count"}, example: 1}
+      responses:
+        "200":
+          description: Null if it is not saved.
+          content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Version"}, {type: "null"}]}}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/model:
+    get:
+      summary: A saved version's bytes
+      tags: [read]
+      x-roles: [site, reader, operator]
+      parameters:
+        - {name: version, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 1}
+        - {name: offset, in: query, schema: {$ref: "#/components/schemas/Count"}, example: 0}
+        - {name: compact, in: query, schema: {type: boolean}, example: false}
+      responses:
+        "200":
+          description: A safetensors file from `offset` on, or with `compact` the step from the version before.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/audit:
+    get:
+      summary: The audit log
+      tags: [read]
+      x-roles: [auditor, operator]
+      parameters:
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/Count"}, example: 0}
+        - {name: unsigned, in: query, schema: {type: boolean}, example: false}
+      responses:
+        "200":
+          description: JSON lines, as in audit.md. Unless `unsigned`, the last is a checkpoint.
+          content: {application/jsonl: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/audit/consistency:
+    get:
+      summary: Proof that the audit log has only grown
+      tags: [read]
+      x-roles: [site, auditor, operator]
+      parameters:
+        - {name: old_size, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 1}
+        - {name: new_size, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 3}
+      responses:
+        "200":
+          description: As in RFC 6962.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Hash"}}}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/poll:
+    post:
+      summary: Wait for news of the round
+      tags: [site]
+      x-roles: [site]
+      requestBody: {description: "A `Poll`.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: "`News`."
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/message:
+    post:
+      summary: Send anything but an upload
+      tags: [site]
+      x-roles: [site]
+      requestBody: {description: "A `SiteMessage`.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: Empty. The log has it, or it came too late to matter.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/offer:
+    post:
+      summary: Offer a masked update
+      tags: [site]
+      x-roles: [site]
+      requestBody: {description: "A `Signed<Upload>`.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: An `Offer`.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/upload:
+    put:
+      summary: Send the update just offered to this node
+      tags: [site]
+      x-roles: [site]
+      parameters:
+        - {name: round, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: offset, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+      requestBody: {description: "Its bytes from `offset` on.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: A `Receipt`, once the log has accepted it.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/renew:
+    post:
+      summary: Renew the caller's certificate, even an expired one
+      tags: [operate]
+      x-roles: [site, reader, auditor, operator, node]
+      responses:
+        "200":
+          description: A `Certificate`.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/operate:
+    post:
+      summary: Steer the study or change the roster; acts with one id take effect once
+      tags: [operate]
+      x-roles: [operator]
+      parameters:
+        - {name: id, in: query, schema: {$ref: "#/components/schemas/Count"}}
+      requestBody: {description: "An `Operation`.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: Empty. It is in the audit log.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/study:
+    post:
+      summary: Start a study
+      tags: [operate]
+      x-roles: [operator]
+      requestBody: {description: "A `NewStudy`.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: Empty. A majority has its first model.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /peer/raft:
+    post:
+      summary: A message of the replicated log
+      tags: [peer]
+      x-roles: [node]
+      requestBody: {description: "The message.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: Its answer.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /peer/report:
+    get:
+      summary: Which sites the node sees, and which batches it has
+      tags: [peer]
+      x-roles: [node]
+      responses:
+        "200":
+          description: A `Report`.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /peer/barrier:
+    get:
+      summary: Wait until the node has applied all that is committed
+      tags: [peer]
+      x-roles: [node]
+      responses:
+        "200":
+          description: Empty.
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /peer/audit:
+    get:
+      summary: A page of the audit log
+      tags: [peer]
+      x-roles: [node]
+      parameters:
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/Count"}, example: 0}
+      responses:
+        "200":
+          description: Its lines.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /peer/files:
+    get:
+      summary: The files on the node's disk
+      tags: [peer]
+      x-roles: [node]
+      responses:
+        "200":
+          description: Their hashes.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /peer/file:
+    get:
+      summary: A model or an optimizer state
+      tags: [peer]
+      x-roles: [node]
+      parameters:
+        - {name: id, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+      responses:
+        "200":
+          description: Its bytes.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "404": {$ref: "#/components/responses/Missing"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      summary: Have the node keep a file on disk
+      tags: [peer]
+      x-roles: [node]
+      parameters:
+        - {name: hash, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: round, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+      requestBody: {description: "Its bytes.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: The `Life` that promises to.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /peer/batch:
+    get:
+      summary: A range of a sum of masked updates
+      tags: [peer]
+      x-roles: [node]
+      parameters:
+        - {name: id, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: start, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: end, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+      responses:
+        "200":
+          description: Its words.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "404": {$ref: "#/components/responses/Missing"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      summary: Have the node keep a batch in memory
+      tags: [peer]
+      x-roles: [node]
+      parameters:
+        - {name: id, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: round, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: parent, in: query, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: maker_nonce, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: serial, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: words, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+      requestBody: {description: "Its words.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: The `Life` that promises to.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /peer/strip:
+    post:
+      summary: Have the node add up a range of the sealed batches, and strip its masks
+      tags: [peer]
+      x-roles: [node]
+      requestBody: {description: "A `Part`.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: That range of the sum.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /peer/relay:
+    put:
+      summary: Hand the node a new model, to pass on to the nodes in `onward`
+      tags: [peer]
+      x-roles: [node]
+      parameters:
+        - {name: hash, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: bytes, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: onward, in: query, required: true, schema: {type: string}}
+      requestBody: {description: "Its bytes.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: Empty.
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+
+components:
+  securitySchemes:
+    kit: {type: mutualTLS}
+
+  responses:
+    Refused:
+      description: A verdict on the caller, which is in the audit log by now.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Verdict"}}}
+    Missing:
+      description: This node does not have it.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Rejected:
+      description: The request makes no sense as it is.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+    Unavailable:
+      description: No verdict. It may or may not have taken effect, so make it again, at any node.
+      content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
+  # The test reads each object as closed, with all its properties required.
+  schemas:
+    Count: {type: integer, minimum: 0}
+    MaybeCount: {type: [integer, "null"], minimum: 0}
+    Time: {type: integer, description: Milliseconds since 1970.}
+    Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Name: {type: string, maxLength: 64}
+    Names: {type: array, items: {$ref: "#/components/schemas/Name"}}
+    Stage: {enum: [keys, deal, upload, confirm, unmask, ended]}
+    Refusal:
+      enum:
+        - unknown_credential
+        - certificate_expired
+        - membership_ended
+        - revoked
+        - not_enrolled
+        - forbidden
+        - wrong_sender
+        - bad_signature
+        - malformed
+        - not_invited
+        - not_in_cohort
+        - wrong_round
+        - late
+        - wrong_context
+        - duplicate
+        - withdrawn
+        - wrong_size
+        - hash_mismatch
+        - too_slow
+        - convicted
+    Problem:
+      type: object
+      properties:
+        detail: {type: string}
+    Verdict:
+      description: The refusal's audit line is `seq`.
+      type: object
+      properties:
+        detail: {type: string}
+        reason: {$ref: "#/components/schemas/Refusal"}
+        seq: {$ref: "#/components/schemas/Count"}
+    Version:
+      description: The hash is the BLAKE3 of the file.
+      type: object
+      properties:
+        number: {$ref: "#/components/schemas/Count"}
+        hash: {$ref: "#/components/schemas/Hash"}
+        bytes: {$ref: "#/components/schemas/Count"}
+    Status:
+      description: Unless `in_touch`, all of it may be old. The study ends with version `rounds`.
+      type: object
+      properties:
+        study: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
+        version: {$ref: "#/components/schemas/Count"}
+        rounds: {$ref: "#/components/schemas/Count"}
+        round: {$ref: "#/components/schemas/Count"}
+        stage: {$ref: "#/components/schemas/Stage"}
+        invited: {$ref: "#/components/schemas/Count"}
+        accepted: {$ref: "#/components/schemas/Count"}
+        quorum: {$ref: "#/components/schemas/Count"}
+        finished: {type: boolean}
+        paused: {type: boolean}
+        retry_blocked: {type: boolean}
+        metrics: {oneOf: [{$ref: "#/components/schemas/Metrics"}, {type: "null"}]}
+        sites_enrolled: {$ref: "#/components/schemas/Count"}
+        sites_online: {$ref: "#/components/schemas/Count"}
+        node: {$ref: "#/components/schemas/Count"}
+        leader: {$ref: "#/components/schemas/MaybeCount"}
+        in_touch: {type: boolean}
+    Metrics:
+      description: An evaluation pooled over three sites or more.
+      type: object
+      properties:
+        sites: {$ref: "#/components/schemas/Count"}
+        records: {$ref: "#/components/schemas/Count"}
+        loss_millionths: {$ref: "#/components/schemas/MaybeCount"}
+        auroc_millionths: {$ref: "#/components/schemas/MaybeCount"}
+        auprc_millionths: {$ref: "#/components/schemas/MaybeCount"}
+    Health:
+      description: The study's remaining versions will take `bytes_to_come` of the disk.
+      type: object
+      properties:
+        node: {$ref: "#/components/schemas/Count"}
+        release: {type: string}
+        voter: {type: boolean}
+        leads: {type: boolean}
+        in_touch: {type: boolean}
+        term: {$ref: "#/components/schemas/Count"}
+        clock: {$ref: "#/components/schemas/Time"}
+        audit_lines: {$ref: "#/components/schemas/Count"}
+        disk_free_bytes: {$ref: "#/components/schemas/MaybeCount"}
+        bytes_to_come: {$ref: "#/components/schemas/Count"}
+        certificate_not_after: {$ref: "#/components/schemas/Time"}
+        membership_not_after: {$ref: "#/components/schemas/Time"}
+        cluster_key_not_after: {$ref: "#/components/schemas/Time"}
+        peers: {type: array, items: {$ref: "#/components/schemas/PeerHealth"}}
+    PeerHealth:
+      type: object
+      properties:
+        node: {$ref: "#/components/schemas/Count"}
+        voter: {type: boolean}
+        answers: {type: boolean}
+    Progress:
+      description: The stage has had `arrived` answers, can end with `needed`, and lacks those of `awaited`.
+      type: object
+      properties:
+        round: {$ref: "#/components/schemas/Count"}
+        base_version: {$ref: "#/components/schemas/Count"}
+        began: {$ref: "#/components/schemas/Time"}
+        time_box_ms: {$ref: "#/components/schemas/Count"}
+        stage: {$ref: "#/components/schemas/Stage"}
+        arrived: {$ref: "#/components/schemas/Count"}
+        needed: {$ref: "#/components/schemas/Count"}
+        awaited: {$ref: "#/components/schemas/Names"}
+        invited: {$ref: "#/components/schemas/Names"}
+        holders: {$ref: "#/components/schemas/Names"}
+        dealt: {$ref: "#/components/schemas/Names"}
+        accepted: {$ref: "#/components/schemas/Names"}
+        withdrawn: {$ref: "#/components/schemas/Names"}
+    SiteStatus:
+      description: A suspended site is not invited until it answers an inquest.
+      type: object
+      properties:
+        membership: {$ref: "#/components/schemas/Membership"}
+        barred: {oneOf: [{$ref: "#/components/schemas/Refusal"}, {type: "null"}]}
+        suspended: {type: boolean}
+        online: {type: boolean}
+        turnout: {$ref: "#/components/schemas/Turnout"}
+    Membership:
+      type: object
+      properties:
+        name: {$ref: "#/components/schemas/Name"}
+        role: {type: string}
+        key: {$ref: "#/components/schemas/Hash"}
+        region: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
+        not_after: {$ref: "#/components/schemas/Time"}
+    Turnout:
+      description: A site's part in the rounds that have ended.
+      type: object
+      properties:
+        invited: {$ref: "#/components/schemas/Count"}
+        counted: {$ref: "#/components/schemas/Count"}
+        wasted_ms: {$ref: "#/components/schemas/Count"}
+        last_invited: {$ref: "#/components/schemas/Count"}
