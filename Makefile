@@ -29,7 +29,7 @@ test-rust:
 	cargo test --workspace --locked
 
 # Building the tests builds the command too, without compiling any dependency a second time.
-test-python: .venv/ready .venv-flower/ready
+test-python: .venv/ready .venv-flower/ready .tools/promtool
 	scripts/test-tools
 	cargo build --workspace --bins --tests --locked
 	WARDROUND=$(CARGO_TARGET_DIR)/debug/wardround .venv/bin/pytest
@@ -45,6 +45,13 @@ planted-bugs:
 # `test` tries a few thousand inputs on each decoder. This gives each a minute.
 fuzz:
 	WARDROUND_FUZZ_S=60 cargo test --locked -p wardround-fuzz -p wardround-trainer -- --nocapture upsets changed
+
+# Debian packs it with the server, which installing would start, so it is only unpacked.
+.tools/promtool:
+	scripts/test-tools
+	mkdir -p .tools
+	if command -v promtool; then ln -s "$$(command -v promtool)" $@; else \
+		cd .tools && apt-get download -qq prometheus && dpkg-deb -x prometheus_*.deb . && ln -s usr/bin/promtool; fi
 
 # The demo needs no PyTorch, and Flower pins too many packages to share an environment.
 .venv-demo/ready: PACKAGES = 'numpy>=1.24'

@@ -56,9 +56,9 @@ class Cluster:
         command = [self._program, "site", "--kit", kit, "--state", state, "--", *trainer]
         self.sites[number] = self._start(f"site-{number}", command)
 
-    def start_dashboard(self) -> str:
+    def start_dashboard(self, role: str = "operator") -> str:
         """Returns its first sign-in link. The later ones are in its log."""
-        self._start("dashboard", [self._program, "dashboard", "--kit", self._layout["operator_kit"]])
+        self._start("dashboard", [self._program, "dashboard", "--kit", self._layout[f"{role}_kit"]])
         return wait_for(lambda: re.search(r"(http://\S+)\n", self.log("dashboard")), "the dashboard")[1]
 
     def kill_site(self, number: int) -> None:

@@ -97,7 +97,11 @@ fn main() -> ExitCode {
     match runtime(&command).and_then(|runtime| runtime.block_on(run(command, output))) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            if logs_json() {
+                tracing::error!("{error:#}");
+            } else {
+                eprintln!("error: {error:#}");
+            }
             ExitCode::FAILURE
         }
     }
@@ -140,9 +144,13 @@ fn start_logging() {
         .unwrap_or_else(|_| "warn,openraft=off,wardround=info".into());
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
     let logs = logs.with_writer(io::stderr);
-    if std::env::var("WARDROUND_LOG_FORMAT").is_ok_and(|format| format == "json") {
+    if logs_json() {
         logs.json().flatten_event(true).init();
     } else {
         logs.with_ansi(io::stderr().is_terminal()).init();
     }
+}
+
+fn logs_json() -> bool {
+    std::env::var("WARDROUND_LOG_FORMAT").is_ok_and(|format| format == "json")
 }

@@ -31,7 +31,8 @@ pub fn chart(title: &str, caption: &str, bars: &[Bar]) -> Markup {
     let axis =
         Axis::up_to(bars.iter().map(|bar| bar.value.max(bar.reference.unwrap_or(0.0))).fold(0.0, f64::max));
     let slot = (WIDTH - LEFT) / bars.len() as f64;
-    let letters = bars.windows(2).map(|pair| (pair[0].label.len() + pair[1].label.len()) / 2).max().unwrap_or(0);
+    let letters =
+        bars.windows(2).map(|pair| (pair[0].label.len() + pair[1].label.len()) / 2).max().unwrap_or(0);
     let label_every = ((letters + 1) as f64 * LETTER / slot).ceil().max(1.0) as usize;
     html! {
         @if !bars.is_empty() {

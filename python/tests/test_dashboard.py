@@ -1,0 +1,157 @@
+"""The dashboard, in Chromium, against a real cluster."""
+
+import os
+import re
+import shutil
+import signal
+import subprocess
+
+import pytest
+from playwright.sync_api import Page, expect, sync_playwright
+
+from cluster import Cluster, wait_for
+from watched import advance, fetch, watched
+
+expect.set_options(timeout=120_000)
+
+
+@pytest.fixture
+def page():
+    """It fails the test if a script throws, or if anything is loaded from another host."""
+    chromium = shutil.which("chromium") or shutil.which("chromium-browser")
+    assert chromium, "run `make test`, which installs Chromium"
+    with sync_playwright() as playwright:
+        page = playwright.chromium.launch(executable_path=chromium).new_page()
+        errors, urls = [], []
+        page.on("pageerror", lambda error: errors.append(error))
+        page.on("console", lambda line: "Content Security" in line.text and errors.append(line.text))
+        page.on("request", lambda request: urls.append(request.url))
+        yield page
+        assert not errors
+        assert all(url.startswith("http://127.0.0.1:") for url in urls)
+
+
+def links(cluster: Cluster) -> list[str]:
+    return re.findall(r"http://\S+", cluster.log("dashboard"))
+
+
+def search(page: Page, words: str):
+    page.get_by_label("Search the audit log").fill(words)
+    page.get_by_role("button", name="Search").click()
+    return page.locator("#lines tbody tr")
+
+
+def test_it_follows_a_study_through_the_death_of_the_leader_and_of_the_majority(page, tmp_path):
+    with watched(tmp_path) as cluster:
+        advance(cluster, 1)
+        page.goto(cluster.start_dashboard())
+        expect(page.locator("#doing")).to_contain_text("waiting for 1 more update, from site-2.")
+        expect(page.locator("#title")).to_have_text("Healthy")
+        expect(page.locator("#stages .awaited")).to_have_text("upload 2 / 3")
+        expect(page.locator("#sites .accepted")).to_have_text(["site-0", "site-1"])
+        expect(page.locator("#arrivals")).to_contain_text("quorum 3time box 10 min")
+        expect(page.locator("#loss polyline")).to_have_count(1)
+        expect(page.locator("#credentials")).to_contain_text("365 days")
+
+        dead = cluster.kill_leader()
+        expect(page.locator("#concerns")).to_contain_text(f"Down or cut off: node {dead}.")
+        cluster.steer("spot-check")
+        advance(cluster, 3)
+        expect(page.locator("#version")).to_contain_text("3of 5")
+        expect(page.locator("#nodes tr", has_text="leader")).not_to_contain_text(f"node {dead}")
+        expect(page.locator("#times .finishing")).to_have_count(3)
+        expect(page.locator("#inquests")).to_contain_text("spot check3 of 3closed")
+        expect(search(page, "kind:saved")).to_contain_text(["version 3", "version 2", "version 1"])
+        expect(search(page, "kind:saved version:2")).to_have_count(1)
+
+        second = cluster.kill_leader()
+        expect(page.locator("#concerns")).to_contain_text("No majority")
+        expect(page.locator("#title")).to_have_text("Stalled")
+        os.kill(cluster.replica(6 - dead - second)["pid"], signal.SIGKILL)
+        expect(page.locator("#title")).to_have_text("No answer")
+
+        for node in (1, 2, 3):
+            cluster.restart_replica(node)
+        (tmp_path / "gate").write_text("5")
+        expect(page.locator("#title")).to_have_text("Finished")
+
+
+def test_it_is_not_held_up_by_a_frozen_leader(page, tmp_path):
+    with watched(tmp_path) as cluster:
+        advance(cluster, 1)
+        page.goto(cluster.start_dashboard())
+        expect(page.locator("#times .finishing")).to_have_count(1)
+        frozen = cluster.replica(wait_for(lambda: cluster.status()["leader"], "a leader"))
+        os.kill(frozen["pid"], signal.SIGSTOP)
+        advance(cluster, 2)
+        expect(page.locator("#concerns")).to_contain_text(f"Down or cut off: node {frozen['id']}.")
+        expect(page.locator("#times .finishing")).to_have_count(2)
+        os.kill(frozen["pid"], signal.SIGCONT)
+        expect(page.locator("#title")).to_have_text("Healthy")
+
+
+def test_nothing_is_shown_without_signing_in(page, tmp_path):
+    with watched(tmp_path) as cluster:
+        link = cluster.start_dashboard()
+        address, token = link.split("#")
+        page.goto(f"{address}#{'0' * len(token)}")
+        expect(page.locator("#title")).to_have_text("Sign in")
+        assert "watched" not in page.content()
+        for path in ("api/view", "api/audit?words="):
+            assert fetch(address + path)[0] == 401
+            assert fetch(address + path, Authorization=f"Bearer {token}")[0] == 401
+
+        page.goto(link)
+        expect(page.locator("#study")).to_have_text("watched")
+        assert token not in page.url
+        assert fetch(f"{address}api/sign-in", token.encode())[0] == 401
+        session = {"Authorization": f"Bearer {page.evaluate('localStorage.session')}"}
+        assert fetch(f"{address}api/view", **session)[0] == 200
+        assert fetch(f"{address}api/view", Host="rebound.example.org", **session)[0] == 421
+
+        page.get_by_role("button", name="Sign out").click()
+        expect(page.locator("#study")).to_have_text("")
+        assert fetch(f"{address}api/view", **session)[0] == 401
+        page.goto(links(cluster)[1])
+        expect(page.locator("#study")).to_have_text("watched")
+
+
+def test_it_takes_only_an_operators_or_auditors_kit_and_stops_when_that_is_revoked(tmp_path):
+    with watched(tmp_path) as cluster:
+        kits, program = tmp_path / "cluster", os.environ["WARDROUND"]
+        for kit in ("reader", "site-0"):
+            run = subprocess.run(
+                [program, "dashboard", "--kit", kits / kit], capture_output=True, timeout=120
+            )
+            assert run.returncode == 1 and b"needs an operator's or an auditor's" in run.stderr
+
+        address, token = cluster.start_dashboard("auditor").split("#")
+        session = {"Authorization": f"Bearer {fetch(f'{address}api/sign-in', token.encode())[1]}"}
+        wait_for(lambda: "site-2" in fetch(f"{address}api/view", **session)[1], "the auditor's view")
+        subprocess.run([program, "roster", "revoke", "auditor", "--kit", kits / "operator"], check=True)
+        wait_for(lambda: "has stopped: refused" in cluster.log("dashboard"), "the dashboard to stop")
+
+
+def test_three_thousand_sites_fit_the_first_screen_and_each_can_be_found(page, tmp_path):
+    with watched(tmp_path, enrolled=3000) as cluster:
+        advance(cluster, 1)
+        page.set_viewport_size({"width": 1280, "height": 720})
+        page.goto(cluster.start_dashboard())
+        expect(page.locator("#states")).to_have_text("2 update accepted1 awaited2,997 offline")
+        expect(page.locator("#sites > *")).to_have_count(3000)
+        expect(page.locator("#sites")).to_be_in_viewport(ratio=0.99)
+        assert page.locator("#sites > *").first.bounding_box()["width"] >= 5
+
+        page.get_by_title("site-7: offline").click()
+        expect(page.locator("#lines tbody tr")).to_contain_text(["site site-7 "])
+        expect(page.locator("#lines tbody tr")).to_have_count(1)
+
+        newest = search(page, "kind:enrolled").first
+        expect(page.locator("#lines tbody tr")).to_have_count(25)
+        expect(newest).to_contain_text("2,999")
+        page.get_by_role("button", name="Older").click()
+        expect(newest).to_contain_text("2,974")
+
+        cluster.kill_site(2)
+        expect(page.locator("#title")).to_have_text("Stalled")
+        expect(page.locator("#concerns")).to_contain_text("Offline: site-2.")
