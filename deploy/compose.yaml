@@ -3,14 +3,13 @@ name: wardround
 
 x-wardround: &wardround
   image: wardround
-  build: { context: .., dockerfile: deploy/Dockerfile }
   read_only: true
   tmpfs: [/tmp]
   cap_drop: [ALL]
   security_opt: ["no-new-privileges:true"]
   ulimits: { core: 0, nofile: 65536 }
   # Only its owner can read a kit.
-  user: ${OWNER:?set it with export OWNER=$$(id -u)}
+  user: ${OWNER:?set it to your user id}
 
 x-node: &node
   <<: *wardround
@@ -33,5 +32,6 @@ services:
 
   cli:
     <<: *wardround
+    build: { context: .., dockerfile: deploy/Dockerfile }
     profiles: [tools]
     volumes: ["./run:/var/lib/wardround"]

@@ -34,6 +34,13 @@ The handshake already proves which node answered. So the one address becomes thr
 meets another. The agent's rules for leaving a node and resuming an upload did not change, and the balancer needs no setting. The price is one dial for
 each node, on average, per new connection. A sticky balancer still works, but then its health check is the only way off a bad node.
 
+With 60 Python sites, 500,000 parameters and 12 versions, each node killed and restarted in turn (release build, load average near 100, one run each),
+no round aborted under any policy:
+
+| No balancer | `roundrobin` | `leastconn` | `source` |
+|---|---|---|---|
+| 10.3 s | 9.8 s | 11.9 s | 15.8 s |
+
 ## Idle connections
 
 TCP keep-alives every 15 s satisfy a packet filter, but not a box that counts only payload, which is what the test's firewall does. Two things broke.
