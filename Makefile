@@ -25,8 +25,9 @@ lint: .venv/ready
 	.venv/bin/ruff check
 	.venv/bin/mypy
 
-test-rust:
+test-rust: .venv-moto/ready
 	cargo test --workspace --locked
+	PATH="$(CURDIR)/.venv-moto/bin:$$PATH" cargo test --workspace --locked --test alliance -- --ignored s3_store
 
 # Building the tests builds the command too, without compiling any dependency a second time.
 test-python: .venv/ready .venv-flower/ready .tools/promtool
@@ -57,10 +58,11 @@ fuzz:
 .venv-demo/ready: PACKAGES = 'numpy>=1.24'
 .venv-wheel/ready: PACKAGES = 'maturin>=1.9,<2'
 .venv-flower/ready: PACKAGES = 'flwr~=1.42'
+.venv-moto/ready: PACKAGES = 'moto[server]>=5'
 .venv/ready: PACKAGES = -r python/requirements-test.txt
 .venv/ready: python/requirements-test.txt
 
-.venv/ready .venv-demo/ready .venv-flower/ready .venv-wheel/ready:
+.venv/ready .venv-demo/ready .venv-flower/ready .venv-moto/ready .venv-wheel/ready:
 	$(PYTHON) -m venv $(@D)
 	$(@D)/bin/pip install --quiet $(PACKAGES)
 	touch $@

@@ -14,6 +14,8 @@ x-wardround: &wardround
 x-node: &node
   <<: *wardround
   command: [node, --kit, kit, --data, data]
+  # It hands over and has its batches copied first.
+  stop_grace_period: 30s
   init: true
   restart: unless-stopped
 

@@ -22,22 +22,40 @@ const PARALLEL_FETCHES: usize = 4;
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 
 pub async fn run(node: Arc<Node>) {
-    if node.is_voter() {
-        copy_peers_files(&node).await;
+    tokio::join!(earn_a_vote(&node), serve(&node));
+}
+
+/// Either way will do. A node that restarts may be needed to elect a leader, and a newcomer must have the models before
+/// it is made a voter.
+async fn earn_a_vote(node: &Node) {
+    let by_the_log = async {
+        node.until_caught_up().await;
+        while !(node.keeps_versions() && fetch_missing(node).await) {
+            sleep(CHECK_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        () = by_the_log => {}
+        () = copy_peers_files(node) => {}
     }
     node.replica.allow_voting();
-    join(&node).await;
+}
+
+async fn serve(node: &Node) {
+    found(node).await;
+    join(node).await;
     // An old version of which every copy is damaged must not keep the study from going on.
-    while !fetch_missing(&node).await && !has_newest(&node) {
+    while !fetch_missing(node).await && !has_newest(node) {
         sleep(RETRY_PAUSE).await;
     }
     node.set_caught_up();
     info!("node {} has caught up and is serving", node.life.node);
-    tokio::join!(keep_up(&node), scrub(&node));
+    tokio::join!(keep_up(node), scrub(node));
 }
 
 /// There may be no leader yet to say which files are saved, so it takes all that enough peers have.
 async fn copy_peers_files(node: &Node) {
+    _ = node.replica.status().wait_for(|status| status.members.voters().contains(&node.life.node)).await;
     let mut complaint_due = Instant::now() + 10 * CHECK_INTERVAL;
     loop {
         if let Some(theirs) = peers_files(node).await
@@ -58,15 +76,34 @@ async fn copy_peers_files(node: &Node) {
 
 /// From enough voters to meet every majority that this node may have been in.
 async fn peers_files(node: &Node) -> Option<BTreeSet<Digest>> {
-    let authority = &node.machine.authority;
-    let needed = match node.config.trust_disk {
-        true => authority.majority() - 1,
-        false => wardround_replica::peers_to_hear(authority.voters.len()),
+    let (me, members) = (node.life.node, node.replica.status().borrow().members.clone());
+    let is_enough = |heard: &_| {
+        members.meet_every_majority(me, heard)
+            || (node.config.trust_disk && members.make_a_majority(me, heard))
     };
-    let asking: FuturesUnordered<_> =
-        node.peers.all().filter(|peer| peer.voter).map(|peer| peer.files()).collect();
-    let lists: Vec<_> = asking.filter_map(|list| async { list.ok() }).take(needed).collect().await;
-    (lists.len() == needed).then(|| lists.into_iter().flatten().collect())
+    let voters = node.peers.all().filter(|peer| members.voters().contains(&peer.id));
+    let mut asking: FuturesUnordered<_> =
+        voters.map(|peer| async { (peer.id, peer.files().await) }).collect();
+    let (mut heard, mut files) = (BTreeSet::new(), BTreeSet::new());
+    while !is_enough(&heard) {
+        if let (peer, Ok(list)) = asking.next().await? {
+            heard.insert(peer);
+            files.extend(list);
+        }
+    }
+    // A replica that has stopped knows of no members.
+    (!members.electorates.is_empty()).then_some(files)
+}
+
+/// Tells the ledger of a new cluster who formed it. Raft's members change only at the ledger's word, so not before.
+async fn found(node: &Node) {
+    while node.ledger().lineup().voters.is_empty() {
+        let members = node.replica.status().borrow().members.clone();
+        let found = Command::Found { voters: members.voters(), aggregators: members.learners.clone() };
+        if !members.voters().contains(&node.life.node) || node.propose(found).await.is_err() {
+            sleep(RETRY_PAUSE / 4).await;
+        }
+    }
 }
 
 /// Once the ledger here shows this life, it also shows all that counted on an earlier one.
@@ -105,11 +142,11 @@ async fn scrub(node: &Node) {
     }
 }
 
-/// Voters keep every version, and other nodes only the newest. The cursor is that of the same ledger.
+/// Voters keep every version that is not archived, and other nodes only the newest. The cursor is that of the same ledger.
 fn wanted_files(node: &Node) -> (BTreeSet<Digest>, Cursor) {
     let ledger = node.ledger();
     let files = match ledger.study() {
-        Some(study) if node.is_voter() => study.files().collect(),
+        Some(study) if ledger.lineup().keeps_versions(node.life.node) => study.files().collect(),
         study => study.map(|study| study.newest().hash).into_iter().collect(),
     };
     (files, ledger.cursor())

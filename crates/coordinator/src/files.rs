@@ -106,6 +106,14 @@ impl Files {
         Ok(())
     }
 
+    /// For old versions, which must not push the newest out of memory.
+    pub async fn load_uncached(&self, hash: Digest) -> io::Result<Bytes> {
+        match self.read(hash).await {
+            Some(bytes) => Ok(bytes),
+            None => self.fetch(hash).await,
+        }
+    }
+
     pub async fn load_local(&self, hash: Digest) -> Option<Bytes> {
         match self.cached(hash) {
             Some(bytes) => Some(bytes),

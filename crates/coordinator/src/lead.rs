@@ -13,26 +13,26 @@ use tracing::{info, warn};
 use wardround_identity::Time;
 use wardround_ledger::{Command, Conductor, Decision, Life, NodeId, Outcome, Sight, Unmasked, Unmasking};
 use wardround_model::Model;
-use wardround_protocol::{AbortReason, Stage};
+use wardround_protocol::{AbortReason, Lineup, Stage};
 
 use crate::node::{Node, RETRY_PAUSE, blocking};
 use crate::peers::spread::spread;
-use crate::peers::{FileLabel, relay};
+use crate::peers::{FileLabel, Peer, relay};
 use crate::strip::{self, Part};
+use crate::upkeep::steward;
 use crate::validate;
 
 const TICK: Duration = Duration::from_millis(50);
 
 pub async fn run(node: Arc<Node>) {
-    while !node.is_caught_up() {
-        sleep(TICK).await;
-    }
+    node.until_caught_up().await;
     let mut status = node.replica.status();
     while let Ok(term) = status.wait_for(|status| status.is_leader).await.map(|status| status.term) {
         info!("node {} leads in term {term}", node.life.node);
         tokio::select! {
             () = conduct(&node, term) => {}
             () = finish_rounds(&node, term) => {}
+            () = steward::run(&node, term) => {}
             _ = status.wait_for(|status| !status.is_leader || status.term != term) => {}
         }
     }
@@ -42,8 +42,6 @@ pub async fn run(node: Arc<Node>) {
 
 /// Returns the lives in which a majority of the voters have all of `files` on disk.
 pub async fn keep_on_majority(node: &Node, files: &[(FileLabel, Bytes)]) -> io::Result<Vec<Life>> {
-    let voters: Vec<_> = node.peers.all().filter(|peer| peer.voter).collect();
-    let needed = node.machine.authority.majority() - usize::from(node.is_voter());
     let here = async {
         for (label, bytes) in files {
             node.files.keep(*label, bytes.clone()).await?;
@@ -51,21 +49,37 @@ pub async fn keep_on_majority(node: &Node, files: &[(FileLabel, Bytes)]) -> io::
         Ok(())
     };
     let elsewhere = async {
-        Ok(spread(node, &voters, needed, |peer| async move {
-            let mut lives = BTreeSet::new();
-            for (label, bytes) in files {
-                lives.insert(peer.keep_file(*label, bytes.clone()).await?);
+        loop {
+            let lineup = node.ledger().lineup().clone();
+            tokio::select! {
+                keepers = keep_elsewhere(node, &lineup, files) => return Ok(keepers),
+                () = node.machine.past_revision(lineup.revision) => {}
             }
-            lives
-                .pop_first()
-                .filter(|_| lives.is_empty())
-                .ok_or_else(|| io::Error::other("it restarted meanwhile"))
-        })
-        .await)
+        }
     };
     let ((), mut keepers) = tokio::try_join!(here, elsewhere).map_err(|error: io::Error| error)?;
     keepers.push(node.life);
     Ok(keepers)
+}
+
+async fn keep_elsewhere(node: &Node, lineup: &Lineup, files: &[(FileLabel, Bytes)]) -> Vec<Life> {
+    let mut keepers: Vec<Life> = Vec::new();
+    for voters in lineup.electorates() {
+        let has_it = |id| id == node.life.node || keepers.iter().any(|keeper| keeper.node == id);
+        let needed = (voters.len() / 2 + 1).saturating_sub(voters.iter().filter(|&&id| has_it(id)).count());
+        let others: Vec<_> =
+            node.peers.all().filter(|peer| voters.contains(&peer.id) && !has_it(peer.id)).collect();
+        keepers.extend(spread(node, &others, needed, |peer| keep_at(peer, files)).await);
+    }
+    keepers
+}
+
+async fn keep_at(peer: &Peer, files: &[(FileLabel, Bytes)]) -> io::Result<Life> {
+    let mut lives = BTreeSet::new();
+    for (label, bytes) in files {
+        lives.insert(peer.keep_file(*label, bytes.clone()).await?);
+    }
+    lives.pop_first().filter(|_| lives.is_empty()).ok_or_else(|| io::Error::other("it restarted meanwhile"))
 }
 
 async fn conduct(node: &Node, term: u64) {
@@ -137,7 +151,7 @@ async fn finish(node: &Node, term: u64, unmasking: Unmasking) -> io::Result<()> 
             }
             let model = Bytes::from(files.model);
             if validate::passes(node, new.version.number, &model).await {
-                let keepers = node.machine.authority.majority() - 1;
+                let keepers = node.ledger().lineup().voters.len() / 2;
                 relay::begin(node, &relay_chain(node, keepers), new.version.hash, model.clone());
                 let state = new.optimizer_state.zip(files.state.map(Bytes::from));
                 let files = [(new.version.hash, model)].into_iter().chain(state);
@@ -176,6 +190,7 @@ async fn unmask(node: &Node, unmasking: Unmasking) -> io::Result<Result<Unmasked
 /// The peers that seem alive, less the first `keepers` voters, which [`keep_on_majority`] will send to itself.
 fn relay_chain(node: &Node, keepers: usize) -> Vec<NodeId> {
     let alive = node.peers.all().filter(|peer| node.gossip.is_alive(peer.id));
-    let (voters, others): (Vec<_>, Vec<_>) = alive.partition(|peer| peer.voter);
+    let voting = node.ledger().lineup().voters.clone();
+    let (voters, others): (Vec<_>, Vec<_>) = alive.partition(|peer| voting.contains(&peer.id));
     voters.into_iter().skip(keepers).chain(others).map(|peer| peer.id).collect()
 }

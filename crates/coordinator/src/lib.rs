@@ -15,6 +15,7 @@ mod peers;
 mod presence;
 mod refusals;
 mod strip;
+mod upkeep;
 mod validate;
 
 use std::net::SocketAddr;
@@ -28,6 +29,7 @@ use wardround_identity::Kit;
 use wardround_net::Limits;
 
 use crate::node::Node;
+pub use crate::upkeep::{UpkeepConfig, backup};
 
 #[cfg(target_endian = "big")]
 compile_error!("uploads are little-endian words, and are summed where they lie");
@@ -45,29 +47,49 @@ pub struct Config {
     pub validate: Option<Vec<String>>,
     /// Of the certificates that this node renews.
     pub certificate_lifetime: Duration,
+    pub upkeep: UpkeepConfig,
 }
 
-/// Runs the node until it is dropped, or until something that it cannot mend, such as a full disk.
-pub async fn run(config: Config) -> Result<()> {
+/// Runs the node until `stop` has it leave gracefully, or until something that it cannot mend, such as a full disk.
+/// Dropping the future is as safe as a crash.
+pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     let (listener, monitor) = (listen(config.listen)?, config.monitor.map(listen).transpose()?);
     let node = Node::start(config)?;
     let server =
         wardround_net::serve(listener, &node.config.kit, api::router(node.clone()), Limits::default());
 
+    // These go on when the node is removed from the cluster.
+    let mut serving = JoinSet::new();
+    serving.spawn(server);
+    serving.spawn(monitor::run(node.clone(), monitor));
+
     let mut tasks = JoinSet::new();
-    tasks.spawn(server);
+    tasks.spawn(upkeep::addresses::run(node.clone()));
+    tasks.spawn(upkeep::readiness::settle(node.clone()));
+    tasks.spawn(upkeep::space::watch(node.clone()));
     tasks.spawn(peers::gossip::listen(node.clone()));
     tasks.spawn(catch_up::run(node.clone()));
     tasks.spawn(intake::fold::run(node.clone()));
     tasks.spawn(intake::custody::run(node.clone()));
     tasks.spawn(lead::run(node.clone()));
-    tasks.spawn(monitor::run(node.clone(), monitor));
     tasks.spawn(node.clone().tidy_after_rounds());
 
+    let mut stop = std::pin::pin!(stop);
     let error = tokio::select! {
+        () = &mut stop => {
+            upkeep::leave::gracefully(&node).await;
+            return Ok(());
+        }
         error = node.replica.failed() => error.into(),
         error = node.files.failed() => anyhow!(error),
+        Some(ended) = serving.join_next() => anyhow!("the server stopped, which is a bug: {ended:?}"),
         Some(ended) = tasks.join_next() => anyhow!("a part of the node stopped, which is a bug: {ended:?}"),
+        () = upkeep::addresses::until_removed(&node) => {
+            tasks.shutdown().await;
+            upkeep::leave::retire(&node).await;
+            stop.await;
+            return Ok(());
+        }
     };
     Err(error.context(format!("node {} has stopped; nothing that it confirmed is lost", node.life.node)))
 }

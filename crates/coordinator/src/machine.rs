@@ -19,7 +19,7 @@ use crate::node::{RETRY_PAUSE, blocking};
 use crate::peers::Peers;
 
 pub struct Machine {
-    pub authority: Authority,
+    authority: Authority,
     /// It may hold lines that the ledger has yet to replay, so clients get only those below the ledger's frontier.
     pub audit: Arc<Store>,
     ledger: RwLock<Ledger>,
@@ -68,6 +68,13 @@ impl Machine {
     /// Resolves once the ledger has left this stage of this round behind.
     pub async fn past(&self, round: u64, stage: Stage) {
         _ = self.cursor().wait_for(|cursor| (cursor.round, cursor.stage) > (round, stage)).await;
+    }
+
+    /// Resolves once the ledger's lineup is another.
+    pub async fn past_revision(&self, revision: u64) {
+        while self.ledger().lineup().revision == revision {
+            sleep(RETRY_PAUSE).await;
+        }
     }
 
     /// Reads from the audit log, first mending it from peers if the read meets damage.

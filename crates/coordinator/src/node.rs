@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail};
 use parking_lot::RwLockReadGuard;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
-use wardround_identity::{ClusterKey, Role, Time};
+use wardround_identity::{ClusterKey, Kit, Role, Time};
 use wardround_ledger::{Authority, Command, Entry, Ledger, Life, Outcome};
 use wardround_protocol::Stage;
 use wardround_replica::{Replica, Unavailable};
@@ -21,6 +21,7 @@ use crate::peers::gossip::Gossip;
 use crate::peers::{Peers, RaftNetwork};
 use crate::presence::Presence;
 use crate::refusals::Refusals;
+use crate::upkeep::{Upkeep, format};
 
 /// Between two tries at something that failed.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -39,6 +40,7 @@ pub struct Node {
     pub files: Files,
     pub intake: Intake,
     pub refusals: Refusals,
+    pub upkeep: Upkeep,
     /// Bounds the cores that check answers to inquests, so that rounds go on meanwhile.
     pub examiners: Arc<Semaphore>,
     caught_up: AtomicBool,
@@ -47,29 +49,18 @@ pub struct Node {
 impl Node {
     pub fn start(config: Config) -> Result<Arc<Self>> {
         let Config { kit, disk, .. } = &config;
-        let (Role::Node { id }, Some(cluster_key)) = (kit.role(), kit.cluster.clone()) else {
-            bail!("this is the kit of a {}; a coordinator needs a node's kit", kit.role());
-        };
-        if kit.nodes.iter().all(|node| node.id != id) {
-            bail!("the kit's cluster.toml does not list node {id}; add it there, on every node");
-        }
-        let ids = |voter| kit.nodes.iter().filter(move |node| node.voter == voter).map(|node| node.id);
-        let authority = Authority {
-            root: kit.root,
-            cluster_key: cluster_key.key.clone(),
-            cluster_membership: cluster_key.membership.clone(),
-            voters: ids(true).collect(),
-        };
+        let (authority, raft) = founding(kit, config.trust_disk)?;
+        format::check(disk)?;
+        let (id, cluster_key) = (raft.id, kit.cluster.clone().context("a node's kit has the cluster key")?);
         let peers = Peers::new(kit, id);
         let machine = Arc::new(Machine::open(authority, disk.sub("audit")?, peers.clone())?);
-        let (voters, learners) = (ids(true).collect(), ids(false).collect());
-        let raft = wardround_replica::Config { id, voters, learners, trust_disk: config.trust_disk };
         Ok(Arc::new(Self {
             life: Life { node: id, nonce: rand::random() },
             cluster_key,
+            upkeep: Upkeep::new(&config.upkeep)?,
             files: Files::open(disk.sub("models")?, peers.clone()).context("cannot open the model store")?,
             intake: Intake::new(disk.sub("scratch")?.path().to_owned()),
-            replica: Replica::start(raft, disk.sub("log")?, machine.clone(), RaftNetwork::new(kit, id)),
+            replica: Replica::start(raft, disk.sub("log")?, machine.clone(), RaftNetwork(peers.clone())),
             machine,
             peers,
             gossip: Gossip::default(),
@@ -86,8 +77,9 @@ impl Node {
         self.machine.ledger()
     }
 
-    pub fn is_voter(&self) -> bool {
-        self.machine.authority.voters.contains(&self.life.node)
+    /// Whether this node keeps every version, as a voter does, or only the newest.
+    pub fn keeps_versions(&self) -> bool {
+        self.ledger().lineup().keeps_versions(self.life.node)
     }
 
     /// Whether the log counts this life's promises to keep bytes.
@@ -98,6 +90,12 @@ impl Node {
     /// Whether this node has all that was saved before it started. Until then it serves no client.
     pub fn is_caught_up(&self) -> bool {
         self.caught_up.load(Ordering::Acquire)
+    }
+
+    pub async fn until_caught_up(&self) {
+        while !self.is_caught_up() {
+            sleep(RETRY_PAUSE / 2).await;
+        }
     }
 
     pub fn set_caught_up(&self) {
@@ -164,6 +162,19 @@ impl Node {
         }
         attempt().await
     }
+}
+
+/// What a node's kit gives the ledger and the log.
+pub fn founding(kit: &Kit, trust_disk: bool) -> Result<(Authority, wardround_replica::Config)> {
+    let (Role::Node { id }, Some(ClusterKey { key, membership })) = (kit.role(), kit.cluster.clone()) else {
+        bail!("this is the kit of a {}; a coordinator needs a node's kit", kit.role());
+    };
+    if kit.nodes.iter().all(|node| node.id != id) {
+        bail!("the kit's cluster.toml does not list node {id}; add it there");
+    }
+    let ids = |voter| kit.nodes.iter().filter(|node| node.voter == voter).map(|node| node.id).collect();
+    let authority = Authority { root: kit.root, cluster_key: key, cluster_membership: membership };
+    Ok((authority, wardround_replica::Config { id, voters: ids(true), learners: ids(false), trust_disk }))
 }
 
 /// Runs work that would hold up other requests on a thread of its own.

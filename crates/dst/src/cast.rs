@@ -57,7 +57,6 @@ impl Cast {
                 root: root.public(),
                 cluster_membership: root.sign(membership("cluster", Role::Cluster, &cluster_key)),
                 cluster_key,
-                voters: (0..plan.nodes).collect(),
             },
         }
     }

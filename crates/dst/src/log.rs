@@ -40,7 +40,7 @@ impl Env {
     pub fn hold_elections(&mut self, voters: impl Iterator<Item = NodeId>) {
         let present: Vec<_> =
             voters.filter(|&id| self.now >= self.ailments_of(Party::Node(id)).absent()).collect();
-        if present.len() < self.cast.authority.majority() {
+        if present.len() < self.plan.majority() {
             (self.log.leader, self.log.election_ends) = (None, None);
         } else if self.log.leader.is_none_or(|leader| !present.contains(&leader)) {
             self.log.leader = None;

@@ -83,6 +83,15 @@ pub enum Bug {
 }
 
 impl Plan {
+    pub fn majority(&self) -> usize {
+        self.nodes as usize / 2 + 1
+    }
+
+    /// Of each batch.
+    pub fn copies(&self) -> usize {
+        (self.nodes as usize).div_ceil(2)
+    }
+
     pub fn draw(seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(!seed);
         let sites = pick(rng, &[4, 4, 5, 5, 5, 6, 6, 8]);

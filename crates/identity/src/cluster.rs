@@ -63,25 +63,35 @@ impl NodeAddress {
             if !ids.insert(id) {
                 return Err(format!("node {id} is listed twice"));
             }
-            if url.strip_prefix("https://").is_none_or(|host| host.is_empty() || host.contains(['/', ' '])) {
-                return Err(format!("node {id} has the url {url:?}, which should be https://HOST:PORT"));
-            }
+            Self::check_url(*id, url)?;
         }
         if nodes.iter().any(|node| node.voter) { Ok(()) } else { Err("no voting node is listed".into()) }
     }
 
+    pub fn check_url(id: u64, url: &str) -> Result<(), String> {
+        match url.strip_prefix("https://") {
+            Some(host) if !host.is_empty() && !host.contains(['/', ' ']) => Ok(()),
+            _ => Err(format!("node {id} has the url {url:?}, which should be https://HOST:PORT")),
+        }
+    }
+
+    pub(crate) fn are_pinned(folder: Folder) -> Result<bool, KitError> {
+        folder.read(ADDRESSES, |text| toml::from_str(text).map(|Addresses { pinned, .. }| pinned))
+    }
+
     pub(crate) fn load_all(folder: Folder) -> Result<Vec<Self>, KitError> {
         folder.read(ADDRESSES, |text| {
-            let Addresses { nodes } = toml::from_str(text).map_err(|error| error.to_string())?;
+            let Addresses { nodes, .. } = toml::from_str(text).map_err(|error| error.to_string())?;
             Self::check_all(&nodes).map(|()| nodes)
         })
     }
 
     pub(crate) fn save_all(nodes: &[Self], folder: Folder) -> Result<(), KitError> {
-        let table = toml::to_string(&Addresses { nodes: nodes.to_vec() }).expect("addresses are TOML");
+        let table =
+            toml::to_string(&Addresses { pinned: false, nodes: nodes.to_vec() }).expect("addresses are TOML");
         folder.write(
             ADDRESSES,
-            &format!("# Where the coordinator's nodes are. Edit this if they move.\n\n{table}"),
+            &format!("# Where the coordinator's nodes are. It follows the cluster's changes, unless it is pinned.\n\n{table}"),
         )
     }
 }
@@ -93,5 +103,8 @@ const ADDRESSES: &str = "cluster.toml";
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Addresses {
+    /// These addresses are the only ones that work from here, as behind a firewall or a load balancer.
+    #[serde(default)]
+    pinned: bool,
     nodes: Vec<NodeAddress>,
 }

@@ -17,6 +17,7 @@ pub struct Kit {
     pub cluster: Option<ClusterKey>,
     certificate: Arc<RwLock<Certificate>>,
     dir: Option<PathBuf>,
+    pinned: bool,
 }
 
 impl Kit {
@@ -37,6 +38,7 @@ impl Kit {
             cluster: None,
             certificate: Arc::new(RwLock::new(certificate)),
             dir: None,
+            pinned: false,
         })
     }
 
@@ -50,7 +52,7 @@ impl Kit {
         })?;
         let is_node = matches!(kit.role(), Role::Node { .. });
         let cluster = is_node.then(|| ClusterKey::load(folder, &root)).transpose()?;
-        Ok(Self { cluster, dir: Some(dir.as_ref().into()), ..kit })
+        Ok(Self { cluster, pinned: NodeAddress::are_pinned(folder)?, dir: Some(dir.as_ref().into()), ..kit })
     }
 
     /// Refuses a folder that holds another key.
@@ -99,6 +101,25 @@ impl Kit {
             tracing::info!(%error, "the renewed certificate is kept in memory only");
         }
         Ok(())
+    }
+
+    /// Whether the addresses stay as they are, whatever the cluster says. A single one may be a load balancer's.
+    pub fn is_pinned(&self) -> bool {
+        self.pinned || self.nodes.len() == 1
+    }
+
+    /// Changes the addresses in the folder that the kit was loaded from, for its next use. They need no trust.
+    pub fn store_addresses(&self, update: impl FnOnce(&[NodeAddress]) -> Vec<NodeAddress>) {
+        let Some(folder) = self.dir.as_deref().filter(|_| !self.is_pinned()).map(Folder::at) else { return };
+        let stored = NodeAddress::load_all(folder).and_then(|known| match update(&known) {
+            nodes if nodes != known && NodeAddress::check_all(&nodes).is_ok() => {
+                NodeAddress::save_all(&nodes, folder)
+            }
+            _ => Ok(()),
+        });
+        if let Err(error) = stored {
+            tracing::warn!(%error, "the nodes have changed; bring the kit's cluster.toml up to date by hand");
+        }
     }
 
     /// A node renews its own certificate, for the same lifetime, so that a cluster can start after any outage.

@@ -13,7 +13,7 @@ pub(crate) struct Tail {
     pub frontier: Frontier,
     /// The size of the log just after its last checkpoint.
     pub signed_size: u64,
-    last_at: Time,
+    pub last_at: Time,
 }
 
 /// Collects one entry's lines.

@@ -2,6 +2,8 @@
 //!
 //! A proposer that hears nothing proposes again, so every command may be applied twice, or long after it was meant.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Signed, Time};
 use wardround_model::Metrics;
@@ -10,7 +12,7 @@ use wardround_secagg::encoding::Calibration;
 
 use wardround_secagg::inquest::Projection;
 
-use crate::{Finding, Inquiry, Life, Rejection};
+use crate::{Finding, Inquiry, Life, NodeId, Rejection};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
@@ -63,6 +65,27 @@ pub enum Command {
     },
     /// Signs the audit log, unless its last line already does.
     Checkpoint,
+    /// Names the nodes with which the cluster formed. It comes before all else.
+    Found {
+        voters: BTreeSet<NodeId>,
+        aggregators: BTreeSet<NodeId>,
+    },
+    /// Commits to the change in this revision of the lineup or, if that is done, finishes it.
+    AdvanceChange {
+        revision: u64,
+    },
+    /// All versions before this one were read back from the archive.
+    Archive {
+        by: Membership,
+        before: u64,
+        location: String,
+    },
+    /// `keepers` have an archived version on disk again, and keep it until that round.
+    Recall {
+        version: u64,
+        keepers: Vec<Life>,
+        until_round: u64,
+    },
 }
 
 /// A running sum that `keepers` hold in memory: the batch `parent`, which it supersedes, plus `uploads`.

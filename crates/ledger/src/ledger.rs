@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Membership, Name, PublicKey, Signed, SigningKey};
+use wardround_identity::{Membership, Name, PublicKey, Signed, SigningKey, Time};
 use wardround_merkle::Frontier;
 use wardround_protocol::{AbortReason, Event, SiteMessage};
 
@@ -40,7 +40,6 @@ pub struct Authority {
     pub root: PublicKey,
     pub cluster_key: SigningKey,
     pub cluster_membership: Signed<Membership>,
-    pub voters: BTreeSet<NodeId>,
 }
 
 #[derive(Debug)]
@@ -50,24 +49,9 @@ pub struct Applied {
     pub lines: Vec<String>,
 }
 
-impl Authority {
-    pub fn majority(&self) -> usize {
-        self.voters.len() / 2 + 1
-    }
-
-    /// How many nodes keep each batch: one more than may fail.
-    pub fn copies(&self) -> usize {
-        self.voters.len().div_ceil(2)
-    }
-}
-
 impl Ledger {
     pub fn apply(&mut self, authority: &Authority, entry: Entry) -> Applied {
-        let mut audit = Audit::new(mem::take(&mut self.audit), entry.at);
-        let outcome = self.execute(entry.command, authority, &mut audit);
-        let lines;
-        (self.audit, lines) = audit.finish();
-        Applied { outcome, lines }
+        self.audited(entry.at, |ledger, audit| ledger.execute(entry.command, authority, audit))
     }
 
     pub fn roster(&self) -> &Roster {
@@ -94,6 +78,27 @@ impl Ledger {
     /// How many audit lines there are up to and with the last checkpoint.
     pub fn signed_audit_size(&self) -> u64 {
         self.audit.signed_size
+    }
+
+    pub(crate) fn audited(
+        &mut self,
+        at: Time,
+        change: impl FnOnce(&mut Self, &mut Audit) -> Outcome,
+    ) -> Applied {
+        let mut audit = Audit::new(mem::take(&mut self.audit), at);
+        let outcome = change(self, &mut audit);
+        let lines;
+        (self.audit, lines) = audit.finish();
+        Applied { outcome, lines }
+    }
+
+    pub(crate) fn last_audited_at(&self) -> Time {
+        self.audit.last_at
+    }
+
+    /// For a new cluster, whose terms start afresh.
+    pub(crate) fn forget_the_nodes(&mut self) {
+        (self.nodes, self.term) = Default::default();
     }
 
     pub(crate) fn abort(
@@ -132,7 +137,7 @@ impl Ledger {
         match command {
             Command::Join { life, replaces } => self.nodes.join(life, replaces),
             Command::StartStudy { by, charter, settings, bytes, keepers } => {
-                let Some(kept) = self.nodes.on_majority(&keepers, authority) else { return Outcome::NotKept };
+                let Some(kept) = self.nodes.on_majority(&keepers) else { return Outcome::NotKept };
                 self.as_operator(&by, audit, |ledger, audit| {
                     ledger.start_study(&by.name, (charter, settings, bytes), kept, authority, audit)
                 })
@@ -145,7 +150,7 @@ impl Ledger {
                 self.operations.remember(id, outcome)
             }),
             Command::Site { sender, message } => self.hear(&sender, message, audit),
-            Command::Batch(batch) => self.take_batch(batch, authority, audit),
+            Command::Batch(batch) => self.take_batch(batch, audit),
             Command::Examined { round, finding } => self.take_finding(round, finding, audit),
             Command::Refuse { id, refusals } => {
                 self.refusals.recall(id).unwrap_or_else(|| self.record_refusals(id, refusals, audit))
@@ -155,6 +160,11 @@ impl Ledger {
                 self.term = term;
                 self.decide(round, decision, authority, audit)
             }
+            Command::Found { voters, aggregators } => self.found(voters, aggregators),
+            Command::AdvanceChange { revision } => self.advance_change(revision, audit),
+            Command::Archive { by, before, location } => self
+                .as_operator(&by, audit, |ledger, audit| ledger.archive(before, location, &by.name, audit)),
+            Command::Recall { version, keepers, until_round } => self.recall(version, &keepers, until_round),
             Command::Checkpoint => {
                 audit.checkpoint(authority);
                 Outcome::Done
@@ -263,7 +273,7 @@ impl Ledger {
         let (Some(study), Some(round)) = (&mut self.study, &self.round) else { return Outcome::Moot };
         let follows = new.version.number == study.newest().number + 1;
         let Some(sites) = round.unmaskable_sites().filter(|_| follows) else { return Outcome::Moot };
-        let Some(kept) = self.nodes.on_majority(&new.keepers, authority) else { return Outcome::NotKept };
+        let Some(kept) = self.nodes.on_majority(&new.keepers) else { return Outcome::NotKept };
         self.roster.note_round_end(round, &sites, audit.at);
         let inquiry = new.inquiry.take();
         study.save(round.number(), sites, new, kept, audit);

@@ -4,11 +4,14 @@
 //! Nothing here does I/O. What needs a clock is decided by the leader's [`Conductor`], and what needs floats by its
 //! [`Unmasking`]; both only ever propose entries.
 
+mod archive;
 mod audit;
+mod backup;
 mod command;
 mod conductor;
 mod inquest;
 mod ledger;
+mod lineup;
 mod news;
 mod nodes;
 mod once;
@@ -19,6 +22,7 @@ mod screen;
 mod study;
 mod unmasking;
 
+pub use backup::Backup;
 pub use command::{Batch, Command, Decision, Entry, NewVersion, Outcome, Refused, Verdict};
 pub use conductor::{Conductor, Sight};
 pub use inquest::{Examination, Finding, Inquiry};

@@ -32,6 +32,7 @@ impl Ledger {
             notices,
             finished,
             docket: Some(docket),
+            ..News::nothing(cursor)
         })
     }
 }

@@ -7,8 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use wardround_protocol::Lineup;
 
-use crate::{Authority, Outcome};
+use crate::Outcome;
 
 pub type NodeId = u64;
 
@@ -23,6 +24,7 @@ pub struct Life {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Nodes {
     lives: BTreeMap<NodeId, Life>,
+    pub lineup: Lineup,
 }
 
 /// Proof that a majority of the voters have some bytes on disk. Only [`Nodes::on_majority`] makes one.
@@ -34,20 +36,28 @@ impl Nodes {
     }
 
     pub fn join(&mut self, life: Life, replaces: Option<Life>) -> Outcome {
-        if self.life_of(life.node) == replaces {
+        if self.life_of(life.node) == replaces && !self.lineup.removed.contains(&life.node) {
             self.lives.insert(life.node, life);
         }
         if self.life_of(life.node) == Some(life) { Outcome::Done } else { Outcome::Moot }
     }
 
-    pub fn on_majority(&self, keepers: &[Life], authority: &Authority) -> Option<OnMajority> {
-        let voters = self.current(keepers).intersection(&authority.voters).count();
-        (voters >= authority.majority()).then_some(OnMajority(()))
+    pub fn remove(&mut self, node: NodeId) {
+        self.lives.remove(&node);
+        self.lineup.aggregators.remove(&node);
+        self.lineup.addresses.remove(&node);
+        self.lineup.removed.insert(node);
+    }
+
+    pub fn on_majority(&self, keepers: &[Life]) -> Option<OnMajority> {
+        let keepers = self.current(keepers);
+        let is_majority = |voters: &BTreeSet<_>| keepers.intersection(voters).count() > voters.len() / 2;
+        self.lineup.electorates().iter().all(is_majority).then_some(OnMajority(()))
     }
 
     /// Whether a copy would remain after as many failures as the log itself survives.
-    pub fn outlast_minority(&self, keepers: &[Life], authority: &Authority) -> bool {
-        self.current(keepers).len() >= authority.copies()
+    pub fn outlast_minority(&self, keepers: &[Life]) -> bool {
+        self.current(keepers).len() >= self.lineup.copies()
     }
 
     fn current(&self, keepers: &[Life]) -> BTreeSet<NodeId> {

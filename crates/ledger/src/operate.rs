@@ -40,6 +40,22 @@ pub enum Rejection {
     OwnKit,
     #[error("no site is called {0}; find its name with `wardround roster list`")]
     UnknownSite(Name),
+    #[error("the cluster has no node {0}; see `wardround cluster list`")]
+    UnknownNode(u64),
+    #[error("the id {0} is or was another node's; give the new node a new one")]
+    NodeIdTaken(u64),
+    #[error("{0}")]
+    BadAddress(String),
+    #[error("another change of nodes is under way; wait for it, or use `wardround cluster cancel`")]
+    AnotherChange,
+    #[error("the change can no longer be cancelled; let it finish, and then undo it with another")]
+    ChangeCommitted,
+    #[error("that would leave too few replicas to survive a failure; use `wardround cluster replace`")]
+    TooFewVoters,
+    #[error("a single replica cannot be joined or replaced; back it up, and restore that into a new cluster")]
+    SoleVoter,
+    #[error("version {0} was archived meanwhile; try again")]
+    Archived(u64),
 }
 
 impl Ledger {
@@ -113,6 +129,13 @@ impl Ledger {
             Operation::Stop => self.stop(by, authority, audit)?,
             Operation::Amend(settings) => self.amend(settings, by, audit)?,
             Operation::Restore(restoration) => self.restore(restoration, by, authority, audit)?,
+            Operation::ChangeNodes(change) => self.order_change(change, by, audit)?,
+            Operation::CancelChange(change) => self.cancel_change(&change, by, audit)?,
+            Operation::MoveNode { node, url } => self.move_node(node, url, by, audit)?,
+            Operation::NoteBackup => {
+                audit.record(Event::BackedUp { by: by.clone() });
+                audit.checkpoint(authority);
+            }
             Operation::AllowRetry => {
                 let study = self.study_mut()?;
                 if study.retry_blocked() {
@@ -180,6 +203,9 @@ impl Ledger {
         }
         if version != study.newest().number + 1 {
             return Err(Rejection::Overtaken);
+        }
+        if study.is_archived(earlier) {
+            return Err(Rejection::Archived(from_version));
         }
         self.abort(self.last_round, AbortReason::Operator, authority, audit);
         let study = self.study.as_mut().filter(|study| !study.finished).ok_or(Rejection::Finished)?;

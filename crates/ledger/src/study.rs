@@ -27,6 +27,10 @@ pub struct Study {
     pub versions: Vec<Version>,
     /// The number of the charter's first model.
     pub first_version: u64,
+    /// Earlier versions are in the archive, and the nodes need not keep them.
+    pub archived_before: u64,
+    /// An archived model that the nodes keep again, so that the study can go on from it.
+    recalled: Option<Digest>,
     /// Belongs to the newest version.
     pub optimizer_state: Option<Digest>,
     /// Leads to the newest version from the one before.
@@ -61,9 +65,15 @@ impl Study {
         self.versions.get(usize::try_from(number).ok()?).copied()
     }
 
-    /// The hashes of all the files that the log names, newest first.
+    /// The hashes of all the files that the replicas must keep, newest first.
     pub fn files(&self) -> impl Iterator<Item = Digest> {
-        self.optimizer_state.into_iter().chain(self.versions.iter().rev().map(|version| version.hash))
+        let kept = self.versions.iter().rev().take_while(|version| version.number >= self.archived_before);
+        self.optimizer_state.into_iter().chain(kept.map(|version| version.hash)).chain(self.recalled)
+    }
+
+    /// Whether its bytes are in the archive alone. A later version may have the same.
+    pub fn is_archived(&self, version: Version) -> bool {
+        version.number < self.archived_before && self.files().all(|hash| hash != version.hash)
     }
 
     /// The version with which the study ends, unless it reaches its target sooner.
@@ -101,12 +111,15 @@ impl Study {
         before: Option<Self>,
         _: OnMajority,
     ) -> Self {
+        let archived_before = before.as_ref().map_or(0, |before| before.archived_before);
         let mut versions = before.map_or_else(Vec::new, |before| before.versions);
         let first_version = versions.len() as u64;
         versions.push(Version { number: first_version, hash: charter.body.first_model, bytes });
         Self {
             versions,
             first_version,
+            archived_before,
+            recalled: None,
             amendment: None,
             charter,
             settings,
@@ -168,9 +181,23 @@ impl Study {
     /// The optimizer starts from rest, and the scales are learned anew.
     pub(crate) fn restore(&mut self, earlier: Version, opened: Vec<Vec<Name>>) {
         self.versions.push(Version { number: self.newest().number + 1, ..earlier });
+        self.recalled = None;
         (self.optimizer_state, self.compact_step, self.metrics, self.calibration) = Default::default();
         self.attempts =
             Attempts { opened: opened.into_iter().map(BTreeSet::from_iter).collect(), ..Attempts::default() };
+    }
+
+    pub(crate) fn recall(&mut self, number: u64, _: OnMajority) {
+        self.recalled = self.version(number).map(|version| version.hash);
+    }
+
+    pub(crate) fn forget_what_is_not_backed_up(&mut self) {
+        (self.compact_step, self.recalled) = (None, None);
+    }
+
+    pub(crate) fn block_retries(&mut self, round: u64, audit: &mut Audit) {
+        self.attempts.retry_rule_aborts = RETRY_RULE_ABORTS;
+        audit.record(Event::RetryBlocked { round });
     }
 
     /// Lets an amendment take effect, and ends the study if it has its versions.

@@ -1,11 +1,17 @@
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use reqwest::header::{HeaderMap, HeaderName};
 use reqwest::{IntoUrl, Method, NoProxy, Proxy, RequestBuilder, Response};
 use wardround_identity::{Certificate, Kit};
 
 use crate::lanes::{LANES, Lane, MOST_MISSES};
 use crate::tls::{self, Target};
+
+/// The version of all that goes over the wire. Raise it with any change that the release before would misread.
+pub const PROTOCOL: &str = "1";
+/// Sent with every request.
+pub const PROTOCOL_HEADER: HeaderName = HeaderName::from_static("wardround-protocol");
 
 /// A client that talks only to nodes of the kit's alliance, and with `expect_node` only to that one.
 ///
@@ -119,6 +125,7 @@ struct Open {
 fn build(tls: rustls::ClientConfig, proxy: Option<Proxy>, idle_limit: Duration) -> reqwest::Client {
     let builder = reqwest::Client::builder()
         .tls_backend_preconfigured(tls)
+        .default_headers(HeaderMap::from_iter([(PROTOCOL_HEADER, PROTOCOL.parse().expect("a number"))]))
         .https_only(true)
         .redirect(reqwest::redirect::Policy::none())
         .connect_timeout(Duration::from_secs(20))

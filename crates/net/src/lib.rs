@@ -13,7 +13,7 @@ mod server;
 mod tls;
 
 pub use body::{BodyError, Pace, PacedBody, read_body};
-pub use client::{Client, client, lanes};
+pub use client::{Client, PROTOCOL, PROTOCOL_HEADER, client, lanes};
 pub use limits::{Limits, raise_open_file_limit};
 pub use reqwest;
 pub use server::{listen, serve};

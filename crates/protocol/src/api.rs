@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, Signed, Time};
 use wardround_model::Metrics;
 
-use crate::{Charter, Receipt, Refusal, Settings, Stage};
+use crate::{Charter, NodeChange, Receipt, Refusal, Settings, Stage};
 
 pub mod route {
     /// `POST` a `Poll`, get `News`.
@@ -38,6 +38,14 @@ pub mod route {
     pub const RENEW: &str = "/v1/renew";
     /// `POST` an `Operation` with an `OperateQuery`.
     pub const OPERATE: &str = "/v1/operate";
+    /// `GET` the `Lineup`.
+    pub const NODES: &str = "/v1/nodes";
+    /// `GET` the `ClusterStatus`.
+    pub const CLUSTER: &str = "/v1/cluster";
+    /// `POST` a version's number, to archive some of those before it. Get the first that is not archived.
+    pub const ARCHIVE: &str = "/v1/archive";
+    /// `POST` nothing, get the ledger without its secrets, and the optimizer's state.
+    pub const BACKUP: &str = "/v1/backup";
     /// `POST` a `NewStudy`.
     pub const STUDY: &str = "/v1/study";
 }
@@ -122,6 +130,15 @@ pub enum Operation {
     Reinstate(Name),
     /// Hold an inquest on the next round that is saved.
     SpotCheck,
+    /// The leader carries it out, once the newcomer runs and has caught up.
+    ChangeNodes(NodeChange),
+    CancelChange(NodeChange),
+    MoveNode {
+        node: u64,
+        url: String,
+    },
+    /// Marks and signs the place in the audit log that a backup reaches.
+    NoteBackup,
 }
 
 /// Nothing is withdrawn: the versions in between stay as they were.

@@ -1,10 +1,15 @@
 //! The lines of the audit log. They hold no shares, no bodies and nothing about one site's update.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Signature, Signed, Time};
 use wardround_model::Metrics;
 
-use crate::{AbortReason, Charter, Checkpoint, Conviction, InquestCause, Refusal, Settings, WithdrawalCause};
+use crate::{
+    AbortReason, Charter, Checkpoint, Conviction, InquestCause, NodeChange, Refusal, Settings,
+    WithdrawalCause,
+};
 
 /// One line of JSON, and one leaf of the audit tree.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -167,6 +172,38 @@ pub enum Event {
     },
     StudyFinished {
         version: u64,
+    },
+    NodeChangeOrdered {
+        #[serde(flatten)]
+        change: NodeChange,
+        by: Name,
+    },
+    NodeChangeCancelled {
+        by: Name,
+    },
+    /// The change that was ordered last is made.
+    NodesChanged {
+        voters: BTreeSet<u64>,
+        aggregators: BTreeSet<u64>,
+    },
+    NodeMoved {
+        node: u64,
+        url: String,
+        by: Name,
+    },
+    /// The versions from `from` up to `before` were read back from `location`, and the nodes may drop them.
+    Archived {
+        from: u64,
+        before: u64,
+        location: String,
+        by: Name,
+    },
+    BackedUp {
+        by: Name,
+    },
+    /// A new cluster goes on from a backup of the lines above. Whatever followed them in the old one is lost.
+    ClusterRestored {
+        version: Option<u64>,
     },
     /// The cluster's signature over all the lines before this one.
     Checkpoint {

@@ -53,12 +53,14 @@ pub struct News {
     pub finished: bool,
     /// `None` if there is no news, and `cursor` may be only the poll's own.
     pub docket: Option<Docket>,
+    /// When it grows, the nodes have changed, and the site should ask for the [`Lineup`](crate::Lineup).
+    pub lineup_revision: u64,
 }
 
 impl News {
     /// For a poll that has been held for long enough.
     pub fn nothing(cursor: Cursor) -> Self {
-        Self { cursor, notices: Vec::new(), finished: false, docket: None }
+        Self { cursor, notices: Vec::new(), finished: false, docket: None, lineup_revision: 0 }
     }
 }
 

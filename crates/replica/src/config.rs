@@ -1,4 +1,4 @@
-//! Who is in the cluster.
+//! Who founds the cluster.
 
 use std::collections::BTreeSet;
 
@@ -7,23 +7,17 @@ use crate::types::{Membership, NOBODY};
 
 pub type NodeId = u64;
 
-/// The same on every node, but for `id` and `trust_disk`.
+/// When a cluster forms, the same on every node but for `id` and `trust_disk`. From then on the log says who is in
+/// it, and these lists only say whom a starting node asks first.
 #[derive(Clone, Debug, Default)]
 pub struct Config {
     pub id: NodeId,
-    /// Fixed when the cluster first forms.
     pub voters: Vec<NodeId>,
-    /// Nodes that run the machine but never vote. A leader adds any that the cluster lacks.
+    /// Nodes that run the machine but do not vote.
     pub learners: Vec<NodeId>,
     /// The operator's word that this node's disk has lost nothing, so that it may start once it hears a bare
     /// majority. If the word is wrong, committed commands can be lost. Give it for one start only.
     pub trust_disk: bool,
-}
-
-/// How many of the other voters a starting voter must hear, to meet every majority that it may have been in.
-/// If too many of those are recovering themselves, it must hear more.
-pub fn peers_to_hear(voters: usize) -> usize {
-    voters.div_ceil(2).min(voters.saturating_sub(1))
 }
 
 impl Config {
@@ -49,10 +43,6 @@ impl Config {
 
     pub(crate) fn voter_set(&self) -> BTreeSet<NodeId> {
         self.voters.iter().copied().collect()
-    }
-
-    pub(crate) fn other_voters(&self) -> impl Iterator<Item = NodeId> {
-        self.voters.iter().copied().filter(|&voter| voter != self.id)
     }
 
     pub(crate) fn membership(&self) -> Membership {

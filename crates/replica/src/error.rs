@@ -13,6 +13,8 @@ pub enum Unavailable {
     NoLeader,
     #[error("the leader changed or did not answer; try again")]
     LeaderLost,
+    #[error("no other voter is fit to lead; bring one back")]
+    NoHeir,
     #[error("this node has stopped; try another")]
     Stopped,
     /// Unlike the others, trying again does not help.

@@ -4,8 +4,10 @@
 //! probes enough voters to meet every majority that it may have been in. It enters the highest term that it hears
 //! of, with its vote spent, and takes the best log that it hears of as its *floor*. Until its own log reaches the
 //! floor, it does not stand, and votes only for candidates that have reached it.
+//!
+//! A learner does the same, since it may have become a voter after its disk was copied.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -17,9 +19,10 @@ use openraft::EntryPayload;
 use crate::link::Link;
 use crate::lives::{Life, Lives};
 use crate::store::{Position, Store};
-use crate::types::{Entry, LogId, NOBODY, Vote, lock, term_of};
+use crate::survey::Survey;
+use crate::types::{Entry, LogId, NOBODY, Vote, first_log_id, lock, term_of};
 use crate::wire::{Answer, Reply, Request};
-use crate::{Config, NodeId};
+use crate::{Config, Members, NodeId};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_PAUSE: Duration = Duration::from_millis(50);
@@ -35,6 +38,8 @@ struct State {
     standing: Standing,
     /// The life of this node that enough voters know of. It speaks in no other.
     announced: Life,
+    /// By the best log that the latest probes found.
+    members: Members,
     voting_allowed: bool,
     waiting_for: Vec<NodeId>,
 }
@@ -54,6 +59,7 @@ enum Round {
     Enough {
         best: Position,
         life: Life,
+        members: Members,
     },
     TooFew {
         silent: BTreeMap<NodeId, String>,
@@ -67,15 +73,12 @@ impl Gate {
         Self { config, state: Mutex::default() }
     }
 
-    /// Returns once Raft may start. A learner promises nothing, so it has nothing to find out.
+    /// Returns once Raft may start.
     pub async fn pass(&self, link: &Link, store: &Store) -> io::Result<()> {
-        if !self.config.is_voter() {
-            return Ok(());
-        }
         let mut complained_at = Instant::now();
-        let (best, life) = loop {
+        let (best, life, members) = loop {
             match self.probe(link, store).await {
-                Round::Enough { best, life } => break (best, life),
+                Round::Enough { best, life, members } => break (best, life, members),
                 Round::Unsettled => {}
                 Round::TooFew { silent } => {
                     lock(&self.state).waiting_for = silent.keys().copied().collect();
@@ -90,7 +93,7 @@ impl Gate {
         self.prepare(store, best).await?;
         let mut state = lock(&self.state);
         state.standing = Standing::Behind { floor: best.last };
-        state.announced = life;
+        (state.announced, state.members) = (life, members);
         state.waiting_for.clear();
         Ok(())
     }
@@ -101,12 +104,9 @@ impl Gate {
         loop {
             tokio::time::sleep(2 * PROBE_PAUSE).await;
             let settled = self.has_caught_up(store) && self.has_announced(&link.lives());
-            if self.config.is_voter()
-                && !settled
-                && let Round::Enough { best, life } = self.probe(link, store).await
-            {
+            if !settled && let Round::Enough { best, life, members } = self.probe(link, store).await {
                 let mut state = lock(&self.state);
-                state.announced = life;
+                (state.announced, state.members) = (life, members);
                 if let Standing::Behind { floor } = &mut state.standing {
                     *floor = best.last.min(*floor);
                 }
@@ -118,7 +118,12 @@ impl Gate {
     pub async fn answer(&self, store: &Store) -> io::Result<Answer> {
         let caught_up = self.has_caught_up(store);
         store.flush().await?;
-        Ok(Answer { position: store.durable(), caught_up })
+        Ok(self.describe(store, caught_up))
+    }
+
+    /// Until this node has caught up, its peers' logs know better than its own.
+    pub fn members_while_behind(&self, store: &Store) -> Option<Members> {
+        (!self.has_caught_up(store)).then(|| lock(&self.state).members.clone())
     }
 
     pub fn allow_voting(&self) {
@@ -156,40 +161,50 @@ impl Gate {
         *standing == Standing::CaughtUp
     }
 
-    async fn probe(&self, link: &Link, store: &Store) -> Round {
-        let lives = link.lives();
-        let request = &Request::Probe { voters: self.config.voter_set() };
-        let ask = |peer| async move { (peer, link.call(peer, request, PROBE_TIMEOUT + store.slack()).await) };
-        let mut calls: FuturesUnordered<_> = self.config.other_voters().map(ask).collect();
-        let (mut answers, mut silent) = (Vec::new(), BTreeMap::new());
-        let voters = self.config.voters.len();
-        while !covers_every_majority(voters, &answers)
-            && let Some((peer, reply)) = calls.next().await
-        {
-            match reply {
-                Ok((theirs, Reply::Probed(answer))) if theirs == lives => answers.push(answer),
-                Ok(_) if link.lives() != lives => return Round::Unsettled,
-                Ok(_) => drop(silent.insert(peer, "its answer makes no sense".to_owned())),
-                Err(error) => drop(silent.insert(peer, error.to_string())),
-            }
+    fn describe(&self, store: &Store, caught_up: bool) -> Answer {
+        let (position, members) = store.durable_with_members();
+        Answer {
+            position,
+            caught_up,
+            members: members.unwrap_or_else(|| Members::of(&self.config.membership())),
         }
-        let trusted = self.config.trust_disk && !store.was_lost() && answers.len() >= voters / 2;
+    }
+
+    async fn probe(&self, link: &Link, store: &Store) -> Round {
+        let (lives, me) = (link.lives(), self.config.id);
+        let patience = PROBE_TIMEOUT + store.slack();
+        let ask = |peer| async move { (peer, link.call(peer, &Request::Probe, patience).await) };
+        let mut survey = Survey::new(me, self.describe(store, false));
+        let (mut calls, mut asked, mut silent) =
+            (FuturesUnordered::new(), BTreeSet::from([me]), BTreeMap::new());
+        while !survey.is_complete() {
+            let worth_asking = &survey.members().voters() | &self.config.voter_set();
+            calls.extend(worth_asking.into_iter().filter(|&peer| asked.insert(peer)).map(ask));
+            let Some((peer, reply)) = calls.next().await else { break };
+            let noted = match reply {
+                Ok((theirs, Reply::Probed(answer))) if theirs == lives => survey.note(peer, answer),
+                Ok(_) if link.lives() != lives => return Round::Unsettled,
+                Ok(_) => Err("its answer makes no sense".to_owned()),
+                Err(error) => Err(error.to_string()),
+            };
+            silent.extend(noted.err().map(|trouble| (peer, trouble)));
+        }
+        let members = survey.members().clone();
+        let trusted = self.config.trust_disk && !store.was_lost() && survey.has_bare_majority();
         if link.lives() != lives {
             Round::Unsettled
-        } else if trusted || covers_every_majority(voters, &answers) {
-            let positions = answers.iter().map(|answer| answer.position);
-            let term = positions.clone().map(|position| position.term).max().unwrap_or(0);
-            let last = positions.map(|position| position.last).max().flatten();
-            Round::Enough { best: Position { term, last }, life: lives.of(self.config.id) }
+        } else if trusted || survey.is_complete() {
+            Round::Enough { best: survey.best(), life: lives.of(me), members }
         } else {
+            silent.retain(|peer, _| members.voters().contains(peer));
             Round::TooFew { silent }
         }
     }
 
     /// Enters the best term heard. In a new cluster, also writes the first entry, which is alike on all voters.
     async fn prepare(&self, store: &Store, best: Position) -> io::Result<()> {
-        let first = LogId::new_term_index(0, 0);
-        if store.durable().last.is_none() && best.last <= Some(first) {
+        let first = first_log_id();
+        if self.config.is_voter() && store.durable().last.is_none() && best.last <= Some(first) {
             store.append([Entry {
                 log_id: first,
                 payload: EntryPayload::Membership(self.config.membership()),
@@ -202,48 +217,10 @@ impl Gate {
     }
 }
 
-/// Whether every majority with this node in it has another member that answered and still remembers. A minority
-/// may have lost its disks, this node among them, and any that has not caught up may be one of the rest.
-fn covers_every_majority(voters: usize, answers: &[Answer]) -> bool {
-    let silent = voters - 1 - answers.len();
-    let minority = (voters - 1) / 2;
-    let doubtful = answers.iter().filter(|answer| !answer.caught_up).count();
-    silent == 0 || silent + doubtful.min(minority.saturating_sub(1)) < voters / 2
-}
-
 fn complain(silent: &BTreeMap<NodeId, String>) {
     tracing::warn!(
         ?silent,
         "cannot start before hearing more voters, in case this disk is old; bring them back, or, if they are \
          gone for good and this disk is known to be current, start with the option to trust the disk"
     );
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::peers_to_hear;
-
-    fn answers(caught_up: usize, doubtful: usize) -> Vec<Answer> {
-        let answer = |place| Answer { position: Position::default(), caught_up: place < caught_up };
-        (0..caught_up + doubtful).map(answer).collect()
-    }
-
-    #[test]
-    fn the_published_number_of_peers_is_the_least_that_suffices() {
-        for voters in 2..=9 {
-            assert!(covers_every_majority(voters, &answers(peers_to_hear(voters), 0)));
-            assert!(!covers_every_majority(voters, &answers(peers_to_hear(voters) - 1, 0)));
-        }
-    }
-
-    #[test]
-    fn a_recovering_peer_cannot_speak_for_a_silent_one() {
-        assert!(!covers_every_majority(5, &answers(2, 1)));
-    }
-
-    #[test]
-    fn hearing_everyone_always_suffices() {
-        assert!((1..=9).all(|voters| covers_every_majority(voters, &answers(0, voters - 1))));
-    }
 }

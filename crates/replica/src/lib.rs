@@ -10,6 +10,7 @@
 //! `journal/recovery-gate.md` has the argument.
 
 mod applier;
+mod changes;
 mod compaction;
 mod config;
 mod elections;
@@ -18,22 +19,27 @@ mod gate;
 mod link;
 mod lives;
 mod machine;
+mod members;
 mod monitor;
 mod node;
 mod proposals;
 mod replica;
+mod seed;
 mod serve;
 mod status;
 mod store;
+mod survey;
 mod tally;
 mod transport;
 mod types;
 mod wire;
 
-pub use config::{Config, NodeId, peers_to_hear};
+pub use config::{Config, NodeId};
 pub use error::{Error, Unavailable};
 pub use link::Network;
 pub use machine::Machine;
+pub use members::Members;
 pub use proposals::MAX_COMMAND_BYTES;
 pub use replica::Replica;
+pub use seed::seed;
 pub use status::Status;

@@ -11,7 +11,7 @@ use crate::lives::Lives;
 use crate::tally::Tally;
 use crate::types::{lock, term_of};
 use crate::wire::{self, Reply, Request};
-use crate::{Config, NodeId};
+use crate::{Members, NodeId};
 
 /// Carries a request to [`crate::Replica::handle`] on another node, and its reply back.
 ///
@@ -26,7 +26,7 @@ pub trait Network: Send + Sync + 'static {
 const SLOWEST_BYTES_PER_S: f64 = 1e6;
 
 pub(crate) struct Link {
-    config: Config,
+    me: NodeId,
     network: Box<dyn BoxedNetwork>,
     known: Mutex<Known>,
 }
@@ -38,9 +38,9 @@ struct Known {
 }
 
 impl Link {
-    pub fn new(config: Config, network: impl Network) -> Self {
-        let known = Known { lives: Lives::at_start(&config), tally: Tally::new(&config, 0) };
-        Self { config, network: Box::new(network), known: Mutex::new(known) }
+    pub fn new(me: NodeId, network: impl Network) -> Self {
+        let known = Known { lives: Lives::at_start(me), tally: Tally::new(me, Members::default()) };
+        Self { me, network: Box::new(network), known: Mutex::new(known) }
     }
 
     pub fn lives(&self) -> Lives {
@@ -48,12 +48,16 @@ impl Link {
     }
 
     pub fn learn(&self, heard: &Lives) {
-        lock(&self.known).learn(self.config.id, heard);
+        lock(&self.known).learn(self.me, heard);
+    }
+
+    pub fn set_members(&self, members: Members) {
+        lock(&self.known).tally.members = members;
     }
 
     /// Works on the tally of `term`, unless this node has already stood in a later one.
     pub fn tally<T>(&self, term: u64, work: impl FnOnce(&mut Tally) -> T) -> Option<T> {
-        lock(&self.known).tally_of(&self.config, term).map(work)
+        lock(&self.known).tally_of(term).map(work)
     }
 
     /// Returns the reply, and the lives that the peer knew of as it replied.
@@ -69,12 +73,12 @@ impl Link {
         let (lives, reply) = wire::unpack(&bytes)?;
 
         let mut known = lock(&self.known);
-        known.learn(self.config.id, &lives);
-        if self.config.voters.contains(&to) && lives.of(to) < known.lives.of(to) {
+        known.learn(self.me, &lives);
+        if lives.of(to) < known.lives.of(to) {
             return Err(io::Error::other("the reply is from the peer's earlier life"));
         }
         if let Some(term) = term_at_stake(request, &reply) {
-            let tally = known.tally_of(&self.config, term).filter(|tally| !tally.given_up);
+            let tally = known.tally_of(term).filter(|tally| !tally.given_up);
             count(tally.ok_or_else(|| io::Error::other("the term was given up"))?, to, &reply);
         }
         Ok((lives, reply))
@@ -88,9 +92,9 @@ impl Known {
         }
     }
 
-    fn tally_of(&mut self, config: &Config, term: u64) -> Option<&mut Tally> {
+    fn tally_of(&mut self, term: u64) -> Option<&mut Tally> {
         if term > self.tally.term {
-            self.tally = Tally::new(config, term);
+            self.tally.begin(term);
         }
         (term == self.tally.term).then_some(&mut self.tally)
     }

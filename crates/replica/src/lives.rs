@@ -1,4 +1,4 @@
-//! Which life each voter is in.
+//! Which life each node is in.
 //!
 //! Each start of a voter is a new *life*, which may have forgotten what the last one promised. All messages
 //! carry the latest lives that their sender knows of, so whoever hears from a node that answered a starting
@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, NodeId};
+use crate::NodeId;
 
 /// Later lives are greater. Zero is no life at all.
 pub(crate) type Life = u64;
@@ -18,25 +18,22 @@ pub(crate) type Life = u64;
 pub(crate) struct Lives(BTreeMap<NodeId, Life>);
 
 impl Lives {
-    pub fn at_start(config: &Config) -> Self {
-        let life = |voter| if voter == config.id { after(0) } else { 0 };
-        Self(config.voters.iter().map(|&voter| (voter, life(voter))).collect())
+    pub fn at_start(me: NodeId) -> Self {
+        Self(BTreeMap::from([(me, after(0))]))
     }
 
     pub fn of(&self, node: NodeId) -> Life {
         self.0.get(&node).copied().unwrap_or(0)
     }
 
-    /// Takes in what a peer knows, and returns the other voters that turn out to have started again. On hearing
+    /// Takes in what a peer knows, and returns the other nodes that turn out to have started again. On hearing
     /// of a greater life of its own, which must be an earlier one, this node moves past it.
     pub fn learn(&mut self, me: NodeId, heard: &Self) -> Vec<NodeId> {
         let mut restarted = Vec::new();
-        for (&voter, life) in self.0.iter_mut().filter(|(voter, life)| heard.of(**voter) > **life) {
-            if voter == me {
-                *life = after(heard.of(voter));
-            } else {
-                *life = heard.of(voter);
-                restarted.push(voter);
+        for (&node, &life) in &heard.0 {
+            if life > self.of(node) {
+                self.0.insert(node, if node == me { after(life) } else { life });
+                restarted.extend((node != me).then_some(node));
             }
         }
         restarted

@@ -4,12 +4,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use openraft::async_runtime::WatchReceiver;
-use openraft::{ChangeMembers, EmptyNode, RaftMetrics, ServerState};
+use openraft::{RaftMetrics, ServerState};
 
 use crate::node::Node;
 use crate::store::Store;
 use crate::types::{NOBODY, Raft, Types, lock, term_of};
-use crate::{Error, Status};
+use crate::{Error, Members, Status};
 
 const TICK: Duration = Duration::from_millis(20);
 const TOUCH: Duration = Duration::from_secs(1);
@@ -29,7 +29,7 @@ pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) -> Error {
             if let Err(fatal) = &metrics.running_state {
                 return Error::Raft(fatal.to_string());
             }
-            publish(node, &metrics);
+            publish(node, &metrics, store);
             should_stand(node, &metrics, store)
         };
         if stand && let Err(fatal) = raft.trigger().elect(true).await {
@@ -49,21 +49,11 @@ pub(crate) async fn finish_recovery(node: Arc<Node>) {
     node.status.send_modify(|status| status.recovering = false);
 }
 
-/// Whenever this node comes to lead, adds the configured learners that the cluster lacks.
-pub(crate) async fn add_learners(node: Arc<Node>, raft: Raft) {
-    let is_missing = |id: &_| !raft.learner_ids().any(|learner| learner == *id);
-    while node.config.learners.iter().any(is_missing) {
-        if node.status.borrow().is_leader {
-            let learners = node.config.learners.iter().map(|&id| (id, EmptyNode {})).collect();
-            if let Err(error) = raft.change_membership(ChangeMembers::AddNodes(learners), true).await {
-                tracing::debug!(%error, "could not add learners yet");
-            }
-        }
-        tokio::time::sleep(10 * TICK).await;
-    }
-}
-
-fn publish(node: &Node, metrics: &RaftMetrics<Types>) {
+fn publish(node: &Node, metrics: &RaftMetrics<Types>, store: &Store) {
+    let logged = Members::of(metrics.membership_config.membership());
+    node.link.set_members(logged.clone());
+    let members = node.gate.members_while_behind(store).unwrap_or(logged);
+    let may_vote = node.gate.may_stand(store);
     let (now, term) = (Instant::now(), term_of(&metrics.vote));
     let leads = metrics.state == ServerState::Leader;
     let heard_at = if leads {
@@ -76,7 +66,16 @@ fn publish(node: &Node, metrics: &RaftMetrics<Types>) {
     let is_leader = leads && metrics.last_applied.is_some_and(|applied| applied.leader_id.term == term);
     node.status.send_if_modified(|status| {
         let recovering = status.recovering;
-        let fresh = Status { leader, term, is_leader, in_touch, recovering, waiting_for: Vec::new() };
+        let fresh = Status {
+            leader,
+            term,
+            is_leader,
+            in_touch,
+            recovering,
+            may_vote,
+            members,
+            waiting_for: Vec::new(),
+        };
         std::mem::replace(status, fresh) != *status
     });
 }
@@ -92,5 +91,6 @@ fn should_stand(node: &Node, metrics: &RaftMetrics<Types>, store: &Store) -> boo
     if let Some(vote) = store.vote().filter(|vote| !vote.committed && vote.leader_id.voted_for != NOBODY) {
         timer.voted(term_of(&vote), now);
     }
-    node.gate.may_stand(store) && timer.fire(store.slack(), now)
+    let is_voter = metrics.membership_config.voter_ids().any(|voter| voter == node.config.id);
+    is_voter && node.gate.may_stand(store) && timer.fire(store.slack(), now)
 }

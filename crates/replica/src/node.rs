@@ -1,6 +1,5 @@
 //! One life of a node: its parts, and the order in which they start and stop.
 
-use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
@@ -52,7 +51,7 @@ pub(crate) struct Parts {
 impl Node {
     pub fn new(config: Config, network: impl Network) -> Self {
         Self {
-            link: Arc::new(Link::new(config.clone(), network)),
+            link: Arc::new(Link::new(config.id, network)),
             gate: Gate::new(config.clone()),
             config,
             store: OnceLock::new(),
@@ -78,7 +77,6 @@ impl Node {
         let raft = self.raft.get_or_init(|| raft);
 
         tokio::spawn(monitor::finish_recovery(self.clone()));
-        tokio::spawn(monitor::add_learners(self.clone(), raft.clone()));
         tokio::select! {
             error = monitor::run(self, raft, store) => Err(error),
             Err(fatal) = compaction::run(raft.clone(), store.clone(), &self.compaction_requests) => {
@@ -118,17 +116,7 @@ impl Node {
         let transport = Transport { link: self.link.clone(), store: store.clone() };
         let raft =
             Raft::new(self.config.id, Arc::new(raft_config()), transport, store.clone(), applier).await;
-        let raft = raft.map_err(|fatal| Error::Raft(fatal.to_string()))?;
-
-        let voters =
-            raft.with_raft_state(|state| state.membership_state.effective().voter_ids().collect()).await;
-        let voters: BTreeSet<_> = voters.map_err(|fatal| Error::Raft(fatal.to_string()))?;
-        if !voters.is_empty() && voters != self.config.voter_set() {
-            return Err(Error::Config(format!(
-                "this cluster was formed with the voters {voters:?}; list those"
-            )));
-        }
-        Ok(raft)
+        raft.map_err(|fatal| Error::Raft(fatal.to_string()))
     }
 }
 

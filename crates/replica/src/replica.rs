@@ -1,5 +1,6 @@
 //! The owner's handle.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::marker::PhantomData;
 use std::sync::Arc;
@@ -65,9 +66,25 @@ impl<M: Machine> Replica<M> {
         self.unless_stopped(self.node.barrier()).await?
     }
 
-    /// Answers a peer's [`Network::call`]. `from` must be authenticated. A body can be as large as a snapshot.
-    pub async fn handle(&self, from: NodeId, body: &[u8]) -> io::Result<Vec<u8>> {
-        self.unless_stopped(self.node.handle(from, body)).await.map_err(io::Error::other)?
+    /// Answers a peer's [`Network::call`]. The caller must be authenticated as a node. A body can be as large as a snapshot.
+    pub async fn handle(&self, body: &[u8]) -> io::Result<Vec<u8>> {
+        self.unless_stopped(self.node.handle(body)).await.map_err(io::Error::other)?
+    }
+
+    /// For the leader of `term`: has the log go to these nodes, and to no other learner.
+    pub async fn set_nodes(&self, term: u64, nodes: BTreeSet<NodeId>) -> Result<(), Unavailable> {
+        self.unless_stopped(self.node.set_nodes(term, nodes)).await?
+    }
+
+    /// For the leader of `term`: makes these nodes the voters, and the other voters learners. All must follow the log
+    /// already. If it fails, a majority of both the old voters and the new may be needed until it is called again.
+    pub async fn set_voters(&self, term: u64, voters: BTreeSet<NodeId>) -> Result<(), Unavailable> {
+        self.unless_stopped(self.node.set_voters(term, voters)).await?
+    }
+
+    /// For the leader: has the furthest of `heirs` stand at once. The status shows what comes of it.
+    pub async fn hand_over(&self, heirs: &BTreeSet<NodeId>) -> Result<(), Unavailable> {
+        self.unless_stopped(Box::pin(self.node.hand_over(heirs))).await?
     }
 
     pub fn status(&self) -> watch::Receiver<Status> {

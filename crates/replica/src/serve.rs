@@ -1,14 +1,12 @@
 //! Answers peers' requests.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use openraft::ReadPolicy;
-use openraft::raft::{AppendEntriesRequest, AppendError, VoteRequest, VoteResponse};
+use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest, VoteResponse};
 
-use crate::NodeId;
 use crate::monitor::Contact;
 use crate::node::Node;
 use crate::store::Store;
@@ -16,13 +14,9 @@ use crate::types::{NOBODY, Raft, Snapshot, Types, Vote, lock, term_of};
 use crate::wire::{self, Reply, Request};
 
 impl Node {
-    pub async fn handle(&self, from: NodeId, body: &[u8]) -> io::Result<Vec<u8>> {
+    pub async fn handle(&self, body: &[u8]) -> io::Result<Vec<u8>> {
         let (lives, request) = wire::unpack(body)?;
-        let is_client_request = matches!(request, Request::Propose(_) | Request::Barrier);
-        let is_probe = matches!(request, Request::Probe { .. });
-        if !is_client_request && !self.config.voters.contains(&from) {
-            return Err(io::Error::other(format!("node {from} is no voter; give all nodes the same list")));
-        }
+        let is_probe = matches!(request, Request::Probe);
         self.link.learn(&lives);
         let reply = self.serve(request).await?;
         // Read after the work is done: either a probe's answer includes that work, or this reply tells of the
@@ -41,7 +35,7 @@ impl Node {
 
     async fn dispatch(&self, request: Request) -> io::Result<Reply> {
         match request {
-            Request::Probe { voters } => self.serve_probe(voters).await,
+            Request::Probe => self.gate.answer(self.store()?).await.map(Reply::Probed),
             Request::PreVote(ask) | Request::Vote(ask) if !self.gate.may_vote_for(ask.last_log_id) => {
                 let store = self.store()?;
                 let vote = store.vote().unwrap_or(Vote::new(0, NOBODY));
@@ -58,6 +52,7 @@ impl Node {
                 let written = self.raft()?.client_write(commands).await.map_err(io::Error::other)?;
                 Ok(Reply::Ordered { index: written.log_id.index, outcomes: written.data })
             }
+            Request::HandOver(request) => self.serve_hand_over(request).await,
             Request::Barrier => {
                 let read = self.raft()?.get_read_log_id(ReadPolicy::ReadIndex).await;
                 Ok(Reply::Ordered { index: read.map_err(io::Error::other)?.0.index(), outcomes: Vec::new() })
@@ -65,13 +60,12 @@ impl Node {
         }
     }
 
-    async fn serve_probe(&self, theirs: BTreeSet<NodeId>) -> io::Result<Reply> {
-        let ours = self.config.voter_set();
-        if theirs != ours {
-            let message = format!("its voters are {ours:?}, not {theirs:?}; give all nodes the same list");
-            return Err(io::Error::other(message));
+    /// The heir stands at once, without asking the election timer, so the gate has its say here.
+    async fn serve_hand_over(&self, request: TransferLeaderRequest<Types>) -> io::Result<Reply> {
+        if *request.to_node_id() == self.config.id && !self.gate.may_stand(self.store()?) {
+            return Err(starting());
         }
-        self.gate.answer(self.store()?).await.map(Reply::Probed)
+        self.raft()?.handle_transfer_leader(request).await.map(Reply::HandedOver).map_err(io::Error::other)
     }
 
     async fn serve_pre_vote(&self, ask: VoteRequest<Types>) -> io::Result<Reply> {

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use crate::NodeId;
+use crate::{Members, NodeId};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Status {
@@ -17,6 +17,10 @@ pub struct Status {
     pub in_touch: bool,
     /// The machine may still lack what was committed before this node started, so serve no clients yet.
     pub recovering: bool,
+    /// Neither the gate nor the owner holds this node back, should it be a voter.
+    pub may_vote: bool,
+    /// By the best log that this node knows of, committed or not. Empty until it has passed the gate.
+    pub members: Members,
     /// The voters whose silence keeps this node from starting.
     pub waiting_for: Vec<NodeId>,
 }

@@ -7,12 +7,14 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use crate::{Config, NodeId};
+use crate::{Members, NodeId};
 
 pub(crate) struct Tally {
     pub term: u64,
     pub given_up: bool,
-    other_voters: Vec<NodeId>,
+    /// It may lag a change by a moment, which matters to progress alone.
+    pub members: Members,
+    me: NodeId,
     leading_since: Option<Instant>,
     committed: Option<u64>,
     support: BTreeMap<NodeId, Support>,
@@ -26,15 +28,20 @@ struct Support {
 }
 
 impl Tally {
-    pub fn new(config: &Config, term: u64) -> Self {
+    pub fn new(me: NodeId, members: Members) -> Self {
         Self {
-            term,
+            term: 0,
             given_up: false,
-            other_voters: config.other_voters().collect(),
+            members,
+            me,
             leading_since: None,
             committed: None,
             support: BTreeMap::new(),
         }
+    }
+
+    pub fn begin(&mut self, term: u64) {
+        *self = Self { term, ..Self::new(self.me, self.members.clone()) };
     }
 
     pub fn count_vote(&mut self, voter: NodeId) {
@@ -55,7 +62,8 @@ impl Tally {
     }
 
     /// A majority that was complete before any of it knew of the restart is safe, because the voter's probe
-    /// meets it. One that is still forming must not include the earlier life.
+    /// meets it. One that is still forming must not include the earlier life, even a learner's,
+    /// which may be made a voter meanwhile.
     pub fn voter_restarted(&mut self, voter: NodeId) {
         if let Some(support) = self.support.remove(&voter) {
             self.given_up |= self.leading_since.is_none() || support.index > self.committed;
@@ -75,10 +83,13 @@ impl Tally {
 
     /// The latest time since which a majority, with this node in it, has accepted it as leader.
     pub fn majority_heard_at(&self, now: Instant) -> Option<Instant> {
-        let mut times: Vec<_> = self.other_voters.iter().map(|&voter| self.heard_at(voter)).collect();
-        times.push(Some(now));
-        times.sort();
-        times[(times.len() - 1) / 2].filter(|_| !self.given_up)
+        let heard_at = |&voter: &NodeId| if voter == self.me { Some(now) } else { self.heard_at(voter) };
+        let by_majority = self.members.electorates.iter().map(|voters| {
+            let mut times: Vec<_> = voters.iter().map(heard_at).collect();
+            times.sort();
+            *times.get(times.len().checked_sub(1)? / 2)?
+        });
+        by_majority.min().flatten().filter(|_| !self.given_up)
     }
 }
 
@@ -87,7 +98,7 @@ mod tests {
     use super::*;
 
     fn tally() -> Tally {
-        Tally::new(&Config { id: 1, voters: vec![1, 2, 3, 4, 5], ..Config::default() }, 7)
+        Tally::new(1, Members { electorates: vec![[1, 2, 3, 4, 5].into()], ..Members::default() })
     }
 
     #[test]

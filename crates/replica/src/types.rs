@@ -59,6 +59,11 @@ pub(crate) fn weight_bytes(entry: &Entry) -> usize {
     }
 }
 
+/// Of the entry that founds a cluster.
+pub(crate) fn first_log_id() -> LogId {
+    LogId::new_term_index(0, 0)
+}
+
 pub(crate) fn term_of(vote: &Vote) -> u64 {
     vote.leader_id.term
 }

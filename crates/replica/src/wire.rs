@@ -1,15 +1,16 @@
 //! What replicas say to each other.
 
-use std::collections::BTreeSet;
 use std::io;
 use std::time::Duration;
 
 use bytes::Bytes;
-use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
+use openraft::raft::{
+    AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+use crate::Members;
 use crate::lives::Lives;
 use crate::store::Position;
 use crate::types::{Commands, LogId, SnapshotMeta, Types, Vote};
@@ -18,9 +19,7 @@ const FORMAT: u8 = 1;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
-    Probe {
-        voters: BTreeSet<NodeId>,
-    },
+    Probe,
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     Append {
@@ -35,6 +34,7 @@ pub(crate) enum Request {
     },
     Propose(Commands),
     Barrier,
+    HandOver(TransferLeaderRequest<Types>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +45,7 @@ pub(crate) enum Reply {
     Conflict(LogId),
     HigherVote(Vote),
     Installed(Vote),
+    HandedOver(TransferLeaderResponse<Types>),
     /// A proposal's or a barrier's place in the log.
     Ordered {
         index: u64,
@@ -53,11 +54,13 @@ pub(crate) enum Reply {
 }
 
 /// A voter's answer to a probe.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Answer {
     pub position: Position,
     /// Whether the position is known to cover all that the voter did in its earlier lives.
     pub caught_up: bool,
+    /// At that position, or as configured if the log is empty.
+    pub members: Members,
 }
 
 /// Every message carries the lives that its sender knows of.

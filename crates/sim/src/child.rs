@@ -61,16 +61,10 @@ async fn node(
     let disk =
         if loses_power { faulty::open(folder.node_data(id)) } else { Disk::open(folder.node_data(id)) }?;
     let certificate_lifetime = Terms::default().certificate_lifetime;
-    wardround_coordinator::run(Config {
-        kit,
-        disk,
-        listen,
-        monitor: None,
-        trust_disk: false,
-        validate: None,
-        certificate_lifetime,
-    })
-    .await
+    let (monitor, validate, upkeep) = Default::default();
+    let config =
+        Config { kit, disk, listen, monitor, trust_disk: false, validate, certificate_lifetime, upkeep };
+    wardround_coordinator::run(config, std::future::pending()).await
 }
 
 /// A panic in a background task would otherwise go unnoticed, and it is a violation.

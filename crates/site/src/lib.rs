@@ -6,4 +6,4 @@
 mod agent;
 pub mod machine;
 
-pub use agent::{Agent, Link, ModelPieces, Stopped, UploadPieces, stored_memory};
+pub use agent::{Agent, Link, ModelPieces, Stopped, UploadPieces, accept_restore, stored_memory};

@@ -33,6 +33,9 @@ pub enum Command {
         /// A node's id, or a name that nobody else in the alliance has
         #[arg(value_name = "ID|NAME")]
         name: Name,
+        /// The address of a node that is to join the running cluster, as https://HOST:PORT
+        #[arg(long)]
+        url: Option<String>,
         #[command(flatten)]
         grant: Grant,
         /// A new folder for the kit
@@ -88,8 +91,8 @@ pub struct Grant {
 pub fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Create { root, nodes, aggregators } => create(&root, nodes, aggregators, output),
-        Command::Issue { role, name, grant, out } => {
-            let kit = issue(role, name, &grant)?;
+        Command::Issue { role, name, url, grant, out } => {
+            let kit = issue(role, name, url, &grant)?;
             kit.save(&out)?;
             let (name, end) = (kit.name(), kit.membership().body.not_after);
             let text = format!(
@@ -138,8 +141,15 @@ fn create(dir: &Path, voters: Vec<String>, aggregators: Vec<String>, output: Out
     output.print(json!({ "root": key, "nodes": root.nodes }), text)
 }
 
-fn issue(role: Staff, name: Name, grant: &Grant) -> Result<Kit> {
-    let (root, terms) = (grant.root()?, grant.terms());
+fn issue(role: Staff, name: Name, url: Option<String>, grant: &Grant) -> Result<Kit> {
+    let (mut root, terms) = (grant.root()?, grant.terms());
+    if let Some(url) = url {
+        let id = name.as_str().parse().ok().filter(|_| matches!(role, Staff::Node));
+        let id = id.context("--url is for a new node, whose id is a number")?;
+        // It has no part in founding the cluster. Whether it votes is for `cluster add` to say.
+        root.nodes.push(NodeAddress { id, url: url.trim_end_matches('/').into(), voter: false });
+        NodeAddress::check_all(&root.nodes).map_err(|problem| anyhow!(problem))?;
+    }
     Ok(match role {
         Staff::Operator => root.kit(name, Role::Operator, &terms),
         Staff::Auditor => root.kit(name, Role::Auditor, &terms),
@@ -149,7 +159,9 @@ fn issue(role: Staff, name: Name, grant: &Grant) -> Result<Kit> {
             let ids: Vec<u64> = root.nodes.iter().map(|node| node.id).collect();
             let id = name.as_str().parse().ok().filter(|id| ids.contains(id));
             root.node_kit(
-                id.with_context(|| format!("the alliance has no node {name}; choose one of {ids:?}"))?,
+                id.with_context(|| {
+                    format!("the alliance has no node {name}; choose one of {ids:?}, or give --url")
+                })?,
                 &terms,
             )
         }

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
+use wardround_disk::Disk;
 use wardround_identity::{Admission, EnrolmentRequest, Name, NodeAddress, PublicKey};
 
 use crate::files;
@@ -34,10 +35,28 @@ pub enum Command {
         #[arg(long, value_name = "HEX")]
         expect_root: Option<PublicKey>,
     },
+    /// Let a site that stopped over a changed history go on with a coordinator that was restored from a backup
+    ///
+    /// A coordinator that lies looks just the same to the site. So first have the alliance's auditor confirm the
+    /// restore, by another route than the coordinator's operator.
+    AcceptRestore {
+        /// The site's --state
+        #[arg(long, value_name = "DIR")]
+        state: PathBuf,
+    },
 }
 
 pub fn run(command: Command, output: Output) -> Result<()> {
     match command {
+        Command::AcceptRestore { state } => {
+            let [evidence, receipts] = wardround_site::accept_restore(&Disk::open(state)?)?;
+            let text = format!(
+                "Start the site again. Give {} and {} to the auditor.",
+                evidence.display(),
+                receipts.display()
+            );
+            output.print(json!({ "evidence": evidence, "receipts": receipts }), text)
+        }
         Command::Request { kit, name, out } => {
             let request = EnrolmentRequest::create(&kit, name)?;
             files::write_json(&out, &request)?;

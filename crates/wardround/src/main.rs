@@ -2,6 +2,8 @@
 
 mod alliance;
 mod audit;
+mod backup;
+mod cluster;
 mod completions;
 mod dashboard;
 mod dev;
@@ -72,6 +74,9 @@ enum Command {
     /// Add sites to the running cluster, and revoke members
     #[command(subcommand)]
     Roster(roster::Command),
+    /// Add, remove and replace nodes; archive, back up and restore
+    #[command(subcommand)]
+    Cluster(cluster::Command),
     /// At a hospital: join an alliance
     #[command(subcommand)]
     Enrol(enrol::Command),
@@ -119,6 +124,7 @@ async fn run(command: Command, output: Output) -> Result<()> {
         Command::Audit(command) => audit::run(command, output).await,
         Command::Study(command) => study::run(command, output).await,
         Command::Roster(command) => roster::run(command, output).await,
+        Command::Cluster(command) => cluster::run(command, output).await,
         Command::Enrol(command) => enrol::run(command, output),
         Command::Alliance(command) => alliance::run(command, output),
         Command::Plan(args) => plan::run(&args, output),

@@ -3,7 +3,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use wardround_coordinator::Config;
+use tokio::signal::unix::{SignalKind, signal};
+use wardround_coordinator::{Config, UpkeepConfig};
 use wardround_disk::Disk;
 use wardround_identity::{Kit, Role, Time};
 
@@ -33,10 +34,27 @@ pub struct Args {
     /// How long the certificates last that this node renews for others
     #[arg(long, default_value = "24h", value_parser = alliance::certificate_lifetime, value_name = "TIME")]
     certificate_lifetime: Duration,
+    /// Where `wardround cluster archive` puts old versions: a folder that all nodes share, or s3://BUCKET/PREFIX with
+    /// the usual AWS_ variables
+    #[arg(long, env = "WARDROUND_ARCHIVE", value_name = "STORE")]
+    archive: Option<String>,
+    /// Warn once the disk has room for fewer versions than this
+    #[arg(long, default_value_t = UpkeepConfig::default().warn_below_versions, value_name = "N")]
+    warn_below_versions: u64,
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let Args { kit, data, listen, monitor, trust_disk, validate, certificate_lifetime } = args;
+    let Args {
+        kit,
+        data,
+        listen,
+        monitor,
+        trust_disk,
+        validate,
+        certificate_lifetime,
+        archive,
+        warn_below_versions,
+    } = args;
     let kit = Kit::load(kit)?;
     let url = own_url(&kit)?;
     let listen =
@@ -44,8 +62,10 @@ pub async fn run(args: Args) -> Result<()> {
     let disk = Disk::open(&data).with_context(|| format!("cannot use {} for --data", data.display()))?;
     let validate =
         validate.map(|command| vec!["sh".into(), "-c".into(), format!("{command} \"$@\""), "sh".into()]);
-    let config = Config { kit, disk, listen, monitor, trust_disk, validate, certificate_lifetime };
-    wardround_coordinator::run(config).await
+    let upkeep = UpkeepConfig { archive, warn_below_versions };
+    let mut terminate = signal(SignalKind::terminate())?;
+    let config = Config { kit, disk, listen, monitor, trust_disk, validate, certificate_lifetime, upkeep };
+    wardround_coordinator::run(config, async { _ = terminate.recv().await }).await
 }
 
 fn own_url(kit: &Kit) -> Result<&str> {

@@ -2,9 +2,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use console::Term;
-use wardround_protocol::client::Error;
-use wardround_protocol::{Stage, Status};
+use serde::Serialize;
+use wardround_protocol::client::{Client, Error};
+use wardround_protocol::{NodeStatus, Stage, Status};
 
+use crate::cluster;
 use crate::output::Output;
 use crate::session::Session;
 
@@ -17,6 +19,14 @@ pub struct Args {
     watch: bool,
 }
 
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    status: Status,
+    nodes: Vec<NodeStatus>,
+}
+
+const NODES_PATIENCE: Duration = Duration::from_secs(2);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
 
 pub async fn run(Args { session, watch }: Args, output: Output) -> Result<()> {
@@ -26,7 +36,21 @@ pub async fn run(Args { session, watch }: Args, output: Output) -> Result<()> {
     let client = session.client()?;
     let status = client.status().await?;
     session.remember(&client);
-    output.print(&status, describe(&status))
+    let nodes = node_statuses(&client, &status).await;
+    let disks =
+        nodes.iter().map(|node| format!("\n{:<8} {}", format!("node {}", node.id), cluster::space(node)));
+    let text = describe(&status) + &disks.collect::<String>();
+    output.print(Report { status, nodes }, text)
+}
+
+/// From the node that has just answered. The study's status is worth showing without them.
+async fn node_statuses(client: &Client, status: &Status) -> Vec<NodeStatus> {
+    let Some(node) = client.nodes().iter().find(|node| node.id() == status.node).or(client.nodes().first())
+    else {
+        return Vec::new();
+    };
+    let answer = tokio::time::timeout(NODES_PATIENCE, node.cluster()).await;
+    answer.ok().and_then(Result::ok).map(|cluster| cluster.nodes).unwrap_or_default()
 }
 
 async fn follow(session: &Session, output: Output) -> Result<()> {

@@ -105,6 +105,8 @@ impl History {
                 self.quorum = None;
                 self.inquests = Inquests::default();
             }
+            // A backup leaves the open inquests out.
+            Event::ClusterRestored { .. } => self.inquests = Inquests::default(),
             // These change neither who may be counted nor who was.
             Event::Paused { .. }
             | Event::Resumed { .. }
@@ -114,6 +116,12 @@ impl History {
             | Event::RetryBlocked { .. }
             | Event::RetryAllowed { .. }
             | Event::Withdrew { .. }
+            | Event::NodeChangeOrdered { .. }
+            | Event::NodeChangeCancelled { .. }
+            | Event::NodesChanged { .. }
+            | Event::NodeMoved { .. }
+            | Event::Archived { .. }
+            | Event::BackedUp { .. }
             | Event::Checkpoint { .. } => {}
         }
         Ok(())

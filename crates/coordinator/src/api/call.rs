@@ -32,6 +32,9 @@ type Decoded<T> = Result<T, Option<BodyError>>;
 impl Call {
     /// The caller, if it is in good standing and its role is one that `may` do this.
     pub async fn member(&self, may: fn(Role) -> bool) -> Reply<Membership> {
+        if self.node.upkeep.is_leaving() {
+            return Err(Failure::leaving());
+        }
         let member = self.member_even_if_expired().await?;
         self.insist_on(!self.has_expired(), Refusal::CertificateExpired).await?;
         self.insist_on(may(member.role), Refusal::Forbidden).await?;
@@ -55,11 +58,18 @@ impl Call {
         Ok(member.clone())
     }
 
-    /// The id of a calling node. Nodes help each other to catch up, so this one need not have done so itself.
-    pub async fn peer(&self) -> Reply<u64> {
-        let stands = |member: &&Membership| self.node.ledger().roster().check(member, Time::now()).is_ok();
-        match self.caller.membership().filter(stands).map(|member| member.role) {
-            Some(Role::Node { id }) if !self.has_expired() && self.node.peers.get(id).is_some() => Ok(id),
+    /// For what any member may know, even from a node that has not caught up or has been removed.
+    pub async fn member_at_any_time(&self) -> Reply<()> {
+        if self.standing_member().is_some() { Ok(()) } else { self.member(|_| true).await.map(drop) }
+    }
+
+    /// Nodes help each other to catch up, so this one need not have done so itself, nor have heard of the caller yet.
+    pub async fn peer(&self) -> Reply<()> {
+        match self.standing_member().map(|member| member.role) {
+            Some(Role::Node { id }) if self.node.upkeep.lineup.borrow().removed.contains(&id) => {
+                Err(Failure::unavailable(format_args!("node {id} was removed from the cluster")))
+            }
+            Some(Role::Node { .. }) if !self.has_expired() => Ok(()),
             _ => self.member(|_| false).await.and(Err(Failure::Missing)),
         }
     }
@@ -149,6 +159,12 @@ impl Call {
             Err(None) => Err(self.refuse(Refusal::Malformed).await),
             Err(Some(error)) => Err(self.bad_body(error).await),
         }
+    }
+
+    fn standing_member(&self) -> Option<&Membership> {
+        self.caller
+            .membership()
+            .filter(|member| self.node.ledger().roster().check(member, Time::now()).is_ok())
     }
 
     fn has_expired(&self) -> bool {

@@ -12,15 +12,21 @@ use futures::stream;
 use wardround_identity::Digest;
 use wardround_protocol::Version;
 
+use super::cluster::{archive_of, unreadable};
 use super::failure::{Failure, Reply};
 use crate::node::Node;
 
 pub async fn send(node: &Node, version: Version, offset: u64) -> Reply<Response> {
     let is_newest = node.ledger().study().is_some_and(|study| study.newest() == version);
+    if offset < version.bytes && node.ledger().study().is_some_and(|study| study.is_archived(version)) {
+        let archive = archive_of(node).map_err(Failure::Unavailable)?;
+        let pieces = archive.stream(version.hash, offset).await.map_err(unreadable)?;
+        return Ok(([(CONTENT_LENGTH, version.bytes - offset)], Body::from_stream(pieces)).into_response());
+    }
     if is_newest {
         node.files.load(version.hash).await?;
     } else if !node.files.is_cached(version.hash) {
-        if !node.is_voter() {
+        if !node.keeps_versions() {
             return Err(Failure::unavailable("it keeps only the newest version; ask a replica"));
         }
         node.files.check(version.hash).await?;

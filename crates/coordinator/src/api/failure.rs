@@ -26,6 +26,10 @@ impl Failure {
         Self::Unavailable(why.to_string())
     }
 
+    pub fn leaving() -> Self {
+        Self::unavailable("it is being stopped or removed")
+    }
+
     pub fn cut_off() -> Self {
         Self::unavailable("it cannot reach a majority of the replicas")
     }

@@ -2,11 +2,13 @@
 
 mod audit;
 mod call;
+mod cluster;
 mod download;
 mod failure;
 mod operator;
 mod peer;
 mod read;
+mod release;
 mod site;
 mod testimony;
 mod upload;
@@ -37,6 +39,11 @@ pub fn router(node: Arc<Node>) -> Router {
         .route(route::CONSISTENCY, get(audit::consistency))
         .route(route::OPERATE, post(operator::operate))
         .route(route::STUDY, post(operator::start_study))
+        .route(route::NODES, get(cluster::lineup))
+        .route(route::CLUSTER, get(cluster::status))
+        .route(route::ARCHIVE, post(cluster::archive))
+        .route(route::BACKUP, post(cluster::backup))
+        .route(peers::route::ARCHIVED, get(peer::archived))
         .route(peers::route::RAFT, post(peer::raft))
         .route(peers::route::REPORT, get(peer::report))
         .route(peers::route::BARRIER, get(peer::barrier))
@@ -48,5 +55,6 @@ pub fn router(node: Arc<Node>) -> Router {
         .route(peers::route::AUDIT, get(peer::audit))
         .fallback(call::no_such_route)
         .method_not_allowed_fallback(call::no_such_route)
+        .layer(axum::middleware::from_fn(release::check))
         .with_state(node)
 }

@@ -11,6 +11,7 @@ use wardround_model::Model;
 use wardround_protocol::{MAX_MODEL_BYTES, NewStudy, OperateQuery, Operation};
 
 use super::call::Call;
+use super::cluster;
 use super::failure::{Failure, Reply};
 use crate::files;
 use crate::lead::keep_on_majority;
@@ -24,6 +25,9 @@ const REVOCATION_SPREAD: Duration = Duration::from_secs(2);
 pub async fn operate(call: Call, body: Body) -> Reply<Vec<u8>> {
     let by = call.member(|role| role == Role::Operator).await?;
     let operation = call.read(body, MAX_OPERATION_BYTES).await?;
+    if let Operation::Restore(restoration) = &operation {
+        cluster::recall(&call, restoration.from_version).await?;
+    }
     let revokes = matches!(operation, Operation::Revoke(_));
     let OperateQuery { id } = call.query().await?;
     call.propose(Command::Operate { id: id.unwrap_or_else(rand::random), by, operation }).await?;

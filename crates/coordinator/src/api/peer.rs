@@ -11,6 +11,7 @@ use wardround_protocol::{AuditQuery, MAX_MODEL_BYTES, Stage};
 
 use super::audit::PAGE_BYTES;
 use super::call::Call;
+use super::cluster::archive_of;
 use super::failure::{Failure, Reply};
 use crate::files;
 use crate::intake::words::as_bytes;
@@ -24,8 +25,8 @@ const MAX_RAFT_BYTES: usize = 1 << 30;
 const MAX_PART_BYTES: usize = 256 << 20;
 
 pub async fn raft(call: Call, body: Body) -> Reply<Vec<u8>> {
-    let from = call.peer().await?;
-    Ok(call.node.replica.handle(from, &read(body, MAX_RAFT_BYTES).await?).await?)
+    call.peer().await?;
+    Ok(call.node.replica.handle(&read(body, MAX_RAFT_BYTES).await?).await?)
 }
 
 pub async fn report(call: Call) -> Reply<Vec<u8>> {
@@ -81,6 +82,9 @@ pub async fn relay(call: Call, body: Body) -> Reply<()> {
 
 pub async fn keep_batch(call: Call, body: Body) -> Reply<Vec<u8>> {
     let promise = promise(&call).await?;
+    if call.node.upkeep.is_leaving() {
+        return Err(Failure::leaving());
+    }
     let label: BatchLabel = call.query().await?;
     let mut sum = call.node.intake.pool.take(label.words.min(MAX_MODEL_BYTES));
     let mut rest = sum.bytes_mut();
@@ -93,6 +97,12 @@ pub async fn keep_batch(call: Call, body: Body) -> Reply<Vec<u8>> {
     }
     call.node.intake.batches.keep_proposed(&label, Arc::new(sum));
     Ok(promise)
+}
+
+pub async fn archived(call: Call) -> Reply<()> {
+    call.peer().await?;
+    let Wanted { id } = call.query().await?;
+    Ok(archive_of(&call.node).map_err(Failure::Unavailable)?.has(id).await?)
 }
 
 pub async fn audit(call: Call) -> Reply<Vec<u8>> {

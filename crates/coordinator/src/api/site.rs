@@ -26,6 +26,7 @@ pub async fn poll(call: Call, body: Body) -> Reply<Vec<u8>> {
     let news = tokio::select! {
         news = next_news(node, &site, poll) => news,
         () = node.cut_off() => return Err(Failure::cut_off()),
+        () = node.upkeep.until_leaving() => return Err(Failure::leaving()),
         () = sleep(Duration::from_millis(poll.hold_ms.into()).min(LONGEST_HOLD)) => {
             // "Nothing new" from a node that would not know would keep the site here.
             node.in_touch().then(|| latest(node, &site, poll)).ok_or_else(Failure::cut_off)?
@@ -33,7 +34,8 @@ pub async fn poll(call: Call, body: Body) -> Reply<Vec<u8>> {
     };
     // It may have been revoked while it waited.
     call.member_even_if_expired().await?;
-    Ok(codec::encode(&news))
+    let lineup_revision = node.upkeep.lineup.borrow().revision;
+    Ok(codec::encode(&News { lineup_revision, ..news }))
 }
 
 pub async fn message(mut call: Call, body: Body) -> Reply<Vec<u8>> {

@@ -10,11 +10,12 @@ use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 use tracing::debug;
 use wardround_identity::Digest;
-use wardround_ledger::{Kept, NodeId};
+use wardround_ledger::{Kept, Life, NodeId};
 use wardround_protocol::Stage;
 
 use super::upload_words;
 use crate::node::{Node, RETRY_PAUSE};
+use crate::upkeep::readiness;
 
 const TICK: Duration = Duration::from_millis(100);
 
@@ -51,14 +52,17 @@ pub async fn run(node: Arc<Node>) {
 
 fn lacking(node: &Node) -> Vec<Lacking> {
     let (holdings, own) = (node.gossip.holdings(), node.intake.batches.ids());
+    let leavers = readiness::leavers(node);
+    let stays = |life: &Life| !leavers.contains(&life.node);
     let ledger = node.ledger();
     let Some(round) = ledger.round() else { return Vec::new() };
     let lacks = |(&id, kept): (&Digest, &Kept)| {
         let (holders, others): (Vec<_>, Vec<_>) =
             holdings.iter().partition(|(life, batches)| batches.contains(&id) || kept.keepers.contains(life));
         // Of the nodes without it, those with the lowest ids make up the number.
-        let ahead = others.iter().filter(|(life, _)| life.node < node.life.node).count();
-        let is_short = holders.len() + ahead < node.machine.authority.copies();
+        let ahead = others.iter().filter(|(life, _)| life.node < node.life.node && stays(life)).count();
+        let staying = holders.iter().filter(|(life, _)| stays(life)).count();
+        let is_short = stays(&node.life) && staying + ahead < ledger.lineup().copies();
         let source = holders.get(rand::random_range(0..holders.len().max(1)))?.0.node;
         is_short.then_some(Lacking { id, round: round.number(), source })
     };

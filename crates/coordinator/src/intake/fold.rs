@@ -132,7 +132,7 @@ async fn keep(node: &Node, label: BatchLabel, sum: Arc<Words>) -> Vec<Life> {
     node.intake.batches.keep_proposed(&label, sum.clone());
     let mut peers: Vec<_> = node.peers.all().collect();
     peers.sort_by_key(|peer| (peer.id < node.life.node, peer.id));
-    let copies = node.machine.authority.copies() - 1;
+    let copies = node.ledger().lineup().copies() - 1;
     let mut keepers = spread(node, &peers, copies, |peer| peer.keep_batch(label, sum.share())).await;
     keepers.push(node.life);
     keepers

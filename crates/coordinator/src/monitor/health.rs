@@ -35,13 +35,17 @@ pub fn status(node: &Node) -> Status {
 
 pub fn health(node: &Node) -> Health {
     let (kit, replica) = (&node.config.kit, node.replica.status().borrow().clone());
-    let peer =
-        |peer: &Peer| PeerHealth { node: peer.id, voter: peer.voter, answers: node.gossip.is_alive(peer.id) };
+    let voters = node.ledger().lineup().voters.clone();
+    let peer = |peer: &Peer| PeerHealth {
+        node: peer.id,
+        voter: voters.contains(&peer.id),
+        answers: node.gossip.is_alive(peer.id),
+    };
     let audit_lines = node.ledger().audit_frontier().size();
     Health {
         node: node.life.node,
         release: env!("CARGO_PKG_VERSION").into(),
-        voter: node.is_voter(),
+        voter: voters.contains(&node.life.node),
         leads: replica.is_leader && replica.in_touch,
         in_touch: replica.in_touch,
         term: replica.term,
@@ -57,7 +61,7 @@ pub fn health(node: &Node) -> Health {
 }
 
 fn bytes_to_come(node: &Node) -> u64 {
-    let keeps_all = node.is_voter();
+    let keeps_all = node.keeps_versions();
     node.ledger().study().filter(|study| keeps_all && !study.finished).map_or(0, |study| {
         study.last_version().saturating_sub(study.newest().number).saturating_mul(study.newest().bytes)
     })

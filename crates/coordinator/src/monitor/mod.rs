@@ -18,6 +18,7 @@ use tokio::net::TcpListener;
 pub use self::health::{health, status};
 use self::metrics::Tallies;
 use crate::node::Node;
+use crate::upkeep::readiness::is_ready;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -40,7 +41,9 @@ type Watched = State<(Arc<Node>, Arc<Tallies>)>;
 
 async fn readiness(State((node, _)): Watched) -> (StatusCode, &'static str) {
     match (node.is_caught_up(), node.in_touch()) {
-        (true, true) => (StatusCode::OK, "ready\n"),
+        _ if is_ready(&node) => (StatusCode::OK, "ready\n"),
+        _ if node.upkeep.is_leaving() => (StatusCode::SERVICE_UNAVAILABLE, "being stopped or removed\n"),
+        (true, true) => (StatusCode::SERVICE_UNAVAILABLE, "making good the copies that its absence cost\n"),
         (false, _) => (StatusCode::SERVICE_UNAVAILABLE, "catching up with the other nodes\n"),
         (true, false) => (StatusCode::SERVICE_UNAVAILABLE, "out of touch with a majority of the replicas\n"),
     }

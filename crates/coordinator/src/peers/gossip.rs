@@ -4,25 +4,29 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 use wardround_identity::Digest;
 use wardround_ledger::{Life, NodeId};
+use wardround_protocol::NodeStatus;
 
 use super::Peer;
 use crate::node::Node;
+use crate::upkeep;
 
 const INTERVAL: Duration = Duration::from_millis(200);
 /// A peer that takes longer to report is passed over until it does.
-const SUSPICION: Duration = Duration::from_secs(1);
+pub const SUSPICION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Report {
     pub life: Life,
     pub sites: Vec<u32>,
     pub batches: BTreeSet<Digest>,
+    pub status: NodeStatus,
 }
 
 /// The latest report of each peer that answers.
@@ -34,6 +38,10 @@ impl Gossip {
         self.0.lock().contains_key(&peer)
     }
 
+    pub fn statuses(&self) -> Vec<NodeStatus> {
+        self.0.lock().values().map(|report| report.status.clone()).collect()
+    }
+
     /// Each peer that answers, with the batches that it has.
     pub fn holdings(&self) -> BTreeMap<Life, BTreeSet<Digest>> {
         self.0.lock().values().map(|report| (report.life, report.batches.clone())).collect()
@@ -41,16 +49,28 @@ impl Gossip {
 }
 
 pub fn report(node: &Node) -> Report {
-    Report { life: node.life, sites: node.presence.here(), batches: node.intake.batches.ids() }
+    Report {
+        life: node.life,
+        sites: node.presence.here(),
+        batches: node.intake.batches.ids(),
+        status: upkeep::status(node),
+    }
 }
 
 pub async fn listen(node: Arc<Node>) {
-    join_all(node.peers.all().map(|peer| listen_to(&node, peer))).await;
-    std::future::pending().await
+    let (mut known, mut listening) = (BTreeSet::new(), FuturesUnordered::new());
+    loop {
+        listening
+            .extend(node.peers.all().filter(|peer| known.insert(peer.id)).map(|peer| listen_to(&node, peer)));
+        tokio::select! {
+            Some(()) = listening.next() => {}
+            () = sleep(INTERVAL) => {}
+        }
+    }
 }
 
 async fn listen_to(node: &Node, peer: &Peer) {
-    loop {
+    while peer.is_in_the_cluster() {
         // A slow report is still awaited, so that a peer on a long or crowded link is not shut out for good.
         let mut asking = std::pin::pin!(peer.report());
         let answer = match timeout(SUSPICION, &mut asking).await {
@@ -69,4 +89,5 @@ async fn listen_to(node: &Node, peer: &Peer) {
         };
         sleep(INTERVAL).await;
     }
+    node.gossip.0.lock().remove(&peer.id);
 }

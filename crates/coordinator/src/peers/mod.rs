@@ -7,16 +7,19 @@ pub mod spread;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::select_ok;
+use parking_lot::RwLock;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
-use wardround_identity::{Digest, Kit, codec};
+use wardround_identity::{Digest, Kit, NodeAddress, codec};
 use wardround_ledger::{Life, NodeId};
 use wardround_net::reqwest::{Body, Method, RequestBuilder, Response, StatusCode};
+use wardround_protocol::Lineup;
 
 use self::gossip::Report;
 use self::relay::Relay;
@@ -31,6 +34,7 @@ pub mod route {
     pub const BATCH: &str = "/peer/batch";
     pub const STRIP: &str = "/peer/strip";
     pub const RELAY: &str = "/peer/relay";
+    pub const ARCHIVED: &str = "/peer/archived";
     pub const AUDIT: &str = "/peer/audit";
 }
 
@@ -39,17 +43,25 @@ const SILENCE: Duration = Duration::from_secs(5);
 const SLOW_LINK_BYTES_PER_S: u64 = 2 << 20;
 
 #[derive(Clone)]
-pub struct Peers(Arc<BTreeMap<NodeId, Peer>>);
+pub struct Peers(Arc<Directory>);
+
+struct Directory {
+    kit: Kit,
+    own: NodeId,
+    /// It only grows, so that a transfer can go on borrowing a peer while the cluster changes.
+    peers: boxcar::Vec<Peer>,
+}
 
 pub struct Peer {
     pub id: NodeId,
-    pub voter: bool,
-    url: String,
+    url: RwLock<String>,
+    is_removed: AtomicBool,
     http: wardround_net::Client,
+    /// So that Raft never waits for a connection behind a transfer.
+    raft_http: wardround_net::Client,
 }
 
-/// Has connections of its own, so that Raft never waits for one behind a transfer.
-pub struct RaftNetwork(Peers);
+pub struct RaftNetwork(pub Peers);
 
 /// Names a file.
 #[derive(Serialize, Deserialize)]
@@ -84,19 +96,39 @@ pub struct BatchLabel {
 
 impl Peers {
     pub fn new(kit: &Kit, own: NodeId) -> Self {
-        let others = kit.nodes.iter().filter(|node| node.id != own).map(|node| {
-            let (id, url) = (node.id, node.url.trim_end_matches('/').to_owned());
-            (id, Peer { id, voter: node.voter, url, http: wardround_net::client(kit, Some(id)) })
-        });
-        Self(Arc::new(others.collect()))
+        let peers = Self(Arc::new(Directory { kit: kit.clone(), own, peers: boxcar::Vec::new() }));
+        peers.set(kit.nodes.clone());
+        peers
     }
 
+    /// Of two addresses for one node, the later holds. For one caller at a time.
+    pub fn set(&self, nodes: Vec<NodeAddress>) {
+        let Directory { kit, own, peers } = &*self.0;
+        let others = nodes.iter().filter(|node| node.id != *own);
+        let mut urls: BTreeMap<_, _> =
+            others.map(|node| (node.id, node.url.trim_end_matches('/').to_owned())).collect();
+        for (_, peer) in peers {
+            match urls.remove(&peer.id) {
+                Some(url) => *peer.url.write() = url,
+                None => peer.is_removed.store(true, Ordering::Relaxed),
+            }
+        }
+        for (id, url) in urls {
+            let [http, raft_http] = [(); 2].map(|()| wardround_net::client(kit, Some(id)));
+            peers.push(Peer { id, url: url.into(), is_removed: false.into(), http, raft_http });
+        }
+    }
+
+    /// By id.
     pub fn all(&self) -> impl Iterator<Item = &Peer> {
-        self.0.values()
+        let mut peers: Vec<_> =
+            self.0.peers.iter().map(|(_, peer)| peer).filter(|peer| peer.is_in_the_cluster()).collect();
+        peers.sort_by_key(|peer| peer.id);
+        peers.into_iter()
     }
 
     pub fn get(&self, id: NodeId) -> Option<&Peer> {
-        self.0.get(&id)
+        self.0.peers.iter().map(|(_, peer)| peer).find(|peer| peer.id == id && peer.is_in_the_cluster())
     }
 
     /// A page of lines from whichever peer first has some.
@@ -118,14 +150,29 @@ impl Peers {
     where
         F: Future<Output = io::Result<T>>,
     {
-        if self.0.is_empty() {
+        let calls: Vec<_> = self.all().map(|peer| Box::pin(call(peer))).collect();
+        if calls.is_empty() {
             return Err(io::Error::new(io::ErrorKind::NotFound, "this node has no peers to ask"));
         }
-        Ok(select_ok(self.all().map(|peer| Box::pin(call(peer)))).await?.0)
+        Ok(select_ok(calls).await?.0)
     }
 }
 
 impl Peer {
+    pub fn is_in_the_cluster(&self) -> bool {
+        !self.is_removed.load(Ordering::Relaxed)
+    }
+
+    pub async fn lineup(&self) -> io::Result<Lineup> {
+        Ok(serde_json::from_slice(
+            &read_all(self.fetch(wardround_protocol::route::NODES, &()).await?).await?,
+        )?)
+    }
+
+    pub async fn finds_in_archive(&self, id: Digest) -> io::Result<()> {
+        self.fetch(route::ARCHIVED, &Wanted { id }).await.map(drop)
+    }
+
     pub async fn report(&self) -> io::Result<Report> {
         decode(self.fetch(route::REPORT, &()).await?).await
     }
@@ -170,7 +217,7 @@ impl Peer {
     }
 
     fn request(&self, method: Method, route: &str) -> RequestBuilder {
-        self.http.request(method, format!("{}{route}", self.url))
+        self.http.request(method, format!("{}{route}", self.url.read()))
     }
 
     async fn fetch(&self, route: &str, query: &impl Serialize) -> io::Result<Response> {
@@ -183,16 +230,14 @@ impl Peer {
     }
 }
 
-impl RaftNetwork {
-    pub fn new(kit: &Kit, own: NodeId) -> Self {
-        Self(Peers::new(kit, own))
-    }
-}
-
 impl wardround_replica::Network for RaftNetwork {
     async fn call(&self, to: NodeId, body: Vec<u8>) -> io::Result<Vec<u8>> {
-        let peer = self.0.get(to).ok_or_else(|| io::Error::other(format!("the kit lists no node {to}")))?;
-        let response = send(peer.request(Method::POST, route::RAFT).body(body)).await?;
+        let peer = self
+            .0
+            .get(to)
+            .ok_or_else(|| io::Error::other(format!("the address of node {to} is not known yet")))?;
+        let url = format!("{}{}", peer.url.read(), route::RAFT);
+        let response = send(peer.raft_http.post(url).body(body)).await?;
         Ok(response.bytes().await.map_err(io::Error::other)?.into())
     }
 }

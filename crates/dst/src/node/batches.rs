@@ -61,7 +61,7 @@ impl Node {
             let (holders, others): (Vec<_>, Vec<_>) = (self.gossip.reports())
                 .partition(|peer| peer.batches.contains(id) || kept.keepers.contains(&peer.life));
             let ahead = others.iter().filter(|peer| peer.life.node < self.life.node).count();
-            let is_short = holders.len() + ahead < env.cast.authority.copies();
+            let is_short = holders.len() + ahead < env.plan.copies();
             if let Some(source) = holders.choose(&mut env.rng).filter(|_| is_short || will_unmask) {
                 self.tell(source.life.node, PeerMessage::WantBatch(*id), env);
             }

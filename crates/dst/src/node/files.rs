@@ -85,7 +85,7 @@ impl Node {
     }
 
     fn peers_to_hear(&self, env: &Env) -> usize {
-        env.cast.authority.voters.len().div_ceil(2)
+        (env.plan.nodes as usize).div_ceil(2)
     }
 
     fn join(&mut self, env: &mut Env) {

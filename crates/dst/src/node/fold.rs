@@ -109,7 +109,7 @@ impl Node {
         let held = Held { sum: sum.into(), round: batch.round, made: Some((self.life, batch.serial)) };
         self.batches.keep_proposed(id, parent, held.clone());
         let copy = PeerMessage::KeepBatch { id, parent, held };
-        Some((batch, Some(Spread::new(id, copy, self.life, env.cast.authority.copies()))))
+        Some((batch, Some(Spread::new(id, copy, self.life, env.plan.copies()))))
     }
 
     /// The batch's sum, if the log still counts that batch.

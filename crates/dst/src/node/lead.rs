@@ -109,7 +109,7 @@ impl Node {
         env.history.files.extend(files.clone());
         self.disk.keep(round, files.clone());
         let copy = PeerMessage::KeepFiles { errand, round, files };
-        Saving { round, new, spread: Spread::new(errand, copy, self.life, env.cast.authority.majority()) }
+        Saving { round, new, spread: Spread::new(errand, copy, self.life, env.plan.majority()) }
     }
 }
 

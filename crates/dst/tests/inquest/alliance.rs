@@ -55,18 +55,14 @@ impl Alliance {
             events: Vec::new(),
             dropouts: (0.0, 1),
             fails_over: false,
-            authority: Authority {
-                root: root().public(),
-                cluster_key,
-                cluster_membership,
-                voters: [0].into(),
-            },
+            authority: Authority { root: root().public(), cluster_key, cluster_membership },
             conductor: Conductor::new(1, 0),
             clock: Duration::ZERO,
             export: String::new(),
             sum: None,
             rng: StdRng::seed_from_u64(1),
         };
+        alliance.apply(Command::Found { voters: [0].into(), aggregators: [].into() });
         alliance.apply(Command::Join { life: NODE, replaces: None });
         let memberships =
             alliance.hospitals.iter().map(|site| admit(site.me.name.clone(), Role::Site, &site.me.key));

@@ -113,12 +113,7 @@ impl Story {
         let first_model = model().bytes().clone();
         let study = NewStudy { charter: root().sign(study.charter), settings: study.settings, first_model };
         let cluster_membership = member("cluster", Role::Cluster, &key(101));
-        let authority = Authority {
-            root: root().public(),
-            cluster_key: key(101),
-            cluster_membership,
-            voters: [1].into(),
-        };
+        let authority = Authority { root: root().public(), cluster_key: key(101), cluster_membership };
         let (entries, lines, news, uploads) = Default::default();
         Self { authority, study, entries, ledgers: vec![Ledger::default()], lines, news, uploads }
     }
@@ -127,6 +122,7 @@ impl Story {
         let by = member("operator", Role::Operator, &key(102)).body;
         let sites = (0..SITES).map(|index| member(&format!("site-{index}"), Role::Site, &key(index)));
         let NewStudy { charter, settings, first_model } = self.study.clone();
+        self.apply(Command::Found { voters: [1].into(), aggregators: [].into() });
         self.apply(Command::Join { life: LIFE, replaces: None });
         self.apply(Command::Operate { id: 0, by: by.clone(), operation: Operation::Enrol(sites.collect()) });
         self.apply(Command::StartStudy {

@@ -10,7 +10,7 @@ use wardround_secagg::inquest::Projection;
 use super::{Dealt, Phase, Round, require};
 use crate::audit::Audit;
 use crate::roster::Acceptance;
-use crate::{Authority, Batch, Ledger, Life, Outcome, Roster, Verdict};
+use crate::{Batch, Ledger, Life, Outcome, Roster, Verdict};
 
 /// What the ledger would say to an upload that it does not refuse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -65,7 +65,7 @@ impl Ledger {
         Ok(Admission::Welcome)
     }
 
-    pub(crate) fn take_batch(&mut self, batch: Batch, authority: &Authority, audit: &mut Audit) -> Outcome {
+    pub(crate) fn take_batch(&mut self, batch: Batch, audit: &mut Audit) -> Outcome {
         let judge = |upload: &Signed<Upload>| match self.admit(upload, audit.at) {
             Ok(Admission::Welcome) => Verdict::Again,
             Ok(Admission::Accepted { seq }) => Verdict::Accepted { seq },
@@ -80,7 +80,7 @@ impl Ledger {
             && !sites.is_empty()
             && sites.len() == batch.uploads.len()
             && sites.len() == batch.projections.len()
-            && self.nodes.outlast_minority(&batch.keepers, authority);
+            && self.nodes.outlast_minority(&batch.keepers);
         let round = self.round.as_mut().filter(|round| round.number() == batch.round);
         if let Some(Phase::Upload(intake)) = round.map(|round| &mut round.phase)
             && intake.judge_once(&batch)

@@ -9,4 +9,5 @@ mod repeats;
 mod rig;
 mod saving;
 mod shares;
+mod upkeep;
 mod waits;

@@ -1,15 +1,16 @@
 //! The cluster as one thing, for readers and operators.
 
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 use wardround_identity::{Digest, Kit, Time};
 
 use super::{Error, Node};
-use crate::{ModelQuery, NewStudy, Operation, Refusal, SiteStatus, Status, Version};
+use crate::{ClusterStatus, ModelQuery, NewStudy, Operation, Refusal, SiteStatus, Status, Version};
 
 /// How long a node may be silent before the next is tried.
 const SILENCE: Duration = Duration::from_secs(5);
@@ -25,12 +26,20 @@ pub struct Client {
     patience: Duration,
     preferred: AtomicUsize,
     highest_version: AtomicU64,
+    has_asked_for_addresses: AtomicBool,
 }
 
 impl Client {
     pub fn new(kit: &Kit) -> Self {
         let (nodes, patience) = (Node::all(kit), Duration::from_secs(30));
-        Self { kit: kit.clone(), nodes, patience, preferred: 0.into(), highest_version: 0.into() }
+        Self {
+            kit: kit.clone(),
+            nodes,
+            patience,
+            preferred: 0.into(),
+            highest_version: 0.into(),
+            has_asked_for_addresses: false.into(),
+        }
     }
 
     /// How long to go on trying while no node answers.
@@ -109,6 +118,10 @@ impl Client {
         self.retry(SILENCE, Node::sites).await
     }
 
+    pub async fn cluster(&self) -> Result<ClusterStatus, Error> {
+        self.retry(SILENCE, Node::cluster).await
+    }
+
     pub async fn operate(&self, operation: &Operation) -> Result<(), Error> {
         let id = rand::random();
         self.retry(2 * SILENCE, |node| node.operate(id, operation)).await
@@ -147,6 +160,9 @@ impl Client {
                 }
                 verdict => {
                     self.preferred.store(index, Relaxed);
+                    if verdict.is_ok() && !self.has_asked_for_addresses.swap(true, Relaxed) {
+                        self.learn_addresses().await;
+                    }
                     return verdict;
                 }
             };
@@ -167,6 +183,17 @@ impl Client {
     fn try_another_behind_a_balancer(&self) {
         if let [only] = &self.nodes[..] {
             only.connections().hang_up();
+        }
+    }
+
+    /// For the kit's next use. Nothing depends on it now, so it takes the first answer and does not wait long.
+    async fn learn_addresses(&self) {
+        if self.kit.is_pinned() {
+            return;
+        }
+        let asking = select_ok(self.nodes.iter().map(|node| Box::pin(node.lineup())));
+        if let Ok(Ok((lineup, _))) = timeout(BETTER_VIEW, asking).await {
+            self.kit.store_addresses(|known| lineup.update(known));
         }
     }
 

@@ -14,8 +14,9 @@ use wardround_net::reqwest::{self, Body, RequestBuilder, Response, StatusCode};
 
 use super::Error;
 use crate::{
-    AuditQuery, ConsistencyQuery, Health, ModelQuery, NewStudy, News, Offer, Operation, Poll, Problem,
-    Progress, Receipt, SiteMessage, SiteStatus, Status, Upload, UploadQuery, Version, VersionQuery, route,
+    AuditQuery, ClusterStatus, ConsistencyQuery, Health, Lineup, ModelQuery, NewStudy, News, Offer,
+    Operation, Poll, Problem, Progress, Receipt, SiteMessage, SiteStatus, Status, Upload, UploadQuery,
+    Version, VersionQuery, route,
 };
 
 /// Bounds what a lying node can make a client hold. The largest honest reply is the news of a huge cohort.
@@ -48,6 +49,11 @@ impl Node {
 
     pub fn connections(&self) -> &wardround_net::Client {
         &self.http
+    }
+
+    /// Another node, by the same connections.
+    pub fn beside(&self, address: NodeAddress) -> Self {
+        Self { address, http: self.http.clone() }
     }
 
     pub fn id(&self) -> u64 {
@@ -120,6 +126,23 @@ impl Node {
     }
 
     /// `progress` is told how many bytes have gone out.
+    pub async fn lineup(&self) -> Result<Lineup, Error> {
+        self.get(route::NODES, &()).await
+    }
+
+    pub async fn cluster(&self) -> Result<ClusterStatus, Error> {
+        self.get(route::CLUSTER, &()).await
+    }
+
+    /// Archives a few of the versions before this one, and returns the first that is not archived.
+    pub async fn archive(&self, before: u64) -> Result<u64, Error> {
+        self.post(route::ARCHIVE, &before).await
+    }
+
+    pub async fn backup(&self) -> Result<Download, Error> {
+        self.start(self.http.post(self.at(route::BACKUP))).await
+    }
+
     pub async fn start_study(
         &self,
         study: &NewStudy,

@@ -3,15 +3,19 @@
 use std::collections::BTreeMap;
 use std::ops::RangeBounds;
 
+use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
 use super::Position;
+use crate::Members;
 use crate::types::{Entry, LogId, Snapshot, Vote, term_of, weight_bytes};
 
 #[derive(Default)]
 pub(super) struct Image {
     pub head: Head,
     entries: BTreeMap<u64, Entry>,
+    /// Those of `entries` that change the members, since they are asked for at each write.
+    memberships: BTreeMap<u64, Members>,
     snapshot: Option<Snapshot>,
     written_head: Head,
     /// Entries from this index on were added or removed.
@@ -35,11 +39,14 @@ pub(super) struct Changes {
     pub entries: Vec<Entry>,
     pub snapshot: Option<Snapshot>,
     pub position: Position,
+    pub members: Option<Members>,
 }
 
 impl Image {
     pub fn loaded(head: Head, entries: BTreeMap<u64, Entry>, snapshot: Option<Snapshot>) -> Self {
-        Self { head, entries, snapshot, written_head: head, changed_from: None, snapshot_changed: false }
+        let mut image = Self { head, snapshot, written_head: head, ..Self::default() };
+        image.append(entries.into_values());
+        Self { changed_from: None, ..image }
     }
 
     pub fn last_log_id(&self) -> Option<LogId> {
@@ -52,6 +59,14 @@ impl Image {
             term: self.head.vote.as_ref().map_or(0, term_of),
             last: self.last_log_id().max(self.covered()),
         }
+    }
+
+    /// At [`Self::position`].
+    pub fn members(&self) -> Option<Members> {
+        let (covered, is_ahead) = (self.covered(), self.last_log_id() > self.covered());
+        let logged = self.memberships.range(covered.map_or(0, |covered| covered.index + 1)..).next_back();
+        let in_snapshot = || Some(Members::of(self.snapshot.as_ref()?.meta.last_membership.membership()));
+        logged.filter(|_| is_ahead).map(|(_, members)| members.clone()).or_else(in_snapshot)
     }
 
     pub fn entries(&self, range: impl RangeBounds<u64>) -> impl Iterator<Item = &Entry> {
@@ -72,6 +87,12 @@ impl Image {
     pub fn append(&mut self, entries: impl IntoIterator<Item = Entry>) {
         for entry in entries {
             self.change_from(entry.log_id.index);
+            match &entry.payload {
+                EntryPayload::Membership(new) => {
+                    self.memberships.insert(entry.log_id.index, Members::of(new))
+                }
+                _ => self.memberships.remove(&entry.log_id.index),
+            };
             self.entries.insert(entry.log_id.index, entry);
         }
     }
@@ -79,11 +100,13 @@ impl Image {
     pub fn truncate_from(&mut self, index: u64) {
         self.change_from(index);
         self.entries.split_off(&index);
+        self.memberships.split_off(&index);
     }
 
     pub fn purge(&mut self, last: LogId) {
         self.head.purged = Some(last);
         self.entries = self.entries.split_off(&(last.index + 1));
+        self.memberships = self.memberships.split_off(&(last.index + 1));
     }
 
     /// A snapshot that was slow to build must not replace a later one from the leader.
@@ -115,6 +138,7 @@ impl Image {
             entries: from.map_or_else(Vec::new, |from| self.entries(from..).cloned().collect()),
             snapshot: std::mem::take(&mut self.snapshot_changed).then(|| self.snapshot()).flatten(),
             position: self.position(),
+            members: self.members(),
         }
     }
 

@@ -70,7 +70,7 @@ impl RaftLogStorage<Types> for Store {
 
     /// Starts the write, since the entries may hold secrets, but does not keep Raft waiting for it.
     async fn purge(&mut self, last: LogId) -> io::Result<()> {
-        self.state().image.purge(last);
+        self.drop_up_to(last);
         self.flush_then(drop);
         Ok(())
     }

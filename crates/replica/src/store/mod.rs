@@ -17,14 +17,14 @@ use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
-use tokio::task::spawn_blocking;
+use tokio::task::{JoinHandle, spawn_blocking};
 use wardround_disk::Disk;
 
 use self::file::{Fault, LogFile};
 use self::image::Image;
-use crate::Error;
 use crate::error::Failure;
 use crate::types::{Entry, LogId, Snapshot, Vote, lock};
+use crate::{Error, Members};
 
 /// An election takes about this many writes in a row, across the candidate and a voter.
 const WRITES_PER_ELECTION: u32 = 4;
@@ -34,7 +34,7 @@ const MAX_SLACK: Duration = Duration::from_secs(5);
 pub(crate) struct Store(Arc<Shared>);
 
 /// The writer thread runs until this is dropped.
-pub(crate) struct Writer(Store);
+pub(crate) struct Writer(Store, JoinHandle<()>);
 
 /// How far a node has come.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -53,6 +53,7 @@ struct Shared {
 struct State {
     image: Image,
     durable: Position,
+    durable_members: Option<Members>,
     waiters: Vec<Waiter>,
     write_time: Duration,
     writing_since: Option<Instant>,
@@ -70,11 +71,16 @@ impl Store {
         if let (Some(path), 1) = (&set_aside, voters) {
             return Err(Error::Damaged(path.clone()));
         }
-        let state = Mutex::new(State { durable: image.position(), image, ..State::default() });
+        let state = Mutex::new(State {
+            durable: image.position(),
+            durable_members: image.members(),
+            image,
+            ..State::default()
+        });
         let store = Self(Arc::new(Shared { state, work: Condvar::new(), was_lost: set_aside.is_some() }));
         let writing = store.clone();
-        spawn_blocking(move || writing.write_until_closed(file, &failure));
-        Ok((store.clone(), Writer(store)))
+        let thread = spawn_blocking(move || writing.write_until_closed(file, &failure));
+        Ok((store.clone(), Writer(store, thread)))
     }
 
     /// Whether the store began empty because its file was damaged.
@@ -84,6 +90,11 @@ impl Store {
 
     pub fn durable(&self) -> Position {
         self.state().durable
+    }
+
+    pub fn durable_with_members(&self) -> (Position, Option<Members>) {
+        let state = self.state();
+        (state.durable, state.durable_members.clone())
     }
 
     /// What to add to a timeout, for a disk as slow as this one has lately been.
@@ -119,6 +130,10 @@ impl Store {
 
     pub fn keep_snapshot(&self, snapshot: Snapshot) {
         self.state().image.keep_snapshot(snapshot);
+    }
+
+    pub fn drop_up_to(&self, last: LogId) {
+        self.state().image.purge(last);
     }
 
     /// Makes every change so far durable.
@@ -173,7 +188,7 @@ impl Store {
             result => result?,
         }
         let mut state = self.state();
-        state.durable = changes.position;
+        (state.durable, state.durable_members) = (changes.position, changes.members);
         state.write_time = state.writing_since.take().map_or(Duration::ZERO, |since| since.elapsed());
         Ok(())
     }
@@ -189,6 +204,14 @@ impl Store {
 
     fn state(&self) -> MutexGuard<'_, State> {
         lock(&self.0.state)
+    }
+}
+
+impl Writer {
+    /// Returns once the thread has let go of the disk.
+    pub async fn finish(mut self) -> io::Result<()> {
+        self.0.close();
+        Ok((&mut self.1).await?)
     }
 }
 

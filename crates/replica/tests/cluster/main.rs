@@ -2,6 +2,7 @@
 
 mod elections;
 mod figures;
+mod members;
 mod proposals;
 mod random_faults;
 mod recovery;

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use wardround_disk::faulty;
-use wardround_replica::{Config, Error, MAX_COMMAND_BYTES, Status, Unavailable};
+use wardround_replica::{MAX_COMMAND_BYTES, Status, Unavailable};
 
 use crate::rig::{Cluster, Command};
 
@@ -64,18 +64,6 @@ async fn the_largest_command_is_taken_and_a_larger_one_is_not() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_learner_that_is_listed_later_joins() {
-    let mut cluster = Cluster::running(3).await;
-    cluster.learners.push(4);
-    for id in 1..=3 {
-        cluster.kill(id).await;
-    }
-    cluster.start_all();
-    cluster.commit(4, 1).await;
-    cluster.agree().await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn a_full_disk_stops_its_node_with_the_fix_and_loses_nothing() {
     let cluster = Cluster::running(3).await;
     let [leader, b, _] = cluster.roles().await;
@@ -94,18 +82,10 @@ async fn a_full_disk_stops_its_node_with_the_fix_and_loses_nothing() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_node_will_not_run_with_other_voters_than_its_log_has() {
-    let cluster = Cluster::running(3).await;
-    cluster.kill(1).await;
-    let alone = cluster.start_without_voting(Config { voters: vec![1], ..cluster.config(1) });
-    assert!(matches!(alone.failed().await, Error::Config(_)));
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn garbage_from_a_peer_is_refused() {
     let cluster = Cluster::running(3).await;
     for body in [&[][..], &[1], &[2, 0, 0], &[1, 0xff, 0xff, 0xff, 0xff, 0x0f], &[1, 0, 99]] {
-        assert!(cluster.replica(1).handle(2, body).await.is_err());
+        assert!(cluster.replica(1).handle(body).await.is_err());
     }
     cluster.until_status(1, Status::is_serving).await;
 }

@@ -82,6 +82,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             result = self.take_part(site) => result?,
             stopped = nodes.keep_renewing() => return Err(stopped),
             never = nodes.keep_going_home() => never,
+            never = nodes.keep_learning() => never,
         }
         info!("the study has ended");
         self.wind_up().await

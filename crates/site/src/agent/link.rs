@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
-use wardround_identity::{Certificate, Signed};
+use wardround_identity::{Certificate, NodeAddress, Signed};
 use wardround_merkle::Hash;
 use wardround_net::reqwest::Body;
 use wardround_protocol::client::{Error, Node};
 use wardround_protocol::{
-    ConsistencyQuery, ModelQuery, News, Offer, Poll, Receipt, SiteMessage, Upload, UploadQuery,
+    ConsistencyQuery, Lineup, ModelQuery, News, Offer, Poll, Receipt, SiteMessage, Upload, UploadQuery,
 };
 
 /// A request's body. The agent takes each piece that is drawn as progress. An error breaks the connection.
@@ -20,7 +20,7 @@ pub type UploadPieces = BoxStream<'static, io::Result<Bytes>>;
 pub type ModelPieces = BoxStream<'static, Result<Bytes, Error>>;
 
 /// Single attempts at one node, as [`Node`] makes them. A call may hang: the agent drops it when it has waited enough.
-pub trait Link: Send + Sync + 'static {
+pub trait Link: Sized + Send + Sync + 'static {
     fn poll(&self, poll: &Poll) -> impl Future<Output = Result<News, Error>> + Send;
 
     fn send(&self, message: &SiteMessage) -> impl Future<Output = Result<(), Error>> + Send;
@@ -41,6 +41,16 @@ pub trait Link: Send + Sync + 'static {
 
     /// From now on, a connection that has been idle for longer is not used again.
     fn limit_idleness(&self, _limit: Duration) {}
+
+    /// Without this and [`Self::beside`], the site keeps to the nodes that its kit lists.
+    fn lineup(&self) -> impl Future<Output = Option<Lineup>> + Send {
+        async { None }
+    }
+
+    /// A link of the same kind to another node.
+    fn beside(&self, _: NodeAddress) -> Option<Self> {
+        None
+    }
 }
 
 impl Link for Node {
@@ -77,5 +87,13 @@ impl Link for Node {
 
     fn limit_idleness(&self, limit: Duration) {
         self.connections().limit_idleness(limit);
+    }
+
+    async fn lineup(&self) -> Option<Lineup> {
+        Node::lineup(self).await.ok()
+    }
+
+    fn beside(&self, address: NodeAddress) -> Option<Self> {
+        Some(Node::beside(self, address))
     }
 }

@@ -1,5 +1,6 @@
 //! The shell around the state machine.
 
+mod addresses;
 mod compact;
 mod download;
 mod driver;
@@ -27,6 +28,7 @@ use wardround_trainer::Trainer;
 
 use self::driver::Driver;
 use self::evidence::Evidence;
+pub use self::evidence::accept_restore;
 pub use self::link::{Link, ModelPieces, UploadPieces};
 use self::nodes::Nodes;
 use self::pace::Backoff;

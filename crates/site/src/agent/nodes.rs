@@ -10,15 +10,17 @@ use wardround_identity::{Digest, Kit};
 use wardround_protocol::client::Error;
 use wardround_protocol::{Cursor, News, Poll, Refusal};
 
+use super::addresses::Addresses;
 use super::pace::{Backoff, Slack, jittered};
 use super::renewal::Renewal;
 use super::silence::Silence;
 use super::{Link, Stopped};
 
-/// The cluster's nodes, in this site's own order of preference.
 pub(super) struct Nodes<L> {
-    links: Vec<L>,
+    addresses: Addresses<L>,
     polled: watch::Sender<usize>,
+    /// As the last news named it.
+    lineup_revision: watch::Sender<u64>,
     learned: Mutex<Learned>,
     pub renewal: Renewal,
 }
@@ -40,26 +42,22 @@ struct Learned {
     heard: (Cursor, Digest),
 }
 
-/// The node that a site polls whenever it can.
-const HOME: usize = 0;
+const LEAST_BETWEEN_LINEUPS: Duration = Duration::from_millis(250);
 const HOMESICK: Duration = Duration::from_secs(10);
 /// An election is over sooner, and is not worth a hospital's attention.
 const WORTH_A_WARNING: Duration = Duration::from_secs(10);
 
 impl<L: Link> Nodes<L> {
-    /// Each site ranks the nodes by a hash, so that sites spread evenly, and so do those of a node that dies.
     pub fn new(kit: Kit, links: Vec<L>, longest_hold: Duration) -> Result<Self, Stopped> {
         if links.is_empty() {
             return Err(Stopped::NoNodes);
         }
         links.iter().for_each(|link| link.limit_idleness(longest_hold));
-        let mut links: Vec<_> = (0u64..).zip(links).collect();
-        links.sort_by_cached_key(|(index, _)| {
-            Digest::of_value("wardround node rank v1", &(kit.name(), index))
-        });
+        let addresses = Addresses::new(kit.clone(), links);
         Ok(Self {
-            links: links.into_iter().map(|(_, link)| link).collect(),
-            polled: watch::Sender::new(HOME),
+            polled: watch::Sender::new(addresses.home()),
+            addresses,
+            lineup_revision: watch::Sender::default(),
             learned: Mutex::new(Learned {
                 silence: Silence::new(longest_hold),
                 slack: Slack::default(),
@@ -78,6 +76,7 @@ impl<L: Link> Nodes<L> {
             let error = match self.poll(node, after, docket, hold).await {
                 Ok(news) => {
                     outage.end();
+                    self.lineup_revision.send_replace(news.lineup_revision);
                     self.note_answer();
                     return Ok(news);
                 }
@@ -102,12 +101,39 @@ impl<L: Link> Nodes<L> {
 
     /// Returns to the home node once it answers again. Otherwise each failure would leave the load more uneven.
     pub async fn keep_going_home(&self) -> ! {
+        let mut ranking = self.addresses.ranking();
         loop {
-            self.until_away_from(HOME).await;
-            sleep(jittered(HOMESICK)).await;
-            if self.is_alive(HOME).await {
-                self.polled.send_replace(HOME);
+            let home = ranking.borrow_and_update()[0];
+            tokio::select! {
+                () = self.until_away_from(home) => sleep(jittered(HOMESICK)).await,
+                _ = ranking.changed() => continue,
             }
+            if self.is_alive(home).await {
+                self.polled.send_replace(home);
+            }
+        }
+    }
+
+    /// Asks who the nodes are, when the news says that they have changed or the site has to leave one. Even a node that
+    /// was removed answers that.
+    pub async fn keep_learning(&self) -> ! {
+        if self.addresses.are_pinned() {
+            std::future::pending().await
+        }
+        let (mut polled, mut revision) = (self.polled.subscribe(), self.lineup_revision.subscribe());
+        loop {
+            tokio::select! {
+                _ = polled.changed() => {}
+                () = async { _ = revision.wait_for(|&named| named > self.addresses.revision()).await } => {}
+            }
+            let (first, ranking) = (*polled.borrow_and_update(), self.addresses.ranking().borrow().clone());
+            for node in [first].into_iter().chain(ranking.into_iter().filter(|&node| node != first)) {
+                if let Ok(Some(lineup)) = timeout(self.slack(), self.link(node).lineup()).await {
+                    self.addresses.learn(lineup).await;
+                    break;
+                }
+            }
+            sleep(LEAST_BETWEEN_LINEUPS).await;
         }
     }
 
@@ -130,7 +156,7 @@ impl<L: Link> Nodes<L> {
     pub async fn is_alive(&self, node: usize) -> bool {
         let (after, docket) = self.learned().heard;
         let poll = Poll { after, docket, hold_ms: 0 };
-        let answer = timeout(self.slack(), self.links[node].poll(&poll)).await;
+        let answer = timeout(self.slack(), self.link(node).poll(&poll)).await;
         matches!(answer, Ok(Ok(_) | Err(Error::Refused { .. })))
     }
 
@@ -140,7 +166,7 @@ impl<L: Link> Nodes<L> {
     }
 
     pub fn link(&self, node: usize) -> &L {
-        &self.links[node]
+        self.addresses.link(node)
     }
 
     pub fn polled(&self) -> usize {
@@ -148,7 +174,7 @@ impl<L: Link> Nodes<L> {
     }
 
     pub fn after(&self, node: usize) -> usize {
-        (node + 1) % self.links.len()
+        self.addresses.after(node)
     }
 
     pub fn slack(&self) -> Duration {
@@ -158,7 +184,7 @@ impl<L: Link> Nodes<L> {
     async fn poll(&self, node: usize, after: Cursor, docket: Digest, hold: Duration) -> Result<News, Error> {
         let poll = Poll { after, docket, hold_ms: hold.as_millis().try_into().unwrap_or(u32::MAX) };
         let (began, limit) = (Instant::now(), hold + self.slack().max(hold / 4));
-        let Ok(answer) = timeout(limit, self.links[node].poll(&poll)).await else {
+        let Ok(answer) = timeout(limit, self.link(node).poll(&poll)).await else {
             self.learned().slack.missed();
             return Err(Error::Unavailable(format!("a node was silent for {limit:.1?}")));
         };
@@ -177,7 +203,7 @@ impl<L: Link> Nodes<L> {
         let before = silence.limit();
         silence.answered();
         if silence.limit() != before {
-            self.links.iter().for_each(|link| link.limit_idleness(silence.limit()));
+            self.addresses.links().for_each(|link| link.limit_idleness(silence.limit()));
         }
     }
 

@@ -45,7 +45,7 @@ struct Book {
     to_witness: mpsc::UnboundedSender<Receipt>,
 }
 
-const FILE: &str = "receipts.jsonl";
+pub(super) const FILE: &str = "receipts.jsonl";
 /// How many receipts are checked again at a start, since a reboot may have cut their check short.
 const RECHECKED: usize = 8;
 /// Each lost batch brings another receipt. A coordinator that claims more losses is only filling the disk.

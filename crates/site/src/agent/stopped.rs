@@ -22,7 +22,8 @@ pub enum Stopped {
     DamagedState(PathBuf),
     #[error(
         "THE COORDINATOR REWROTE HISTORY: {what}. Give {} to the alliance's auditor; \
-         the site will not run again until that file is moved away",
+         the site will not run again until that file is moved away. If the alliance confirms that it restored a backup, \
+         use `wardround enrol accept-restore`",
         evidence.display()
     )]
     HistoryRewritten { what: String, evidence: PathBuf },

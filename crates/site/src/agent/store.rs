@@ -29,7 +29,7 @@ struct Owner {
     site: Name,
 }
 
-const FILE: &str = "memory";
+pub(super) const FILE: &str = "memory";
 /// A page, so that writing one copy never touches the other. The memory takes less than half of it.
 const COPY_BYTES: usize = 4096;
 

@@ -123,7 +123,7 @@ impl Site {
     }
 
     fn hear(&mut self, news: News, rng: &mut impl CryptoRng, effects: &mut Vec<Effect>) {
-        let News { cursor, notices, finished, docket } = news;
+        let News { cursor, notices, finished, docket, .. } = news;
         let before = self.cursor;
         self.cursor = before.max(cursor);
         if before.stage != Stage::Ended && (cursor.round > before.round || self.cursor.stage == Stage::Ended)

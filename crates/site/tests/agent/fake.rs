@@ -152,7 +152,13 @@ impl Link for FakeNode {
         let state = self.cluster.state();
         let unheard = state.notices.iter().filter(|(at, _)| *at > after && at.round == state.cursor.round);
         let notices = unheard.map(|(_, notice)| notice.clone()).collect();
-        Ok(News { cursor: state.cursor, notices, finished: state.finished, docket: Some(Default::default()) })
+        Ok(News {
+            cursor: state.cursor,
+            notices,
+            finished: state.finished,
+            docket: Some(Default::default()),
+            lineup_revision: 0,
+        })
     }
 
     async fn send(&self, message: &SiteMessage) -> Result<(), Error> {

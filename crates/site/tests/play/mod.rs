@@ -155,6 +155,7 @@ impl Play {
                 notices: notices.into(),
                 finished: false,
                 docket: Some(Docket::default()),
+                lineup_revision: 0,
             }),
         )
     }

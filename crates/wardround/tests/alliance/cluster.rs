@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tokio::process::Child;
 use wardround_identity::Time;
@@ -14,6 +15,9 @@ use crate::office::{GIVE_UP, Office, eventually};
 pub struct Cluster {
     nodes: BTreeMap<u64, Child>,
     lifetime: String,
+    /// For the nodes started from now on.
+    pub node_options: String,
+    pub node_environment: Vec<(&'static str, String)>,
     pub office: Office,
 }
 
@@ -27,7 +31,13 @@ impl Cluster {
         for role in ["operator", "auditor", "reader"] {
             office.run(&format!("alliance issue {role} {role} --root root --out {role} {lifetime}")).await;
         }
-        let mut cluster = Self { nodes: BTreeMap::new(), lifetime, office };
+        let mut cluster = Self {
+            nodes: BTreeMap::new(),
+            node_options: String::new(),
+            node_environment: Vec::new(),
+            lifetime,
+            office,
+        };
         for id in 1..=3 {
             let issue = format!("alliance issue node {id} --root root --out node-{id} {}", cluster.lifetime);
             cluster.office.run(&issue).await;
@@ -38,8 +48,11 @@ impl Cluster {
     }
 
     pub fn start_node(&mut self, id: u64) {
-        let mut node =
-            self.office.command(&format!("node --kit node-{id} --data data-{id} {}", self.lifetime));
+        let mut node = self.office.command(&format!(
+            "node --kit node-{id} --data data-{id} {} {}",
+            self.lifetime, self.node_options
+        ));
+        node.envs(self.node_environment.clone());
         self.nodes.insert(id, node.env("WARDROUND_LOG", "error,openraft=off").spawn().unwrap());
     }
 
@@ -49,6 +62,23 @@ impl Cluster {
 
     pub async fn kill(&mut self, id: u64) {
         self.nodes.remove(&id).unwrap().kill().await.unwrap();
+    }
+
+    pub fn signal(&self, id: u64, signal: Signal) {
+        kill_process(Pid::from_raw(self.nodes[&id].id().unwrap() as i32).unwrap(), signal).unwrap();
+    }
+
+    /// As a service manager would.
+    pub async fn stop(&mut self, id: u64) {
+        self.signal(id, Signal::TERM);
+        assert!(self.nodes.remove(&id).unwrap().wait().await.unwrap().success());
+    }
+
+    /// Makes the kit of a node that is to join, and returns its address.
+    pub async fn issue_node(&self, id: u64) -> String {
+        let url = format!("https://127.0.0.1:{}", free_ports(1).unwrap()[0]);
+        self.office.run(&format!("alliance issue node {id} --url {url} --root root --out node-{id}")).await;
+        url
     }
 
     /// Waits until every running node serves, and follows the same running leader.

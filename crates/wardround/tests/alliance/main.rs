@@ -8,6 +8,7 @@ mod fleet;
 mod life;
 mod mistakes;
 mod office;
+mod operations;
 mod roles;
 mod sites;
 mod steering;

@@ -52,12 +52,7 @@ impl Rig {
         let cluster_membership = admit("cluster", Role::Cluster, &cluster_key);
         let mut rig = Self {
             ledger: Ledger::default(),
-            authority: Authority {
-                root: root().public(),
-                cluster_key,
-                cluster_membership,
-                voters: [0, 1, 2].into(),
-            },
+            authority: Authority { root: root().public(), cluster_key, cluster_membership },
             now: START,
             term: 1,
             model: Model::from_tensors([(Tensor::new("weight", [8], DType::F32), [0; 32])]).unwrap(),
@@ -68,6 +63,7 @@ impl Rig {
             quorum,
             serial: 0,
         };
+        rig.apply(Command::Found { voters: [0, 1, 2].into(), aggregators: [].into() });
         lives(&[0, 1, 2]).into_iter().for_each(|life| _ = rig.apply(Command::Join { life, replaces: None }));
         rig.operate(Operation::Enrol((0..=invited).map(|site| membership(site, &key(site))).collect()));
         rig

@@ -194,7 +194,7 @@ impl Cluster {
         self.until("a status", async || holds(&self.status(id)).then_some(())).await;
     }
 
-    async fn until<T>(&self, what: &str, attempt: impl AsyncFn() -> Option<T>) -> T {
+    pub async fn until<T>(&self, what: &str, attempt: impl AsyncFn() -> Option<T>) -> T {
         let attempts = async {
             loop {
                 match attempt().await {

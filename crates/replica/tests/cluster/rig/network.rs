@@ -42,7 +42,7 @@ impl Switch {
     async fn carry(self: Arc<Self>, from: NodeId, to: NodeId, body: Vec<u8>) -> io::Result<Vec<u8>> {
         self.cross(from, to).await;
         let replica = self.replicas.lock().unwrap().get(&to).cloned();
-        let reply = replica.ok_or(io::ErrorKind::ConnectionRefused)?.handle(from, &body).await;
+        let reply = replica.ok_or(io::ErrorKind::ConnectionRefused)?.handle(&body).await;
         self.cross(to, from).await;
         reply
     }

@@ -1,0 +1,136 @@
+//! The nodes, the archive and backups.
+
+use std::io;
+
+use axum::Json;
+use axum::body::Body;
+use futures::future::join_all;
+use wardround_identity::{Digest, Role, codec};
+use wardround_ledger::{Backup, Command};
+use wardround_protocol::{ClusterStatus, Lineup, Version};
+
+use super::call::Call;
+use super::failure::{Failure, Reply};
+use crate::lead::keep_on_majority;
+use crate::node::{Node, blocking};
+use crate::peers::FileLabel;
+use crate::upkeep::archive::Archive;
+use crate::upkeep::backup::Snapshot;
+use crate::upkeep::statuses;
+
+const MAX_NUMBER_BYTES: usize = 16;
+/// One request archives about this much, so that it ends soon and shows progress.
+const STEP_BYTES: u64 = 256 << 20;
+const STEP_VERSIONS: u64 = 64;
+/// For how many rounds the replicas keep a recalled model that the log does not name yet.
+const RECALL_ROUNDS: u64 = 100;
+
+/// Answered by a node that is starting or removed too, since it may be the only one that the caller knows.
+pub async fn lineup(call: Call) -> Reply<Json<Lineup>> {
+    call.member_at_any_time().await?;
+    Ok(Json(call.node.upkeep.lineup.borrow().clone()))
+}
+
+pub async fn status(call: Call) -> Reply<Json<ClusterStatus>> {
+    call.member(|_| true).await?;
+    let node = &call.node;
+    // An operator expects to see what it has just done. With no majority, a stale view is better than none.
+    _ = node.replica.barrier().await;
+    let (nodes, replica) = (statuses(node).await, node.replica.status().borrow().clone());
+    let ledger = node.ledger();
+    Ok(Json(ClusterStatus {
+        lineup: ledger.lineup().clone(),
+        leader: replica.leader.filter(|_| replica.in_touch),
+        nodes,
+        archived_before: ledger.study().map_or(0, |study| study.archived_before),
+    }))
+}
+
+pub async fn archive(call: Call, body: Body) -> Reply<Vec<u8>> {
+    let by = call.member(|role| role == Role::Operator).await?;
+    let before: u64 = call.read(body, MAX_NUMBER_BYTES).await?;
+    let node = &call.node;
+    node.barrier().await?;
+    let (archive, versions) = (archive_of(node).map_err(Failure::Rejected)?, next_to_archive(node, before)?);
+    for version in &versions {
+        let bytes = node.files.load_uncached(version.hash).await?;
+        archive.put(version.hash, bytes).await.map_err(|error| {
+            Failure::Rejected(format!(
+                "version {} could not be archived, so it stays on the nodes: {error}",
+                version.number
+            ))
+        })?;
+    }
+    if let Some(last) = versions.last() {
+        check_that_it_is_shared(node, last.hash).await?;
+        call.propose(Command::Archive { by, before: last.number + 1, location: archive.location.clone() })
+            .await?;
+    }
+    Ok(codec::encode(&node.ledger().study().map_or(0, |study| study.archived_before)))
+}
+
+pub async fn backup(call: Call) -> Reply<Vec<u8>> {
+    call.member(|role| role == Role::Operator).await?;
+    let node = &call.node;
+    node.barrier().await?;
+    let backup = Backup::of(&node.ledger());
+    let optimizer_state = match backup.study().and_then(|study| study.optimizer_state) {
+        Some(hash) => Some(node.files.load(hash).await?),
+        None => None,
+    };
+    Ok(blocking(move || Snapshot { backup, optimizer_state }.to_bytes()).await)
+}
+
+/// Brings a version back to the replicas if it is archived, so that the study can go on from it.
+pub async fn recall(call: &Call, number: u64) -> Reply<()> {
+    let node = &call.node;
+    node.barrier().await?;
+    let archived =
+        node.ledger().study().and_then(|study| study.version(number).filter(|&old| study.is_archived(old)));
+    let Some(Version { hash, .. }) = archived else { return Ok(()) };
+    let bytes = archive_of(node).map_err(Failure::Unavailable)?.get(hash).await.map_err(unreadable)?;
+    let until_round = node.ledger().cursor().round + RECALL_ROUNDS;
+    let files = [(FileLabel { hash, round: until_round }, bytes)];
+    let keepers = tokio::select! {
+        keepers = keep_on_majority(node, &files) => keepers?,
+        () = node.cut_off() => return Err(Failure::cut_off()),
+    };
+    call.propose(Command::Recall { version: number, keepers, until_round }).await
+}
+
+pub fn archive_of(node: &Node) -> Result<&Archive, String> {
+    let archive = node.upkeep.archive.as_ref();
+    archive.ok_or_else(|| format!("node {} has no archive; start every node with --archive", node.life.node))
+}
+
+pub fn unreadable(error: io::Error) -> Failure {
+    Failure::unavailable(format_args!("that version is archived, and the archive cannot be read: {error}"))
+}
+
+fn next_to_archive(node: &Node, before: u64) -> Reply<Vec<Version>> {
+    let ledger = node.ledger();
+    let Some(study) = ledger.study().filter(|study| before <= study.newest().number) else {
+        return Err(Failure::Rejected(format!(
+            "version {before} is not saved yet, and the newest stays on the nodes"
+        )));
+    };
+    let count = (STEP_BYTES / study.newest().bytes.max(1)).clamp(1, STEP_VERSIONS);
+    Ok((study.archived_before..before)
+        .take(count as usize)
+        .filter_map(|number| study.version(number))
+        .collect())
+}
+
+/// A folder that only this machine has would leave the one copy on one disk.
+async fn check_that_it_is_shared(node: &Node, hash: Digest) -> Reply<()> {
+    let peers = node.peers.all().filter(|peer| node.gossip.is_alive(peer.id));
+    let checks = peers.map(|peer| async move {
+        peer.finds_in_archive(hash).await.map_err(|error| {
+            Failure::Rejected(format!(
+                "node {} does not find the archived versions ({error}), so they stay on the nodes; give all the same --archive",
+                peer.id
+            ))
+        })
+    });
+    join_all(checks).await.into_iter().collect()
+}

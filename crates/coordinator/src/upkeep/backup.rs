@@ -1,0 +1,112 @@
+//! A backup's folder, and a new cluster's first node made from one.
+//!
+//! Models are only added to the folder, the audit log only grows, and the ledger is replaced last. So a backup that is
+//! cut short leaves the one before it whole.
+
+use std::fs::{self, File};
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use wardround_audit::Store;
+use wardround_disk::Disk;
+use wardround_identity::{Digest, Kit, codec};
+use wardround_ledger::Backup;
+use wardround_merkle::Frontier;
+use wardround_protocol::Version;
+
+use super::format::{self, FORMAT};
+use crate::{files, node};
+
+pub const LEDGER: &str = "ledger";
+pub const AUDIT: &str = "audit.jsonl";
+pub const MODELS: &str = "models";
+
+/// All of a backup that could be gone a moment later. Versions and audit lines stay, and are fetched as usual.
+#[derive(Serialize, Deserialize)]
+pub struct Snapshot {
+    pub(crate) backup: Backup,
+    pub(crate) optimizer_state: Option<Bytes>,
+}
+
+impl Snapshot {
+    /// The format, the snapshot, and a hash of both.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = [&FORMAT.to_le_bytes()[..], &codec::encode(self)].concat();
+        bytes.extend(*blake3::hash(&bytes).as_bytes());
+        bytes
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
+        let checked = bytes.split_last_chunk().filter(|(body, hash)| blake3::hash(body) == **hash);
+        let (format, body) =
+            checked.and_then(|(body, _)| body.split_first_chunk()).context("it is damaged")?;
+        let format = u32::from_le_bytes(*format);
+        ensure!(
+            format == FORMAT,
+            "it is in format {format}, and this release reads format {FORMAT}; use the release that made it"
+        );
+        Ok(codec::decode(body)?)
+    }
+
+    pub fn audit_lines(&self) -> u64 {
+        self.backup.audit_frontier().size()
+    }
+
+    /// Those that the replicas keep. The rest are in the archive.
+    pub fn versions(&self) -> Vec<Version> {
+        let Some(study) = self.backup.study() else { return Vec::new() };
+        study.versions.iter().copied().filter(|version| version.number >= study.archived_before).collect()
+    }
+}
+
+/// Checks the backup in `folder`, and makes of it the data of the node whose kit this is. Returns its newest version.
+pub async fn restore(folder: &Path, kit: &Kit, disk: Disk) -> Result<Option<Version>> {
+    ensure!(disk.list()?.is_empty(), "{} is not empty; restore into a new folder", disk.path().display());
+    let path = folder.join(LEDGER);
+    let read = fs::read(&path).map_err(Into::into).and_then(|bytes| Snapshot::from_bytes(&bytes));
+    let snapshot = read.with_context(|| format!("cannot use {}", path.display()))?;
+    let is_ours = snapshot.backup.study().is_none_or(|study| study.charter.verify(&kit.root).is_ok());
+    ensure!(is_ours, "the backup is another alliance's; use a kit from the same root");
+    let (authority, raft) = node::founding(kit, false)?;
+
+    format::check(&disk)?;
+    copy_models(&snapshot, &folder.join(MODELS), &disk.sub("models")?)?;
+    let audit = Store::open(disk.sub("audit")?)?;
+    copy_audit(snapshot.backup.audit_frontier(), &folder.join(AUDIT), &audit)?;
+    let (ledger, lines) = snapshot.backup.restore(&authority);
+    audit.append(&lines)?;
+    audit.sync()?;
+    wardround_replica::seed(&raft, disk.sub("log")?, codec::encode(&ledger), audit.len()).await?;
+    Ok(ledger.study().map(|study| study.newest()))
+}
+
+fn copy_models(snapshot: &Snapshot, from: &Path, to: &Disk) -> Result<()> {
+    if let Some(state) = &snapshot.optimizer_state {
+        to.write_atomically(&Digest::of(state).to_string(), state)?;
+    }
+    for Version { number, hash, .. } in snapshot.versions() {
+        let path = from.join(hash.to_string());
+        let model = fs::read(&path).and_then(|bytes| files::checked(hash, bytes));
+        let model =
+            model.with_context(|| format!("cannot use {}, which is version {number}", path.display()))?;
+        to.write_atomically(&hash.to_string(), &model)?;
+    }
+    Ok(())
+}
+
+fn copy_audit(frontier: &Frontier, path: &Path, to: &Store) -> Result<()> {
+    let file = File::open(path).with_context(|| format!("cannot read {}", path.display()))?;
+    for line in BufReader::new(file).lines().take(frontier.size() as usize) {
+        to.append(&[line?])?;
+    }
+    let matches = to.len() == frontier.size() && to.root_at(to.len())? == frontier.root();
+    ensure!(
+        matches,
+        "{} is not the audit log that the backup's ledger names; use another backup",
+        path.display()
+    );
+    Ok(())
+}

@@ -1,0 +1,143 @@
+//! Nodes that come and go. An operator orders a change, and the leader commits to it and finishes it.
+//!
+//! Raft's own voters change between the commitment and the finish. So for all that time a model is saved only on a
+//! majority of both the old voters and the new, and it does not matter at which entry Raft goes over.
+
+use std::collections::BTreeSet;
+
+use wardround_identity::{Name, NodeAddress};
+use wardround_protocol::{Event, Lineup, NodeChange};
+
+use crate::audit::Audit;
+use crate::{Ledger, NodeId, Outcome, Rejection};
+
+/// With fewer, one failure stops the study.
+const LEAST_VOTERS: usize = 3;
+
+impl Ledger {
+    pub fn lineup(&self) -> &Lineup {
+        &self.nodes.lineup
+    }
+
+    pub(crate) fn found(&mut self, voters: BTreeSet<NodeId>, aggregators: BTreeSet<NodeId>) -> Outcome {
+        if !self.lineup().voters.is_empty() {
+            return Outcome::Moot;
+        }
+        self.nodes.lineup = Lineup { voters, aggregators, ..Lineup::default() };
+        Outcome::Done
+    }
+
+    pub(crate) fn order_change(
+        &mut self,
+        change: NodeChange,
+        by: &Name,
+        audit: &mut Audit,
+    ) -> Result<(), Rejection> {
+        let lineup = &mut self.nodes.lineup;
+        if lineup.change.as_ref() == Some(&change) || is_made(lineup, &change) {
+            return Ok(());
+        }
+        check(lineup, &change)?;
+        audit.record(Event::NodeChangeOrdered { change: change.clone(), by: by.clone() });
+        lineup.change = Some(change);
+        lineup.revision += 1;
+        Ok(())
+    }
+
+    pub(crate) fn cancel_change(
+        &mut self,
+        change: &NodeChange,
+        by: &Name,
+        audit: &mut Audit,
+    ) -> Result<(), Rejection> {
+        let lineup = &mut self.nodes.lineup;
+        if lineup.committed || is_made(lineup, change) {
+            return Err(Rejection::ChangeCommitted);
+        }
+        if let Some(NodeChange { add, .. }) = lineup.change.take_if(|pending| pending == change) {
+            lineup.revision += 1;
+            add.into_iter().for_each(|newcomer| self.nodes.remove(newcomer.id));
+            audit.record(Event::NodeChangeCancelled { by: by.clone() });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn move_node(
+        &mut self,
+        node: NodeId,
+        url: String,
+        by: &Name,
+        audit: &mut Audit,
+    ) -> Result<(), Rejection> {
+        let lineup = &mut self.nodes.lineup;
+        if !lineup.nodes().contains(&node) {
+            return Err(Rejection::UnknownNode(node));
+        }
+        NodeAddress::check_url(node, &url).map_err(Rejection::BadAddress)?;
+        let newcomer =
+            lineup.change.as_mut().and_then(|change| change.add.as_mut()).filter(|new| new.id == node);
+        let known = match newcomer {
+            Some(newcomer) => &mut newcomer.url,
+            None => lineup.addresses.entry(node).or_default(),
+        };
+        if std::mem::replace(known, url.clone()) != url {
+            lineup.revision += 1;
+            audit.record(Event::NodeMoved { node, url, by: by.clone() });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn advance_change(&mut self, revision: u64, audit: &mut Audit) -> Outcome {
+        let lineup = &mut self.nodes.lineup;
+        let Some(NodeChange { add, remove }) = lineup.change.clone().filter(|_| lineup.revision == revision)
+        else {
+            return Outcome::Moot;
+        };
+        lineup.revision += 1;
+        if !lineup.committed {
+            lineup.committed = true;
+            return Outcome::Done;
+        }
+        (lineup.voters, lineup.change, lineup.committed) = (lineup.next_voters(), None, false);
+        if let Some(NodeAddress { id, url, voter }) = add {
+            lineup.addresses.insert(id, url);
+            lineup.aggregators.extend((!voter).then_some(id));
+        }
+        remove.into_iter().for_each(|node| self.nodes.remove(node));
+        let Lineup { voters, aggregators, .. } = self.lineup().clone();
+        audit.record(Event::NodesChanged { voters, aggregators });
+        Outcome::Done
+    }
+}
+
+fn is_made(lineup: &Lineup, NodeChange { add, remove }: &NodeChange) -> bool {
+    let is_in = |new: &NodeAddress| {
+        lineup.addresses.get(&new.id) == Some(&new.url) && lineup.voters.contains(&new.id) == new.voter
+    };
+    add.iter().all(is_in) && remove.iter().all(|node| lineup.removed.contains(node))
+}
+
+fn check(lineup: &Lineup, change: &NodeChange) -> Result<(), Rejection> {
+    if lineup.change.is_some() {
+        return Err(Rejection::AnotherChange);
+    }
+    if let Some(NodeAddress { id, url, .. }) = &change.add {
+        NodeAddress::check_url(*id, url).map_err(Rejection::BadAddress)?;
+        // Kits give the first to a load balancer, and Raft keeps the last for nobody.
+        if [0, NodeId::MAX].contains(id) || lineup.nodes().contains(id) || lineup.removed.contains(id) {
+            return Err(Rejection::NodeIdTaken(*id));
+        }
+    }
+    if let Some(unknown) = change.remove.filter(|node| !lineup.nodes().contains(node)) {
+        return Err(Rejection::UnknownNode(unknown));
+    }
+    let (now, next) =
+        (&lineup.voters, Lineup { change: Some(change.clone()), ..lineup.clone() }.next_voters());
+    match next.len() {
+        _ if next == *now => Ok(()),
+        // An old copy of its disk would say that it needs nobody's vote.
+        _ if now.len() == 1 => Err(Rejection::SoleVoter),
+        voters if voters < LEAST_VOTERS.min(now.len()) => Err(Rejection::TooFewVoters),
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,98 @@
+//! Changes of nodes, the archive and backups.
+
+use wardround_identity::{NodeAddress, codec};
+use wardround_ledger::{Backup, Command, Decision, NewVersion, Outcome, Rejection};
+use wardround_protocol::{NodeChange, Operation, Restoration, Stage};
+
+use crate::rig::*;
+
+#[test]
+fn from_the_commitment_to_the_finish_a_version_needs_a_majority_of_the_old_voters_and_of_the_new() {
+    let saves = |steps: usize, keepers: &[u64]| {
+        let mut rig = Rig::at(Stage::Unmask);
+        let new = rig.send_releases(0..THRESHOLD).new_version(&[]);
+        rig.operate(Operation::ChangeNodes(replacement()));
+        rig.apply(Command::Join { life: lives(&[3])[0], replaces: None });
+        (0..steps).for_each(|_| assert_eq!(advance(&mut rig), Outcome::Done));
+        rig.decide(Decision::Save(NewVersion { keepers: lives(keepers), ..new })) == Outcome::Done
+    };
+    for (keepers, expected) in
+        [([0, 2], [true, false, false]), ([0, 3], [false, false, true]), ([0, 1], [true; 3])]
+    {
+        assert_eq!([0, 1, 2].map(|steps| saves(steps, &keepers)), expected, "{keepers:?}");
+    }
+}
+
+#[test]
+fn a_step_of_a_change_is_taken_once_and_not_after_a_cancellation() {
+    let mut rig = Rig::new();
+    rig.operate(Operation::ChangeNodes(replacement()));
+    let commit = Command::AdvanceChange { revision: rig.ledger.lineup().revision };
+    rig.operate(Operation::CancelChange(replacement()));
+    rig.operate(Operation::ChangeNodes(NodeChange { add: Some(address(4)), remove: None }));
+    assert_eq!(rig.apply(commit), Outcome::Moot);
+
+    let commit = Command::AdvanceChange { revision: rig.ledger.lineup().revision };
+    assert_eq!([(); 2].map(|()| rig.apply(commit.clone())), [Outcome::Done, Outcome::Moot]);
+    let cancel = Operation::CancelChange(rig.ledger.lineup().change.clone().unwrap());
+    assert_eq!(rig.operate(cancel), Outcome::Rejected(Rejection::ChangeCommitted));
+}
+
+#[test]
+fn a_removed_node_cannot_join_again() {
+    let mut rig = Rig::new();
+    rig.operate(Operation::ChangeNodes(replacement()));
+    advance(&mut rig);
+    advance(&mut rig);
+    assert_eq!(rig.apply(Command::Join { life: lives(&[2])[0], replaces: None }), Outcome::Moot);
+    let again = Operation::ChangeNodes(NodeChange { add: Some(address(2)), remove: None });
+    assert_eq!(rig.operate(again), Outcome::Rejected(Rejection::NodeIdTaken(2)));
+}
+
+#[test]
+fn an_archived_version_is_restored_only_once_a_majority_has_it_again() {
+    let mut rig = Rig::at(Stage::Unmask);
+    rig.play_until(Stage::Ended);
+    let archive = |before| Command::Archive { by: operator(), before, location: "s3://models".into() };
+    assert_eq!(rig.apply(archive(2)), Outcome::Rejected(Rejection::NoSuchVersion(2)));
+    assert_eq!(rig.apply(archive(1)), Outcome::Done);
+    assert_eq!(rig.ledger.study().unwrap().files().count(), 1);
+
+    let restore = Operation::Restore(Restoration { from_version: 0, version: 2, opened: Vec::new() });
+    let recall = |keepers, until_round| Command::Recall { version: 0, keepers: lives(keepers), until_round };
+    assert_eq!(rig.apply(recall(&[0], 9)), Outcome::NotKept);
+    assert_eq!(rig.apply(recall(&[0, 1], 1)), Outcome::NotKept);
+    assert_eq!(rig.operate(restore.clone()), Outcome::Rejected(Rejection::Archived(0)));
+    assert_eq!(rig.apply(recall(&[0, 1], 9)), Outcome::Done);
+    assert_eq!(rig.operate(restore), Outcome::Done);
+}
+
+#[test]
+fn a_backup_holds_no_share() {
+    let mut rig = Rig::at(Stage::Unmask);
+    let (snapshot, backup) = (rig.snapshot(), codec::encode(&Backup::of(&rig.ledger)));
+    rig.send_releases(0..THRESHOLD);
+    assert_ne!(rig.snapshot(), snapshot);
+    assert_eq!(codec::encode(&Backup::of(&rig.ledger)), backup);
+}
+
+#[test]
+fn a_restored_ledger_reuses_no_round_and_waits_for_the_operator() {
+    let rig = Rig::at(Stage::Upload);
+    let (ledger, lines) = Backup::of(&rig.ledger).restore(&rig.authority);
+    assert!(ledger.round().is_none() && ledger.cursor().round > 1_000_000);
+    assert!(ledger.study().unwrap().retry_blocked() && ledger.lineup().voters.is_empty());
+    assert!(lines[0].contains("cluster_restored") && lines[1].contains("aborted"), "{lines:?}");
+}
+
+fn address(id: u64) -> NodeAddress {
+    NodeAddress { id, url: format!("https://node-{id}:7001"), voter: true }
+}
+
+fn replacement() -> NodeChange {
+    NodeChange { add: Some(address(3)), remove: Some(2) }
+}
+
+fn advance(rig: &mut Rig) -> Outcome {
+    rig.apply(Command::AdvanceChange { revision: rig.ledger.lineup().revision })
+}

@@ -1,0 +1,114 @@
+//! Which nodes make up the coordinator, and how each is doing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::NodeAddress;
+
+/// The nodes, as the log has them. It is empty until the cluster has formed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineup {
+    /// Grows with each step of each change, and is 0 while the founders are as they were.
+    pub revision: u64,
+    pub voters: BTreeSet<u64>,
+    pub aggregators: BTreeSet<u64>,
+    /// Only those that an operator gave. Each party reaches the founders as its own kit says.
+    pub addresses: BTreeMap<u64, String>,
+    /// An id is never used again, so that a removed node's kit and disk count for nothing.
+    pub removed: BTreeSet<u64>,
+    /// One at a time.
+    pub change: Option<NodeChange>,
+    /// The newcomer has caught up, and the change can no longer be cancelled.
+    pub committed: bool,
+}
+
+/// With both, a replacement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeChange {
+    pub add: Option<NodeAddress>,
+    pub remove: Option<u64>,
+}
+
+/// What a node says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub id: u64,
+    pub release: String,
+    /// It serves, votes if it should, and has its share of what is kept, so another node may be stopped.
+    pub ready: bool,
+    /// It is being stopped or removed.
+    pub leaving: bool,
+    pub free_bytes: Option<u64>,
+    /// How many more versions like the newest fit. An aggregator keeps only one.
+    pub versions_left: Option<u64>,
+    pub low_on_space: bool,
+}
+
+/// One node's view of them all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub lineup: Lineup,
+    pub leader: Option<u64>,
+    /// Those that answer.
+    pub nodes: Vec<NodeStatus>,
+    /// Earlier versions are in the archive, and on no node.
+    pub archived_before: u64,
+}
+
+impl Lineup {
+    pub fn newcomer(&self) -> Option<&NodeAddress> {
+        self.change.as_ref()?.add.as_ref()
+    }
+
+    /// The node that is on its way out, once that is certain.
+    pub fn leaver(&self) -> Option<u64> {
+        self.change.as_ref().filter(|_| self.committed)?.remove
+    }
+
+    /// All that follow the log, the newcomer too.
+    pub fn nodes(&self) -> BTreeSet<u64> {
+        self.voters
+            .iter()
+            .chain(&self.aggregators)
+            .copied()
+            .chain(self.newcomer().map(|new| new.id))
+            .collect()
+    }
+
+    /// The voters once the change is made.
+    pub fn next_voters(&self) -> BTreeSet<u64> {
+        let leaver = self.change.as_ref().and_then(|change| change.remove);
+        let newcomer = self.newcomer().filter(|new| new.voter).map(|new| new.id);
+        self.voters.iter().copied().filter(|&voter| Some(voter) != leaver).chain(newcomer).collect()
+    }
+
+    /// A model is saved once a majority of each of these has it, since either may be voting by then.
+    pub fn electorates(&self) -> Vec<BTreeSet<u64>> {
+        [self.voters.clone()].into_iter().chain(self.committed.then(|| self.next_voters())).collect()
+    }
+
+    /// How many nodes keep each batch: one more than may fail.
+    pub fn copies(&self) -> usize {
+        self.electorates().iter().map(|voters| voters.len().div_ceil(2)).fold(1, usize::max)
+    }
+
+    /// Whether the node votes or is about to, and so keeps every version.
+    pub fn keeps_versions(&self, node: u64) -> bool {
+        self.voters.contains(&node) || self.newcomer().is_some_and(|new| new.id == node && new.voter)
+    }
+
+    /// Brings a kit's list up to date. Nobody is sent to a newcomer before it has joined.
+    pub fn update(&self, known: &[NodeAddress]) -> Vec<NodeAddress> {
+        if self.revision == 0 {
+            return known.to_vec();
+        }
+        let mut urls: BTreeMap<_, _> = known.iter().map(|node| (node.id, &node.url)).collect();
+        urls.extend(self.addresses.iter().map(|(&id, url)| (id, url)));
+        let address = |(id, url): (u64, &String)| NodeAddress {
+            id,
+            url: url.clone(),
+            voter: self.voters.contains(&id),
+        };
+        urls.into_iter().filter(|(id, _)| !self.removed.contains(id)).map(address).collect()
+    }
+}

@@ -1,0 +1,73 @@
+//! The leader's changes to the cluster: who follows the log, who votes, and who leads.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use openraft::async_runtime::WatchReceiver;
+use openraft::{ChangeMembers, EmptyNode, Precondition};
+
+use crate::node::Node;
+use crate::types::Raft;
+use crate::{Members, NodeId, Unavailable};
+
+/// The futures are boxed for the same reason as in `serve`.
+impl Node {
+    pub fn set_nodes(&self, term: u64, nodes: BTreeSet<NodeId>) -> BoxFuture<'_, Result<(), Unavailable>> {
+        Box::pin(async move {
+            let members = self.committed_members()?;
+            let present = &members.voters() | &members.learners;
+            let (missing, surplus) = (&nodes - &present, &members.learners - &nodes);
+            if !missing.is_empty() {
+                let missing = missing.into_iter().map(|id| (id, EmptyNode {})).collect();
+                self.change(term, ChangeMembers::AddNodes(missing)).await?;
+            }
+            if !surplus.is_empty() {
+                self.change(term, ChangeMembers::RemoveNodes(surplus)).await?;
+            }
+            Ok(())
+        })
+    }
+
+    pub fn set_voters(&self, term: u64, voters: BTreeSet<NodeId>) -> BoxFuture<'_, Result<(), Unavailable>> {
+        Box::pin(async move {
+            if self.committed_members()?.electorates == [voters.clone()] {
+                return Ok(());
+            }
+            self.change(term, ChangeMembers::ReplaceAllVoters(voters)).await
+        })
+    }
+
+    pub async fn hand_over(&self, heirs: &BTreeSet<NodeId>) -> Result<(), Unavailable> {
+        let raft = self.running()?;
+        let metrics = raft.metrics().borrow_watched().clone();
+        let members = Members::of(metrics.membership_config.membership());
+        let votes = |id: &NodeId| members.electorates.iter().all(|voters| voters.contains(id));
+        let followers = metrics.replication.into_iter().flatten();
+        let fit = followers.filter(|(id, _)| *id != self.config.id && heirs.contains(id) && votes(id));
+        let (heir, _) = fit.max_by_key(|(_, matched)| *matched).ok_or(Unavailable::NoHeir)?;
+        raft.trigger().transfer_leader(heir).await.map_err(|_| Unavailable::Stopped)
+    }
+
+    /// What was decided in one term must not be carried out in a later one, when another leader may have acted.
+    async fn change(&self, term: u64, change: ChangeMembers<NodeId, EmptyNode>) -> Result<(), Unavailable> {
+        let raft = self.running()?;
+        let leader = raft.metrics().borrow_watched().last_applied.map(|applied| applied.leader_id);
+        let committed_leader_id =
+            leader.filter(|leader| leader.term == term).ok_or(Unavailable::LeaderLost)?;
+        let still_leads = [Precondition::CommittedLeaderId { committed_leader_id }];
+        raft.change_membership_if(change, true, still_leads).await.map(drop).map_err(|error| {
+            tracing::debug!(%error, "the members did not change");
+            Unavailable::LeaderLost
+        })
+    }
+
+    fn committed_members(&self) -> Result<Members, Unavailable> {
+        let committed = Arc::clone(&self.running()?.metrics().borrow_watched().committed_membership_config);
+        Ok(Members::of(committed.membership()))
+    }
+
+    fn running(&self) -> Result<&Raft, Unavailable> {
+        self.raft.get().ok_or(Unavailable::NoLeader)
+    }
+}

@@ -1,0 +1,118 @@
+//! The answers to one round of the gate's probes, and whether they are enough.
+//!
+//! An old disk has an old list of voters. So the voters to hear are those of the best log seen so far, and a better
+//! log may change them. Any later change was stored by a majority of these, one of which would have shown it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::store::Position;
+use crate::types::{LogId, first_log_id};
+use crate::wire::Answer;
+use crate::{Members, NodeId};
+
+pub(crate) struct Survey {
+    me: NodeId,
+    /// What this node itself would answer.
+    own: Answer,
+    answers: BTreeMap<NodeId, Answer>,
+}
+
+impl Survey {
+    pub fn new(me: NodeId, own: Answer) -> Self {
+        Self { me, own, answers: BTreeMap::new() }
+    }
+
+    /// Fails if two nodes would found different clusters.
+    pub fn note(&mut self, peer: NodeId, answer: Answer) -> Result<(), String> {
+        let (theirs, ours) = (answer.members.voters(), self.own.members.voters());
+        let is_new = |last: Option<LogId>| last <= Some(first_log_id());
+        if is_new(answer.position.last) && is_new(self.last().max(self.own.position.last)) && theirs != ours {
+            return Err(format!("its voters are {theirs:?}, not {ours:?}; give all nodes the same list"));
+        }
+        self.answers.insert(peer, answer);
+        Ok(())
+    }
+
+    pub fn members(&self) -> &Members {
+        let all = self.answers.values().chain([&self.own]);
+        &all.max_by_key(|answer| answer.position.last).unwrap_or(&self.own).members
+    }
+
+    /// The highest term and the best log among the peers.
+    pub fn best(&self) -> Position {
+        let term = self.answers.values().map(|answer| answer.position.term).max().unwrap_or(0);
+        Position { term, last: self.last() }
+    }
+
+    /// Whether every majority has a member that answered and still remembers.
+    pub fn is_complete(&self) -> bool {
+        self.members().electorates.iter().all(|voters| self.covers(voters))
+    }
+
+    pub fn has_bare_majority(&self) -> bool {
+        self.members().make_a_majority(self.me, &self.answers.keys().copied().collect())
+    }
+
+    /// A minority may have lost its disks, this node among them, and any that has not caught up may be one of the rest.
+    fn covers(&self, voters: &BTreeSet<NodeId>) -> bool {
+        let others = || voters.iter().filter(|&&voter| voter != self.me).map(|voter| self.answers.get(voter));
+        let silent = others().filter(Option::is_none).count();
+        let doubtful = others().flatten().filter(|answer| !answer.caught_up).count();
+        let (own, minority) = (usize::from(voters.contains(&self.me)), voters.len().saturating_sub(1) / 2);
+        silent == 0 || silent + own + doubtful.min(minority.saturating_sub(own)) <= voters.len() / 2
+    }
+
+    fn last(&self) -> Option<LogId> {
+        self.answers.values().filter_map(|answer| answer.position.last).max()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn answer(index: u64, voters: impl IntoIterator<Item = NodeId>, caught_up: bool) -> Answer {
+        let members = Members { electorates: vec![voters.into_iter().collect()], ..Members::default() };
+        Answer {
+            position: Position { term: 1, last: Some(LogId::new_term_index(1, index)) },
+            caught_up,
+            members,
+        }
+    }
+
+    /// By node 1, which has heard from nodes 2 and up.
+    fn survey(voters: u64, caught_up: u64, doubtful: u64) -> Survey {
+        let mut survey = Survey::new(1, answer(5, 1..=voters, false));
+        for place in 0..caught_up + doubtful {
+            survey.note(2 + place, answer(5, 1..=voters, place < caught_up)).unwrap();
+        }
+        survey
+    }
+
+    #[test]
+    fn half_of_the_voters_is_the_least_that_suffices() {
+        for voters in 2..=9 {
+            assert!(survey(voters, voters.div_ceil(2), 0).is_complete());
+            assert!(!survey(voters, voters.div_ceil(2) - 1, 0).is_complete());
+        }
+    }
+
+    #[test]
+    fn a_recovering_peer_cannot_speak_for_a_silent_one() {
+        assert!(!survey(5, 2, 1).is_complete());
+    }
+
+    #[test]
+    fn hearing_everyone_always_suffices() {
+        assert!((1..=9).all(|voters| survey(voters, 0, voters - 1).is_complete()));
+    }
+
+    #[test]
+    fn the_best_log_says_whom_to_hear() {
+        let mut survey = survey(3, 1, 0);
+        survey.note(3, answer(9, [1, 3, 4], true)).unwrap();
+        assert!(!survey.is_complete());
+        survey.note(4, answer(9, [1, 3, 4], true)).unwrap();
+        assert!(survey.is_complete());
+    }
+}

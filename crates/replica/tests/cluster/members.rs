@@ -1,0 +1,150 @@
+//! Voters that come and go.
+
+use std::collections::BTreeSet;
+
+use wardround_disk::faulty;
+use wardround_replica::{Config, Machine, NodeId, seed};
+
+use crate::rig::Cluster;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_learner_joins_a_running_cluster() {
+    let mut cluster = Cluster::running(3).await;
+    cluster.learners.push(4);
+    cluster.start(4);
+    let leader = cluster.leader_among(&[1, 2, 3]).await;
+    cluster.replica(leader).set_nodes(cluster.status(leader).term, [1, 2, 3, 4].into()).await.unwrap();
+    cluster.commit(4, 1).await;
+    cluster.agree().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_heeds_the_voters_in_its_log_and_not_those_it_is_given() {
+    let cluster = Cluster::running(3).await;
+    for id in 1..=3 {
+        cluster.kill(id).await;
+    }
+    cluster.start_without_voting(Config { voters: vec![1], ..cluster.config(1) }).allow_voting();
+    cluster.commits_nothing(&[1]).await;
+    cluster.until_status(1, |status| status.waiting_for == [2, 3]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_with_different_lists_found_no_cluster() {
+    let cluster = Cluster::stopped(3, 0);
+    cluster.start(1);
+    cluster.start(2);
+    cluster.start_without_voting(Config { voters: vec![2, 3], ..cluster.config(3) }).allow_voting();
+    cluster.commits_nothing(&[1, 2, 3]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_voter_is_replaced_and_the_next_death_is_survived() {
+    let mut cluster = Cluster::running(3).await;
+    let [a, b, dead] = cluster.roles().await;
+    cluster.kill(dead).await;
+    change_voters(&mut cluster, [a, b, 4]).await;
+    cluster.agree().await;
+    cluster.kill(a).await;
+    cluster.commit(4, 1).await;
+    cluster.start(a);
+    assert!(cluster.agree().await.contains(&1));
+}
+
+/// By B's old disk, A and C are the voters to hear. Both answer, and neither has the command that B stored with 4.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_with_old_voters_does_not_help_to_forget_a_command() {
+    let mut cluster = Cluster::running(3).await;
+    let [a, b, c] = cluster.roles().await;
+    let backup = cluster.back_up(b);
+    change_voters(&mut cluster, [a, b, 4]).await;
+    cluster.agree().await;
+    cluster.network.cut(&[a, c], &[b, 4]);
+    cluster.commit(b, 1).await;
+    cluster.kill(b).await;
+    cluster.roll_back(b, &backup);
+    cluster.network.cut(&[4], &[b]);
+    cluster.network.mend(b, a);
+    cluster.network.mend(b, c);
+    cluster.start(b);
+
+    cluster.commits_nothing(&[a, b, c]).await;
+    cluster.until_status(b, |status| status.waiting_for == [4]).await;
+    cluster.network.heal();
+    cluster.commit(b, 2).await;
+    assert!(cluster.agree().await.contains(&1));
+}
+
+/// Node 4's old disk says that it is a learner, which has promised nothing.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_whose_old_disk_is_a_learners_does_not_help_to_forget_a_command() {
+    let mut cluster = Cluster::stopped(3, 1);
+    cluster.start_all();
+    cluster.commit(4, 0).await;
+    let ([a, b, c], backup) = (cluster.roles().await, cluster.back_up(4));
+    change_voters(&mut cluster, [a, b, 4]).await;
+    cluster.agree().await;
+    cluster.network.cut(&[b, c], &[a, 4]);
+    cluster.commit(a, 1).await;
+    cluster.kill(4).await;
+    cluster.roll_back(4, &backup);
+    cluster.network.cut(&[a], &[4]);
+    cluster.network.mend(4, b);
+    cluster.network.mend(4, c);
+    cluster.start(4);
+
+    cluster.commits_nothing(&[b, c, 4]).await;
+    cluster.network.heal();
+    assert!(cluster.agree().await.contains(&1));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leader_hands_over_to_the_heir_that_it_names() {
+    let cluster = Cluster::running(3).await;
+    let [leader, _, heir] = cluster.roles().await;
+    cluster.replica(leader).hand_over(&[heir].into()).await.unwrap();
+    cluster.leader_among(&[heir]).await;
+    cluster.commit(leader, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_decided_in_an_earlier_term_is_not_made() {
+    let cluster = Cluster::running(3).await;
+    let [leader, b, _] = cluster.roles().await;
+    let earlier = cluster.status(leader).term - 1;
+    assert!(cluster.replica(leader).set_voters(earlier, [leader, b].into()).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_seeded_voter_brings_its_snapshot_to_a_new_cluster() {
+    let mut cluster = Cluster::running(3).await;
+    cluster.commit(1, 1).await;
+    let snapshot = cluster.machine(1).snapshot().unwrap();
+    let history = cluster.agree().await;
+    for id in 1..=3 {
+        cluster.kill(id).await;
+    }
+    cluster.voters = vec![4, 5, 6];
+    seed(&cluster.config(5), faulty::open(cluster.folder(5)).unwrap(), snapshot, 1000).await.unwrap();
+    cluster.start_all();
+    cluster.commit(4, 2).await;
+    assert!(cluster.agree().await.starts_with(&history));
+}
+
+/// Starts those that are new. The nodes' own lists keep naming the founders as the voters.
+async fn change_voters(cluster: &mut Cluster, voters: [NodeId; 3]) {
+    for id in voters {
+        if !cluster.up().contains(&id) {
+            cluster.learners.push(id);
+            cluster.start(id);
+        }
+    }
+    let nodes: BTreeSet<_> = cluster.up().into_iter().collect();
+    let change = async || {
+        let leader = cluster.leader_among(&cluster.up()).await;
+        let (replica, term) = (cluster.replica(leader), cluster.status(leader).term);
+        replica.set_nodes(term, nodes.clone()).await.ok()?;
+        replica.set_voters(term, voters.into()).await.ok()
+    };
+    cluster.until("a change of voters", change).await;
+}

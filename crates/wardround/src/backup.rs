@@ -1,0 +1,94 @@
+//! Makes a backup through the API, and restores one on a node's machine.
+
+use std::fs::{self, File};
+use std::io::{BufWriter, Write};
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tempfile::NamedTempFile;
+use wardround_coordinator::backup::{self, AUDIT, LEDGER, MODELS, Snapshot};
+use wardround_disk::Disk;
+use wardround_identity::{Digest, Kit};
+use wardround_protocol::client::Client;
+use wardround_protocol::{Operation, Version};
+
+use crate::audit::each_line;
+use crate::files;
+use crate::output::{Output, progress};
+use crate::session::Session;
+
+/// The snapshot is at most two models' worth of optimizer state, and a few megabytes more.
+const SNAPSHOT_TIME: Duration = Duration::from_secs(900);
+
+pub async fn make(session: &Session, folder: &Path, output: Output) -> Result<()> {
+    let (client, models) = (session.client()?, folder.join(MODELS));
+    fs::create_dir_all(&models).with_context(|| format!("cannot create {}", models.display()))?;
+    client.operate(&Operation::NoteBackup).await?;
+    let bytes = fetch_snapshot(&client).await?;
+    let snapshot = Snapshot::from_bytes(&bytes).context("cannot use the cluster's snapshot")?;
+    let (versions, lines) = (snapshot.versions(), snapshot.audit_lines());
+    copy_models(&client, &versions, &models).await?;
+    copy_audit(&client, lines, folder).await?;
+    File::open(models)?.sync_all()?;
+    File::open(folder)?.sync_all()?;
+    files::write(&folder.join(LEDGER), &bytes)?;
+    File::open(folder)?.sync_all()?;
+
+    let newest = versions.last().map(|version| version.number);
+    let text = format!("{} has {} versions and {lines} audit lines.", folder.display(), versions.len());
+    output.print(json!({ "version": newest, "versions": versions.len(), "audit_lines": lines }), text)
+}
+
+pub async fn restore(folder: &Path, kit: &Path, data: &Path, output: Output) -> Result<()> {
+    let disk = Disk::open(data).with_context(|| format!("cannot use {} for --data", data.display()))?;
+    let newest = backup::restore(folder, &Kit::load(kit)?, disk).await?.map(|version| version.number);
+    let text = format!(
+        "{} is restored{}. Start this node with it, and the others with empty folders.\n\
+         No round starts until `wardround study allow-retry`. Read \"Restore\" in docs/operations.md first: every site \
+         that saw more than this backup will stop, until its hospital accepts the restore.",
+        data.display(),
+        newest.map(|number| format!(" up to version {number}")).unwrap_or_default(),
+    );
+    output.print(json!({ "version": newest }), text)
+}
+
+async fn fetch_snapshot(client: &Client) -> Result<Vec<u8>> {
+    let fetching = client.retry(SNAPSHOT_TIME, |node| async {
+        let (mut download, mut bytes) = (node.backup().await?, Vec::new());
+        while let Some(piece) = download.next().await? {
+            bytes.extend_from_slice(&piece);
+        }
+        Ok(bytes)
+    });
+    Ok(fetching.await?)
+}
+
+/// Those of an earlier backup are checked, and fetched again only if they have rotted.
+async fn copy_models(client: &Client, versions: &[Version], folder: &Path) -> Result<()> {
+    let bar = progress("models".into(), Some(versions.iter().map(|version| version.bytes).sum()));
+    for &version in versions {
+        let path = folder.join(version.hash.to_string());
+        if !fs::read(&path).is_ok_and(|bytes| Digest::of(&bytes) == version.hash) {
+            files::write(&path, &client.model(version).await?)?;
+        }
+        bar.inc(version.bytes);
+    }
+    Ok(())
+}
+
+/// It may run a little past the snapshot. It ends on a checkpoint, so `audit verify` takes it as it is.
+async fn copy_audit(client: &Client, least_lines: u64, folder: &Path) -> Result<()> {
+    let (mut draft, mut lines) = (BufWriter::new(NamedTempFile::new_in(folder)?), 0);
+    each_line(client, false, &mut |line: &[u8]| {
+        lines += 1;
+        Ok(draft.write_all(line)?)
+    })
+    .await?;
+    ensure!(lines >= least_lines, "the node that sent the audit log is behind; try again");
+    let draft = draft.into_inner()?;
+    draft.as_file().sync_all()?;
+    draft.persist(folder.join(AUDIT))?;
+    Ok(())
+}

@@ -1,0 +1,239 @@
+//! The coordinator's nodes: who they are, and how they come and go. `docs/operations.md` has the procedures.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use tokio::time::sleep;
+use wardround_identity::NodeAddress;
+use wardround_protocol::{ClusterStatus, NodeChange, NodeStatus, Operation};
+
+use crate::backup;
+use crate::output::Output;
+use crate::session::Session;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Show the nodes, whether they are ready, and their free space
+    List(Session),
+    /// Wait until every node is ready and no change is under way, so that one node may be stopped
+    Wait(Session),
+    /// Add a node, whose kit comes from `wardround alliance issue node ID --url URL`
+    ///
+    /// Start the node before or after. It votes only once it has every model. The change goes on if this command is
+    /// interrupted.
+    Add {
+        /// One that no node has ever had
+        id: u64,
+        /// As https://HOST:PORT
+        url: String,
+        /// It takes uploads and serves the newest model, but does not vote
+        #[arg(long)]
+        aggregator: bool,
+        #[command(flatten)]
+        session: Session,
+    },
+    /// Remove a node, running or not, once the others have all that it keeps
+    Remove {
+        id: u64,
+        #[command(flatten)]
+        session: Session,
+    },
+    /// Add a node and remove another of the same role, running or not, in one step
+    Replace {
+        old_id: u64,
+        new_id: u64,
+        /// The new node's, as https://HOST:PORT
+        url: String,
+        #[command(flatten)]
+        session: Session,
+    },
+    /// Give up a change that is still waiting for its new node
+    Cancel(Session),
+    /// Tell the nodes and the sites that a node has a new address
+    Move {
+        id: u64,
+        url: String,
+        #[command(flatten)]
+        session: Session,
+    },
+    /// Move old versions to the nodes' --archive; `model get` still fetches them
+    Archive {
+        /// The oldest version that stays on the replicas
+        #[arg(long, value_name = "N")]
+        before: u64,
+        #[command(flatten)]
+        session: Session,
+    },
+    /// Copy the ledger, the audit log and the models into a folder, while the study runs
+    Backup {
+        /// If it holds an earlier backup, only the models that it lacks are fetched
+        #[arg(value_name = "DIR")]
+        folder: PathBuf,
+        #[command(flatten)]
+        session: Session,
+    },
+    /// On one replica of a new cluster, before any is started: fill its data folder from a backup
+    Restore {
+        #[arg(value_name = "DIR")]
+        backup: PathBuf,
+        /// That replica's kit
+        #[arg(long, value_name = "DIR")]
+        kit: PathBuf,
+        /// A new folder, for `wardround node --data`
+        #[arg(long, value_name = "DIR")]
+        data: PathBuf,
+    },
+}
+
+const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
+/// For one request, which moves a few hundred megabytes to the archive and back.
+const ARCHIVE_STEP: Duration = Duration::from_secs(900);
+
+pub async fn run(command: Command, output: Output) -> Result<()> {
+    let status = match command {
+        Command::List(session) => look(&session).await?,
+        Command::Wait(session) => wait(&session, what_is_not_ready).await?,
+        Command::Add { id, url, aggregator, session } => {
+            change(&session, NodeChange { add: Some(address(id, &url, !aggregator)), remove: None }).await?
+        }
+        Command::Remove { id, session } => {
+            change(&session, NodeChange { add: None, remove: Some(id) }).await?
+        }
+        Command::Replace { old_id, new_id, url, session } => {
+            let voters = look(&session).await?.lineup.voters;
+            // The second holds if the command is given again after it took effect.
+            let add = address(new_id, &url, voters.contains(&old_id) || voters.contains(&new_id));
+            change(&session, NodeChange { add: Some(add), remove: Some(old_id) }).await?
+        }
+        Command::Cancel(session) => {
+            let pending = look(&session).await?.lineup.change.context("no change is under way")?;
+            operate(&session, Operation::CancelChange(pending)).await?
+        }
+        Command::Move { id, url, session } => {
+            operate(&session, Operation::MoveNode { node: id, url: url.trim_end_matches('/').into() }).await?
+        }
+        Command::Archive { before, session } => return archive(&session, before, output).await,
+        Command::Backup { folder, session } => return backup::make(&session, &folder, output).await,
+        Command::Restore { backup, kit, data } => return backup::restore(&backup, &kit, &data, output).await,
+    };
+    output.print(&status, describe(&status))
+}
+
+pub fn space(node: &NodeStatus) -> String {
+    let free = node
+        .free_bytes
+        .map_or("free space unknown".into(), |bytes| format!("{:.1} GB free", bytes as f64 / 1e9));
+    let versions = node.versions_left.map(|left| format!(", room for {left} versions")).unwrap_or_default();
+    format!("{free}{versions}{}", if node.low_on_space { "; RUNNING LOW" } else { "" })
+}
+
+fn address(id: u64, url: &str, voter: bool) -> NodeAddress {
+    NodeAddress { id, url: url.trim_end_matches('/').into(), voter }
+}
+
+/// With a new client each time, since each learns the addresses for the next.
+async fn look(session: &Session) -> Result<ClusterStatus> {
+    Ok(session.client()?.cluster().await?)
+}
+
+async fn operate(session: &Session, operation: Operation) -> Result<ClusterStatus> {
+    session.operate(operation).await?;
+    look(session).await
+}
+
+async fn change(session: &Session, change: NodeChange) -> Result<ClusterStatus> {
+    session.operate(Operation::ChangeNodes(change.clone())).await?;
+    // The newcomer's address may be corrected meanwhile.
+    let ids = |change: &NodeChange| (change.add.as_ref().map(|new| new.id), change.remove);
+    let status = wait(session, |status| match status.leader {
+        None => Some("waiting for a leader".into()),
+        Some(_) => {
+            what_is_changing(status).filter(|_| status.lineup.change.as_ref().map(ids) == Some(ids(&change)))
+        }
+    })
+    .await?;
+    let nodes = status.lineup.nodes();
+    let is_made = change.add.iter().all(|new| nodes.contains(&new.id))
+        && change.remove.iter().all(|old| !nodes.contains(old));
+    ensure!(is_made, "the change was cancelled");
+    Ok(status)
+}
+
+async fn wait(
+    session: &Session,
+    obstacle: impl Fn(&ClusterStatus) -> Option<String>,
+) -> Result<ClusterStatus> {
+    let mut told = String::new();
+    loop {
+        let status = look(session).await?;
+        let Some(obstacle) = obstacle(&status) else { return Ok(status) };
+        if obstacle != told {
+            eprintln!("{obstacle}");
+            told = obstacle;
+        }
+        sleep(BETWEEN_LOOKS).await;
+    }
+}
+
+fn what_is_changing(ClusterStatus { lineup, .. }: &ClusterStatus) -> Option<String> {
+    let NodeChange { add, remove } = lineup.change.as_ref()?;
+    let (add, remove) = (
+        add.iter().map(|new| format!("adding node {}", new.id)),
+        remove.map(|id| format!("removing node {id}")),
+    );
+    let stage = match (lineup.committed, lineup.newcomer()) {
+        (true, _) => "copying what is kept, and changing over".into(),
+        (false, Some(new)) => format!("waiting for it to start at {} and catch up", new.url),
+        (false, None) => "waiting until most of the other replicas are ready".into(),
+    };
+    Some(format!("{}: {stage}", add.chain(remove).collect::<Vec<_>>().join(" and ")))
+}
+
+fn what_is_not_ready(status: &ClusterStatus) -> Option<String> {
+    let is_ready = |id: &u64| status.nodes.iter().any(|node| node.id == *id && node.ready);
+    let late = status.lineup.nodes().into_iter().find(|id| !is_ready(id));
+    what_is_changing(status).or(late.map(|id| format!("waiting for node {id}")))
+}
+
+async fn archive(session: &Session, before: u64, output: Output) -> Result<()> {
+    let client = session.client()?;
+    loop {
+        let reached = client.retry(ARCHIVE_STEP, |node| node.archive(before)).await?;
+        let text = format!("The versions before {reached} are in the archive.");
+        if reached >= before {
+            return output.print(json!({ "archived_before": reached }), text);
+        }
+        eprintln!("{text}");
+    }
+}
+
+fn describe(status: &ClusterStatus) -> String {
+    let lineup = &status.lineup;
+    let row = |id: u64| {
+        let role = match status.leader {
+            Some(leader) if leader == id => "leader",
+            _ if lineup.voters.contains(&id) => "replica",
+            _ if lineup.aggregators.contains(&id) => "aggregator",
+            _ => "joining",
+        };
+        let Some(node) = status.nodes.iter().find(|node| node.id == id) else {
+            return format!("node {id:<3} {role:<10}  DOES NOT ANSWER");
+        };
+        let state = if node.leaving {
+            "leaving"
+        } else if node.ready {
+            "ready"
+        } else {
+            "starting"
+        };
+        format!("node {id:<3} {role:<10}  {state:<8}  release {}  {}", node.release, space(node))
+    };
+    let no_leader = status.leader.is_none().then(|| "no leader is heard, so this may be out of date".into());
+    let archived = (status.archived_before > 0)
+        .then(|| format!("the versions before {} are archived", status.archived_before));
+    let lines =
+        lineup.nodes().into_iter().map(row).chain(what_is_changing(status)).chain(archived).chain(no_leader);
+    lines.collect::<Vec<_>>().join("\n")
+}

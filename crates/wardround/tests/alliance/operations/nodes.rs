@@ -1,0 +1,180 @@
+use std::fs;
+
+use rustix::process::Signal;
+use tokio::process::Child;
+
+use super::{
+    SITES, files_on, goes_on, has_taken_steps, log_verifies, lost_no_round, nodes, running_study,
+    saved_hashes,
+};
+use crate::cluster::Cluster;
+use crate::office::eventually;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_destroyed_replica_is_replaced_with_no_restart_and_the_next_loss_is_survived() {
+    let (mut cluster, _agents) = running_study().await;
+    let destroyed = cluster.leader().await;
+    cluster.kill(destroyed).await;
+    let saved = saved_hashes(&cluster).await;
+    replace(&mut cluster, destroyed, 4).await;
+    assert!(saved.iter().all(|hash| files_on(&cluster, 4).contains(hash)));
+
+    cluster.kill(cluster.running()[0]).await;
+    goes_on(&cluster).await;
+    assert_eq!(cluster.audit("--kind node_change_ordered").await[0]["by"], "operator");
+    log_verifies(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_replica_is_replaced_and_the_sites_follow_by_themselves() {
+    let (mut cluster, _agents) = running_study().await;
+    let pinned = cluster.office.read("auditor/cluster.toml").replace("pinned = false", "pinned = true");
+    cluster.office.run("alliance issue reader pinned --root root --out pinned").await;
+    cluster.office.write("pinned/cluster.toml", &pinned);
+    for new in 4..=6 {
+        let leader = nodes(&cluster).await.leader.filter(|&leader| leader < 4);
+        let old = leader.unwrap_or(cluster.running()[0]);
+        replace(&mut cluster, old, new).await;
+        for kit in ["reader", "auditor"].into_iter().chain((new < 6).then_some("pinned")) {
+            cluster.run(&format!("status --kit {kit}")).await;
+        }
+        goes_on(&cluster).await;
+        cluster.stop(old).await;
+    }
+    let newest = goes_on(&cluster).await;
+    for version in [1, newest] {
+        has_taken_steps(&cluster, &format!("--version {version}"), version).await;
+    }
+    assert!(SITES.iter().all(|site| cluster.office.kit(site).nodes.iter().any(|node| node.id > 3)));
+    assert_eq!(cluster.office.read("pinned/cluster.toml"), pinned);
+    lost_no_round(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_aggregator_joins_serves_sites_and_leaves() {
+    let (mut cluster, _agents) = running_study().await;
+    let url = cluster.issue_node(4).await;
+    cluster.start_node(4);
+    cluster.run(&format!("cluster add 4 {url} --aggregator --kit operator")).await;
+    assert_eq!(nodes(&cluster).await.lineup.aggregators, [4].into());
+
+    let mut only_the_aggregator = cluster.office.kit("reader");
+    only_the_aggregator.nodes = cluster.office.kit("node-4").nodes.split_off(3);
+    let status = wardround_protocol::client::Client::new(&only_the_aggregator).status().await.unwrap();
+    assert!(status.in_touch && status.node == 4);
+    goes_on(&cluster).await;
+
+    cluster.run("cluster remove 4 --kit operator").await;
+    cluster.kill(4).await;
+    goes_on(&cluster).await;
+    cluster.office.fails(&format!("cluster add 4 {url} --kit operator"), "give the new node a new one").await;
+    cluster.office.fails("cluster remove 1 --kit operator", "too few replicas").await;
+    cluster.office.fails("cluster remove 1 --kit reader", "may not do that").await;
+    lost_no_round(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_change_outlives_its_leader_and_a_newcomer_that_loses_its_disk() {
+    let (mut cluster, _agents) = running_study().await;
+    let (url, leader) = (cluster.issue_node(4).await, cluster.leader().await);
+    let old = leader % 3 + 1;
+    let mut command = order(&cluster, &format!("replace {old} 4 {url}")).await;
+    cluster.start_node(4);
+    let has_fetched =
+        |cluster: &Cluster| cluster.office.path("data-4/models").exists() && !files_on(cluster, 4).is_empty();
+    eventually("the newcomer fetches models", async || has_fetched(&cluster).then_some(())).await;
+    cluster.kill(leader).await;
+    cluster.kill(4).await;
+    fs::remove_dir_all(cluster.office.path("data-4")).unwrap();
+    cluster.start_node(leader);
+    cluster.start_node(4);
+
+    assert!(command.wait().await.unwrap().success());
+    cluster.stop(old).await;
+    cluster.run("cluster wait --kit operator").await;
+    cluster.kill(leader).await;
+    goes_on(&cluster).await;
+    has_taken_steps(&cluster, "--version 1", 1).await;
+    log_verifies(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn three_grow_to_five_past_a_frozen_leader_and_shrink_again() {
+    let (mut cluster, _agents) = running_study().await;
+    for id in [4, 5] {
+        let (url, leader) = (cluster.issue_node(id).await, cluster.leader().await);
+        let mut command = order(&cluster, &format!("add {id} {url}")).await;
+        cluster.signal(leader, Signal::STOP);
+        cluster.start_node(id);
+        assert!(command.wait().await.unwrap().success());
+        cluster.signal(leader, Signal::CONT);
+        cluster.run("cluster wait --kit operator").await;
+    }
+    cluster.kill(1).await;
+    cluster.kill(2).await;
+    goes_on(&cluster).await;
+    cluster.run("cluster remove 1 --kit operator").await;
+    cluster.run("cluster remove 2 --kit operator").await;
+    // A kit that is not used while any founder lives has nobody to learn the new addresses from.
+    cluster.run("status --kit auditor").await;
+    cluster.kill(3).await;
+    goes_on(&cluster).await;
+    assert_eq!(nodes(&cluster).await.lineup.voters, [3, 4, 5].into());
+    log_verifies(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_replica_whose_disk_and_kit_predate_a_change_finds_the_new_voters() {
+    let (mut cluster, _agents) = running_study().await;
+    cluster.stop(1).await;
+    let (disk, addresses) = (cluster.office.path("data-1"), cluster.office.read("node-1/cluster.toml"));
+    fs::rename(&disk, cluster.office.path("old-disk")).unwrap();
+    cluster.start_node(1);
+    cluster.run("cluster wait --kit operator").await;
+    cluster.kill(2).await;
+    replace(&mut cluster, 2, 4).await;
+
+    cluster.kill(1).await;
+    fs::remove_dir_all(&disk).unwrap();
+    fs::rename(cluster.office.path("old-disk"), &disk).unwrap();
+    cluster.office.write("node-1/cluster.toml", addresses);
+    cluster.start_node(1);
+    cluster.run("cluster wait --kit operator").await;
+    cluster.kill(3).await;
+    goes_on(&cluster).await;
+    log_verifies(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wrong_address_is_corrected_and_a_node_that_never_comes_is_cancelled() {
+    let (mut cluster, _agents) = running_study().await;
+    let mut command = order(&cluster, "add 4 https://127.0.0.1:1").await;
+    goes_on(&cluster).await;
+    cluster.office.fails("cluster add 5 https://127.0.0.1:2 --kit operator", "another change").await;
+    cluster.run("cluster cancel --kit operator").await;
+    assert!(!command.wait().await.unwrap().success());
+
+    let url = cluster.issue_node(5).await;
+    cluster.start_node(5);
+    let mut command = order(&cluster, "add 5 https://127.0.0.1:2").await;
+    cluster.run(&format!("cluster move 5 {url} --kit operator")).await;
+    assert!(command.wait().await.unwrap().success());
+    assert_eq!(nodes(&cluster).await.lineup.voters, [1, 2, 3, 5].into());
+    lost_no_round(&cluster).await;
+}
+
+async fn replace(cluster: &mut Cluster, old: u64, new: u64) {
+    let url = cluster.issue_node(new).await;
+    cluster.start_node(new);
+    cluster.run(&format!("cluster replace {old} {new} {url} --kit operator")).await;
+    let voters = nodes(cluster).await.lineup.voters;
+    assert!(voters.len() == 3 && voters.contains(&new) && !voters.contains(&old), "{voters:?}");
+}
+
+/// Returns the command, once the log has its order.
+async fn order(cluster: &Cluster, change: &str) -> Child {
+    let command =
+        cluster.office.command(&format!("cluster {change} --kit operator --patience 180s")).spawn().unwrap();
+    eventually("the change is ordered", async || nodes(cluster).await.lineup.change).await;
+    command
+}

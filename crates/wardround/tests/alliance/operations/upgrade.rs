@@ -1,0 +1,52 @@
+use std::fs;
+
+use wardround_net::PROTOCOL_HEADER;
+use wardround_protocol::client::{Error, Node};
+use wardround_protocol::route;
+
+use super::{goes_on, lost_no_round, nodes, running_study};
+use crate::cluster::Cluster;
+
+/// It waits for nothing but readiness, so that one round can meet several restarts.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restarting_every_node_in_turn_loses_no_round() {
+    let (mut cluster, _agents) = running_study().await;
+    for id in [1, 2, 3, 1, 2, 3] {
+        cluster.stop(id).await;
+        let leader = nodes(&cluster).await.leader;
+        assert_ne!(leader, Some(id), "it stopped without handing over");
+        cluster.start_node(id);
+        cluster.run("cluster wait --kit operator").await;
+    }
+    goes_on(&cluster).await;
+    lost_no_round(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn another_releases_wire_and_disk_formats_are_turned_away_by_name() {
+    let mut cluster = Cluster::start("1h").await;
+    let kit = cluster.office.kit("reader");
+    let node = &Node::all(&kit)[0];
+    let request = wardround_net::client(&kit, None).get(format!("{}{}", node.url(), route::STATUS));
+    let answer = node.start(request.header(PROTOCOL_HEADER, "999")).await.map(drop);
+    assert!(
+        matches!(&answer, Err(Error::Unavailable(why)) if why.contains("upgrade the older")),
+        "{answer:?}"
+    );
+
+    cluster.stop(1).await;
+    fs::rename(cluster.office.path("data-1/format-1"), cluster.office.path("data-1/format-999")).unwrap();
+    cluster.office.fails("node --kit node-1 --data data-1", "is in format 999").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_status_says_which_disk_is_running_low() {
+    let (mut cluster, _agents) = running_study().await;
+    cluster.stop(2).await;
+    cluster.node_options = format!("--warn-below-versions {}", u64::MAX);
+    cluster.start_node(2);
+    cluster.run("cluster wait --kit operator").await;
+    let status = cluster.run("status --kit reader").await;
+    let line = |id| status.lines().find(|line| line.starts_with(&format!("node {id}"))).unwrap();
+    assert!(line(2).contains("RUNNING LOW") && line(1).contains("room for"), "{status}");
+}
