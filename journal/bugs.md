@@ -121,3 +121,26 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Found by** the first two runs on separate machines: `versions.saved_first` and `holders.confirmed_first`, the latter by 6 and 8 ms.
 - **Cause.** Those rules compare times taken on different machines, whose clocks were spread over 70 ms.
 - **Fix.** The clocks are set to within about a millisecond before a run. The rules are unchanged, and no later run broke them.
+## Sites were stranded when the nodes that they knew left in quick succession
+
+- **Found by** `three_grow_to_five_past_a_frozen_leader_and_shrink_again`, whose study stalled once the last founder was killed.
+- **Cause.** A site asked for new addresses once a minute, or when it left a node. One whose own node went last had not asked yet.
+- **Fix.** The news names the lineup's revision, and the site asks as soon as that grows. The test is unchanged.
+
+## `cluster add` reported success before the node had joined
+
+- **Found by** `a_wrong_address_is_corrected_and_a_node_that_never_comes_is_cancelled`.
+- **Cause.** It waited while the pending change equalled its own, and `cluster move` had corrected the address in it.
+- **Fix.** It compares the nodes' ids. The test is unchanged.
+
+## `cluster wait` called a node ready that had just been killed
+
+- **Found by** `a_replica_whose_disk_and_kit_predate_a_change_finds_the_new_voters`. It stopped a second replica while the first was still starting, and the study stalled.
+- **Cause.** The answer came from gossip, which keeps a dead node's last report for up to a second.
+- **Fix.** The answering node asks each peer afresh. The test is unchanged.
+
+## A seeded log's folder stayed locked for a moment
+
+- **Found by** `one_seeded_voter_brings_its_snapshot_to_a_new_cluster`, on a busy machine.
+- **Cause.** `seed` returned before the store's writer thread had closed the file.
+- **Fix.** It waits for that thread. The test is unchanged.

@@ -66,4 +66,4 @@ a ghost's *vote* (beyond a unit test) rest on the argument alone.
 - A new cluster, or one that restarts whole, needs all its voters, or `trust_disk`.
 - A single voter has nobody to ask. It refuses to start on a damaged file, but cannot notice a wiped or old one, nor
   damage to its very last commit after a crash, which looks like a torn write.
-- The set of voters is fixed. Learners can be added.
+- `changing-nodes.md` says how the gate finds the voters when they have changed.

@@ -1,0 +1,42 @@
+# Changing the nodes of a running cluster
+
+**The problem.** Raft's membership change moves the log to new voters. But three more things counted on fixed voters: the ledger's rule that a model is on a majority,
+the recovery gate's list of whom to hear, and everybody's list of addresses. The options below were argued, not built.
+
+## The ledger leads, and Raft follows
+
+| Option | Why not |
+|---|---|
+| Tell the ledger of each Raft membership entry as it is applied | `openraft` goes from the joint configuration to the final one by itself. A model saved on the old majority just before could then be on a minority of the new voters. |
+| Pause the study during a change | A newcomer may copy models for hours. |
+| Have the command line drive the steps | A closed laptop would leave a change half made. |
+
+So the ledger holds the order, and two more entries bracket Raft's change. Between them a version needs a majority of both sets, and a batch the larger number of copies. Wherever Raft's entries fall,
+the ledger is at least as strict. After the first, the set of older models is fixed, so the leader can wait until the new voters have them. The first is also the point of no return:
+without one, a cancellation could race a change that Raft had already been given. Each call to Raft names its term, so a leader that lost and regained office cannot act on an old reading.
+
+A replacement is one joint change, so with one of three dead the cluster never has four voters of which three are needed.
+
+The founders used to come from each node's kit. A node that joined later, with another list, would have replayed the log to another ledger. They are now the ledger's first entry.
+
+## The gate, when the disk's voters are old
+
+Answers to probes carry the members at the end of the answerer's log. The node takes those of the best log seen so far, asks them too, and passes only when it has covered every set in *that* membership.
+If a later change was committed, a majority of one of those sets stored it, and one of them would have shown a better log. The dead voters of the disk's own list need not answer.
+
+Learners now pass the gate and have lives too: a disk that says "learner" may be that of a voter. The price is that an aggregator starts only while a majority answers, without which it could not serve anyway.
+
+This assumes that in each set of voters that a surviving disk names, only a minority has lost data. Removed nodes that are wiped and started again break that, so their kits must be destroyed.
+So does a rolled-back disk from the time when its node was the only voter, so a single replica cannot be joined.
+
+## Addresses
+
+Only those that an operator gives go in the log. The founders' may differ by caller, as with the simulator's proxies or a private network, so nobody overrides them.
+A node with an old disk needs the new voters' addresses before it can have the log, so it asks the nodes that it knows. A removed node stays up as a signpost.
+
+Sites first asked for the nodes once a minute, and when they had to leave one. `three_grow_to_five_past_a_frozen_leader_and_shrink_again` stalled for good on that: it retires
+all three founders within seconds. Now every poll's answer carries the lineup's revision, for one byte, and an unchanged cluster is not asked at all.
+
+## Not done
+
+The deterministic simulation and the scenario runner do not change nodes, so changes have scripted tests only, and none at full size.
