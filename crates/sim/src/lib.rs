@@ -22,8 +22,8 @@ use std::path::Path;
 use anyhow::Context;
 pub use child::Child;
 pub use folder::RunFolder;
-pub use random::RandomScenario;
-pub use runner::{Fleet, Launcher, Venue};
+pub use random::{RandomScenario, any_scenario};
+pub use runner::{Fleet, Footprint, Held, Launcher, Venue};
 pub use verdict::{
     Auroc, CoordinatorReport, FaultReport, Report, SiteReport, VersionReport, broken_promises,
 };

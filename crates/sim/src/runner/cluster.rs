@@ -7,6 +7,7 @@ use futures::future::join_all;
 use tokio::sync::Mutex;
 use wardround_disk::faulty;
 
+use super::footprints::Holders;
 use super::process::{Process, Usage};
 use super::wiring::Cut;
 use super::{Stage, Venue, disks};
@@ -114,6 +115,11 @@ impl Cluster {
 
     pub async fn process_ids(&self) -> Vec<u32> {
         self.nodes.lock().await.values().filter_map(|node| node.process.as_ref()?.id()).collect()
+    }
+
+    pub async fn holders(&self) -> Holders {
+        let disks = self.nodes.lock().await.keys().map(|id| self.stage.folder.node_data(*id)).collect();
+        Holders { processes: self.process_ids().await, disks }
     }
 
     pub async fn stop(&self) {

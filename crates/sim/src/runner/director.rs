@@ -15,6 +15,7 @@ use super::Stage;
 use super::attempt::Attempt;
 use super::cluster::Cluster;
 use super::faults::Faults;
+use super::footprints::Footprints;
 use super::holds::Hold;
 use super::lookout::Lookout;
 use super::meter::Meter;
@@ -34,6 +35,7 @@ pub struct Director {
     pub faults: Faults,
     pub script: Script,
     pub meter: Meter,
+    pub footprints: Footprints,
     /// The newest version saved.
     pub saved: u64,
     pub strikes: Strikes,
@@ -65,6 +67,7 @@ impl Director {
             faults: Faults::new(stage.clone(), cluster.clone()),
             script: Script::default(),
             meter: Meter::start(cluster.clone()),
+            footprints: Footprints::default(),
             saved: 0,
             strikes: Strikes::new(stage.clone()),
             round: 0,
@@ -123,6 +126,9 @@ impl Director {
                 self.advance(Moment::Saved).await?;
                 self.end().await?;
                 tracing::info!("version {version} saved, from {} sites", sites.len());
+                if Footprints::is_due(version, self.stage.world.scenario.study.rounds) {
+                    self.footprints.take(version, self.cluster.holders().await, self.sites.holders());
+                }
                 (self.saved, self.aborted_in_a_row) = (version, 0);
                 self.hold =
                     Hold::before(&self.stage.world.scenario, version + 1).map(|hold| (Instant::now(), hold));

@@ -7,6 +7,7 @@ mod credentials;
 mod director;
 mod disks;
 mod faults;
+mod footprints;
 mod holds;
 mod lookout;
 mod meter;
@@ -29,6 +30,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::cluster::Cluster;
 use self::director::Director;
+pub use self::footprints::{Footprint, Held};
 use self::lookout::Lookout;
 pub use self::process::{Launcher, Usage};
 pub use self::sites::MOST_PROCESSES;
@@ -49,6 +51,7 @@ pub struct Outcome {
     pub unmask_cpu_s: f64,
     pub peak_scratch_mb: f64,
     pub sites: Usage,
+    pub footprints: Vec<Footprint>,
 }
 
 const STARTING: Duration = Duration::from_secs(120);
@@ -129,5 +132,6 @@ async fn wind_up(stage: &Stage, mut director: Director, played: anyhow::Result<(
         unmask_cpu_s: director.meter.unmask_cpu_s,
         peak_scratch_mb: director.meter.peak_scratch_mb(),
         sites,
+        footprints: director.footprints.all().await,
     }
 }

@@ -93,6 +93,11 @@ impl AddAssign for Usage {
     }
 }
 
+pub fn rss_mb(process: u32) -> f64 {
+    let status = fs::read_to_string(format!("/proc/{process}/status")).unwrap_or_default();
+    figure(&status, "VmRSS:") * 1024.0 / 1e6
+}
+
 fn cpu_s(stat: &str) -> f64 {
     // User and system time are fields 14 and 15. The name, field 2, may hold spaces.
     let after_name = stat.rsplit(')').next().unwrap_or_default().split_whitespace();

@@ -14,6 +14,7 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use wardround_disk::faulty;
 
+use super::footprints::Holders;
 use super::process::{Process, Usage};
 use super::{Fleet, Stage, Venue, disks};
 use crate::control::{Order, Point, Role, SiteOrder, Word};
@@ -130,6 +131,13 @@ impl Sites {
     pub fn remember_disks(&self, version: u64) -> std::io::Result<()> {
         let mut states = self.troubles.keys().map(|site| self.stage.folder.site_state(&site_name(*site)));
         states.try_for_each(|state| disks::remember(&state, version))
+    }
+
+    pub fn holders(&self) -> Holders {
+        Holders {
+            processes: self.hosts.values().filter_map(|host| host.process.as_ref()?.id()).collect(),
+            disks: self.troubles.keys().map(|site| self.stage.folder.site_state(&site_name(*site))).collect(),
+        }
     }
 
     pub fn are_all_well(&self) -> bool {

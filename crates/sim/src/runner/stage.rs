@@ -113,7 +113,8 @@ impl Stage {
             max_abs_update = (declared.max_abs_update)
             max_samples = (declared.max_samples)
         };
-        file.extend(study.colluders.map(|colluders| ("colluders".into(), colluders.into())));
+        // A study always withstands one colluder, which covers a world with none.
+        file.extend(study.colluders.map(|colluders| ("colluders".into(), colluders.max(1).into())));
         file.extend(self.settings.clone());
         let path = self.folder.root.join("study.toml");
         fs::write(&path, file.to_string())?;

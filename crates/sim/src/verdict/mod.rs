@@ -69,6 +69,7 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
             disk_written_mb: outcome.coordinator.disk_written_mb,
         },
         site: figures::site(&timeline, outcome.sites),
+        footprints: outcome.footprints,
         counted_share_by_region: figures::counted_share_by_region(&world, &timeline),
         sites_never_counted: figures::sites_never_counted(&world, &timeline),
         convicted: convicted.iter().map(ToString::to_string).collect(),

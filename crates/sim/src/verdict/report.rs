@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::Auroc;
+use crate::runner::Footprint;
 use crate::scenario::FaultAction;
 
 #[derive(Clone, Debug, Serialize)]
@@ -25,6 +26,7 @@ pub struct Report {
     pub faults: Vec<FaultReport>,
     pub coordinator: CoordinatorReport,
     pub site: SiteReport,
+    pub footprints: Vec<Footprint>,
     pub counted_share_by_region: BTreeMap<String, f64>,
     pub sites_never_counted: usize,
     pub convicted: Vec<String>,

@@ -18,7 +18,7 @@ use crate::output::Output;
 #[derive(clap::Args)]
 pub struct Args {
     /// The scenario file; docs/simulator.md describes its words
-    #[arg(required_unless_present_any = ["random", "check"], conflicts_with_all = ["random", "replicas", "faults", "print"])]
+    #[arg(required_unless_present_any = ["random", "any", "check"], conflicts_with_all = ["random", "any", "replicas", "faults", "print"])]
     scenario: Option<PathBuf>,
     /// Write the report here, as JSON
     #[arg(long, value_name = "FILE")]
@@ -35,6 +35,9 @@ pub struct Args {
     /// Play the random fault scenario with this seed
     #[arg(long, value_name = "SEED")]
     random: Option<u64>,
+    /// Play the scenario with this seed, drawn from the whole vocabulary
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["random", "replicas", "faults"])]
+    any: Option<u64>,
     /// Replicas in the random scenario
     #[arg(long, default_value_t = 3)]
     replicas: u64,
@@ -54,7 +57,7 @@ pub struct Args {
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..))]
     hosts: u16,
     /// Play nothing, and check the record in this kept run's folder against the promises
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["scenario", "random", "report", "html", "keep", "settings", "root", "print"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["scenario", "random", "any", "report", "html", "keep", "settings", "root", "print"])]
     check: Option<PathBuf>,
 }
 
@@ -101,6 +104,9 @@ impl Args {
     }
 
     fn scenario_text(&self) -> Result<String> {
+        if let Some(seed) = self.any {
+            return Ok(wardround_sim::any_scenario(seed));
+        }
         let Some(path) = &self.scenario else {
             let (seed, replicas, faults) = (self.random.unwrap_or_default(), self.replicas, self.faults);
             return Ok(RandomScenario { seed, replicas, faults }.to_toml());

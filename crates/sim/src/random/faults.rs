@@ -1,10 +1,10 @@
-//! Random fault scenarios. A seed always gives the same file, so any failure can be looked at and run again.
+//! One fixed world, with a random coordinator fault in each version.
 
 use std::fmt::Write;
 
-use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
+use super::{Blow, lost_disk, moment, one_of};
 use crate::world::Draws;
 
 #[derive(Clone, Copy, Debug)]
@@ -16,10 +16,6 @@ pub struct RandomScenario {
 }
 
 const QUORUM: u64 = 24;
-const SITE_MOMENTS: [&str; 4] = ["before_keys", "after_sharing_keys", "mid_upload", "after_upload"];
-const COORDINATOR_MOMENTS: [&str; 6] =
-    ["invited", "keys_shared", "intake_closed", "unmasking", "before_saved", "saved"];
-const ACTIONS: [&str; 5] = ["kill", "pause", "power_loss", "partition", "partition_one_way"];
 
 impl RandomScenario {
     /// The scenario file. Faults overlap freely, except that a node loses its disk only in a healthy cluster and
@@ -71,16 +67,8 @@ tensors = [
         aggregators: u64,
         after_lost_disk: bool,
     ) -> bool {
-        let mut targets = vec!["leader", "leader", "leader", "follower", "leader_and_one_follower", "all"];
-        targets.extend((self.replicas >= 4).then_some("three_followers"));
-        targets.extend((aggregators > 0).then_some("aggregator"));
-        let (target, action) = (one_of(rng, &targets), one_of(rng, &ACTIONS));
-        let is_minority = match target {
-            "leader_and_one_follower" => self.replicas >= 5,
-            "three_followers" | "all" => false,
-            _ => self.replicas >= 3,
-        };
-        let loses_disk = is_minority && matches!(action, "kill" | "power_loss") && rng.random_bool(0.5);
+        let Blow { target, action, may_lose_disk } = Blow::draw(rng, self.replicas, aggregators);
+        let loses_disk = may_lose_disk && rng.random_bool(0.5);
         let wait_healthy = loses_disk || after_lost_disk || rng.random_bool(0.3);
         let _ = write!(
             file,
@@ -113,24 +101,8 @@ fn add_site_event(file: &mut String, rng: &mut impl Rng, round: u64) {
 }
 
 fn timing(rng: &mut impl Rng, round: u64) -> String {
-    let at = match rng.random_range(0..4) {
-        0 => one_of(rng, &SITE_MOMENTS).into(),
-        1 => format!("uploads:{}", rng.random_range(1..QUORUM)),
-        _ => one_of(rng, &COORDINATOR_MOMENTS).to_string(),
-    };
+    let at = moment(rng, QUORUM);
     format!("round = {round}\nat = \"{at}\"\nduration_s = {:.2}\n", rng.random_range(0.05..4.0))
-}
-
-fn lost_disk(rng: &mut impl Rng, round: u64) -> String {
-    if rng.random() {
-        "disk = \"wiped\"\n".into()
-    } else {
-        format!("disk = \"old\"\ndisk_from_round = {}\n", rng.random_range(1..=round))
-    }
-}
-
-fn one_of(rng: &mut impl Rng, words: &[&'static str]) -> &'static str {
-    words.choose(rng).expect("no list of words is empty")
 }
 
 #[cfg(test)]

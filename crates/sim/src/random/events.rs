@@ -1,0 +1,184 @@
+//! The events of a random scenario.
+
+use std::fmt::Write;
+
+use rand::RngExt;
+use rand::rngs::Xoshiro256PlusPlus;
+
+use super::world::Outline;
+use super::{Blow, COORDINATOR_MOMENTS, lost_disk, moment, one_of};
+
+pub struct Events<'a> {
+    pub toml: String,
+    /// How many sites may be missing from every attempt at some version. The quorum must do without them.
+    pub absent: u64,
+    rng: Xoshiro256PlusPlus,
+    outline: &'a Outline,
+}
+
+const GARBAGE: [&str; 20] = [
+    "unknown_credential",
+    "enrolled_but_not_invited",
+    "claims_other_sites_id",
+    "replay_previous_round",
+    "future_round",
+    "same_update_to_every_replica",
+    "two_different_updates",
+    "one_element_short",
+    "endless_body",
+    "random_protocol_bytes",
+    "one_byte_per_second",
+    "trainer_nan",
+    "trainer_times_1e9",
+    "sample_count_2_pow_40",
+    "sign_flipped_update",
+    "random_masked_payload",
+    "one_masked_element_corrupted_before_signing",
+    "boosted_update",
+    "inconsistent_key_shares_then_drop",
+    "wrong_unmasking_help",
+];
+
+impl<'a> Events<'a> {
+    pub fn draw(rng: Xoshiro256PlusPlus, outline: &'a Outline) -> Self {
+        let mut events = Self { toml: String::new(), absent: 0, rng, outline };
+        if events.rng.random_bool(0.3) {
+            events.faults_that_lose_disks();
+        } else {
+            events.up_to(4, Self::overlapping_fault);
+        }
+        events.up_to(2, Self::garbage);
+        events.up_to(2, Self::credential_event);
+        events.up_to(3, Self::site_event);
+        events.up_to(1, Self::value_event);
+        events
+    }
+
+    fn up_to(&mut self, most: u64, add: fn(&mut Self)) {
+        (0..self.rng.random_range(0..=most)).for_each(|_| add(self));
+    }
+
+    /// One in each round, each in a healthy cluster.
+    fn faults_that_lose_disks(&mut self) {
+        for round in 1..=self.outline.rounds {
+            let blow = self.blow();
+            let disk = if blow.may_lose_disk { lost_disk(&mut self.rng, round) } else { String::new() };
+            self.fault(&blow, &format!("round = {round}\nwait_healthy = true\n{disk}"));
+        }
+    }
+
+    fn overlapping_fault(&mut self) {
+        let (blow, rounds) = (self.blow(), self.rounds().0);
+        self.fault(&blow, &rounds);
+    }
+
+    fn blow(&mut self) -> Blow {
+        Blow::draw(&mut self.rng, self.outline.replicas, self.outline.aggregators)
+    }
+
+    fn fault(&mut self, Blow { target, action, .. }: &Blow, rounds: &str) {
+        let (at, duration) = (self.moment(), self.duration());
+        self.add(
+            "coordinator_fault",
+            format!("{rounds}at = {at:?}\n{duration}target = {target:?}\naction = {action:?}"),
+        );
+    }
+
+    fn garbage(&mut self) {
+        let kinds: Vec<_> =
+            (0..self.rng.random_range(1..=2)).map(|_| one_of(&mut self.rng, &GARBAGE)).collect();
+        let count = self.rng.random_range(1..=2);
+        let uninvited = self.outline.enrolled - self.outline.invited;
+        if (kinds.contains(&"enrolled_but_not_invited") && uninvited < self.outline.spare() + count)
+            || !self.take(count * kinds.len() as u64)
+        {
+            return;
+        }
+        let (rounds, rate) =
+            (self.rounds().0, one_of(&mut self.rng, &["", "", "\nrequests_per_s_each = 20"]));
+        self.add("garbage", format!("{rounds}kinds = {kinds:?}\ncount = {count}{rate}"));
+    }
+
+    fn credential_event(&mut self) {
+        let actions = ["expire", "revoke", "rotate_and_use_both", "revoke_and_enrol_new_site"];
+        let (action, count) = (one_of(&mut self.rng, &actions), self.rng.random_range(1..=2));
+        let (round, at) = (self.rng.random_range(1..=self.outline.rounds), self.moment());
+        if self.take(count) {
+            let renewal = if action == "expire" { "\nrenew_after_s = 1.5" } else { "" };
+            let keys = format!("round = {round}\nat = {at:?}\naction = {action:?}\ncount = {count}{renewal}");
+            self.add("credential_event", keys);
+        }
+    }
+
+    fn site_event(&mut self) {
+        let (mut rounds, in_every_attempt) = self.rounds();
+        let mut at = self.moment();
+        let action = match self.rng.random_range(0..6) {
+            0 => "\"offline\"\n".into(),
+            1 => format!("\"offline\"\n{}", self.duration()),
+            2 => format!("\"reboot\"\n{}", self.duration()),
+            3 => format!("\"reboot\"\n{}", lost_disk(&mut self.rng, 1)),
+            4 => "\"slow_training\"\nfactor = 5\n".into(),
+            _ => {
+                at = one_of(&mut self.rng, &["invited", "after_sharing_keys", "mid_upload"]).into();
+                let untils = [&COORDINATOR_MOMENTS[2..], &["next_version_invited"]].concat();
+                format!("\"delay_upload\"\nuntil = {:?}\n", one_of(&mut self.rng, &untils))
+            }
+        };
+        let pick = if in_every_attempt { "count = 1" } else { self.pick(&at) };
+        if !in_every_attempt || self.take(1) {
+            rounds += one_of(&mut self.rng, &["", "", "", "wait_all_sites_online = true\n"]);
+            self.add("site_event", format!("{rounds}at = {at:?}\naction = {action}{pick}"));
+        }
+    }
+
+    fn pick(&mut self, at: &str) -> &'static str {
+        let mut picks =
+            vec!["count = 1", "count = 2", "fraction = 0.25", "among = \"enrolled\"\nfraction = 0.4"];
+        picks.extend(self.outline.has_regions.then_some("region = \"Far North\""));
+        picks.extend(self.outline.has_giants.then_some("among = \"giants\""));
+        let has_uploads = at == "after_upload" || COORDINATOR_MOMENTS[2..].contains(&at);
+        picks.extend(has_uploads.then_some("among = \"uploaded\"\ncount = 2"));
+        one_of(&mut self.rng, &picks)
+    }
+
+    fn value_event(&mut self) {
+        let changes =
+            ["multiply = 0", "multiply = 0.05", "multiply = -3", "multiply = 20", "set_all_sites_to = 0.4"];
+        let (rounds, change) = (self.rounds().0, one_of(&mut self.rng, &changes));
+        let tensor = self.rng.random_range(0..self.outline.tensors);
+        self.add("value_event", format!("{rounds}tensors = [\"t{tensor}\"]\n{change}"));
+    }
+
+    /// Also says whether it means every attempt.
+    fn rounds(&mut self) -> (String, bool) {
+        let first = self.rng.random_range(1..=self.outline.rounds);
+        match self.rng.random_range(0..5) {
+            0 => (
+                format!("rounds = [{first}, {}]\n", self.rng.random_range(first..=self.outline.rounds)),
+                true,
+            ),
+            1 => (format!("round = {first}\nevery = {}\n", self.rng.random_range(1..=3)), false),
+            _ => (format!("round = {first}\n"), false),
+        }
+    }
+
+    fn moment(&mut self) -> String {
+        moment(&mut self.rng, self.outline.invited + 1)
+    }
+
+    fn duration(&mut self) -> String {
+        format!("duration_s = {:.2}\n", self.rng.random_range(0.05..2.5))
+    }
+
+    /// Takes sites out of the quorum's reach, if that many can be spared.
+    fn take(&mut self, sites: u64) -> bool {
+        let can_spare = self.absent + sites <= self.outline.spare();
+        self.absent += if can_spare { sites } else { 0 };
+        can_spare
+    }
+
+    fn add(&mut self, table: &str, keys: String) {
+        let _ = writeln!(self.toml, "\n[[{table}]]\n{keys}");
+    }
+}

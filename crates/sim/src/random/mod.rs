@@ -1,0 +1,92 @@
+//! Random scenarios. A seed always gives the same file, so any failure can be looked at and run again.
+
+mod events;
+mod faults;
+mod world;
+
+use rand::seq::IndexedRandom;
+use rand::{Rng, RngExt};
+
+use self::events::Events;
+pub use self::faults::RandomScenario;
+use self::world::Outline;
+use crate::world::Draws;
+
+/// A small world and its events, drawn from the whole vocabulary. Its quorum may be tight, but can be reached.
+pub fn any_scenario(seed: u64) -> String {
+    let draws = Draws::new(seed).of("any scenario");
+    let outline = Outline::draw(&mut draws.of("outline").rng());
+    let events = Events::draw(draws.of("events").rng(), &outline);
+    let world = outline.to_toml(&mut draws.of("world").rng(), events.absent);
+    format!("name = \"any-{seed}\"\nseed = {}\n{world}{}", seed % (1 << 63), events.toml)
+}
+
+/// What a coordinator fault does, and to whom.
+struct Blow {
+    target: &'static str,
+    action: &'static str,
+    /// It stops a minority. More lost disks than that would void the promises.
+    may_lose_disk: bool,
+}
+
+const SITE_MOMENTS: [&str; 4] = ["before_keys", "after_sharing_keys", "mid_upload", "after_upload"];
+const COORDINATOR_MOMENTS: [&str; 6] =
+    ["invited", "keys_shared", "intake_closed", "unmasking", "before_saved", "saved"];
+const ACTIONS: [&str; 5] = ["kill", "pause", "power_loss", "partition", "partition_one_way"];
+
+impl Blow {
+    fn draw(rng: &mut impl Rng, replicas: u64, aggregators: u64) -> Self {
+        let mut targets = vec!["leader", "leader", "leader", "follower", "leader_and_one_follower", "all"];
+        targets.retain(|target| replicas > 1 || !target.contains("follower"));
+        targets.extend((replicas >= 4).then_some("three_followers"));
+        targets.extend((aggregators > 0).then_some("aggregator"));
+        let (target, action) = (one_of(rng, &targets), one_of(rng, &ACTIONS));
+        let is_minority = match target {
+            "leader_and_one_follower" => replicas >= 5,
+            "three_followers" | "all" => false,
+            _ => replicas >= 3,
+        };
+        Self { target, action, may_lose_disk: is_minority && matches!(action, "kill" | "power_loss") }
+    }
+}
+
+/// Of either kind. `uploads:N` stays below `uploads`.
+fn moment(rng: &mut impl Rng, uploads: u64) -> String {
+    match rng.random_range(0..4) {
+        0 => one_of(rng, &SITE_MOMENTS).into(),
+        1 => format!("uploads:{}", rng.random_range(1..uploads)),
+        _ => one_of(rng, &COORDINATOR_MOMENTS).into(),
+    }
+}
+
+fn lost_disk(rng: &mut impl Rng, round: u64) -> String {
+    if rng.random() {
+        "disk = \"wiped\"\n".into()
+    } else {
+        format!("disk = \"old\"\ndisk_from_round = {}\n", rng.random_range(1..=round))
+    }
+}
+
+fn one_of<T: Copy>(rng: &mut impl Rng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("no list of choices is empty")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::scenario::Scenario;
+
+    #[test]
+    fn any_scenario_is_repeatable_and_known_and_together_they_send_every_kind_of_garbage() {
+        let mut kinds = BTreeSet::new();
+        for seed in 0..500 {
+            assert_eq!(any_scenario(seed), any_scenario(seed));
+            let scenario = Scenario::parse(&any_scenario(seed)).unwrap();
+            assert_eq!(scenario.not_run, [""; 0]);
+            kinds.extend(scenario.garbage_kinds());
+        }
+        assert_eq!(kinds.len(), 20);
+    }
+}
