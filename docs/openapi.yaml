@@ -46,6 +46,28 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Health"}}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/nodes:
+    get:
+      summary: Who the nodes are, and the addresses that operators have given
+      tags: [read]
+      x-roles: [site, reader, auditor, operator, node]
+      responses:
+        "200":
+          description: Even from a node that is starting or was removed, and for an expired certificate.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Lineup"}}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/cluster:
+    get:
+      summary: Whether each node is ready, and its free space
+      tags: [read]
+      x-roles: [site, reader, auditor, operator, node]
+      responses:
+        "200":
+          description: The node asks each other node afresh.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /v1/round:
     get:
       summary: Who has got how far in the round under way
@@ -215,6 +237,41 @@ paths:
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "422": {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/archive:
+    post:
+      summary: Move some of the versions before this one to the archive
+      tags: [operate]
+      x-roles: [operator]
+      requestBody: {description: A version's number., content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: The first version that is not archived. Ask again until it is far enough.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/backup:
+    post:
+      summary: Begin a backup, and say so in the audit log
+      tags: [operate]
+      x-roles: [operator]
+      responses:
+        "200":
+          description: The ledger without its secrets, and the optimizer's state.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /peer/archived:
+    get:
+      summary: Whether this node finds a file in its archive
+      tags: [peer]
+      x-roles: [node]
+      parameters:
+        - {name: id, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+      responses:
+        "200": {description: It does.}
+        "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
   /peer/raft:
     post:
@@ -484,6 +541,45 @@ components:
         node: {$ref: "#/components/schemas/Count"}
         voter: {type: boolean}
         answers: {type: boolean}
+    NodeIds: {type: array, items: {$ref: "#/components/schemas/Count"}}
+    NodeAddress:
+      type: object
+      properties:
+        id: {$ref: "#/components/schemas/Count"}
+        url: {type: string}
+        voter: {type: boolean}
+    NodeChange:
+      type: object
+      properties:
+        add: {oneOf: [{$ref: "#/components/schemas/NodeAddress"}, {type: "null"}]}
+        remove: {$ref: "#/components/schemas/MaybeCount"}
+    Lineup:
+      type: object
+      properties:
+        revision: {$ref: "#/components/schemas/Count"}
+        voters: {$ref: "#/components/schemas/NodeIds"}
+        aggregators: {$ref: "#/components/schemas/NodeIds"}
+        addresses: {type: object, additionalProperties: {type: string}, description: By id.}
+        removed: {$ref: "#/components/schemas/NodeIds"}
+        change: {oneOf: [{$ref: "#/components/schemas/NodeChange"}, {type: "null"}]}
+        committed: {type: boolean, description: The change can no longer be cancelled.}
+    NodeStatus:
+      type: object
+      properties:
+        id: {$ref: "#/components/schemas/Count"}
+        release: {type: string}
+        ready: {type: boolean}
+        leaving: {type: boolean}
+        free_bytes: {$ref: "#/components/schemas/MaybeCount"}
+        versions_left: {$ref: "#/components/schemas/MaybeCount"}
+        low_on_space: {type: boolean}
+    ClusterStatus:
+      type: object
+      properties:
+        lineup: {$ref: "#/components/schemas/Lineup"}
+        leader: {$ref: "#/components/schemas/MaybeCount"}
+        nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
+        archived_before: {$ref: "#/components/schemas/Count"}
     Progress:
       description: The stage has had `arrived` answers, can end with `needed`, and lacks those of `awaited`.
       type: object

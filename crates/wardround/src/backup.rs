@@ -11,8 +11,8 @@ use tempfile::NamedTempFile;
 use wardround_coordinator::backup::{self, AUDIT, LEDGER, MODELS, Snapshot};
 use wardround_disk::Disk;
 use wardround_identity::{Digest, Kit};
+use wardround_protocol::Version;
 use wardround_protocol::client::Client;
-use wardround_protocol::{Operation, Version};
 
 use crate::audit::each_line;
 use crate::files;
@@ -25,7 +25,6 @@ const SNAPSHOT_TIME: Duration = Duration::from_secs(900);
 pub async fn make(session: &Session, folder: &Path, output: Output) -> Result<()> {
     let (client, models) = (session.client()?, folder.join(MODELS));
     fs::create_dir_all(&models).with_context(|| format!("cannot create {}", models.display()))?;
-    client.operate(&Operation::NoteBackup).await?;
     let bytes = fetch_snapshot(&client).await?;
     let snapshot = Snapshot::from_bytes(&bytes).context("cannot use the cluster's snapshot")?;
     let (versions, lines) = (snapshot.versions(), snapshot.audit_lines());

@@ -7,7 +7,7 @@ use axum::body::Body;
 use futures::future::join_all;
 use wardround_identity::{Digest, Role, codec};
 use wardround_ledger::{Backup, Command};
-use wardround_protocol::{ClusterStatus, Lineup, Version};
+use wardround_protocol::{ClusterStatus, Lineup, Operation, Version};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
@@ -70,9 +70,9 @@ pub async fn archive(call: Call, body: Body) -> Reply<Vec<u8>> {
 }
 
 pub async fn backup(call: Call) -> Reply<Vec<u8>> {
-    call.member(|role| role == Role::Operator).await?;
+    let by = call.member(|role| role == Role::Operator).await?;
+    call.propose(Command::Operate { id: rand::random(), by, operation: Operation::NoteBackup }).await?;
     let node = &call.node;
-    node.barrier().await?;
     let backup = Backup::of(&node.ledger());
     let optimizer_state = match backup.study().and_then(|study| study.optimizer_state) {
         Some(hash) => Some(node.files.load(hash).await?),
