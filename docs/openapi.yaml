@@ -9,7 +9,8 @@ info:
     checks against the alliance's root key.
 
     `x-roles` lists who may use a route. Anyone else is refused as `forbidden`, or without a membership as
-    `unknown_credential`. A path or method that is not listed here is refused as `malformed`.
+    `unknown_credential`. A path or method that is not listed here is refused as `malformed`. A caller may name its
+    protocol in a `wardround-protocol` header, and gets 503 from a node that speaks another.
 
     Binary bodies are in the canonical encoding of protocol.md, and are named here by their types in
     `crates/protocol`. Times are milliseconds since 1970.
