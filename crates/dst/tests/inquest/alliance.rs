@@ -194,6 +194,7 @@ impl Alliance {
                 finding.ok()?
             }
             Sent::Message(message) => Some(Command::Site { sender, message: message.clone() }),
+            Sent::Vouched(finding) => Some(finding.clone()),
             Sent::Upload(..) => None,
         }
     }

@@ -1,4 +1,4 @@
-//! Fifteen hostile sites among 400, with real proofs. Each takes from minutes to half an hour of one core:
+//! Fifteen hostile sites among 400, with all but honest sites' range proofs. Each takes up to half an hour of one core:
 //!
 //! ```text
 //! cargo test --release -p wardround-dst --test inquest -- --ignored --nocapture
@@ -16,7 +16,8 @@ fn attack(together: bool, defence: Defence, absence: u64, most_rounds_lost: usiz
     alliance.save(1);
     alliance.plot = Plot::new((0..15).map(|site| site * 26), Garbage::Noise, defence);
     (alliance.plot.together, alliance.dropouts) = (together, (0.02, absence));
-    alliance.save(4);
+    alliance.plot.trusts_honest_proofs = true;
+    alliance.save(2);
     alliance.dropouts.0 = 0.0;
     alliance.save(absence + 2);
     let (lost, convicted, spoilers) = (alliance.rounds_lost(), alliance.convicted(), &alliance.plot.spoilers);

@@ -1,8 +1,10 @@
 //! One site: the real state machine, with a plot between it and the coordinator if the site is hostile.
 
+use std::collections::BTreeMap;
+
 use rand::prelude::*;
 use wardround_identity::{Digest, Signed, SigningKey};
-use wardround_ledger::Ledger;
+use wardround_ledger::{Command, Ledger};
 use wardround_model::Model;
 use wardround_protocol::{News, SiteMessage, Upload};
 use wardround_secagg::Secrets;
@@ -10,7 +12,7 @@ use wardround_site::machine::{Effect, Identity, Input, Memory, Outgoing, Site};
 use wardround_trainer::Trained;
 
 use crate::alliance::{ELEMENTS, NOW, root};
-use crate::plot::Plot;
+use crate::plot::{Plot, vouch};
 
 /// Of every element of an honest update, give or take half.
 pub const STEP: f32 = 1e-3;
@@ -20,8 +22,8 @@ pub struct Hospital {
     pub stored: Memory,
     /// It is offline until a later round begins.
     pub away_through: u64,
-    /// A hostile site keeps them for good, by round.
-    pub secrets: std::collections::BTreeMap<u64, Secrets>,
+    /// By round, kept for good, as a hostile site would.
+    pub secrets: BTreeMap<u64, Secrets>,
     number: usize,
     machine: Site,
     rng: StdRng,
@@ -30,6 +32,7 @@ pub struct Hospital {
 pub enum Sent {
     Message(SiteMessage),
     Upload(Signed<Upload>, Vec<u32>),
+    Vouched(Command),
 }
 
 impl Hospital {
@@ -73,6 +76,11 @@ impl Hospital {
                 .filter_map(|summons| plot.testify(self, self.number, &summons, model));
             sent.extend(answers.map(|testimony| Sent::Message(SiteMessage::Testify(testimony))));
         }
+        let summonses = news.docket.iter_mut().flat_map(|docket| &mut docket.summonses);
+        for summons in summonses.filter(|summons| summons.wants_answer && plot.trusts_honest_proofs) {
+            sent.push(Sent::Vouched(vouch(self, summons, model)));
+            summons.wants_answer = false;
+        }
         let mut inputs = vec![Input::News(news)];
         while let Some(input) = inputs.pop() {
             for effect in self.step(input) {
@@ -112,10 +120,10 @@ impl Hospital {
     fn upload(&mut self, outgoing: Outgoing, ledger: &Ledger, model: &Model, plot: &Plot) -> Option<Sent> {
         let mut words: Vec<_> =
             outgoing.bytes?.as_chunks().0.iter().map(|&word| u32::from_le_bytes(word)).collect();
+        self.secrets.insert(outgoing.upload.body.round, self.stored.secrets()?.clone());
         if !plot.includes(self.number) {
             return Some(Sent::Upload(outgoing.upload, words));
         }
-        self.secrets.insert(outgoing.upload.body.round, self.stored.secrets()?.clone());
         plot.tamper(self.number, &mut words, ledger.round()?.context()?, model, &mut self.rng);
         let bytes: Vec<_> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
         Some(Sent::Upload(

@@ -3,12 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::prelude::*;
-use wardround_ledger::Ledger;
+use wardround_ledger::{Command, Finding, Ledger};
 use wardround_model::Model;
-use wardround_protocol::{Answer, AnsweredEdge, Context, Placed, Question, Summons, Testimony};
+use wardround_protocol::{Answer, AnsweredEdge, Attestation, Context, Placed, Question, Summons, Testimony};
 use wardround_secagg::End;
 use wardround_secagg::encoding::Encoding;
-use wardround_secagg::inquest::{Claim, Edge, Projection, Smallness};
+use wardround_secagg::inquest::{Claim, Edge, Projection, ROWS, Smallness};
 
 use crate::alliance::{ELEMENTS, NOW};
 use crate::hospital::Hospital;
@@ -49,6 +49,8 @@ pub struct Plot {
     pub defence: Defence,
     /// All of them send garbage, and not only the first that is invited.
     pub together: bool,
+    /// Honest sites' range proofs, most of a large test's time, give way to a look at what they would prove.
+    pub trusts_honest_proofs: bool,
     /// All that have sent garbage.
     pub spoilers: BTreeSet<usize>,
     /// By round.
@@ -183,7 +185,21 @@ impl Plot {
     }
 }
 
-/// What a hostile site works out from its summons.
+/// What a node would find of an honest site's answer, with its true edges but without the range proofs.
+pub fn vouch(hospital: &Hospital, summons: &Summons, model: &Model) -> Command {
+    let Case { question, own, claim, neighbours, edges } = Case::new(hospital, summons, model);
+    let rows = hidden(own, &claim, &neighbours, &edges);
+    assert!((0..ROWS).all(|row| rows.rows()[row].cast_signed().unsigned_abs() <= claim.bounds.of_row(row)));
+    let attest = |(other, edge): (&Placed, Edge)| {
+        let signed = hospital.me.key.sign(question.edge_claim(own, other.end(), &edge.commitments()));
+        (other.place, Attestation { commitments: signed.body.commitments, signature: signed.signature })
+    };
+    let finding =
+        Finding::Sound { place: own.place, edges: neighbours.iter().zip(edges).map(attest).collect() };
+    Command::Examined { round: question.round, finding }
+}
+
+/// What a site works out from its summons.
 struct Case {
     question: Question,
     own: End,
