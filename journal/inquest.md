@@ -71,7 +71,13 @@ counted honest sites vanish for one or two more. Honest sites' edges are real, b
 
 | They send noise | Rounds lost | Convicted | Honest sites convicted or left suspended |
 |---|---|---|---|
-CROWDS
+| One at a time | 15 | 15 | 0 |
+| Together, whenever invited | 2 | 15 | 0 |
+| One at a time, with a false edge to an absent neighbour if there is one | 19 | 15 | 0 |
+| One at a time, sharing it out among hostile neighbours if it fits | 15 | 15 | 0 |
+
+Each is one run. Hiding made 24 rounds guarded. No pool ever fitted: with 300 equal weights the ring's range holds each bound far below the budget. Among 20 sites a pool of four does get away once, and a test shows it.
+Hiding was not measured with longer absences, in which a liar may come back after each rest.
 
 `wardround sim scenarios/hostile_crowd.toml` has them attack together against real processes, with every proof: 2 rounds lost, all 15 convicted, and no other. `hostile.toml` loses 2 rounds and convicts its 4 hostile sites.
 

@@ -84,13 +84,17 @@ impl Alliance {
     }
 
     pub fn run_until(&mut self, holds: impl Fn(&Self) -> bool) {
-        for _ in 0..5000 {
+        for _ in 0..2000 {
             if holds(self) {
                 return;
             }
             self.tick();
         }
-        panic!("the study is stuck after {:?}", self.events.iter().rev().take(5).collect::<Vec<_>>());
+        let is_telling = |event: &&Event| {
+            matches!(event, Event::Aborted { .. } | Event::InquestOpened { .. } | Event::Suspended { .. })
+        };
+        let story: Vec<_> = self.events.iter().filter(is_telling).collect();
+        panic!("stuck at version {}, with {:?} convicted, after {story:?}", self.version(), self.convicted());
     }
 
     pub fn version(&self) -> u64 {

@@ -121,7 +121,8 @@ fn a_boost_that_makes_the_study_recalibrate_convicts_its_sender() {
     alliance.hospitals[..2].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(200)));
     alliance.save(1);
     alliance.plot = Plot::new([3], Garbage::Boost, Defence::Bluff);
-    alliance.save(2);
+    // With so little to spare, the retry rule leaves no set to seal once the site is gone.
+    alliance.run_until(|alliance| alliance.count(|event| matches!(event, Event::CohortFormed { .. })) == 3);
     assert!(alliance.events.contains(&Event::InquestOpened { round: 2, cause: InquestCause::Swamped }));
     assert_eq!((alliance.convicted(), guarded_rounds(&alliance)), (vec![3], 0));
     assert_clean(&mut alliance);
