@@ -24,6 +24,9 @@ The founders used to come from each node's kit. A node that joined later, with a
 Answers to probes carry the members at the end of the answerer's log. The node takes those of the best log seen so far, asks them too, and passes only when it has covered every set in *that* membership.
 If a later change was committed, a majority of one of those sets stored it, and one of them would have shown a better log. The dead voters of the disk's own list need not answer.
 
+With the disk's own voters planted back in `Survey::members`, a cut-off minority committed in both `..._does_not_help_to_forget_a_command` tests of
+`cargo test -p wardround-replica --test cluster members`.
+
 Learners now pass the gate and have lives too: a disk that says "learner" may be that of a voter. The price is that an aggregator starts only while a majority answers, without which it could not serve anyway.
 
 This assumes that in each set of voters that a surviving disk names, only a minority has lost data. Removed nodes that are wiped and started again break that, so their kits must be destroyed.
