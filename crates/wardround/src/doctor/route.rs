@@ -133,6 +133,10 @@ async fn standing(kit: &Kit, patience: Duration) -> Finding {
         Err(refusal @ Error::Refused { .. }) => {
             Finding::problem("cluster_refuses", refusal, "Ask the operator; the audit log says why.")
         }
-        Err(trouble) => Finding::warning("cluster_no_majority", trouble, OPERATORS),
+        Err(trouble) => {
+            let fix =
+                "If this names two versions, install the alliance's release. Otherwise tell the operator.";
+            Finding::warning("cluster_no_majority", trouble, fix)
+        }
     }
 }
