@@ -122,6 +122,6 @@ async fn range_of(node: &Node, id: Digest, words: Range<usize>) -> Box<dyn AsRef
     tokio::select! {
         biased;
         sum = node.intake.batches.wait_for(&id) => Box::new(sum.range(words.clone())),
-        mut copies = spread(node, &peers, 1, |peer| fetch(peer)) => Box::new(copies.remove(0)),
+        mut copies = spread(node, &peers, 1, fetch) => Box::new(copies.remove(0)),
     }
 }
