@@ -144,3 +144,9 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Found by** `one_seeded_voter_brings_its_snapshot_to_a_new_cluster`, on a busy machine.
 - **Cause.** `seed` returned before the store's writer thread had closed the file.
 - **Fix.** It waits for that thread. The test is unchanged.
+
+## Scratch files filled two disks of three, and stopped the study
+
+- **Found by** `flat_out.toml` on three separate nodes with 8 GB disks. Both stopped with "the disk is full" in round 3, after a second round of 62 s.
+- **Cause.** Nothing bounded scratch but the cohort's size: 90 sites a node at 80 MB. We infer that nodes busy with downloads took their sites' links for slow, and gave every waiting site a file at once.
+- **Fix.** A file is given only if the disk can hold all that is promised, with 1 GiB and four models to spare; and files are given in growing waves. Tests: in `intake/scratch.rs`.

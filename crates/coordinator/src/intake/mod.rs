@@ -3,6 +3,7 @@
 pub mod batches;
 pub mod custody;
 pub mod fold;
+pub mod scratch;
 pub mod slot;
 pub mod staging;
 pub mod words;
@@ -11,10 +12,12 @@ use std::io;
 use std::path::PathBuf;
 
 use parking_lot::Mutex;
+use wardround_disk::Disk;
 use wardround_model::Model;
 use wardround_secagg::inquest::Shape;
 
 use self::batches::Batches;
+use self::scratch::Scratch;
 use self::staging::Staging;
 use self::words::Pool;
 use crate::node::Node;
@@ -30,9 +33,10 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn new(scratch: PathBuf) -> Self {
+    pub fn new(disk: Disk) -> Self {
         let pool = Pool::default();
-        let staging = Staging::new(pool.clone(), scratch.clone());
+        let scratch = disk.path().to_owned();
+        let staging = Staging::new(pool.clone(), Scratch::new(disk));
         Self { staging, batches: Batches::default(), pool, scratch, format: Mutex::default() }
     }
 }

@@ -31,7 +31,7 @@ pub struct Slot {
 pub enum Room {
     Memory(Words, #[expect(dead_code, reason = "held for its drop")] OwnedSemaphorePermit),
     /// Already unlinked, so that a crash leaves nothing behind.
-    Scratch(File),
+    Scratch(Arc<File>),
 }
 
 /// The right to append. A newer request takes it over, since the older may hang on a dead link for minutes.
@@ -138,7 +138,7 @@ impl Slot {
     }
 
     /// Frees the memory of an unfinished upload, which can still go on.
-    pub fn move_to(&self, file: File) -> io::Result<()> {
+    pub fn move_to(&self, file: Arc<File>) -> io::Result<()> {
         let State::Filling(filling) = &mut *self.state.lock() else { return Ok(()) };
         filling.hash_up_to(filling.received);
         if let Room::Memory(words, _) = &filling.room {

@@ -2,11 +2,10 @@
 //!
 //! An upload cannot be taken out of a sum, so none is added before it is whole and matches its signed hash. Fast
 //! uploads take turns in a fixed amount of memory. Slow ones would keep it from the others, so they go to scratch
-//! files: at most one for each site in the cohort.
+//! files: at most one for each site in the cohort, and no more than the disk can spare.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -19,6 +18,7 @@ use wardround_identity::{Name, Signed};
 use wardround_ledger::Verdict;
 use wardround_protocol::{Cursor, OFFER_HOLD_MS, Stage, Upload};
 
+use super::scratch::Scratch;
 use super::slot::{Room, Slot};
 use super::words::Pool;
 use crate::node::blocking;
@@ -38,7 +38,7 @@ pub struct Staging {
     bytes_to_scratch: AtomicU64,
     completed: Notify,
     pool: Pool,
-    scratch: PathBuf,
+    scratch: Scratch,
 }
 
 #[derive(Default)]
@@ -49,7 +49,7 @@ struct Slots {
 }
 
 impl Staging {
-    pub fn new(pool: Pool, scratch: PathBuf) -> Self {
+    pub fn new(pool: Pool, scratch: Scratch) -> Self {
         let (slots, bytes_to_memory, bytes_to_scratch, completed) = Default::default();
         Self {
             slots,
@@ -145,9 +145,10 @@ impl Staging {
         let links_are_slow =
             memory - memory_before < BUSY_BYTES_PER_S * hold.as_secs() && self.is_mostly_filling();
         let disk_keeps_up = scratch - scratch_before < SCRATCH_BYTES_PER_S * hold.as_secs();
-        (links_are_slow && disk_keeps_up)
-            .then(|| tempfile::tempfile_in(&self.scratch).map(Room::Scratch))
-            .transpose()
+        if !(links_are_slow && disk_keeps_up) {
+            return Ok(None);
+        }
+        Ok(self.scratch.file_in_turn(words as u64 * 4)?.map(Room::Scratch))
     }
 
     /// Otherwise memory is waiting for a batch, as during an election, and will be free as soon as anything can count.
@@ -160,7 +161,7 @@ impl Staging {
         let Some(slot) = self.all().into_iter().find(|slot| slot.idles_in_memory(STALLED)) else {
             return Ok(());
         };
-        let file = tempfile::tempfile_in(&self.scratch)?;
+        let Some(file) = self.scratch.file(slot.len as u64)? else { return Ok(()) };
         blocking(move || slot.move_to(file)).await
     }
 }

@@ -1,0 +1,100 @@
+//! Files for slow uploads. They share a disk with the log, and a full disk stops the node, so they are rationed.
+
+use std::fs::File;
+use std::io;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use wardround_disk::Disk;
+use wardround_protocol::OFFER_HOLD_MS;
+
+/// Left for the log, beside room for [`SPARE_MODELS`].
+const SPARE_BYTES: u64 = 1 << 30;
+/// The next version and its optimizer's state, which may be twice as large, with one to spare.
+const SPARE_MODELS: u64 = 4;
+/// How many files one look at the links' speed can give out at first.
+const FIRST_WAVE: usize = 8;
+const WAVE: Duration = Duration::from_millis(OFFER_HOLD_MS);
+
+pub struct Scratch {
+    disk: Disk,
+    given: Mutex<Vec<Given>>,
+}
+
+struct Given {
+    file: Weak<File>,
+    len: u64,
+    at: Instant,
+}
+
+impl Scratch {
+    pub fn new(disk: Disk) -> Self {
+        Self { disk, given: Mutex::default() }
+    }
+
+    /// A file without a name, if the disk can hold `len` more bytes beside all that it has promised.
+    pub fn file(&self, len: u64) -> io::Result<Option<Arc<File>>> {
+        self.give(len, |_| true)
+    }
+
+    /// Like [`Self::file`], but in growing waves. Links can seem slow for a moment because the node is busy, and a
+    /// whole crowd of fast uploads would then go to the disk.
+    pub fn file_in_turn(&self, len: u64) -> io::Result<Option<Arc<File>>> {
+        self.give(len, |given| {
+            let earlier = given.iter().filter(|given| given.at.elapsed() >= WAVE).count();
+            given.len() - earlier < FIRST_WAVE + 2 * earlier
+        })
+    }
+
+    fn give(&self, len: u64, allows: impl FnOnce(&[Given]) -> bool) -> io::Result<Option<Arc<File>>> {
+        let mut given = self.given.lock();
+        given.retain(|given| given.file.strong_count() > 0);
+        if !allows(&given) {
+            return Ok(None);
+        }
+        let promised: u64 = given.iter().map(Given::unwritten).sum();
+        if self.disk.free_bytes()? < promised + len + SPARE_MODELS * len + SPARE_BYTES {
+            return Ok(None);
+        }
+        let file = Arc::new(tempfile::tempfile_in(self.disk.path())?);
+        given.push(Given { file: Arc::downgrade(&file), len, at: Instant::now() });
+        Ok(Some(file))
+    }
+}
+
+impl Given {
+    fn unwritten(&self) -> u64 {
+        let written = |file: Arc<File>| file.metadata().map_or(0, |metadata| metadata.len());
+        self.len.saturating_sub(self.file.upgrade().map_or(self.len, written))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn files_are_never_promised_more_than_the_disk_has_and_one_that_is_dropped_makes_room() {
+        let folder = tempfile::tempdir().unwrap();
+        let scratch = Scratch::new(Disk::open(folder.path()).unwrap());
+        let len = scratch.disk.free_bytes().unwrap() / 20;
+        let files: Vec<_> = (0..40).map_while(|_| scratch.file(len).unwrap()).collect();
+        assert!((1..20).contains(&files.len()), "{}", files.len());
+        drop(files);
+        assert!(scratch.file(len).unwrap().is_some());
+    }
+
+    #[test]
+    fn a_crowd_gets_files_in_growing_waves() {
+        let folder = tempfile::tempdir().unwrap();
+        let scratch = Scratch::new(Disk::open(folder.path()).unwrap());
+        let wave = |age: fn() -> Instant| {
+            scratch.given.lock().iter_mut().for_each(|given| given.at = age());
+            scratch.file_in_turn(1).unwrap()
+        };
+        let first: Vec<_> = (0..100).map_while(|_| wave(Instant::now)).collect();
+        assert_eq!(first.len(), FIRST_WAVE);
+        assert!(wave(|| Instant::now() - WAVE).is_some());
+    }
+}
