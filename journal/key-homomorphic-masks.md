@@ -20,7 +20,7 @@ It checks that 300 masked blocks add up. It leaves out packing to 42 bits and th
 | one upload at 200 Mbit/s, s | 3.2 | 4.2 |
 
 **Decision: keep the ring.** We had expected sites to gain most, and they gain nothing: a transform and fresh noise for each word cost as much as 49 passes of hardware AES. The coordinator would save
-20 CPU-seconds, which is 0.9 s on 32 cores. But it would decrypt, hash, add and copy 31% more bytes, and it spends about 85 CPU-seconds a round on moving bytes, over half of them uploads. And every round would wait for 25 MB more
+20 CPU-seconds, which is 0.9 s on 32 cores. But it would decrypt, hash, add and copy 31% more bytes, and it already spends about 85 CPU-seconds a round outside unmasking, mostly on moving bytes. And every round would wait for 25 MB more
 from its last site: 1 s on the best link that we plan for and 20 s on the worst. It would also break the promise of at most 1% more bytes than the update, and put a new assumption under privacy.
 
 **When to look again.** With 3,000 sites and a third absent, stripping takes 15 s on 32 cores, against 50 GB more to take in. That is still a loss below 27 Gbit/s. It would win on sites without AES instructions, or
