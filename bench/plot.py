@@ -17,7 +17,7 @@ def main() -> None:
 
 
 def recovery(rows: list[dict]) -> plt.Figure:
-    """The complete graph would take a quarter of an hour, so its masks are counted and given the ring's pace."""
+    """The complete graph's masks are only counted, and given the ring's pace."""
     rows = [{key: float(value) for key, value in row.items()} for row in rows]
     mask_s = rows[-1]["strip_s"] / rows[-1]["masks"]
     figure, panels = plt.subplots(1, 4, figsize=(11, 3.4), layout="constrained")

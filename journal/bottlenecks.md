@@ -19,7 +19,7 @@ It is not free everywhere. On a virtual machine that gives idle memory back to i
 ## A node's memory
 
 It peaked at 2,060 to 2,140 MB. Staging's pool kept its ten buffers while unmasking took several more. Freeing them at the seal was not enough: `larkspur` still reached 2,041 MB. So staging now has eight, and a connection's
-buffer is 256 KiB instead of 512. `flat_out` then peaked at 1,666 MB. It is 1,855 now that every node strips a range and models are relayed.
+buffer is 256 KiB instead of 512. `flat_out` then peaked at 1,666 MB (one run, with the ordered downloads below). It is 1,855 now that every node strips a range and models are relayed.
 
 ## Slow uploads queued
 
@@ -39,7 +39,7 @@ A cold build then took 108 s, though without debug information and beside a seco
   took 33.7, 34.5 and 36.1 s against 33.9, 34.0 and 33.8. Presumably sites that start early take the cores from those still downloading. Removed.
 - **The curve's AVX-512 backend**, which needs a compiler flag. Sixty small rounds took 6.0, 6.1 and 5.9 s against 5.6, 6.7 and 6.2. Removed.
 - **Expecting 32 cores to do 32 times one core's work.** Before profiling further we measured the yardstick on all cores at once: 17 times one core for masking, and 9 times for loopback. The round was already there,
-  and the profile is now flat: after the cipher, nothing is over 7%.
+  and the profile is now flat: in a scaled-down round, no function has more than 8%.
 
 Hashing a new model on all cores, and wide instructions for compact steps, went in without a measurement of their own.
 
