@@ -1,7 +1,7 @@
 //! One coordinator node: the shell around the ledger.
 //!
 //! An update's way through it: `api::upload` takes the bytes into `intake::staging`, `intake::fold` adds them to a
-//! batch and has the log accept it, `strip` unmasks the sealed batches, and `lead` has `files` keep the next model.
+//! batch and has the log accept it, `strip` unmasks the sealed batches, and `lead::finish` saves the next model.
 
 mod api;
 mod catch_up;
@@ -16,7 +16,6 @@ mod presence;
 mod refusals;
 mod strip;
 mod upkeep;
-mod validate;
 
 use std::net::SocketAddr;
 use std::time::Duration;

@@ -11,9 +11,9 @@ use wardround_protocol::{ClusterStatus, Lineup, Operation, Version};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
-use crate::lead::keep_on_majority;
 use crate::node::{Node, blocking};
 use crate::peers::FileLabel;
+use crate::peers::majority::keep_on_majority;
 use crate::upkeep::archive::Archive;
 use crate::upkeep::backup::Snapshot;
 use crate::upkeep::statuses;

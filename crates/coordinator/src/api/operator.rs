@@ -14,9 +14,9 @@ use super::call::Call;
 use super::cluster;
 use super::failure::{Failure, Reply};
 use crate::files;
-use crate::lead::keep_on_majority;
 use crate::node::blocking;
 use crate::peers::FileLabel;
+use crate::peers::majority::keep_on_majority;
 
 const MAX_OPERATION_BYTES: usize = 4 << 20;
 /// A node that takes longer to hear of a revocation is out of touch, and accepts nothing anyway.

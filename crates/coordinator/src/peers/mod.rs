@@ -1,6 +1,7 @@
 //! Calls to the other nodes. `api::peer` answers them.
 
 pub mod gossip;
+pub mod majority;
 pub mod relay;
 pub mod spread;
 

@@ -1,0 +1,74 @@
+//! The leader's work: to move each round along, and to turn its sum into a saved version.
+//!
+//! None of it is state that a successor would miss. All that matters is in the log or in other nodes' batches.
+
+mod finish;
+mod validate;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use tracing::info;
+use wardround_identity::Time;
+use wardround_ledger::{Command, Conductor, Outcome, Sight};
+
+use crate::node::Node;
+use crate::upkeep::steward;
+
+const TICK: Duration = Duration::from_millis(50);
+
+pub async fn run(node: Arc<Node>) {
+    node.until_caught_up().await;
+    let mut status = node.replica.status();
+    while let Ok(term) = status.wait_for(|status| status.is_leader).await.map(|status| status.term) {
+        info!("node {} leads in term {term}", node.life.node);
+        tokio::select! {
+            () = conduct(&node, term) => {}
+            () = finish::run(&node, term) => {}
+            () = steward::run(&node, term) => {}
+            _ = status.wait_for(|status| !status.is_leader || status.term != term) => {}
+        }
+    }
+    // The replica has stopped, and its error is the one to report.
+    std::future::pending().await
+}
+
+async fn conduct(node: &Node, term: u64) {
+    let (mut conductor, began) = (Conductor::new(term, rand::random()), Instant::now());
+    let mut changes = node.machine.changes();
+    loop {
+        changes.mark_unchanged();
+        let looked = Instant::now();
+        let command = if node.in_touch() { look(node, &mut conductor, began.elapsed()) } else { None };
+        match command {
+            Some(command) => {
+                if node.propose(command).await != Ok(Outcome::Done) {
+                    sleep(TICK).await;
+                }
+            }
+            None => {
+                // A look costs time in proportion to the sites, and so would each of their thousands of entries.
+                let cost = looked.elapsed();
+                if cost > Duration::from_micros(250) {
+                    sleep((cost * 8).min(TICK)).await;
+                }
+                _ = timeout(TICK, changes.changed()).await;
+            }
+        }
+    }
+}
+
+fn look(node: &Node, conductor: &mut Conductor, now: Duration) -> Option<Command> {
+    let mut holdings = node.gossip.holdings();
+    holdings.insert(node.life, node.intake.batches.ids());
+    let online = node.presence.online();
+    let sight = Sight {
+        now,
+        wall_clock: Time::now(),
+        online: &|site| online.get(site as usize) == Some(&true),
+        alive: &holdings.keys().copied().collect(),
+        held: &holdings.into_values().flatten().collect(),
+    };
+    conductor.decide(&node.ledger(), &sight)
+}
