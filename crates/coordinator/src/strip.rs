@@ -25,7 +25,7 @@ use crate::peers::spread::spread;
 const LEAST_WORK_WORDS: usize = 1 << 28;
 /// Words that one thread takes at a time.
 const PIECE_WORDS: usize = 1 << 15;
-/// A helper is late when it has taken this many times as long as the leader did for its own part.
+/// A peer is late when it has taken this many times as long as the leader did for its own part.
 const LATE: u32 = 3;
 const LEAST_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -37,18 +37,18 @@ pub struct Part {
     pub words: Range<usize>,
 }
 
-/// The leader's share. It does a helper's part itself if that helper fails, goes quiet or is late.
+/// The leader's share. It does a peer's part itself if that peer fails, goes quiet or is late.
 pub async fn share_out(node: &Node, whole: Part) -> Vec<u32> {
-    let mut helpers: Vec<_> = node.peers.all().filter(|peer| node.gossip.is_alive(peer.id)).collect();
-    helpers.truncate(whole.words.len() * whole.masks.len() / LEAST_WORK_WORDS);
-    let (began, patience, parts) = (Instant::now(), SetOnce::new(), helpers.len() + 1);
+    let mut peers: Vec<_> = node.peers.all().filter(|peer| node.gossip.is_alive(peer.id)).collect();
+    peers.truncate(whole.words.len() * whole.masks.len() / LEAST_WORK_WORDS);
+    let (began, patience, parts) = (Instant::now(), SetOnce::new(), peers.len() + 1);
     let own = async {
         let stripped = strip(node, whole.slice(0, parts)).await;
         _ = patience.set(began + LEAST_PATIENCE.max(began.elapsed() * LATE));
         stripped
     };
     let others =
-        (1..).zip(helpers).map(|(index, peer)| delegate(node, peer, whole.slice(index, parts), &patience));
+        (1..).zip(peers).map(|(index, peer)| delegate(node, peer, whole.slice(index, parts), &patience));
     let (own, others) = tokio::join!(own, join_all(others));
     blocking(move || [own].into_iter().chain(others).collect::<Vec<_>>().concat()).await
 }
@@ -83,19 +83,19 @@ impl Part {
     }
 }
 
-async fn delegate(node: &Node, helper: &Peer, part: Part, patience: &SetOnce<Instant>) -> Vec<u32> {
+async fn delegate(node: &Node, peer: &Peer, part: Part, patience: &SetOnce<Instant>) -> Vec<u32> {
     let failed = SetOnce::new();
     let there = async {
-        match helper.strip(&part).await {
+        match peer.strip(&part).await {
             Ok(stripped) => return stripped,
-            Err(error) => debug!("node {} did not strip its part: {error}", helper.id),
+            Err(error) => debug!("node {} did not strip its part: {error}", peer.id),
         }
         _ = failed.set(());
         pending().await
     };
     let here = async {
         let is_late = || patience.get().is_some_and(|due| Instant::now() > *due);
-        while !failed.initialized() && node.gossip.is_alive(helper.id) && !is_late() {
+        while !failed.initialized() && node.gossip.is_alive(peer.id) && !is_late() {
             sleep(RETRY_PAUSE / 4).await;
         }
         strip(node, part.clone()).await
