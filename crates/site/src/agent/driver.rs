@@ -17,14 +17,15 @@ use wardround_protocol::{Invitation, SiteMessage, WithdrawalCause};
 use wardround_trainer::Trainer;
 
 use super::evidence::Evidence;
-use super::nodes::Nodes;
+use super::network::nodes::Nodes;
+use super::network::pace;
+use super::network::route::Route;
 use super::receipts::{Receipts, Witness};
-use super::route::Route;
 use super::store::Store;
-use super::time_box::TimeBox;
+use super::training::time_box::TimeBox;
 use super::training::{self, Bench};
 use super::upload::Uploader;
-use super::{Link, Stopped, blocking, pace};
+use super::{Link, Stopped, blocking};
 use crate::machine::{Effect, Input, MaskJob, Misbehaviour, Outgoing, Site, TestimonyJob};
 
 pub(super) struct Driver<T, L> {

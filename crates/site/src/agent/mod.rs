@@ -1,20 +1,14 @@
 //! The shell around the state machine.
+//!
+//! `driver` feeds the machine and acts on its effects. An update comes from `training` and leaves by `upload`, and
+//! every request finds its node through `network`. `store`, `receipts` and `evidence` are what the site keeps on disk.
 
-mod addresses;
-mod compact;
-mod download;
 mod driver;
 mod evidence;
-mod link;
-mod nodes;
-mod pace;
+mod network;
 mod receipts;
-mod renewal;
-mod route;
-mod silence;
 mod stopped;
 mod store;
-mod time_box;
 mod training;
 mod upload;
 
@@ -29,9 +23,9 @@ use wardround_trainer::Trainer;
 use self::driver::Driver;
 use self::evidence::Evidence;
 pub use self::evidence::accept_restore;
-pub use self::link::{Link, ModelPieces, UploadPieces};
-use self::nodes::Nodes;
-use self::pace::Backoff;
+pub use self::network::link::{Link, ModelPieces, UploadPieces};
+use self::network::nodes::Nodes;
+use self::network::pace::{self, Backoff};
 use self::receipts::Receipts;
 pub use self::stopped::Stopped;
 use self::store::Store;

@@ -14,8 +14,8 @@ use wardround_protocol::client::Error;
 use wardround_protocol::{BadReceipt, Checkpoint, ConsistencyQuery, Receipt, Upload};
 
 use super::evidence::Evidence;
-use super::nodes::Nodes;
-use super::route::{Outcome, Route};
+use super::network::nodes::Nodes;
+use super::network::route::{Outcome, Route};
 use super::{Link, Stopped, blocking};
 
 /// `receipts.jsonl` in the state folder: one receipt a line, in the order in which they came.

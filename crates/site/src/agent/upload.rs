@@ -12,10 +12,10 @@ use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 use wardround_protocol::{OFFER_HOLD_MS, Offer, Receipt, Refusal, UploadQuery, WithdrawalCause};
 
-use super::nodes::Nodes;
+use super::network::nodes::Nodes;
+use super::network::route::{Activity, Outcome, Route};
 use super::receipts::Receipts;
-use super::route::{Activity, Outcome, Route};
-use super::time_box::Stopwatch;
+use super::training::time_box::Stopwatch;
 use super::{Link, Stopped, UploadPieces};
 use crate::machine::{Input, Outgoing};
 

@@ -11,15 +11,15 @@ use wardround_protocol::client::Error;
 use wardround_protocol::{ModelQuery, Version};
 
 use super::compact::CompactDownload;
-use super::nodes::Nodes;
-use super::route::{Activity, Outcome, Route};
-use super::{Link, Stopped};
+use crate::agent::network::nodes::Nodes;
+use crate::agent::network::route::{Activity, Outcome, Route};
+use crate::agent::{Link, Stopped};
 
 /// BLAKE3 is several times faster on whole, aligned runs than on pieces as the network cuts them.
 const HASH_STRIDE: usize = 128 << 10;
 
 /// One version's bytes, in memory only. They outlive their round, whole or not, since an abort brings the same again.
-pub(super) struct Download {
+pub struct Download {
     version: Version,
     /// Tried first, by a site that has the version before.
     compact: Option<CompactDownload>,

@@ -14,9 +14,9 @@ use super::addresses::Addresses;
 use super::pace::{Backoff, Slack, jittered};
 use super::renewal::Renewal;
 use super::silence::Silence;
-use super::{Link, Stopped};
+use crate::agent::{Link, Stopped};
 
-pub(super) struct Nodes<L> {
+pub struct Nodes<L> {
     addresses: Addresses<L>,
     polled: watch::Sender<usize>,
     /// As the last news named it.
@@ -26,7 +26,7 @@ pub(super) struct Nodes<L> {
 }
 
 /// What a failed request calls for, unless it is the end for this site.
-pub(super) enum Setback {
+pub enum Setback {
     /// No verdict. Another node may do better.
     Trouble(String),
     /// The site's credential was at fault, and may not be any more.

@@ -7,10 +7,10 @@ use wardround_model::Model;
 use wardround_protocol::client::Error;
 use wardround_protocol::{ModelQuery, Version};
 
-use super::route::Activity;
-use super::{Link, blocking};
+use crate::agent::network::route::Activity;
+use crate::agent::{Link, blocking};
 
-pub(super) struct CompactDownload {
+pub struct CompactDownload {
     parent: Model,
     len: usize,
     so_far: Vec<u8>,

@@ -8,12 +8,12 @@ use tracing::info;
 use wardround_identity::{Digest, Kit, NodeAddress};
 use wardround_protocol::Lineup;
 
-use super::{Link, blocking};
+use crate::agent::{Link, blocking};
 
 /// Bounds what a lying coordinator can make a site hold.
 const MOST_LINKS: usize = 1024;
 
-pub(super) struct Addresses<L> {
+pub struct Addresses<L> {
     kit: Kit,
     /// It only grows, so that a transfer can go on borrowing its link. The site knows a node by its index here.
     links: boxcar::Vec<L>,

@@ -14,10 +14,10 @@ const UPLOAD_PER_DOWNLOAD: u32 = 4;
 
 /// Clones share what has been learned of the link.
 #[derive(Clone, Default)]
-pub(super) struct TimeBox(Arc<Mutex<Option<UploadTime>>>);
+pub struct TimeBox(Arc<Mutex<Option<UploadTime>>>);
 
 /// Times one upload, until it is dropped.
-pub(super) struct Stopwatch {
+pub struct Stopwatch {
     time_box: TimeBox,
     began: Instant,
     arrived: bool,

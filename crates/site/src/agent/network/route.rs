@@ -14,9 +14,9 @@ use wardround_protocol::client::Error;
 
 use super::nodes::{Nodes, Setback};
 use super::pace::Backoff;
-use super::{Link, Stopped};
+use crate::agent::{Link, Stopped};
 
-pub(super) struct Route<'a, L> {
+pub struct Route<'a, L> {
     nodes: &'a Nodes<L>,
     here: Visit,
     /// A node that was left with some of an upload's bytes.
@@ -26,7 +26,7 @@ pub(super) struct Route<'a, L> {
     backoff: Backoff,
 }
 
-pub(super) enum Outcome<T> {
+pub enum Outcome<T> {
     Answered(T),
     Refused(Refusal),
     /// The route has backed off, and chosen the next node.
@@ -35,7 +35,7 @@ pub(super) enum Outcome<T> {
 
 /// How a transfer tells its route that it is getting somewhere.
 #[derive(Clone)]
-pub(super) struct Activity(Arc<Mutex<Signs>>);
+pub struct Activity(Arc<Mutex<Signs>>);
 
 struct Visit {
     node: usize,

@@ -10,9 +10,9 @@ use wardround_protocol::client::Error;
 
 use super::nodes::{Nodes, Setback};
 use super::pace::Backoff;
-use super::{Link, Stopped, blocking};
+use crate::agent::{Link, Stopped, blocking};
 
-pub(super) struct Renewal {
+pub struct Renewal {
     kit: Kit,
     /// Held during a renewal, so that requests which are refused together renew once.
     last: Mutex<Option<Instant>>,

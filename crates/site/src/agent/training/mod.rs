@@ -1,5 +1,9 @@
 //! From an invitation to an update: the download, and the trainer's turn.
 
+mod compact;
+mod download;
+pub mod time_box;
+
 use std::fmt::Display;
 use std::time::Duration;
 
@@ -9,14 +13,14 @@ use wardround_model::{Layout, Model};
 use wardround_protocol::{Invitation, MAX_MODEL_BYTES, WithdrawalCause};
 use wardround_trainer::{Failure, Task, Trainer};
 
-use super::download::Download;
-use super::nodes::Nodes;
-use super::time_box::TimeBox;
-use super::{Link, Stopped};
+use self::download::Download;
+use self::time_box::TimeBox;
+use crate::agent::network::nodes::Nodes;
+use crate::agent::{Link, Stopped};
 use crate::machine::{Input, Masked};
 
 /// The trainer, and the model that it was last given.
-pub(super) struct Bench<T> {
+pub struct Bench<T> {
     pub trainer: T,
     download: Option<Download>,
     time_box: TimeBox,
@@ -69,7 +73,7 @@ impl<T: Trainer> Bench<T> {
 }
 
 /// Tells the site's own operator what was done to its update, by tensor names and never by values.
-pub(super) fn report(masked: &Masked, layout: &Layout) {
+pub fn report(masked: &Masked, layout: &Layout) {
     let clipped = match masked.report() {
         Ok(clipped) => clipped,
         Err(why) => return warn!("withdrawing from the round: {why}"),
