@@ -1,28 +1,11 @@
-//! The `wardround` command. Each group of subcommands has its own file.
+//! The `wardround` command: the list of subcommands, and what they share.
 
-mod alliance;
-mod audit;
-mod backup;
-mod cluster;
-mod completions;
-mod dashboard;
-mod dev;
-mod doctor;
-mod enrol;
+mod commands;
 mod files;
-mod fleet;
 #[cfg(target_os = "linux")]
 mod huge_pages;
-mod model;
-mod node;
 mod output;
-mod plan;
-mod roster;
 mod session;
-mod sim;
-mod site;
-mod status;
-mod study;
 
 use std::io::{self, IsTerminal};
 use std::process::ExitCode;
@@ -32,6 +15,10 @@ use clap::{CommandFactory, Parser, Subcommand};
 use tokio::runtime::{Builder, Runtime};
 use tracing_subscriber::EnvFilter;
 
+use crate::commands::{
+    alliance, audit, cluster, completions, dashboard, dev, doctor, enrol, fleet, model, node, plan, roster,
+    sim, site, status, study,
+};
 use crate::output::Output;
 
 /// Hospitals train one model together, and every patient record stays on site.

@@ -1,5 +1,7 @@
 //! The coordinator's nodes: who they are, and how they come and go. `docs/operations.md` has the procedures.
 
+mod backup;
+
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -9,7 +11,6 @@ use tokio::time::sleep;
 use wardround_identity::NodeAddress;
 use wardround_protocol::{ClusterStatus, NodeChange, NodeStatus, Operation};
 
-use crate::backup;
 use crate::output::Output;
 use crate::session::Session;
 

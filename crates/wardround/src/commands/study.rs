@@ -6,7 +6,7 @@ use serde_json::json;
 use wardround_identity::{Digest, Name, Root, Signed, Time};
 use wardround_protocol::{Charter, Definition, Event, Line, NewStudy, Operation, Restoration, StudyFile};
 
-use crate::audit::each_line;
+use crate::commands::audit::each_line;
 use crate::files;
 use crate::output::{self, Output};
 use crate::session::Session;

@@ -14,7 +14,7 @@ use wardround_identity::{Digest, Kit};
 use wardround_protocol::Version;
 use wardround_protocol::client::Client;
 
-use crate::audit::each_line;
+use crate::commands::audit::each_line;
 use crate::files;
 use crate::output::{Output, progress};
 use crate::session::Session;

@@ -6,7 +6,7 @@ use serde::Serialize;
 use wardround_protocol::client::{Client, Error};
 use wardround_protocol::{NodeStatus, Stage, Status};
 
-use crate::cluster;
+use crate::commands::cluster;
 use crate::output::Output;
 use crate::session::Session;
 

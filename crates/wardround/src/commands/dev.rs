@@ -14,8 +14,9 @@ use wardround_identity::{Name, Time};
 use wardround_local::{LocalAlliance, Plan, Replica, free_ports};
 use wardround_protocol::{Definition, StudyFile};
 
+use crate::commands::alliance;
+use crate::files;
 use crate::output::Output;
-use crate::{alliance, files};
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -5,7 +5,7 @@ use serde_json::json;
 use wardround_identity::{Membership, Name};
 use wardround_protocol::{Operation, Refusal, SiteStatus, Turnout};
 
-use crate::enrol::read_admission;
+use crate::commands::enrol::read_admission;
 use crate::output::Output;
 use crate::session::Session;
 

@@ -8,7 +8,7 @@ use wardround_coordinator::{Config, UpkeepConfig};
 use wardround_disk::Disk;
 use wardround_identity::{Kit, Role, Time};
 
-use crate::alliance;
+use crate::commands::alliance;
 
 #[derive(clap::Args)]
 pub struct Args {

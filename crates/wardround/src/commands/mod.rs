@@ -1,0 +1,19 @@
+//! A module for each subcommand, under its name.
+
+pub mod alliance;
+pub mod audit;
+pub mod cluster;
+pub mod completions;
+pub mod dashboard;
+pub mod dev;
+pub mod doctor;
+pub mod enrol;
+pub mod fleet;
+pub mod model;
+pub mod node;
+pub mod plan;
+pub mod roster;
+pub mod sim;
+pub mod site;
+pub mod status;
+pub mod study;
