@@ -4,14 +4,11 @@
 //! Nothing here does I/O. What needs a clock is decided by the leader's [`Conductor`], and what needs floats by its
 //! [`Unmasking`]; both only ever propose entries.
 
-mod archive;
 mod audit;
-mod backup;
 mod command;
 mod conductor;
 mod inquest;
 mod ledger;
-mod lineup;
 mod news;
 mod nodes;
 mod once;
@@ -21,8 +18,8 @@ mod round;
 mod screen;
 mod study;
 mod unmasking;
+mod upkeep;
 
-pub use backup::Backup;
 pub use command::{Batch, Command, Decision, Entry, NewVersion, Outcome, Refused, Verdict};
 pub use conductor::{Conductor, Sight};
 pub use inquest::{Examination, Finding, Inquiry};
@@ -33,3 +30,4 @@ pub use roster::{Enrolment, Roster};
 pub use round::{Admission, Kept, Round};
 pub use study::Study;
 pub use unmasking::{Unmasked, Unmasking};
+pub use upkeep::Backup;

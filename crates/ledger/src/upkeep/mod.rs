@@ -1,0 +1,7 @@
+//! What the log records of keeping a cluster running for weeks: its lineup, its archive and its backups.
+
+mod archive;
+mod backup;
+mod lineup;
+
+pub use backup::Backup;
