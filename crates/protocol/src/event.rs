@@ -213,6 +213,10 @@ pub enum Event {
 }
 
 impl Line {
+    /// Far above the longest real line, which names every site of a round. It only keeps a damaged file or a hostile
+    /// node from filling memory.
+    pub const MAX_BYTES: usize = 16 << 20;
+
     pub fn to_json(&self) -> String {
         serde_json::to_string(self).expect("audit lines hold only strings and finite numbers")
     }

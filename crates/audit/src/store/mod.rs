@@ -14,12 +14,12 @@ use std::io::{self, ErrorKind};
 use std::sync::{Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard};
 
 use wardround_disk::Disk;
+use wardround_protocol::Line;
 
 use self::files::Files;
 use self::index::{Index, Position};
 pub use self::repair::{Damage, Damaged};
 pub use self::rewind::Rewound;
-use crate::line::MAX_LINE_BYTES;
 
 /// The log's lines and hashes on disk, for one writer and any number of readers. Every call may block.
 #[derive(Debug)]
@@ -48,7 +48,7 @@ impl Store {
         let mut tip = self.tip();
         let (mut next, mut bytes, mut records) = (tip.clone(), Vec::new(), Vec::new());
         for line in lines {
-            if line.len() > MAX_LINE_BYTES || line.contains('\n') {
+            if line.len() > Line::MAX_BYTES || line.contains('\n') {
                 let message = format!("audit line {} is too long or holds a newline", next.seq());
                 return Err(io::Error::new(ErrorKind::InvalidInput, message));
             }

@@ -6,10 +6,9 @@ use std::time::Duration;
 use tokio::time::timeout;
 
 use super::{Client, Error};
-use crate::AuditQuery;
+use crate::{AuditQuery, Line};
 
 const SILENCE: Duration = Duration::from_secs(10);
-const MAX_LINE_BYTES: usize = 16 << 20;
 const MAX_BREAKS_WITHOUT_A_LINE: u32 = 10;
 
 impl Client {
@@ -34,7 +33,7 @@ impl Client {
                 };
                 for part in piece.split_inclusive(|byte| *byte == b'\n') {
                     line.extend_from_slice(part);
-                    if line.len() > MAX_LINE_BYTES {
+                    if line.len() > Line::MAX_BYTES {
                         return Err(trouble("there is no end to", query.from));
                     }
                     if line.ends_with(b"\n") {
