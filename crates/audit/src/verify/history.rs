@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use wardround_identity::{Digest, Name, PublicKey, Signed, Time};
-use wardround_protocol::{Charter, Event, Line, Settings, Upload};
+use wardround_identity::{Digest, Membership, Name, PublicKey, Signed, Time};
+use wardround_protocol::{Charter, Conviction, Event, Line, Settings, Upload};
 
 use super::flaw::{Flaw, ensure};
 use super::inquests::Inquests;
@@ -43,24 +43,12 @@ pub(super) struct History {
 impl History {
     pub fn record(&mut self, line: Line, root_key: &PublicKey) -> Result<(), Flaw> {
         match line.event {
-            Event::Enrolled { site, membership, .. } => {
-                if self.roster.key_of(&site) != Some(membership.body.key) {
-                    self.excuse(&site);
-                }
-                self.roster.enrol(site, &membership, root_key)?;
-            }
+            Event::Enrolled { site, membership, .. } => self.enrol(site, &membership, root_key)?,
             Event::Revoked { site, key, .. } => {
                 self.excuse(&site);
                 self.roster.revoke(&site, key);
             }
-            Event::Convicted { site, conviction } => {
-                let charter = self.charter.as_ref().ok_or(Flaw::NoStudy)?;
-                let proved =
-                    conviction.membership.body.name == site && conviction.is_proved(root_key, charter);
-                ensure(proved, Flaw::Framed(site.clone()))?;
-                self.inquests.excuse(&site);
-                self.roster.convicted.insert(site);
-            }
+            Event::Convicted { site, conviction } => self.convict(site, &conviction, root_key)?,
             Event::Reinstated { site, .. } => {
                 self.inquests.excuse(&site);
                 self.roster.convicted.remove(&site);
@@ -129,6 +117,27 @@ impl History {
 
     pub fn into_tally(mut self) -> Tally {
         Tally { pending: self.close_round(), ..self.tally }
+    }
+
+    fn enrol(
+        &mut self,
+        site: Name,
+        membership: &Signed<Membership>,
+        root_key: &PublicKey,
+    ) -> Result<(), Flaw> {
+        if self.roster.key_of(&site) != Some(membership.body.key) {
+            self.excuse(&site);
+        }
+        self.roster.enrol(site, membership, root_key)
+    }
+
+    fn convict(&mut self, site: Name, conviction: &Conviction, root_key: &PublicKey) -> Result<(), Flaw> {
+        let charter = self.charter.as_ref().ok_or(Flaw::NoStudy)?;
+        let proved = conviction.membership.body.name == site && conviction.is_proved(root_key, charter);
+        ensure(proved, Flaw::Framed(site.clone()))?;
+        self.inquests.excuse(&site);
+        self.roster.convicted.insert(site);
+        Ok(())
     }
 
     fn start_study(
