@@ -1,42 +1,51 @@
-//! Sites that the simulator sets to lie. The coordinator's promises hold for them too, but not the agent's.
+//! Sites that the simulator sets to lie. The coordinator's promises hold for them too, and so do the agent's in every
+//! round but those of the lie.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
-use crate::record::{Entry, Fact};
+use crate::record::{Entry, Fact, Upload};
 
-/// The blows after which uploads go out in a site's name that its agent did not send.
-const LIES: [&str; 16] = [
-    "boosted_update",
-    "claims_other_sites_id",
-    "endless_body",
-    "enrolled_but_not_invited",
-    "future_round",
-    "one_byte_per_second",
-    "one_element_short",
-    "one_masked_element_corrupted_before_signing",
-    "random_masked_payload",
-    "random_protocol_bytes",
-    "replay_previous_round",
-    "revoke",
-    "revoke_and_enrol_new_site",
-    "rotate_and_use_both",
-    "same_update_to_every_replica",
-    "two_different_updates",
-];
-
-/// When each first lied.
-pub struct Hostile(BTreeMap<String, u64>);
+/// By site: when each lie began, and the rounds for which it sends uploads that the agent did not.
+pub struct Hostile(BTreeMap<String, Vec<(u64, RangeInclusive<u64>)>>);
 
 impl Hostile {
     pub fn of(record: &[Entry]) -> Self {
-        let liars = record.iter().rev().filter_map(|entry| match &entry.fact {
-            Fact::Struck { site, blow } if LIES.contains(&blow.as_str()) => Some((site.clone(), entry.at_us)),
-            _ => None,
-        });
-        Self(liars.collect())
+        let mut lies = BTreeMap::<_, Vec<_>>::new();
+        for entry in record {
+            if let Fact::Struck { site, round, blow } = &entry.fact
+                && let Some(rounds) = forged_rounds(blow, *round)
+            {
+                lies.entry(site.clone()).or_default().push((entry.at_us, rounds));
+            }
+        }
+        Self(lies)
     }
 
-    pub fn includes(&self, party: &str, at_us: u64) -> bool {
-        party.starts_with("stranger-") || self.0.get(party).is_some_and(|since_us| *since_us <= at_us)
+    pub fn may_have_forged(&self, party: &str, upload: &Upload, at_us: u64) -> bool {
+        let mut lies = self.0.get(party).into_iter().flatten();
+        party.starts_with("stranger-")
+            || lies.any(|(since_us, rounds)| *since_us <= at_us && rounds.contains(&upload.round))
+    }
+}
+
+fn forged_rounds(blow: &str, round: u64) -> Option<RangeInclusive<u64>> {
+    match blow {
+        "boosted_update"
+        | "claims_other_sites_id"
+        | "endless_body"
+        | "enrolled_but_not_invited"
+        | "one_byte_per_second"
+        | "one_element_short"
+        | "one_masked_element_corrupted_before_signing"
+        | "random_masked_payload"
+        | "rotate_and_use_both"
+        | "same_update_to_every_replica"
+        | "two_different_updates" => Some(round..=round),
+        "future_round" => Some(round + 1..=round + 1),
+        "replay_previous_round" => Some(0..=round),
+        // The agent is shut out, and the simulator goes on sending in its name.
+        "revoke" | "revoke_and_enrol_new_site" => Some(round..=u64::MAX),
+        _ => None,
     }
 }

@@ -36,6 +36,7 @@ pub enum Fact {
     },
     Struck {
         site: String,
+        round: u64,
         blow: String,
     },
     #[serde(other)]

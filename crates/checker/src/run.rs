@@ -8,7 +8,7 @@ use std::{fs, io};
 use crate::faults::Faults;
 use crate::hostile::Hostile;
 use crate::log::Log;
-use crate::record::{Alliance, Entry, Exchange, Fact, Reply, Request};
+use crate::record::{Alliance, Entry, Exchange, Fact, Reply, Request, Upload};
 
 pub struct Run {
     pub(crate) alliance: Alliance,
@@ -76,9 +76,14 @@ impl Run {
         })
     }
 
-    /// Those of [`Self::exchanges`] that an honest party made.
-    pub(crate) fn honest_exchanges(&self) -> impl Iterator<Item = (u64, &Exchange)> {
-        self.exchanges().filter(|(at_us, exchange)| !self.hostile.includes(&exchange.party, *at_us))
+    /// Those of [`Self::exchanges`] in which an agent offered or sent its own upload.
+    pub(crate) fn honest_uploads(&self) -> impl Iterator<Item = (u64, &Exchange, &Upload)> {
+        let uploads = self
+            .exchanges()
+            .filter_map(|(at_us, exchange)| Some((at_us, exchange, exchange.request.upload()?)));
+        uploads.filter(|(at_us, exchange, upload)| {
+            !self.hostile.may_have_forged(&exchange.party, upload, *at_us)
+        })
     }
 
     /// The time and sender of each request that could change something, whether or not it arrived.
@@ -92,7 +97,7 @@ impl Run {
     pub(crate) fn rebooted(&self, party: &str, span_us: Range<u64>) -> bool {
         let first = self.record.partition_point(|entry| entry.at_us < span_us.start);
         self.record[first..].iter().take_while(|entry| entry.at_us < span_us.end).any(|entry| {
-            matches!(&entry.fact, Fact::Struck { site, blow } if site == party && blow.starts_with("reboot"))
+            matches!(&entry.fact, Fact::Struck { site, blow, .. } if site == party && blow.starts_with("reboot"))
         })
     }
 

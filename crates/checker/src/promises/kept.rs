@@ -37,8 +37,7 @@ fn outlasts_a_minority(run: &Run, rounds: &Rounds, found: &mut Findings) {
 
 fn sent_once(run: &Run, rounds: &Rounds, found: &mut Findings) {
     let mut told = BTreeMap::new();
-    for (at_us, exchange) in run.honest_exchanges() {
-        let Some(upload) = exchange.request.upload() else { continue };
+    for (at_us, exchange, upload) in run.honest_uploads() {
         let (site, number) = (&upload.site, upload.round);
         let has_body = matches!(exchange.request, Request::Upload { .. }) && exchange.up_bytes > 0;
         if let Some(&(told_us, seq)) = told.get(upload).filter(|(at, _)| has_body && *at < exchange.sent_us) {

@@ -19,8 +19,10 @@ pub fn check(run: &Run, found: &mut Findings) {
 /// The difference of two uploads under the same masks is the difference of two updates, in the clear.
 fn one_update(run: &Run, found: &mut Findings) {
     let mut first = BTreeMap::new();
-    for (_, party, request) in run.sent().filter(|(at_us, party, _)| !run.hostile.includes(party, *at_us)) {
-        if let Some(upload @ Upload { round, .. }) = request.upload() {
+    for (at_us, party, request) in run.sent() {
+        if let Some(upload @ Upload { round, .. }) = request.upload()
+            && !run.hostile.may_have_forged(party, upload, at_us)
+        {
             let same = *first.entry((party, round)).or_insert(upload) == upload;
             require!(found, "masks.one_update", same, "{party} sent two different uploads in round {round}");
         }
@@ -29,8 +31,8 @@ fn one_update(run: &Run, found: &mut Findings) {
 
 fn look_random(run: &Run, found: &mut Findings) {
     let mut latest = BTreeMap::new();
-    for (_, exchange) in run.honest_exchanges().filter(|(_, exchange)| !exchange.first_words.is_empty()) {
-        let Some(Upload { round, site, .. }) = exchange.request.upload() else { continue };
+    let with_bytes = run.honest_uploads().filter(|(_, exchange, _)| !exchange.first_words.is_empty());
+    for (_, exchange, Upload { round, site, .. }) in with_bytes {
         let words = &exchange.first_words;
         require!(
             found,

@@ -34,7 +34,7 @@ fn two_uploads_under_one_set_of_masks_are_caught() {
 
 #[test]
 fn what_a_site_was_set_to_lie_about_is_not_held_against_its_agent() {
-    let lie = json!({"fact": "struck", "site": "a", "blow": "two_different_updates"});
+    let lie = json!({"fact": "struck", "site": "a", "round": 1, "blow": "two_different_updates"});
     let broken = broken_by(|story| {
         story.note(lie.clone());
         send_another(story, "offer", "hash");
@@ -44,6 +44,16 @@ fn what_a_site_was_set_to_lie_about_is_not_held_against_its_agent() {
         send_another(story, "offer", "hash");
         story.note(lie);
     });
+}
+
+#[test]
+fn a_lie_excuses_no_other_round() {
+    for (round, blow) in [(0, "two_different_updates"), (0, "replay_previous_round"), (1, "future_round")] {
+        breaks("masks.one_update", |story| {
+            story.note(json!({"fact": "struck", "site": "a", "round": round, "blow": blow}));
+            send_another(story, "offer", "hash");
+        });
+    }
 }
 
 #[test]
@@ -106,4 +116,23 @@ fn a_retry_may_isolate_a_site_only_on_the_operators_word() {
         story.insert_above(json!({"kind": "invited", "round": 3}), json!({"kind": "retry_allowed"}));
     });
     assert!(!broken.contains(&"retry.isolates_nobody"));
+}
+
+#[test]
+fn a_retry_may_isolate_a_convicted_site_but_no_other_and_not_once_it_is_reinstated() {
+    let isolates_after = |lines: &[(&str, &str)]| {
+        let broken = broken_by(|story| {
+            retry_without_one_site(story);
+            for (kind, site) in lines {
+                story.insert_above(
+                    json!({"kind": "invited", "round": 3}),
+                    json!({"kind": kind, "site": site}),
+                );
+            }
+        });
+        broken.contains(&"retry.isolates_nobody")
+    };
+    assert!(!isolates_after(&[("convicted", "e")]));
+    assert!(isolates_after(&[("convicted", "d")]));
+    assert!(isolates_after(&[("convicted", "e"), ("reinstated", "e")]));
 }
