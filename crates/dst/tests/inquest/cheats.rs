@@ -5,7 +5,10 @@ use wardround_site::machine::Input;
 
 use crate::alliance::{Alliance, admit, root};
 use crate::plot::{Defence, Garbage, Plot};
-use crate::{assert_clean, small};
+use crate::{assert_clean, small, small_with};
+
+/// So that whichever site stays away is the liar's neighbour.
+const ALL_NEIGHBOURS: &str = "graph = 'complete'";
 
 fn convictions(alliance: &Alliance) -> Vec<Conviction> {
     let conviction = |event: &Event| match event {
@@ -121,9 +124,13 @@ fn a_boost_that_makes_the_study_recalibrate_convicts_its_sender() {
     alliance.hospitals[..2].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(200)));
     alliance.save(1);
     alliance.plot = Plot::new([3], Garbage::Boost, Defence::Bluff);
-    // With so little to spare, the retry rule leaves no set to seal once the site is gone.
     alliance.run_until(|alliance| alliance.count(|event| matches!(event, Event::CohortFormed { .. })) == 3);
     assert!(alliance.events.contains(&Event::InquestOpened { round: 2, cause: InquestCause::Swamped }));
+    assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![3]));
+    // The next quorum is every honest site, which is one more than the opened sum had.
+    alliance.run_until(|alliance| alliance.ledger.study().unwrap().retry_blocked());
+    alliance.operate(Operation::AllowRetry);
+    alliance.save(2);
     assert_eq!((alliance.convicted(), guarded_rounds(&alliance)), (vec![3], 0));
     assert_clean(&mut alliance);
 }
@@ -142,7 +149,7 @@ fn spoil_with_one_away(alliance: &mut Alliance, rounds: u64) {
 
 #[test]
 fn a_site_that_hides_behind_an_absent_neighbour_is_convicted_when_that_returns() {
-    let mut alliance = small([3], Garbage::Noise, Defence::FalseEdge);
+    let mut alliance = small_with(ALL_NEIGHBOURS, [3], Garbage::Noise, Defence::FalseEdge);
     (0..2).for_each(|_| spoil_with_one_away(&mut alliance, 1));
     assert_eq!(alliance.convicted(), [0; 0]);
     alliance.save(3);
@@ -152,7 +159,7 @@ fn a_site_that_hides_behind_an_absent_neighbour_is_convicted_when_that_returns()
 
 #[test]
 fn a_site_that_hides_behind_neighbours_who_never_return_is_rested() {
-    let mut alliance = small([3], Garbage::Noise, Defence::FalseEdge);
+    let mut alliance = small_with(ALL_NEIGHBOURS, [3], Garbage::Noise, Defence::FalseEdge);
     (0..2).for_each(|_| spoil_with_one_away(&mut alliance, 1_000_000));
     alliance.save(8);
     assert_eq!((alliance.rounds_lost(), alliance.convicted()), (2, vec![]));

@@ -12,10 +12,21 @@ use self::alliance::Alliance;
 use self::hospital::STEP;
 use self::plot::{Defence, Garbage, Plot};
 
-/// Eight are counted, in a complete graph. The first version is saved before anyone attacks.
+/// Eight are counted, on the usual ring. The first version is saved before anyone attacks.
 fn small(hostile: impl IntoIterator<Item = usize>, garbage: Garbage, defence: Defence) -> Alliance {
-    let mut alliance =
-        Alliance::new(20, "invite = 20\nquorum = 8\ncolluders = 4\ngraph = 'complete'\nspot_check_rate = 0");
+    small_with("", hostile, garbage, defence)
+}
+
+fn small_with(
+    settings: &str,
+    hostile: impl IntoIterator<Item = usize>,
+    garbage: Garbage,
+    defence: Defence,
+) -> Alliance {
+    let mut alliance = Alliance::new(
+        20,
+        &format!("invite = 20\nquorum = 8\ncolluders = 4\nspot_check_rate = 0\n{settings}"),
+    );
     alliance.save(1);
     alliance.plot = Plot::new(hostile, garbage, defence);
     alliance
