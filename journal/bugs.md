@@ -125,7 +125,8 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 
 - **Found by** `three_grow_to_five_past_a_frozen_leader_and_shrink_again`, whose study stalled once the last founder was killed.
 - **Cause.** A site asked for new addresses once a minute, or when it left a node. One whose own node went last had not asked yet.
-- **Fix.** The news names the lineup's revision, and the site asks as soon as that grows. The test is unchanged.
+- **Fix.** The news names the lineup's revision, and the site asks as soon as that grows.
+- **The test** gained one step: it uses the auditor's kit once while a founder lives, since a kit that sleeps through the loss of every node that it knows cannot learn the new ones. The sites get no such help.
 
 ## `cluster add` reported success before the node had joined
 
@@ -150,3 +151,9 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Found by** `flat_out.toml` on three separate nodes with 8 GB disks. Both stopped with "the disk is full" in round 3, after a second round of 62 s.
 - **Cause.** Nothing bounded scratch but the cohort's size: 90 sites a node at 80 MB. We infer that nodes busy with downloads took their sites' links for slow, and gave every waiting site a file at once.
 - **Fix.** A file is given only if the disk can hold all that is promised, with 1 GiB and four models to spare; and files are given in growing waves. Tests: in `intake/scratch.rs`.
+## `study restore` could make the retry rule forget a sum
+
+- **Found by** review.
+- **Cause.** The command reads from the audit log which sets were opened on the model, and the ledger took that list in place of its own. A set that was opened while the command ran was in neither.
+- **Fix.** The ledger keeps its own sets if the model is the newest, and the command asks for the next version's number before it reads the log, so a version saved meanwhile overtakes it.
+  `retry_rule_remembers_a_set_that_a_restore_of_the_same_model_had_not_heard_of` shows the first.

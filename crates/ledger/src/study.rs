@@ -180,11 +180,15 @@ impl Study {
 
     /// The optimizer starts from rest, and the scales are learned anew.
     pub(crate) fn restore(&mut self, earlier: Version, opened: Vec<Vec<Name>>) {
+        let mut opened: Vec<_> = opened.into_iter().map(BTreeSet::from_iter).collect();
+        // On the newest model, more may have been opened since the operator read the log.
+        if earlier.hash == self.newest().hash {
+            opened.append(&mut self.attempts.opened);
+        }
         self.versions.push(Version { number: self.newest().number + 1, ..earlier });
         self.recalled = None;
         (self.optimizer_state, self.compact_step, self.metrics, self.calibration) = Default::default();
-        self.attempts =
-            Attempts { opened: opened.into_iter().map(BTreeSet::from_iter).collect(), ..Attempts::default() };
+        self.attempts = Attempts { opened, ..Attempts::default() };
     }
 
     pub(crate) fn recall(&mut self, number: u64, _: OnMajority) {

@@ -1,7 +1,7 @@
 //! Each way in which a round can fail. All leave the version as it was.
 
 use wardround_ledger::{Decision, Outcome};
-use wardround_protocol::{AbortReason, Event, InquestCause, Operation, Stage};
+use wardround_protocol::{AbortReason, Event, InquestCause, Operation, Restoration, Stage};
 
 use crate::rig::*;
 
@@ -45,6 +45,16 @@ fn retry_rule_when_a_set_differs_by_one_site_from_one_that_was_opened() {
     rig.accept(0..QUORUM + 1);
     assert_eq!(rig.decide(Decision::Seal), Outcome::Moot);
     rig.is_given_up(AbortReason::RetryRule);
+}
+
+#[test]
+fn retry_rule_remembers_a_set_that_a_restore_of_the_same_model_had_not_heard_of() {
+    let mut rig = opened_and_aborted();
+    let restoration = Restoration { from_version: 0, version: 1, opened: Vec::new() };
+    assert_eq!(rig.operate(Operation::Restore(restoration)), Outcome::Done);
+    rig.play_until(Stage::Upload);
+    rig.accept(0..QUORUM + 1);
+    assert_eq!(rig.decide(Decision::Seal), Outcome::Moot);
 }
 
 #[test]

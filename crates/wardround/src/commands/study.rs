@@ -141,13 +141,14 @@ async fn start(study: &Path, charter_path: &Path, session: &Session, output: Out
 async fn restore(from_version: u64, session: &Session, output: Output) -> Result<()> {
     let client = session.client()?;
     let hash = client.version(Some(from_version)).await?.hash;
+    // Asked first, so that a version saved while the log is read overtakes the order, which would lack its set.
+    let version = client.status().await?.version + 1;
     let mut history = Openings::default();
     each_line(&client, false, &mut |line: &[u8]| {
         Ok(serde_json::from_slice(line).map(|line| history.note(line))?)
     })
     .await?;
-    let (version, opened) =
-        (client.status().await?.version + 1, history.by_model.remove(&hash).unwrap_or_default());
+    let opened = history.by_model.remove(&hash).unwrap_or_default();
     client.operate(&Operation::Restore(Restoration { from_version, version, opened })).await?;
     let text =
         format!("Version {version} is the model of version {from_version}, and the study goes on from it.");
