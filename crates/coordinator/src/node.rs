@@ -18,7 +18,7 @@ use crate::files::Files;
 use crate::intake::Intake;
 use crate::machine::Machine;
 use crate::peers::gossip::Gossip;
-use crate::peers::{Peers, RaftNetwork};
+use crate::peers::{Peer, Peers, RaftNetwork};
 use crate::presence::Presence;
 use crate::refusals::Refusals;
 use crate::upkeep::{Upkeep, format};
@@ -75,6 +75,11 @@ impl Node {
     /// Never hold it across an `await`.
     pub fn ledger(&self) -> RwLockReadGuard<'_, Ledger> {
         self.machine.ledger()
+    }
+
+    /// The peers that answer, by id.
+    pub fn live_peers(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.all().filter(|peer| self.gossip.is_alive(peer.id))
     }
 
     /// Whether this node keeps every version, as a voter does, or only the newest.

@@ -39,7 +39,7 @@ pub struct Part {
 
 /// The leader's share. It does a peer's part itself if that peer fails, goes quiet or is late.
 pub async fn share_out(node: &Node, whole: Part) -> Vec<u32> {
-    let mut peers: Vec<_> = node.peers.all().filter(|peer| node.gossip.is_alive(peer.id)).collect();
+    let mut peers: Vec<_> = node.live_peers().collect();
     peers.truncate(whole.words.len() * whole.masks.len() / LEAST_WORK_WORDS);
     let (began, patience, parts) = (Instant::now(), SetOnce::new(), peers.len() + 1);
     let own = async {

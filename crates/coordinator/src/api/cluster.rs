@@ -123,7 +123,7 @@ fn next_to_archive(node: &Node, before: u64) -> Reply<Vec<Version>> {
 
 /// A folder that only this machine has would leave the one copy on one disk.
 async fn check_that_it_is_shared(node: &Node, hash: Digest) -> Reply<()> {
-    let peers = node.peers.all().filter(|peer| node.gossip.is_alive(peer.id));
+    let peers = node.live_peers();
     let checks = peers.map(|peer| async move {
         peer.finds_in_archive(hash).await.map_err(|error| {
             Failure::Rejected(format!(

@@ -83,7 +83,7 @@ async fn unmask(node: &Node, unmasking: Unmasking) -> io::Result<Result<Unmasked
 
 /// The peers that seem alive, less the first `keepers` voters, which [`keep_on_majority`] will send to itself.
 fn relay_chain(node: &Node, keepers: usize) -> Vec<NodeId> {
-    let alive = node.peers.all().filter(|peer| node.gossip.is_alive(peer.id));
+    let alive = node.live_peers();
     let voting = node.ledger().lineup().voters.clone();
     let (voters, others): (Vec<_>, Vec<_>) = alive.partition(|peer| voting.contains(&peer.id));
     voters.into_iter().skip(keepers).chain(others).map(|peer| peer.id).collect()

@@ -84,7 +84,7 @@ pub fn status(node: &Node) -> NodeStatus {
 /// Of this node, and of each other that answers now. Gossip would not do: it calls a node ready for a moment after it
 /// has died, which is long enough for a script to stop the next.
 pub async fn statuses(node: &Node) -> Vec<NodeStatus> {
-    let peers = node.peers.all().filter(|peer| node.gossip.is_alive(peer.id));
+    let peers = node.live_peers();
     let reports = join_all(peers.map(|peer| timeout(SUSPICION, peer.report()))).await;
     let mut all: Vec<_> = reports.into_iter().flatten().flatten().map(|report| report.status).collect();
     all.push(status(node));

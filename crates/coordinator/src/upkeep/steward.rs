@@ -91,7 +91,7 @@ fn saved_files(node: &Node) -> BTreeSet<Digest> {
 
 /// The files of this node, and of those among `nodes` that answer.
 async fn shelves(node: &Node, nodes: &BTreeSet<NodeId>) -> BTreeMap<NodeId, BTreeSet<Digest>> {
-    let peers = node.peers.all().filter(|peer| nodes.contains(&peer.id) && node.gossip.is_alive(peer.id));
+    let peers = node.live_peers().filter(|peer| nodes.contains(&peer.id));
     let lists =
         join_all(peers.map(|peer| async { Some((peer.id, peer.files().await.ok()?.into_iter().collect())) }))
             .await;
