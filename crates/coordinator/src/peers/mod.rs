@@ -4,26 +4,26 @@ pub mod gossip;
 pub mod majority;
 pub mod relay;
 pub mod spread;
+mod transfer;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::select_ok;
 use parking_lot::RwLock;
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use wardround_identity::{Digest, Kit, NodeAddress, codec};
 use wardround_ledger::{Life, NodeId};
-use wardround_net::reqwest::{Body, Method, RequestBuilder, Response, StatusCode};
+use wardround_net::reqwest::{Body, Method, RequestBuilder, Response};
 use wardround_protocol::Lineup;
 
 use self::gossip::Report;
 use self::relay::Relay;
+use self::transfer::{SILENCE, decode, read_all, read_words, send, time_to_push};
 use crate::strip::Part;
 
 pub mod route {
@@ -38,10 +38,6 @@ pub mod route {
     pub const ARCHIVED: &str = "/peer/archived";
     pub const AUDIT: &str = "/peer/audit";
 }
-
-/// The longest that a peer may send nothing in the middle of a call.
-const SILENCE: Duration = Duration::from_secs(5);
-const SLOW_LINK_BYTES_PER_S: u64 = 2 << 20;
 
 #[derive(Clone)]
 pub struct Peers(Arc<Directory>);
@@ -241,41 +237,4 @@ impl wardround_replica::Network for RaftNetwork {
         let response = send(peer.raft_http.post(url).body(body)).await?;
         Ok(response.bytes().await.map_err(io::Error::other)?.into())
     }
-}
-
-fn time_to_push(bytes: usize) -> Duration {
-    2 * SILENCE + Duration::from_secs(bytes as u64 / SLOW_LINK_BYTES_PER_S)
-}
-
-async fn send(request: RequestBuilder) -> io::Result<Response> {
-    let response = request.send().await.map_err(io::Error::other)?;
-    match response.status() {
-        status if status.is_success() => Ok(response),
-        StatusCode::NOT_FOUND => Err(io::ErrorKind::NotFound.into()),
-        status => Err(io::Error::other(format!("{status}: {}", response.text().await.unwrap_or_default()))),
-    }
-}
-
-async fn next_piece(response: &mut Response) -> io::Result<Option<Bytes>> {
-    timeout(SILENCE, response.chunk()).await?.map_err(io::Error::other)
-}
-
-async fn read_words(mut response: Response, words: &mut [u32]) -> io::Result<()> {
-    let mut rest: &mut [u8] = bytemuck::cast_slice_mut(words);
-    while let Some(piece) = next_piece(&mut response).await? {
-        io::Write::write_all(&mut rest, &piece)?;
-    }
-    if rest.is_empty() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
-}
-
-async fn read_all(mut response: Response) -> io::Result<Vec<u8>> {
-    let mut bytes = Vec::with_capacity(response.content_length().unwrap_or(0) as usize);
-    while let Some(piece) = next_piece(&mut response).await? {
-        bytes.extend_from_slice(&piece);
-    }
-    Ok(bytes)
-}
-
-async fn decode<T: Serialize + DeserializeOwned>(response: Response) -> io::Result<T> {
-    codec::decode(&read_all(response).await?).map_err(io::Error::other)
 }

@@ -1,0 +1,52 @@
+//! Sends a request to a peer and reads the answer, giving up on one that goes silent.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::timeout;
+use wardround_identity::codec;
+use wardround_net::reqwest::{RequestBuilder, Response, StatusCode};
+
+/// The longest that a peer may send nothing in the middle of a call.
+pub const SILENCE: Duration = Duration::from_secs(5);
+const SLOW_LINK_BYTES_PER_S: u64 = 2 << 20;
+
+pub fn time_to_push(bytes: usize) -> Duration {
+    2 * SILENCE + Duration::from_secs(bytes as u64 / SLOW_LINK_BYTES_PER_S)
+}
+
+pub async fn send(request: RequestBuilder) -> io::Result<Response> {
+    let response = request.send().await.map_err(io::Error::other)?;
+    match response.status() {
+        status if status.is_success() => Ok(response),
+        StatusCode::NOT_FOUND => Err(io::ErrorKind::NotFound.into()),
+        status => Err(io::Error::other(format!("{status}: {}", response.text().await.unwrap_or_default()))),
+    }
+}
+
+pub async fn read_words(mut response: Response, words: &mut [u32]) -> io::Result<()> {
+    let mut rest: &mut [u8] = bytemuck::cast_slice_mut(words);
+    while let Some(piece) = next_piece(&mut response).await? {
+        io::Write::write_all(&mut rest, &piece)?;
+    }
+    if rest.is_empty() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+}
+
+pub async fn read_all(mut response: Response) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(response.content_length().unwrap_or(0) as usize);
+    while let Some(piece) = next_piece(&mut response).await? {
+        bytes.extend_from_slice(&piece);
+    }
+    Ok(bytes)
+}
+
+pub async fn decode<T: Serialize + DeserializeOwned>(response: Response) -> io::Result<T> {
+    codec::decode(&read_all(response).await?).map_err(io::Error::other)
+}
+
+async fn next_piece(response: &mut Response) -> io::Result<Option<Bytes>> {
+    timeout(SILENCE, response.chunk()).await?.map_err(io::Error::other)
+}
