@@ -1,0 +1,52 @@
+//! What an operator is told when the log turns an act down.
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::Name;
+use wardround_protocol::InvalidStudy;
+
+/// Why an operator's act makes no sense. Unlike a refusal, it is no judgement of the caller.
+#[derive(Clone, Debug, PartialEq, thiserror::Error, Serialize, Deserialize)]
+pub enum Rejection {
+    #[error("the membership of {0} is not signed by this alliance's root; admit it with the right root")]
+    ForeignMembership(Name),
+    #[error("{0} is not a site; only sites go on the roster")]
+    NotASite(Name),
+    #[error("the name or key of {0} is listed twice; list each site once")]
+    ListedTwice(Name),
+    #[error("the key of {0} was revoked, replaced or is another site's; have the site request a new one")]
+    KeyUsedBefore(Name),
+    #[error("the study is not signed by this alliance's root; sign it with the right root")]
+    ForeignCharter,
+    #[error(transparent)]
+    InvalidStudy(InvalidStudy),
+    #[error("the study {0} is still running; stop it, or wait until it has finished")]
+    AnotherStudy(Name),
+    #[error("no study has been started; start one first")]
+    NoStudy,
+    #[error("the study has finished; amend it with more rounds, or sign and start another")]
+    Finished,
+    #[error("version {0} is not one of this study's; choose one that is")]
+    NoSuchVersion(u64),
+    #[error("another version was saved meanwhile; pause the study, and try again")]
+    Overtaken,
+    #[error("an operator cannot revoke its own kit; use another operator's")]
+    OwnKit,
+    #[error("no site is called {0}; find its name with `wardround roster list`")]
+    UnknownSite(Name),
+    #[error("the cluster has no node {0}; see `wardround cluster list`")]
+    UnknownNode(u64),
+    #[error("the id {0} is or was another node's; give the new node a new one")]
+    NodeIdTaken(u64),
+    #[error("{0}")]
+    BadAddress(String),
+    #[error("another change of nodes is under way; wait for it, or use `wardround cluster cancel`")]
+    AnotherChange,
+    #[error("the change can no longer be cancelled; let it finish, and then undo it with another")]
+    ChangeCommitted,
+    #[error("that would leave too few replicas to survive a failure; use `wardround cluster replace`")]
+    TooFewVoters,
+    #[error("a single replica cannot be joined or replaced; back it up, and restore that into a new cluster")]
+    SoleVoter,
+    #[error("version {0} was archived meanwhile; try again")]
+    Archived(u64),
+}
