@@ -1,7 +1,8 @@
 //! From the sealed batches to the next model.
 //!
-//! This is the one step that uses floats and takes seconds, so the leader does it outside the log. It is
-//! deterministic, so any leader makes the same bytes.
+//! This is the one step that uses floats and takes seconds, so it is done outside the log. The leader rebuilds the
+//! masks, has the nodes strip them from the batches, and finishes from their total. It is deterministic, so any leader
+//! makes the same bytes.
 
 use rayon::prelude::*;
 use wardround_identity::{Digest, Name};

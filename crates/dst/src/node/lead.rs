@@ -1,4 +1,4 @@
-//! The leader's work, which a deposed leader goes on doing until it finds out: `lead`.
+//! The leader's work, which a deposed leader goes on doing until it finds out: `lead/`.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! One request at a time, tried again on another node until it is answered: `agent/route.rs`.
+//! One request at a time, tried again on another node until it is answered: `agent/network/route.rs`.
 
 use rand::RngExt;
 use wardround_ledger::NodeId;
