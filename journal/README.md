@@ -1,0 +1,57 @@
+# The journal
+
+A file for each key decision: the problem, the options with their numbers, why one won, and the wrong guesses.
+Each tells how things stood when it was written. [The documents](../docs/architecture.md) describe the system as it is.
+
+## The protocol
+
+- [Sizing the ring](ring.md)
+- [Expanding masks](masks.md)
+- [Key-homomorphic masks: measured, and not built](key-homomorphic-masks.md)
+- [Shares and parcels](shares.md)
+- [Only holders see the whole cohort](linear-cohort.md)
+- [The encoding: one word for each parameter, and no calibration round](encoding.md)
+- [Deciding the retry rule](retry-rule.md)
+- [The inquest](inquest.md)
+
+## The coordinator
+
+- [The replicated log: storage, elections and proposals](replica.md)
+- [The recovery gate](recovery-gate.md)
+- [A promise to keep bytes names the life in which it was made](lives.md)
+- [Keeping accepted uploads](keeping-uploads.md)
+- [Deadlines live in the leader's memory](deadlines.md)
+- [When a round closes](closing-rule.md)
+- [The audit log: whole through compaction, and checkable offline](audit-log.md)
+- [The transport](transport.md)
+- [Floods and bad input](floods.md)
+
+## The site
+
+- [The site agent](site-agent.md)
+- [Cancelling a trainer that does not cooperate](trainer-process.md)
+- [Balancers, proxies and firewalls](hospital-networks.md)
+- [Fewer bytes for thin links](compact-steps.md)
+- [The sepsis example's model and settings](sepsis-model.md)
+
+## Running a study
+
+- [Credentials](credentials.md)
+- [Changing the nodes of a running cluster](changing-nodes.md)
+- [Backups and the archive](backups.md)
+- [The dashboard, and what monitoring is made from](dashboard.md)
+
+## Speed
+
+- [The first version's figures](first-version.md)
+- [Bottlenecks on one machine](bottlenecks.md)
+- [More nodes, more bytes a second](scale-out.md)
+
+## Testing
+
+- [The simulator: making a fault hit its moment](simulator.md)
+- [Deterministic simulation models the shells, and keeps the cryptography real](deterministic-simulation.md)
+- [The promise checker](promise-checker.md)
+- [Testing privacy](privacy-tests.md)
+- [Following the guides](following-the-guides.md)
+- [Bugs](bugs.md)
