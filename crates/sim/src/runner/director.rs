@@ -58,8 +58,8 @@ struct Playing {
 const TICK: Duration = Duration::from_millis(50);
 /// How long sites wait for those ahead of them to bring a cue's moment about.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
-/// A site that has been shut out is never online again, so `wait_all_sites_online` cannot wait for ever.
-const LONGEST_GATHERING: Duration = Duration::from_secs(120);
+/// Sites on links that keep breaking may never all be online at once, so a hold ends when no more have come for this long.
+const LONGEST_GATHERING: Duration = Duration::from_secs(15);
 
 impl Director {
     pub fn new(stage: Arc<Stage>, cluster: Arc<Cluster>, sites: Sites, lookout: Lookout) -> Self {
@@ -291,6 +291,9 @@ impl Director {
         let Some(status) = self.lookout.agreement(&self.cluster.whole().await, self.saved) else {
             return Ok(());
         };
+        if status.sites_online > hold.most_online {
+            (hold.most_online, *since) = (status.sites_online, Instant::now());
+        }
         if hold.sites_online
             && status.sites_online < status.sites_enrolled
             && since.elapsed() < LONGEST_GATHERING

@@ -10,12 +10,14 @@ pub struct Hold {
     pub version: u64,
     pub healthy: bool,
     pub sites_online: bool,
+    /// The most sites that have been online at once during the wait.
+    pub most_online: u32,
 }
 
 impl Hold {
     /// The first version waits for everything, so that starting processes is not charged to it.
     pub fn before(scenario: &Scenario, version: u64) -> Option<Self> {
-        let mut hold = Self { version, healthy: version == 1, sites_online: version == 1 };
+        let mut hold = Self { version, healthy: version == 1, sites_online: version == 1, most_online: 0 };
         for when in scenario.whens().filter(|when| when.rounds.include(version, 0)) {
             hold.healthy |= when.wait_healthy;
             hold.sites_online |= when.wait_all_sites_online;

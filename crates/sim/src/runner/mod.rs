@@ -116,6 +116,8 @@ async fn wind_up(stage: &Stage, mut director: Director, played: anyhow::Result<(
     let patience = if finished { CATCHING_UP } else { CATCHING_UP / 10 };
     let mut results = vec![played, director.wind_up(), director.faults.heal_all(LAST_FAULTS).await];
     let (sites, ()) = tokio::join!(director.sites.finish(), director.strikes.mischiefs.finish());
+    // A study that broke off may go on, and a line seen after the export would seem lost from it.
+    drop(director.lookout);
     results.push(aftermath::fetch_models(stage, director.saved, patience).await);
     results.push(aftermath::export_audits(stage, Instant::now() + patience).await);
     results.push(cluster.check_alive().await);

@@ -47,7 +47,10 @@ impl Script {
                 attempt.cue(fault.when.at, None, Act::Fault(index));
             }
         }
-        for (index, event) in scenario.site_events.iter().enumerate() {
+        // Events take different sites, so those with the least choice go first.
+        let mut events: Vec<_> = scenario.site_events.iter().enumerate().collect();
+        events.sort_by_key(|(_, event)| (event.pick.among != Among::Giants, event.pick.region.is_none()));
+        for (index, event) in events {
             if !self.is_due(&event.when, cast) {
                 continue;
             }

@@ -71,7 +71,8 @@ impl Senders {
             Some(site) => Some(*site).filter(can_act)?,
             None => {
                 let mut sites = world.draws.of("senders").shuffled(0..world.scenario.study.enrolled);
-                sites.sort_by_key(|site| self.0.values().any(|taken| taken == site));
+                let is_taken = |site: &usize| self.0.values().any(|taken| taken == site);
+                sites.sort_by_key(|site| (is_taken(site), world.is_wanted_as_a_giant(*site)));
                 sites.into_iter().find(can_act)?
             }
         };

@@ -17,7 +17,7 @@ pub use updates::{Update, Updates};
 use wardround_identity::Name;
 use wardround_model::{DType, Layout, Model, ModelError, Tensor};
 
-use crate::scenario::{Region, Scenario};
+use crate::scenario::{Among, Region, Scenario};
 
 pub struct World {
     pub scenario: Scenario,
@@ -73,6 +73,12 @@ impl World {
         let giant = self.giants.iter().position(|giant| *giant == site).map(|rank| samples.giants[rank]);
         let drawn = || (samples.median * (samples.sigma * size(self.draws, site)).exp()).round() as u64;
         giant.unwrap_or_else(drawn).max(samples.min).min(self.scenario.declared.max_samples.into()).max(1)
+    }
+
+    /// Whether an event needs this very site, so that it should not be given another role.
+    pub fn is_wanted_as_a_giant(&self, site: usize) -> bool {
+        let mut events = self.scenario.site_events.iter();
+        self.giants.contains(&site) && events.any(|event| event.pick.among == Among::Giants)
     }
 
     pub fn region(&self, site: usize) -> Option<&Region> {
