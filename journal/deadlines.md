@@ -18,3 +18,7 @@ they had been coming; and it waited three seconds after any node was lost. Both 
 
 Now the committee forms once 95% have answered, since missing it costs a site nothing. The long waits apply only when the round has under a fifth of its sites to spare, or when more
 are missing than it can spare, as when a node has frozen.
+
+**How long to wait for sites that are online and send nothing.** It was thirty times the declared training time, and at least 300 s, to be safe on thin links. Random scenarios showed what that costs a small
+study whose quorum needs an upload that the network holds back: five minutes in a round of half a second. The floor is now 20 s, plus the model's way down and up at 1 Mbit/s (at most 300 s).
+In case the study understates its training time, the wait is at least twice what the last round took, and doubles with each attempt that fails for want of uploads.

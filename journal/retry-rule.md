@@ -11,3 +11,7 @@ touches at most two sites is then one row or a pair of rows. It takes 36 ms for 
 **A change to the design.** Read literally, the rule refuses every set for good once the opened sets themselves isolate a site. That happens after
 an operator overrides it, or when convicted sites are taken out of the sets. So it refuses only what the candidate *newly* exposes. Where the opened sets
 expose nothing, the two readings agree.
+
+**Steering a retry.** Where nearly all sites are invited and one or two drop out, the retry's set is usually one or two sites away from the opened one, and each such round is lost. Random scenarios
+(`wardround sim --any 13`, `16`, `87` and `144`) lost up to six rounds so, or never ended. Now a retry invites first the sites that no opened sum holds; seals as soon as it may, if more arrivals could
+bring it too close; and after a failure invites a smaller set before the very same one, which any dropout spoils. The operator is asked after eight such rounds, not four.

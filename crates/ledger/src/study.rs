@@ -17,7 +17,7 @@ use crate::inquest::Vigil;
 use crate::nodes::OnMajority;
 
 /// After this many rounds that the retry rule would not let seal, only the operator can decide.
-const RETRY_RULE_ABORTS: u32 = 4;
+const RETRY_RULE_ABORTS: u32 = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Study {
@@ -50,6 +50,9 @@ pub struct Study {
 pub(crate) struct Attempts {
     pub aborts: u32,
     pub retry_rule_aborts: u32,
+    pub short_of_uploads: u32,
+    pub lost_a_batch: bool,
+    pub last_abort: Option<AbortReason>,
     /// The sets whose sums count as revealed.
     pub opened: Vec<BTreeSet<Name>>,
     /// The sites that had uploaded when the retry rule last ended a round.
@@ -87,6 +90,11 @@ impl Study {
 
     pub fn aborts_in_a_row(&self) -> u32 {
         self.attempts.aborts
+    }
+
+    /// In an attempt at the version now being made.
+    pub fn has_lost_a_batch(&self) -> bool {
+        self.attempts.lost_a_batch
     }
 
     pub fn retry_blocked(&self) -> bool {
@@ -237,6 +245,9 @@ impl Study {
         let round = ended.number();
         audit.record(Event::Aborted { round, reason });
         self.attempts.aborts += 1;
+        self.attempts.short_of_uploads += u32::from(reason == AbortReason::TooFewUploads);
+        self.attempts.lost_a_batch |= reason == AbortReason::BatchLost;
+        self.attempts.last_abort = Some(reason);
         if reason == AbortReason::RetryRule {
             self.attempts.retry_rule_aborts += 1;
             self.attempts.unsealed =

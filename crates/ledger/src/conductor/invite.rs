@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use wardround_identity::{Digest, Name};
+use wardround_protocol::AbortReason;
 
 use super::Scene;
 use crate::Decision;
@@ -12,7 +13,7 @@ use crate::study::Attempts;
 /// A study's sites start up at about the same time, and the first round should not leave the last few out.
 const GATHERING: Duration = Duration::from_secs(2);
 /// Two sets that the retry rule allows, and that are not the same, differ in this many sites.
-const LEAST_DIFFERENCE: usize = 3;
+pub(super) const LEAST_DIFFERENCE: usize = 3;
 const FIRST_BACKOFF: Duration = Duration::from_millis(250);
 const LONGEST_BACKOFF: Duration = Duration::from_secs(30);
 
@@ -43,25 +44,31 @@ impl Scene<'_> {
         let last_invited = |name| self.ledger.roster.get(name).map(|site| site.turnout.last_invited);
         let draw =
             |name: &Name| Digest::of_value("wardround invitation v1", &(seed, self.ledger.last_round, name));
-        sites.sort_by_cached_key(|&(name, online)| (!online, last_invited(name), draw(name)));
+        // A retry favours the sites that no opened sum holds, so that its own differs from those by enough.
+        let in_opened = |name| self.study.attempts.opened.iter().any(|set| set.contains(name));
+        sites
+            .sort_by_cached_key(|&(name, online)| (!online, in_opened(name), last_invited(name), draw(name)));
         Some(Decision::Invite(sites[..wanted].iter().map(|&(name, _)| name.clone()).collect()))
     }
 
     /// In a small study, few sets may satisfy the retry rule, and arrivals may never happen to make one. So every other
-    /// try after it has struck invites just such a set: first the one that was opened, which isolates nobody when it is
-    /// opened again; and then, since one site can spoil that by staying away, fewer of those that did upload.
+    /// try after it has struck invites just such a set: the one that was opened, which isolates nobody when it is opened
+    /// again; or, since one site can spoil that by staying away, fewer of those that did upload.
     fn safe_retry(&self, sites: &[(&Name, bool)]) -> Option<BTreeSet<Name>> {
-        let Attempts { opened, unsealed, retry_rule_aborts, .. } = &self.study.attempts;
-        let last = opened.last().filter(|_| retry_rule_aborts % 2 == 1)? - self.ledger.roster.convicted();
+        let Attempts { opened, unsealed, retry_rule_aborts, last_abort, .. } = &self.study.attempts;
+        // Such a set has none to spare, so where sites drop out it must not be tried over and over.
+        let is_its_turn = *last_abort == Some(AbortReason::RetryRule) && retry_rule_aborts % 2 == 1;
+        let last = opened.last().filter(|_| is_its_turn)? - self.ledger.roster.convicted();
         let online: BTreeSet<Name> =
             sites.iter().filter(|(_, online)| *online).map(|&(name, _)| name.clone()).collect();
         let willing = unsealed & &online;
         let same = (*retry_rule_aborts == 1 && last.is_subset(&online)).then_some(last);
         let fewer = (0..=LEAST_DIFFERENCE).map(|left_out| willing.iter().skip(left_out).cloned().collect());
         let is_enough = |set: &BTreeSet<Name>| set.len() >= self.study.settings.quorum as usize;
-        same.into_iter()
-            .chain(fewer)
-            .find(|set| is_enough(set) && self.study.may_open(set, &self.ledger.roster))
+        let sites_dropped_out = unsealed.len() < sites.len().min(self.study.settings.invite as usize);
+        let (first, at_last) = if sites_dropped_out { (None, same) } else { (same, None) };
+        let mut sets = first.into_iter().chain(fewer).chain(at_last);
+        sets.find(|set| is_enough(set) && self.study.may_open(set, &self.ledger.roster))
     }
 }
 

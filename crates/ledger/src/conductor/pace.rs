@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wardround_protocol::Cursor;
+use wardround_protocol::{Cursor, Stage};
 
 /// Each moment is by the conductor's clock.
 #[derive(Default)]
@@ -15,6 +15,8 @@ pub(super) struct Pace {
     last_arrival: Duration,
     short_since: Option<Duration>,
     most_online: (usize, Duration),
+    /// The age at which the last round that this leader sealed was sealed.
+    pub last_sealed_at_age: Duration,
 }
 
 impl Pace {
@@ -22,6 +24,9 @@ impl Pace {
         self.now = now;
         if cursor.round != self.cursor.round {
             self.round_began = now;
+        }
+        if self.cursor.stage == Stage::Upload && cursor.stage == Stage::Confirm {
+            self.last_sealed_at_age = self.round_age();
         }
         if cursor != self.cursor {
             (self.phase_began, self.short_since, self.most_online) = (now, None, (0, now));

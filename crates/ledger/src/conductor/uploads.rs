@@ -3,13 +3,17 @@
 use std::time::Duration;
 
 use super::closing::Tally;
+use super::invite::LEAST_DIFFERENCE;
 use super::{Scene, custody};
 use crate::round::Intake;
 use crate::{Decision, Round};
 
 /// The slowest honest site of a few hundred takes about this many times the median.
 const TAIL: u32 = 30;
-const LEAST_WAIT_FOR_TRAINERS: Duration = Duration::from_secs(300);
+const LEAST_WAIT_FOR_TRAINERS: Duration = Duration::from_secs(20);
+/// Of the model, fetched and sent back over a link of 1 Mbit/s.
+const THIN_LINK_BYTES_PER_S: u64 = 62_500;
+const LONGEST_TRANSFERS: Duration = Duration::from_secs(300);
 
 impl Scene<'_> {
     pub(super) fn gather_uploads(&mut self, round: &Round, intake: &Intake) -> Option<Decision> {
@@ -25,8 +29,9 @@ impl Scene<'_> {
         self.closing.observe(tally);
         let Err(shortfall) = round.may_seal(self.study, &self.ledger.roster) else {
             let inclusion = f64::from(self.study.settings.inclusion_hundredths) / 100.0;
-            let waits =
-                self.closing.is_worth_waiting(tally, inclusion) || !custody::all_at_hand(round, self.sight);
+            let wants_more =
+                self.closing.is_worth_waiting(tally, inclusion) && !self.waiting_may_spoil_a_retry(intake);
+            let waits = wants_more || !custody::all_at_hand(round, self.sight);
             return (!waits).then_some(Decision::Seal);
         };
         let needed = round.quorum().saturating_sub(tally.accepted).max(1);
@@ -36,10 +41,19 @@ impl Scene<'_> {
         hopeless.then_some(Decision::Abort(shortfall))
     }
 
-    /// For sites that are online and send nothing. It grows with each abort, in case the study understates its
-    /// training time.
+    /// A retry that may be sealed now could, with more sites, come too close to the set that was opened before it.
+    fn waiting_may_spoil_a_retry(&self, intake: &Intake) -> bool {
+        self.study.attempts.opened.last().is_some_and(|opened| {
+            intake.accepted.keys().filter(|site| !opened.contains(*site)).count() < LEAST_DIFFERENCE
+        })
+    }
+
+    /// For sites that are online and send nothing. A study may understate its training time, so it is at least twice
+    /// what the last round took, and doubles with each attempt that lacked uploads.
     fn wait_for_trainers(&self) -> Duration {
-        let usual = (self.expected_training() * TAIL).max(LEAST_WAIT_FOR_TRAINERS);
-        usual * (1 + self.study.attempts.aborts.min(8))
+        let transfers = Duration::from_secs(self.study.newest().bytes / THIN_LINK_BYTES_PER_S);
+        let training = (self.expected_training() * TAIL).max(LEAST_WAIT_FOR_TRAINERS);
+        let declared = training + transfers.min(LONGEST_TRANSFERS);
+        declared.max(2 * self.pace.last_sealed_at_age) * (1 << self.study.attempts.short_of_uploads.min(7))
     }
 }

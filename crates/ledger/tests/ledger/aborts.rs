@@ -77,13 +77,13 @@ fn retry_rule_ignores_a_set_that_was_sealed_but_never_opened() {
 }
 
 #[test]
-fn retry_rule_stops_the_study_after_four_rounds_until_the_operator_allows_more() {
+fn retry_rule_stops_the_study_after_eight_rounds_until_the_operator_allows_more() {
     let mut rig = opened_and_aborted();
-    for _ in 0..4 {
+    for _ in 0..8 {
         rig.play_until(Stage::Keys);
         rig.order(Decision::Abort(AbortReason::RetryRule));
     }
-    assert_eq!(*rig.last_event(), Event::RetryBlocked { round: 5 });
+    assert_eq!(*rig.last_event(), Event::RetryBlocked { round: 9 });
     assert_eq!(rig.decide(Decision::Invite((0..INVITED).map(name).collect())), Outcome::Moot);
     rig.operate(Operation::AllowRetry);
     assert!(matches!(rig.last_event(), Event::RetryAllowed { .. }));
@@ -189,15 +189,10 @@ fn one_site_that_stays_out_of_every_retry_cannot_block_the_study() {
     rig.order(Decision::Seal);
     rig.play_until(Stage::Unmask);
     rig.order(Decision::Recalibrate(Default::default()));
-    let mut invitations = Vec::new();
-    for _ in 0..3 {
-        let (_, invitation) = Leader::new(0..12).next(&rig);
-        invitations.push(invitation.clone());
-        rig.order(invitation);
-        rig.play_until(Stage::Upload);
-        rig.send_withdrawals(11..12).accept(0..11);
-        rig.order(Decision::Abort(AbortReason::RetryRule));
-    }
-    let (_, Decision::Invite(sites)) = Leader::new(0..12).next(&rig) else { panic!("after {invitations:?}") };
+    rig.order(Leader::new(0..12).next(&rig).1);
+    rig.play_until(Stage::Upload);
+    rig.send_withdrawals(11..12).accept(0..11);
+    rig.order(Decision::Abort(AbortReason::RetryRule));
+    let (_, Decision::Invite(sites)) = Leader::new(0..12).next(&rig) else { panic!("no invitation") };
     assert!(sites.len() == 9 && !sites.contains(&name(11)), "{sites:?}");
 }

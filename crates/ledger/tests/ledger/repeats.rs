@@ -80,7 +80,7 @@ pub fn eventful_study() -> Rig {
     });
     rig.apply(Command::Checkpoint);
     rig.term += 1;
-    let endings = std::iter::repeat_n(Decision::Abort(AbortReason::RetryRule), 4);
+    let endings = std::iter::repeat_n(Decision::Abort(AbortReason::RetryRule), 8);
     for ending in [Decision::Recalibrate(Calibration::default())].into_iter().chain(endings) {
         rig.play_until(Stage::Keys);
         rig.order(ending);

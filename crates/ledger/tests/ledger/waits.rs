@@ -54,6 +54,21 @@ fn after_the_retry_rule_strikes_the_opened_set_is_invited_again() {
 }
 
 #[test]
+fn once_the_opened_set_has_failed_the_next_try_has_sites_to_spare_and_favours_new_ones() {
+    let mut rig = Rig::at(Stage::Unmask);
+    rig.order(Decision::Abort(AbortReason::TooFewShares));
+    for reason in [AbortReason::RetryRule, AbortReason::TooFewKeys] {
+        rig.play_until(Stage::Keys);
+        rig.order(Decision::Abort(reason));
+    }
+    let (_, Decision::Invite(sites)) = Leader::new(0..INVITED + 1).next(&rig) else {
+        panic!("no invitation")
+    };
+    assert_eq!(sites.len(), INVITED);
+    assert!((QUORUM..=INVITED).all(|site| sites.contains(&name(site))), "{sites:?}");
+}
+
+#[test]
 fn nobody_waits_for_the_keys_or_deals_of_offline_sites() {
     let (mut rig, mut leader) = (Rig::at(Stage::Keys), Leader::new(0..QUORUM));
     assert_eq!(leader.next(rig.send_keys(0..QUORUM)), (0, Decision::FormCommittee));
@@ -106,12 +121,12 @@ fn a_round_that_cannot_reach_its_quorum_is_given_up_at_once() {
 }
 
 #[test]
-fn trainers_that_are_online_get_minutes_and_more_after_each_abort() {
+fn trainers_that_are_online_get_thirty_times_their_training_and_twice_that_after_each_failure() {
     let mut rig = Rig::new();
-    for minutes in [5, 10] {
+    for seconds in [30, 60, 120] {
         rig.play_until(Stage::Upload);
         let (waited, abort) = Leader::new(0..INVITED).next(&rig);
-        assert_eq!(waited, minutes * 60_000);
+        assert_eq!(waited, seconds * 1_000);
         rig.order(abort);
     }
 }
