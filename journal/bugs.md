@@ -157,3 +157,27 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Cause.** The command reads from the audit log which sets were opened on the model, and the ledger took that list in place of its own. A set that was opened while the command ran was in neither.
 - **Fix.** The ledger keeps its own sets if the model is the newest, and the command asks for the next version's number before it reads the log, so a version saved meanwhile overtakes it.
   `retry_rule_remembers_a_set_that_a_restore_of_the_same_model_had_not_heard_of` shows the first.
+## A held-back upload cost a small study five minutes
+
+- **Found by** `--any` 23, 54, 66, 70, 119, 124 and 140, as stalls.
+- **Cause.** A round that needed a site which was online and sent nothing waited at least 300 s, whatever the study's pace.
+- **Fix.** The wait follows the study: see [deadlines](deadlines.md). Test: `trainers_that_are_online_get_thirty_times_their_training_and_twice_that_after_each_failure`.
+
+## Retries in small studies went round in circles
+
+- **Found by** `--any` 13, 16, 87 and 144, as stalls.
+- **Cause.** After the retry rule had struck, the leader invited exactly the opened set. With a dropout in every attempt that set failed for want of keys, which did not count as its turn, so it was invited for ever.
+- **Fix.** See [the retry rule](retry-rule.md). Test: `once_the_opened_set_has_failed_the_next_try_has_sites_to_spare_and_favours_new_ones`.
+
+## A majority that failed after every seal stopped the study for good
+
+- **Found by** `--any` 76 and 115, and two scenarios written by hand, now `scenarios/every_attempt.toml`.
+- **Cause.** Batches lived only in memory, so each attempt ended in `batch_lost`.
+- **Fix.** That version's retries keep them on disk too: see [keeping uploads](keeping-uploads.md).
+
+## The simulator, on worlds that it had not met
+
+- `colluders = 0` did not start, since a study withstands at least one (`--any` 4, 7, 10 and others). It is played with one.
+- `wait_all_sites_online` waited 120 s for sites whose links broke every two seconds to be online all at once (`--any 25`). It ends when no more have come for 15 s.
+- An event `among = "giants"` was in `not_run` because another event or a sender had taken the giants (`--any 137`). It now picks first.
+- After a stall, `one_log.append_only` named a line that was written after the export (`--any 76`). The runner stops reading the log before it exports. No rule of the checker changed.

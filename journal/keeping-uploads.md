@@ -46,3 +46,8 @@ all that became whole meanwhile, so batches grow with the load by themselves. Th
 By the time a batch reaches the log, one member may be late, revoked or accepted elsewhere, and a sum cannot be split. Reserving each member in the log first would cost an entry for each upload,
 fencing against a node that wakes with a stale reservation, and a timeout before its site could go elsewhere. We did not build that. Instead the log takes the whole batch or none of it, and the node
 keeps the members' bytes until it knows. If the batch is turned down, it adds the others again without the offender. The price is that an upload holds its memory for one copy and one commit longer.
+
+## A version that has lost a batch
+
+"One round" above assumed that the failure comes once. If both keepers fail after the seal in every attempt (`rounds = [a, b]` in a scenario, or a crash that unmasking itself sets off), no version is
+ever saved: `wardround sim --any 76` lost ten rounds running. So after a `batch_lost` abort, that version's retries also fsync their batches, and a node reads them back as it starts. Other rounds write nothing.

@@ -59,7 +59,7 @@ impl Node {
             cluster_key,
             upkeep: Upkeep::new(&config.upkeep)?,
             files: Files::open(disk.sub("models")?, peers.clone()).context("cannot open the model store")?,
-            intake: Intake::new(disk.sub("scratch")?),
+            intake: Intake::open(disk)?,
             replica: Replica::start(raft, disk.sub("log")?, machine.clone(), RaftNetwork(peers.clone())),
             machine,
             peers,

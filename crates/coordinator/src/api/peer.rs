@@ -14,6 +14,7 @@ use super::call::Call;
 use super::cluster::archive_of;
 use super::failure::{Failure, Reply};
 use crate::files;
+use crate::intake::fallback;
 use crate::intake::words::as_bytes;
 use crate::node::blocking;
 use crate::peers::{BatchLabel, FileLabel, Wanted, WantedWords, gossip, relay};
@@ -95,7 +96,7 @@ pub async fn keep_batch(call: Call, body: Body) -> Reply<Vec<u8>> {
     if !rest.is_empty() {
         return Err(Failure::unavailable("the batch ended early"));
     }
-    call.node.intake.batches.keep_proposed(&label, Arc::new(sum));
+    fallback::keep(&call.node, &label, Arc::new(sum)).await;
     Ok(promise)
 }
 

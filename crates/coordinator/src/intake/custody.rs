@@ -32,6 +32,7 @@ pub async fn run(node: Arc<Node>) {
     let mut fetches = FuturesUnordered::new();
     loop {
         node.intake.batches.sweep(&node.ledger());
+        node.intake.fallback.sweep(&node.intake.batches);
         if cursor.borrow().stage > Stage::Upload {
             // Unmasking needs several more buffers, which would otherwise come on top of staging's.
             node.intake.pool.drain();

@@ -129,7 +129,7 @@ fn project(projector: &Projector, upload: &Room, words: usize) -> io::Result<Pro
 
 /// Copies go to the next nodes by id, so that each node carries about as many as it makes.
 async fn keep(node: &Node, label: BatchLabel, sum: Arc<Words>) -> Vec<Life> {
-    node.intake.batches.keep_proposed(&label, sum.clone());
+    super::fallback::keep(node, &label, sum.clone()).await;
     let mut peers: Vec<_> = node.peers.all().collect();
     peers.sort_by_key(|peer| (peer.id < node.life.node, peer.id));
     let copies = node.ledger().lineup().copies() - 1;

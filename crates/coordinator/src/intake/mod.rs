@@ -2,6 +2,7 @@
 
 pub mod batches;
 pub mod custody;
+pub mod fallback;
 pub mod fold;
 pub mod scratch;
 pub mod slot;
@@ -10,6 +11,7 @@ pub mod words;
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 use wardround_disk::Disk;
@@ -17,6 +19,7 @@ use wardround_model::Model;
 use wardround_secagg::inquest::Shape;
 
 use self::batches::Batches;
+use self::fallback::Fallback;
 use self::scratch::Scratch;
 use self::staging::Staging;
 use self::words::Pool;
@@ -25,6 +28,7 @@ use crate::node::Node;
 pub struct Intake {
     pub staging: Staging,
     pub batches: Batches,
+    pub fallback: Arc<Fallback>,
     pub pool: Pool,
     /// For files that need not outlast the process.
     pub scratch: PathBuf,
@@ -33,11 +37,12 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn new(disk: Disk) -> Self {
-        let pool = Pool::default();
-        let scratch = disk.path().to_owned();
-        let staging = Staging::new(pool.clone(), Scratch::new(disk));
-        Self { staging, batches: Batches::default(), pool, scratch, format: Mutex::default() }
+    pub fn open(disk: &Disk) -> io::Result<Self> {
+        let (pool, batches, spills) = (Pool::default(), Batches::default(), disk.sub("scratch")?);
+        let fallback = Arc::new(Fallback::open(disk.sub("batches")?, &pool, &batches)?);
+        let scratch = spills.path().to_owned();
+        let staging = Staging::new(pool.clone(), Scratch::new(spills));
+        Ok(Self { staging, batches, fallback, pool, scratch, format: Mutex::default() })
     }
 }
 
