@@ -139,7 +139,10 @@ impl<'a> Events<'a> {
         picks.extend(self.outline.has_giants.then_some("among = \"giants\""));
         let has_uploads = at == "after_upload" || COORDINATOR_MOMENTS[2..].contains(&at);
         picks.extend(has_uploads.then_some("among = \"uploaded\"\ncount = 2"));
-        one_of(&mut self.rng, &picks)
+        let pick = one_of(&mut self.rng, &picks);
+        // The events of one round pick different sites, so only one can have a whole group.
+        let is_a_group = !pick.contains("count") && !pick.contains("fraction");
+        if is_a_group && self.toml.contains(pick) { "count = 1" } else { pick }
     }
 
     fn value_event(&mut self) {
