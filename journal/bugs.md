@@ -181,3 +181,10 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - `wait_all_sites_online` waited 120 s for sites whose links broke every two seconds to be online all at once (`--any 25`). It ends when no more have come for 15 s.
 - An event `among = "giants"` was in `not_run` because another event or a sender had taken the giants (`--any 137`). It now picks first.
 - After a stall, `one_log.append_only` named a line that was written after the export (`--any 76`). The runner stops reading the log before it exports. No rule of the checker changed.
+
+## On a crowded machine, slow sites missed the cohort and their round aborted
+
+- **Found by** `shared_stripping.toml`, whose quorum has nothing to spare once a third of its sites drop. It failed once under load; three copies on two cores then aborted 8 rounds between them.
+- **Cause.** With a third of the sites to spare at that moment, the leader waited only 0.4 s for those that had not answered, in rounds that took 12 s or more. And it did not wait at all for
+  sites that had dropped out of the round before, since they counted as offline.
+- **Fix.** It also waits a quarter of a usual round, up to 30 s; the ledger keeps that length, so a new leader knows it too. That alone still left 5 aborts. It now expects a site that answered in the last round as well.

@@ -276,6 +276,7 @@ impl Ledger {
         let Some(kept) = self.nodes.on_majority(&new.keepers) else { return Outcome::NotKept };
         self.roster.note_round_end(round, &sites, audit.at);
         let inquiry = new.inquiry.take();
+        study.note_round_length(audit.at.since(round.began));
         study.save(round.number(), sites, new, kept, audit);
         if let Some((ended, inquiry)) = self.round.take().zip(inquiry) {
             self.open_inquest(ended, inquiry, audit);

@@ -27,6 +27,8 @@ pub struct Enrolment {
     pub number: u32,
     pub membership: Signed<Membership>,
     pub turnout: Turnout,
+    /// The last ended round in which it was heard from.
+    pub(crate) last_answered: Option<u64>,
     pub(crate) last_acceptance: Option<Acceptance>,
 }
 
@@ -125,12 +127,14 @@ impl Roster {
     pub(crate) fn note_round_end(&mut self, round: &Round, counted: &[Name], now: Time) {
         let lasted_ms = now.since(round.began).as_millis() as u64;
         for name in &round.invited {
-            let Some(Enrolment { turnout, .. }) = self.sites.get_mut(name) else { continue };
+            let Some(Enrolment { turnout, last_answered, .. }) = self.sites.get_mut(name) else { continue };
+            let answered = round.answered.contains_key(name) || round.has_dealt(name);
+            *last_answered = answered.then_some(round.number()).or(*last_answered);
             turnout.invited += 1;
             turnout.last_invited = round.number();
             if counted.binary_search(name).is_ok() {
                 turnout.counted += 1;
-            } else if round.answered.contains_key(name) || round.has_dealt(name) {
+            } else if answered {
                 turnout.wasted_ms = turnout.wasted_ms.saturating_add(lasted_ms);
             }
         }
@@ -177,6 +181,7 @@ impl Roster {
         self.keys.insert(membership.body.key);
         self.revoked.remove(&name);
         audit.record(Event::Enrolled { site: name.clone(), membership: membership.clone(), by: by.clone() });
-        self.sites.insert(name, Enrolment { number, membership, turnout, last_acceptance });
+        self.sites
+            .insert(name, Enrolment { number, membership, turnout, last_answered: None, last_acceptance });
     }
 }

@@ -1,6 +1,7 @@
 //! What lasts from round to round.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signed};
@@ -42,6 +43,8 @@ pub struct Study {
     pub(crate) amendment: Option<Settings>,
     pub(crate) pause_at_version: Option<u64>,
     pub(crate) attempts: Attempts,
+    /// How long the last two saved rounds took. The shorter is the usual, since a fault may have stretched the other.
+    pub(crate) recent_rounds_ms: [u64; 2],
     pub(crate) vigil: Vigil,
 }
 
@@ -138,6 +141,7 @@ impl Study {
             finished: false,
             pause_at_version: None,
             attempts: Attempts::default(),
+            recent_rounds_ms: [0; 2],
             vigil: Vigil::default(),
         }
     }
@@ -151,6 +155,14 @@ impl Study {
             expected_training_ms: self.settings.expected_training_ms,
             trainer_settings: self.settings.trainer_settings.clone(),
         }
+    }
+
+    pub(crate) fn note_round_length(&mut self, length: Duration) {
+        let length = length.as_millis() as u64;
+        self.recent_rounds_ms = match self.recent_rounds_ms {
+            [_, 0] => [length; 2],
+            [_, last] => [last, length],
+        };
     }
 
     pub(crate) fn save(

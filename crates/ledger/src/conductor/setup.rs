@@ -18,6 +18,9 @@ const KEYS_GRACE: Duration = Duration::from_millis(50);
 const MOST_KEYS_GRACE: Duration = Duration::from_millis(300);
 const LEAST_DEAL_GRACE: Duration = Duration::from_millis(400);
 const MOST_DEAL_GRACE: Duration = Duration::from_secs(5);
+const MOST_BUSY_TIME: Duration = Duration::from_secs(30);
+/// Few clusters hand out a model faster.
+const FAST_BYTES_PER_MS: u64 = 10_000_000;
 /// Time for the sites of a frozen node to notice and go to another.
 const MOVING: Duration = Duration::from_secs(3);
 
@@ -26,7 +29,7 @@ struct Answers {
     done: usize,
     /// Online, and heard from in this round.
     under_way: usize,
-    /// Online, and not heard from.
+    /// Not heard from, but online or likely to be.
     expected: usize,
     offline: usize,
 }
@@ -58,7 +61,7 @@ impl Scene<'_> {
             (true, true) => self.pace.has_dried_up(4 * grace),
             (true, false) | (false, true) => self.pace.has_dried_up(grace),
             (false, false) => self.pace.round_age() >= self.idle_time().max(grace),
-        };
+        } && self.pace.round_age() >= self.busy_time(round);
         let all_in = answers.under_way + answers.expected == 0;
         (all_in || rest_are_gone && !self.many_may_be_moving(round, &answers)).then_some(Decision::FormCohort)
     }
@@ -66,6 +69,14 @@ impl Scene<'_> {
     /// Hardly any site has finished training before the round is this old, so waiting until then is free.
     fn idle_time(&self) -> Duration {
         (self.expected_training() / 4).min(MOST_DEAL_GRACE)
+    }
+
+    /// When rounds are slow for other reasons than training, as on crowded machines or links, so are sites' answers.
+    /// Beside such a round this wait is small, and it is the abort that would be dear.
+    fn busy_time(&self, round: &Round) -> Duration {
+        let downloads = round.invitation.base.bytes.saturating_mul(round.invited.len() as u64);
+        let usual_round = Duration::from_millis(self.study.recent_rounds_ms.into_iter().min().unwrap_or(0));
+        (usual_round / 4).max(Duration::from_millis(downloads / FAST_BYTES_PER_MS)).min(MOST_BUSY_TIME)
     }
 
     fn give_up(&self, round: &Round, answers: &Answers, reason: AbortReason) -> Option<Decision> {
@@ -78,6 +89,12 @@ impl Scene<'_> {
         answers.under_way + answers.expected > answers.done - round.quorum() && self.pace.round_age() < MOVING
     }
 
+    /// A site that dropped out of the last round has not been seen since, though its link may well be up again.
+    fn may_be_back(&self, round: &Round, site: &Name) -> bool {
+        let last_answered = self.ledger.roster.get(site).and_then(|site| site.last_answered);
+        last_answered == Some(round.number() - 1) && !round.answered.contains_key(site)
+    }
+
     fn answers(&self, round: &Round, is_done: impl Fn(&Name) -> bool) -> Answers {
         let mut answers = Answers { done: 0, under_way: 0, expected: 0, offline: 0 };
         for site in &round.invited {
@@ -86,6 +103,7 @@ impl Scene<'_> {
                 Some(_) if is_done(site) => answers.done += 1,
                 Some(true) if round.answered.contains_key(site) => answers.under_way += 1,
                 Some(true) => answers.expected += 1,
+                Some(false) if self.may_be_back(round, site) => answers.expected += 1,
                 Some(false) => answers.offline += 1,
             }
         }
