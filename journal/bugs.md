@@ -194,3 +194,8 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Found by** one failure on a crowded machine, then repeated on one contended core: rounds aborted with `too_few_uploads`.
 - **Cause.** The scenario has no site to spare. In each such round one to three sites had dealt too late for the cohort, so the abort was right, and came before any masks.
 - **Fix.** The test asked for no aborts at all. It now asks that every sealed round is saved, and excuses only that abort after a short cohort. The scenario is unchanged.
+## A batch that was damaged on disk would have gone into the mean
+
+- **Found by** review.
+- **Cause.** The batches that a retry keeps on disk were read back unchecked. Damage to low bits passes every check of the sum, and a short file would have stopped the node at unmasking.
+- **Fix.** The file's name holds its hash, and a file that does not match is dropped. `a_batch_that_was_damaged_on_disk_is_not_kept` shows it.
