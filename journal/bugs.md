@@ -199,3 +199,5 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Found by** review.
 - **Cause.** The batches that a retry keeps on disk were read back unchecked. Damage to low bits passes every check of the sum, and a short file would have stopped the node at unmasking.
 - **Fix.** The file's name holds its hash, and a file that does not match is dropped. `a_batch_that_was_damaged_on_disk_is_not_kept` shows it.
+- **Fix.** It also waits a quarter of a usual round, up to 30 s; the ledger keeps that length, so a new leader knows it too. That alone still left 5 aborts. It now expects a site that answered in the last round as well, which left 4. The record then showed why those sites were late: they were backing off, for up to
+  three eighths of their outage. That share is now a 32nd.

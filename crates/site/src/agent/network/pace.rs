@@ -41,7 +41,8 @@ impl Slack {
     }
 }
 
-/// Waits a quarter as long as the trouble has lasted, so that backing off adds little to any outage.
+/// Waits a small share of the time that the trouble has lasted. A site that was out for a whole round must be back
+/// while the next is still forming its cohort.
 #[derive(Debug, Default)]
 pub struct Backoff {
     since: Option<Instant>,
@@ -52,17 +53,17 @@ impl Backoff {
     const MOST: Duration = Duration::from_secs(10);
 
     pub async fn wait(&mut self) {
-        self.wait_at_least(Self::LEAST).await;
+        self.wait_a_share(32, Self::LEAST).await;
     }
 
     /// Each refusal costs the cluster a line in its audit log.
     pub async fn wait_after_refusal(&mut self) {
-        self.wait_at_least(Duration::from_secs(1)).await;
+        self.wait_a_share(4, Duration::from_secs(1)).await;
     }
 
-    async fn wait_at_least(&mut self, least: Duration) {
+    async fn wait_a_share(&mut self, one_in: u32, least: Duration) {
         let lasted = self.since.get_or_insert_with(Instant::now).elapsed();
-        sleep(jittered((lasted / 4).clamp(least, Self::MOST))).await;
+        sleep(jittered((lasted / one_in).clamp(least, Self::MOST))).await;
     }
 }
 
