@@ -165,8 +165,9 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 
 ## Retries in small studies went round in circles
 
-- **Found by** `--any` 13, 16, 87 and 144, as stalls.
+- **Found by** `--any` 13, 16, 87 and 144, as stalls, and 308, where the study stopped for the operator.
 - **Cause.** After the retry rule had struck, the leader invited exactly the opened set. With a dropout in every attempt that set failed for want of keys, which did not count as its turn, so it was invited for ever.
+  And if one of its sites was offline at that one turn, it was never invited again.
 - **Fix.** See [the retry rule](retry-rule.md). Test: `once_the_opened_set_has_failed_the_next_try_has_sites_to_spare_and_favours_new_ones`.
 
 ## A majority that failed after every seal stopped the study for good
@@ -201,3 +202,8 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Fix.** The file's name holds its hash, and a file that does not match is dropped. `a_batch_that_was_damaged_on_disk_is_not_kept` shows it.
 - **Fix.** It also waits a quarter of a usual round, up to 30 s; the ledger keeps that length, so a new leader knows it too. That alone still left 5 aborts. It now expects a site that answered in the last round as well, which left 4. The record then showed why those sites were late: they were backing off, for up to
   three eighths of their outage. That share is now a 32nd.
+## Not mended: a lone honest outlier is clipped
+
+- **Found by** `--any 331`, and by a value event that multiplies one site's update by 1,000. In the first, two of three sites are giants, so the third's witness is 1,200 times theirs.
+- **Cause.** A tensor's bound rises to at most 8 to 256 times the norm of the largest site but `colluders`, or one site could boost itself without limit. An honest site beyond that looks the same.
+- **What holds.** The saved line reports it in `clipped_sites`. The step then misses the plain mean by more than 1e-3, and the simulator calls that a violation.

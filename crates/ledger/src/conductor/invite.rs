@@ -62,7 +62,7 @@ impl Scene<'_> {
         let online: BTreeSet<Name> =
             sites.iter().filter(|(_, online)| *online).map(|&(name, _)| name.clone()).collect();
         let willing = unsealed & &online;
-        let same = (*retry_rule_aborts == 1 && last.is_subset(&online)).then_some(last);
+        let same = last.is_subset(&online).then_some(last);
         let fewer = (0..=LEAST_DIFFERENCE).map(|left_out| willing.iter().skip(left_out).cloned().collect());
         let is_enough = |set: &BTreeSet<Name>| set.len() >= self.study.settings.quorum as usize;
         let sites_dropped_out = unsealed.len() < sites.len().min(self.study.settings.invite as usize);

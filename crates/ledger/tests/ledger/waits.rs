@@ -45,12 +45,15 @@ fn rounds_that_keep_failing_back_off_up_to_half_a_minute() {
 }
 
 #[test]
-fn after_the_retry_rule_strikes_the_opened_set_is_invited_again() {
+fn after_the_retry_rule_strikes_the_opened_set_is_invited_at_every_other_try() {
     let mut rig = Rig::at(Stage::Unmask);
     rig.order(Decision::Abort(AbortReason::TooFewShares));
-    rig.play_until(Stage::Keys);
-    rig.order(Decision::Abort(AbortReason::RetryRule));
-    assert_eq!(Leader::new(0..INVITED).next(&rig).1, Decision::Invite((0..QUORUM).map(name).collect()));
+    for aborts in 1..=3 {
+        rig.play_until(Stage::Keys);
+        rig.order(Decision::Abort(AbortReason::RetryRule));
+        let opened = Decision::Invite((0..QUORUM).map(name).collect());
+        assert_eq!(Leader::new(0..INVITED).next(&rig).1 == opened, aborts % 2 == 1);
+    }
 }
 
 #[test]
