@@ -9,10 +9,12 @@ mod inquest;
 mod lineup;
 mod news;
 mod offence;
+mod operation;
 mod receipt;
 mod refusal;
 mod round;
 mod shares;
+mod status;
 mod study;
 mod study_file;
 
@@ -23,10 +25,12 @@ pub use inquest::*;
 pub use lineup::{ClusterStatus, Lineup, NodeChange, NodeStatus};
 pub use news::{Cursor, Holding, News, Notice, Placement, Poll, Stage};
 pub use offence::{Conviction, Offence, Packed};
+pub use operation::{NewStudy, Operation, Restoration};
 pub use receipt::{BadReceipt, Checkpoint, Receipt};
 pub use refusal::{AbortReason, Problem, Refusal};
 pub use round::*;
 pub use shares::{Complaint, DealtShare, Exhibit, Grievance, WrongSecret, WrongShare};
+pub use status::{Health, PeerHealth, Progress, SiteStatus, Status, Turnout};
 pub use study::{
     Charter, Graph, InvalidStudy, MAX_COLLUDERS, MAX_INVITED, MAX_MODEL_BYTES, Settings, Target, Version,
     usual_colluders,

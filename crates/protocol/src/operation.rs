@@ -1,0 +1,60 @@
+//! What an operator asks of the cluster.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Membership, Name, Signed};
+
+use crate::{Charter, NodeChange, Settings};
+
+/// An operator's act. Each is audited, and doing one twice is harmless.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Operation {
+    Enrol(Vec<Signed<Membership>>),
+    Revoke(Name),
+    /// Start no round once this version is saved. The round under way goes on.
+    Pause {
+        at_version: u64,
+    },
+    Resume,
+    AbortRound {
+        round: u64,
+    },
+    AllowRetry,
+    /// End the study now, aborting the round under way.
+    Stop,
+    /// For the rounds after the one under way, within the same charter.
+    Amend(Settings),
+    /// Make an earlier version's model the next version, aborting the round under way.
+    Restore(Restoration),
+    /// Invite this site again, whatever it was convicted of or owes to an inquest.
+    Reinstate(Name),
+    /// Hold an inquest on the next round that is saved.
+    SpotCheck,
+    /// The leader carries it out, once the newcomer runs and has caught up.
+    ChangeNodes(NodeChange),
+    CancelChange(NodeChange),
+    MoveNode {
+        node: u64,
+        url: String,
+    },
+    /// Marks and signs the place in the audit log that a backup reaches.
+    NoteBackup,
+}
+
+/// Nothing is withdrawn: the versions in between stay as they were.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Restoration {
+    pub from_version: u64,
+    /// The number that it is to have. If another version has taken that meanwhile, nothing happens.
+    pub version: u64,
+    /// The sets whose sums were opened on that model, from the audit log, for the retry rule.
+    pub opened: Vec<Vec<Name>>,
+}
+
+/// It may follow a finished study. Version numbers then go on, and its first model takes the next.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NewStudy {
+    pub charter: Signed<Charter>,
+    pub settings: Settings,
+    pub first_model: Bytes,
+}

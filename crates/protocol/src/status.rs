@@ -1,0 +1,107 @@
+//! What a node tells those who watch a study: how far it has got, who has answered, and how the node is doing.
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Membership, Name, Time};
+use wardround_model::Metrics;
+
+use crate::{Refusal, Stage};
+
+/// One node's view, which may be stale.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub study: Option<Name>,
+    /// The newest saved version; 0 before any study too.
+    pub version: u64,
+    /// The version with which the study ends.
+    pub rounds: u64,
+    pub round: u64,
+    pub stage: Stage,
+    pub invited: u32,
+    pub accepted: u32,
+    pub quorum: u32,
+    pub finished: bool,
+    pub paused: bool,
+    /// The retry rule has stopped the study until the operator decides.
+    pub retry_blocked: bool,
+    /// The sites' latest evaluation.
+    pub metrics: Option<Metrics>,
+    pub sites_enrolled: u32,
+    pub sites_online: u32,
+    /// The node that answered.
+    pub node: u64,
+    pub leader: Option<u64>,
+    /// Whether the node hears from a majority. If not, all the rest may be old.
+    pub in_touch: bool,
+}
+
+/// One node's own condition.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Health {
+    pub node: u64,
+    pub release: String,
+    pub voter: bool,
+    pub leads: bool,
+    pub in_touch: bool,
+    pub term: u64,
+    pub clock: Time,
+    pub audit_lines: u64,
+    pub disk_free_bytes: Option<u64>,
+    /// What the study's remaining versions will take on this node's disk.
+    pub bytes_to_come: u64,
+    pub certificate_not_after: Time,
+    pub membership_not_after: Time,
+    pub cluster_key_not_after: Time,
+    /// All other nodes, including any that the caller cannot reach.
+    pub peers: Vec<PeerHealth>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PeerHealth {
+    pub node: u64,
+    pub voter: bool,
+    pub answers: bool,
+}
+
+/// Who has got how far in a round.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub round: u64,
+    pub base_version: u64,
+    pub began: Time,
+    /// From `began`. It is no deadline: a round that lacks its quorum waits on.
+    pub time_box_ms: u64,
+    pub stage: Stage,
+    /// The answers that this stage has had, and the fewest with which it can end.
+    pub arrived: u32,
+    pub needed: u32,
+    /// The sites whose answer to this stage may yet come.
+    pub awaited: Vec<Name>,
+    pub invited: Vec<Name>,
+    pub holders: Vec<Name>,
+    pub dealt: Vec<Name>,
+    pub accepted: Vec<Name>,
+    pub withdrawn: Vec<Name>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SiteStatus {
+    pub membership: Membership,
+    /// Why it would be refused, if it is not in good standing.
+    pub barred: Option<Refusal>,
+    /// It is not invited until it answers an inquest.
+    pub suspended: bool,
+    pub online: bool,
+    pub turnout: Turnout,
+}
+
+/// A site's part in the rounds that have ended.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Turnout {
+    pub invited: u64,
+    /// In how many saved versions.
+    pub counted: u64,
+    /// The length of the rounds that it answered and was not counted in: at most this much training was for nothing.
+    pub wasted_ms: u64,
+    /// The round's number, or 0.
+    pub last_invited: u64,
+}
