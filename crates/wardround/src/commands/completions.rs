@@ -1,3 +1,5 @@
+//! `wardround completions`: a script for the shell.
+
 use std::io::{self, Write};
 
 use anyhow::Result;

@@ -1,3 +1,5 @@
+//! `wardround dashboard`: serves the page on this machine.
+
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 

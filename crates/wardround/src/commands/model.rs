@@ -1,3 +1,5 @@
+//! `wardround model`: fetches saved versions.
+
 use std::path::PathBuf;
 
 use anyhow::Result;

@@ -1,3 +1,5 @@
+//! `wardround node`: runs one node of the coordinator.
+
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::time::Duration;

@@ -1,3 +1,5 @@
+//! `wardround roster`: who may take part.
+
 use std::path::PathBuf;
 
 use anyhow::Result;

@@ -1,3 +1,5 @@
+//! `wardround site`: runs a hospital's agent, with its trainer.
+
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::time::Duration;

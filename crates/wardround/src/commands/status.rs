@@ -1,3 +1,5 @@
+//! `wardround status`: how far the study has got.
+
 use std::time::Duration;
 
 use anyhow::Result;

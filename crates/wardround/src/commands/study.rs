@@ -1,3 +1,5 @@
+//! `wardround study`: signs, starts and steers a study.
+
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 

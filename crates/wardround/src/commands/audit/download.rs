@@ -1,3 +1,5 @@
+//! The audit log, for the commands that read it.
+
 use std::ops::ControlFlow::{Break, Continue};
 
 use anyhow::Result;

@@ -1,3 +1,5 @@
+//! Writes the audit log out, as a node has it.
+
 use std::io::{self, BufWriter, IsTerminal, Write};
 
 use anyhow::{Context, Result};

@@ -1,3 +1,5 @@
+//! `wardround audit`: exports the audit log, and verifies an export.
+
 mod download;
 mod export;
 mod verify;

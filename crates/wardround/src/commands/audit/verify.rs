@@ -1,3 +1,5 @@
+//! Checks an export offline.
+
 use std::fs::File;
 use std::io::BufReader;
 use std::path::{Path, PathBuf};

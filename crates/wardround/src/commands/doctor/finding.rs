@@ -1,3 +1,5 @@
+//! The outcome of one check, as it is printed.
+
 use std::fmt::{self, Display};
 
 use console::style;
