@@ -108,9 +108,9 @@ async fn delegate(node: &Node, peer: &Peer, part: Part, patience: &SetOnce<Insta
 
 /// From memory, or from a peer. Those known to have it are asked first, in no order, so that they share the load.
 async fn range_of(node: &Node, id: Digest, words: Range<usize>) -> Box<dyn AsRef<[u32]> + Send + Sync> {
-    let holdings = node.gossip.holdings();
+    let inventories = node.gossip.inventories();
     let is_listed =
-        |peer: &Peer| holdings.iter().any(|(life, held)| life.node == peer.id && held.contains(&id));
+        |peer: &Peer| inventories.iter().any(|(life, held)| life.node == peer.id && held.contains(&id));
     let mut peers: Vec<_> = node.peers.all().collect();
     peers.shuffle(&mut rand::rng());
     peers.sort_by_key(|peer| !is_listed(peer));

@@ -52,14 +52,15 @@ pub async fn run(node: Arc<Node>) {
 }
 
 fn lacking(node: &Node) -> Vec<Lacking> {
-    let (holdings, own) = (node.gossip.holdings(), node.intake.batches.ids());
+    let (inventories, own) = (node.gossip.inventories(), node.intake.batches.ids());
     let leavers = readiness::leavers(node);
     let stays = |life: &Life| !leavers.contains(&life.node);
     let ledger = node.ledger();
     let Some(round) = ledger.round() else { return Vec::new() };
     let lacks = |(&id, kept): (&Digest, &Kept)| {
-        let (holders, others): (Vec<_>, Vec<_>) =
-            holdings.iter().partition(|(life, batches)| batches.contains(&id) || kept.keepers.contains(life));
+        let (holders, others): (Vec<_>, Vec<_>) = inventories
+            .iter()
+            .partition(|(life, batches)| batches.contains(&id) || kept.keepers.contains(life));
         // Of the nodes without it, those with the lowest ids make up the number.
         let ahead = others.iter().filter(|(life, _)| life.node < node.life.node && stays(life)).count();
         let staying = holders.iter().filter(|(life, _)| stays(life)).count();
@@ -79,7 +80,7 @@ async fn fetch(node: &Node, Lacking { id, round, source }: Lacking) -> Digest {
         io::Result::Ok(())
     };
     let source_gone = async {
-        let has_other_source = || node.gossip.holdings().iter().any(|(_, batches)| batches.contains(&id));
+        let has_other_source = || node.gossip.inventories().iter().any(|(_, batches)| batches.contains(&id));
         while node.gossip.is_alive(source) || !has_other_source() {
             sleep(TICK).await;
         }

@@ -60,15 +60,15 @@ async fn conduct(node: &Node, term: u64) {
 }
 
 fn look(node: &Node, conductor: &mut Conductor, now: Duration) -> Option<Command> {
-    let mut holdings = node.gossip.holdings();
-    holdings.insert(node.life, node.intake.batches.ids());
+    let mut inventories = node.gossip.inventories();
+    inventories.insert(node.life, node.intake.batches.ids());
     let online = node.presence.online();
     let sight = Sight {
         now,
         wall_clock: Time::now(),
         online: &|site| online.get(site as usize) == Some(&true),
-        alive: &holdings.keys().copied().collect(),
-        held: &holdings.into_values().flatten().collect(),
+        alive: &inventories.keys().copied().collect(),
+        held: &inventories.into_values().flatten().collect(),
     };
     conductor.decide(&node.ledger(), &sight)
 }

@@ -43,7 +43,7 @@ impl Gossip {
     }
 
     /// Each peer that answers, with the batches that it has.
-    pub fn holdings(&self) -> BTreeMap<Life, BTreeSet<Digest>> {
+    pub fn inventories(&self) -> BTreeMap<Life, BTreeSet<Digest>> {
         self.0.lock().values().map(|report| (report.life, report.batches.clone())).collect()
     }
 }

@@ -16,11 +16,11 @@ pub fn is_ready(node: &Node) -> bool {
 
 /// Whether each accepted batch has all its copies on nodes that are staying, or is on all of those.
 pub fn batches_are_safe(node: &Node) -> bool {
-    let mut holdings = node.gossip.holdings();
-    holdings.insert(node.life, node.intake.batches.ids());
+    let mut inventories = node.gossip.inventories();
+    inventories.insert(node.life, node.intake.batches.ids());
     let leavers = leavers(node);
     let ledger = node.ledger();
-    let staying = || holdings.iter().filter(|(life, _)| !leavers.contains(&life.node));
+    let staying = || inventories.iter().filter(|(life, _)| !leavers.contains(&life.node));
     let needed = ledger.lineup().copies().min(staying().count());
     let is_safe = |(id, kept): (_, &Kept)| {
         staying().filter(|(life, batches)| batches.contains(id) || kept.keepers.contains(life)).count()
