@@ -14,8 +14,8 @@ use tokio::sync::watch;
 use tracing::warn;
 use wardround_disk::Disk;
 use wardround_identity::Digest;
+use wardround_net::blocking;
 
-use crate::node::blocking;
 use crate::peers::{FileLabel, Peers};
 
 /// A base model and its successor, an optimizer's state and a compact step.

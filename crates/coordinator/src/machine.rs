@@ -13,9 +13,10 @@ use wardround_disk::Disk;
 use wardround_identity::codec;
 use wardround_ledger::{Applied, Authority, Entry, Ledger, Outcome};
 use wardround_merkle::Frontier;
+use wardround_net::blocking;
 use wardround_protocol::{Cursor, Stage};
 
-use crate::node::{RETRY_PAUSE, blocking};
+use crate::node::RETRY_PAUSE;
 use crate::peers::Peers;
 
 pub struct Machine {

@@ -181,13 +181,3 @@ pub fn founding(kit: &Kit, trust_disk: bool) -> Result<(Authority, wardround_rep
     let authority = Authority { root: kit.root, cluster_key: key, cluster_membership: membership };
     Ok((authority, wardround_replica::Config { id, voters: ids(true), learners: ids(false), trust_disk }))
 }
-
-/// Runs work that would hold up other requests on a thread of its own.
-pub async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(done) => done,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and is about to drop the caller.
-        Err(_) => std::future::pending().await,
-    }
-}

@@ -15,9 +15,10 @@ use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep};
 use tracing::debug;
 use wardround_identity::Digest;
+use wardround_net::blocking;
 use wardround_secagg::Masks;
 
-use crate::node::{Node, RETRY_PAUSE, blocking};
+use crate::node::{Node, RETRY_PAUSE};
 use crate::peers::Peer;
 use crate::peers::spread::spread;
 

@@ -3,6 +3,7 @@
 //! One connection carries one request at a time, so an 80 MB upload never delays a heartbeat, and there are no
 //! flow-control windows to tune. Both ends know each other by membership, never by host name.
 
+mod blocking;
 mod body;
 mod client;
 mod connection;
@@ -12,6 +13,7 @@ mod pool;
 mod server;
 mod tls;
 
+pub use blocking::blocking;
 pub use body::{BodyError, Pace, PacedBody, read_body};
 pub use client::{Client, PROTOCOL, PROTOCOL_HEADER, client, lanes};
 pub use limits::{Limits, raise_open_file_limit};

@@ -7,11 +7,12 @@ use axum::body::Body;
 use futures::future::join_all;
 use wardround_identity::{Digest, Role, codec};
 use wardround_ledger::{Backup, Command};
+use wardround_net::blocking;
 use wardround_protocol::{ClusterStatus, Lineup, Operation, Version};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
-use crate::node::{Node, blocking};
+use crate::node::Node;
 use crate::peers::FileLabel;
 use crate::peers::majority::keep_on_majority;
 use crate::upkeep::archive::Archive;

@@ -8,13 +8,13 @@ use tokio::time::timeout;
 use wardround_identity::{Role, Time, codec};
 use wardround_ledger::Command;
 use wardround_model::Model;
+use wardround_net::blocking;
 use wardround_protocol::{MAX_MODEL_BYTES, NewStudy, OperateQuery, Operation};
 
 use super::call::Call;
 use super::cluster;
 use super::failure::{Failure, Reply};
 use crate::files;
-use crate::node::blocking;
 use crate::peers::FileLabel;
 use crate::peers::majority::keep_on_majority;
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use bytes::Bytes;
 use wardround_identity::codec;
-use wardround_net::{Pace, PacedBody};
+use wardround_net::{Pace, PacedBody, blocking};
 use wardround_protocol::{AuditQuery, MAX_MODEL_BYTES, Stage};
 
 use super::audit::PAGE_BYTES;
@@ -16,7 +16,6 @@ use super::failure::{Failure, Reply};
 use crate::files;
 use crate::intake::fallback;
 use crate::intake::words::as_bytes;
-use crate::node::blocking;
 use crate::peers::{BatchLabel, FileLabel, Wanted, WantedWords, gossip, relay};
 use crate::strip::{self, Part};
 

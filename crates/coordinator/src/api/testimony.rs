@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use wardround_identity::Name;
+use wardround_net::blocking;
 use wardround_protocol::Testimony;
 
 use super::call::Call;
 use super::failure::Reply;
-use crate::node::blocking;
 
 pub async fn hear(call: &Call, sender: Name, testimony: Testimony) -> Reply<()> {
     if !call.judge(|ledger| ledger.examination(&sender, &testimony).map(|wanted| wanted.is_some())).await? {

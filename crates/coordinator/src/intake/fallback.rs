@@ -11,11 +11,12 @@ use parking_lot::Mutex;
 use tracing::warn;
 use wardround_disk::Disk;
 use wardround_identity::Digest;
+use wardround_net::blocking;
 
 use super::batches::Batches;
 use super::words::{Pool, Words};
 use crate::files;
-use crate::node::{Node, blocking};
+use crate::node::Node;
 use crate::peers::BatchLabel;
 
 pub struct Fallback {

@@ -12,13 +12,14 @@ use tokio::time::Instant;
 use tracing::warn;
 use wardround_identity::{Digest, Time};
 use wardround_ledger::{Admission, Batch, Command, Life, Outcome, Round, Verdict};
+use wardround_net::blocking;
 use wardround_protocol::Stage;
 use wardround_secagg::inquest::{BLOCK_WORDS, Projection, Projector};
 
 use super::slot::{Room, Slot};
 use super::upload_format;
 use super::words::Words;
-use crate::node::{Node, RETRY_PAUSE, blocking};
+use crate::node::{Node, RETRY_PAUSE};
 use crate::peers::BatchLabel;
 use crate::peers::spread::spread;
 

@@ -16,12 +16,12 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
 use wardround_identity::{Name, Signed};
 use wardround_ledger::Verdict;
+use wardround_net::blocking;
 use wardround_protocol::{Cursor, OFFER_HOLD_MS, Stage, Upload};
 
 use super::scratch::Scratch;
 use super::slot::{Room, Slot};
 use super::words::Pool;
-use crate::node::blocking;
 
 const MEMORY_KIB: usize = 640 << 10;
 /// An upload that has sent next to nothing for this long gives its memory to one that waits.

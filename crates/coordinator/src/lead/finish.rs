@@ -7,10 +7,11 @@ use tokio::time::sleep;
 use tracing::warn;
 use wardround_ledger::{Command, Decision, NodeId, Outcome, Unmasked, Unmasking};
 use wardround_model::Model;
+use wardround_net::blocking;
 use wardround_protocol::{AbortReason, Stage};
 
 use super::validate;
-use crate::node::{Node, RETRY_PAUSE, blocking};
+use crate::node::{Node, RETRY_PAUSE};
 use crate::peers::majority::keep_on_majority;
 use crate::peers::{FileLabel, relay};
 use crate::strip::{self, Part};

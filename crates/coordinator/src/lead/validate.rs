@@ -8,8 +8,9 @@ use bytes::Bytes;
 use tokio::process::Command;
 use tokio::time::timeout;
 use tracing::warn;
+use wardround_net::blocking;
 
-use crate::node::{Node, blocking};
+use crate::node::Node;
 
 const TIME_LIMIT: Duration = Duration::from_secs(3600);
 

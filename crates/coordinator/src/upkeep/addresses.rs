@@ -9,9 +9,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
+use wardround_net::blocking;
 use wardround_protocol::Lineup;
 
-use crate::node::{Node, RETRY_PAUSE, blocking};
+use crate::node::{Node, RETRY_PAUSE};
 
 const ASKING_INTERVAL: Duration = Duration::from_millis(500);
 

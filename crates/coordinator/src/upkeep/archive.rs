@@ -13,9 +13,9 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, RetryConfig};
 use wardround_identity::Digest;
+use wardround_net::blocking;
 
 use crate::files;
-use crate::node::blocking;
 
 /// Its callers try again themselves, and an operator should soon hear of a wrong address.
 const RETRY_TIME: Duration = Duration::from_secs(3);

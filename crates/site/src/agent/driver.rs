@@ -13,6 +13,7 @@ use tokio_util::sync::CancellationToken;
 use tracing::{Instrument, error, info, warn};
 use wardround_identity::Time;
 use wardround_model::Layout;
+use wardround_net::blocking;
 use wardround_protocol::{Invitation, SiteMessage, WithdrawalCause};
 use wardround_trainer::Trainer;
 
@@ -25,7 +26,7 @@ use super::store::Store;
 use super::training::time_box::TimeBox;
 use super::training::{self, Bench};
 use super::upload::Uploader;
-use super::{Link, Stopped, blocking};
+use super::{Link, Stopped};
 use crate::machine::{Effect, Input, MaskJob, Misbehaviour, Outgoing, Site, TestimonyJob};
 
 pub(super) struct Driver<T, L> {

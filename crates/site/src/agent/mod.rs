@@ -91,13 +91,3 @@ async fn samples(trainer: &mut impl Trainer) -> u64 {
         }
     }
 }
-
-/// Runs work that would hold up the timers by which nodes are judged.
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
-        Ok(value) => value,
-        Err(Ok(panic)) => std::panic::resume_unwind(panic),
-        // The runtime is shutting down, and is about to drop this future too.
-        Err(Err(_)) => std::future::pending().await,
-    }
-}

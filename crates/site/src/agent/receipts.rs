@@ -10,13 +10,14 @@ use tracing::warn;
 use wardround_disk::{Disk, File};
 use wardround_identity::PublicKey;
 use wardround_merkle::{Hash, verify_consistency};
+use wardround_net::blocking;
 use wardround_protocol::client::Error;
 use wardround_protocol::{BadReceipt, Checkpoint, ConsistencyQuery, Receipt, Upload};
 
 use super::evidence::Evidence;
 use super::network::nodes::Nodes;
 use super::network::route::{Outcome, Route};
-use super::{Link, Stopped, blocking};
+use super::{Link, Stopped};
 
 /// `receipts.jsonl` in the state folder: one receipt a line, in the order in which they came.
 #[derive(Clone)]

@@ -6,9 +6,10 @@ use std::sync::{Mutex, PoisonError};
 use tokio::sync::watch;
 use tracing::info;
 use wardround_identity::{Digest, Kit, NodeAddress};
+use wardround_net::blocking;
 use wardround_protocol::Lineup;
 
-use crate::agent::{Link, blocking};
+use crate::agent::Link;
 
 /// Bounds what a lying coordinator can make a site hold.
 const MOST_LINKS: usize = 1024;

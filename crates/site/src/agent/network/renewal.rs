@@ -6,11 +6,12 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info};
 use wardround_identity::{Kit, Time};
+use wardround_net::blocking;
 use wardround_protocol::client::Error;
 
 use super::nodes::{Nodes, Setback};
 use super::pace::Backoff;
-use crate::agent::{Link, Stopped, blocking};
+use crate::agent::{Link, Stopped};
 
 pub struct Renewal {
     kit: Kit,

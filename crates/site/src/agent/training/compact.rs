@@ -4,11 +4,12 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use wardround_identity::Digest;
 use wardround_model::Model;
+use wardround_net::blocking;
 use wardround_protocol::client::Error;
 use wardround_protocol::{ModelQuery, Version};
 
+use crate::agent::Link;
 use crate::agent::network::route::Activity;
-use crate::agent::{Link, blocking};
 
 pub struct CompactDownload {
     parent: Model,
