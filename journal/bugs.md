@@ -188,13 +188,11 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Found by** `shared_stripping.toml`, whose quorum has nothing to spare once a third of its sites drop. It failed once under load; three copies on two cores then aborted 8 rounds between them.
 - **Cause.** With a third of the sites to spare at that moment, the leader waited only 0.4 s for those that had not answered, in rounds that took 12 s or more. And it did not wait at all for
   sites that had dropped out of the round before, since they counted as offline.
-- **Fix.** It also waits a quarter of a usual round, up to 30 s; the ledger keeps that length, so a new leader knows it too. That alone still left 5 aborts. It now expects a site that answered in the last round as well.
+- **Fix.** It also waits a quarter of a usual round, up to 30 s; the ledger keeps that length, so a new leader knows it too. That alone still left 5 aborts. It now expects a site that answered in the last round as well, which left 4. The record then showed
+  why those sites were late: they were backing off, for up to three eighths of their outage. With that share at a 32nd, the same three copies aborted none.
+- For a while the test was loosened to excuse such aborts. That was a mistake, and it asks for none again.
 
-## The test of shared stripping depended on the machine's speed
 
-- **Found by** one failure on a crowded machine, then repeated on one contended core: rounds aborted with `too_few_uploads`.
-- **Cause.** The scenario has no site to spare. In each such round one to three sites had dealt too late for the cohort, so the abort was right, and came before any masks.
-- **Fix.** The test asked for no aborts at all. It now asks that every sealed round is saved, and excuses only that abort after a short cohort. The scenario is unchanged.
 ## A batch that was damaged on disk would have gone into the mean
 
 - **Found by** review.

@@ -49,15 +49,7 @@ fn real_training_learns_as_much_as_a_plain_replay() {
 
 #[test]
 fn the_leader_takes_over_the_ranges_of_nodes_that_fail_while_stripping_masks() {
-    // It has no site to spare, so on a starved machine one late deal aborts a round, long before any masks.
-    let (_, audit) = pass_with_audit("shared_stripping.toml");
-    let rounds =
-        |kind| Vec::from_iter(audit.iter().filter(|line| line["kind"] == kind).map(|line| &line["round"]));
-    assert_eq!(rounds("sealed"), rounds("saved"));
-    let mut aborts = audit.iter().filter(|line| line["kind"] == "aborted");
-    let short = audit.iter().filter(|line| line["kind"] == "cohort_formed" && line["sites"] != 24);
-    let short: Vec<_> = short.map(|line| &line["round"]).collect();
-    assert!(aborts.all(|line| line["reason"] == "too_few_uploads" && short.contains(&&line["round"])));
+    assert_eq!(pass("shared_stripping.toml")["aborted_rounds"], 0);
 }
 
 #[test]
