@@ -1,0 +1,64 @@
+# Random worlds and long studies
+
+All of this ran on one machine of 32 cores that was busy with other work (load 100 to 470), so times are high and uneven. [bugs.md](bugs.md) has what was found.
+
+## Random worlds
+
+`wardround sim --any SEED` draws a small world and its events from the whole vocabulary. Most runs kept their folders in memory-backed files, where power loss is still simulated.
+
+| Build | Seeds | Passed | Failed |
+|---|---|---|---|
+| as found | 0 to 199, one of them twice | 162 | 39, of which 22 had `colluders = 0`; most others stalled |
+| shorter wait for silent sites, steered retries | 216 from 0 on | 212 | 76, 115, 137, 178 |
+| batches on disk after a loss | 7 that had failed, and 172 from 190 on | 176 | 214, 308, 331 |
+| the last fix | 0 to 215, and 308 | 216 | 124 |
+
+In the last batch five seeds (178, and 187 to 190) were started twice in one folder, which destroyed their disks. They were run again, and passed.
+
+The generator was changed once: seed 214 had two events in one round that each needed both giants, which no simulator could play.
+
+**Still failing, or unexplained.**
+
+- **124** ran out of time. A third of its sites lose their connections every two seconds and back off for up to ten, so uploads trickled in for 57 s. The quorum needed one that the network held back, and the
+  leader waits as long again as uploads have been coming.
+- **178** stalled once after version 2, before version 3's fault, and its record was lost. Six more runs did not show it again. The cause is unknown.
+- **331**: a lone honest outlier is clipped.
+
+Of 25 worlds written by hand, two more cannot end as written: the same clipping, and a replica that restarts while another of three is gone for good. It cannot tell that its disk is not old, so it [waits](recovery-gate.md).
+One expected no save while three of five replicas were cut off together, but those are a majority.
+
+## A whole study's length
+
+`wardround sim scenarios/whole_study.toml`, one run, before the fixes above: 3,000 versions in 1,079 s, under 68 coordinator faults, 60 site reboots and 65 credential events, with no operator and no violation.
+Two rounds aborted, both when all nodes lost power after the seal. A replica wiped at version 2,980 served all 3,000 at the end.
+
+| Versions | Fastest, s | Median, s | Node: most MB | open files | other disk, MB | Site: MB | open files | disk, MB |
+|---|---|---|---|---|---|---|---|---|
+| 1 to 600 | 0.091 | 0.346 | 97 | 82 | 0.49 | 35 | 22 | 0.7 |
+| 601 to 1,200 | 0.071 | 0.251 | 114 | 95 | 0.68 | 38 | 25 | 1.3 |
+| 1,201 to 1,800 | 0.085 | 0.389 | 119 | 92 | 0.56 | 38 | 25 | 2.0 |
+| 1,801 to 2,400 | 0.063 | 0.214 | 117 | 100 | 1.12 | 39 | 26 | 2.7 |
+| 2,401 to 3,000 | 0.059 | 0.140 | 121 | 103 | 0.81 | 39 | 26 | 3.4 |
+
+These are from the report's `footprints`: medians of the largest process, unless the heading says otherwise, and a site's disk at the end. Round times follow the machine's load, and not the study's age.
+
+- A node's memory levels off near 120 MB, some 800 versions after it starts. No node lived longer than 1,500 versions.
+- A site's disk grows by 1.2 kB a version. That is its receipts, which are its part of the audit log.
+- A node's open files rose by about 20. Five revoked sites were still knocking by then, which may be why; that was not checked.
+- The table leaves out the last sample, taken while the wiped replica fetched 3,000 models: 537 open files and 134 MB. Each fetch asks all peers and hangs up on the slower, which is the likely cause.
+- The nodes wrote 23 GB in all, 2.6 MB each for a version of 4 kB.
+
+## Fifty rounds at full size
+
+`wardround sim scenarios/fifty_rounds.toml`, one run: 50 versions of 20 million parameters from 300 invited sites in 1,083 s (ideal 736 s), under 19 coordinator faults, with site reboots and expired certificates.
+No violation, and the largest error was 3.4e-4. One round aborted, when all nodes lost power after the seal.
+
+| | |
+|---|---|
+| median version, in each ten | 22.3, 19.0, 20.3, 20.7, 18.5 s |
+| stall after the leader is killed; paused; cut off | 1.0 to 1.2; 3.2 to 4.7; 2.9 to 4.6 s |
+| accepted uploads sent again | 0 |
+| a node's memory as every fifth version is saved | 0.9 to 1.8 GB, with no trend |
+| a node's peak memory | **3.0 GB, over the target of 2** |
+| a node's open files; other disk | 528 to 979; 9 to 17 MB, with no trend |
+| a site's memory | 197 to 200 MB |
