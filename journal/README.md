@@ -50,6 +50,7 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 ## Testing
 
 - [The simulator: making a fault hit its moment](simulator.md)
+- [Random worlds and long studies](long-runs.md)
 - [Deterministic simulation models the shells, and keeps the cryptography real](deterministic-simulation.md)
 - [The promise checker](promise-checker.md)
 - [Testing privacy](privacy-tests.md)

@@ -8,7 +8,7 @@ All of this ran on one machine of 32 cores that was busy with other work (load 1
 
 | Build | Seeds | Passed | Failed |
 |---|---|---|---|
-| as found | 0 to 199, one of them twice | 162 | 39, of which 22 had `colluders = 0`; most others stalled |
+| as found | 0 to 199; some ran twice, and one is in both columns | 162 | 39, of which 22 had `colluders = 0`; most others stalled |
 | shorter wait for silent sites, steered retries | 216 from 0 on | 212 | 76, 115, 137, 178 |
 | batches on disk after a loss | 7 that had failed, and 172 from 190 on | 176 | 214, 308, 331 |
 | the last fix | 0 to 215, and 308 | 216 | 124 |
