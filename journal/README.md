@@ -55,4 +55,5 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [The promise checker](promise-checker.md)
 - [Testing privacy](privacy-tests.md)
 - [Following the guides](following-the-guides.md)
+- [The final check](final-check.md)
 - [Bugs](bugs.md)

@@ -205,3 +205,7 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Found by** `--any 331`, and by a value event that multiplies one site's update by 1,000. In the first, two of three sites are giants, so the third's witness is 1,200 times theirs.
 - **Cause.** A tensor's bound rises to at most 8 to 256 times the norm of the largest site but `colluders`, or one site could boost itself without limit. An honest site beyond that looks the same.
 - **What holds.** The saved line reports it in `clipped_sites`. The step then misses the plain mean by more than 1e-3, and the simulator calls that a violation.
+
+## Not mended: a wiped site that owes an inquest can stall a small study
+
+- **Found by** deterministic simulation: 46 of 100,000 seeds, the first of them 2756. [The final check](final-check.md#open-a-stall-after-an-inquest) has the cause and a likely fix.
