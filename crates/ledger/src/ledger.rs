@@ -246,16 +246,22 @@ impl Ledger {
         let Some(study) = self.study.as_ref().filter(|study| study.wants_round()) else {
             return Outcome::Moot;
         };
-        let suspended = self.suspended();
+        let suspects = self.suspects();
         let sites: BTreeSet<_> = sites
             .into_iter()
-            .filter(|site| self.roster.standing(site, audit.at).is_ok() && !suspended.contains(site))
+            .filter(|site| self.roster.standing(site, audit.at).is_ok() && !suspects.contains(site))
             .collect();
         let (quorum, base_version) = (study.settings.quorum, study.newest().number);
         if self.round.is_some() || number != self.last_round + 1 || sites.len() < quorum as usize {
             return Outcome::Moot;
         }
         let invitation = study.invitation(number);
+        let needed: Vec<_> =
+            self.suspended().into_iter().filter(|site| sites.contains(*site)).cloned().collect();
+        for site in needed {
+            self.inquests.excuse(&site);
+            audit.record(Event::Excused { site });
+        }
         self.settle_inquests(audit);
         self.inquests.suspend(self.last_round, audit);
         audit.record(Event::Invited {

@@ -167,6 +167,10 @@ pub enum Event {
         round: u64,
         site: Name,
     },
+    /// The quorum needs this site, so it is let off the answers that it owes. None was to an inquest into sabotage.
+    Excused {
+        site: Name,
+    },
     InquestClosed {
         round: u64,
     },

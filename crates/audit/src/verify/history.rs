@@ -84,7 +84,10 @@ impl History {
                 self.tally.aborted += 1;
                 self.tally.in_aborted_rounds += self.close_round();
             }
-            Event::InquestOpened { round, .. } => self.inquests.open(round, &self.roster.convicted)?,
+            Event::InquestOpened { round, cause } => {
+                self.inquests.open(round, cause, &self.roster.convicted)?
+            }
+            Event::Excused { site } => self.inquests.let_off(site)?,
             Event::Answered { round, site } => self.inquests.answer(round, site)?,
             Event::Suspended { round, site } => self.inquests.suspend(round, site)?,
             Event::InquestClosed { round } => self.inquests.close(round)?,

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::Name;
+use wardround_protocol::InquestCause;
 
 use super::flaw::{Flaw, ensure};
 
@@ -12,10 +13,12 @@ pub(super) struct Inquests {
     pub just_ended: Option<(u64, BTreeSet<Name>)>,
     /// By round: the sites that have yet to answer, each with whether it is suspended.
     owing: BTreeMap<u64, BTreeMap<Name, bool>>,
+    into_sabotage: BTreeSet<u64>,
 }
 
 impl Inquests {
-    pub fn open(&mut self, round: u64, convicted: &BTreeSet<Name>) -> Result<(), Flaw> {
+    pub fn open(&mut self, round: u64, cause: InquestCause, convicted: &BTreeSet<Name>) -> Result<(), Flaw> {
+        self.into_sabotage.extend(cause.is_sabotage().then_some(round));
         let (_, sites) =
             self.just_ended.take_if(|(ended, _)| *ended == round).ok_or(Flaw::GroundlessInquest(round))?;
         self.owing.insert(round, (&sites - convicted).into_iter().map(|site| (site, false)).collect());
@@ -39,6 +42,14 @@ impl Inquests {
     /// For a site that was convicted, reinstated, revoked or given a new key.
     pub fn excuse(&mut self, site: &Name) {
         self.owing.values_mut().for_each(|owing| _ = owing.remove(site));
+    }
+
+    /// For a site that the quorum needs.
+    pub fn let_off(&mut self, site: Name) -> Result<(), Flaw> {
+        let mut debts = self.owing.iter().filter(|(_, owing)| owing.contains_key(&site));
+        ensure(!debts.any(|(round, _)| self.into_sabotage.contains(round)), Flaw::StillOwes(site.clone()))?;
+        self.excuse(&site);
+        Ok(())
     }
 
     pub fn may_invite(&self, site: &Name) -> Result<(), Flaw> {

@@ -22,8 +22,7 @@ impl Scene<'_> {
     /// Drops the suspended sites, and rests those that may be hiding behind absent neighbours: the most struck
     /// first, and only while half of the usual margin over the quorum is left. Each site comes with whether it is online.
     pub(super) fn keep_invitable(&self, sites: &mut Vec<(&Name, bool)>) {
-        let suspended = self.ledger.suspended();
-        sites.retain(|(site, _)| !suspended.contains(site));
+        self.drop_suspended(sites);
         let strikes = self.ledger.inquests.strikes(|round| self.study.is_unexplained(round));
         let strikes_of = |site: &Name| strikes.get(site).copied().unwrap_or(0);
         let least = (self.study.settings.quorum + self.study.settings.invite).div_ceil(2) as usize;
@@ -33,6 +32,21 @@ impl Scene<'_> {
             let rests = strikes_of(site) >= STRIKES_TO_REST && (!online || spare > 0);
             spare -= usize::from(rests && online);
             !rests
+        });
+    }
+
+    /// A site that has lost its state can never answer, and honest updates or mere chance can open an inquest. So once
+    /// the study has stood still for want of such sites, it takes back as few of them as the quorum needs.
+    fn drop_suspended(&self, sites: &mut Vec<(&Name, bool)>) {
+        let (suspended, suspects) = (self.ledger.suspended(), self.ledger.suspects());
+        let free = sites.iter().filter(|&&(site, online)| online && !suspended.contains(site)).count();
+        let has_stalled = self.pace.phase_age() > self.patience();
+        let mut needed =
+            if has_stalled { (self.study.settings.quorum as usize).saturating_sub(free) } else { 0 };
+        sites.retain(|&(site, online)| {
+            let is_excused = suspended.contains(site) && online && needed > 0 && !suspects.contains(site);
+            needed -= usize::from(is_excused);
+            is_excused || !suspended.contains(site)
         });
     }
 }

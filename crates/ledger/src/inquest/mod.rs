@@ -62,6 +62,12 @@ impl Ledger {
         self.inquests.overdue(self.last_round).flat_map(Record::debtors).collect()
     }
 
+    /// Those of them that owe it to an inquest into sabotage. The others may be excused if the quorum needs them.
+    pub(crate) fn suspects(&self) -> BTreeSet<&Name> {
+        let into_sabotage = self.inquests.open.values().filter(|record| record.cause.is_sabotage());
+        into_sabotage.flat_map(Record::debtors).collect()
+    }
+
     /// `round` has just ended.
     pub(crate) fn open_inquest(&mut self, round: Round, inquiry: Inquiry, audit: &mut Audit) {
         let (Some(study), cause) = (self.study.as_mut().filter(|study| !study.finished), inquiry.cause)

@@ -22,7 +22,7 @@ pub(super) struct Record {
     pub dealt: Dealt,
     pub seal: Arc<SealSummary>,
     pub endorsement: Arc<Endorsement>,
-    cause: InquestCause,
+    pub cause: InquestCause,
     /// The counted sites, by place, but for those that were excused.
     pub witnesses: BTreeMap<u32, Witness>,
     /// By signer, then other end. An edge that both ends sign alike is forgotten.
