@@ -6,6 +6,12 @@ use std::thread::available_parallelism;
 use wardround_dst::{Bug, Plan, Promise, simulate, sweep};
 
 #[test]
+fn a_wiped_site_that_owes_a_harmless_inquest_does_not_stall_a_study_that_needs_it() {
+    let summary = sweep(2756..2757, None, 1);
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
     let summary = sweep(0..300, None, available_parallelism().map_or(1, NonZero::get).min(8));
     assert!(summary.failures.is_empty(), "{summary}");

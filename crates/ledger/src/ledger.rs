@@ -259,7 +259,7 @@ impl Ledger {
         let needed: Vec<_> =
             self.suspended().into_iter().filter(|site| sites.contains(*site)).cloned().collect();
         for site in needed {
-            self.inquests.excuse(&site);
+            self.inquests.excuse_if_harmless(&site);
             audit.record(Event::Excused { site });
         }
         self.settle_inquests(audit);

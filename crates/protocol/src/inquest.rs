@@ -124,6 +124,11 @@ pub struct FalseEdge {
 }
 
 impl InquestCause {
+    /// Whether honest sites alone can have brought the inquest about.
+    pub fn may_be_harmless(self) -> bool {
+        matches!(self, Self::Swamped | Self::SpotCheck)
+    }
+
     /// Whether a round was lost that honest sites would not have lost.
     pub fn is_sabotage(self) -> bool {
         matches!(self, Self::Garbage | Self::Recalibrations)

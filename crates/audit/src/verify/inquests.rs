@@ -18,7 +18,7 @@ pub(super) struct Inquests {
 
 impl Inquests {
     pub fn open(&mut self, round: u64, cause: InquestCause, convicted: &BTreeSet<Name>) -> Result<(), Flaw> {
-        self.into_sabotage.extend(cause.is_sabotage().then_some(round));
+        self.into_sabotage.extend((!cause.may_be_harmless()).then_some(round));
         let (_, sites) =
             self.just_ended.take_if(|(ended, _)| *ended == round).ok_or(Flaw::GroundlessInquest(round))?;
         self.owing.insert(round, (&sites - convicted).into_iter().map(|site| (site, false)).collect());

@@ -64,7 +64,7 @@ impl Ledger {
 
     /// Those of them that owe it to an inquest into sabotage. The others may be excused if the quorum needs them.
     pub(crate) fn suspects(&self) -> BTreeSet<&Name> {
-        let into_sabotage = self.inquests.open.values().filter(|record| record.cause.is_sabotage());
+        let into_sabotage = self.inquests.open.values().filter(|record| !record.cause.may_be_harmless());
         into_sabotage.flat_map(Record::debtors).collect()
     }
 
@@ -138,6 +138,14 @@ impl Inquests {
     /// Whether the site was part of any open inquest.
     pub fn excuse(&mut self, site: &Name) -> bool {
         self.open.values_mut().filter_map(|record| record.excuse(site).then_some(())).count() > 0
+    }
+
+    /// It stays a witness in the others, even where it has answered: its edges may yet convict it or a neighbour.
+    pub fn excuse_if_harmless(&mut self, site: &Name) {
+        self.open
+            .values_mut()
+            .filter(|record| record.cause.may_be_harmless())
+            .for_each(|record| _ = record.excuse(site));
     }
 
     /// The debtors that the next round would be the first to go without.
