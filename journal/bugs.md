@@ -206,6 +206,9 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Cause.** A tensor's bound rises to at most 8 to 256 times the norm of the largest site but `colluders`, or one site could boost itself without limit. An honest site beyond that looks the same.
 - **What holds.** The saved line reports it in `clipped_sites`. The step then misses the plain mean by more than 1e-3, and the simulator calls that a violation.
 
-## Not mended: a wiped site that owes an inquest can stall a small study
+## A wiped site that owed an inquest could stall a small study
 
-- **Found by** deterministic simulation: 46 of 100,000 seeds, the first of them 2756. [The final check](final-check.md#open-a-stall-after-an-inquest) has the cause and a likely fix.
+- **Found by** deterministic simulation: 46 of 100,000 seeds, the first of them 2756.
+- **Cause.** An honest outlier opened an inquest, a counted site had lost its state and could never answer, and the quorum needed that site.
+- **Fix.** Once the study has stood still, the leader takes back as few such sites as the quorum needs, by an `excused` line. Only inquests that honest sites can bring about let a site off.
+  The first form of the fix dropped the site from every inquest; an independent review showed two ways for a saboteur to escape by that. Those two have no test of their own.

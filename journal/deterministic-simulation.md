@@ -16,7 +16,7 @@ the loss of its batch, need several rare things in a row.
 **Results.** `cargo run --release -p wardround-dst -- --seeds A..B`, on a busy machine. At first 72 of 6,000 seeds failed, all by stalling; `bugs.md` has the causes.
 After their fixes, seeds 0..35000 all passed, in 656 s on 6 threads (built with `-C target-cpu=native`). The table is of that run, which was before the inquest.
 
-At `f80a0dc`, **46 of seeds 0..100000 fail**, in five runs of 462 to 568 s on 8 cores each. All are [one stall](final-check.md#open-a-stall-after-an-inquest), which is still open. No seed breaks any other check.
+At `f80a0dc`, 46 of seeds 0..100000 failed, in five runs of 462 to 568 s on 8 cores each. All were [one stall](final-check.md#a-stall-after-an-inquest), and no seed broke any other check.
 
 | Path | Seeds of 35,000 |
 |---|---|

@@ -35,7 +35,7 @@ a power loss and a pause that together took the majority, after which the first 
 
 Changes of nodes, the archive and backups were read, but not run on separate machines or under the promise checker. Their own tests are all that runs them.
 
-## Open: a stall after an inquest
+## A stall after an inquest
 
 `wardround-dst --seeds 0..100000`: **46 seeds fail**, all on progress and none on safety. Try `--replay 2756`.
 
@@ -43,7 +43,7 @@ In each, an honest outlier opens a `swamped` inquest, a counted site has lost it
 `wardround roster reinstate`. The `suspended` line is written only at an invitation, so the audit log does not say why; `roster list` does.
 It takes a study whose quorum cannot spare the sites that lost their state.
 
-Neither the system nor the test was changed. The likely fix is to invite the silent sites of an inquest that suspects no sabotage when the quorum needs them. That lets a silent booster back in, so it needs a review of its own.
+It was mended after this check, with the test unchanged: see [the bug](bugs.md#a-wiped-site-that-owed-an-inquest-could-stall-a-small-study) and [the run that followed](deterministic-simulation.md).
 
 ## Review
 

@@ -132,6 +132,12 @@ fn a_boost_that_makes_the_study_recalibrate_convicts_its_sender() {
     alliance.operate(Operation::AllowRetry);
     alliance.save(2);
     assert_eq!((alliance.convicted(), guarded_rounds(&alliance)), (vec![3], 0));
+    assert_eq!(alliance.count(|event| matches!(event, Event::InquestOpened { .. })), 1);
+    let retry_rule = wardround_protocol::AbortReason::RetryRule;
+    assert_eq!(
+        alliance.count(|event| matches!(event, Event::Aborted { reason, .. } if *reason != retry_rule)),
+        1
+    );
     assert_clean(&mut alliance);
 }
 
