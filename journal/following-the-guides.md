@@ -22,3 +22,9 @@ Then, in a study with no end, we followed [operations.md](../docs/operations.md)
 61 rounds made 61 versions, and none aborted. All 183 accepted updates were counted, and none was refused. The longest wait between versions was 0.7 s.
 The three exports were identical, and bore out every site's receipts. The hospitals' kits learned node 4's address by themselves, and the balancer's kit
 kept its one. The model has three parameters, so this shows the procedure, and not how long a real replica takes to copy its models.
+
+## Again, on eight VMs
+
+At `1a0e861`, with the same commands: three replicas, a fourth machine for the replacement, and four hospitals with Python trainers and a model of a million parameters. The quorum was all four.
+The kits were made on a ninth machine, and there was no balancer. Node 3 was killed and its folder deleted; `cluster replace 3 4` took 1.5 s; then nodes 1, 2 and 4 were restarted in turn.
+48 rounds made 48 versions, none aborted, all 192 accepted updates were counted, and the three exports were identical.
