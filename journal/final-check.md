@@ -44,6 +44,7 @@ In each, an honest outlier opens a `swamped` inquest, a counted site has lost it
 It takes a study whose quorum cannot spare the sites that lost their state.
 
 It was mended after this check, with the test unchanged: see [the bug](bugs.md#a-wiped-site-that-owed-an-inquest-could-stall-a-small-study) and [the run that followed](deterministic-simulation.md).
+After that fix, `wardround sim --random` with seeds 9000 to 9015, half of them with five replicas, gave 400 more faults and no violation.
 
 ## Review
 
