@@ -1,25 +1,13 @@
 //! The process that plays a scenario: it starts all the others, injects the faults and keeps the record.
+//!
+//! [`stage`] is what stays the same for a run, and [`processes`] are the nodes and sites on it. The [`director`] follows
+//! the study and says when each event is due, [`inject`] carries it out, and [`observe`] notes what came of it.
 
-mod aftermath;
-mod attempt;
-mod cluster;
-mod credentials;
 mod director;
-mod disks;
-mod faults;
-mod footprints;
-mod holds;
-mod lookout;
-mod meter;
-mod process;
-mod readers;
-mod script;
-mod senders;
-mod sites;
+mod inject;
+mod observe;
+mod processes;
 mod stage;
-mod strikes;
-mod venue;
-mod wiring;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -28,15 +16,16 @@ use anyhow::{Context, anyhow};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
-use self::cluster::Cluster;
 use self::director::Director;
-pub use self::footprints::{Footprint, Held};
-use self::lookout::Lookout;
-pub use self::process::{Launcher, Usage};
-pub use self::sites::MOST_PROCESSES;
-use self::sites::Sites;
+pub use self::observe::footprints::{Footprint, Held};
+use self::observe::lookout::Lookout;
+use self::observe::{aftermath, readers};
+use self::processes::cluster::Cluster;
+pub use self::processes::process::{Launcher, Usage};
+pub use self::processes::sites::MOST_PROCESSES;
+use self::processes::sites::Sites;
 use self::stage::Stage;
-pub use self::venue::{Fleet, Venue};
+pub use self::stage::venue::{Fleet, Venue};
 use crate::folder::RunFolder;
 use crate::world::seconds;
 

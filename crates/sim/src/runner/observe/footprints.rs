@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use serde::Serialize;
 use tokio::task::JoinSet;
 
-use super::process::rss_mb;
+use crate::runner::processes::process::rss_mb;
 
 /// Taken when `version` was saved.
 #[derive(Clone, Debug, Serialize)]

@@ -9,8 +9,8 @@ use wardround_identity::{Digest, Kit, Name};
 use wardround_protocol::ModelQuery;
 use wardround_protocol::client::{Error, Node};
 
-use super::Stage;
 use crate::record::{Recorder, Reply, Request};
+use crate::runner::stage::Stage;
 use crate::world::seconds;
 
 /// A frozen replica costs a reader this long.

@@ -10,8 +10,8 @@ use tokio::time::timeout;
 use wardround_protocol::client::{Error, Node};
 use wardround_protocol::{AuditQuery, Line, Status};
 
-use super::Stage;
 use crate::record::{Reply, Request};
+use crate::runner::stage::Stage;
 
 /// Each node is asked by a task of its own, so a frozen one delays nothing.
 pub struct Lookout {

@@ -7,10 +7,10 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use super::Stage;
-use super::cluster::Cluster;
-use super::lookout::Lookout;
 use crate::record::Fault;
+use crate::runner::observe::lookout::Lookout;
+use crate::runner::processes::cluster::Cluster;
+use crate::runner::stage::Stage;
 use crate::scenario::{CoordinatorFault, Target};
 use crate::world::Cast;
 

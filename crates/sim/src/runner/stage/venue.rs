@@ -10,11 +10,11 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 use wardround_identity::Root;
 
-use super::process::Launcher;
-use super::sites::MOST_PROCESSES;
 use crate::control::Welcome;
 use crate::folder::RunFolder;
 use crate::record::json_line;
+use crate::runner::processes::process::Launcher;
+use crate::runner::processes::sites::MOST_PROCESSES;
 use crate::scenario::{CredentialAction, Scenario, SiteAction};
 use crate::world::site_name;
 
@@ -33,7 +33,7 @@ pub struct Fleet {
 }
 
 impl Venue {
-    pub(super) fn notes(&self, scenario: &Scenario) -> Vec<String> {
+    pub(in crate::runner) fn notes(&self, scenario: &Scenario) -> Vec<String> {
         match self {
             Self::Here(_) if scenario.study.enrolled <= MOST_PROCESSES => Vec::new(),
             Self::Here(_) => vec!["several sites shared each process".into()],
@@ -47,7 +47,7 @@ impl Venue {
 
 impl Fleet {
     /// Fails if the scenario is for another cluster, or needs a hand on another machine's power or disk.
-    pub(super) fn check(&self, scenario: &Scenario) -> anyhow::Result<()> {
+    pub(in crate::runner) fn check(&self, scenario: &Scenario) -> anyhow::Result<()> {
         let voters = self.root.nodes.iter().filter(|node| node.voter).count() as u64;
         let aggregators = self.root.nodes.len() as u64 - voters;
         ensure!(
@@ -72,7 +72,7 @@ impl Fleet {
     }
 
     /// Waits for the next host, and gives it all that it needs to play these sites.
-    pub(super) async fn welcome(
+    pub(in crate::runner) async fn welcome(
         listener: &TcpListener,
         folder: &RunFolder,
         sites: Range<usize>,

@@ -1,5 +1,8 @@
 //! What stays the same for a whole run: its world, its alliance, its network and its operator.
 
+pub mod venue;
+pub mod wiring;
+
 use std::fs;
 use std::time::Duration;
 
@@ -8,8 +11,8 @@ use wardround_identity::{Kit, Membership, Name, Role, Root, Signed, Terms, Time}
 use wardround_protocol::client::Client;
 use wardround_protocol::{NewStudy, Operation, StudyFile};
 
-use super::venue::Venue;
-use super::wiring::Wiring;
+use self::venue::Venue;
+use self::wiring::Wiring;
 use crate::folder::RunFolder;
 use crate::record::{Fact, Recorder, Reply, Request};
 use crate::world::{World, site_name};

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 
-use super::Stage;
 use super::credentials::Credentials;
 use super::senders::Mischiefs;
-use super::sites::Sites;
 use crate::control::SiteOrder;
 use crate::record::Fact;
+use crate::runner::processes::sites::Sites;
+use crate::runner::stage::Stage;
 use crate::scenario::{CredentialAction, DiskOnReturn, Until};
 use crate::world::site_name;
 

@@ -10,9 +10,9 @@ use wardround_audit::Evidence;
 use wardround_protocol::AuditQuery;
 use wardround_protocol::client::Node;
 
-use super::Stage;
 use super::lookout::whole_audit;
 use super::readers::fetch;
+use crate::runner::stage::Stage;
 
 const PAUSE: Duration = Duration::from_millis(200);
 

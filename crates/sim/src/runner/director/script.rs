@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::attempt::Attempt;
-use super::senders::{Litter, Senders};
-use super::strikes::{Blow, Strike};
 use crate::record::{Fact, Recorder};
+use crate::runner::inject::senders::{Litter, Senders};
+use crate::runner::inject::strikes::{Blow, Strike};
 use crate::scenario::{Among, Moment, Rounds, SiteAction, SiteEvent, When};
 use crate::world::{Cast, World, site_name};
 

@@ -8,10 +8,10 @@ use tokio::time::timeout;
 use wardround_identity::{Kit, Terms, Time};
 use wardround_protocol::Operation;
 
-use super::Stage;
 use super::senders::Mischiefs;
-use super::sites::Sites;
 use crate::control::{Deed, Mischief, SiteOrder};
+use crate::runner::processes::sites::Sites;
+use crate::runner::stage::Stage;
 use crate::scenario::CredentialAction;
 use crate::world::site_name;
 

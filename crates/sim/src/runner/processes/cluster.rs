@@ -7,12 +7,14 @@ use futures::future::join_all;
 use tokio::sync::Mutex;
 use wardround_disk::faulty;
 
-use super::footprints::Holders;
+use super::disks;
 use super::process::{Process, Usage};
-use super::wiring::Cut;
-use super::{Stage, Venue, disks};
 use crate::control::Role;
 use crate::record::{Fact, Fault};
+use crate::runner::observe::footprints::Holders;
+use crate::runner::stage::Stage;
+use crate::runner::stage::venue::Venue;
+use crate::runner::stage::wiring::Cut;
 use crate::scenario::{DiskOnReturn, FaultAction};
 
 pub struct Cluster {

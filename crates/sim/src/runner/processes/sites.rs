@@ -14,11 +14,13 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use wardround_disk::faulty;
 
-use super::footprints::Holders;
+use super::disks;
 use super::process::{Process, Usage};
-use super::{Fleet, Stage, Venue, disks};
 use crate::control::{Order, Point, Role, SiteOrder, Word};
 use crate::record::{Recorder, json_line};
+use crate::runner::observe::footprints::Holders;
+use crate::runner::stage::Stage;
+use crate::runner::stage::venue::{Fleet, Venue};
 use crate::scenario::DiskOnReturn;
 use crate::world::site_name;
 

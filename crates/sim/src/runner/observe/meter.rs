@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
-use super::cluster::Cluster;
+use crate::runner::processes::cluster::Cluster;
 
 pub struct Meter {
     cluster: Arc<Cluster>,

@@ -7,11 +7,11 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 use wardround_identity::{Role, Root, Terms};
 
-use super::Stage;
-use super::sites::Sites;
 use crate::control::{Deed, Mischief, SiteOrder};
 use crate::garbage::{Body, Sender, repeat};
 use crate::record::Fact;
+use crate::runner::processes::sites::Sites;
+use crate::runner::stage::Stage;
 use crate::scenario::{Garbage, GarbageKind, Scenario};
 use crate::world::{Cast, World, site_name};
 

@@ -2,6 +2,10 @@
 //!
 //! It does one thing at a time. So while it injects a fault, every site that reaches a point waits.
 
+mod attempt;
+mod holds;
+mod script;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,19 +15,19 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 use wardround_protocol::{Event, Line};
 
-use super::Stage;
-use super::attempt::Attempt;
-use super::cluster::Cluster;
-use super::faults::Faults;
-use super::footprints::Footprints;
-use super::holds::Hold;
-use super::lookout::Lookout;
-use super::meter::Meter;
-use super::script::{Act, Script};
-use super::sites::{Ask, Sites};
-use super::strikes::{Blow, Strikes};
+use self::attempt::Attempt;
+use self::holds::Hold;
+use self::script::{Act, Script};
 use crate::control::{Point, SiteOrder};
 use crate::record::Fact;
+use crate::runner::inject::faults::Faults;
+use crate::runner::inject::strikes::{Blow, Strikes};
+use crate::runner::observe::footprints::Footprints;
+use crate::runner::observe::lookout::Lookout;
+use crate::runner::observe::meter::Meter;
+use crate::runner::processes::cluster::Cluster;
+use crate::runner::processes::sites::{Ask, Sites};
+use crate::runner::stage::Stage;
 use crate::scenario::{DiskOnReturn, Moment, SiteAction, Until};
 use crate::world::{Cast, site_index};
 

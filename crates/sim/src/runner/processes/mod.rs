@@ -1,0 +1,6 @@
+//! The processes of a run, coordinators and sites' hosts: starting, stopping and restarting them.
+
+pub mod cluster;
+mod disks;
+pub mod process;
+pub mod sites;
