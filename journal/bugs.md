@@ -211,4 +211,5 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Found by** deterministic simulation: 46 of 100,000 seeds, the first of them 2756.
 - **Cause.** An honest outlier opened an inquest, a counted site had lost its state and could never answer, and the quorum needed that site.
 - **Fix.** Once the study has stood still, the leader takes back as few such sites as the quorum needs, by an `excused` line. Only inquests that honest sites can bring about let a site off.
-  The first form of the fix dropped the site from every inquest; an independent review showed two ways for a saboteur to escape by that. Those two have no test of their own.
+  The first form of the fix dropped the site from every inquest; an independent review showed two ways for a saboteur to escape by that. `dst/tests/inquest/excuses.rs` has a test of each.
+  A pause counted as standing still, so a resumed study could excuse a site at once; `a_pause_is_no_standstill_and_excuses_nobody` shows that it no longer does.

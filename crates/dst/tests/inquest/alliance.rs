@@ -97,6 +97,11 @@ impl Alliance {
         panic!("stuck at version {}, with {:?} convicted, after {story:?}", self.version(), self.convicted());
     }
 
+    pub fn run_for(&mut self, span: Duration) {
+        let end = self.clock + span;
+        self.run_until(|alliance| alliance.clock >= end);
+    }
+
     pub fn version(&self) -> u64 {
         self.ledger.study().unwrap().newest().number
     }

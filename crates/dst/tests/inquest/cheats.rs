@@ -8,7 +8,7 @@ use crate::plot::{Defence, Garbage, Plot};
 use crate::{assert_clean, small, small_with};
 
 /// So that whichever site stays away is the liar's neighbour.
-const ALL_NEIGHBOURS: &str = "graph = 'complete'";
+pub const ALL_NEIGHBOURS: &str = "graph = 'complete'";
 
 fn convictions(alliance: &Alliance) -> Vec<Conviction> {
     let conviction = |event: &Event| match event {
@@ -142,7 +142,7 @@ fn a_boost_that_makes_the_study_recalibrate_convicts_its_sender() {
 }
 
 /// Site 3 spoils a round, in which an honest site is counted and then stays away for so many more.
-fn spoil_with_one_away(alliance: &mut Alliance, rounds: u64) {
+pub fn spoil_with_one_away(alliance: &mut Alliance, rounds: u64) {
     let liar = alliance.hospitals[3].me.name.clone();
     let accepted = |alliance: &Alliance| alliance.ledger.round().unwrap().progress().accepted;
     alliance.run_until(|alliance| alliance.ledger.can_unmask() && accepted(alliance).contains(&liar));

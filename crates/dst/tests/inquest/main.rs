@@ -3,6 +3,7 @@
 mod alliance;
 mod cheats;
 mod crowds;
+mod excuses;
 mod hospital;
 mod lying_coordinator;
 mod plot;

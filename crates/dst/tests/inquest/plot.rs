@@ -51,6 +51,8 @@ pub struct Plot {
     pub together: bool,
     /// Honest sites' range proofs, most of a large test's time, give way to a look at what they would prove.
     pub trusts_honest_proofs: bool,
+    /// The round whose inquest they leave unanswered, though they hid nothing in it.
+    pub ignored_round: Option<u64>,
     /// All that have sent garbage.
     pub spoilers: BTreeSet<usize>,
     /// By round.
@@ -123,7 +125,7 @@ impl Plot {
     ) -> Option<Testimony> {
         let Case { question, own, mut claim, neighbours, edges } = Case::new(hospital, summons, model);
         match self.defence {
-            _ if !summons.wants_answer => return None,
+            _ if !summons.wants_answer || self.ignored_round == Some(question.round) => return None,
             Defence::Silence if self.attacks(site, question.round) => return None,
             Defence::OtherResidue => claim.residue = claim.residue - hidden(own, &claim, &neighbours, &edges),
             _ => {}

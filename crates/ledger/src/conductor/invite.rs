@@ -19,10 +19,11 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(30);
 
 impl Scene<'_> {
     pub(super) fn invite(&mut self, seed: u64) -> Option<Decision> {
-        if !self.study.wants_round()
-            || self.awaits_answers()
-            || self.pace.phase_age() < backoff(self.study.attempts.aborts)
-        {
+        if !self.study.wants_round() {
+            self.pace.hold_back();
+            return None;
+        }
+        if self.awaits_answers() || self.pace.phase_age() < backoff(self.study.attempts.aborts) {
             return None;
         }
         let mut sites: Vec<_> = (self.ledger.roster.in_good_standing(self.sight.wall_clock))

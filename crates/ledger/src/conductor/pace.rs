@@ -13,6 +13,7 @@ pub(super) struct Pace {
     round_began: Duration,
     phase_began: Duration,
     last_arrival: Duration,
+    last_held_back: Duration,
     short_since: Option<Duration>,
     most_online: (usize, Duration),
     /// The age at which the last round that this leader sealed was sealed.
@@ -42,6 +43,16 @@ impl Pace {
 
     pub fn phase_age(&self) -> Duration {
         self.now - self.phase_began
+    }
+
+    /// The study wants no round now, as when it is paused.
+    pub fn hold_back(&mut self) {
+        self.last_held_back = self.now;
+    }
+
+    /// For how long the study has wanted the next round.
+    pub fn wanted_for(&self) -> Duration {
+        self.now - self.phase_began.max(self.last_held_back)
     }
 
     /// Since the last arrival, or the phase's beginning.

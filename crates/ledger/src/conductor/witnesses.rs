@@ -40,7 +40,7 @@ impl Scene<'_> {
     fn drop_suspended(&self, sites: &mut Vec<(&Name, bool)>) {
         let (suspended, suspects) = (self.ledger.suspended(), self.ledger.suspects());
         let free = sites.iter().filter(|&&(site, online)| online && !suspended.contains(site)).count();
-        let has_stalled = self.pace.phase_age() > self.patience();
+        let has_stalled = self.pace.wanted_for() > self.patience();
         let mut needed =
             if has_stalled { (self.study.settings.quorum as usize).saturating_sub(free) } else { 0 };
         sites.retain(|&(site, online)| {

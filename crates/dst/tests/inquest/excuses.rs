@@ -1,0 +1,86 @@
+//! A silent site is taken back when the quorum needs it. That must be no way out for a saboteur.
+
+use std::time::Duration;
+
+use wardround_protocol::{Event, InquestCause, Operation};
+
+use crate::alliance::Alliance;
+use crate::cheats::{ALL_NEIGHBOURS, spoil_with_one_away};
+use crate::plot::{Defence, Garbage, Plot};
+use crate::{assert_clean, small, small_with};
+
+const SILENT: usize = 3;
+/// Several times the leader's patience.
+const LONG: Duration = Duration::from_secs(60);
+
+#[test]
+fn an_excused_liar_is_still_convicted_when_the_neighbour_that_it_hid_behind_returns() {
+    let mut alliance = small_with(ALL_NEIGHBOURS, [], Garbage::None, Defence::Bluff);
+    ignore_a_spot_check(&mut alliance);
+    (alliance.plot.garbage, alliance.plot.defence) = (Garbage::Noise, Defence::FalseEdge);
+    spoil_with_one_away(&mut alliance, 1_000_000);
+    alliance.plot.garbage = Garbage::None;
+    make_it_needed(&mut alliance);
+    alliance.run_until(|alliance| excuses(alliance) == 1);
+    assert_eq!(alliance.convicted(), [0; 0]);
+
+    bring_all_back(&mut alliance);
+    alliance.save(2);
+    assert_eq!(alliance.convicted(), [SILENT]);
+    assert_clean(&mut alliance);
+}
+
+#[test]
+fn a_site_that_is_silent_about_a_repaired_sum_is_not_excused() {
+    let mut alliance = small([SILENT], Garbage::NegativeVotes, Defence::Bluff);
+    alliance.run_until(|alliance| alliance.count(|event| matches!(event, Event::InquestClosed { .. })) == 1);
+    alliance.plot.defence = Defence::Silence;
+    make_it_needed(&mut alliance);
+    assert!(alliance.events.contains(&Event::InquestOpened { round: 3, cause: InquestCause::Repaired }));
+
+    alliance.run_for(LONG);
+    assert_eq!((excuses(&alliance), alliance.suspended()), (0, vec![SILENT]));
+    assert_clean(&mut alliance);
+}
+
+#[test]
+fn a_pause_is_no_standstill_and_excuses_nobody() {
+    let mut alliance = small([], Garbage::None, Defence::Bluff);
+    ignore_a_spot_check(&mut alliance);
+    make_it_needed(&mut alliance);
+    alliance.operate(Operation::Pause { at_version: 0 });
+    alliance.run_for(LONG);
+    alliance.operate(Operation::Resume);
+    alliance.run_for(Duration::from_secs(10));
+    assert_eq!(excuses(&alliance), 0);
+
+    alliance.run_for(Duration::from_secs(10));
+    assert_eq!(excuses(&alliance), 1);
+}
+
+fn excuses(alliance: &Alliance) -> usize {
+    alliance.count(|event| matches!(event, Event::Excused { .. }))
+}
+
+fn ignore_a_spot_check(alliance: &mut Alliance) {
+    alliance.plot = Plot::new([SILENT], Garbage::None, Defence::Bluff);
+    alliance.plot.ignored_round = Some(alliance.ledger.cursor().round + 1);
+    alliance.operate(Operation::SpotCheck);
+    alliance.save(1);
+}
+
+/// Once the silent site is suspended, so many others go away that it would just make up the quorum.
+fn make_it_needed(alliance: &mut Alliance) {
+    let name = alliance.hospitals[SILENT].me.name.clone();
+    let suspends_it = |event: &Event| matches!(event, Event::Suspended { site, .. } if *site == name);
+    alliance.run_until(|alliance| alliance.count(suspends_it) > 0 && alliance.ledger.round().is_none());
+    let (ledger, quorum) = (&alliance.ledger, alliance.ledger.study().unwrap().settings.quorum as usize);
+    let others =
+        (0..).zip(&mut alliance.hospitals).filter(|(site, _)| *site != SILENT).map(|(_, other)| other);
+    let free = others.filter(|other| other.is_online(ledger));
+    free.skip(quorum - 1).for_each(|other| other.away_through = u64::MAX);
+}
+
+fn bring_all_back(alliance: &mut Alliance) {
+    alliance.hospitals.iter_mut().for_each(|site| site.away_through = 0);
+}
