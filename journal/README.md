@@ -11,6 +11,7 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [Shares and parcels](shares.md)
 - [Only holders see the whole cohort](linear-cohort.md)
 - [The encoding: one word for each parameter, and no calibration round](encoding.md)
+- [Honest outliers](outliers.md)
 - [Deciding the retry rule](retry-rule.md)
 - [The inquest](inquest.md)
 

@@ -200,11 +200,12 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Fix.** The file's name holds its hash, and a file that does not match is dropped. `a_batch_that_was_damaged_on_disk_is_not_kept` shows it.
 - **Fix.** It also waits a quarter of a usual round, up to 30 s; the ledger keeps that length, so a new leader knows it too. That alone still left 5 aborts. It now expects a site that answered in the last round as well, which left 4. The record then showed why those sites were late: they were backing off, for up to
   three eighths of their outage. That share is now a 32nd.
-## Not mended: a lone honest outlier is clipped
 
-- **Found by** `--any 331`, and by a value event that multiplies one site's update by 1,000. In the first, two of three sites are giants, so the third's witness is 1,200 times theirs.
-- **Cause.** A tensor's bound rises to at most 8 to 256 times the norm of the largest site but `colluders`, or one site could boost itself without limit. An honest site beyond that looks the same.
-- **What holds.** The saved line reports it in `clipped_sites`. The step then misses the plain mean by more than 1e-3, and the simulator calls that a violation.
+## A light site's large update was clipped
+
+- **Found by** `--any 331`. Two of its three sites are giants, so the third's witness is 1,200 times theirs, and the step missed the plain mean by more than 1e-3.
+- **Cause.** Every site had the same norm bound, however little it weighed.
+- **Fix.** [A bound limits a site's pull on the mean](outliers.md). A site that really outweighs the rest is still clipped, unless the study sets `clip_outliers = false`.
 
 ## A wiped site that owed an inquest could stall a small study
 

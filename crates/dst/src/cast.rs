@@ -86,6 +86,7 @@ fn settings(plan: &Plan) -> Settings {
         expected_training_ms: TRAINING_MS,
         inclusion_hundredths: plan.inclusion_hundredths,
         compact_steps: true,
+        clip_outliers: true,
         spot_check_millionths: 0,
         graph: Graph::Ring,
         optimizer: if plan.momentum > 0.0 { with_momentum } else { Optimizer::default() },

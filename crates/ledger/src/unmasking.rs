@@ -23,6 +23,8 @@ pub struct Unmasking {
     charter: Charter,
     optimizer: Optimizer,
     compact_steps: bool,
+    /// How many sites may be clipped without the bounds giving way to them.
+    outliers: u32,
     context: Context,
     threshold: u32,
     dealers: Vec<Dealer>,
@@ -70,6 +72,7 @@ impl Ledger {
             charter: study.charter.body.clone(),
             optimizer: study.settings.optimizer,
             compact_steps: study.settings.compact_steps,
+            outliers: if study.settings.clip_outliers { study.charter.body.colluders } else { 0 },
             context: dealt.context.clone(),
             threshold: dealt.seated.threshold,
             dealers: releasing.dealers(),
@@ -107,7 +110,7 @@ impl Unmasking {
         let Context { calibration, weights, .. } = &self.context;
         let encoding = base.layout().encoding(self.charter.max_abs_update.into(), calibration, *weights);
         let encoding = encoding.map_err(|_| garbage.clone())?;
-        match encoding.decode(sum, self.counted, self.charter.colluders) {
+        match encoding.decode(sum, self.counted, self.outliers) {
             Verdict::Good { mean, extra, next, clipped_sites, repaired } => {
                 let files = self.optimizer.step(base, state, &mean).map_err(|_| garbage)?;
                 let mut unmasked = self.describe(base, files, next, clipped_sites, Metrics::from_sum(&extra));

@@ -43,6 +43,8 @@ pub struct Settings {
     pub inclusion_hundredths: u32,
     /// Round each step of a large tensor to 15 bits, so that sites can fetch it in place of the whole model.
     pub compact_steps: bool,
+    /// Whether as many sites as may collude are clipped if they are far larger than the rest, or the bounds follow them.
+    pub clip_outliers: bool,
     /// The share of saved rounds whose sites must prove that they kept to their bounds.
     pub spot_check_millionths: u32,
     pub graph: Graph,

@@ -35,6 +35,9 @@ pub struct StudyFile {
     pub inclusion: Option<f64>,
     /// Halves downloads, and adds an error of about 1e-4 of each step. Default: true.
     pub compact_steps: Option<bool>,
+    /// Clip the few sites, at most `colluders`, whose updates are far larger than the rest's. Without this the mean is
+    /// always the plain one, but one broken or hostile trainer can move it as far as `max_abs_update` lets it. Default: true.
+    pub clip_outliers: Option<bool>,
     /// The share of saved rounds after which each site must prove that it kept to its bounds. That costs it a second
     /// or two of one core. Default: 0.01.
     pub spot_check_rate: Option<f64>,
@@ -149,6 +152,7 @@ impl StudyFile {
             spot_check_millionths: (spot_check_rate * 1e6).round() as u32,
             inclusion_hundredths: (inclusion * 100.0).round() as u32,
             compact_steps: self.compact_steps.unwrap_or(true),
+            clip_outliers: self.clip_outliers.unwrap_or(true),
             graph: self.graph,
             optimizer: self.optimizer.validate()?,
             target: self.target.validate()?,

@@ -193,6 +193,7 @@ pub fn started(charter: Signed<Charter>, quorum: u32) -> Event {
         expected_training_ms: 600_000,
         inclusion_hundredths: 0,
         compact_steps: true,
+        clip_outliers: true,
         spot_check_millionths: 0,
         graph: Graph::Ring,
         optimizer: wardround_model::Optimizer::default(),

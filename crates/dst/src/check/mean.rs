@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use wardround_identity::Digest;
 use wardround_model::Model;
 use wardround_protocol::Event;
+use wardround_secagg::encoding::Encoding;
 
 use super::{Finding, ensure};
 use crate::cast::MAX_WEIGHT;
@@ -26,7 +27,7 @@ pub fn check(env: &Env) -> Finding {
                 let counted: Vec<_> =
                     counted.collect::<Option<_>>().ok_or("an upload is counted that no site made")?;
                 let (mean, size) =
-                    weighted_mean(&counted, &norm_bounds(transcript, *clipped_sites, env), env);
+                    weighted_mean(&counted, clipping(transcript, *clipped_sites, env).as_ref(), env);
                 let (new, old) = (weights(hash, env), weights(parent, env));
                 for (index, last) in last_step.iter_mut().enumerate() {
                     let (step, expected) = (new[index] - old[index], mean[index] + env.plan.momentum * *last);
@@ -43,15 +44,16 @@ pub fn check(env: &Env) -> Finding {
 }
 
 /// And the largest value that went into it, after clipping.
-fn weighted_mean(updates: &[&Update], norm_bounds: &[f64], env: &Env) -> (Vec<f64>, f64) {
+fn weighted_mean(updates: &[&Update], clipping: Option<&Encoding>, env: &Env) -> (Vec<f64>, f64) {
     let weight = |update: &Update| update.samples.min(MAX_WEIGHT.into()) as f64;
     let total: f64 = updates.iter().map(|update| weight(update)).sum();
     let (mut mean, mut largest) = (Vec::new(), 0.0);
-    for (len, bound) in env.cast.first_model.layout().lengths().into_iter().zip(norm_bounds) {
+    for (index, len) in env.cast.first_model.layout().lengths().into_iter().enumerate() {
         let tensor = mean.len()..mean.len() + len;
         mean.resize(tensor.end, 0.0);
         for update in updates {
             let values = || update.values[tensor.clone()].iter().map(|&value| f64::from(value));
+            let bound = clipping.map_or(f64::INFINITY, |it| it.norm_bounds(weight(update) as u32)[index]);
             let clip = (bound / values().map(|value| value * value).sum::<f64>().sqrt()).min(1.0);
             largest = values().map(|value| clip * value.abs()).fold(largest, f64::max);
             let share = clip * weight(update) / total;
@@ -61,14 +63,11 @@ fn weighted_mean(updates: &[&Update], norm_bounds: &[f64], env: &Env) -> (Vec<f6
     (mean, largest)
 }
 
-/// By tensor. No site may be clipped unless the log says that some were.
-fn norm_bounds(round: &Transcript, clipped_sites: u32, env: &Env) -> Vec<f64> {
-    let layout = env.cast.first_model.layout();
-    let context = round.holding.as_ref().map(|holding| &holding.context).filter(|_| clipped_sites > 0);
+/// What sets the sites' bounds. No site may be clipped unless the log says that some were.
+fn clipping(round: &Transcript, clipped_sites: u32, env: &Env) -> Option<Encoding> {
+    let context = &round.holding.as_ref().filter(|_| clipped_sites > 0)?.context;
     let limit = env.cast.charter.body.max_abs_update.into();
-    let encoding =
-        context.and_then(|context| layout.encoding(limit, &context.calibration, context.weights).ok());
-    encoding.map_or_else(|| vec![f64::INFINITY; layout.tensors().len()], |encoding| encoding.norm_bounds())
+    env.cast.first_model.layout().encoding(limit, &context.calibration, context.weights).ok()
 }
 
 fn weights(file: &Digest, env: &Env) -> Vec<f64> {

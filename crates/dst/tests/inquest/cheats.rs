@@ -119,6 +119,18 @@ fn a_boost_that_the_sum_hides_is_caught_by_a_spot_check_and_costs_no_round() {
 }
 
 #[test]
+fn a_study_with_sites_to_spare_gets_over_a_swamping_boost_with_no_operator() {
+    let mut alliance = Alliance::new(24, "invite = 20\nquorum = 19\nspot_check_rate = 0");
+    alliance.hospitals[..2].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(200)));
+    alliance.save(1);
+    alliance.plot = Plot::new([3], Garbage::Boost, Defence::Bluff);
+    alliance.save(3);
+    assert!(alliance.events.contains(&Event::InquestOpened { round: 2, cause: InquestCause::Swamped }));
+    assert_eq!((alliance.rounds_lost(), alliance.convicted(), guarded_rounds(&alliance)), (1, vec![3], 0));
+    assert_clean(&mut alliance);
+}
+
+#[test]
 fn a_boost_that_makes_the_study_recalibrate_convicts_its_sender() {
     let mut alliance = Alliance::new(20, "invite = 20\nquorum = 19\nspot_check_rate = 0");
     alliance.hospitals[..2].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(200)));

@@ -38,14 +38,14 @@ pub enum Verdict {
 }
 
 impl Encoding {
-    /// Judges `sum`, the unmasked sum of the `counted` sites' words. Up to `colluders` of them may lie about
-    /// their sizes without moving the bounds. The verdict does not depend on the number of threads.
-    pub fn decode(&self, mut sum: Vec<u32>, counted: Weights, colluders: u32) -> Verdict {
+    /// Judges `sum`, the unmasked sum of the `counted` sites' words. Up to `outliers` of them may lie about
+    /// their sizes, or be far larger than the rest, without moving the bounds. The verdict does not depend on the number of threads.
+    pub fn decode(&self, mut sum: Vec<u32>, counted: Weights, outliers: u32) -> Verdict {
         let in_cohort = counted.sites <= self.cohort.sites && counted.total <= self.cohort.total;
         if sum.len() != self.words() || !counted.is_possible() || !in_cohort {
             return Verdict::Garbage;
         }
-        let (reviews, clipped_sites) = self.review(&sum, counted, colluders);
+        let (reviews, clipped_sites) = self.review(&sum, counted, outliers);
         let repaired = clipped_sites.is_none() || reviews.iter().any(Result::is_err);
         if repaired && (self.calibration.guard.is_none() || self.is_beyond_repair(&sum, counted)) {
             return Verdict::Garbage;
@@ -79,14 +79,14 @@ impl Encoding {
         &self,
         sum: &[u32],
         counted: Weights,
-        colluders: u32,
+        outliers: u32,
     ) -> (Vec<Result<Review, Limits>>, Option<u32>) {
         let census = Census::read(&sum[self.value_words()..sum.len() - self.extra_words], counted.sites);
         let tensors = self.grids.par_iter().zip(census.tensors).enumerate();
         let reviews = tensors.map(|(index, (grid, sizes))| {
             let limits = Limits::new(grid, sizes, counted, self.cohort);
             let (sizes, (norm, largest)) = sizes.zip(measure(grid, sum, counted.sites)).ok_or(limits)?;
-            let tally = Tally { grid, sizes, norm, counted, cohort: self.cohort, colluders };
+            let tally = Tally { grid, sizes, norm, counted, cohort: self.cohort, outliers };
             let is_possible = largest <= limits.largest && norm <= limits.norm;
             is_possible.then(|| tally.review(self.calibration.tensor(index))).ok_or(limits)
         });
@@ -152,7 +152,7 @@ pub(super) struct Tally<'a> {
     pub norm: f64,
     pub counted: Weights,
     pub cohort: Weights,
-    pub colluders: u32,
+    pub outliers: u32,
 }
 
 impl Tally<'_> {
@@ -172,12 +172,13 @@ struct Limits {
 impl Limits {
     /// Each site's rounding moves an element by less than a step.
     fn new(grid: &Grid, sizes: Option<Sizes>, counted: Weights, cohort: Weights) -> Self {
-        let (scale, sites) =
-            (grid.scale * cohort.share(counted.total) * (1.0 + 1e-6), f64::from(counted.sites));
-        let mean_norm = sizes.map_or(grid.norm_bound(), |sizes| greatest_mean_norm(grid, sizes, counted));
+        let steps = |sites: Weights| grid.scale * cohort.share(sites.total) * (1.0 + 1e-6);
+        let (raised, sites) = (cohort.raise(counted), f64::from(counted.sites));
+        let mean_norm = sizes.map_or(grid.norm_bound(), |sizes| greatest_mean_norm(grid, sizes, raised));
+        let at_limit = f64::from(grid.slot.limit) * steps(counted);
         Self {
-            largest: grid.slot.largest_element(grid.bound) * scale + sites,
-            norm: mean_norm * scale + sites * grid.slot.root(),
+            largest: at_limit.min(grid.norm_bound() * steps(raised)) + sites,
+            norm: mean_norm * steps(raised) + sites * grid.slot.root(),
         }
     }
 }

@@ -61,6 +61,7 @@ impl Encoding {
         let surveys: Vec<_> =
             self.grids.iter().map(|grid| survey(&words[grid.slot.high.clone()], grid.slot.limit)).collect();
         let (mut clipped, dither) = (Clipped::default(), dither(seed, &surveys));
+        let stretch = self.cohort.stretch(weight);
         for (tensor, (grid, survey)) in self.grids.iter().zip(surveys).enumerate() {
             let slot = &grid.slot;
             if !survey.largest.is_finite() {
@@ -71,9 +72,10 @@ impl Encoding {
             if survey.largest > slot.limit * LIMIT_TOLERANCE {
                 clipped.to_limit.push(tensor);
             }
-            if class > grid.bound {
+            let bound = grid.norm_bound() * stretch;
+            if class > grid.bound && survey.norm > bound {
                 clipped.to_norm.push(tensor);
-                scale *= grid.norm_bound() / survey.norm;
+                scale *= bound / survey.norm;
             }
             round(grid, scale, &mut words, &dither);
             words.extend(Census::entry(class, survey.nonzero, slot.len()));

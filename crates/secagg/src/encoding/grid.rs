@@ -110,12 +110,8 @@ impl Slot {
     }
 
     /// No element of a clipped tensor exceeds the signed limit or its norm.
-    pub fn largest_element(&self, bound: Class) -> f64 {
-        self.edge(bound).min(self.limit.into())
-    }
-
     fn scale_in_range(&self, bound: Class) -> f64 {
-        self.steps_per_word() * RANGE / self.largest_element(bound)
+        self.steps_per_word() * RANGE / self.edge(bound).min(self.limit.into())
     }
 
     fn steps_per_word(&self) -> f64 {

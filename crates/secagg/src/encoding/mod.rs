@@ -116,9 +116,9 @@ impl Encoding {
         self.grids.iter().map(|grid| grid.slot.len()).sum()
     }
 
-    /// The L2 norm to which each tensor of an update is clipped.
-    pub fn norm_bounds(&self) -> Vec<f64> {
-        self.grids.iter().map(Grid::norm_bound).collect()
+    /// The L2 norm to which each tensor of an update is clipped, at a site of this weight.
+    pub fn norm_bounds(&self, weight: u32) -> Vec<f64> {
+        self.grids.iter().map(|grid| grid.norm_bound() * self.cohort.stretch(weight)).collect()
     }
 
     /// The update that one site's unmasked `words` stand for, honest or not. This is for checking a
@@ -136,7 +136,7 @@ impl Encoding {
     fn element_norm(&self, sites: Weights) -> f64 {
         let squares: f64 = self.grids.iter().map(|grid| grid.norm_in_words() * grid.norm_in_words()).sum();
         let rounding = f64::from(sites.sites) * (self.parameters() as f64).sqrt();
-        squares.sqrt() * self.cohort.share(sites.total) + rounding
+        squares.sqrt() * self.cohort.share(self.cohort.raise(sites).total) + rounding
     }
 
     fn value_words(&self) -> usize {
@@ -174,6 +174,26 @@ impl Weights {
     fn dependable_share(self) -> f64 {
         let rest = 1.0 - self.share(self.heaviest.into());
         (rest * rest * rest).max(1.0 / 64.0)
+    }
+
+    /// What a site's bound limits is its pull on the mean, which is its weight times its norm. A site that weighs next to
+    /// nothing may have as much pull as one of this weight, so it is not clipped for an update that harms nobody. All
+    /// such sites together add at most a sixteenth to a sum, which the ring has room for.
+    fn featherweight(self) -> u32 {
+        (self.total / (16 * u64::from(self.sites))) as u32
+    }
+
+    /// A site's norm bounds, in units of the cohort's.
+    fn stretch(self, weight: u32) -> f64 {
+        (f64::from(self.featherweight()) / f64::from(weight.max(1))).max(1.0)
+    }
+
+    /// The most that `some` of this cohort's sites could weigh, if none weighed less than a featherweight.
+    fn raise(self, some: Self) -> Self {
+        let (sites, heaviest) = (u64::from(some.sites), some.heaviest.max(self.featherweight()));
+        let others = sites.saturating_sub(1) * u64::from(self.featherweight());
+        let total = some.total + u64::from(heaviest - some.heaviest) + others;
+        Self { total: total.min(sites * u64::from(heaviest)), heaviest, ..some }
     }
 
     fn share(self, weight: u64) -> f64 {

@@ -31,7 +31,7 @@ const LEAST_SLACK: Class = 2;
 
 impl Tally<'_> {
     pub fn review(&self, previous: Option<Learned>) -> Review {
-        let Some(size) = self.sizes.largest_without(self.colluders) else {
+        let Some(size) = self.sizes.largest_without(self.outliers) else {
             return Review { learned: previous.unwrap_or(Learned::IDLE), complaint: None };
         };
         let widest = (size + greatest_slack(self.grid.slot.len())).min(TOP_CLASS);
@@ -50,7 +50,7 @@ impl Tally<'_> {
 
     /// What went wrong in this round that `next` would put right.
     fn complaint(&self, next: &Grid) -> Option<Complaint> {
-        let by = |sites: u32| if sites > self.colluders { Complaint::OfMany } else { Complaint::OfFew };
+        let by = |sites: u32| if sites > self.outliers { Complaint::OfMany } else { Complaint::OfFew };
         let clipped = self.sizes.above(self.grid.bound);
         let clipped_needlessly = self.sizes.above(next.bound) < clipped;
         let is_coarse = self.noise() > TOLERATED_ERROR * self.signal() && next.scale > 1.1 * self.grid.scale;

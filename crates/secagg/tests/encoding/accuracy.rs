@@ -101,6 +101,38 @@ fn heavy_tailed_scalars_are_neither_clipped_nor_lost_near_zero() {
 }
 
 #[test]
+fn a_site_that_weighs_next_to_nothing_is_not_clipped_for_pulling_no_harder_than_the_rest() {
+    for weights in [vec![300_000, 120_000, 100], vec![2500, 3000, 2000, 4000, 2500, 1800, 2200, 1]] {
+        let mut study = Study::new(weights.len(), &[tensor(Witness, weights.len(), 1e-4)], 9);
+        (study.invited, study.counted, study.weights) = (weights.len(), weights.len(), weights);
+        assert_eq!((0..5).map(|_| study.save_accurately()).sum::<u32>(), 0);
+    }
+}
+
+#[test]
+fn sites_that_weigh_next_to_nothing_make_no_garbage_when_all_are_past_their_bounds() {
+    for counted in [3, 20, 40] {
+        let mut study = Study::new(40, &[tensor(Constant, 6000, 1e-7), tensor(Constant, 1, 1e-7)], 10);
+        (study.invited, study.counted) = (40, counted);
+        study.weights[2..].fill(100);
+        study.save_accurately();
+        study.multiply(1e6);
+        assert!(study.save_accurately() <= 2);
+    }
+}
+
+#[test]
+fn a_study_that_clips_no_outliers_follows_one_site_wherever_it_goes() {
+    let mut study = Study::new(80, &mixed(80), 11);
+    study.multiply(1e-4);
+    study.outliers = Some(0);
+    for factor in [1.0, 1e3, 1e3, 1.0, 100.0, 1.0, 1e3] {
+        study.exaggerate = (1, factor);
+        assert!(study.save_accurately() <= 1);
+    }
+}
+
+#[test]
 fn once_calibrated_no_site_has_a_norm_above_two_to_the_27() {
     let mut study = Study::new(400, &mixed(400), 8);
     study.save();

@@ -4,7 +4,7 @@ use rand::prelude::*;
 use wardround_secagg::encoding::{Calibration, Verdict};
 
 use crate::world::Dist::*;
-use crate::world::{Round, Study, Tensor, tensor};
+use crate::world::{MEDIAN_SAMPLES, Round, Study, Tensor, tensor};
 
 const DENSE: usize = 20_000;
 const TENSOR_WORDS: usize = 97;
@@ -66,7 +66,7 @@ fn trainers_that_multiply_by_a_billion_are_clipped_and_reported_and_cost_one_rou
     assert_eq!(versions[0].aborts, 1);
     assert!(versions[1..].iter().all(|saved| saved.aborts == 0));
     assert!(versions.iter().all(|saved| saved.clipped_sites == 3));
-    assert!(study.round().encoding.norm_bounds()[0] < 50.0 * 2e-3 * (DENSE as f64).sqrt());
+    assert!(study.round().encoding.norm_bounds(MEDIAN_SAMPLES)[0] < 50.0 * 2e-3 * (DENSE as f64).sqrt());
 }
 
 #[test]
@@ -78,7 +78,10 @@ fn forged_classes_neither_loosen_nor_tighten_the_bound() {
             let saved = forged.save_tampered(|round| forge_class(round, class));
             assert!(saved.aborts == 0 && saved.error < 1e-3, "{saved:?}");
         }
-        assert_eq!(forged.round().encoding.norm_bounds(), honest.round().encoding.norm_bounds());
+        assert_eq!(
+            forged.round().encoding.norm_bounds(MEDIAN_SAMPLES),
+            honest.round().encoding.norm_bounds(MEDIAN_SAMPLES)
+        );
     }
 }
 
@@ -138,7 +141,7 @@ fn a_guarded_round_keeps_fifteen_sites_bounds_within_the_ring_whatever_accuracy_
 #[test]
 fn a_guarded_round_aborts_on_noise_and_repairs_the_rest() {
     let mut round = guarded(&[tensor(Normal, DENSE, 2e-3), tensor(Normal, 10, 0.1)], 9).round();
-    let bounds = round.encoding.norm_bounds();
+    let bounds = round.encoding.norm_bounds(MEDIAN_SAMPLES);
     for index in [7, DENSE + 3, DENSE + 13, DENSE + 60, round.sum.len() - 1] {
         let honest = round.sum[index];
         round.sum[index] = honest.wrapping_add(1 << 27);

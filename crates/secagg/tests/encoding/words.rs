@@ -44,7 +44,7 @@ fn the_test_vector_of_the_specification_holds() {
         signed(&first[6003..6006]),
         &mean[..4],
         postcard::to_stdvec(&next).unwrap(),
-        calibrated.norm_bounds(),
+        calibrated.norm_bounds(100),
         signed(&again[..7]),
     );
     assert!(include_str!("../../../../docs/encoding.md").contains(&found), "{found}");

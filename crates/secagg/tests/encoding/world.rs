@@ -36,6 +36,8 @@ pub struct Study {
     pub counted: usize,
     /// The first few counted sites of each round multiply their updates by a factor.
     pub exaggerate: (usize, f32),
+    /// How many sites the bounds ignore. By default, as many as may collude.
+    pub outliers: Option<u32>,
     pub calibration: Calibration,
     rng: SmallRng,
 }
@@ -60,7 +62,7 @@ pub struct Saved {
     pub heaviest_norm: f64,
 }
 
-const MEDIAN_SAMPLES: f64 = 2500.0;
+pub const MEDIAN_SAMPLES: u32 = 2500;
 
 pub fn tensor(dist: Dist, len: usize, scale: f64) -> Tensor {
     Tensor { dist, len, scale }
@@ -70,7 +72,7 @@ impl Study {
     /// Three quarters of the sites are invited, two thirds of those are counted, and two sites are giants.
     pub fn new(enrolled: usize, tensors: &[Tensor], seed: u64) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let samples = LogNormal::new(MEDIAN_SAMPLES.ln(), 1.1).unwrap();
+        let samples = LogNormal::new(f64::from(MEDIAN_SAMPLES).ln(), 1.1).unwrap();
         let mut weights: Vec<u32> =
             (0..enrolled).map(|_| samples.sample(&mut rng).max(100.0) as u32).collect();
         weights[..2].copy_from_slice(&[300_000, 120_000]);
@@ -81,6 +83,7 @@ impl Study {
             invited: enrolled * 3 / 4,
             counted: enrolled / 2,
             exaggerate: (0, 1.0),
+            outliers: None,
             calibration: Calibration::default(),
             rng,
         }
@@ -138,7 +141,7 @@ impl Study {
             exact: vec![0.0; encoding.parameters()],
             encoding: encoding.clone(),
             counted: weights(self.counted),
-            colluders: default_colluders(self.invited as u32),
+            colluders: self.outliers.unwrap_or(default_colluders(self.invited as u32)),
             heaviest_norm: 0.0,
         };
         let add = |mut round: Round, (place, &site): (usize, &usize)| {
@@ -168,8 +171,8 @@ impl Round {
 
     fn add(&mut self, mut update: Vec<f32>, factor: f32, weight: u32, place: usize) {
         let share = f64::from(weight) / self.counted.total as f64;
-        self.exact.iter_mut().zip(&update).for_each(|(exact, &value)| *exact += share * f64::from(value));
         update.iter_mut().for_each(|value| *value *= factor);
+        self.exact.iter_mut().zip(&update).for_each(|(exact, &value)| *exact += share * f64::from(value));
         let words = self.encoding.encode(update, weight, &[], place as u32).unwrap().words;
         self.heaviest_norm = self.heaviest_norm.max(norm(words.iter().map(|&word| f64::from(word as i32))));
         add_words(&mut self.sum, &words);

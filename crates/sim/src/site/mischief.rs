@@ -44,7 +44,7 @@ pub fn note_encoded(actor: &Actor, upload: &Upload, factor: f32) {
             round,
             hash,
             factor,
-            norm_bounds: encoding.norm_bounds(),
+            norm_bounds: encoding.norm_bounds(actor.host.world.samples(actor.site) as u32),
         });
     }
 }

@@ -86,6 +86,7 @@ impl Rig {
             expected_training_ms: 1_000,
             inclusion_hundredths: 0,
             compact_steps: true,
+            clip_outliers: true,
             spot_check_millionths: 0,
             graph: Graph::Ring,
             optimizer: Optimizer::default(),
