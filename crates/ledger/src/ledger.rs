@@ -138,8 +138,9 @@ impl Ledger {
             Command::Join { life, replaces } => self.nodes.join(life, replaces),
             Command::StartStudy { by, charter, settings, bytes, keepers } => {
                 let Some(kept) = self.nodes.on_majority(&keepers) else { return Outcome::NotKept };
+                let study = Study::new(charter, settings, bytes, kept);
                 self.as_operator(&by, audit, |ledger, audit| {
-                    ledger.start_study(&by.name, (charter, settings, bytes), kept, authority, audit)
+                    ledger.start_study(&by.name, study, authority, audit)
                 })
             }
             Command::Operate { id, by, operation } => self.operations.recall(id).unwrap_or_else(|| {

@@ -2,11 +2,10 @@
 
 use std::mem;
 
-use wardround_identity::{Membership, Name, Signed};
-use wardround_protocol::{AbortReason, Charter, Event, Operation, Restoration, Settings};
+use wardround_identity::{Membership, Name};
+use wardround_protocol::{AbortReason, Event, Operation, Restoration, Settings};
 
 use crate::audit::Audit;
-use crate::nodes::OnMajority;
 use crate::study::Attempts;
 use crate::{Authority, Ledger, Outcome, Rejection, Study};
 
@@ -14,15 +13,14 @@ impl Ledger {
     pub(crate) fn start_study(
         &mut self,
         by: &Name,
-        (charter, settings, bytes): (Signed<Charter>, Settings, u64),
-        kept: OnMajority,
+        new: Study,
         authority: &Authority,
         audit: &mut Audit,
     ) -> Result<(), Rejection> {
-        let limits = charter.verify(&authority.root).map_err(|_| Rejection::ForeignCharter)?;
-        settings.check(limits).map_err(Rejection::InvalidStudy)?;
+        let limits = new.charter.verify(&authority.root).map_err(|_| Rejection::ForeignCharter)?;
+        new.settings.check(limits).map_err(Rejection::InvalidStudy)?;
         match &self.study {
-            Some(study) if study.charter == charter && study.settings == settings => return Ok(()),
+            Some(study) if study.charter == new.charter && study.settings == new.settings => return Ok(()),
             Some(study) if !study.finished => {
                 return Err(Rejection::AnotherStudy(study.charter.body.name.clone()));
             }
@@ -33,11 +31,14 @@ impl Ledger {
             _ => {}
         }
         audit.record(Event::StudyStarted {
-            charter: charter.clone(),
-            settings: settings.clone(),
+            charter: new.charter.clone(),
+            settings: new.settings.clone(),
             by: by.clone(),
         });
-        self.study = Some(Study::start((charter, settings, bytes), self.study.take(), kept));
+        self.study = Some(match self.study.take() {
+            Some(earlier) => new.after(earlier),
+            None => new,
+        });
         Ok(())
     }
 
@@ -52,32 +53,12 @@ impl Ledger {
             Operation::Enrol(memberships) => self.roster.enrol(memberships, &authority.root, by, audit)?,
             Operation::Revoke(name) if name == *by => return Err(Rejection::OwnKit),
             Operation::Revoke(name) => self.roster.revoke(name, by, audit),
-            Operation::Reinstate(site) if self.roster.get(&site).is_none() => {
-                return Err(Rejection::UnknownSite(site));
-            }
-            Operation::Reinstate(site) => {
-                if self.roster.pardon(&site) | self.inquests.excuse(&site) {
-                    audit.record(Event::Reinstated { site, by: by.clone() });
-                }
-            }
-            Operation::Pause { at_version } => {
-                if self.study_mut()?.pause_at_version.replace(at_version) != Some(at_version) {
-                    audit.record(Event::Paused { at_version, by: by.clone() });
-                }
-            }
-            Operation::SpotCheck => {
-                if !mem::replace(&mut self.study_mut()?.vigil.spot_check_requested, true) {
-                    audit.record(Event::SpotCheckRequested { by: by.clone() });
-                }
-            }
-            Operation::Resume => {
-                if self.study_mut()?.pause_at_version.take().is_some() {
-                    audit.record(Event::Resumed { by: by.clone() });
-                }
-            }
-            Operation::AbortRound { round } => {
-                drop(self.abort(round, AbortReason::Operator, authority, audit))
-            }
+            Operation::Reinstate(site) => self.reinstate(site, by, audit)?,
+            Operation::Pause { at_version } => self.pause(at_version, by, audit)?,
+            Operation::Resume => self.resume(by, audit)?,
+            Operation::SpotCheck => self.request_spot_check(by, audit)?,
+            Operation::AllowRetry => self.allow_retry(by, audit)?,
+            Operation::AbortRound { round } => _ = self.abort(round, AbortReason::Operator, authority, audit),
             Operation::Stop => self.stop(by, authority, audit)?,
             Operation::Amend(settings) => self.amend(settings, by, audit)?,
             Operation::Restore(restoration) => self.restore(restoration, by, authority, audit)?,
@@ -87,13 +68,6 @@ impl Ledger {
             Operation::NoteBackup => {
                 audit.record(Event::BackedUp { by: by.clone() });
                 audit.checkpoint(authority);
-            }
-            Operation::AllowRetry => {
-                let study = self.study_mut()?;
-                if study.retry_blocked() {
-                    study.attempts = Attempts::default();
-                    audit.record(Event::RetryAllowed { by: by.clone() });
-                }
             }
         }
         self.settle_inquests(audit);
@@ -111,6 +85,46 @@ impl Ledger {
             Ok(()) => act(self, audit).map_or_else(Outcome::Rejected, |()| Outcome::Done),
             Err(reason) => audit.refuse(self.last_round, &operator.name, reason),
         }
+    }
+
+    fn reinstate(&mut self, site: Name, by: &Name, audit: &mut Audit) -> Result<(), Rejection> {
+        if self.roster.get(&site).is_none() {
+            return Err(Rejection::UnknownSite(site));
+        }
+        if self.roster.pardon(&site) | self.inquests.excuse(&site) {
+            audit.record(Event::Reinstated { site, by: by.clone() });
+        }
+        Ok(())
+    }
+
+    fn pause(&mut self, at_version: u64, by: &Name, audit: &mut Audit) -> Result<(), Rejection> {
+        if self.study_mut()?.pause_at_version.replace(at_version) != Some(at_version) {
+            audit.record(Event::Paused { at_version, by: by.clone() });
+        }
+        Ok(())
+    }
+
+    fn resume(&mut self, by: &Name, audit: &mut Audit) -> Result<(), Rejection> {
+        if self.study_mut()?.pause_at_version.take().is_some() {
+            audit.record(Event::Resumed { by: by.clone() });
+        }
+        Ok(())
+    }
+
+    fn request_spot_check(&mut self, by: &Name, audit: &mut Audit) -> Result<(), Rejection> {
+        if !mem::replace(&mut self.study_mut()?.vigil.spot_check_requested, true) {
+            audit.record(Event::SpotCheckRequested { by: by.clone() });
+        }
+        Ok(())
+    }
+
+    fn allow_retry(&mut self, by: &Name, audit: &mut Audit) -> Result<(), Rejection> {
+        let study = self.study_mut()?;
+        if study.retry_blocked() {
+            study.attempts = Attempts::default();
+            audit.record(Event::RetryAllowed { by: by.clone() });
+        }
+        Ok(())
     }
 
     fn stop(&mut self, by: &Name, authority: &Authority, audit: &mut Audit) -> Result<(), Rejection> {

@@ -10,12 +10,10 @@ use wardround_protocol::{AbortReason, Charter, Event, Invitation, Settings, Targ
 use wardround_secagg::encoding::Calibration;
 use wardround_secagg::retry;
 
-use crate::{Roster, Round};
-
-use crate::NewVersion;
 use crate::audit::Audit;
 use crate::inquest::Vigil;
 use crate::nodes::OnMajority;
+use crate::{NewVersion, Roster, Round};
 
 /// After this many rounds that the retry rule would not let seal, only the operator can decide.
 const RETRY_RULE_ABORTS: u32 = 8;
@@ -117,19 +115,12 @@ impl Study {
         !(self.finished || self.paused() || self.retry_blocked())
     }
 
-    pub(crate) fn start(
-        (charter, settings, bytes): (Signed<Charter>, Settings, u64),
-        before: Option<Self>,
-        _: OnMajority,
-    ) -> Self {
-        let archived_before = before.as_ref().map_or(0, |before| before.archived_before);
-        let mut versions = before.map_or_else(Vec::new, |before| before.versions);
-        let first_version = versions.len() as u64;
-        versions.push(Version { number: first_version, hash: charter.body.first_model, bytes });
+    /// `bytes` is the size of the charter's first model.
+    pub(crate) fn new(charter: Signed<Charter>, settings: Settings, bytes: u64, _: OnMajority) -> Self {
         Self {
-            versions,
-            first_version,
-            archived_before,
+            versions: vec![Version { number: 0, hash: charter.body.first_model, bytes }],
+            first_version: 0,
+            archived_before: 0,
             recalled: None,
             amendment: None,
             charter,
@@ -144,6 +135,14 @@ impl Study {
             recent_rounds_ms: [0; 2],
             vigil: Vigil::default(),
         }
+    }
+
+    /// Keeps the versions of an `earlier` study, and numbers a new one's on from them.
+    pub(crate) fn after(self, earlier: Self) -> Self {
+        let Self { mut versions, archived_before, .. } = earlier;
+        let first_version = versions.len() as u64;
+        versions.push(Version { number: first_version, ..self.newest() });
+        Self { versions, first_version, archived_before, ..self }
     }
 
     pub(crate) fn invitation(&self, round: u64) -> Invitation {
