@@ -6,6 +6,7 @@ mod boost;
 mod cast;
 mod draws;
 mod task;
+pub mod timing;
 mod updates;
 
 use std::time::Duration;
@@ -27,9 +28,6 @@ pub struct World {
     /// By site, an index into the scenario's regions.
     regions: Vec<Option<usize>>,
 }
-
-/// The 99th percentile of the standard normal distribution.
-const Z_99: f64 = 2.326_347_874;
 
 impl World {
     pub fn new(scenario: Scenario) -> Self {
@@ -91,12 +89,12 @@ impl World {
         let own = self.draws.of("speed").site(site).normal();
         let fixed = correlation * size(self.draws, site) + (1.0 - correlation * correlation).sqrt() * own;
         let fresh = self.draws.of("training").site(site).at(version).at(attempt).normal();
-        let sigma = training.p99_over_median.ln() / Z_99;
-        training.median_s * (sigma * (share.sqrt() * fixed + (1.0 - share).sqrt() * fresh)).exp()
+        let deviations = share.sqrt() * fixed + (1.0 - share).sqrt() * fresh;
+        timing::training_s(training.median_s, training.p99_over_median, deviations)
     }
 
     pub fn upload_s(&self, site: usize, bytes: u64) -> f64 {
-        transfer_s(bytes, self.region(site).and_then(|region| region.up_mbit))
+        link_s(bytes, self.region(site).and_then(|region| region.up_mbit))
     }
 
     /// The size of a masked update.
@@ -107,7 +105,7 @@ impl World {
     /// The time that the site's link needs to fetch the model and to send an update of the same size.
     pub fn transfers_s(&self, site: usize) -> f64 {
         let bytes = 4 * self.scenario.parameters() as u64;
-        transfer_s(bytes, self.region(site).and_then(|region| region.down_mbit)) + self.upload_s(site, bytes)
+        link_s(bytes, self.region(site).and_then(|region| region.down_mbit)) + self.upload_s(site, bytes)
     }
 }
 
@@ -129,8 +127,9 @@ fn size(draws: Draws, site: usize) -> f64 {
     draws.of("samples").site(site).normal()
 }
 
-fn transfer_s(bytes: u64, mbit: Option<f64>) -> f64 {
-    mbit.map_or(0.0, |mbit| bytes as f64 * 8.0 / (mbit * 1e6))
+/// A link with no limit takes no time.
+fn link_s(bytes: u64, mbit: Option<f64>) -> f64 {
+    mbit.map_or(0.0, |mbit| timing::transfer_s(bytes as f64, mbit))
 }
 
 fn place_in_regions(scenario: &Scenario, draws: Draws) -> Vec<Option<usize>> {

@@ -7,6 +7,7 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::StandardNormal;
 use serde::Serialize;
 use wardround_secagg::{MAX_HOLDERS, Ring, threshold};
+use wardround_sim::world::timing::{self, transfer_s};
 
 use super::{Args, Link};
 
@@ -14,7 +15,6 @@ pub const TRIALS: usize = 2_000;
 
 /// Of a download, for a site that has the version before.
 const COMPACT_SAVING: f64 = 0.525;
-const Z_99: f64 = 2.326_347_874;
 /// One core, with room to spare on the processors that we have measured.
 const MASKING_BYTES_PER_S: f64 = 10e9;
 const DISK_BYTES_PER_S: f64 = 0.4e9;
@@ -147,7 +147,7 @@ impl<'a> Model<'a> {
             .expect("there is a link, and its weight is positive");
         let download = transfer_s(self.down_bytes, down_mbit).max(all_downloads);
         let transfers = download + transfer_s(self.up_bytes, up_mbit) + ROUND_TRIPS.0 * rtt_ms / 1e3;
-        let whole = training_s * p99_over_median.powf(rng.sample::<f64, _>(StandardNormal) / Z_99);
+        let whole = timing::training_s(*training_s, *p99_over_median, rng.sample(StandardNormal));
         transfers
             + if *time_boxed { whole.min((training_s - transfers).max(training_s / 4.0)) } else { whole }
     }
@@ -163,10 +163,6 @@ impl<'a> Model<'a> {
             + 2.0 * transfer_s(self.up_bytes, node_mbit)
             + self.up_bytes / DISK_BYTES_PER_S
     }
-}
-
-fn transfer_s(bytes: f64, mbit: f64) -> f64 {
-    bytes * 8.0 / (mbit * 1e6)
 }
 
 #[cfg(test)]
