@@ -42,7 +42,7 @@ The tests run in virtual time, so their limits are exact. Removing the sync from
 
 ## The budget: 0.6 CPU-seconds a round and 300 MB
 
-`PYTHONPATH=python python crates/site/budget.py --rounds 4`: 49 real agents, 20M parameters, 48 neighbours each. Start-up is included, the trainer is not.
+`PYTHONPATH=python python bench/site_budget.py --rounds 4`: 49 real agents, 20M parameters, 48 neighbours each. Start-up is included, the trainer is not.
 
 | | CPU-s a round | of which in the kernel | peak MB |
 |---|---|---|---|
