@@ -132,8 +132,14 @@ def command(line: str) -> list[str]:
 
 
 def free_port() -> int:
-    """Below the range of outgoing connections, so that none takes it while its server is down."""
+    """Claimed as in `crates/local/src/ports.rs`, so that nothing takes it while its server is down."""
     while True:
-        with socket.socket() as probe, contextlib.suppress(OSError):
-            probe.bind(("127.0.0.1", random.randrange(10_000, 32_768)))
-            return probe.getsockname()[1]
+        address = ("127.0.0.1", random.randrange(10_000, 32_768))
+        with socket.socket(type=socket.SOCK_DGRAM) as claim, socket.socket() as probe:
+            try:
+                claim.bind(address)
+                probe.bind(address)
+            except OSError:
+                continue
+            claim.detach()
+            return address[1]

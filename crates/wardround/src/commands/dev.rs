@@ -95,11 +95,10 @@ struct Running<'a> {
     pid: Option<u32>,
 }
 
-/// An address for each node's metrics. The nodes have yet to take their own ports, so those still seem free.
+/// An address for each node's metrics.
 fn monitors(alliance: &LocalAlliance) -> Result<Vec<SocketAddr>> {
-    let nodes = &alliance.replicas;
-    let free = free_ports(2 * nodes.len())?.into_iter().map(|port| SocketAddr::from(([127, 0, 0, 1], port)));
-    Ok(free.filter(|&address| nodes.iter().all(|node| node.listen != address)).take(nodes.len()).collect())
+    let ports = free_ports(alliance.replicas.len())?;
+    Ok(ports.into_iter().map(|port| SocketAddr::from(([127, 0, 0, 1], port))).collect())
 }
 
 /// Returns only on failure. Each task in `nodes` owns a process, and ends with its obituary.
