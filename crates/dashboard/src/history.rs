@@ -90,19 +90,7 @@ impl History {
             }
             Event::Amended { ref settings, .. } => self.time_box_ms = settings.expected_training_ms,
             Event::Invited { round, quorum, ref sites, .. } => {
-                if self.rounds.len() == RECENT_ROUNDS {
-                    self.rounds.pop_front();
-                }
-                self.rounds.push_back(Round {
-                    round,
-                    began: at,
-                    quorum,
-                    invited: sites.len(),
-                    ..Round::default()
-                });
-                if let Some(old) = self.rounds.iter_mut().nth_back(ROUNDS_WITH_ARRIVALS) {
-                    old.arrivals = Thinned::default();
-                }
+                self.begin(Round { round, began: at, quorum, invited: sites.len(), ..Round::default() })
             }
             Event::Saved { version, metrics, .. } => {
                 (self.newest_version, self.aborts_in_a_row) = (Some(version), 0);
@@ -124,6 +112,16 @@ impl History {
             }
             Event::Refused { reason, count, .. } => *self.refusals.entry(reason).or_default() += count,
             _ => {}
+        }
+    }
+
+    fn begin(&mut self, round: Round) {
+        if self.rounds.len() == RECENT_ROUNDS {
+            self.rounds.pop_front();
+        }
+        self.rounds.push_back(round);
+        if let Some(old) = self.rounds.iter_mut().nth_back(ROUNDS_WITH_ARRIVALS) {
+            old.arrivals = Thinned::default();
         }
     }
 

@@ -15,7 +15,7 @@ pub struct Name(Arc<str>);
 pub struct BadName;
 
 impl Name {
-    pub const MAX_LENGTH: usize = 64;
+    const MAX_LENGTH: usize = 64;
 
     pub fn as_str(&self) -> &str {
         &self.0

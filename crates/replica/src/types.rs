@@ -33,7 +33,7 @@ pub(crate) const NOBODY: NodeId = NodeId::MAX;
 pub(crate) struct Commands(pub Vec<Bytes>);
 
 impl Commands {
-    pub fn len_bytes(&self) -> usize {
+    fn len_bytes(&self) -> usize {
         self.0.iter().map(Bytes::len).sum()
     }
 }

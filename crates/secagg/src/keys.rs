@@ -45,11 +45,11 @@ impl MaskKey {
     }
 
     pub(crate) fn of(secret: &Scalar) -> Self {
-        Self(RistrettoPoint::mul_base(secret).compress().0)
+        Self(public_key(secret))
     }
 
     pub(crate) fn point(&self) -> Option<RistrettoPoint> {
-        CompressedRistretto(self.0).decompress().filter(|point| !point.is_identity())
+        decode(self.0)
     }
 }
 
@@ -70,11 +70,11 @@ impl ShareKey {
     }
 
     pub(crate) fn of(secret: &Scalar) -> Self {
-        Self(RistrettoPoint::mul_base(secret).compress().0)
+        Self(public_key(secret))
     }
 
     pub(crate) fn point(&self) -> Option<RistrettoPoint> {
-        CompressedRistretto(self.0).decompress().filter(|point| !point.is_identity())
+        decode(self.0)
     }
 }
 
@@ -88,4 +88,13 @@ impl fmt::Debug for ShareKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "ShareKey({})", hex::encode(self.0))
     }
+}
+
+fn public_key(secret: &Scalar) -> [u8; 32] {
+    RistrettoPoint::mul_base(secret).compress().0
+}
+
+/// Agreement with the identity would give a secret that everyone knows.
+fn decode(key: [u8; 32]) -> Option<RistrettoPoint> {
+    CompressedRistretto(key).decompress().filter(|point| !point.is_identity())
 }

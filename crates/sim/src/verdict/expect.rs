@@ -5,16 +5,22 @@ use std::ops::Range;
 
 use super::timeline::Timeline;
 use crate::record::{Entry, Fact};
-use crate::scenario::{Expect, SiteEvent};
+use crate::scenario::{Expect, Scenario, SiteEvent};
 
-pub fn saved_versions(expect: &Expect, timeline: &Timeline) -> Option<String> {
+pub fn unmet(scenario: &Scenario, timeline: &Timeline, record: &[Entry]) -> Vec<String> {
+    let mut unmet = no_save_during_faults(&scenario.expect, &scenario.site_events, timeline, record);
+    unmet.extend(saved_versions(&scenario.expect, timeline));
+    unmet
+}
+
+fn saved_versions(expect: &Expect, timeline: &Timeline) -> Option<String> {
     let saved = timeline.saved.len() as u64;
     let expected = expect.saved_versions.filter(|expected| *expected != saved)?;
     Some(format!("{saved} versions were saved, not {expected}"))
 }
 
 /// A round's fault is its coordinator faults, or failing those, the events that take its sites away.
-pub fn no_save_during_faults(
+fn no_save_during_faults(
     expect: &Expect,
     events: &[SiteEvent],
     timeline: &Timeline,

@@ -27,47 +27,30 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
     let timeline = Timeline::of(&record);
     let contributions = Contributions::new(&world, &record, &timeline);
     let averages = averages::check(&world, folder, &contributions, &timeline.saved);
-    let (expected, events) = (&world.scenario.expect, &world.scenario.site_events);
-    let mut unmet = expect::no_save_during_faults(expected, events, &timeline, &record);
-    unmet.extend(expect::saved_versions(expected, &timeline));
+    let mut unmet = expect::unmet(&world.scenario, &timeline, &record);
     let auroc = Auroc::of(&world, folder, &contributions, &timeline.saved).unwrap_or_else(|error| {
         unmet.push(format!("the task cannot be replayed: {error:#}"));
         None
     });
-    unmet.extend(auroc.and_then(|auroc| auroc.violation(expected)));
+    unmet.extend(auroc.and_then(|auroc| auroc.violation(&world.scenario.expect)));
     let (convicted, framed) = convictions(&timeline, &record);
     unmet.extend(framed.iter().map(|site| format!("{site} was convicted, and had sent no garbage")));
+    let broken = broken_promises(&folder.root)?;
     let versions = figures::versions(&world, &timeline);
     Ok(Report {
-        violations: [
-            broken_promises(&folder.root)?,
-            outcome.violations,
-            timeline.failures.clone(),
-            unmet,
-            averages.violations,
-        ]
-        .concat(),
+        coordinator: CoordinatorReport::of(&outcome),
+        violations: [broken, outcome.violations, timeline.failures.clone(), unmet, averages.violations]
+            .concat(),
         not_run: outcome.not_run,
         notes: [outcome.notes, notes(folder, &timeline)].concat(),
         saved_versions: timeline.saved.len() as u64,
-        aborted_rounds: timeline
-            .lines
-            .iter()
-            .filter(|(_, line)| matches!(line.event, Event::Aborted { .. }))
-            .count(),
+        aborted_rounds: timeline.aborted_rounds(),
         max_rel_l2_error: averages.max_rel_l2_error,
         auroc,
         wall_s: versions.iter().map(|version| version.seconds).sum(),
         ideal_s: versions.iter().map(|version| version.ideal_s).sum(),
         versions,
         faults: figures::faults(&timeline),
-        coordinator: CoordinatorReport {
-            cpu_s: outcome.coordinator.cpu_s,
-            unmask_cpu_s: outcome.unmask_cpu_s,
-            peak_rss_mb: outcome.coordinator.peak_rss_mb,
-            peak_scratch_mb: outcome.peak_scratch_mb,
-            disk_written_mb: outcome.coordinator.disk_written_mb,
-        },
         site: figures::site(&timeline, outcome.sites),
         footprints: outcome.footprints,
         counted_share_by_region: figures::counted_share_by_region(&world, &timeline),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::Auroc;
-use crate::runner::Footprint;
+use crate::runner::{Footprint, Outcome};
 use crate::scenario::FaultAction;
 
 #[derive(Clone, Debug, Serialize)]
@@ -73,5 +73,17 @@ pub struct SiteReport {
 impl Report {
     pub fn passed(&self) -> bool {
         self.violations.is_empty() && self.not_run.is_empty()
+    }
+}
+
+impl CoordinatorReport {
+    pub(super) fn of(outcome: &Outcome) -> Self {
+        Self {
+            cpu_s: outcome.coordinator.cpu_s,
+            unmask_cpu_s: outcome.unmask_cpu_s,
+            peak_rss_mb: outcome.coordinator.peak_rss_mb,
+            peak_scratch_mb: outcome.peak_scratch_mb,
+            disk_written_mb: outcome.coordinator.disk_written_mb,
+        }
     }
 }

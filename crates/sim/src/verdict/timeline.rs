@@ -47,6 +47,10 @@ impl<'a> Timeline<'a> {
         timeline
     }
 
+    pub fn aborted_rounds(&self) -> usize {
+        self.lines.iter().filter(|(_, line)| matches!(line.event, Event::Aborted { .. })).count()
+    }
+
     /// The seconds between two times, less those for which the simulator held the study back.
     pub fn charged_s(&self, from_us: u64, until_us: u64) -> f64 {
         let held = self.started_us.iter().map(|(version, started_us)| {

@@ -29,8 +29,10 @@ impl Credentials {
     pub async fn change(
         &mut self,
         stage: &Arc<Stage>,
-        (sites, mischiefs): (&mut Sites, &mut Mischiefs),
-        (site, round): (usize, u64),
+        sites: &mut Sites,
+        mischiefs: &mut Mischiefs,
+        site: usize,
+        round: u64,
         action: CredentialAction,
     ) -> anyhow::Result<()> {
         let (now, lifetime) = (Time::now(), Terms::default().certificate_lifetime);

@@ -69,9 +69,7 @@ impl Strikes {
                 self.recover_after(strike.duration.unwrap_or_default(), strike);
             }
             Blow::Credential(action) => {
-                self.credentials
-                    .change(&self.stage, (sites, &mut self.mischiefs), (site, round), action)
-                    .await?;
+                self.credentials.change(&self.stage, sites, &mut self.mischiefs, site, round, action).await?;
             }
             Blow::DelayUpload(until) => {
                 sites.order(site, SiteOrder::DelayUpload { round });

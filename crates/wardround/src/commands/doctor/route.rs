@@ -63,17 +63,17 @@ pub async fn check(kit: &Kit, patience: Duration) -> Vec<Finding> {
     let visits = kit.nodes.iter().map(async |node| {
         let answer = http.get(format!("{}{}", node.url, route::STATUS)).timeout(patience).send().await;
         match answer {
-            Ok(response) => (Finding::ok("route_ok", format!("{} answers", node.url)), clock(&response)),
+            Ok(response) => (Finding::ok("route_ok", format!("{} answers", node.url)), skew(&response)),
             Err(error) => (diagnose(&node.url, &error), None),
         }
     });
-    let (mut findings, clocks): (Vec<_>, Vec<_>) = join_all(visits).await.into_iter().unzip();
+    let (mut findings, skews): (Vec<_>, Vec<_>) = join_all(visits).await.into_iter().unzip();
     if findings.iter().any(|finding| finding.level == Level::Ok) {
         // One node is enough to work with.
         for finding in findings.iter_mut().filter(|finding| finding.level == Level::Problem) {
             finding.level = Level::Warning;
         }
-        findings.extend(clocks.into_iter().flatten().min_by_key(|(skew, _)| *skew).map(judge_clock));
+        findings.extend(skews.into_iter().flatten().min_by_key(|skew| skew.size).map(judge_clock));
         findings.push(standing(kit, patience).await);
     }
     findings
@@ -94,20 +94,24 @@ fn diagnose(url: &str, error: &reqwest::Error) -> Finding {
     }
 }
 
-/// How far this machine's clock is from the node's, and whether it is ahead.
-fn clock(response: &Response) -> Option<(Duration, bool)> {
-    let theirs = httpdate::parse_http_date(response.headers().get(header::DATE)?.to_str().ok()?).ok()?;
-    Some(
-        SystemTime::now()
-            .duration_since(theirs)
-            .map_or_else(|behind| (behind.duration(), false), |ahead| (ahead, true)),
-    )
+/// How far this machine's clock is from a node's.
+struct Skew {
+    size: Duration,
+    is_ahead: bool,
 }
 
-fn judge_clock((skew, is_ahead): (Duration, bool)) -> Finding {
-    let seconds = skew.as_secs();
+fn skew(response: &Response) -> Option<Skew> {
+    let theirs = httpdate::parse_http_date(response.headers().get(header::DATE)?.to_str().ok()?).ok()?;
+    Some(match SystemTime::now().duration_since(theirs) {
+        Ok(size) => Skew { size, is_ahead: true },
+        Err(behind) => Skew { size: behind.duration(), is_ahead: false },
+    })
+}
+
+fn judge_clock(Skew { size, is_ahead }: Skew) -> Finding {
+    let seconds = size.as_secs();
     match is_ahead {
-        _ if skew < NOTABLE_SKEW => {
+        _ if size < NOTABLE_SKEW => {
             Finding::ok("clock_ok", format!("within {} s of the coordinator's", seconds + 1))
         }
         true => {
