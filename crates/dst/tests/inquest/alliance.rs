@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use rayon::prelude::*;
-use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Time, codec};
+use wardround_fixtures::{START, admit, authority, define, founding, operator, root, start_study, zeros};
+use wardround_identity::{Digest, Name, Role, Signed, Time, codec};
 use wardround_ledger::{
     Authority, Batch, Command, Conductor, Decision, Entry, Ledger, Life, NewVersion, Outcome, Sight,
 };
-use wardround_model::{DType, Model, Tensor};
-use wardround_protocol::{Event, Line, Operation, SiteMessage, StudyFile, Upload};
+use wardround_model::Model;
+use wardround_protocol::{Event, Line, Operation, SiteMessage, Upload};
 use wardround_secagg::inquest::Projector;
 
 use crate::hospital::{Hospital, Sent};
@@ -18,7 +19,8 @@ use crate::plot::Plot;
 
 /// Too many for low limbs.
 pub const ELEMENTS: usize = 6000;
-pub const NOW: Time = Time(1_000_000);
+pub const NOW: Time = START;
+const STUDY: &str = "name = 's'\nmodel = 'm'\nrounds = 1000\nexpected_training_s = 1\nmax_abs_update = 1\n";
 const NODE: Life = Life { node: 0, nonce: 0 };
 const TICK: Duration = Duration::from_millis(250);
 
@@ -44,30 +46,29 @@ pub struct Alliance {
 impl Alliance {
     /// `study` has the lines of study.toml that differ between tests.
     pub fn new(enrolled: usize, study: &str) -> Self {
-        let cluster_key = SigningKey::from_seed([254; 32]);
-        let cluster_membership = admit("cluster".parse().unwrap(), Role::Cluster, &cluster_key);
         let mut alliance = Self {
             ledger: Ledger::default(),
             hospitals: (0..enrolled).map(Hospital::new).collect(),
             plot: Plot::default(),
-            model: Model::from_tensors([(Tensor::new("w", [ELEMENTS], DType::F32), vec![0; 4 * ELEMENTS])])
-                .unwrap(),
+            model: zeros(ELEMENTS),
             events: Vec::new(),
             dropouts: (0.0, 1),
             fails_over: false,
-            authority: Authority { root: root().public(), cluster_key, cluster_membership },
+            authority: authority(),
             conductor: Conductor::new(1, 0),
             clock: Duration::ZERO,
             export: String::new(),
             sum: None,
             rng: StdRng::seed_from_u64(1),
         };
-        alliance.apply(Command::Found { voters: [0].into(), aggregators: [].into() });
-        alliance.apply(Command::Join { life: NODE, replaces: None });
-        let memberships =
-            alliance.hospitals.iter().map(|site| admit(site.me.name.clone(), Role::Site, &site.me.key));
-        alliance.operate(Operation::Enrol(memberships.collect()));
-        alliance.start(study);
+        let sites =
+            alliance.hospitals.iter().map(|site| admit(site.me.name.as_str(), Role::Site, &site.me.key));
+        let mut commands = founding(&[NODE], sites.collect());
+        let study = define(&format!("{STUDY}{study}"), &alliance.model, NOW);
+        commands.push(start_study(study, vec![NODE]));
+        for command in commands {
+            assert_eq!(alliance.apply(command), Outcome::Done);
+        }
         alliance
     }
 
@@ -132,22 +133,6 @@ impl Alliance {
 
     fn numbers(&self, is_it: impl Fn(&Name) -> bool) -> Vec<usize> {
         (0..self.hospitals.len()).filter(|&site| is_it(&self.hospitals[site].me.name)).collect()
-    }
-
-    fn start(&mut self, study: &str) {
-        let folder = tempfile::tempdir().unwrap();
-        let common = "name = 's'\nmodel = 'm'\nrounds = 1000\nexpected_training_s = 1\nmax_abs_update = 1\n";
-        std::fs::write(folder.path().join("m"), self.model.bytes()).unwrap();
-        std::fs::write(folder.path().join("s"), format!("{common}{study}")).unwrap();
-        let study = StudyFile::load(&folder.path().join("s")).unwrap().define(NOW).unwrap();
-        let (charter, bytes) = (root().sign(study.charter), self.model.bytes().len() as u64);
-        self.apply(Command::StartStudy {
-            by: operator(),
-            charter,
-            settings: study.settings,
-            bytes,
-            keepers: vec![NODE],
-        });
     }
 
     fn tick(&mut self) {
@@ -251,16 +236,4 @@ impl Alliance {
         }
         applied.outcome
     }
-}
-
-pub fn root() -> SigningKey {
-    SigningKey::from_seed([255; 32])
-}
-
-pub fn admit(name: Name, role: Role, key: &SigningKey) -> Signed<Membership> {
-    root().sign(Membership { name, role, key: key.public(), region: None, not_after: Time(2_000_000) })
-}
-
-fn operator() -> Membership {
-    admit("operator".parse().unwrap(), Role::Operator, &SigningKey::from_seed([253; 32])).body
 }

@@ -1,9 +1,10 @@
 //! Each kind of garbage, and each way of denying it.
 
+use wardround_fixtures::{admit, root};
 use wardround_protocol::{Conviction, Event, InquestCause, Offence, Operation};
 use wardround_site::machine::Input;
 
-use crate::alliance::{Alliance, admit, root};
+use crate::alliance::Alliance;
 use crate::plot::{Defence, Garbage, Plot};
 use crate::{assert_clean, small, small_with};
 
@@ -74,7 +75,7 @@ fn evidence_convicts_no_other_site_and_in_no_other_round() {
         assert!(is_proved(conviction.clone()));
         assert!(!is_proved(Conviction { round: conviction.round + 1, ..conviction.clone() }));
         let other = &alliance.hospitals[4].me;
-        let membership = admit(other.name.clone(), conviction.membership.body.role, &other.key);
+        let membership = admit(other.name.as_str(), conviction.membership.body.role, &other.key);
         assert!(!is_proved(Conviction { membership, ..conviction }));
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::prelude::*;
+use wardround_fixtures::root;
 use wardround_identity::{Digest, Signed, SigningKey};
 use wardround_ledger::{Command, Ledger};
 use wardround_model::Model;
@@ -11,7 +12,7 @@ use wardround_secagg::Secrets;
 use wardround_site::machine::{Effect, Identity, Input, Memory, Outgoing, Site};
 use wardround_trainer::Trained;
 
-use crate::alliance::{ELEMENTS, NOW, root};
+use crate::alliance::{ELEMENTS, NOW};
 use crate::plot::{Plot, vouch};
 
 /// Of every element of an honest update, give or take half.

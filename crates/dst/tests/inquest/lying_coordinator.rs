@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use wardround_fixtures::{admit, root};
 use wardround_identity::{Digest, Role};
 use wardround_protocol::{Answer, Attestation, Conviction, FalseEdge, Offence, Summons, Testimony};
 use wardround_secagg::End;
 use wardround_secagg::inquest::Projection;
 use wardround_site::machine::{Effect, Input, Misbehaviour, Silence};
 
-use crate::alliance::{Alliance, admit, root};
+use crate::alliance::Alliance;
 use crate::troubles::spot_checked;
 
 type Reaction = Result<Vec<Testimony>, Silence>;
@@ -167,7 +168,7 @@ fn an_honest_answer_or_edge_is_no_evidence() {
         false_edge(&own.edges[1].other, true),
     ];
     for offence in offences {
-        let membership = admit(me.name.clone(), Role::Site, &me.key);
+        let membership = admit(me.name.as_str(), Role::Site, &me.key);
         let conviction = Conviction { round: own.question.round, membership, offence };
         assert!(!conviction.is_proved(&root().public(), &alliance.ledger.study().unwrap().charter.body));
     }

@@ -4,7 +4,8 @@ use std::sync::LazyLock;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use wardround_identity::{Digest, Membership, Role, Signed, SigningKey, Time};
+use wardround_fixtures::{START, admit, authority, define, founding, root, start_study};
+use wardround_identity::{Digest, Role, SigningKey, Time};
 use wardround_ledger::{Authority, Batch, Command, Decision, Entry, Ledger, Life};
 use wardround_model::{DType, Model, Tensor};
 use wardround_protocol::*;
@@ -12,7 +13,7 @@ use wardround_site::machine::{Effect, Identity, Input, Memory, Outgoing, Site};
 use wardround_trainer::Trained;
 
 pub static STORY: LazyLock<Story> = LazyLock::new(Story::play);
-pub const NOW: Time = Time(1_000);
+pub const NOW: Time = START;
 pub const STUDY: &str = r#"name = "sepsis"
 model = "first.safetensors"
 rounds = 1
@@ -71,11 +72,6 @@ pub fn step(site: &mut Site, input: Input, rng: &mut StdRng) -> Vec<Effect> {
     effects.flat_map(|next| next.map_or_else(|input| step(site, input, rng), |effect| vec![effect])).collect()
 }
 
-pub fn member(name: &str, role: Role, key: &SigningKey) -> Signed<Membership> {
-    let (name, key) = (name.parse().unwrap(), key.public());
-    root().sign(Membership { name, role, key, region: None, not_after: Time(2_000) })
-}
-
 impl Story {
     fn play() -> Self {
         let (mut story, mut rng) = (Self::new(), StdRng::seed_from_u64(0));
@@ -106,32 +102,25 @@ impl Story {
     }
 
     fn new() -> Self {
-        let folder = tempfile::tempdir().unwrap();
-        std::fs::write(folder.path().join("first.safetensors"), model().bytes()).unwrap();
-        std::fs::write(folder.path().join("study.toml"), STUDY).unwrap();
-        let study = StudyFile::load(&folder.path().join("study.toml")).unwrap().define(NOW).unwrap();
-        let first_model = model().bytes().clone();
-        let study = NewStudy { charter: root().sign(study.charter), settings: study.settings, first_model };
-        let cluster_membership = member("cluster", Role::Cluster, &key(101));
-        let authority = Authority { root: root().public(), cluster_key: key(101), cluster_membership };
+        let Definition { charter, settings, first_model } = define(STUDY, &model(), NOW);
+        let study =
+            NewStudy { charter: root().sign(charter), settings, first_model: first_model.bytes().clone() };
         let (entries, lines, news, uploads) = Default::default();
-        Self { authority, study, entries, ledgers: vec![Ledger::default()], lines, news, uploads }
+        Self {
+            authority: authority(),
+            study,
+            entries,
+            ledgers: vec![Ledger::default()],
+            lines,
+            news,
+            uploads,
+        }
     }
 
     fn open_study(&mut self) {
-        let by = member("operator", Role::Operator, &key(102)).body;
-        let sites = (0..SITES).map(|index| member(&format!("site-{index}"), Role::Site, &key(index)));
-        let NewStudy { charter, settings, first_model } = self.study.clone();
-        self.apply(Command::Found { voters: [1].into(), aggregators: [].into() });
-        self.apply(Command::Join { life: LIFE, replaces: None });
-        self.apply(Command::Operate { id: 0, by: by.clone(), operation: Operation::Enrol(sites.collect()) });
-        self.apply(Command::StartStudy {
-            by,
-            charter,
-            settings,
-            bytes: first_model.len() as u64,
-            keepers: vec![LIFE],
-        });
+        let sites = (0..SITES).map(|index| admit(&format!("site-{index}"), Role::Site, &key(index)));
+        founding(&[LIFE], sites.collect()).into_iter().for_each(|command| self.apply(command));
+        self.apply(start_study(define(STUDY, &model(), NOW), vec![LIFE]));
     }
 
     fn tell(&mut self, sites: &mut [(Site, Memory)], rng: &mut StdRng) {
@@ -182,10 +171,6 @@ impl Story {
     fn ledger(&self) -> &Ledger {
         self.ledgers.last().unwrap()
     }
-}
-
-fn root() -> SigningKey {
-    key(100)
 }
 
 fn key(index: u8) -> SigningKey {

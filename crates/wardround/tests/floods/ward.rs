@@ -9,12 +9,11 @@ use tempfile::TempDir;
 use tokio::process::Child;
 use tokio::time::timeout;
 use wardround_disk::Disk;
+use wardround_fixtures::{Steady, define, zeros};
 use wardround_identity::{Kit, Time};
 use wardround_local::{LocalAlliance, Plan};
-use wardround_model::{DType, Model, Tensor};
-use wardround_protocol::{AuditQuery, Line, Operation, StudyFile};
+use wardround_protocol::{AuditQuery, Line, Operation};
 use wardround_site::Agent;
-use wardround_trainer::{Failure, Task, Trained, Trainer};
 
 const HONEST: usize = 4;
 const HOSTILE: usize = 2;
@@ -27,8 +26,6 @@ pub struct Ward {
     _folder: TempDir,
 }
 
-struct Steady;
-
 impl Ward {
     /// The study needs every honest site in every round.
     pub async fn open(replicas: usize, parameters: usize, rounds: u64) -> Self {
@@ -36,17 +33,12 @@ impl Ward {
         let alliance =
             LocalAlliance::create(folder.path(), program, &Plan::new(replicas, HONEST + HOSTILE)).unwrap();
         let nodes = alliance.replicas.iter().map(|replica| replica.spawn().unwrap()).collect();
-        let model =
-            Model::from_tensors([(Tensor::new("w", [parameters], DType::F32), vec![0; 4 * parameters])]);
-        fs::write(folder.path().join("model"), model.unwrap().bytes()).unwrap();
         let study = format!(
             "name = 'flood'\nmodel = 'model'\nrounds = {rounds}\ninvite = {}\nquorum = {HONEST}\n\
              expected_training_s = 1\nmax_abs_update = 1.0",
             HONEST + HOSTILE
         );
-        fs::write(folder.path().join("study.toml"), study).unwrap();
-        let study = StudyFile::load(&folder.path().join("study.toml")).unwrap().define(Time::now());
-        alliance.start_study(study.unwrap()).await.unwrap();
+        alliance.start_study(define(&study, &zeros(parameters), Time::now())).await.unwrap();
         Self { alliance, nodes, _folder: folder }
     }
 
@@ -57,7 +49,7 @@ impl Ward {
     pub async fn run_study(&self) {
         let run = |kit: &Kit| {
             let disk = Disk::open(self.alliance.kit_dir(kit).join("state")).unwrap();
-            tokio::spawn(Agent::new(kit.clone(), disk, Steady).run())
+            tokio::spawn(Agent::new(kit.clone(), disk, Steady { samples: 10, step: 0.25 }).run())
         };
         let agents = try_join_all(self.alliance.sites[..HONEST].iter().map(run));
         timeout(STALL, agents)
@@ -95,16 +87,6 @@ impl Ward {
 
     pub fn largest_disk(&self) -> u64 {
         self.alliance.replicas.iter().map(|replica| size(&replica.data) + size(&replica.log)).max().unwrap()
-    }
-}
-
-impl Trainer for Steady {
-    async fn samples(&mut self) -> Result<u64, Failure> {
-        Ok(10)
-    }
-
-    async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
-        Ok(Trained { update: vec![0.25; task.model.layout().parameters()], evaluation: None })
     }
 }
 

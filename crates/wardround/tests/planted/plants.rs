@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 
 use wardround_identity::Digest;
-use wardround_model::{DType, Model, Tensor};
 
 pub const SITES: usize = 6;
 pub const PARAMETERS: usize = 4096;
@@ -16,10 +15,6 @@ pub const RECORD: &str = "Jane-Roe-MRN-00412-lactate-4.2";
 pub enum Found {
     Update { site: usize },
     Record,
-}
-
-pub fn model() -> Model {
-    Model::from_tensors([(Tensor::new("w", [PARAMETERS], DType::F32), vec![0; 4 * PARAMETERS])]).unwrap()
 }
 
 /// The site's 64 signs, over and over, so that any 127 elements in a row show them.

@@ -8,9 +8,10 @@ use std::time::Duration;
 use tempfile::TempDir;
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep};
+use wardround_fixtures::{define, zeros};
 use wardround_identity::Time;
 use wardround_local::{LocalAlliance, Plan};
-use wardround_protocol::{Operation, StudyFile};
+use wardround_protocol::Operation;
 
 use crate::plants::{self, Found, PARAMETERS, RECORD, SITES};
 use crate::tap::Tap;
@@ -52,15 +53,12 @@ impl Trial {
             replica.command.splice(..0, ["env", "WARDROUND_LOG=debug"].map(String::from));
         }
         let nodes = alliance.replicas.iter().map(|replica| replica.spawn().unwrap()).collect();
-        fs::write(folder.path().join("model"), plants::model().bytes()).unwrap();
         let study = format!(
             "name = 'planted'\nmodel = 'model'\nrounds = {ROUNDS}\ninvite = {SITES}\nquorum = {}\n\
              expected_training_s = 1\nmax_abs_update = 1.0",
             SITES - 1
         );
-        fs::write(folder.path().join("study.toml"), study).unwrap();
-        let study = StudyFile::load(&folder.path().join("study.toml")).unwrap().define(Time::now());
-        alliance.start_study(study.unwrap()).await.unwrap();
+        alliance.start_study(define(&study, &zeros(PARAMETERS), Time::now())).await.unwrap();
         let taps = alliance.sites.iter().map(|kit| Tap::on(kit, &alliance.root)).collect();
         let mut trial = Self { alliance, nodes, sites: Vec::new(), taps, on_disks: BTreeSet::new(), folder };
         trial.allow(0).await;

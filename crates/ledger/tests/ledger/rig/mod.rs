@@ -4,6 +4,8 @@ mod leader;
 mod sites;
 mod steps;
 
+pub use wardround_fixtures::{MEMBERSHIPS_END, START, admit, operator, root};
+use wardround_fixtures::{authority, founding};
 use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Time, codec};
 use wardround_ledger::{Authority, Command, Decision, Entry, Ledger, Life, Outcome};
 use wardround_model::{DType, Model, Optimizer, Tensor};
@@ -17,8 +19,6 @@ pub const QUORUM: usize = 4;
 /// Of a committee of all the invited.
 pub const THRESHOLD: usize = 5;
 pub const VERSIONS: u64 = 2;
-pub const START: Time = Time(1_000_000);
-pub const MEMBERSHIPS_END: Time = Time(2_000_000);
 
 pub struct Rig {
     pub ledger: Ledger,
@@ -48,11 +48,9 @@ impl Rig {
     }
 
     pub fn without_study(invited: usize, quorum: usize) -> Self {
-        let cluster_key = SigningKey::from_seed([254; 32]);
-        let cluster_membership = admit("cluster", Role::Cluster, &cluster_key);
         let mut rig = Self {
             ledger: Ledger::default(),
-            authority: Authority { root: root().public(), cluster_key, cluster_membership },
+            authority: authority(),
             now: START,
             term: 1,
             model: Model::from_tensors([(Tensor::new("weight", [8], DType::F32), [0; 32])]).unwrap(),
@@ -63,9 +61,8 @@ impl Rig {
             quorum,
             serial: 0,
         };
-        rig.apply(Command::Found { voters: [0, 1, 2].into(), aggregators: [].into() });
-        lives(&[0, 1, 2]).into_iter().for_each(|life| _ = rig.apply(Command::Join { life, replaces: None }));
-        rig.operate(Operation::Enrol((0..=invited).map(|site| membership(site, &key(site))).collect()));
+        let sites = (0..=invited).map(|site| membership(site, &key(site))).collect();
+        founding(&lives(&[0, 1, 2]), sites).into_iter().for_each(|command| _ = rig.apply(command));
         rig
     }
 
@@ -149,10 +146,6 @@ impl Rig {
     }
 }
 
-pub fn root() -> SigningKey {
-    SigningKey::from_seed([255; 32])
-}
-
 pub fn key(site: usize) -> SigningKey {
     SigningKey::from_seed([site as u8; 32])
 }
@@ -163,15 +156,6 @@ pub fn name(site: usize) -> Name {
 
 pub fn membership(site: usize, key: &SigningKey) -> Signed<Membership> {
     admit(name(site).as_str(), Role::Site, key)
-}
-
-pub fn admit(name: &str, role: Role, key: &SigningKey) -> Signed<Membership> {
-    let name = name.parse().unwrap();
-    root().sign(Membership { name, role, key: key.public(), region: None, not_after: MEMBERSHIPS_END })
-}
-
-pub fn operator() -> Membership {
-    admit("operator", Role::Operator, &key(253)).body
 }
 
 /// The first lives of these nodes.
