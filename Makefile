@@ -4,7 +4,7 @@ CARGO_TARGET_DIR ?= $(CURDIR)/target
 # Python code runs straight from the checkout.
 export PYTHONPATH := $(CURDIR)/python
 
-.PHONY: bench demo test lint test-rust test-python wheel planted-bugs fuzz
+.PHONY: bench demo test lint lint-rust lint-python built tools suites rust-units rust-docs rust-s3 wheel planted-bugs fuzz
 
 # `DEMO=--stay` keeps the dashboard up after the study.
 demo: .venv-demo/ready
@@ -16,24 +16,53 @@ bench:
 	cargo build --release --locked -p wardround -p wardround-yardstick
 	$(PYTHON) bench/run.py $(CARGO_TARGET_DIR)/release $(BENCH)
 
-test: lint test-rust test-python
+# Installing overlaps the build. The suites mostly wait for processes, so a large machine runs several at once.
+JOBS ?= $(shell echo $$(( ($$(nproc) + 4) / 5 )))
+test:
+	$(MAKE) --jobs lint-rust built tools
+	$(MAKE) lint-python
+	$(MAKE) --jobs=$(JOBS) --output-sync=target --keep-going --no-print-directory suites
 
-lint: .venv/ready
+lint: lint-rust lint-python
+
+lint-rust:
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
+
+lint-python: .venv/ready
 	.venv/bin/ruff format --check
 	.venv/bin/ruff check
 	.venv/bin/mypy
 
-test-rust: .venv-moto/ready
-	cargo test --workspace --locked
-	PATH="$(CURDIR)/.venv-moto/bin:$$PATH" cargo test --workspace --locked --test alliance -- --ignored s3_store
+# Every suite names the whole workspace, so that all share this one build. It makes the command too.
+CARGO_TEST = cargo test --workspace --locked
+built:
+	$(CARGO_TEST) --no-run
 
-# Building the tests builds the command too, without compiling any dependency a second time.
-test-python: .venv/ready .venv-flower/ready .tools/promtool
+tools: .venv/ready .venv-flower/ready .venv-moto/ready .tools/promtool
 	scripts/test-tools
-	cargo build --workspace --bins --tests --locked
-	WARDROUND=$(CARGO_TARGET_DIR)/debug/wardround .venv/bin/pytest
+
+# Each is a target of its own, such as `make rust/ledger` or `make pytest/doctor`. The longest come first.
+RUST_SUITES = $(basename $(notdir $(wildcard crates/*/tests/*.rs) $(patsubst %/main.rs,%,$(wildcard crates/*/tests/*/main.rs))))
+PYTHON_SUITES = $(patsubst python/tests/test_%.py,%,$(wildcard python/tests/test_*.py))
+SUITES = rust/inquest rust/sim $(PYTHON_SUITES:%=pytest/%) rust-units $(RUST_SUITES:%=rust/%) rust-s3 rust-docs
+
+suites: $(SUITES)
+
+rust/%: built
+	$(CARGO_TEST) --test $*
+
+rust-units: built
+	$(CARGO_TEST) --lib --bins
+
+rust-docs: built
+	$(CARGO_TEST) --doc
+
+rust-s3: built tools
+	PATH="$(CURDIR)/.venv-moto/bin:$$PATH" $(CARGO_TEST) --test alliance -- --ignored s3_store
+
+pytest/%: built tools
+	WARDROUND=$(CARGO_TARGET_DIR)/debug/wardround .venv/bin/pytest python/tests/test_$*.py
 
 # The command and the Python package in one file, for machines with this one's processor and no older C library.
 wheel: .venv-wheel/ready
