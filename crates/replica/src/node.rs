@@ -12,13 +12,13 @@ use wardround_disk::Disk;
 use crate::applier::Applier;
 use crate::elections::{ElectionTimer, HEARTBEAT_MS, LEASE_MS};
 use crate::error::Failure;
-use crate::gate::Gate;
-use crate::link::Link;
 use crate::machine::ByteMachine;
 use crate::monitor::{self, Contact};
+use crate::peers::link::Link;
+use crate::peers::transport::Transport;
 use crate::proposals::{self, Proposal};
+use crate::recovery::gate::Gate;
 use crate::store::Store;
-use crate::transport::Transport;
 use crate::types::Raft;
 use crate::{Config, Error, Network, Status, compaction};
 

@@ -7,8 +7,8 @@ use bytes::Bytes;
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::node::Node;
+use crate::peers::wire::{Reply, Request};
 use crate::types::Commands;
-use crate::wire::{Reply, Request};
 use crate::{NodeId, Unavailable};
 
 /// The largest command, encoded.

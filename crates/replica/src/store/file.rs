@@ -14,8 +14,8 @@ use wardround_disk::{Disk, File};
 use super::backend::Backend;
 use super::image::{Changes, Head, Image};
 use crate::Error;
+use crate::peers::wire::{decode, encode};
 use crate::types::{Entry, Snapshot};
-use crate::wire::{decode, encode};
 
 pub(super) const CURRENT: &str = "log.redb";
 pub(super) const DAMAGED: &str = "log.redb.damaged";

@@ -15,8 +15,8 @@ use super::file::{CURRENT, DAMAGED};
 use super::*;
 use crate::applier::Applier;
 use crate::machine::ByteMachine;
+use crate::peers::wire::encode;
 use crate::types::{Commands, SnapshotMeta, Types};
-use crate::wire::encode;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_store_passes_openrafts_suite() {

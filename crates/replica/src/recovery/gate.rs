@@ -16,12 +16,12 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::EntryPayload;
 
-use crate::link::Link;
-use crate::lives::{Life, Lives};
+use super::lives::{Life, Lives};
+use super::survey::Survey;
+use crate::peers::link::Link;
+use crate::peers::wire::{Answer, Reply, Request};
 use crate::store::{Position, Store};
-use crate::survey::Survey;
 use crate::types::{Entry, LogId, NOBODY, Vote, first_log_id, lock, term_of};
-use crate::wire::{Answer, Reply, Request};
 use crate::{Config, Members, NodeId};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);

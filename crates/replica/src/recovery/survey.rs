@@ -5,9 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::peers::wire::Answer;
 use crate::store::Position;
 use crate::types::{LogId, first_log_id};
-use crate::wire::Answer;
 use crate::{Members, NodeId};
 
 pub(crate) struct Survey {

@@ -7,10 +7,10 @@ use std::time::{Duration, Instant};
 use futures::future::BoxFuture;
 use openraft::LogIdOptionExt;
 
-use crate::lives::Lives;
-use crate::tally::Tally;
+use super::wire::{self, Reply, Request};
+use crate::recovery::lives::Lives;
+use crate::recovery::tally::Tally;
 use crate::types::{lock, term_of};
-use crate::wire::{self, Reply, Request};
 use crate::{Members, NodeId};
 
 /// Carries a request to [`crate::Replica::handle`] on another node, and its reply back.

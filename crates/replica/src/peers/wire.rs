@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Members;
-use crate::lives::Lives;
+use crate::recovery::lives::Lives;
 use crate::store::Position;
 use crate::types::{Commands, LogId, SnapshotMeta, Types, Vote};
 

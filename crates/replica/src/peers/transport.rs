@@ -13,11 +13,11 @@ use openraft::raft::{
 };
 use openraft::{EmptyNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 
+use super::link::Link;
+use super::wire::{Reply, Request, mismatched};
 use crate::NodeId;
-use crate::link::Link;
 use crate::store::Store;
 use crate::types::{NOBODY, Snapshot, Types, Vote, term_of};
-use crate::wire::{Reply, Request, mismatched};
 
 /// Longer than a follower waits before it stands, so that a leader never gives up first on a mere stall.
 const QUORUM_PATIENCE: Duration = Duration::from_millis(1500);
