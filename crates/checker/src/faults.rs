@@ -45,7 +45,7 @@ impl Faults {
         self.0.iter().map(|fault| fault.during_us.end).max().unwrap_or(0)
     }
 
-    /// The longest spans in which no voter could exchange messages with a majority, itself included.
+    /// The longest spans in which no replica could exchange messages with a majority, itself included.
     pub fn without_majority(&self, alliance: &Alliance) -> Vec<Range<u64>> {
         let changes = self.0.iter().flat_map(|fault| [fault.during_us.start, fault.during_us.end]);
         let changes = Vec::from_iter(BTreeSet::from_iter(changes));
@@ -62,8 +62,8 @@ impl Faults {
     fn has_majority(&self, alliance: &Alliance, at_us: u64) -> bool {
         let active: Vec<_> = self.within(at_us..at_us + 1).collect();
         let in_touch = |a, b| !active.iter().any(|fault| fault.separates(a, b, alliance.nodes));
-        let reach = |a| (1..=alliance.voters).filter(|b| in_touch(a, *b)).count() as u64;
-        (1..=alliance.voters).any(|voter| reach(voter) > alliance.voters / 2)
+        let reach = |a| (1..=alliance.replicas).filter(|b| in_touch(a, *b)).count() as u64;
+        (1..=alliance.replicas).any(|replica| reach(replica) > alliance.replicas / 2)
     }
 
     fn within(&self, span_us: Range<u64>) -> impl Iterator<Item = &Fault> {

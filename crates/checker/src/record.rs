@@ -43,11 +43,12 @@ pub enum Fact {
     Other,
 }
 
-/// What the operator knows without asking a node. Nodes count from 1, and the voters come first.
+/// What the operator knows without asking a node. Nodes count from 1, and the replicas come first.
 #[derive(Clone, Deserialize)]
 pub struct Alliance {
     pub root: String,
-    pub voters: u64,
+    #[serde(rename = "voters")]
+    pub replicas: u64,
     pub nodes: u64,
     pub quorum: usize,
 }

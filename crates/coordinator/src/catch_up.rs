@@ -26,7 +26,7 @@ pub async fn run(node: Arc<Node>) {
 }
 
 /// Either way will do. A node that restarts may be needed to elect a leader, and a newcomer must have the models before
-/// it is made a voter.
+/// it is made a replica.
 async fn earn_a_vote(node: &Node) {
     let by_the_log = async {
         node.until_caught_up().await;
@@ -74,16 +74,16 @@ async fn copy_peers_files(node: &Node) {
     }
 }
 
-/// From enough voters to meet every majority that this node may have been in.
+/// From enough replicas to meet every majority that this node may have been in.
 async fn peers_files(node: &Node) -> Option<BTreeSet<Digest>> {
     let (me, members) = (node.life.node, node.replica.status().borrow().members.clone());
     let is_enough = |heard: &_| {
         members.meet_every_majority(me, heard)
             || (node.config.trust_disk && members.make_a_majority(me, heard))
     };
-    let voters = node.peers.all().filter(|peer| members.voters().contains(&peer.id));
+    let replicas = node.peers.all().filter(|peer| members.voters().contains(&peer.id));
     let mut asking: FuturesUnordered<_> =
-        voters.map(|peer| async { (peer.id, peer.files().await) }).collect();
+        replicas.map(|peer| async { (peer.id, peer.files().await) }).collect();
     let (mut heard, mut files) = (BTreeSet::new(), BTreeSet::new());
     while !is_enough(&heard) {
         if let (peer, Ok(list)) = asking.next().await? {
@@ -97,9 +97,9 @@ async fn peers_files(node: &Node) -> Option<BTreeSet<Digest>> {
 
 /// Tells the ledger of a new cluster who formed it. Raft's members change only at the ledger's word, so not before.
 async fn found(node: &Node) {
-    while node.ledger().lineup().voters.is_empty() {
+    while node.ledger().lineup().replicas.is_empty() {
         let members = node.replica.status().borrow().members.clone();
-        let found = Command::Found { voters: members.voters(), aggregators: members.learners.clone() };
+        let found = Command::Found { replicas: members.voters(), aggregators: members.learners.clone() };
         if !members.voters().contains(&node.life.node) || node.propose(found).await.is_err() {
             sleep(RETRY_PAUSE / 4).await;
         }
@@ -142,7 +142,7 @@ async fn scrub(node: &Node) {
     }
 }
 
-/// Voters keep every version that is not archived, and other nodes only the newest. The cursor is that of the same ledger.
+/// Replicas keep every version that is not archived, and other nodes only the newest. The cursor is that of the same ledger.
 fn wanted_files(node: &Node) -> (BTreeSet<Digest>, Cursor) {
     let ledger = node.ledger();
     let files = match ledger.study() {

@@ -82,7 +82,7 @@ impl Node {
         self.peers.all().filter(|peer| self.gossip.is_alive(peer.id))
     }
 
-    /// Whether this node keeps every version, as a voter does, or only the newest.
+    /// Whether this node keeps every version, as a replica does, or only the newest.
     pub fn keeps_versions(&self) -> bool {
         self.ledger().lineup().keeps_versions(self.life.node)
     }

@@ -36,10 +36,10 @@ pub struct Committed {
 }
 
 impl Env {
-    /// `voters` are the nodes that are past their recovery gates.
-    pub fn hold_elections(&mut self, voters: impl Iterator<Item = NodeId>) {
+    /// `replicas` are the nodes that are past their recovery gates.
+    pub fn hold_elections(&mut self, replicas: impl Iterator<Item = NodeId>) {
         let present: Vec<_> =
-            voters.filter(|&id| self.now >= self.ailments_of(Party::Node(id)).absent()).collect();
+            replicas.filter(|&id| self.now >= self.ailments_of(Party::Node(id)).absent()).collect();
         if present.len() < self.plan.majority() {
             (self.log.leader, self.log.election_ends) = (None, None);
         } else if self.log.leader.is_none_or(|leader| !present.contains(&leader)) {

@@ -49,7 +49,10 @@ impl World {
     fn new(plan: Plan) -> Self {
         let mut env = Env::new(plan);
         env.history.files.insert(env.cast.charter.body.first_model, env.cast.first_model.bytes().clone());
-        env.commit_at_once(Command::Found { voters: (0..env.plan.nodes).collect(), aggregators: [].into() });
+        env.commit_at_once(Command::Found {
+            replicas: (0..env.plan.nodes).collect(),
+            aggregators: [].into(),
+        });
         let nodes: Vec<_> = (0..env.plan.nodes).map(|id| Node::new(id, &mut env)).collect();
         let sites = (0..env.plan.sites).map(|number| Agent::new(number, &env)).collect();
         env.start_study(nodes.iter().map(|node| node.life).collect());

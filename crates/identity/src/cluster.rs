@@ -22,7 +22,7 @@ pub struct NodeAddress {
     pub id: u64,
     /// Such as `https://one.example.org:443`.
     pub url: String,
-    /// A node that does not vote still takes uploads and serves models.
+    /// Whether it is a replica. An aggregator does not vote, but takes uploads and serves models.
     pub voter: bool,
 }
 

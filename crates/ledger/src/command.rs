@@ -67,7 +67,7 @@ pub enum Command {
     Checkpoint,
     /// Names the nodes with which the cluster formed. It comes before all else.
     Found {
-        voters: BTreeSet<NodeId>,
+        replicas: BTreeSet<NodeId>,
         aggregators: BTreeSet<NodeId>,
     },
     /// Commits to the change in this revision of the lineup or, if that is done, finishes it.

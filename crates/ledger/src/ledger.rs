@@ -161,7 +161,7 @@ impl Ledger {
                 self.term = term;
                 self.decide(round, decision, authority, audit)
             }
-            Command::Found { voters, aggregators } => self.found(voters, aggregators),
+            Command::Found { replicas, aggregators } => self.found(replicas, aggregators),
             Command::AdvanceChange { revision } => self.advance_change(revision, audit),
             Command::Archive { by, before, location } => self
                 .as_operator(&by, audit, |ledger, audit| ledger.archive(before, location, &by.name, audit)),

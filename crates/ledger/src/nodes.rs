@@ -27,7 +27,7 @@ pub(crate) struct Nodes {
     pub lineup: Lineup,
 }
 
-/// Proof that a majority of the voters have some bytes on disk. Only [`Nodes::on_majority`] makes one.
+/// Proof that a majority of the replicas have some bytes on disk. Only [`Nodes::on_majority`] makes one.
 pub(crate) struct OnMajority(());
 
 impl Nodes {
@@ -51,7 +51,8 @@ impl Nodes {
 
     pub fn on_majority(&self, keepers: &[Life]) -> Option<OnMajority> {
         let keepers = self.current(keepers);
-        let is_majority = |voters: &BTreeSet<_>| keepers.intersection(voters).count() > voters.len() / 2;
+        let is_majority =
+            |replicas: &BTreeSet<_>| keepers.intersection(replicas).count() > replicas.len() / 2;
         self.lineup.electorates().iter().all(is_majority).then_some(OnMajority(()))
     }
 

@@ -44,9 +44,9 @@ pub enum Rejection {
     #[error("the change can no longer be cancelled; let it finish, and then undo it with another")]
     ChangeCommitted,
     #[error("that would leave too few replicas to survive a failure; use `wardround cluster replace`")]
-    TooFewVoters,
+    TooFewReplicas,
     #[error("a single replica cannot be joined or replaced; back it up, and restore that into a new cluster")]
-    SoleVoter,
+    SoleReplica,
     #[error("version {0} was archived meanwhile; try again")]
     Archived(u64),
 }

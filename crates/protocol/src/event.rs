@@ -187,7 +187,8 @@ pub enum Event {
     },
     /// The change that was ordered last is made.
     NodesChanged {
-        voters: BTreeSet<u64>,
+        #[serde(rename = "voters")]
+        replicas: BTreeSet<u64>,
         aggregators: BTreeSet<u64>,
     },
     NodeMoved {

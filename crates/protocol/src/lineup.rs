@@ -10,7 +10,8 @@ use wardround_identity::NodeAddress;
 pub struct Lineup {
     /// Grows with each step of each change, and is 0 while the founders are as they were.
     pub revision: u64,
-    pub voters: BTreeSet<u64>,
+    #[serde(rename = "voters")]
+    pub replicas: BTreeSet<u64>,
     pub aggregators: BTreeSet<u64>,
     /// Only those that an operator gave. Each party reaches the founders as its own kit says.
     pub addresses: BTreeMap<u64, String>,
@@ -67,7 +68,7 @@ impl Lineup {
 
     /// All that follow the log, the newcomer too.
     pub fn nodes(&self) -> BTreeSet<u64> {
-        self.voters
+        self.replicas
             .iter()
             .chain(&self.aggregators)
             .copied()
@@ -75,26 +76,26 @@ impl Lineup {
             .collect()
     }
 
-    /// The voters once the change is made.
-    pub fn next_voters(&self) -> BTreeSet<u64> {
+    /// The replicas once the change is made.
+    pub fn next_replicas(&self) -> BTreeSet<u64> {
         let leaver = self.change.as_ref().and_then(|change| change.remove);
         let newcomer = self.newcomer().filter(|new| new.voter).map(|new| new.id);
-        self.voters.iter().copied().filter(|&voter| Some(voter) != leaver).chain(newcomer).collect()
+        self.replicas.iter().copied().filter(|&id| Some(id) != leaver).chain(newcomer).collect()
     }
 
     /// A model is saved once a majority of each of these has it, since either may be voting by then.
     pub fn electorates(&self) -> Vec<BTreeSet<u64>> {
-        [self.voters.clone()].into_iter().chain(self.committed.then(|| self.next_voters())).collect()
+        [self.replicas.clone()].into_iter().chain(self.committed.then(|| self.next_replicas())).collect()
     }
 
     /// How many nodes keep each batch: one more than may fail.
     pub fn copies(&self) -> usize {
-        self.electorates().iter().map(|voters| voters.len().div_ceil(2)).fold(1, usize::max)
+        self.electorates().iter().map(|replicas| replicas.len().div_ceil(2)).fold(1, usize::max)
     }
 
     /// Whether the node votes or is about to, and so keeps every version.
     pub fn keeps_versions(&self, node: u64) -> bool {
-        self.voters.contains(&node) || self.newcomer().is_some_and(|new| new.id == node && new.voter)
+        self.replicas.contains(&node) || self.newcomer().is_some_and(|new| new.id == node && new.voter)
     }
 
     /// Brings a kit's list up to date. Nobody is sent to a newcomer before it has joined.
@@ -107,7 +108,7 @@ impl Lineup {
         let address = |(id, url): (u64, &String)| NodeAddress {
             id,
             url: url.clone(),
-            voter: self.voters.contains(&id),
+            voter: self.replicas.contains(&id),
         };
         urls.into_iter().filter(|(id, _)| !self.removed.contains(id)).map(address).collect()
     }

@@ -28,7 +28,7 @@ fn outlasts_a_minority(run: &Run, rounds: &Rounds, found: &mut Findings) {
         require!(
             found,
             "kept.outlasts_minority",
-            failed.len() as u64 > run.alliance.voters.saturating_sub(1) / 2,
+            failed.len() as u64 > run.alliance.replicas.saturating_sub(1) / 2,
             "round {round} lost accepted updates at line {}, though only nodes {failed:?} had failed",
             line.seq
         );

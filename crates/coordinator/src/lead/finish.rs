@@ -46,7 +46,7 @@ async fn finish(node: &Node, term: u64, unmasking: Unmasking) -> io::Result<()> 
             }
             let model = Bytes::from(files.model);
             if validate::passes(node, new.version.number, &model).await {
-                let keepers = node.ledger().lineup().voters.len() / 2;
+                let keepers = node.ledger().lineup().replicas.len() / 2;
                 relay::begin(node, &relay_chain(node, keepers), new.version.hash, model.clone());
                 let state = new.optimizer_state.zip(files.state.map(Bytes::from));
                 let files = [(new.version.hash, model)].into_iter().chain(state);
@@ -82,10 +82,10 @@ async fn unmask(node: &Node, unmasking: Unmasking) -> io::Result<Result<Unmasked
     Ok(blocking(move || unmasking.finish(sum, &base, state.as_deref())).await)
 }
 
-/// The peers that seem alive, less the first `keepers` voters, which [`keep_on_majority`] will send to itself.
+/// The peers that seem alive, less the first `keepers` replicas, which [`keep_on_majority`] will send to itself.
 fn relay_chain(node: &Node, keepers: usize) -> Vec<NodeId> {
     let alive = node.live_peers();
-    let voting = node.ledger().lineup().voters.clone();
-    let (voters, others): (Vec<_>, Vec<_>) = alive.partition(|peer| voting.contains(&peer.id));
-    voters.into_iter().skip(keepers).chain(others).map(|peer| peer.id).collect()
+    let replicas = node.ledger().lineup().replicas.clone();
+    let (keeping, others): (Vec<_>, Vec<_>) = alive.partition(|peer| replicas.contains(&peer.id));
+    keeping.into_iter().skip(keepers).chain(others).map(|peer| peer.id).collect()
 }

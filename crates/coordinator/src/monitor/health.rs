@@ -35,17 +35,17 @@ pub fn status(node: &Node) -> Status {
 
 pub fn health(node: &Node) -> Health {
     let (kit, replica) = (&node.config.kit, node.replica.status().borrow().clone());
-    let voters = node.ledger().lineup().voters.clone();
+    let replicas = node.ledger().lineup().replicas.clone();
     let peer = |peer: &Peer| PeerHealth {
         node: peer.id,
-        voter: voters.contains(&peer.id),
+        voter: replicas.contains(&peer.id),
         answers: node.gossip.is_alive(peer.id),
     };
     let audit_lines = node.ledger().audit_frontier().size();
     Health {
         node: node.life.node,
         release: env!("CARGO_PKG_VERSION").into(),
-        voter: voters.contains(&node.life.node),
+        voter: replicas.contains(&node.life.node),
         leads: replica.is_leader && replica.in_touch,
         in_touch: replica.in_touch,
         term: replica.term,

@@ -11,7 +11,7 @@ use super::spread::spread;
 use super::{FileLabel, Peer};
 use crate::node::Node;
 
-/// Returns the lives in which a majority of the voters have all of `files` on disk.
+/// Returns the lives in which a majority of the replicas have all of `files` on disk.
 pub async fn keep_on_majority(node: &Node, files: &[(FileLabel, Bytes)]) -> io::Result<Vec<Life>> {
     let here = async {
         for (label, bytes) in files {
@@ -35,11 +35,12 @@ pub async fn keep_on_majority(node: &Node, files: &[(FileLabel, Bytes)]) -> io::
 
 async fn keep_elsewhere(node: &Node, lineup: &Lineup, files: &[(FileLabel, Bytes)]) -> Vec<Life> {
     let mut keepers: Vec<Life> = Vec::new();
-    for voters in lineup.electorates() {
+    for replicas in lineup.electorates() {
         let has_it = |id| id == node.life.node || keepers.iter().any(|keeper| keeper.node == id);
-        let needed = (voters.len() / 2 + 1).saturating_sub(voters.iter().filter(|&&id| has_it(id)).count());
+        let needed =
+            (replicas.len() / 2 + 1).saturating_sub(replicas.iter().filter(|&&id| has_it(id)).count());
         let others: Vec<_> =
-            node.peers.all().filter(|peer| voters.contains(&peer.id) && !has_it(peer.id)).collect();
+            node.peers.all().filter(|peer| replicas.contains(&peer.id) && !has_it(peer.id)).collect();
         keepers.extend(spread(node, &others, needed, |peer| keep_at(peer, files)).await);
     }
     keepers

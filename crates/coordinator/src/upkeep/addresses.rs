@@ -1,6 +1,6 @@
 //! Keeps this node's list of peers, and its kit, up with the lineup.
 //!
-//! A node with an old or empty disk must reach the present voters before it can have the log that names them. So
+//! A node with an old or empty disk must reach the present replicas before it can have the log that names them. So
 //! while it is out of touch, it asks the nodes that it does know.
 
 use std::sync::Arc;
@@ -46,7 +46,7 @@ async fn ask_peers(node: &Node) {
 
 fn hear(node: &Node, heard: &Lineup) {
     node.upkeep.lineup.send_if_modified(|known| {
-        let age = |lineup: &Lineup| (lineup.revision, !lineup.voters.is_empty());
+        let age = |lineup: &Lineup| (lineup.revision, !lineup.replicas.is_empty());
         let is_newer = age(heard) > age(known);
         if is_newer {
             known.clone_from(heard);

@@ -38,7 +38,7 @@ pub async fn retire(node: &Node) {
     );
 }
 
-/// If this node leads, has a ready voter take over. Returns whether it tried.
+/// If this node leads, has a ready replica take over. Returns whether it tried.
 pub async fn hand_over(node: &Node) -> bool {
     let mut status = node.replica.status();
     if status.borrow().leader != Some(node.life.node) {

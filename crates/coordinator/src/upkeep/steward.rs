@@ -1,7 +1,7 @@
 //! The leader's part in a change of nodes. It keeps nothing, so the next leader takes a change up where it stands.
 //!
 //! The newcomer first follows the log, and fetches every model. Then the ledger commits to the change, and from there on
-//! saves models on the next voters too. Once those also have the older ones, Raft goes over to them.
+//! saves models on the next replicas too. Once those also have the older ones, Raft goes over to them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -45,9 +45,9 @@ async fn step(node: &Node, term: u64, lineup: &Lineup) -> Result<(), Unavailable
         leave::hand_over(node).await;
         return Ok(());
     } else {
-        if lineup.next_voters() != lineup.voters {
+        if lineup.next_replicas() != lineup.replicas {
             until_stocked(node, lineup).await;
-            node.replica.set_voters(term, lineup.next_voters()).await?;
+            node.replica.set_voters(term, lineup.next_replicas()).await?;
         }
         while !readiness::batches_are_safe(node) {
             sleep(TICK).await;
@@ -60,18 +60,18 @@ async fn step(node: &Node, term: u64, lineup: &Lineup) -> Result<(), Unavailable
 async fn may_commit(node: &Node, lineup: &Lineup) -> bool {
     let ready: BTreeSet<_> =
         statuses(node).await.iter().filter(|node| node.ready).map(|node| node.id).collect();
-    let voters = lineup.next_voters();
+    let replicas = lineup.next_replicas();
     lineup.newcomer().is_none_or(|new| ready.contains(&new.id))
-        && voters.intersection(&ready).count() > voters.len() / 2
+        && replicas.intersection(&ready).count() > replicas.len() / 2
 }
 
-/// Until a majority of the next voters has each file that was saved before the commitment.
+/// Until a majority of the next replicas has each file that was saved before the commitment.
 async fn until_stocked(node: &Node, lineup: &Lineup) {
-    let (next, earlier) = (lineup.next_voters(), saved_files(node));
+    let (next, earlier) = (lineup.next_replicas(), saved_files(node));
     loop {
-        let shelves = shelves(node, &(&lineup.voters | &next)).await;
+        let shelves = shelves(node, &(&lineup.replicas | &next)).await;
         let heard_a_majority =
-            lineup.voters.iter().filter(|id| shelves.contains_key(id)).count() > lineup.voters.len() / 2;
+            lineup.replicas.iter().filter(|id| shelves.contains_key(id)).count() > lineup.replicas.len() / 2;
         let is_safe = |file: &Digest| {
             let holders: BTreeSet<_> =
                 shelves.iter().filter(|(_, files)| files.contains(file)).map(|(&id, _)| id).collect();

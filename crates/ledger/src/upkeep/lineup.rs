@@ -1,7 +1,7 @@
 //! Nodes that come and go. An operator orders a change, and the leader commits to it and finishes it.
 //!
 //! Raft's own voters change between the commitment and the finish. So for all that time a model is saved only on a
-//! majority of both the old voters and the new, and it does not matter at which entry Raft goes over.
+//! majority of both the old replicas and the new, and it does not matter at which entry Raft goes over.
 
 use std::collections::BTreeSet;
 
@@ -12,18 +12,18 @@ use crate::audit::Audit;
 use crate::{Ledger, NodeId, Outcome, Rejection};
 
 /// With fewer, one failure stops the study.
-const LEAST_VOTERS: usize = 3;
+const LEAST_REPLICAS: usize = 3;
 
 impl Ledger {
     pub fn lineup(&self) -> &Lineup {
         &self.nodes.lineup
     }
 
-    pub(crate) fn found(&mut self, voters: BTreeSet<NodeId>, aggregators: BTreeSet<NodeId>) -> Outcome {
-        if !self.lineup().voters.is_empty() {
+    pub(crate) fn found(&mut self, replicas: BTreeSet<NodeId>, aggregators: BTreeSet<NodeId>) -> Outcome {
+        if !self.lineup().replicas.is_empty() {
             return Outcome::Moot;
         }
-        self.nodes.lineup = Lineup { voters, aggregators, ..Lineup::default() };
+        self.nodes.lineup = Lineup { replicas, aggregators, ..Lineup::default() };
         Outcome::Done
     }
 
@@ -98,21 +98,21 @@ impl Ledger {
             lineup.committed = true;
             return Outcome::Done;
         }
-        (lineup.voters, lineup.change, lineup.committed) = (lineup.next_voters(), None, false);
+        (lineup.replicas, lineup.change, lineup.committed) = (lineup.next_replicas(), None, false);
         if let Some(NodeAddress { id, url, voter }) = add {
             lineup.addresses.insert(id, url);
             lineup.aggregators.extend((!voter).then_some(id));
         }
         remove.into_iter().for_each(|node| self.nodes.remove(node));
-        let Lineup { voters, aggregators, .. } = self.lineup().clone();
-        audit.record(Event::NodesChanged { voters, aggregators });
+        let Lineup { replicas, aggregators, .. } = self.lineup().clone();
+        audit.record(Event::NodesChanged { replicas, aggregators });
         Outcome::Done
     }
 }
 
 fn is_made(lineup: &Lineup, NodeChange { add, remove }: &NodeChange) -> bool {
     let is_in = |new: &NodeAddress| {
-        lineup.addresses.get(&new.id) == Some(&new.url) && lineup.voters.contains(&new.id) == new.voter
+        lineup.addresses.get(&new.id) == Some(&new.url) && lineup.replicas.contains(&new.id) == new.voter
     };
     add.iter().all(is_in) && remove.iter().all(|node| lineup.removed.contains(node))
 }
@@ -132,12 +132,12 @@ fn check(lineup: &Lineup, change: &NodeChange) -> Result<(), Rejection> {
         return Err(Rejection::UnknownNode(unknown));
     }
     let (now, next) =
-        (&lineup.voters, Lineup { change: Some(change.clone()), ..lineup.clone() }.next_voters());
+        (&lineup.replicas, Lineup { change: Some(change.clone()), ..lineup.clone() }.next_replicas());
     match next.len() {
         _ if next == *now => Ok(()),
         // An old copy of its disk would say that it needs nobody's vote.
-        _ if now.len() == 1 => Err(Rejection::SoleVoter),
-        voters if voters < LEAST_VOTERS.min(now.len()) => Err(Rejection::TooFewVoters),
+        _ if now.len() == 1 => Err(Rejection::SoleReplica),
+        left if left < LEAST_REPLICAS.min(now.len()) => Err(Rejection::TooFewReplicas),
         _ => Ok(()),
     }
 }

@@ -35,7 +35,7 @@ fn versions_advance_one_at_a_time() {
 }
 
 #[test]
-fn a_version_needs_a_majority_of_the_voters() {
+fn a_version_needs_a_majority_of_the_replicas() {
     let (mut rig, new) = ready();
     rig.apply(Command::Join { life: lives(&[9])[0], replaces: None });
     for keepers in [lives(&[0]), lives(&[0, 0]), lives(&[0, 9])] {

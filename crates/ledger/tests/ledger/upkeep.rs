@@ -7,7 +7,7 @@ use wardround_protocol::{NodeChange, Operation, Restoration, Stage};
 use crate::rig::*;
 
 #[test]
-fn from_the_commitment_to_the_finish_a_version_needs_a_majority_of_the_old_voters_and_of_the_new() {
+fn from_the_commitment_to_the_finish_a_version_needs_a_majority_of_the_old_replicas_and_of_the_new() {
     let saves = |steps: usize, keepers: &[u64]| {
         let mut rig = Rig::at(Stage::Unmask);
         let new = rig.send_releases(0..THRESHOLD).new_version(&[]);
@@ -81,7 +81,7 @@ fn a_restored_ledger_reuses_no_round_and_waits_for_the_operator() {
     let rig = Rig::at(Stage::Upload);
     let (ledger, lines) = Backup::of(&rig.ledger).restore(&rig.authority);
     assert!(ledger.round().is_none() && ledger.cursor().round > 1_000_000);
-    assert!(ledger.study().unwrap().retry_blocked() && ledger.lineup().voters.is_empty());
+    assert!(ledger.study().unwrap().retry_blocked() && ledger.lineup().replicas.is_empty());
     assert!(lines[0].contains("cluster_restored") && lines[1].contains("aborted"), "{lines:?}");
 }
 

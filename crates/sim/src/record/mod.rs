@@ -29,7 +29,8 @@ pub enum Fact {
     /// What the operator knows without asking a node.
     Founded {
         root: PublicKey,
-        voters: u64,
+        #[serde(rename = "voters")]
+        replicas: u64,
         nodes: u64,
         quorum: usize,
     },

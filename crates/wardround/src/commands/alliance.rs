@@ -121,8 +121,8 @@ pub fn certificate_lifetime(text: &str) -> Result<Duration> {
     Ok(lifetime)
 }
 
-fn create(dir: &Path, voters: Vec<String>, aggregators: Vec<String>, output: Output) -> Result<()> {
-    let urls = voters.iter().map(|url| (url, true)).chain(aggregators.iter().map(|url| (url, false)));
+fn create(dir: &Path, replicas: Vec<String>, aggregators: Vec<String>, output: Output) -> Result<()> {
+    let urls = replicas.iter().map(|url| (url, true)).chain(aggregators.iter().map(|url| (url, false)));
     let address = |(id, (url, voter)): (u64, (&String, bool))| NodeAddress {
         id,
         url: url.trim_end_matches('/').into(),
@@ -130,7 +130,7 @@ fn create(dir: &Path, voters: Vec<String>, aggregators: Vec<String>, output: Out
     };
     let nodes: Vec<_> = (1..).zip(urls).map(address).collect();
     NodeAddress::check_all(&nodes).map_err(|problem| anyhow!(problem))?;
-    if voters.len() < 3 {
+    if replicas.len() < 3 {
         tracing::warn!("with fewer than 3 replicas, the loss of any one stops the study");
     }
     let root = Root::create(dir, nodes)?;

@@ -84,15 +84,15 @@ impl Faults {
 
     async fn aim(&self, event: &CoordinatorFault, cast: &Cast, lookout: &Lookout) -> Option<Vec<u64>> {
         let world = &self.stage.world;
-        let (voters, nodes) = (world.scenario.study.replicas, self.stage.wiring.direct().len());
+        let (replicas, nodes) = (world.scenario.study.replicas, self.stage.wiring.direct().len());
         let draws = world.draws.of(&event.when.label).at(cast.version).at(cast.attempt);
         let order: Vec<_> = draws.shuffled(1..=nodes).into_iter().map(|id| id as u64).collect();
         // A target that this cluster could never offer is not worth waiting for.
-        choose(event.target, &order, &order, voters, Some(1))?;
+        choose(event.target, &order, &order, replicas, Some(1))?;
         let deadline = Instant::now() + AIMING;
         while Instant::now() < deadline {
             let whole = self.cluster.whole().await;
-            if let Some(nodes) = choose(event.target, &order, &whole, voters, lookout.leader(&whole)) {
+            if let Some(nodes) = choose(event.target, &order, &whole, replicas, lookout.leader(&whole)) {
                 return Some(nodes);
             }
             lookout.hurry();
@@ -107,13 +107,13 @@ fn choose(
     target: Target,
     order: &[u64],
     whole: &[u64],
-    voters: u64,
+    replicas: u64,
     leader: Option<u64>,
 ) -> Option<Vec<u64>> {
     let mut order = order.to_vec();
     order.sort_by_key(|id| !whole.contains(id));
     let followers = |count: usize| {
-        let followers = order.iter().copied().filter(|id| *id <= voters && Some(*id) != leader);
+        let followers = order.iter().copied().filter(|id| *id <= replicas && Some(*id) != leader);
         Some(followers.take(count).collect::<Vec<_>>())
             .filter(|found| leader.is_some() && found.len() == count)
     };
@@ -122,7 +122,7 @@ fn choose(
         Target::Follower => followers(1),
         Target::LeaderAndOneFollower => Some([vec![leader?], followers(1)?].concat()),
         Target::ThreeFollowers => followers(3),
-        Target::Aggregator => order.iter().find(|id| **id > voters).map(|id| vec![*id]),
+        Target::Aggregator => order.iter().find(|id| **id > replicas).map(|id| vec![*id]),
         Target::All => Some(order),
     }
 }
@@ -132,7 +132,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn followers_are_voters_other_than_the_leader_and_whole_ones_come_first() {
+    fn followers_are_replicas_other_than_the_leader_and_whole_ones_come_first() {
         let choose = |target| choose(target, &[4, 2, 1, 3], &[2, 3, 4], 3, Some(2));
         assert_eq!(choose(Target::LeaderAndOneFollower), Some(vec![2, 3]));
         assert_eq!(choose(Target::Aggregator), Some(vec![4]));

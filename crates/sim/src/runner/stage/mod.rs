@@ -52,8 +52,8 @@ impl Stage {
         let nodes = root.nodes.iter().map(|node| root.node_kit(node.id, &Terms::default()));
         nodes.chain([operator.clone()]).try_for_each(|kit| kit.save_unsynced(folder.kit(&kit.name())))?;
         let (recorder, study) = (Recorder::create(&folder.record())?, &world.scenario.study);
-        let (voters, nodes) = (study.replicas, root.nodes.len() as u64);
-        recorder.note(Fact::Founded { root: root.public(), voters, nodes, quorum: study.quorum });
+        let (replicas, nodes) = (study.replicas, root.nodes.len() as u64);
+        recorder.note(Fact::Founded { root: root.public(), replicas, nodes, quorum: study.quorum });
         Ok(Self {
             recorder,
             operator_name: operator.name(),

@@ -48,11 +48,11 @@ impl Venue {
 impl Fleet {
     /// Fails if the scenario is for another cluster, or needs a hand on another machine's power or disk.
     pub(in crate::runner) fn check(&self, scenario: &Scenario) -> anyhow::Result<()> {
-        let voters = self.root.nodes.iter().filter(|node| node.voter).count() as u64;
-        let aggregators = self.root.nodes.len() as u64 - voters;
+        let replicas = self.root.nodes.iter().filter(|node| node.voter).count() as u64;
+        let aggregators = self.root.nodes.len() as u64 - replicas;
         ensure!(
-            (voters, aggregators) == (scenario.study.replicas, scenario.study.aggregators),
-            "the alliance has {voters} replicas and {aggregators} aggregators; say so in the scenario's [study]"
+            (replicas, aggregators) == (scenario.study.replicas, scenario.study.aggregators),
+            "the alliance has {replicas} replicas and {aggregators} aggregators; say so in the scenario's [study]"
         );
         let is_local = |action| {
             matches!(

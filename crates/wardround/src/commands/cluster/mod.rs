@@ -103,9 +103,9 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             change(&session, NodeChange { add: None, remove: Some(id) }).await?
         }
         Command::Replace { old_id, new_id, url, session } => {
-            let voters = look(&session).await?.lineup.voters;
+            let replicas = look(&session).await?.lineup.replicas;
             // The second holds if the command is given again after it took effect.
-            let add = address(new_id, &url, voters.contains(&old_id) || voters.contains(&new_id));
+            let add = address(new_id, &url, replicas.contains(&old_id) || replicas.contains(&new_id));
             change(&session, NodeChange { add: Some(add), remove: Some(old_id) }).await?
         }
         Command::Cancel(session) => {
@@ -215,7 +215,7 @@ fn describe(status: &ClusterStatus) -> String {
     let row = |id: u64| {
         let role = match status.leader {
             Some(leader) if leader == id => "leader",
-            _ if lineup.voters.contains(&id) => "replica",
+            _ if lineup.replicas.contains(&id) => "replica",
             _ if lineup.aggregators.contains(&id) => "aggregator",
             _ => "joining",
         };

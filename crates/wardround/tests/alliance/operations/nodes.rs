@@ -119,12 +119,12 @@ async fn three_grow_to_five_past_a_frozen_leader_and_shrink_again() {
     cluster.run("status --kit auditor").await;
     cluster.kill(3).await;
     goes_on(&cluster).await;
-    assert_eq!(nodes(&cluster).await.lineup.voters, [3, 4, 5].into());
+    assert_eq!(nodes(&cluster).await.lineup.replicas, [3, 4, 5].into());
     log_verifies(&cluster).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_replica_whose_disk_and_kit_predate_a_change_finds_the_new_voters() {
+async fn a_replica_whose_disk_and_kit_predate_a_change_finds_the_new_replicas() {
     let (mut cluster, _agents) = running_study().await;
     cluster.stop(1).await;
     let (disk, addresses) = (cluster.office.path("data-1"), cluster.office.read("node-1/cluster.toml"));
@@ -159,7 +159,7 @@ async fn a_wrong_address_is_corrected_and_a_node_that_never_comes_is_cancelled()
     let mut command = order(&cluster, "add 5 https://127.0.0.1:2").await;
     cluster.run(&format!("cluster move 5 {url} --kit operator")).await;
     assert!(command.wait().await.unwrap().success());
-    assert_eq!(nodes(&cluster).await.lineup.voters, [1, 2, 3, 5].into());
+    assert_eq!(nodes(&cluster).await.lineup.replicas, [1, 2, 3, 5].into());
     lost_no_round(&cluster).await;
 }
 
@@ -167,8 +167,8 @@ async fn replace(cluster: &mut Cluster, old: u64, new: u64) {
     let url = cluster.issue_node(new).await;
     cluster.start_node(new);
     cluster.run(&format!("cluster replace {old} {new} {url} --kit operator")).await;
-    let voters = nodes(cluster).await.lineup.voters;
-    assert!(voters.len() == 3 && voters.contains(&new) && !voters.contains(&old), "{voters:?}");
+    let replicas = nodes(cluster).await.lineup.replicas;
+    assert!(replicas.len() == 3 && replicas.contains(&new) && !replicas.contains(&old), "{replicas:?}");
 }
 
 /// Returns the command, once the log has its order.
