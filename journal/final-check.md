@@ -2,7 +2,7 @@
 
 Made by someone who wrote none of the system, against [the list of promises](../docs/promises.md). Commit `f80a0dc`, one release build, with seeds that no earlier run had used for the random and fleet runs.
 
-**No run broke a promise of the brief. One of our own is not kept:** a study with no site to spare can [stall until an operator acts](#open-a-stall-after-an-inquest).
+**No run broke a promise of the brief. One of our own is not kept:** a study with no site to spare can [stall until an operator acts](#a-stall-after-an-inquest).
 
 ## One machine
 

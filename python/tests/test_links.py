@@ -1,0 +1,32 @@
+"""The documents' links lead somewhere, so that a file cannot move without them."""
+
+import re
+from pathlib import Path
+
+from agent import ROOT
+
+FOLDERS = ("deploy", "docs", "examples", "journal")
+
+
+def anchors(document: Path) -> set[str]:
+    headings = re.findall(r"^#+ (.*)", document.read_text(), re.M)
+    return {re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings}
+
+
+def leads_somewhere(document: Path, link: str) -> bool:
+    path, _, anchor = link.partition("#")
+    target = document.parent / path if path else document
+    return target.exists() and (not anchor or anchor in anchors(target))
+
+
+def test_every_link_within_the_repository_resolves():
+    documents = [ROOT / "README.md", *(path for name in FOLDERS for path in (ROOT / name).rglob("*.md"))]
+    links = [(path, link) for path in documents for link in re.findall(r"]\(([^):\s]+)\)", path.read_text())]
+    assert links
+    assert [f"{path}: {link}" for path, link in links if not leads_somewhere(path, link)] == []
+
+
+def test_the_journals_index_names_every_entry():
+    index = ROOT / "journal/README.md"
+    entries = [entry.name for entry in index.parent.glob("*.md") if entry != index]
+    assert [name for name in entries if f"]({name})" not in index.read_text()] == []
