@@ -44,6 +44,8 @@ impl<'a> Events<'a> {
         let mut events = Self { toml: String::new(), absent: 0, rng, outline };
         if events.rng.random_bool(0.3) {
             events.faults_that_lose_disks();
+        } else if outline.replicas >= 3 && events.is_rare() {
+            events.lasting_fault();
         } else {
             events.up_to(4, Self::overlapping_fault);
         }
@@ -58,6 +60,11 @@ impl<'a> Events<'a> {
         (0..self.rng.random_range(0..=most)).for_each(|_| add(self));
     }
 
+    /// Draws nothing unless the world is wide.
+    fn is_rare(&mut self) -> bool {
+        self.outline.is_wide && self.rng.random_bool(0.3)
+    }
+
     /// One in each round, each in a healthy cluster.
     fn faults_that_lose_disks(&mut self) {
         for round in 1..=self.outline.rounds {
@@ -65,6 +72,16 @@ impl<'a> Events<'a> {
             let disk = if blow.may_lose_disk { lost_disk(&mut self.rng, round) } else { String::new() };
             self.fault(&blow, &format!("round = {round}\nwait_healthy = true\n{disk}"));
         }
+    }
+
+    /// The only one, since a replica that restarts needs its peers.
+    fn lasting_fault(&mut self) {
+        let (target, action) = (one_of(&mut self.rng, &["leader", "follower"]), self.blow().action);
+        let (round, at) = (self.rng.random_range(1..=self.outline.rounds), self.moment());
+        self.add(
+            "coordinator_fault",
+            format!("round = {round}\nat = {at:?}\ntarget = {target:?}\naction = {action:?}"),
+        );
     }
 
     fn overlapping_fault(&mut self) {
@@ -96,10 +113,14 @@ impl<'a> Events<'a> {
         }
         let (rounds, rate) =
             (self.rounds().0, one_of(&mut self.rng, &["", "", "\nrequests_per_s_each = 20"]));
-        self.add("garbage", format!("{rounds}kinds = {kinds:?}\ncount = {count}{rate}"));
+        let at = if self.is_rare() { format!("at = {:?}\n", self.moment()) } else { String::new() };
+        self.add("garbage", format!("{rounds}{at}kinds = {kinds:?}\ncount = {count}{rate}"));
     }
 
     fn credential_event(&mut self) {
+        if self.is_rare() {
+            return self.passing_credential_event();
+        }
         let actions = ["expire", "revoke", "rotate_and_use_both", "revoke_and_enrol_new_site"];
         let (action, count) = (one_of(&mut self.rng, &actions), self.rng.random_range(1..=2));
         let (round, at) = (self.rng.random_range(1..=self.outline.rounds), self.moment());
@@ -110,6 +131,17 @@ impl<'a> Events<'a> {
         }
     }
 
+    /// It shuts nobody out for long, so it may hit any number of sites, again and again.
+    fn passing_credential_event(&mut self) {
+        let action = one_of(
+            &mut self.rng,
+            &["\"rotate_and_use_both\"", "\"expire\"", "\"expire\"\nrenew_after_s = 4"],
+        );
+        let (rounds, at) = (self.rounds().0, self.moment());
+        let pick = self.pick(&at);
+        self.add("credential_event", format!("{rounds}at = {at:?}\naction = {action}\n{pick}"));
+    }
+
     fn site_event(&mut self) {
         let (mut rounds, in_every_attempt) = self.rounds();
         let mut at = self.moment();
@@ -117,8 +149,11 @@ impl<'a> Events<'a> {
             0 => "\"offline\"\n".into(),
             1 => format!("\"offline\"\n{}", self.duration()),
             2 => format!("\"reboot\"\n{}", self.duration()),
+            3 if self.is_rare() => format!("\"reboot\"\n{}{}", self.duration(), lost_disk(&mut self.rng, 1)),
             3 => format!("\"reboot\"\n{}", lost_disk(&mut self.rng, 1)),
+            4 if self.is_rare() => "\"slow_training\"\nfactor = 50\n".into(),
             4 => "\"slow_training\"\nfactor = 5\n".into(),
+            _ if self.is_rare() => format!("\"delay_upload\"\nuntil = {:?}\n", self.moment()),
             _ => {
                 at = one_of(&mut self.rng, &["invited", "after_sharing_keys", "mid_upload"]).into();
                 let untils = [&COORDINATOR_MOMENTS[2..], &["next_version_invited"]].concat();
@@ -150,7 +185,9 @@ impl<'a> Events<'a> {
             ["multiply = 0", "multiply = 0.05", "multiply = -3", "multiply = 20", "set_all_sites_to = 0.4"];
         let (rounds, change) = (self.rounds().0, one_of(&mut self.rng, &changes));
         let tensor = self.rng.random_range(0..self.outline.tensors);
-        self.add("value_event", format!("{rounds}tensors = [\"t{tensor}\"]\n{change}"));
+        let pick =
+            if self.is_rare() { one_of(&mut self.rng, &["\ncount = 1", "\nfraction = 0.3"]) } else { "" };
+        self.add("value_event", format!("{rounds}tensors = [\"t{tensor}\"]\n{change}{pick}"));
     }
 
     /// Also says whether it means every attempt.
@@ -171,7 +208,8 @@ impl<'a> Events<'a> {
     }
 
     fn duration(&mut self) -> String {
-        format!("duration_s = {:.2}\n", self.rng.random_range(0.05..2.5))
+        let longest_s = if self.is_rare() { 20.0 } else { 2.5 };
+        format!("duration_s = {:.2}\n", self.rng.random_range(0.05..longest_s))
     }
 
     /// Takes sites out of the quorum's reach, if that many can be spared.

@@ -12,10 +12,13 @@ pub use self::faults::RandomScenario;
 use self::world::Outline;
 use crate::world::Draws;
 
+/// Seeds from this one on also draw the vocabulary's rarer forms. Those below keep the worlds that the journal cites.
+const FIRST_WIDE_SEED: u64 = 10_000;
+
 /// A small world and its events, drawn from the whole vocabulary. Its quorum may be tight, but can be reached.
 pub fn any_scenario(seed: u64) -> String {
     let draws = Draws::new(seed).of("any scenario");
-    let outline = Outline::draw(&mut draws.of("outline").rng());
+    let outline = Outline::draw(&mut draws.of("outline").rng(), seed >= FIRST_WIDE_SEED);
     let events = Events::draw(draws.of("events").rng(), &outline);
     let world = outline.to_toml(&mut draws.of("world").rng(), events.absent);
     format!("name = \"any-{seed}\"\nseed = {}\n{world}{}", seed % (1 << 63), events.toml)
@@ -81,7 +84,7 @@ mod tests {
     #[test]
     fn any_scenario_is_repeatable_and_known_and_together_they_send_every_kind_of_garbage() {
         let mut kinds = BTreeSet::new();
-        for seed in 0..500 {
+        for seed in (0..500).chain(FIRST_WIDE_SEED..FIRST_WIDE_SEED + 500) {
             assert_eq!(any_scenario(seed), any_scenario(seed));
             let scenario = Scenario::parse(&any_scenario(seed)).unwrap();
             assert_eq!(scenario.not_run, [""; 0]);

@@ -17,6 +17,8 @@ pub struct Outline {
     pub dropouts: [u64; 4],
     pub has_giants: bool,
     pub has_regions: bool,
+    /// Whether rarer forms are drawn too.
+    pub is_wide: bool,
     has_task: bool,
     /// They are named `t0`, `t1` and so on.
     pub tensors: u64,
@@ -39,7 +41,7 @@ held_out_records = 5000
 "#;
 
 impl Outline {
-    pub fn draw(rng: &mut impl Rng) -> Self {
+    pub fn draw(rng: &mut impl Rng, is_wide: bool) -> Self {
         let (least, most) = one_of(rng, &[(3, 6), (7, 13), (14, 24), (14, 24), (25, 47)]);
         let invited = rng.random_range(least..=most);
         let mut dropouts = [0; 4];
@@ -50,11 +52,15 @@ impl Outline {
             enrolled: invited + one_of(rng, &[0, 0, 1, invited / 3, invited]),
             invited,
             rounds: rng.random_range(1..=6),
-            replicas: one_of(rng, &[1, 3, 3, 3, 3, 3, 5, 5, 5]),
+            replicas: one_of(
+                rng,
+                if is_wide { &[1, 2, 3, 3, 3, 3, 4, 5, 5, 7] } else { &[1, 3, 3, 3, 3, 3, 5, 5, 5] },
+            ),
             aggregators: one_of(rng, &[0, 0, 0, 1, 2]),
             dropouts,
             has_giants: rng.random(),
             has_regions: rng.random_bool(0.3),
+            is_wide,
             has_task: rng.random_bool(0.15),
             tensors: one_of(rng, &[1, 2, 3, 5, 40]),
         }
@@ -168,7 +174,7 @@ regions = [
             "\n[expect]\nsaved_versions = {}\nmax_rel_l2_error = 1e-3\nmax_abs_error_on_zero_tensors = 1e-6\n\
              give_up_after_s = {}\n{}",
             self.rounds,
-            90 + 15 * self.rounds,
+            90 + self.rounds * if self.is_wide { 60 } else { 15 },
             if self.has_task { "max_auroc_gap_to_plain_replay = 0.002\n" } else { "" },
         )
     }
