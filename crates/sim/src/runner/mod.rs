@@ -118,7 +118,7 @@ async fn wind_up(stage: &Stage, mut director: Director, played: anyhow::Result<(
     Outcome {
         violations,
         not_run: [scenario.not_run.clone(), missed, director.script.senders.never_found(scenario)].concat(),
-        notes: stage.venue.notes(scenario),
+        notes: stage.venue.notes(scenario).into_iter().chain(director.script.notes()).collect(),
         coordinator,
         unmask_cpu_s: director.meter.unmask_cpu_s,
         peak_scratch_mb: director.meter.peak_scratch_mb(),

@@ -163,10 +163,11 @@ impl Pick {
         self.count.is_none() && self.fraction.is_none() && !is_a_group
     }
 
-    /// With no count and no fraction, an event hits every candidate.
+    /// With no count and no fraction, an event hits every candidate. However small a fraction, it hits one.
     pub fn how_many(&self, candidates: usize) -> usize {
-        let by_fraction = self.fraction.map(|fraction| (fraction * candidates as f64).round() as usize);
-        self.count.or(by_fraction).unwrap_or(candidates)
+        let share =
+            |fraction: f64| ((fraction * candidates as f64).round() as usize).max((fraction > 0.0).into());
+        self.count.or(self.fraction.map(share)).unwrap_or(candidates)
     }
 
     fn parse(table: &mut Fields) -> Parsed<Self> {

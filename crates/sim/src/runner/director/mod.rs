@@ -257,7 +257,11 @@ impl Director {
                     if let Blow::DelayUpload(Until::Moment(until)) = strike.blow {
                         attempt.cue(until, None, Act::DeliverUpload { site: strike.site });
                     }
-                    self.script.mark_happened(&strike.event, cast.version);
+                    if matches!(strike.blow, Blow::DelayUpload(_)) && attempt.is_closed() {
+                        self.script.mark_idle(&strike.event, cast.version);
+                    } else {
+                        self.script.mark_happened(&strike.event, cast.version);
+                    }
                     self.strikes.strike(&mut self.sites, strike, round, cast.version).await?;
                 }
                 Act::Litter(litter) => {

@@ -26,6 +26,8 @@ pub enum Act {
 pub struct Script {
     /// By event and version.
     happened: BTreeSet<(String, u64)>,
+    /// Those that had their sites, but may have changed nothing: the sites were not invited, or the close came first.
+    idle: BTreeSet<(String, u64)>,
     pub senders: Senders,
     /// The sites of each value event, by its index and the version.
     changed: BTreeMap<(usize, u64), Vec<usize>>,
@@ -83,6 +85,8 @@ impl Script {
             if !sites.is_empty() {
                 self.happened.insert((event.when.label.clone(), cast.version));
                 recorder.note(Fact::Changed { round, event: index, sites });
+            } else if !picked.is_empty() {
+                self.idle.insert((event.when.label.clone(), cast.version));
             }
         }
     }
@@ -106,6 +110,9 @@ impl Script {
             SiteAction::DelayUpload(until) => Blow::DelayUpload(until),
             SiteAction::Credential(action) => Blow::Credential(action),
             SiteAction::SlowTraining { factor } => {
+                if !sites.is_empty() {
+                    self.idle.insert((when.label.clone(), cast.version));
+                }
                 for (_, part) in cast.parts.iter_mut().filter(|(site, _)| sites.contains(site)) {
                     part.training_s *= factor;
                     self.happened.insert((when.label.clone(), cast.version));
@@ -128,11 +135,25 @@ impl Script {
         self.happened.insert((event.into(), version));
     }
 
+    /// For a delay that began after the close.
+    pub fn mark_idle(&mut self, event: &str, version: u64) {
+        self.idle.insert((event.into(), version));
+    }
+
+    /// For the report's `notes`.
+    pub fn notes(&self) -> impl Iterator<Item = String> {
+        self.idle.difference(&self.happened).map(|(event, version)| {
+            format!("{event}: in round {version} its sites were not invited, or the close came first")
+        })
+    }
+
     /// For `not_run`.
     pub fn missed<'a>(&self, whens: impl Iterator<Item = &'a When>, versions: u64) -> Vec<String> {
         let missed = |when: &When| {
-            let owed: Vec<_> = (1..=versions).filter(|version| self.is_owed(when, *version)).collect();
-            let never = !self.happened.iter().any(|(event, _)| *event == when.label);
+            let was_idle = |version| self.idle.contains(&(when.label.clone(), version));
+            let is_missed = |version: &u64| self.is_owed(when, *version) && !was_idle(*version);
+            let owed: Vec<_> = (1..=versions).filter(is_missed).collect();
+            let never = !self.happened.iter().chain(&self.idle).any(|(event, _)| *event == when.label);
             let skipped = matches!(when.rounds, Rounds::FirstAttempt { .. }) && !owed.is_empty();
             let rounds = if never { String::new() } else { format!(" in rounds {owed:?}") };
             (never || skipped).then(|| format!("{}: its moment or its target never came{rounds}", when.label))
@@ -161,6 +182,6 @@ impl Script {
 impl Act {
     /// Whether it should still hit a site that the close has left behind. A dropout happens only at its moment.
     pub fn hits_stragglers(&self) -> bool {
-        matches!(self, Self::Strike(strike) if strike.event != DROPOUT && !matches!(strike.blow, Blow::DelayUpload(_)))
+        matches!(self, Self::Strike(strike) if strike.event != DROPOUT)
     }
 }
