@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use wardround_identity::Name;
+use wardround_protocol::AbortReason::{RetryRule, TooFewDeals, TooFewKeys, TooFewUploads, WindowRule};
+use wardround_protocol::Settings;
 
 use super::Scene;
 
@@ -36,17 +38,32 @@ impl Scene<'_> {
     }
 
     /// A site that has lost its state can never answer, and honest updates or mere chance can open an inquest. So once
-    /// the study has stood still for want of such sites, it takes back as few of them as the quorum needs.
+    /// the study has stood still for want of such sites, it takes back as few of them as it needs.
     fn drop_suspended(&self, sites: &mut Vec<(&Name, bool)>) {
         let (suspended, suspects) = (self.ledger.suspended(), self.ledger.suspects());
         let free = sites.iter().filter(|&&(site, online)| online && !suspended.contains(site)).count();
-        let has_stalled = self.pace.wanted_for() > self.patience();
-        let mut needed =
-            if has_stalled { (self.study.settings.quorum as usize).saturating_sub(free) } else { 0 };
+        let mut needed = self.sites_needed().saturating_sub(free);
         sites.retain(|&(site, online)| {
             let is_excused = suspended.contains(site) && online && needed > 0 && !suspects.contains(site);
             needed -= usize::from(is_excused);
             is_excused || !suspended.contains(site)
         });
+    }
+
+    /// None until the study has stood still. A bare quorum never gets through a round in which sites drop out, so a
+    /// second such failure calls for half of the usual margin, and a third for all of it.
+    fn sites_needed(&self) -> usize {
+        let (Settings { quorum, invite, .. }, attempts) = (&self.study.settings, &self.study.attempts);
+        let lacked_sites = matches!(
+            attempts.last_abort,
+            Some(TooFewKeys | TooFewDeals | TooFewUploads | WindowRule | RetryRule)
+        );
+        let needed = match attempts.aborts {
+            2 if lacked_sites => (quorum + invite).div_ceil(2),
+            3.. if lacked_sites => *invite,
+            _ if self.pace.wanted_for() > self.patience() => *quorum,
+            _ => 0,
+        };
+        needed as usize
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wardround_ledger::Decision;
-use wardround_protocol::{AbortReason, Stage};
+use wardround_protocol::{AbortReason, Operation, Stage};
 
 use crate::rig::*;
 
@@ -175,4 +175,21 @@ fn a_batch_that_a_living_keeper_does_not_list_is_voided_only_much_later() {
     let batch = rig.accept([0]);
     leader.sees_batches = false;
     assert_eq!(leader.next(&rig), (30_000, Decision::Void(batch)));
+}
+
+#[test]
+fn sites_that_owe_a_spot_check_are_taken_back_when_a_bare_quorum_keeps_failing() {
+    let mut rig = Rig::new();
+    rig.operate(Operation::SpotCheck);
+    rig.play_until(Stage::Keys);
+    rig.play_until(Stage::Ended);
+    let others = || Decision::Invite((QUORUM..=INVITED).map(name).collect());
+    let invited = [(); 3].map(|()| {
+        rig.order(others());
+        rig.order(Decision::Abort(AbortReason::TooFewKeys));
+        let (_, Decision::Invite(sites)) = Leader::new(0..INVITED + 1).next(&rig) else { panic!() };
+        sites.len()
+    });
+    assert_eq!(rig.ledger.suspended().len(), QUORUM);
+    assert_eq!(invited[1..], [(QUORUM + INVITED).div_ceil(2), INVITED]);
 }
