@@ -1,6 +1,6 @@
 //! What lasts from round to round.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -58,6 +58,8 @@ pub(crate) struct Attempts {
     pub opened: Vec<BTreeSet<Name>>,
     /// The sites that had uploaded when the retry rule last ended a round.
     pub unsealed: BTreeSet<Name>,
+    /// For each site, how many rounds failed for want of updates while it withheld its own.
+    pub letdowns: BTreeMap<Name, u32>,
 }
 
 impl Study {
@@ -259,6 +261,9 @@ impl Study {
         self.attempts.short_of_uploads += u32::from(reason == AbortReason::TooFewUploads);
         self.attempts.lost_a_batch |= reason == AbortReason::BatchLost;
         self.attempts.last_abort = Some(reason);
+        if matches!(reason, AbortReason::TooFewKeys | AbortReason::TooFewDeals | AbortReason::TooFewUploads) {
+            ended.defaulters().for_each(|site| *self.attempts.letdowns.entry(site.clone()).or_default() += 1);
+        }
         if reason == AbortReason::RetryRule {
             self.attempts.retry_rule_aborts += 1;
             self.attempts.unsealed =

@@ -47,8 +47,11 @@ impl Scene<'_> {
             |name: &Name| Digest::of_value("wardround invitation v1", &(seed, self.ledger.last_round, name));
         // A retry favours the sites that no opened sum holds, so that its own differs from those by enough.
         let in_opened = |name| self.study.attempts.opened.iter().any(|set| set.contains(name));
-        sites
-            .sort_by_cached_key(|&(name, online)| (!online, in_opened(name), last_invited(name), draw(name)));
+        // And it does without the sites that have let it down. Once may be chance, and counts for less than that.
+        let letdowns = |name| self.study.attempts.letdowns.get(name).copied().unwrap_or(0);
+        sites.sort_by_cached_key(|&(name, online)| {
+            (!online, letdowns(name).max(1), in_opened(name), letdowns(name), last_invited(name), draw(name))
+        });
         Some(Decision::Invite(sites[..wanted].iter().map(|&(name, _)| name.clone()).collect()))
     }
 

@@ -139,6 +139,16 @@ impl Round {
         }
     }
 
+    /// The sites that withdrew; and those that had their time to upload, unless withdrawals had decided the round before.
+    pub(crate) fn defaulters(&self) -> impl Iterator<Item = &Name> {
+        let stayed = |site: &&Name| !self.withdrawn.contains(*site);
+        let waited =
+            self.intake().filter(|intake| intake.dealt.places.keys().filter(stayed).count() >= self.quorum());
+        self.invited.iter().filter(move |site| {
+            !stayed(site) || waited.is_some_and(|intake| !intake.accepted.contains_key(*site))
+        })
+    }
+
     pub(crate) fn quorum(&self) -> usize {
         self.invitation.quorum as usize
     }

@@ -193,3 +193,19 @@ fn sites_that_owe_a_spot_check_are_taken_back_when_a_bare_quorum_keeps_failing()
     assert_eq!(rig.ledger.suspended().len(), QUORUM);
     assert_eq!(invited[1..], [(QUORUM + INVITED).div_ceil(2), INVITED]);
 }
+
+#[test]
+fn a_retry_does_without_a_site_that_withdrew_or_never_uploaded() {
+    for (culprit, withdraws) in (0..QUORUM).flat_map(|culprit| [(culprit, false), (culprit, true)]) {
+        let mut rig = Rig::sized(QUORUM, QUORUM);
+        rig.play_until(Stage::Upload);
+        if withdraws {
+            rig.send_withdrawals(culprit..culprit + 1);
+        } else {
+            rig.accept((0..QUORUM).filter(|site| *site != culprit));
+        }
+        rig.order(Decision::Abort(AbortReason::TooFewUploads));
+        let (_, Decision::Invite(sites)) = Leader::new(0..QUORUM + 1).next(&rig) else { panic!() };
+        assert!(!sites.contains(&name(culprit)), "{sites:?}");
+    }
+}
