@@ -17,14 +17,16 @@ use crate::node::Node;
 use crate::upkeep::steward;
 
 const TICK: Duration = Duration::from_millis(50);
+/// When every node has just started, none has heard from the sites yet, and a round must not go on without them.
+const RECONNECTING: Duration = Duration::from_secs(2);
 
 pub async fn run(node: Arc<Node>) {
     node.until_caught_up().await;
-    let mut status = node.replica.status();
+    let (mut status, sites_back_at) = (node.replica.status(), Instant::now() + RECONNECTING);
     while let Ok(term) = status.wait_for(|status| status.is_leader).await.map(|status| status.term) {
         info!("node {} leads in term {term}", node.life.node);
         tokio::select! {
-            () = conduct(&node, term) => {}
+            () = conduct(&node, term, sites_back_at) => {}
             () = finish::run(&node, term) => {}
             () = steward::run(&node, term) => {}
             _ = status.wait_for(|status| !status.is_leader || status.term != term) => {}
@@ -34,13 +36,17 @@ pub async fn run(node: Arc<Node>) {
     std::future::pending().await
 }
 
-async fn conduct(node: &Node, term: u64) {
+async fn conduct(node: &Node, term: u64, sites_back_at: Instant) {
     let (mut conductor, began) = (Conductor::new(term, rand::random()), Instant::now());
     let mut changes = node.machine.changes();
     loop {
         changes.mark_unchanged();
         let looked = Instant::now();
-        let command = if node.in_touch() { look(node, &mut conductor, began.elapsed()) } else { None };
+        let command = if node.in_touch() {
+            look(node, &mut conductor, began.elapsed(), looked < sites_back_at)
+        } else {
+            None
+        };
         match command {
             Some(command) => {
                 if node.propose(command).await != Ok(Outcome::Done) {
@@ -59,14 +65,15 @@ async fn conduct(node: &Node, term: u64) {
     }
 }
 
-fn look(node: &Node, conductor: &mut Conductor, now: Duration) -> Option<Command> {
+fn look(node: &Node, conductor: &mut Conductor, now: Duration, has_just_started: bool) -> Option<Command> {
     let mut inventories = node.gossip.inventories();
     inventories.insert(node.life, node.intake.batches.ids());
     let online = node.presence.online();
+    let all_may_be_back = has_just_started && node.ledger().round().is_some();
     let sight = Sight {
         now,
         wall_clock: Time::now(),
-        online: &|site| online.get(site as usize) == Some(&true),
+        online: &|site| all_may_be_back || online.get(site as usize) == Some(&true),
         alive: &inventories.keys().copied().collect(),
         held: &inventories.into_values().flatten().collect(),
     };
