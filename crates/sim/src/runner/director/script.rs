@@ -51,7 +51,9 @@ impl Script {
         }
         // Events take different sites, so those with the least choice go first.
         let mut events: Vec<_> = scenario.site_events.iter().enumerate().collect();
-        events.sort_by_key(|(_, event)| (event.pick.among != Among::Giants, event.pick.region.is_none()));
+        events.sort_by_key(|(_, event)| {
+            (event.pick.among != Among::Giants, event.pick.region.is_none(), event.pick.count.is_none())
+        });
         for (index, event) in events {
             if !self.is_due(&event.when, cast) {
                 continue;
@@ -169,7 +171,10 @@ impl Script {
                 if litter.is_empty() {
                     self.mark_happened(&event.when.label, cast.version);
                 }
-                litter.into_iter().for_each(|litter| attempt.cue(event.when.at, None, Act::Litter(litter)));
+                for litter in litter {
+                    let at = if litter.is_in_the_agents_work() { Moment::Invited } else { event.when.at };
+                    attempt.cue(at, None, Act::Litter(litter));
+                }
             }
         }
     }

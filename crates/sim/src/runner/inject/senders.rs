@@ -36,6 +36,13 @@ pub struct Mischiefs {
     over: CancellationToken,
 }
 
+impl Litter {
+    /// Such garbage goes out with the agent's own messages, whatever the event's moment.
+    pub fn is_in_the_agents_work(&self) -> bool {
+        self.kind.is_a_bad_trainer() || self.kind.spoils_shares()
+    }
+}
+
 impl Senders {
     /// Writes the senders' parts. One that is not invited has none, and does nothing.
     pub fn cast(&mut self, world: &World, event: &Garbage, cast: &mut Cast) -> Vec<Litter> {
@@ -84,13 +91,14 @@ impl Senders {
 
 impl Mischiefs {
     pub fn litter(&mut self, stage: &Arc<Stage>, sites: &Sites, round: u64, litter: Litter) {
+        let needs_an_order = !litter.is_in_the_agents_work();
         let Litter { event, kind, sender, per_s } = litter;
         if kind == GarbageKind::UnknownCredential {
             self.strangers.spawn(stranger(stage.clone(), sender, round, per_s, self.over.clone()));
             return;
         }
         stage.recorder.note(Fact::Struck { site: site_name(sender), round, event, blow: kind.to_string() });
-        if !kind.is_a_bad_trainer() && !kind.spoils_shares() {
+        if needs_an_order {
             self.order(sites, sender, Mischief { round, deed: Deed::Garbage(kind), per_s });
         }
     }
