@@ -34,6 +34,7 @@ pub struct Unmasking {
     uploads: Vec<(u32, u32, Projection)>,
     spot_check: bool,
     doubts_recalibrations: bool,
+    may_repair: bool,
 }
 
 /// A model that is not saved yet, and that nobody may see.
@@ -65,6 +66,7 @@ impl Ledger {
             uploads: dealt.places.iter().filter_map(upload).collect(),
             spot_check: study.wants_spot_check(&dealt.challenge),
             doubts_recalibrations: study.vigil.doubts_recalibrations(),
+            may_repair: study.may_repair(),
             round: round.number(),
             base: study.newest(),
             optimizer_state: study.optimizer_state,
@@ -111,7 +113,7 @@ impl Unmasking {
         let encoding = base.layout().encoding(self.charter.max_abs_update.into(), calibration, *weights);
         let encoding = encoding.map_err(|_| garbage.clone())?;
         match encoding.decode(sum, self.counted, self.outliers) {
-            Verdict::Good { mean, extra, next, clipped_sites, repaired } => {
+            Verdict::Good { mean, extra, next, clipped_sites, repaired } if !repaired || self.may_repair => {
                 let files = self.optimizer.step(base, state, &mean).map_err(|_| garbage)?;
                 let mut unmasked = self.describe(base, files, next, clipped_sites, Metrics::from_sum(&extra));
                 if repaired || self.spot_check {
@@ -127,7 +129,7 @@ impl Unmasking {
                 Err(Decision::Investigate(self.inquiry(InquestCause::Swamped, &encoding)?, Some(next)))
             }
             Verdict::Recalibrate { next, .. } => Err(Decision::Recalibrate(next)),
-            Verdict::Garbage => {
+            Verdict::Garbage | Verdict::Good { .. } => {
                 Err(Decision::Investigate(self.inquiry(InquestCause::Garbage, &encoding)?, None))
             }
         }

@@ -37,6 +37,27 @@ fn noise_a_corrupted_word_or_a_false_control_word_costs_one_round_and_convicts_i
 }
 
 #[test]
+fn a_corrupted_word_before_any_bound_is_learned_is_never_saved() {
+    let mut alliance = Alliance::new(20, "invite = 20\nquorum = 17\nspot_check_rate = 0");
+    alliance.plot = Plot::new([3], Garbage::OneWord, Defence::Bluff);
+    alliance.plot.trusts_honest_proofs = true;
+    alliance.save(2);
+    assert_eq!((alliance.convicted(), guarded_rounds(&alliance)), (vec![3], 1));
+    assert_eq!(
+        alliance.count(|event| matches!(event, Event::InquestOpened { cause: InquestCause::Repaired, .. })),
+        0
+    );
+    assert_clean(&mut alliance);
+}
+
+#[test]
+fn the_round_after_a_repaired_one_has_all_its_sites_while_they_owe_their_answers() {
+    let mut alliance = small([3], Garbage::NegativeVotes, Defence::Bluff);
+    alliance.save(2);
+    assert_eq!(alliance.count(|event| matches!(event, Event::Invited { sites, .. } if sites.len() < 20)), 0);
+}
+
+#[test]
 fn silence_or_an_answer_to_another_question_suspends_the_site_by_name() {
     for defence in [Defence::Silence, Defence::OtherResidue] {
         let mut alliance = small([3], Garbage::Noise, defence);

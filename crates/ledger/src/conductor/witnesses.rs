@@ -18,7 +18,20 @@ impl Scene<'_> {
         let is_online =
             |site| self.ledger.roster.get(site).is_some_and(|site| (self.sight.online)(site.number));
         self.ledger.inquests.newly_overdue(self.ledger.last_round).any(is_online)
-            && !self.pace.has_dried_up(ANSWERS_GRACE)
+            && !self.pace.has_dried_up(self.answers_grace())
+    }
+
+    /// On slow machines the first proofs come late, and a round without all who owe one would be short of sites.
+    fn answers_grace(&self) -> Duration {
+        let suspended = self.ledger.suspended();
+        let free = (self.ledger.roster.in_good_standing(self.sight.wall_clock))
+            .filter(|(name, site)| (self.sight.online)(site.number) && !suspended.contains(name));
+        if free.count() < self.half_margin() { self.patience() } else { ANSWERS_GRACE }
+    }
+
+    /// The quorum, and half of the sites that are usually invited beyond it.
+    fn half_margin(&self) -> usize {
+        (self.study.settings.quorum + self.study.settings.invite).div_ceil(2) as usize
     }
 
     /// Drops the suspended sites, and rests those that may be hiding behind absent neighbours: the most struck
@@ -27,8 +40,7 @@ impl Scene<'_> {
         self.drop_suspended(sites);
         let strikes = self.ledger.inquests.strikes(|round| self.study.is_unexplained(round));
         let strikes_of = |site: &Name| strikes.get(site).copied().unwrap_or(0);
-        let least = (self.study.settings.quorum + self.study.settings.invite).div_ceil(2) as usize;
-        let mut spare = sites.iter().filter(|(_, online)| *online).count().saturating_sub(least);
+        let mut spare = sites.iter().filter(|(_, online)| *online).count().saturating_sub(self.half_margin());
         sites.sort_by_key(|&(site, _)| std::cmp::Reverse(strikes_of(site)));
         sites.retain(|&(site, online)| {
             let rests = strikes_of(site) >= STRIKES_TO_REST && (!online || spare > 0);
@@ -58,12 +70,11 @@ impl Scene<'_> {
             attempts.last_abort,
             Some(TooFewKeys | TooFewDeals | TooFewUploads | WindowRule | RetryRule)
         );
-        let needed = match attempts.aborts {
-            2 if lacked_sites => (quorum + invite).div_ceil(2),
-            3.. if lacked_sites => *invite,
-            _ if self.pace.wanted_for() > self.patience() => *quorum,
+        match attempts.aborts {
+            2 if lacked_sites => self.half_margin(),
+            3.. if lacked_sites => *invite as usize,
+            _ if self.pace.wanted_for() > self.patience() => *quorum as usize,
             _ => 0,
-        };
-        needed as usize
+        }
     }
 }

@@ -65,7 +65,7 @@ impl Ledger {
     /// Those of them that owe it to an inquest into sabotage. The others may be excused if the quorum needs them.
     pub(crate) fn suspects(&self) -> BTreeSet<&Name> {
         let into_sabotage = self.inquests.open.values().filter(|record| !record.cause.may_be_harmless());
-        into_sabotage.flat_map(Record::debtors).collect()
+        &into_sabotage.flat_map(Record::debtors).collect::<BTreeSet<_>>() & &self.suspended()
     }
 
     /// `round` has just ended.
@@ -76,7 +76,9 @@ impl Ledger {
         };
         let number = round.number();
         let Some(record) = Record::new(round, inquiry) else { return };
-        if cause.is_sabotage() {
+        if cause.is_sabotage() && study.has_no_bounds() {
+            study.vigil.note_blind_failure();
+        } else if cause.is_sabotage() {
             let version = study.newest().number;
             study.vigil.note_failure(number, version);
         } else if cause != InquestCause::Swamped {

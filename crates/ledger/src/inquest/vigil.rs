@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::Digest;
+use wardround_secagg::encoding::Calibration;
 use wardround_secagg::inquest::Challenge;
 
 use crate::Study;
@@ -16,6 +17,9 @@ use crate::Study;
 pub(crate) struct Vigil {
     /// Lost rounds that no conviction explains, each with the version at which its guard ends.
     unexplained: BTreeMap<u64, u64>,
+    /// A round was lost before any bound was learned, when an inquest can convict hardly anyone. The next is guarded,
+    /// so that one can.
+    lost_blind: bool,
     /// How many guards have run to their end.
     lapsed: u32,
     /// Grows with each recalibration and shrinks with each version, both in versions.
@@ -34,7 +38,17 @@ const SPARE_RECALIBRATIONS: u32 = 12;
 
 impl Study {
     pub(crate) fn is_guarded(&self) -> bool {
+        self.vigil.lost_blind || self.may_repair()
+    }
+
+    /// A repaired step may be noise, so none is saved until an inquest has had a fair chance and named nobody.
+    pub(crate) fn may_repair(&self) -> bool {
         !self.vigil.unexplained.is_empty()
+    }
+
+    /// Whether a round now has only the signed limit, within which a corrupted word passes an inquest.
+    pub(crate) fn has_no_bounds(&self) -> bool {
+        self.calibration == Calibration::default() && !self.is_guarded()
     }
 
     /// For the round with this challenge, of which its sites know nothing. After the last, they are gone.
@@ -55,16 +69,23 @@ impl Vigil {
         self.unexplained.insert(round, version + (FIRST_GUARD_VERSIONS << self.lapsed.min(32)));
     }
 
+    pub fn note_blind_failure(&mut self) {
+        self.lost_blind = true;
+    }
+
     /// A site has paid for this round.
     pub fn explain(&mut self, round: u64) {
+        self.lost_blind = false;
         self.unexplained.remove(&round);
     }
 
     pub fn note_recalibration(&mut self) {
+        self.lost_blind = false;
         self.strain = self.strain.saturating_add(VERSIONS_PER_RECALIBRATION);
     }
 
     pub fn note_version(&mut self, version: u64) {
+        self.lost_blind = false;
         let was_guarded = !self.unexplained.is_empty();
         self.unexplained.retain(|_, until| version < *until);
         self.lapsed += u32::from(was_guarded && self.unexplained.is_empty());
