@@ -20,9 +20,26 @@ fill fifteen 16-bit words, with the last value's bits in the others' lowest, whi
 (`cargo test -p wardround-model --test compact -- --nocapture`). In `time_boxed.toml` the largest error of a saved step went from 8.0e-5 to 1.6e-4, against a limit of 1e-3.
 The checks on garbage come before the rounding, and do not see it. Tensors under 16,384 elements, running statistics and other types go as they are. `compact_steps = false` turns it off.
 
-**What it gives.** In that scenario a site that held the version before fetched 98,464 bytes in place of 203,824: 48.3%. Invitations go by turns, so with 300 of 400 invited, a third
-of the invited sat out the last round and fetch the whole model. Two steps would be 95% of it, so nodes keep only the newest, in memory. If it is lost, or does not lead to the hash, the site fetches
-the whole file.
+**What it gives.** In that scenario a site that held the version before fetched 98,464 bytes in place of 203,824: 48.3%. Two steps would be 95% of the model, so nodes keep only the newest, in memory.
+If it is lost, or does not lead to the hash, the site fetches the whole file.
+
+## Keeping up while sitting out
+
+Invitations go by turns, so with 300 of 400 invited, a third of the invited sat out the last round and fetched the whole model while the round waited. Their links had been idle for that whole round.
+Now the coordinator advises a site that is not invited to fetch that round's step, a quarter of the training time after the cohort forms. The bytes are no more, and half of them leave the critical path.
+
+`wardround sim scenarios/thin_links.toml` with seeds 31, 32 and 33, the builds side by side on a busy machine. The links set the pace, not the cores:
+
+| | Eight versions, s | MB fetched for each invitation |
+|---|---|---|
+| before | 172.7, 167.0, 171.5 | 5.4, 5.3, 5.4 |
+| keeping up | 159.4, 154.8, 161.8 | 4.4, 4.5, 4.5 |
+
+That is 7% more versions an hour, and under the ideal, which assumes whole downloads. We had expected the same bytes. They fell because a site that is cancelled while it
+still fetches a whole model has nothing to step from next time, and fewer now are.
+
+No advice is given where under half of the sites are invited, since a site would then fetch several steps for each turn; or where training takes under a second, since there is no lull.
+Overlapping the next round's keys and shares was not built: they already run beside the download and the training.
 
 ## Uploads: tried, and not offered
 

@@ -88,7 +88,11 @@ impl History {
             Notice::Invited(invitation) => round.bases.push(invitation.base),
             Notice::Committee(committee) => round.committee = Some(committee.clone()),
             Notice::Holding(holding) => round.holding = Some(holding.clone()),
-            Notice::Placement(_) | Notice::Closed | Notice::Sealed(_) | Notice::Endorsed(_) => {}
+            Notice::Placement(_)
+            | Notice::Closed
+            | Notice::Sealed(_)
+            | Notice::Endorsed(_)
+            | Notice::KeepUp(_) => {}
         }
     }
 }

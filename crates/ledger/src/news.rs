@@ -1,10 +1,13 @@
 //! What each site is told. It is read from the ledger, so no site hears of a step before the log has it.
 
 use wardround_identity::{Digest, Name};
-use wardround_protocol::{Cursor, Holding, News, Notice, Placement, Stage};
+use wardround_protocol::{Cursor, Holding, KeepUp, News, Notice, Placement, Stage};
 
 use crate::round::{Dealt, Phase};
 use crate::{Ledger, Round};
+
+/// Shorter rounds have no lull in which to keep up.
+const LEAST_TRAINING_MS: u64 = 1000;
 
 impl Ledger {
     pub fn cursor(&self) -> Cursor {
@@ -24,7 +27,10 @@ impl Ledger {
         }
         let heard = (after.round == cursor.round).then_some(after.stage);
         let round = self.round.as_ref().filter(|round| round.invited.contains(site));
-        let notices = round.map_or_else(Vec::new, |round| round.notices(site, heard));
+        let notices = match round {
+            Some(round) => round.notices(site, heard),
+            None => Vec::from_iter(self.keep_up(heard).map(Notice::KeepUp)),
+        };
         let ends_a_round = after.stage != Stage::Ended && (heard.is_none() || cursor.stage == Stage::Ended);
         let voided = round.is_some() && cursor.voidings > after.voidings;
         (finished || is_summoned || ends_a_round || voided || !notices.is_empty()).then_some(News {
@@ -34,6 +40,19 @@ impl Ledger {
             docket: Some(docket),
             ..News::nothing(cursor)
         })
+    }
+
+    /// Invitations go by turns, so where at least half are invited, a site sits out one round at a time. Two steps are
+    /// no more bytes than the whole model that it would need otherwise, and only the second is waited for.
+    fn keep_up(&self, heard: Option<Stage>) -> Option<KeepUp> {
+        let (study, round) = (self.study.as_ref()?, self.round.as_ref()?);
+        let training_ms = study.settings.expected_training_ms;
+        let is_news = round.stage() == Stage::Upload && heard < Some(Stage::Upload);
+        let pays = || {
+            let has_turn_soon = 2 * round.invited.len() >= self.roster.sites().count();
+            has_turn_soon && study.compact_step.is_some() && training_ms >= LEAST_TRAINING_MS
+        };
+        (is_news && pays()).then(|| KeepUp { base: study.newest(), after_ms: training_ms / 4 })
     }
 }
 

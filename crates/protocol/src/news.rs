@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::Digest;
 use wardround_secagg::Delivery;
 
-use crate::{Cohort, Committee, Context, Docket, Endorsement, Invitation, Placed, Seal};
+use crate::{Cohort, Committee, Context, Docket, Endorsement, Invitation, Placed, Seal, Version};
 
 /// How far a site has heard. Cursors only grow, so a node that lags has nothing to say rather than something old.
 ///
@@ -46,7 +46,7 @@ pub struct Poll {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct News {
     pub cursor: Cursor,
-    /// About `cursor.round`, in order. A site that is not invited gets none.
+    /// About `cursor.round`, in order. A site that is not invited gets none but [`Notice::KeepUp`].
     #[serde(deserialize_with = "crate::bounded::notices")]
     pub notices: Vec<Notice>,
     /// The study has saved its last version.
@@ -79,6 +79,16 @@ pub enum Notice {
     Sealed(Arc<Seal>),
     /// For a holder: release the shares.
     Endorsed(Arc<Endorsement>),
+    /// For a site that is not invited, and whose turn comes soon.
+    KeepUp(KeepUp),
+}
+
+/// Advice to fetch the compact step to the round's base version, so that the next version is only a step away too.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeepUp {
+    pub base: Version,
+    /// By then the invited sites have their models, and most are still training.
+    pub after_ms: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

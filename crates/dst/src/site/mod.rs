@@ -114,7 +114,7 @@ impl Agent {
                     job.run(&mut env.rng).expect("an honest site has an answer for an honest coordinator");
                 self.perform(Effect::Send(SiteMessage::Testify(testimony)), env);
             }
-            Effect::CannotTestify { .. } => {}
+            Effect::KeepUp(_) | Effect::CannotTestify { .. } => {}
             Effect::StopWork => self.stop_work(),
             Effect::RoundOver => {
                 self.stop_work();

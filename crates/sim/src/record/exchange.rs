@@ -229,6 +229,7 @@ impl Reply {
         for notice in &news.notices {
             match notice {
                 Notice::Invited(invitation) => base = Some(invitation.base),
+                Notice::KeepUp(advice) => base = Some(advice.base),
                 Notice::Sealed(seal) => (sealed, counted) = (Some(seal.digest()), Some(Counted::of(seal))),
                 _ => {}
             }

@@ -44,20 +44,24 @@ pub fn faults(timeline: &Timeline) -> Vec<FaultReport> {
 }
 
 /// CPU time is for each invitation. Bytes are for each time that a site was counted, and so leave out stragglers'.
+/// What a site fetches while it sits a round out is charged to the next.
 pub fn site(timeline: &Timeline, used: Usage) -> SiteReport {
     let mut traffic = BTreeMap::<(u64, &Name), (u64, u64)>::new();
-    let began: Vec<_> = invitations(timeline).map(|(at_us, round, _)| (at_us, round)).collect();
+    let began: Vec<_> = invitations(timeline).collect();
     for (at_us, exchange) in &timeline.exchanges {
-        let Some(last) = began.partition_point(|(began_us, _)| began_us <= at_us).checked_sub(1) else {
+        let Some(last) = began.partition_point(|(began_us, ..)| began_us <= at_us).checked_sub(1) else {
             continue;
         };
-        let (up, down) = traffic.entry((began[last].1, &exchange.party)).or_default();
+        let (_, round, invited) = began[last];
+        let is_ahead =
+            matches!(exchange.request, Request::Model { .. }) && !invited.contains(&exchange.party);
+        let (up, down) = traffic.entry((round + u64::from(is_ahead), &exchange.party)).or_default();
         (*up, *down) = (*up + exchange.up_bytes, *down + exchange.down_bytes);
     }
     let counted = timeline.saved.iter().flat_map(|saved| saved.sites.iter().map(|site| (saved.round, site)));
     let counted: Vec<_> = counted.filter_map(|key| traffic.get(&key)).collect();
     let mean_mb = |bytes: u64| bytes as f64 / 1e6 / counted.len().max(1) as f64;
-    let invited: usize = invitations(timeline).map(|(.., sites)| sites.len()).sum();
+    let invited: usize = began.iter().map(|(.., sites)| sites.len()).sum();
     SiteReport {
         cpu_s_per_round: used.cpu_s / invited.max(1) as f64,
         peak_rss_mb: used.peak_rss_mb,

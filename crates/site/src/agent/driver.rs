@@ -8,13 +8,13 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::sync::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{Instrument, error, info, warn};
 use wardround_identity::Time;
 use wardround_model::Layout;
 use wardround_net::blocking;
-use wardround_protocol::{Invitation, SiteMessage, WithdrawalCause};
+use wardround_protocol::{Invitation, KeepUp, SiteMessage, WithdrawalCause};
 use wardround_trainer::Trainer;
 
 use super::evidence::Evidence;
@@ -131,6 +131,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             }
             Effect::Send(message) => self.send(message),
             Effect::Train(invitation) => self.train(invitation),
+            Effect::KeepUp(advice) => self.keep_up(advice),
             Effect::Mask(job) => self.mask(job),
             Effect::Upload(outgoing) => self.upload(outgoing),
             Effect::Testify(job) => self.testify(*job),
@@ -177,6 +178,14 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         let (nodes, bench) = (self.nodes.clone(), self.bench.clone());
         self.spawn_until(self.round.work_stopped.clone(), async move {
             bench.lock().await.train(&nodes, invitation).await.map(Some)
+        });
+    }
+
+    fn keep_up(&mut self, KeepUp { base, after_ms }: KeepUp) {
+        let (nodes, bench) = (self.nodes.clone(), self.bench.clone());
+        self.spawn_until(self.round.over.clone(), async move {
+            sleep(Duration::from_millis(after_ms)).await;
+            bench.lock().await.keep_up(&nodes, base).await.map(|()| None)
         });
     }
 

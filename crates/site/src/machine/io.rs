@@ -5,7 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use wardround_identity::Signed;
 use wardround_model::Layout;
-use wardround_protocol::{Invitation, News, Refusal, SiteMessage, Upload, WithdrawalCause};
+use wardround_protocol::{Invitation, KeepUp, News, Refusal, SiteMessage, Upload, WithdrawalCause};
 use wardround_trainer::Trained;
 
 use super::{MaskJob, Masked, Memory, Misbehaviour, TestimonyJob};
@@ -35,6 +35,8 @@ pub enum Effect {
     Send(SiteMessage),
     /// Fetch the invitation's base version, check its hash, and train on it.
     Train(Invitation),
+    /// Fetch this step, if the site holds the version before. Nothing is trained on it, so nothing rests on its truth.
+    KeepUp(KeepUp),
     /// Run this job, which takes a while.
     Mask(MaskJob),
     /// Offer this until it is accepted or refused, in place of any offer under way.

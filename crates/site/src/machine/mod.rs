@@ -169,6 +169,7 @@ impl Site {
             Notice::Endorsed(endorsement) => {
                 self.act(round, effects, |r, turn| r.endorsed(turn, &endorsement))
             }
+            Notice::KeepUp(advice) => effects.push(Effect::KeepUp(advice)),
         }
     }
 

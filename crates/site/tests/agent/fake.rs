@@ -29,6 +29,8 @@ pub struct State {
     pub cursor: Cursor,
     pub notices: Vec<(Cursor, Notice)>,
     pub finished: bool,
+    /// Served to whoever asks for a compact step.
+    pub step: Option<Bytes>,
     pub audit: Vec<String>,
     pub offered: Option<Signed<Upload>>,
     pub receipt: Option<Receipt>,
@@ -202,6 +204,11 @@ impl Link for FakeNode {
 
     async fn model(&self, query: ModelQuery) -> Result<ModelPieces, Error> {
         self.arrive(Request::Model { offset: query.offset as usize }).await?;
+        if query.compact {
+            let step = self.cluster.state().step.clone().ok_or(Error::Rejected("there is none".into()))?;
+            self.cluster.state().bytes_out += step.len();
+            return Ok(stream::iter([Ok(step)]).boxed());
+        }
         let next = |(node, offset): (Self, usize)| async move {
             let rest = node.cluster.model.slice(offset..);
             if rest.is_empty() {

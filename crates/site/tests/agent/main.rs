@@ -4,6 +4,7 @@ mod bounds;
 mod credentials;
 mod failover;
 mod fake;
+mod keeping_up;
 #[path = "../play/mod.rs"]
 mod play;
 mod receipts;

@@ -47,6 +47,7 @@ fn kinds(effects: &[Effect]) -> Vec<&'static str> {
         Effect::CannotTestify { .. } => "cannot testify",
         Effect::Send(SiteMessage::Complain(_)) => "complain",
         Effect::Train(_) => "train",
+        Effect::KeepUp(_) => "keep up",
         Effect::Mask(_) => "mask",
         Effect::Upload(_) => "upload",
         Effect::StopWork => "stop",

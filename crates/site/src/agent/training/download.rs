@@ -33,14 +33,26 @@ impl Download {
     pub fn of(version: Version, slot: &mut Option<Self>) -> Result<&mut Self, TryReserveError> {
         let download = match slot.take() {
             Some(same) if same.version == version => same,
-            Some(Self { version: parent, whole: Some(bytes), .. })
-                if version.number.checked_sub(1) == Some(parent.number) =>
-            {
-                Self { compact: CompactDownload::after(bytes), ..Self::new(version, Vec::new())? }
-            }
+            Some(held) if held.is_parent_of(version) => Self {
+                compact: held.whole.and_then(CompactDownload::after),
+                ..Self::new(version, Vec::new())?
+            },
             other => Self::new(version, other.map(Self::into_buffer).unwrap_or_default())?,
         };
         Ok(slot.insert(download))
+    }
+
+    /// Moves `slot` on to `version` if that takes only a compact step. It never fetches a whole file.
+    pub async fn step_to(
+        version: Version,
+        slot: &mut Option<Self>,
+        nodes: &Nodes<impl Link>,
+    ) -> Result<(), Stopped> {
+        let is_next = slot.as_ref().is_some_and(|held| held.is_parent_of(version));
+        match is_next.then(|| Self::of(version, slot)) {
+            Some(Ok(download)) => download.try_compact(nodes).await,
+            _ => Ok(()),
+        }
     }
 
     /// The whole file, which matches the version's hash.
@@ -76,6 +88,10 @@ impl Download {
         so_far.clear();
         so_far.try_reserve_exact(version.bytes.try_into().unwrap_or(usize::MAX))?;
         Ok(Self { version, compact: None, so_far, hasher: blake3::Hasher::new(), whole: None })
+    }
+
+    fn is_parent_of(&self, version: Version) -> bool {
+        self.whole.is_some() && version.number.checked_sub(1) == Some(self.version.number)
     }
 
     /// A cancelled trainer may still be reading the model, and then keeps it.

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tracing::{info, warn};
 use wardround_model::{Layout, Model};
-use wardround_protocol::{Invitation, MAX_MODEL_BYTES, WithdrawalCause};
+use wardround_protocol::{Invitation, MAX_MODEL_BYTES, Version, WithdrawalCause};
 use wardround_trainer::{Failure, Task, Trainer};
 
 use self::download::Download;
@@ -29,6 +29,10 @@ pub struct Bench<T> {
 impl<T: Trainer> Bench<T> {
     pub fn new(trainer: T, time_box: TimeBox) -> Self {
         Self { trainer, download: None, time_box }
+    }
+
+    pub async fn keep_up(&mut self, nodes: &Nodes<impl Link>, base: Version) -> Result<(), Stopped> {
+        Download::step_to(base, &mut self.download, nodes).await
     }
 
     /// Dropping the future cancels the download or the training.

@@ -1,0 +1,52 @@
+//! A site that sits a round out fetches that round's step, so that it never needs the whole model again.
+
+use tokio::time::sleep;
+use wardround_identity::Digest;
+use wardround_model::Model;
+use wardround_protocol::{KeepUp, Notice, Stage, Version};
+
+use crate::rig::*;
+
+/// Saves a version with other weights, and offers the step to it. Returns that step's length.
+fn save(rig: &mut Rig) -> usize {
+    rig.next_round();
+    let mut file = rig.play.model.bytes().to_vec();
+    *file.last_mut().unwrap() += 1;
+    let step = rig.play.model.compact_step_to(&mut file).unwrap();
+    let base = &mut rig.play.invitation.base;
+    *base = Version { number: base.number + 1, hash: Digest::of(&file), ..*base };
+    rig.play.model = Model::parse(file).unwrap();
+    rig.state().step.insert(step.into()).len()
+}
+
+async fn sit_out(rig: &Rig) {
+    rig.announce(Stage::Upload, [Notice::KeepUp(KeepUp { base: rig.play.invitation.base, after_ms: 1000 })]);
+    sleep(10 * SECOND).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_site_that_sat_a_round_out_needs_only_a_step_for_the_next() {
+    let (mut rig, _) = Rig::running().await;
+    rig.upload().await;
+    let step_bytes = save(&mut rig);
+    sit_out(&rig).await;
+    save(&mut rig);
+    rig.state().bytes_out = 0;
+    rig.invite().await;
+    rig.until(|_| rig.script.borrow().begun == 2).await;
+    assert_eq!(rig.state().bytes_out, step_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_advice_makes_a_site_fetch_a_whole_model() {
+    let (mut rig, _) = Rig::running().await;
+    sit_out(&rig).await;
+    assert_eq!(rig.transfers(), []);
+    rig.next_round();
+    rig.upload().await;
+    save(&mut rig);
+    rig.state().step = None;
+    rig.state().bytes_out = 0;
+    sit_out(&rig).await;
+    assert_eq!(rig.state().bytes_out, 0);
+}
