@@ -45,6 +45,7 @@ impl Cast {
                 name: name("study"),
                 signed_at: EPOCH,
                 first_model: Digest::of(first_model.bytes()),
+                model_bytes: first_model.bytes().len() as u64,
                 least_quorum: plan.quorum,
                 colluders: plan.colluders,
                 max_weight: MAX_WEIGHT,

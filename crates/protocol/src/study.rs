@@ -20,6 +20,8 @@ pub struct Charter {
     /// Tells two studies of one name apart.
     pub signed_at: Time,
     pub first_model: Digest,
+    /// The length of the first model's file, and so of every version's. No site fetches more on a node's word.
+    pub model_bytes: u64,
     /// No sum of fewer sites is ever unmasked.
     pub least_quorum: u32,
     /// How many sites may side with a lying coordinator before privacy is lost.

@@ -111,6 +111,7 @@ impl StudyFile {
             name: self.name.clone(),
             signed_at: now,
             first_model: Digest::of(first_model.bytes()),
+            model_bytes: first_model.bytes().len() as u64,
             least_quorum: self.quorum,
             colluders: self.colluders.unwrap_or(usual_colluders(self.invite, self.quorum)),
             max_weight: self.max_samples.unwrap_or(DEFAULT_MAX_SAMPLES),

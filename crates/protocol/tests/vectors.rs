@@ -36,6 +36,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         name: "sepsis".parse().unwrap(),
         signed_at: Time(1_000),
         first_model: Digest::of(b"model"),
+        model_bytes: 5,
         least_quorum: 3,
         colluders: 1,
         max_weight: 1_000,

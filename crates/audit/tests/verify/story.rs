@@ -170,6 +170,7 @@ pub fn charter() -> Charter {
         name: name("sepsis"),
         signed_at: Time(START),
         first_model: model(0),
+        model_bytes: 1,
         least_quorum: 3,
         colluders: 1,
         max_weight: 1_000,

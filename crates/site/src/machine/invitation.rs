@@ -21,6 +21,8 @@ pub(super) fn check(round: u64, invitation: Invitation, root: &PublicKey) -> Res
     require(quorum.saturating_sub(colluders) >= 2, Misbehaviour::QuorumTooSmall { quorum, colluders })?;
     let base = invitation.base;
     require(base.number > 0 || base.hash == charter.first_model, Misbehaviour::WrongFirstModel)?;
+    let (bytes, signed) = (base.bytes, charter.model_bytes);
+    require(bytes == signed, Misbehaviour::WrongModelSize { bytes, signed })?;
     Ok(Invited { study: charter.digest(), invitation })
 }
 

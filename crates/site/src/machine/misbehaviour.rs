@@ -22,6 +22,8 @@ pub enum Misbehaviour {
     QuorumTooSmall { quorum: u32, colluders: u32 },
     #[error("version 0 is not the charter's first model")]
     WrongFirstModel,
+    #[error("it named a model of {bytes} bytes, and the charter's has {signed}")]
+    WrongModelSize { bytes: u64, signed: u64 },
     #[error("it named version {} as the newest, after version {}", told.number, seen.number)]
     VersionWentBack { seen: Version, told: Version },
     #[error("version {} had the hash {}, and now has {}", seen.number, seen.hash, told.hash)]

@@ -109,3 +109,11 @@ fn a_version_that_changes_its_hash_is_noticed() {
     let effects = invite(&mut play, |invitation| (invitation.round, invitation.base) = (ROUND + 1, told));
     assert_caught(&effects, Misbehaviour::VersionChanged { seen, told });
 }
+
+#[test]
+fn a_model_must_have_the_size_that_the_root_signed() {
+    let mut play = Play::new();
+    let signed = play.invitation.base.bytes;
+    let effects = invite(&mut play, |invitation| invitation.base.bytes += 1);
+    assert_caught(&effects, Misbehaviour::WrongModelSize { bytes: signed + 1, signed });
+}

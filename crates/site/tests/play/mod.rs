@@ -65,6 +65,7 @@ impl Play {
             name: "sepsis".parse().unwrap(),
             signed_at: Time(1000),
             first_model: Digest::of(b"the first model"),
+            model_bytes: base.bytes,
             least_quorum: QUORUM,
             colluders: COLLUDERS,
             max_weight: 100,

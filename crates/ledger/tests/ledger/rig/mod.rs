@@ -71,6 +71,7 @@ impl Rig {
             name: "sepsis".parse().unwrap(),
             signed_at: START,
             first_model: Digest::of(self.model.bytes()),
+            model_bytes: self.model.bytes().len() as u64,
             least_quorum: self.quorum as u32,
             colluders: 1,
             max_weight: 100,

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tracing::{info, warn};
 use wardround_model::{Layout, Model};
-use wardround_protocol::{Invitation, MAX_MODEL_BYTES, Version, WithdrawalCause};
+use wardround_protocol::{Invitation, Version, WithdrawalCause};
 use wardround_trainer::{Failure, Task, Trainer};
 
 use self::download::Download;
@@ -43,10 +43,6 @@ impl<T: Trainer> Bench<T> {
     ) -> Result<Input, Stopped> {
         let Invitation { round, base, expected_training_ms, trainer_settings, .. } = invitation;
         let invited = Instant::now();
-        if base.bytes > MAX_MODEL_BYTES as u64 {
-            let why = format!("no model has {} bytes", base.bytes);
-            return Ok(withdraw(round, WithdrawalCause::CoordinatorMisbehaved, why));
-        }
         let bytes = match Download::of(base, &mut self.download) {
             Ok(download) => download.finish(nodes).await?,
             Err(_) => {
