@@ -1,9 +1,9 @@
 //! The `wardround` command: the list of subcommands, and what they share.
 
+#[cfg(target_os = "linux")]
+mod allocator;
 mod commands;
 mod files;
-#[cfg(target_os = "linux")]
-mod huge_pages;
 mod output;
 mod session;
 
@@ -84,6 +84,8 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    #[cfg(target_os = "linux")]
+    allocator::limit_hoarding();
     let Cli { command, output } = Cli::parse();
     start_logging();
     match runtime(&command).and_then(|runtime| runtime.block_on(run(command, output))) {

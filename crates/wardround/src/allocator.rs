@@ -1,4 +1,4 @@
-//! The system's allocator, with a hint that large blocks should get huge pages.
+//! The system's allocator, with a hint that large blocks should get huge pages, and a limit on what it keeps.
 //!
 //! Every round fills several fresh buffers of a model's size, on sites and nodes alike. In pages of 4 KiB that is
 //! 20,000 faults for each. Many distributions give huge pages only to programs that ask.
@@ -12,9 +12,23 @@ use rustix::mm::{Advice, madvise};
 static ALLOCATOR: HugePages = HugePages;
 
 /// From here on a block has a mapping of its own, so the hint never fattens the heap of small objects.
-const LARGE_BYTES: usize = 32 << 20;
+const LARGE_BYTES: usize = 8 << 20;
 
 struct HugePages;
+
+/// By itself glibc keeps freed blocks of up to 32 MiB, in eight heaps for each core, so a process with many threads
+/// grows to many times what it uses. Call it before any thread starts.
+pub fn limit_hoarding() {
+    #[cfg(target_env = "gnu")]
+    for (setting, value) in [
+        (libc::M_MMAP_THRESHOLD, LARGE_BYTES),
+        (libc::M_TRIM_THRESHOLD, LARGE_BYTES / 4),
+        (libc::M_ARENA_MAX, 16),
+    ] {
+        // SAFETY: these settings change only where later blocks are put.
+        unsafe { libc::mallopt(setting, value as libc::c_int) };
+    }
+}
 
 // SAFETY: every call goes to `System` unchanged, and so does its result.
 unsafe impl GlobalAlloc for HugePages {
