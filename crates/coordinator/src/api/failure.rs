@@ -50,6 +50,8 @@ impl From<io::Error> for Failure {
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         let plain = |detail| Problem { detail, reason: None, seq: None };
+        let is_shut_out =
+            matches!(self, Self::Refused { reason: Refusal::Revoked | Refusal::MembershipEnded, .. });
         let (status, problem) = match self {
             Self::Refused { reason, seq } => (
                 StatusCode::FORBIDDEN,
@@ -59,6 +61,21 @@ impl IntoResponse for Failure {
             Self::Unavailable(detail) => (StatusCode::SERVICE_UNAVAILABLE, plain(detail)),
             Self::Missing => (StatusCode::NOT_FOUND, plain("this node does not have that".into())),
         };
-        (status, [(header::CONTENT_TYPE, "application/problem+json")], axum::Json(problem)).into_response()
+        // Former members only grow in number, so they keep no connections.
+        let goodbye = is_shut_out.then_some([(header::CONNECTION, "close")]);
+        (status, goodbye, [(header::CONTENT_TYPE, "application/problem+json")], axum::Json(problem))
+            .into_response()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_former_members_connection_is_closed() {
+        let closes =
+            |reason| Failure::Refused { reason, seq: 0 }.into_response().headers().contains_key("connection");
+        assert!(closes(Refusal::Revoked) && !closes(Refusal::WrongRound));
     }
 }
