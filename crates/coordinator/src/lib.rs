@@ -21,8 +21,10 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use futures::TryFutureExt;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
+use tracing::error;
 use wardround_disk::Disk;
 use wardround_identity::Kit;
 use wardround_net::Limits;
@@ -59,7 +61,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
 
     // These go on when the node is removed from the cluster.
     let mut serving = JoinSet::new();
-    serving.spawn(server);
+    serving.spawn(server.unwrap_or_else(|error| error!("cannot start the server's threads: {error}")));
     serving.spawn(monitor::run(node.clone(), monitor));
 
     let mut tasks = JoinSet::new();

@@ -1,6 +1,8 @@
 //! One connection's life: the handshake, its requests, and a polite end.
 
+use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::os::fd::AsFd;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,16 +11,18 @@ use axum::Router;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader, Join};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
-use tokio::net::tcp::OwnedWriteHalf;
+use tokio::runtime::Handle;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
-use wardround_identity::{Caller, Kit, Name, PublicKey, Role, Time};
+use wardround_identity::{Caller, Kit, Membership, Name, PublicKey, Role, Time};
 
 use crate::pool::Pool;
+use crate::turns::Turns;
 use crate::{Limits, tls};
 
 pub struct Server {
@@ -29,10 +33,18 @@ pub struct Server {
     handshakes: Pool<IpAddr>,
     strangers: Pool<IpAddr>,
     members: Pool<Name>,
+    turns: Turns<IpAddr>,
+    runtimes: Runtimes,
+}
+
+/// Where a connection goes once it has shown whose it is.
+pub struct Runtimes {
+    pub nodes: Handle,
+    pub members: Handle,
 }
 
 impl Server {
-    pub fn new(kit: &Kit, router: Router, limits: Limits) -> Self {
+    pub fn new(kit: &Kit, router: Router, limits: Limits, runtimes: Runtimes) -> Self {
         Self {
             tls: Arc::new(tls::server_config(kit)).into(),
             root: kit.root,
@@ -41,6 +53,8 @@ impl Server {
             handshakes: Pool::new(limits.handshakes),
             strangers: Pool::new(limits.strangers),
             members: Pool::new(limits.members),
+            turns: Turns::new(limits.door_threads),
+            runtimes,
             limits,
         }
     }
@@ -51,32 +65,45 @@ impl Server {
         let source = source(peer.ip());
         let slot = self.handshakes.enter(source, usize::MAX);
         async move {
-            let Some(Some((stream, caller))) = slot.hold(self.handshake(socket)).await else { return };
-            let converse = self.converse(stream, &caller);
-            if let Some(member) = caller.membership() {
-                let is_node = matches!(member.role, Role::Node { .. });
-                let share = if is_node { self.limits.per_node } else { self.limits.per_member };
-                self.members.enter(member.name.clone(), share).hold(converse).await;
+            let handshake = self.turns.take(source, self.handshake(socket));
+            let Some(Some((stream, caller))) = slot.hold(handshake).await else { return };
+            if let Some(member) = caller.membership().cloned() {
+                self.hand_over(stream, caller, member).await;
             } else {
-                let slot = self.strangers.enter(source, usize::MAX);
-                slot.hold(timeout(self.limits.stranger_timeout, converse)).await;
+                let converse = timeout(self.limits.stranger_timeout, self.converse(stream, &caller));
+                self.strangers.enter(source, usize::MAX).hold(self.turns.take(source, converse)).await;
             }
         }
     }
 
     async fn handshake(&self, socket: TcpStream) -> Option<(Stream, Caller)> {
         socket.set_nodelay(true).ok()?;
-        let (reader, writer) = socket.into_split();
-        let accept = self.tls.accept(tokio::io::join(Box::new(reader) as Reader, writer));
-        let mut stream = timeout(self.limits.handshake_timeout, accept).await.ok()?.ok()?;
+        let accept = self.tls.accept(BufReader::with_capacity(1, move_here(&socket).ok()?));
+        drop(socket);
+        let stream = timeout(self.limits.handshake_timeout, accept).await.ok()?.ok()?;
         let caller = match stream.get_ref().1.peer_certificates() {
             Some([certificate, ..]) => Caller::proved_by(certificate, &self.root, Time::now()),
             _ => Caller::Stranger,
         };
-        if caller.membership().is_some() {
-            enlarge_reads(stream.get_mut().0.reader_mut());
-        }
         Some((stream, caller))
+    }
+
+    /// Dropping the future still closes the connection.
+    async fn hand_over(self: Arc<Self>, mut stream: Stream, caller: Caller, member: Membership) {
+        let (share, runtime) = match member.role {
+            Role::Node { .. } => (self.limits.per_node, self.runtimes.nodes.clone()),
+            _ => (self.limits.per_member, self.runtimes.members.clone()),
+        };
+        let slot = self.members.enter(member.name, share);
+        let converse = async move {
+            match settle_in(stream.get_mut().0) {
+                Ok(()) => self.converse(stream, &caller).await,
+                Err(error) => tracing::warn!(%error, "cannot serve a member's connection"),
+            }
+        };
+        let mut conversation = JoinSet::new();
+        conversation.spawn_on(slot.hold(converse), &runtime);
+        conversation.join_next().await;
     }
 
     async fn converse(&self, stream: Stream, caller: &Caller) {
@@ -106,8 +133,7 @@ impl Server {
     }
 }
 
-type Reader = Box<dyn AsyncRead + Send + Sync + Unpin>;
-type Stream = tokio_rustls::server::TlsStream<Join<Reader, OwnedWriteHalf>>;
+type Stream = tokio_rustls::server::TlsStream<BufReader<TcpStream>>;
 
 const SOCKET_BUFFER_BYTES: usize = 128 << 10;
 const MEMBER_BUFFER_BYTES: usize = 256 << 10;
@@ -116,9 +142,17 @@ const LINGER: Duration = Duration::from_secs(5);
 const LINGER_BYTES: u64 = 32 << 20;
 
 /// By itself rustls reads a few kilobytes per system call. Only members are worth the memory to do better.
-fn enlarge_reads(reader: &mut Reader) {
-    let socket = std::mem::replace(reader, Box::new(tokio::io::empty()));
-    *reader = Box::new(BufReader::with_capacity(SOCKET_BUFFER_BYTES, socket));
+fn settle_in(socket: &mut BufReader<TcpStream>) -> io::Result<()> {
+    // Otherwise the kernel takes megabytes of each download at once, whatever pace the node has set.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(socket.get_ref()).set_tcp_notsent_lowat(MEMBER_BUFFER_BYTES as u32)?;
+    *socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, move_here(socket.get_ref())?);
+    Ok(())
+}
+
+/// A socket is watched by the runtime that made it, which would otherwise wake for all of its traffic.
+fn move_here(socket: &TcpStream) -> io::Result<TcpStream> {
+    TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())
 }
 
 /// One IPv6 host commonly has a whole /64.

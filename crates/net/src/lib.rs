@@ -11,7 +11,9 @@ mod lanes;
 mod limits;
 mod pool;
 mod server;
+mod threads;
 mod tls;
+mod turns;
 
 pub use blocking::blocking;
 pub use body::{BodyError, Pace, PacedBody, read_body};

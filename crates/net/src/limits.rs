@@ -14,6 +14,10 @@ pub struct Limits {
     pub handshakes: usize,
     /// Connections of callers from outside the alliance, each good for one request.
     pub strangers: usize,
+    /// For handshakes and strangers. A flood of either can take no more cores than this.
+    pub door_threads: usize,
+    /// For all members but the other nodes.
+    pub member_threads: usize,
     pub handshake_timeout: Duration,
     /// How long a handshake is safe from newer ones. Without it, a crowd would evict itself and nobody would finish.
     pub handshake_grace: Duration,
@@ -25,12 +29,15 @@ pub struct Limits {
 
 impl Default for Limits {
     fn default() -> Self {
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             members: 32_768,
             per_member: 64,
             per_node: 4096,
             handshakes: 4096,
             strangers: 256,
+            door_threads: cores.div_ceil(8),
+            member_threads: cores,
             handshake_timeout: Duration::from_secs(20),
             handshake_grace: Duration::from_secs(2),
             stranger_timeout: Duration::from_secs(15),

@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use axum::Router;
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use wardround_identity::{Kit, Time};
 
-use crate::connection::Server;
+use crate::connection::{Runtimes, Server};
+use crate::threads::Threads;
 use crate::{Limits, raise_open_file_limit};
 
 /// Binds with a backlog for every site dialling at once, and even if a crashed predecessor's connections linger.
@@ -25,26 +27,33 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 ///
 /// Every request has a [`wardround_identity::Caller`] among its extensions. Anyone at all reaches the router, so
 /// every route must check it.
+///
+/// Only other nodes are served on the caller's runtime. Other members have threads of their own, and handshakes and
+/// strangers a few more. It ends only if it cannot start those.
 pub fn serve(
     listener: TcpListener,
     kit: &Kit,
     router: Router,
     limits: Limits,
-) -> impl Future<Output = ()> + Send + use<> {
-    let server = Arc::new(Server::new(kit, router, limits.within_open_files(raise_open_file_limit())));
-    let kit = kit.clone();
+) -> impl Future<Output = io::Result<()>> + Send + use<> {
+    let (kit, limits) = (kit.clone(), limits.within_open_files(raise_open_file_limit()));
     async move {
+        let door = Threads::start("door", limits.door_threads)?;
+        let members = Threads::start("members", limits.member_threads)?;
+        let runtimes = Runtimes { nodes: Handle::current(), members: members.handle() };
+        let server = Arc::new(Server::new(&kit, router, limits, runtimes));
         renew(&kit).await;
-        tokio::join!(accept(listener, server), keep_renewed(&kit));
+        tokio::join!(accept(listener, server, door.handle()), keep_renewed(&kit));
+        Ok(())
     }
 }
 
-async fn accept(listener: TcpListener, server: Arc<Server>) {
+async fn accept(listener: TcpListener, server: Arc<Server>, door: Handle) {
     let mut connections = JoinSet::new();
     loop {
         while connections.try_join_next().is_some() {}
         match listener.accept().await {
-            Ok((socket, peer)) => drop(connections.spawn(server.clone().admit(socket, peer).await)),
+            Ok((socket, peer)) => drop(connections.spawn_on(server.clone().admit(socket, peer).await, &door)),
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection; trying again");
                 tokio::time::sleep(Duration::from_millis(100)).await;

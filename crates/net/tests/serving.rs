@@ -18,6 +18,7 @@ fn start(kit: &Kit, limits: Limits) -> SocketAddr {
     let router = Router::new()
         .route("/who", get(async |Extension(caller): Extension<Caller>| Json(caller)))
         .route("/refuse", post(async || StatusCode::FORBIDDEN))
+        .route("/thread", get(async || std::thread::current().name().unwrap_or_default().to_owned()))
         .route("/hang", get(std::future::pending::<()>));
     tokio::spawn(serve(listener, kit, router, limits));
     address
@@ -158,4 +159,15 @@ async fn a_member_cannot_hold_more_than_its_share() {
 async fn a_handshake_that_never_comes_is_given_up() {
     let (_, address) = alliance(Limits { handshake_timeout: Duration::from_millis(50), ..Limits::default() });
     assert_eq!(TcpStream::connect(address).await.unwrap().read(&mut [0]).await.unwrap(), 0);
+}
+
+#[tokio::test]
+async fn nodes_sites_and_strangers_are_served_on_threads_apart() {
+    let (root, address) = alliance(Limits::default());
+    let here = std::thread::current().name().unwrap().to_owned();
+    let node = root.node_kit(2, &Terms::default());
+    for (kit, thread) in [(node, &*here), (site(&root), "members"), (outsider(&root), "door")] {
+        let answer = client(&kit, None).get(format!("https://{address}/thread")).send().await.unwrap();
+        assert_eq!(answer.text().await.unwrap(), thread);
+    }
 }

@@ -13,7 +13,7 @@ pub struct Tap {
     /// The site's kit, with the tap's addresses.
     pub kit: Kit,
     sent: Arc<Mutex<Vec<Vec<u8>>>>,
-    _servers: JoinSet<()>,
+    _servers: JoinSet<std::io::Result<()>>,
 }
 
 impl Tap {
