@@ -15,10 +15,10 @@ use wardround_identity::Digest;
 use wardround_ledger::{Command, Study};
 use wardround_protocol::{Cursor, Stage};
 
+use crate::files::PARALLEL_RESTORES;
 use crate::node::{Node, RETRY_PAUSE};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-const PARALLEL_FETCHES: usize = 4;
 const SCRUB_INTERVAL: Duration = Duration::from_secs(24 * 3600);
 
 pub async fn run(node: Arc<Node>) {
@@ -132,7 +132,7 @@ async fn scrub(node: &Node) {
     loop {
         for hash in node.files.on_disk() {
             let began = Instant::now();
-            node.files.read(hash).await;
+            node.files.is_sound(hash).await;
             sleep(began.elapsed()).await;
         }
         if let Err(error) = node.machine.repair_audit().await {
@@ -168,6 +168,7 @@ async fn fetch_missing(node: &Node) -> bool {
 
 /// Tries each once, and says whether all are here now.
 async fn fetch(node: &Node, files: Vec<Digest>) -> bool {
-    let fetches = stream::iter(files).map(|hash| node.files.restore(hash)).buffer_unordered(PARALLEL_FETCHES);
+    let fetches =
+        stream::iter(files).map(|hash| node.files.restore(hash)).buffer_unordered(PARALLEL_RESTORES);
     fetches.fold(true, |all, fetched| async move { all && fetched.is_ok() }).await
 }

@@ -4,6 +4,7 @@
 //! batch and has the log accept it, `strip` unmasks the sealed batches, and `lead::finish` saves the next model.
 
 mod api;
+mod budget;
 mod catch_up;
 mod files;
 mod intake;
@@ -15,6 +16,7 @@ mod peers;
 mod presence;
 mod refusals;
 mod strip;
+mod throttle;
 mod upkeep;
 
 use std::net::SocketAddr;
@@ -63,6 +65,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     let mut serving = JoinSet::new();
     serving.spawn(server.unwrap_or_else(|error| error!("cannot start the server's threads: {error}")));
     serving.spawn(monitor::run(node.clone(), monitor));
+    serving.spawn(node.throttle.clone().run());
 
     let mut tasks = JoinSet::new();
     tasks.spawn(upkeep::addresses::run(node.clone()));

@@ -14,6 +14,7 @@ use wardround_protocol::Stage;
 use wardround_replica::{Replica, Unavailable};
 
 use crate::Config;
+use crate::budget::Budget;
 use crate::files::Files;
 use crate::intake::Intake;
 use crate::machine::Machine;
@@ -21,6 +22,7 @@ use crate::peers::gossip::Gossip;
 use crate::peers::{Peer, Peers, RaftNetwork};
 use crate::presence::Presence;
 use crate::refusals::Refusals;
+use crate::throttle::Throttle;
 use crate::upkeep::{Upkeep, format};
 
 /// Between two tries at something that failed.
@@ -40,6 +42,7 @@ pub struct Node {
     pub files: Files,
     pub intake: Intake,
     pub refusals: Refusals,
+    pub throttle: Arc<Throttle>,
     pub upkeep: Upkeep,
     /// Bounds the cores that check answers to inquests, so that rounds go on meanwhile.
     pub examiners: Arc<Semaphore>,
@@ -52,20 +55,23 @@ impl Node {
         let (authority, raft) = founding(kit, config.trust_disk)?;
         format::check(disk)?;
         let (id, cluster_key) = (raft.id, kit.cluster.clone().context("a node's kit has the cluster key")?);
-        let peers = Peers::new(kit, id);
+        let (peers, budget) = (Peers::new(kit, id), Budget::default());
+        let throttle = Arc::new(Throttle::new());
         let machine = Arc::new(Machine::open(authority, disk.sub("audit")?, peers.clone())?);
         Ok(Arc::new(Self {
             life: Life { node: id, nonce: rand::random() },
             cluster_key,
             upkeep: Upkeep::new(&config.upkeep)?,
-            files: Files::open(disk.sub("models")?, peers.clone()).context("cannot open the model store")?,
-            intake: Intake::open(disk)?,
+            files: Files::open(disk.sub("models")?, peers.clone(), budget.clone())
+                .context("cannot open the model store")?,
+            intake: Intake::open(disk, budget, throttle.clone())?,
             replica: Replica::start(raft, disk.sub("log")?, machine.clone(), RaftNetwork(peers.clone())),
             machine,
             peers,
             gossip: Gossip::default(),
             presence: Presence::default(),
             refusals: Refusals::default(),
+            throttle,
             examiners: Arc::new(Semaphore::new(rayon::current_num_threads().div_ceil(2))),
             caught_up: AtomicBool::new(false),
             config,
@@ -147,10 +153,20 @@ impl Node {
         while cursors.changed().await.is_ok() {
             let cursor = *cursors.borrow_and_update();
             self.intake.staging.close_before(cursor);
+            self.forget_earlier_versions();
             if cursor.stage == Stage::Ended || cursor.round != round {
                 self.replica.compact();
             }
             round = cursor.round;
+        }
+    }
+
+    /// Uploads need the memory, and no new version is on its way while they come.
+    fn forget_earlier_versions(&self) {
+        let ledger = self.ledger();
+        if let Some(study) = ledger.study().filter(|_| ledger.cursor().stage == Stage::Upload) {
+            let in_use = [Some(study.newest().hash), study.compact_step, study.optimizer_state];
+            self.files.cache().keep_only(&in_use.into_iter().flatten().collect());
         }
     }
 

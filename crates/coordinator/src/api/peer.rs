@@ -4,6 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 use axum::body::Body;
+use axum::response::Response;
 use bytes::Bytes;
 use wardround_identity::codec;
 use wardround_net::{Pace, PacedBody, blocking};
@@ -12,6 +13,7 @@ use wardround_protocol::{AuditQuery, MAX_MODEL_BYTES, Stage};
 use super::audit::PAGE_BYTES;
 use super::call::Call;
 use super::cluster::archive_of;
+use super::download;
 use super::failure::{Failure, Reply};
 use crate::files;
 use crate::intake::fallback;
@@ -44,10 +46,10 @@ pub async fn files(call: Call) -> Reply<Vec<u8>> {
     Ok(codec::encode(&Vec::from_iter(call.node.files.on_disk())))
 }
 
-pub async fn file(call: Call) -> Reply<Bytes> {
+pub async fn file(call: Call) -> Reply<Response> {
     call.peer().await?;
     let Wanted { id } = call.query().await?;
-    call.node.files.load_local(id).await.ok_or(Failure::Missing)
+    download::send_to_peer(&call.node, id).await
 }
 
 pub async fn keep_file(call: Call, body: Body) -> Reply<Vec<u8>> {

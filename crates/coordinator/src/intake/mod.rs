@@ -23,7 +23,9 @@ use self::fallback::Fallback;
 use self::scratch::Scratch;
 use self::staging::Staging;
 use self::words::Pool;
+use crate::budget::Budget;
 use crate::node::Node;
+use crate::throttle::Throttle;
 
 pub struct Intake {
     pub staging: Staging,
@@ -37,11 +39,11 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn open(disk: &Disk) -> io::Result<Self> {
-        let (pool, batches, spills) = (Pool::default(), Batches::default(), disk.sub("scratch")?);
+    pub fn open(disk: &Disk, budget: Budget, throttle: Arc<Throttle>) -> io::Result<Self> {
+        let (pool, batches, spills) = (Pool::new(budget), Batches::default(), disk.sub("scratch")?);
         let fallback = Arc::new(Fallback::open(disk.sub("batches")?, &pool, &batches)?);
         let scratch = spills.path().to_owned();
-        let staging = Staging::new(pool.clone(), Scratch::new(spills));
+        let staging = Staging::new(pool.clone(), Scratch::new(spills), throttle);
         Ok(Self { staging, batches, fallback, pool, scratch, format: Mutex::default() })
     }
 }

@@ -1,8 +1,8 @@
 //! Room for uploads until their batch is accepted.
 //!
 //! An upload cannot be taken out of a sum, so none is added before it is whole and matches its signed hash. Fast
-//! uploads take turns in a fixed amount of memory. Slow ones would keep it from the others, so they go to scratch
-//! files: at most one for each site in the cohort, and no more than the disk can spare.
+//! uploads take turns in a share of the node's memory [budget](crate::budget). Slow ones would keep it from the others, so
+//! they go to scratch files: at most one for each site in the cohort, and no more than the disk can spare.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -22,7 +22,10 @@ use wardround_protocol::{Cursor, OFFER_HOLD_MS, Stage, Upload};
 use super::scratch::Scratch;
 use super::slot::{Room, Slot};
 use super::words::Pool;
+use crate::budget::LEAST_UPLOADS;
+use crate::throttle::Throttle;
 
+/// The rest of the budget is for batches, which come later and cannot wait.
 const MEMORY_KIB: usize = 640 << 10;
 /// An upload that has sent next to nothing for this long gives its memory to one that waits.
 const STALLED: Duration = Duration::from_secs(1);
@@ -39,6 +42,7 @@ pub struct Staging {
     completed: Notify,
     pool: Pool,
     scratch: Scratch,
+    throttle: Arc<Throttle>,
 }
 
 #[derive(Default)]
@@ -49,7 +53,7 @@ struct Slots {
 }
 
 impl Staging {
-    pub fn new(pool: Pool, scratch: Scratch) -> Self {
+    pub fn new(pool: Pool, scratch: Scratch, throttle: Arc<Throttle>) -> Self {
         let (slots, bytes_to_memory, bytes_to_scratch, completed) = Default::default();
         Self {
             slots,
@@ -59,6 +63,7 @@ impl Staging {
             completed,
             pool,
             scratch,
+            throttle,
         }
     }
 
@@ -130,14 +135,12 @@ impl Staging {
     async fn find_room(&self, words: usize) -> io::Result<Option<Room>> {
         const LOOKS: u32 = 4;
         let hold = Duration::from_millis(OFFER_HOLD_MS);
-        // However large the model, two uploads fit: one arrives while the other's batch is being copied.
-        let kib = (words * 4).div_ceil(1024).min(MEMORY_KIB / 2) as u32;
-        let mut waiting = pin!(self.memory_kib.clone().acquire_many_owned(kib));
+        let mut waiting = pin!(self.room_in_memory(words));
         let received = || (self.bytes_to_memory.load(Relaxed), self.bytes_to_scratch.load(Relaxed));
         let (memory_before, scratch_before) = received();
         for _ in 0..LOOKS {
-            if let Ok(permit) = timeout(hold / LOOKS, &mut waiting).await {
-                return Ok(Some(Room::Memory(self.pool.take(words), permit.map_err(io::Error::other)?)));
+            if let Ok(room) = timeout(hold / LOOKS, &mut waiting).await {
+                return room.map(Some);
             }
             self.evict_stalled().await?;
         }
@@ -145,10 +148,17 @@ impl Staging {
         let links_are_slow =
             memory - memory_before < BUSY_BYTES_PER_S * hold.as_secs() && self.is_mostly_filling();
         let disk_keeps_up = scratch - scratch_before < SCRATCH_BYTES_PER_S * hold.as_secs();
-        if !(links_are_slow && disk_keeps_up) {
+        // If peers answer late too, it is this node's own link that is slow, and more uploads would only crowd it.
+        if !(links_are_slow && disk_keeps_up) || self.throttle.is_crowded() {
             return Ok(None);
         }
         Ok(self.scratch.file_in_turn(words as u64 * 4)?.map(Room::Scratch))
+    }
+
+    async fn room_in_memory(&self, words: usize) -> io::Result<Room> {
+        let kib = (words * 4).div_ceil(1024).min(MEMORY_KIB / LEAST_UPLOADS) as u32;
+        let permit = self.memory_kib.clone().acquire_many_owned(kib).await.map_err(io::Error::other)?;
+        Ok(Room::Memory(self.pool.take_for_upload(words).await, permit))
     }
 
     /// Otherwise memory is waiting for a batch, as during an election, and will be free as soon as anything can count.

@@ -7,26 +7,44 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-/// It never holds more than was once in use at the same time.
-#[derive(Clone, Default)]
-pub struct Pool(Arc<Mutex<Vec<Vec<u32>>>>);
+use crate::budget::{Budget, Claim};
 
-/// Goes back to its pool when dropped.
+/// It never holds more than was once in use at the same time, and sheds what overdrew the budget.
+#[derive(Clone, Default)]
+pub struct Pool {
+    spares: Arc<Mutex<Vec<Vec<u32>>>>,
+    budget: Budget,
+}
+
+/// Goes back to its pool when dropped. Its contents are left from its last use.
 pub struct Words {
     words: Vec<u32>,
     pool: Pool,
+    _claim: Claim,
 }
 
 impl Pool {
-    /// The contents are left from the buffer's last use.
+    pub fn new(budget: Budget) -> Self {
+        Self { spares: Arc::default(), budget }
+    }
+
     pub fn take(&self, len: usize) -> Words {
-        let spare = self.0.lock().pop().filter(|spare| spare.len() == len);
-        Words { words: spare.unwrap_or_else(|| vec![0; len]), pool: self.clone() }
+        self.lend(len, self.budget.claim(len * 4))
+    }
+
+    /// Waits until the budget has room.
+    pub async fn take_for_upload(&self, len: usize) -> Words {
+        self.lend(len, self.budget.claim_for_upload(len * 4).await)
     }
 
     /// Gives the idle buffers back to the system.
     pub fn drain(&self) {
-        let _freed_outside_the_lock = mem::take(&mut *self.0.lock());
+        let _freed_outside_the_lock = mem::take(&mut *self.spares.lock());
+    }
+
+    fn lend(&self, len: usize, claim: Claim) -> Words {
+        let spare = self.spares.lock().pop().filter(|spare| spare.len() == len);
+        Words { words: spare.unwrap_or_else(|| vec![0; len]), pool: self.clone(), _claim: claim }
     }
 }
 
@@ -83,6 +101,9 @@ impl DerefMut for Words {
 
 impl Drop for Words {
     fn drop(&mut self) {
-        self.pool.0.lock().push(mem::take(&mut self.words));
+        let mut spares = self.pool.spares.lock();
+        if spares.is_empty() || !self.pool.budget.is_overdrawn() {
+            spares.push(mem::take(&mut self.words));
+        }
     }
 }

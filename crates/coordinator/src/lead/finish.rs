@@ -41,7 +41,7 @@ async fn finish(node: &Node, term: u64, unmasking: Unmasking) -> io::Result<()> 
     let outcome = match unmask(node, unmasking).await? {
         Ok(Unmasked { files, compact_step, mut new }) => {
             if let Some((hash, step)) = new.compact_step.zip(compact_step.map(Bytes::from)) {
-                node.files.remember(hash, step.clone());
+                node.files.cache().insert(hash, step.clone());
                 relay::begin(node, &relay_chain(node, 0), hash, step);
             }
             let model = Bytes::from(files.model);

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use wardround_identity::Digest;
 use wardround_ledger::{Life, NodeId};
 use wardround_protocol::NodeStatus;
@@ -72,7 +72,7 @@ pub async fn listen(node: Arc<Node>) {
 async fn listen_to(node: &Node, peer: &Peer) {
     while peer.is_in_the_cluster() {
         // A slow report is still awaited, so that a peer on a long or crowded link is not shut out for good.
-        let mut asking = std::pin::pin!(peer.report());
+        let (began, mut asking) = (Instant::now(), std::pin::pin!(peer.report()));
         let answer = match timeout(SUSPICION, &mut asking).await {
             Ok(answer) => answer,
             Err(_) => {
@@ -82,6 +82,7 @@ async fn listen_to(node: &Node, peer: &Peer) {
         };
         match answer {
             Ok(report) => {
+                node.throttle.note_answer(peer.id, began.elapsed());
                 node.presence.seen_elsewhere(&report.sites);
                 node.gossip.0.lock().insert(peer.id, report)
             }

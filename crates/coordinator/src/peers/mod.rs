@@ -1,5 +1,6 @@
 //! Calls to the other nodes. `api::peer` answers them.
 
+mod first;
 pub mod gossip;
 pub mod majority;
 pub mod relay;
@@ -9,10 +10,10 @@ mod transfer;
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
-use futures::future::select_ok;
+use futures::TryFutureExt;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -21,6 +22,7 @@ use wardround_ledger::{Life, NodeId};
 use wardround_net::reqwest::{Body, Method, RequestBuilder, Response};
 use wardround_protocol::Lineup;
 
+use self::first::first_to_answer;
 use self::gossip::Report;
 use self::relay::Relay;
 use self::transfer::{SILENCE, decode, read_all, read_words, send, time_to_push};
@@ -47,6 +49,8 @@ struct Directory {
     own: NodeId,
     /// It only grows, so that a transfer can go on borrowing a peer while the cluster changes.
     peers: boxcar::Vec<Peer>,
+    /// The peer that last had what was wanted.
+    helpful: AtomicU64,
 }
 
 pub struct Peer {
@@ -93,14 +97,19 @@ pub struct BatchLabel {
 
 impl Peers {
     pub fn new(kit: &Kit, own: NodeId) -> Self {
-        let peers = Self(Arc::new(Directory { kit: kit.clone(), own, peers: boxcar::Vec::new() }));
+        let peers = Self(Arc::new(Directory {
+            kit: kit.clone(),
+            own,
+            peers: boxcar::Vec::new(),
+            helpful: own.into(),
+        }));
         peers.set(kit.nodes.clone());
         peers
     }
 
     /// Of two addresses for one node, the later holds. For one caller at a time.
     pub fn set(&self, nodes: Vec<NodeAddress>) {
-        let Directory { kit, own, peers } = &*self.0;
+        let Directory { kit, own, peers, .. } = &*self.0;
         let others = nodes.iter().filter(|node| node.id != *own);
         let mut urls: BTreeMap<_, _> =
             others.map(|node| (node.id, node.url.trim_end_matches('/').to_owned())).collect();
@@ -137,7 +146,6 @@ impl Peers {
         .await
     }
 
-    /// Reads from the first peer that has the file, so that a frozen one costs nothing.
     pub async fn file(&self, hash: Digest) -> io::Result<Vec<u8>> {
         let wanted = &Wanted { id: hash };
         read_all(self.first(|peer| peer.fetch(route::FILE, wanted)).await?).await
@@ -147,11 +155,13 @@ impl Peers {
     where
         F: Future<Output = io::Result<T>>,
     {
-        let calls: Vec<_> = self.all().map(|peer| Box::pin(call(peer))).collect();
-        if calls.is_empty() {
-            return Err(io::Error::new(io::ErrorKind::NotFound, "this node has no peers to ask"));
-        }
-        Ok(select_ok(calls).await?.0)
+        let helpful = self.0.helpful.load(Ordering::Relaxed);
+        let mut peers: Vec<_> = self.all().collect();
+        peers.sort_by_key(|peer| peer.id != helpful);
+        let ask = |peer: &'a Peer| call(peer).map_ok(|answer| (peer.id, answer));
+        let (id, answer) = first_to_answer(peers, ask).await?;
+        self.0.helpful.store(id, Ordering::Relaxed);
+        Ok(answer)
     }
 }
 
@@ -170,8 +180,10 @@ impl Peer {
         self.fetch(route::ARCHIVED, &Wanted { id }).await.map(drop)
     }
 
+    /// It goes Raft's way, and so keeps a connection open there: an election need not wait for a handshake.
     pub async fn report(&self) -> io::Result<Report> {
-        decode(self.fetch(route::REPORT, &()).await?).await
+        let request = self.raft_http.get(format!("{}{}", self.url.read(), route::REPORT));
+        decode(timeout(SILENCE, send(request)).await??).await
     }
 
     /// Returns once the peer has applied all that is committed.

@@ -3,25 +3,28 @@
 //! The store knows nothing of versions. Clients reach a file only through the ledger, so one that is not saved is
 //! never seen. Nothing leaves the disk without being checked against its name.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+mod cache;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 use tracing::warn;
 use wardround_disk::Disk;
 use wardround_identity::Digest;
 use wardround_net::blocking;
 
+use self::cache::Cache;
+use crate::budget::Budget;
 use crate::peers::{FileLabel, Peers};
 
-/// A base model and its successor, an optimizer's state and a compact step.
-const CACHED_FILES: usize = 4;
-const CACHED_PIECE_BYTES: u64 = 1 << 20;
-const READ_PIECE_BYTES: u64 = 256 << 10;
+const PIECE_BYTES: u64 = 256 << 10;
+/// Each holds a whole file in memory, and a connection.
+pub const PARALLEL_RESTORES: usize = 4;
 
 #[derive(Clone)]
 pub struct Files(Arc<Shared>);
@@ -30,8 +33,8 @@ struct Shared {
     disk: Disk,
     peers: Peers,
     index: Mutex<Index>,
-    /// Most recently used last.
-    cache: Mutex<VecDeque<(Digest, Bytes)>>,
+    cache: Cache,
+    restoring: Semaphore,
     /// So that 300 sites that ask at once cause one read, and a file is never removed while it is being kept.
     turns: Mutex<BTreeMap<(Digest, Work), Weak<Turn>>>,
     /// Old versions are checked one at a time, so that their readers cannot keep the disk and the cores busy.
@@ -52,18 +55,24 @@ struct Index {
 enum Work {
     Disk,
     Fetch,
+    Restore,
 }
 
 impl Files {
-    pub fn open(disk: Disk, peers: Peers) -> io::Result<Self> {
+    pub fn open(disk: Disk, peers: Peers, budget: Budget) -> io::Result<Self> {
         let on_disk = disk.list()?.iter().filter_map(|name| name.parse().ok()).collect();
         let index = Mutex::new(Index { on_disk, ..Index::default() });
-        let (cache, turns, checking, failure) = Default::default();
-        Ok(Self(Arc::new(Shared { disk, peers, index, cache, turns, checking, failure })))
+        let (turns, checking, failure) = Default::default();
+        let (cache, restoring) = (Cache::new(budget), Semaphore::new(PARALLEL_RESTORES));
+        Ok(Self(Arc::new(Shared { disk, peers, index, cache, restoring, turns, checking, failure })))
     }
 
     pub fn on_disk(&self) -> BTreeSet<Digest> {
         self.0.index.lock().on_disk.clone()
+    }
+
+    pub fn cache(&self) -> &Cache {
+        &self.0.cache
     }
 
     /// Resolves when a write fails. A node that cannot keep models must not go on voting.
@@ -76,13 +85,13 @@ impl Files {
     /// Returns once the file is durable. It stays until its round is over, and then if the log names it.
     pub async fn keep(&self, FileLabel { hash, round }: FileLabel, bytes: Bytes) -> io::Result<()> {
         self.0.index.lock().promised.entry(hash).and_modify(|last| *last = round.max(*last)).or_insert(round);
-        self.remember(hash, bytes.clone());
+        self.0.cache.insert(hash, bytes.clone());
         self.write(hash, bytes).await
     }
 
     /// From memory, from disk, or else from a peer.
     pub async fn load(&self, hash: Digest) -> io::Result<Bytes> {
-        if let Some(bytes) = self.cached(hash) {
+        if let Some(bytes) = self.0.cache.get(hash) {
             return Ok(bytes);
         }
         let _turn = self.turn(hash, Work::Fetch).await;
@@ -90,7 +99,7 @@ impl Files {
             Some(bytes) => bytes,
             None => self.fetch(hash).await?,
         };
-        self.remember(hash, bytes.clone());
+        self.0.cache.insert(hash, bytes.clone());
         Ok(bytes)
     }
 
@@ -102,7 +111,7 @@ impl Files {
     ) -> io::Result<()> {
         let _turn = self.turn(hash, Work::Fetch).await;
         let bytes = arrival.await?;
-        self.remember(hash, blocking(move || checked(hash, bytes)).await?);
+        self.0.cache.insert(hash, blocking(move || checked(hash, bytes)).await?);
         Ok(())
     }
 
@@ -114,8 +123,8 @@ impl Files {
         }
     }
 
-    pub async fn load_local(&self, hash: Digest) -> Option<Bytes> {
-        match self.cached(hash) {
+    async fn load_local(&self, hash: Digest) -> Option<Bytes> {
+        match self.0.cache.get(hash) {
             Some(bytes) => Some(bytes),
             None => self.read(hash).await,
         }
@@ -128,53 +137,48 @@ impl Files {
         // The turn must outlast a caller that hangs up, as the read does.
         let checking = tokio::spawn(async move {
             let _turn = turn;
-            let disk = files.0.disk.clone();
-            let is_sound = blocking(move || hash_of_file(&disk, hash)).await.is_ok_and(|found| found == hash);
-            if is_sound { Ok(()) } else { files.restore(hash).await }
+            if files.is_sound(hash).await { Ok(()) } else { files.restore(hash).await }
         });
         checking.await?
     }
 
-    pub fn is_cached(&self, hash: Digest) -> bool {
-        self.peek(hash).is_some()
+    /// The length of a file that is in memory, or sound on disk.
+    pub async fn local_len(&self, hash: Digest) -> Option<u64> {
+        match self.0.cache.peek(hash) {
+            Some(bytes) => Some(bytes.len() as u64),
+            None => self.examine(hash, check_in_pieces).await,
+        }
+    }
+
+    /// Asks the disk itself, a piece at a time.
+    pub async fn is_sound(&self, hash: Digest) -> bool {
+        self.examine(hash, check_in_pieces).await.is_some()
     }
 
     /// The beginning of `range`, in a file that has just been loaded or checked.
     pub async fn piece(&self, hash: Digest, Range { start, end }: Range<u64>) -> io::Result<Bytes> {
-        if let Some(bytes) = self.peek(hash) {
-            return Ok(bytes.slice(start as usize..end.min(start + CACHED_PIECE_BYTES) as usize));
+        if let Some(bytes) = self.0.cache.peek(hash) {
+            return Ok(bytes.slice(start as usize..end.min(start + PIECE_BYTES) as usize));
         }
-        let (disk, mut piece) = (self.0.disk.clone(), vec![0; (end - start).min(READ_PIECE_BYTES) as usize]);
+        let (disk, mut piece) = (self.0.disk.clone(), vec![0; (end - start).min(PIECE_BYTES) as usize]);
         blocking(move || disk.open_file(&hash.to_string())?.read_at(start, &mut piece).map(|()| piece.into()))
             .await
     }
 
-    /// Puts a file that is missing or damaged here back on disk.
+    /// Puts a file that is missing here, or was found damaged, back on disk.
     pub async fn restore(&self, hash: Digest) -> io::Result<()> {
+        let _only_one = self.turn(hash, Work::Restore).await;
+        if self.0.index.lock().on_disk.contains(&hash) {
+            return Ok(());
+        }
+        let _room = self.0.restoring.acquire().await.map_err(io::Error::other)?;
         let turn = self.turn(hash, Work::Fetch).await;
-        let bytes = match self.cached(hash) {
+        let bytes = match self.0.cache.get(hash) {
             Some(bytes) => bytes,
             None => self.fetch(hash).await?,
         };
         drop(turn);
         self.write(hash, bytes).await
-    }
-
-    /// Reads from the disk itself. A damaged file is struck off, so that [`Self::restore`] is called for it.
-    pub async fn read(&self, hash: Digest) -> Option<Bytes> {
-        let _turn = self.turn(hash, Work::Disk).await;
-        if !self.0.index.lock().on_disk.contains(&hash) {
-            return None;
-        }
-        let disk = self.0.disk.clone();
-        match blocking(move || disk.read(&hash.to_string()).and_then(|bytes| checked(hash, bytes))).await {
-            Ok(bytes) => Some(bytes),
-            Err(error) => {
-                warn!("the model file {hash} is damaged ({error}); it will be fetched from a peer");
-                self.0.index.lock().on_disk.remove(&hash);
-                None
-            }
-        }
     }
 
     /// Whether the file is on its way to the disk, or may still be.
@@ -194,6 +198,28 @@ impl Files {
                 }
             }
         }
+    }
+
+    async fn read(&self, hash: Digest) -> Option<Bytes> {
+        self.examine(hash, |disk, hash| checked(hash, disk.read(&hash.to_string())?)).await
+    }
+
+    /// A damaged file is struck off, so that [`Self::restore`] is called for it.
+    async fn examine<T: Send + 'static>(
+        &self,
+        hash: Digest,
+        read: fn(&Disk, Digest) -> io::Result<T>,
+    ) -> Option<T> {
+        let _turn = self.turn(hash, Work::Disk).await;
+        if !self.0.index.lock().on_disk.contains(&hash) {
+            return None;
+        }
+        let disk = self.0.disk.clone();
+        let strike = |error: &io::Error| {
+            warn!("the model file {hash} is damaged ({error}); it will be fetched from a peer");
+            self.0.index.lock().on_disk.remove(&hash);
+        };
+        blocking(move || read(&disk, hash)).await.inspect_err(strike).ok()
     }
 
     async fn fetch(&self, hash: Digest) -> io::Result<Bytes> {
@@ -218,29 +244,6 @@ impl Files {
         writing.await?
     }
 
-    fn cached(&self, hash: Digest) -> Option<Bytes> {
-        let mut cache = self.0.cache.lock();
-        let position = cache.iter().position(|(cached, _)| *cached == hash)?;
-        let entry = cache.remove(position)?;
-        cache.push_back(entry.clone());
-        Some(entry.1)
-    }
-
-    /// Unlike [`Self::cached`], this is no use: readers of an old version must not push out the newest.
-    fn peek(&self, hash: Digest) -> Option<Bytes> {
-        self.0.cache.lock().iter().find(|(cached, _)| *cached == hash).map(|(_, bytes)| bytes.clone())
-    }
-
-    /// In memory only, for as long as it is in use.
-    pub fn remember(&self, hash: Digest, bytes: Bytes) {
-        let mut cache = self.0.cache.lock();
-        cache.retain(|(cached, _)| *cached != hash);
-        cache.push_back((hash, bytes));
-        if cache.len() > CACHED_FILES {
-            cache.pop_front();
-        }
-    }
-
     async fn turn(&self, hash: Digest, work: Work) -> tokio::sync::OwnedMutexGuard<()> {
         let lock = {
             let mut turns = self.0.turns.lock();
@@ -261,21 +264,21 @@ impl Index {
 
 pub fn checked(hash: Digest, bytes: impl Into<Bytes>) -> io::Result<Bytes> {
     let bytes = bytes.into();
-    if Digest::of_large(&bytes) == hash {
-        Ok(bytes)
-    } else {
-        Err(io::Error::new(io::ErrorKind::InvalidData, "its bytes do not match its hash"))
-    }
+    if Digest::of_large(&bytes) == hash { Ok(bytes) } else { Err(mismatch()) }
 }
 
-/// A piece at a time: the allocator keeps much of what whole files leave behind, once for each thread.
-fn hash_of_file(disk: &Disk, name: Digest) -> io::Result<Digest> {
-    let (file, mut hasher) = (disk.open_file(&name.to_string())?, blake3::Hasher::new());
+/// Returns the file's length.
+fn check_in_pieces(disk: &Disk, hash: Digest) -> io::Result<u64> {
+    let (file, mut hasher) = (disk.open_file(&hash.to_string())?, blake3::Hasher::new());
     let (len, mut piece) = (file.len()?, Vec::new());
-    for offset in (0..len).step_by(READ_PIECE_BYTES as usize) {
-        piece.resize((len - offset).min(READ_PIECE_BYTES) as usize, 0);
+    for offset in (0..len).step_by(PIECE_BYTES as usize) {
+        piece.resize((len - offset).min(PIECE_BYTES) as usize, 0);
         file.read_at(offset, &mut piece)?;
         hasher.update(&piece);
     }
-    Ok(hasher.finalize().into())
+    if Digest::from(hasher.finalize()) == hash { Ok(len) } else { Err(mismatch()) }
+}
+
+fn mismatch() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, "its bytes do not match its hash")
 }

@@ -1,0 +1,59 @@
+//! Gets something from any one peer, without troubling them all.
+//!
+//! To hang up on a call is to close its connection, so asking all at once would cost a handshake for each answer.
+
+use std::io;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::timeout;
+
+/// All that a frozen peer costs.
+const HEAD_START: Duration = Duration::from_millis(200);
+
+/// Asks each in turn, as soon as the one before has failed or had its head start.
+pub async fn first_to_answer<P, T, F>(peers: Vec<P>, ask: impl Fn(P) -> F) -> io::Result<T>
+where
+    F: Future<Output = io::Result<T>>,
+{
+    let (mut unasked, mut calls) = (peers.into_iter(), FuturesUnordered::new());
+    let mut failure = io::Error::new(io::ErrorKind::NotFound, "this node has no peers to ask");
+    loop {
+        calls.extend(unasked.next().map(&ask));
+        match timeout(HEAD_START, calls.next()).await {
+            Ok(Some(Ok(answer))) => return Ok(answer),
+            Ok(Some(Err(error))) => failure = error,
+            Ok(None) => return Err(failure),
+            Err(_) => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    /// Who answered, and how many were asked.
+    async fn ask(peers: &[&'static str]) -> (Option<&'static str>, usize) {
+        let asked = Cell::new(0);
+        let answer = first_to_answer(peers.to_vec(), async |peer| {
+            asked.set(asked.get() + 1);
+            match peer {
+                "frozen" => std::future::pending().await,
+                "without" => Err(io::ErrorKind::NotFound.into()),
+                _ => Ok(peer),
+            }
+        });
+        (answer.await.ok(), asked.get())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_peer_is_asked_only_if_those_before_it_fail_or_are_frozen() {
+        assert_eq!(ask(&["one", "two"]).await, (Some("one"), 1));
+        assert_eq!(ask(&["frozen", "without", "three", "four"]).await, (Some("three"), 3));
+        assert_eq!(ask(&["without", "without"]).await, (None, 2));
+    }
+}

@@ -1,0 +1,210 @@
+//! Slows downloads when they delay the log's heartbeats.
+//!
+//! A node cannot see whether its link, a tunnel or its cores are what is full, but its peers' answers come late in each
+//! case. So downloads share a rate that falls while those are late, and rises while they are not, as in LEDBAT (RFC 6817).
+//! A download asks for a piece only when its socket has room, so a slow one takes nothing from the others.
+
+use std::collections::BTreeMap;
+use std::mem;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep};
+use tracing::debug;
+use wardround_ledger::NodeId;
+
+/// Beyond a peer's quickest answer. It is far below the time after which a follower stands for election.
+const LATE: Duration = Duration::from_millis(200);
+const FIRST_BYTES_PER_S: f64 = 2e9;
+/// Peers can be late for reasons of their own, and rounds must go on even then.
+const LEAST_BYTES_PER_S: f64 = 32e6;
+const RISE: f64 = 1.25;
+/// Near the rate at which answers were last late. The news of a full link is itself slow to come.
+const CAREFUL_RISE: f64 = 1.04;
+const CAREFUL_RISES: u32 = 16;
+const FALL: f64 = 0.7;
+/// One late answer may be chance, so it never costs more than this.
+const STEEPEST_FALL: f64 = 0.25;
+/// Long enough for each prompt peer to answer once.
+const LOOK: Duration = Duration::from_millis(250);
+const REFILL: Duration = Duration::from_millis(10);
+/// How much of its rate an idle node saves up.
+const BURST: Duration = Duration::from_millis(50);
+
+pub struct Throttle {
+    bytes: Semaphore,
+    seen: Mutex<Seen>,
+    quickest: Mutex<BTreeMap<NodeId, Duration>>,
+    is_crowded: AtomicBool,
+}
+
+struct Rate {
+    bytes_per_s: f64,
+    careful_rises: u32,
+}
+
+/// Since the last look.
+#[derive(Default)]
+struct Seen {
+    sent_bytes: u64,
+    held_back: bool,
+    /// Of the promptest answer. One late peer says nothing about this node.
+    delay: Option<Duration>,
+}
+
+impl Throttle {
+    pub fn new() -> Self {
+        let (seen, quickest, is_crowded) = Default::default();
+        Self { bytes: Semaphore::new(0), seen, quickest, is_crowded }
+    }
+
+    /// Waits for this piece's turn.
+    pub async fn pass(&self, piece: &[u8]) {
+        let bytes = u32::try_from(piece.len()).unwrap_or(u32::MAX);
+        let must_wait = self.bytes.available_permits() < piece.len();
+        self.seen.lock().held_back |= must_wait;
+        self.bytes.acquire_many(bytes).await.expect("it is never closed").forget();
+        self.seen.lock().sent_bytes += u64::from(bytes);
+    }
+
+    pub fn note_answer(&self, peer: NodeId, took: Duration) {
+        let quickest = *self.quickest.lock().entry(peer).and_modify(|q| *q = took.min(*q)).or_insert(took);
+        let delay = &mut self.seen.lock().delay;
+        *delay = Some(delay.unwrap_or(Duration::MAX).min(took - quickest));
+    }
+
+    /// Whether all peers' answers were late at the last look.
+    pub fn is_crowded(&self) -> bool {
+        self.is_crowded.load(Relaxed)
+    }
+
+    pub async fn run(self: Arc<Self>) {
+        let mut rate = Rate { bytes_per_s: FIRST_BYTES_PER_S, careful_rises: 0 };
+        loop {
+            let began = Instant::now();
+            while began.elapsed() < LOOK {
+                self.refill(rate.bytes_per_s).await;
+            }
+            let seen = mem::take(&mut *self.seen.lock());
+            rate.revise(&seen, began.elapsed());
+            if let Some(delay) = seen.delay {
+                self.is_crowded.store(delay > LATE, Relaxed);
+            }
+            if self.is_crowded() {
+                debug!("peers answer late, so downloads get {:.0} MB/s", rate.bytes_per_s / 1e6);
+            }
+        }
+    }
+
+    async fn refill(&self, rate: f64) {
+        let began = Instant::now();
+        sleep(REFILL).await;
+        let earned = |span: Duration| (rate * span.as_secs_f64()) as usize;
+        self.bytes.add_permits(earned(began.elapsed().min(BURST)));
+        self.bytes.forget_permits(self.bytes.available_permits().saturating_sub(earned(BURST)));
+    }
+}
+
+impl Rate {
+    /// With no answer at all it stays: the peers may be gone, or later than ever.
+    fn revise(&mut self, seen: &Seen, span: Duration) {
+        let Some(delay) = seen.delay else { return };
+        let (rate, sent) = (self.bytes_per_s, seen.sent_bytes as f64 / span.as_secs_f64());
+        if delay > LATE && sent > LEAST_BYTES_PER_S {
+            self.bytes_per_s = (FALL * sent.min(rate)).max(STEEPEST_FALL * rate).max(LEAST_BYTES_PER_S);
+            self.careful_rises = CAREFUL_RISES;
+        } else if delay < LATE / 2 && seen.held_back && sent > rate / 2.0 {
+            self.bytes_per_s *= if self.careful_rises > 0 { CAREFUL_RISE } else { RISE };
+            self.careful_rises = self.careful_rises.saturating_sub(1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PIECE: &[u8] = &[0; 256 << 10];
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// A link with an endless queue, which answers share with downloads.
+    struct Link {
+        throttle: Arc<Throttle>,
+        bytes_per_s: f64,
+        free_at: Mutex<Instant>,
+    }
+
+    impl Link {
+        fn open(bytes_per_s: f64) -> Arc<Self> {
+            let throttle = Arc::new(Throttle::new());
+            tokio::spawn(throttle.clone().run());
+            throttle.note_answer(1, Duration::ZERO);
+            let link = Arc::new(Self { throttle, bytes_per_s, free_at: Mutex::new(Instant::now()) });
+            tokio::spawn(link.clone().gossip());
+            link
+        }
+
+        fn delay(&self) -> Duration {
+            *self.free_at.lock() - Instant::now()
+        }
+
+        async fn gossip(self: Arc<Self>) {
+            loop {
+                let delay = self.delay();
+                sleep(delay).await;
+                self.throttle.note_answer(1, delay);
+                sleep(SECOND / 5).await;
+            }
+        }
+
+        /// With one piece in flight, and a rest after each.
+        async fn download(self: Arc<Self>, pieces: usize, rest: Duration) {
+            for _ in 0..pieces {
+                self.throttle.pass(PIECE).await;
+                let takes = self.delay() + SECOND.mul_f64(PIECE.len() as f64 / self.bytes_per_s);
+                *self.free_at.lock() = Instant::now() + takes;
+                sleep(takes + rest).await;
+            }
+        }
+
+        fn crowd(self: &Arc<Self>, rest: Duration) {
+            (0..1000).for_each(|_| drop(tokio::spawn(self.clone().download(usize::MAX, rest))));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_thousand_downloads_leave_a_full_link_prompt_enough_for_heartbeats() {
+        let link = Link::open(120e6);
+        link.crowd(Duration::ZERO);
+        sleep(15 * SECOND).await;
+        for _ in 0..300 {
+            sleep(SECOND / 10).await;
+            assert!(link.delay() < 3 * LATE, "{:?}", link.delay());
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_thousand_slow_downloads_do_not_hold_up_a_fast_one() {
+        let link = Link::open(1.2e9);
+        link.crowd(SECOND);
+        sleep(5 * SECOND).await;
+        let began = Instant::now();
+        link.download(320, Duration::ZERO).await;
+        assert!(began.elapsed() < 2 * SECOND, "{:?}", began.elapsed());
+    }
+
+    #[test]
+    fn one_late_peer_slows_nothing() {
+        let throttle = Throttle::new();
+        [1, 2].into_iter().for_each(|peer| throttle.note_answer(peer, SECOND));
+        *throttle.seen.lock() = Seen { sent_bytes: 1 << 30, ..Seen::default() };
+        throttle.note_answer(1, SECOND);
+        throttle.note_answer(2, 3 * SECOND);
+        let mut rate = Rate { bytes_per_s: 1e9, careful_rises: 0 };
+        rate.revise(&throttle.seen.lock(), SECOND);
+        assert_eq!(rate.bytes_per_s, 1e9);
+    }
+}
