@@ -1,8 +1,6 @@
 //! One connection's life: the handshake, its requests, and a polite end.
 
-use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
-use std::os::fd::AsFd;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,7 +9,7 @@ use axum::Router;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -22,6 +20,7 @@ use tower_service::Service;
 use wardround_identity::{Caller, Kit, Membership, Name, PublicKey, Role, Time};
 
 use crate::pool::Pool;
+use crate::socket::Socket;
 use crate::turns::Turns;
 use crate::{Limits, tls};
 
@@ -77,9 +76,7 @@ impl Server {
     }
 
     async fn handshake(&self, socket: TcpStream) -> Option<(Stream, Caller)> {
-        socket.set_nodelay(true).ok()?;
-        let accept = self.tls.accept(BufReader::with_capacity(1, move_here(&socket).ok()?));
-        drop(socket);
+        let accept = self.tls.accept(Socket::new(socket).ok()?);
         let stream = timeout(self.limits.handshake_timeout, accept).await.ok()?.ok()?;
         let caller = match stream.get_ref().1.peer_certificates() {
             Some([certificate, ..]) => Caller::proved_by(certificate, &self.root, Time::now()),
@@ -96,7 +93,7 @@ impl Server {
         };
         let slot = self.members.enter(member.name, share);
         let converse = async move {
-            match settle_in(stream.get_mut().0) {
+            match stream.get_mut().0.settle_for_member() {
                 Ok(()) => self.converse(stream, &caller).await,
                 Err(error) => tracing::warn!(%error, "cannot serve a member's connection"),
             }
@@ -133,27 +130,12 @@ impl Server {
     }
 }
 
-type Stream = tokio_rustls::server::TlsStream<BufReader<TcpStream>>;
+type Stream = tokio_rustls::server::TlsStream<Socket>;
 
-const SOCKET_BUFFER_BYTES: usize = 128 << 10;
 const MEMBER_BUFFER_BYTES: usize = 256 << 10;
 const STRANGER_BUFFER_BYTES: usize = 16 << 10;
 const LINGER: Duration = Duration::from_secs(5);
 const LINGER_BYTES: u64 = 32 << 20;
-
-/// By itself rustls reads a few kilobytes per system call. Only members are worth the memory to do better.
-fn settle_in(socket: &mut BufReader<TcpStream>) -> io::Result<()> {
-    // Otherwise the kernel takes megabytes of each download at once, whatever pace the node has set.
-    #[cfg(target_os = "linux")]
-    socket2::SockRef::from(socket.get_ref()).set_tcp_notsent_lowat(MEMBER_BUFFER_BYTES as u32)?;
-    *socket = BufReader::with_capacity(SOCKET_BUFFER_BYTES, move_here(socket.get_ref())?);
-    Ok(())
-}
-
-/// A socket is watched by the runtime that made it, which would otherwise wake for all of its traffic.
-fn move_here(socket: &TcpStream) -> io::Result<TcpStream> {
-    TcpStream::from_std(socket.as_fd().try_clone_to_owned()?.into())
-}
 
 /// One IPv6 host commonly has a whole /64.
 fn source(address: IpAddr) -> IpAddr {

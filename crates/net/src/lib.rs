@@ -11,6 +11,7 @@ mod lanes;
 mod limits;
 mod pool;
 mod server;
+mod socket;
 mod threads;
 mod tls;
 mod turns;
