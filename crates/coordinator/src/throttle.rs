@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -24,7 +25,7 @@ const LEAST_BYTES_PER_S: f64 = 32e6;
 const RISE: f64 = 1.25;
 /// Near the rate at which answers were last late. The news of a full link is itself slow to come.
 const CAREFUL_RISE: f64 = 1.04;
-const CAREFUL_RISES: u32 = 16;
+const NEAR: Range<f64> = 0.5..1.3;
 const FALL: f64 = 0.7;
 /// One late answer may be chance, so it never costs more than this.
 const STEEPEST_FALL: f64 = 0.25;
@@ -43,7 +44,9 @@ pub struct Throttle {
 
 struct Rate {
     bytes_per_s: f64,
-    careful_rises: u32,
+    /// What was being sent when answers last began to be late.
+    full_at: f64,
+    is_falling: bool,
 }
 
 /// Since the last look.
@@ -82,7 +85,7 @@ impl Throttle {
     }
 
     pub async fn run(self: Arc<Self>) {
-        let mut rate = Rate { bytes_per_s: FIRST_BYTES_PER_S, careful_rises: 0 };
+        let mut rate = Rate::new(FIRST_BYTES_PER_S);
         loop {
             let began = Instant::now();
             while began.elapsed() < LOOK {
@@ -109,16 +112,24 @@ impl Throttle {
 }
 
 impl Rate {
+    fn new(bytes_per_s: f64) -> Self {
+        Self { bytes_per_s, full_at: f64::INFINITY, is_falling: false }
+    }
+
     /// With no answer at all it stays: the peers may be gone, or later than ever.
     fn revise(&mut self, seen: &Seen, span: Duration) {
         let Some(delay) = seen.delay else { return };
         let (rate, sent) = (self.bytes_per_s, seen.sent_bytes as f64 / span.as_secs_f64());
         if delay > LATE && sent > LEAST_BYTES_PER_S {
+            if !mem::replace(&mut self.is_falling, true) {
+                self.full_at = sent.min(rate);
+            }
             self.bytes_per_s = (FALL * sent.min(rate)).max(STEEPEST_FALL * rate).max(LEAST_BYTES_PER_S);
-            self.careful_rises = CAREFUL_RISES;
-        } else if delay < LATE / 2 && seen.held_back && sent > rate / 2.0 {
-            self.bytes_per_s *= if self.careful_rises > 0 { CAREFUL_RISE } else { RISE };
-            self.careful_rises = self.careful_rises.saturating_sub(1);
+        } else if delay < LATE / 2 {
+            self.is_falling = false;
+            if seen.held_back && sent > rate / 2.0 {
+                self.bytes_per_s *= if NEAR.contains(&(rate / self.full_at)) { CAREFUL_RISE } else { RISE };
+            }
         }
     }
 }
@@ -203,7 +214,7 @@ mod tests {
         *throttle.seen.lock() = Seen { sent_bytes: 1 << 30, ..Seen::default() };
         throttle.note_answer(1, SECOND);
         throttle.note_answer(2, 3 * SECOND);
-        let mut rate = Rate { bytes_per_s: 1e9, careful_rises: 0 };
+        let mut rate = Rate::new(1e9);
         rate.revise(&throttle.seen.lock(), SECOND);
         assert_eq!(rate.bytes_per_s, 1e9);
     }
