@@ -91,7 +91,9 @@ impl Download {
     }
 
     fn is_parent_of(&self, version: Version) -> bool {
-        self.whole.is_some() && version.number.checked_sub(1) == Some(self.version.number)
+        version.bytes == self.version.bytes
+            && self.whole.is_some()
+            && version.number.checked_sub(1) == Some(self.version.number)
     }
 
     /// A cancelled trainer may still be reading the model, and then keeps it.
