@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{fmt, thread};
 
+use parking_lot::Mutex;
 use rayon::ThreadPoolBuilder;
 
 use crate::{Bug, Coverage, Plan, Run, Violation, simulate};
@@ -26,13 +26,13 @@ pub fn sweep(seeds: Range<u64>, bug: Option<Bug>, threads: usize) -> Summary {
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|seed| seeds.contains(seed)) {
             let run = simulate(Plan { bug, ..Plan::draw(seed) });
-            summary.lock().expect("adding does not panic").add(seed, run);
+            summary.lock().add(seed, run);
         }
     };
     // A pool of one for each thread, since unmasking a tiny model on many cores costs more than it saves.
     let alone = || ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
     thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(|| alone().install(work)))));
-    summary.into_inner().expect("adding does not panic")
+    summary.into_inner()
 }
 
 impl Summary {

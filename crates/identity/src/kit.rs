@@ -1,5 +1,7 @@
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, PoisonError, RwLock};
+use std::sync::Arc;
+
+use parking_lot::RwLock;
 
 use crate::files::Folder;
 use crate::{
@@ -66,7 +68,7 @@ impl Kit {
     }
 
     pub fn certificate(&self) -> Certificate {
-        self.certificate.read().unwrap_or_else(PoisonError::into_inner).clone()
+        self.certificate.read().clone()
     }
 
     pub fn membership(&self) -> Signed<Membership> {
@@ -96,7 +98,7 @@ impl Kit {
             return Err(KitError::NotOurs);
         }
         let pem = certificate.to_pem();
-        *self.certificate.write().unwrap_or_else(PoisonError::into_inner) = certificate;
+        *self.certificate.write() = certificate;
         if let Some(Err(error)) = self.dir.as_deref().map(|dir| Folder::at(dir).write(CERTIFICATE, &pem)) {
             tracing::info!(%error, "the renewed certificate is kept in memory only");
         }

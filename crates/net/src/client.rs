@@ -1,6 +1,7 @@
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::{Mutex, MutexGuard};
 use reqwest::header::{HeaderMap, HeaderName};
 use reqwest::{IntoUrl, Method, NoProxy, Proxy, RequestBuilder, Response};
 use wardround_identity::{Certificate, Kit};
@@ -95,7 +96,7 @@ impl Client {
     }
 
     fn connections(&self) -> MutexGuard<'_, Connections> {
-        self.0.connections.lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.connections.lock()
     }
 }
 

@@ -3,7 +3,9 @@
 //! An upload lives at one node, and a site must be able to leave a node that fails. So the one address is split into
 //! lanes, and each keeps to a node of its own: it breaks off a handshake that shows another, and dials again.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
+
+use parking_lot::Mutex;
 
 /// One more than the replicas that may fail in a cluster of five.
 pub const LANES: usize = 3;
@@ -34,17 +36,17 @@ impl Lane {
     }
 
     pub fn generation(&self) -> u64 {
-        self.lock()[self.index].generation
+        self.all.lock()[self.index].generation
     }
 
     /// How many handshakes it has ever broken off.
     pub fn turned_away(&self) -> u64 {
-        self.lock()[self.index].turned_away
+        self.all.lock()[self.index].turned_away
     }
 
     /// Whether to keep a connection to `node` that was dialled in `generation`.
     pub fn admits(&self, node: u64, generation: u64) -> bool {
-        let mut lanes = self.lock();
+        let mut lanes = self.all.lock();
         let admitted = lanes[self.index].generation == generation && self.claim(node, &mut lanes);
         lanes[self.index].turned_away += u64::from(!admitted);
         admitted
@@ -69,10 +71,6 @@ impl Lane {
         }
         (lanes[self.index].node, lanes[self.index].misses) = (Some(node), 0);
         true
-    }
-
-    fn lock(&self) -> MutexGuard<'_, [State; LANES]> {
-        self.all.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::hash::Hash;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -26,7 +27,7 @@ impl<K: Hash + Eq + Clone> Pool<K> {
 
     /// Evicts the owner's oldest connection if it has its `share`, or else the greediest owner's if the pool is full.
     pub fn enter(&self, owner: K, share: usize) -> Slot<K> {
-        let mut occupants = self.lock();
+        let mut occupants = self.0.lock();
         let own = occupants.by_owner.get(&owner).filter(|own| own.len() >= share);
         let victim = own.and_then(|own| oldest(&owner, own)).or_else(|| occupants.victim());
         if let Some((victim, id, _)) = victim {
@@ -42,7 +43,7 @@ impl<K: Hash + Eq + Clone> Pool<K> {
 
     /// Waits until entering would evict no connection younger than `grace`.
     pub async fn room(&self, grace: Duration) {
-        while self.lock().victim().is_some_and(|(.., since)| since.elapsed() < grace) {
+        while self.0.lock().victim().is_some_and(|(.., since)| since.elapsed() < grace) {
             tokio::time::sleep(Duration::from_millis(2)).await;
         }
     }
@@ -60,13 +61,7 @@ impl<K: Hash + Eq> Slot<K> {
 
 impl<K: Hash + Eq> Drop for Slot<K> {
     fn drop(&mut self) {
-        self.pool.lock().remove(&self.owner, self.id);
-    }
-}
-
-impl<K> Pool<K> {
-    fn lock(&self) -> MutexGuard<'_, Occupants<K>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.pool.0.lock().remove(&self.owner, self.id);
     }
 }
 
@@ -133,7 +128,7 @@ mod tests {
         let mut slots = ["other", "one", "one", "one"].map(|owner| pool.enter(owner, 2));
         assert_eq!(evicted(&mut slots), [false, true, false, false]);
         drop(slots);
-        assert!(pool.lock().count == 0 && pool.lock().by_owner.is_empty());
+        assert!(pool.0.lock().count == 0 && pool.0.lock().by_owner.is_empty());
     }
 
     #[tokio::test(start_paused = true)]

@@ -68,6 +68,7 @@ pub(crate) fn term_of(vote: &Vote) -> u64 {
     vote.leader_id.term
 }
 
+/// These locks are the standard ones, which a panic poisons: a vote must never be cast from half-changed state.
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("nothing panics while it holds a lock")
 }

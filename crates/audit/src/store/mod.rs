@@ -11,8 +11,8 @@ mod repair;
 mod rewind;
 
 use std::io::{self, ErrorKind};
-use std::sync::{Mutex, MutexGuard, PoisonError, RwLock, RwLockReadGuard};
 
+use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use wardround_disk::Disk;
 use wardround_protocol::Line;
 
@@ -75,14 +75,13 @@ impl Store {
         self.len() == 0
     }
 
-    /// The tip is only ever replaced whole, so a panic elsewhere cannot have spoiled it.
     fn tip(&self) -> MutexGuard<'_, Position> {
-        self.tip.lock().unwrap_or_else(PoisonError::into_inner)
+        self.tip.lock()
     }
 
     /// The lines below the returned position stay for as long as the guard does.
     fn begin_reading(&self) -> (RwLockReadGuard<'_, ()>, Position) {
-        let guard = self.reading.read().unwrap_or_else(PoisonError::into_inner);
+        let guard = self.reading.read();
         (guard, self.tip().clone())
     }
 

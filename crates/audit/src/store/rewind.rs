@@ -1,7 +1,6 @@
 //! Bringing the store level with a snapshot of the ledger.
 
 use std::io;
-use std::sync::PoisonError;
 
 use wardround_merkle::{Frontier, Subtrees};
 
@@ -25,7 +24,7 @@ impl Store {
     /// What follows a damaged line stays on disk and counts again once that line is fetched, so nodes that are
     /// damaged in different places can mend each other.
     pub fn rewind(&self, snapshot: &Frontier) -> io::Result<Rewound> {
-        let _no_readers = self.reading.write().unwrap_or_else(PoisonError::into_inner);
+        let _no_readers = self.reading.write();
         let mut tip = self.tip();
         let size = snapshot.size();
         let known = if tip.seq() < size { tip.clone() } else { self.locate(snapshot)?.unwrap_or_default() };

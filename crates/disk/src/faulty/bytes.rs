@@ -7,8 +7,9 @@
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::{fs, io};
+
+use parking_lot::{Mutex, MutexGuard};
 
 use super::unless_missing;
 use crate::device::{Device, Plain};
@@ -71,7 +72,7 @@ impl ByteJournal {
 
     fn notes_of(&self, file: &fs::File) -> io::Result<(PathBuf, MutexGuard<'_, ()>)> {
         let inode = file.metadata()?.ino();
-        let lock = self.locks[inode as usize % LOCKS].lock().unwrap_or_else(PoisonError::into_inner);
+        let lock = self.locks[inode as usize % LOCKS].lock();
         Ok((self.folder.join(inode.to_string()), lock))
     }
 }

@@ -5,8 +5,9 @@
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::{fs, io};
+
+use parking_lot::Mutex;
 
 use super::unless_missing;
 use crate::device::{Device, Plain};
@@ -25,7 +26,7 @@ impl NameJournal {
 
     /// Notes what `paths` stand for, then lets `change` alter that.
     pub fn change(&self, paths: &[&Path], change: impl FnOnce() -> io::Result<()>) -> io::Result<()> {
-        let _lock = self.lock();
+        let _lock = self.lock.lock();
         for path in paths {
             let (folder, name) = path.parent().zip(path.file_name()).ok_or(io::ErrorKind::InvalidInput)?;
             let note = self.notes_of(folder)?.join(name);
@@ -51,7 +52,7 @@ impl NameJournal {
 
     /// Drops all of a folder's notes at one stroke, or a kill could leave half of a rename undone.
     pub fn forget(&self, folder: &Path) -> io::Result<()> {
-        let (_lock, trash) = (self.lock(), self.folder.join("trash"));
+        let (_lock, trash) = (self.lock.lock(), self.folder.join("trash"));
         unless_missing(fs::remove_dir_all(&trash))?;
         unless_missing(fs::rename(self.notes_of(folder)?, &trash))?;
         unless_missing(fs::remove_dir_all(&trash))
@@ -75,9 +76,5 @@ impl NameJournal {
 
     fn notes_of(&self, folder: &Path) -> io::Result<PathBuf> {
         Ok(self.folder.join(folder.metadata()?.ino().to_string()))
-    }
-
-    fn lock(&self) -> MutexGuard<'_, ()> {
-        self.lock.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }

@@ -1,8 +1,9 @@
 //! A link's capacity, shared by every connection that crosses it.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// One direction of one link. Clones share the capacity.
@@ -22,7 +23,7 @@ impl Rate {
 
     /// Queues bytes behind those already waiting, and says when they will have crossed.
     pub fn reserve(&self, bytes: usize, now: Instant) -> Instant {
-        let mut free_at = self.free_at.lock().expect("nothing panics under this lock");
+        let mut free_at = self.free_at.lock();
         *free_at = (*free_at).max(now - SLACK) + Duration::from_secs_f64(bytes as f64 / self.bytes_per_s);
         *free_at
     }

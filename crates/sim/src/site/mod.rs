@@ -11,10 +11,11 @@ mod upload;
 
 use std::collections::BTreeMap;
 use std::io::{self, Write};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
@@ -99,13 +100,13 @@ impl Host {
     /// Waits until the runner lets the site go on.
     async fn ask(&self, site: usize, round: u64, point: Point) {
         let (ask, (answer, answered)) = (self.asked.fetch_add(1, Relaxed), oneshot::channel());
-        self.unanswered.lock().expect("nothing panics under this lock").insert(ask, answer);
+        self.unanswered.lock().insert(ask, answer);
         self.voice.say(&Word::Reached { ask, site, round, point });
         let _ = answered.await;
     }
 
     fn answer(&self, ask: u64) {
-        if let Some(answer) = self.unanswered.lock().expect("nothing panics under this lock").remove(&ask) {
+        if let Some(answer) = self.unanswered.lock().remove(&ask) {
             let _ = answer.send(());
         }
     }
@@ -154,6 +155,6 @@ impl Voice {
     /// If the runner is gone there is nobody to tell, and the end of its orders is about to end this process.
     fn say(&self, word: &Word) {
         let line = json_line(word);
-        let _ = self.0.lock().expect("nothing panics under this lock").write_all(&line);
+        let _ = self.0.lock().write_all(&line);
     }
 }

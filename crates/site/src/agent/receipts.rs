@@ -1,9 +1,10 @@
 //! Keeps the site's receipts, and checks that they all belong to one audit log that only grows.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tracing::warn;
@@ -81,7 +82,7 @@ impl Receipts {
 
     pub async fn keep(&self, verified: Verified) -> Result<(), Stopped> {
         let book = self.book.clone();
-        blocking(move || book.lock().unwrap_or_else(PoisonError::into_inner).append(verified)).await
+        blocking(move || book.lock().append(verified)).await
     }
 }
 

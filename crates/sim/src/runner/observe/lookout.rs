@@ -1,9 +1,10 @@
 //! The operator's view: every node's status, and the audit log as it grows.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -82,7 +83,7 @@ impl Lookout {
     }
 
     fn statuses(&self, nodes: &[u64]) -> Vec<Option<Status>> {
-        let view = lock(&self.view);
+        let view = self.view.lock();
         nodes.iter().map(|id| view.statuses.get(id).cloned()).collect()
     }
 }
@@ -93,8 +94,8 @@ impl Watcher {
         loop {
             let _ = timeout(PATIENCE, self.read_new_lines()).await;
             match timeout(PATIENCE, self.node.status()).await {
-                Ok(Ok(status)) => lock(&self.view).statuses.insert(self.node.id(), status),
-                _ => lock(&self.view).statuses.remove(&self.node.id()),
+                Ok(Ok(status)) => self.view.lock().statuses.insert(self.node.id(), status),
+                _ => self.view.lock().statuses.remove(&self.node.id()),
             };
             gap = if timeout(gap, hurry.changed()).await.is_ok() {
                 SHORTEST_GAP
@@ -105,10 +106,10 @@ impl Watcher {
     }
 
     async fn read_new_lines(&self) -> Result<(), Error> {
-        let from = lock(&self.view).lines_seen;
+        let from = self.view.lock().lines_seen;
         let bytes = whole_audit(&self.node, AuditQuery { from, unsigned: true }).await?;
         let texts: Vec<_> = String::from_utf8_lossy(&bytes).lines().map(String::from).collect();
-        let mut view = lock(&self.view);
+        let mut view = self.view.lock();
         let before = view.lines_seen;
         for line in texts.iter().map_while(|text| serde_json::from_str::<Line>(text).ok()) {
             if line.seq == view.lines_seen {
@@ -131,8 +132,4 @@ pub async fn whole_audit(node: &Node, query: AuditQuery) -> Result<Vec<u8>, Erro
         bytes.extend_from_slice(&piece);
     }
     Ok(bytes)
-}
-
-fn lock(view: &Mutex<View>) -> MutexGuard<'_, View> {
-    view.lock().expect("nothing panics under this lock")
 }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
-use std::sync::Mutex;
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use wardround_identity::NodeAddress;
 
@@ -72,7 +72,7 @@ impl Wiring {
 
     /// Cuts may overlap: a link works when none of them crosses it.
     pub fn set_cut(&self, cut: Cut, in_place: bool) {
-        let mut cuts = self.cuts.lock().expect("nothing panics under this lock");
+        let mut cuts = self.cuts.lock();
         if in_place {
             cuts.push(cut);
         } else if let Some(index) = cuts.iter().position(|other| *other == cut) {

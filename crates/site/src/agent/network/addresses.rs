@@ -1,8 +1,8 @@
 //! The nodes that a site knows, as they come and go. An address needs no trust: a node proves itself in the handshake.
 
 use std::collections::BTreeMap;
-use std::sync::{Mutex, PoisonError};
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use tracing::info;
 use wardround_identity::{Digest, Kit, NodeAddress};
@@ -47,7 +47,7 @@ impl<L: Link> Addresses<L> {
 
     /// Of the last lineup learned.
     pub fn revision(&self) -> u64 {
-        self.book.lock().unwrap_or_else(PoisonError::into_inner).revision
+        self.book.lock().revision
     }
 
     pub fn link(&self, node: usize) -> &L {
@@ -84,7 +84,7 @@ impl<L: Link> Addresses<L> {
 
     /// `None` if the lineup is old, or of no use.
     fn link_up(&self, lineup: &Lineup) -> Option<Vec<usize>> {
-        let mut book = self.book.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut book = self.book.lock();
         let nodes = lineup.update(&self.kit.nodes);
         let fits = self.links.count() + nodes.len() <= MOST_LINKS && NodeAddress::check_all(&nodes).is_ok();
         if lineup.revision <= book.revision || !fits {

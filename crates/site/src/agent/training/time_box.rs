@@ -2,9 +2,10 @@
 //!
 //! The coordinator sets the end, and the site allows for its own link, which it knows best.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
 /// However slow the link, this share of the box is for training.
@@ -43,7 +44,7 @@ impl TimeBox {
     }
 
     fn upload(&self) -> MutexGuard<'_, Option<UploadTime>> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.lock()
     }
 
     /// An upload that the close cut short shows only that the link is slower than that.
