@@ -28,7 +28,7 @@ for task in wardround.connect(samples=10):
 """
 
 # Every site is in the quorum, so none can be lost on the way unnoticed.
-STUDY = {
+SMALLEST_STUDY = {
     "name": "test",
     "model": "first.safetensors",
     "rounds": 2,
@@ -36,8 +36,8 @@ STUDY = {
     "quorum": len(SITES),
     "expected_training_s": 600,
     "max_abs_update": 1.0,
-    "settings": {"training_s": 0},
 }
+STUDY = SMALLEST_STUDY | {"settings": {"training_s": 0}}
 
 
 class Alliance(contextlib.ExitStack):

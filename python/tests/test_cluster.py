@@ -17,17 +17,8 @@ import torch
 import study
 import torch_site
 import wardround
+from alliance import SMALLEST_STUDY
 from cluster import Cluster, wait_for
-
-SMALLEST = {
-    "name": "test",
-    "model": "first.safetensors",
-    "rounds": 2,
-    "invite": 3,
-    "quorum": 3,
-    "expected_training_s": 600,
-    "max_abs_update": 1.0,
-}
 
 STEADY = """
     for task in wardround.connect(samples=10 * (site + 1)):
@@ -37,7 +28,7 @@ STEADY = """
 
 @contextlib.contextmanager
 def running(folder: Path, trainers: list[list], options=(), **changes):
-    with Cluster(folder, study.write(folder, SMALLEST | changes), len(trainers), options) as cluster:
+    with Cluster(folder, study.write(folder, SMALLEST_STUDY | changes), len(trainers), options) as cluster:
         # The last site is the odd one in many tests, and the first round must not start without it.
         *others, last = enumerate(trainers)
         cluster.start_site(*last)

@@ -14,18 +14,10 @@ import numpy as np
 
 import study
 import wardround
+from alliance import SMALLEST_STUDY
 from cluster import Cluster, wait_for
 
-STUDY = {
-    "name": "watched",
-    "model": "first.safetensors",
-    "rounds": 5,
-    "invite": 3,
-    "quorum": 3,
-    "expected_training_s": 600,
-    "max_abs_update": 1.0,
-    "spot_check_rate": 0,
-}
+STUDY = SMALLEST_STUDY | {"name": "watched", "rounds": 5, "spot_check_rate": 0}
 
 # What is site-0's alone. In the second version it is the only site that evaluates.
 STEP, LOSS, RECORDS = 0.37415, 7.12345, 611_953

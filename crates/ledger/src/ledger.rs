@@ -125,7 +125,17 @@ impl Ledger {
         };
         self.roster.note_round_end(&ended, &[], audit.at);
         study.abort(&ended, why, audit);
-        if let Some(inquiry) = inquiry {
+        self.after_round(Some(ended).zip(inquiry), authority, audit)
+    }
+
+    /// What follows every round, saved or aborted.
+    fn after_round(
+        &mut self,
+        suspect: Option<(Round, Inquiry)>,
+        authority: &Authority,
+        audit: &mut Audit,
+    ) -> Outcome {
+        if let Some((ended, inquiry)) = suspect {
             self.open_inquest(ended, inquiry, audit);
         }
         self.settle_inquests(audit);
@@ -285,11 +295,7 @@ impl Ledger {
         let inquiry = new.inquiry.take();
         study.note_round_length(audit.at.since(round.began));
         study.save(round.number(), sites, new, kept, audit);
-        if let Some((ended, inquiry)) = self.round.take().zip(inquiry) {
-            self.open_inquest(ended, inquiry, audit);
-        }
-        self.settle_inquests(audit);
-        audit.checkpoint(authority);
-        Outcome::Done
+        let suspect = self.round.take().zip(inquiry);
+        self.after_round(suspect, authority, audit)
     }
 }

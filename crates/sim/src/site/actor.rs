@@ -42,7 +42,12 @@ pub struct State {
     pub calm_after: u64,
     /// The rounds in which garbage was hidden under its masks.
     pub spoiled: Vec<u64>,
-    // The rest is the newest that the agent has sent or heard, for mischief to be made from.
+    pub newest: Newest,
+}
+
+/// The last of each thing that the agent has sent or heard, for mischief to be made from.
+#[derive(Default)]
+pub struct Newest {
     pub keys: Option<Keys>,
     pub committee: Option<Arc<Committee>>,
     pub context: Option<Context>,
@@ -54,7 +59,7 @@ pub struct State {
 
 impl State {
     pub fn masked_in(&self, round: u64) -> Option<&Signing> {
-        self.masked.as_ref().filter(|masked| masked.upload.body.round == round)
+        self.newest.masked.as_ref().filter(|masked| masked.upload.body.round == round)
     }
 
     /// Whether garbage is sent in place of the agent's upload.
@@ -83,14 +88,15 @@ impl Actor {
     pub fn obey(&self, order: SiteOrder) {
         self.state.send_modify(|state| match order {
             SiteOrder::Play { part } => {
-                (state.part, state.update) = (part, None);
+                (state.part, state.newest.update) = (part, None);
                 let replays = self
                     .host
                     .world
                     .scenario
                     .garbage_kinds()
                     .any(|kind| kind == GarbageKind::ReplayPreviousRound);
-                state.masked_before = state.masked.take().or(state.masked_before.take()).filter(|_| replays);
+                state.newest.masked_before =
+                    state.newest.masked.take().or(state.newest.masked_before.take()).filter(|_| replays);
             }
             SiteOrder::Certificate { certificate, renew_from } => {
                 state.replace_certificate(certificate, renew_from)

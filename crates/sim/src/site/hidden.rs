@@ -33,7 +33,8 @@ pub fn spoil(actor: &Actor, kit: &Kit, honest: &Signing, kind: GarbageKind) -> O
     match kind {
         GarbageKind::RandomMaskedPayload => rng.fill(&mut words[..]),
         GarbageKind::BoostedUpdate => {
-            let (update, weight) = (actor.state.borrow().update.clone()?, world.samples(actor.site) as u32);
+            let (update, weight) =
+                (actor.state.borrow().newest.update.clone()?, world.samples(actor.site) as u32);
             let own = encoding.encode(update.to_vec(), weight, &Evaluation::to_words(None), 0).ok()?.words;
             let boosted = world.boosted(&encoding, &update, weight)?;
             let changes = boosted.into_iter().zip(own).map(|(new, old)| new.wrapping_sub(old));
@@ -44,7 +45,7 @@ pub fn spoil(actor: &Actor, kit: &Kit, honest: &Signing, kind: GarbageKind) -> O
     let bytes: Bytes = words.into_iter().flat_map(u32::to_le_bytes).collect();
     let hash = Digest::of(&bytes);
     if kind == GarbageKind::BoostedUpdate {
-        let Context { calibration, weights, .. } = actor.state.borrow().context.clone()?;
+        let Context { calibration, weights, .. } = actor.state.borrow().newest.context.clone()?;
         actor.host.recorder.note(Fact::Boosted { hash, calibration, weights });
     }
     actor.state.send_modify(|state| state.spoiled.push(round));

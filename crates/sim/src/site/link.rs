@@ -37,8 +37,9 @@ impl Link for Watched {
             }
             if let Notice::Placement(placement) = notice {
                 self.actor.state.send_modify(|state| {
-                    state.context = Some(placement.context.clone());
-                    state.neighbour = placement.neighbours.first().map(|placed| placed.member.site().clone());
+                    state.newest.context = Some(placement.context.clone());
+                    state.newest.neighbour =
+                        placement.neighbours.first().map(|placed| placed.member.site().clone());
                 });
             }
         }
@@ -49,7 +50,7 @@ impl Link for Watched {
 
     async fn send(&self, message: &SiteMessage) -> Result<(), Error> {
         if let SiteMessage::Keys(keys) = message {
-            self.actor.state.send_modify(|state| state.keys = Some(keys.body.clone()));
+            self.actor.state.send_modify(|state| state.newest.keys = Some(keys.body.clone()));
         }
         let (before, after) = match message {
             SiteMessage::Keys(_) => (Some(Point::BeforeKeys), None),

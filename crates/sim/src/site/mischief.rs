@@ -70,7 +70,7 @@ async fn signings(actor: &Arc<Actor>, sender: &Sender, round: u64, deed: Deed) -
     let made_up = |round| sender.made_up(round, actor.name.clone());
     let (own, earlier) = {
         let state = actor.state.borrow();
-        (state.masked_in(round).cloned(), state.masked_before.clone())
+        (state.masked_in(round).cloned(), state.newest.masked_before.clone())
     };
     let own = own.unwrap_or_else(|| made_up(round));
     let body = own.upload.body.clone();
@@ -84,7 +84,7 @@ async fn signings(actor: &Arc<Actor>, sender: &Sender, round: u64, deed: Deed) -
         }
         Deed::Garbage(GarbageKind::FutureRound) => vec![signed_as(Upload { round: round + 1, ..body })],
         Deed::Garbage(GarbageKind::ClaimsOtherSitesId) => {
-            let victim = actor.state.borrow().neighbour.clone();
+            let victim = actor.state.borrow().newest.neighbour.clone();
             vec![signed_as(Upload { site: victim.unwrap_or_else(|| site_name(actor.site ^ 1)), ..body })]
         }
         Deed::Garbage(GarbageKind::TwoDifferentUpdates) => {
@@ -130,7 +130,7 @@ async fn act(actor: &Actor, sender: &Sender, deed: Deed, signings: &[Signing], t
             false
         }
         GarbageKind::ClaimsOtherSitesId => {
-            let keys = actor.state.borrow().keys.clone();
+            let keys = actor.state.borrow().newest.keys.clone();
             if let Some(keys) = keys {
                 sender
                     .send(turn, &SiteMessage::Keys(sender.kit.key.sign(Keys { site, round, ..keys })))
@@ -145,7 +145,7 @@ async fn act(actor: &Actor, sender: &Sender, deed: Deed, signings: &[Signing], t
 /// A second upload that is just as valid: the negated update under the same masks.
 fn opposite(actor: &Actor, kit: &Kit, first: &Signing) -> Option<Signing> {
     let Upload { round, site, context, .. } = first.upload.body.clone();
-    let (encoding, update) = (encoding(actor, round)?, actor.state.borrow().update.clone()?);
+    let (encoding, update) = (encoding(actor, round)?, actor.state.borrow().newest.update.clone()?);
     let weight = actor.host.world.samples(actor.site) as u32;
     let words = |sign: f32| {
         let update = update.iter().map(|value| sign * value).collect();
@@ -162,7 +162,7 @@ fn opposite(actor: &Actor, kit: &Kit, first: &Signing) -> Option<Signing> {
 }
 
 pub fn encoding(actor: &Actor, round: u64) -> Option<Encoding> {
-    encoding_in(actor, actor.state.borrow().context.as_ref().filter(|context| context.round == round)?)
+    encoding_in(actor, actor.state.borrow().newest.context.as_ref().filter(|context| context.round == round)?)
 }
 
 pub fn encoding_in(actor: &Actor, context: &Context) -> Option<Encoding> {

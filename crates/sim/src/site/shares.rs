@@ -12,7 +12,7 @@ use crate::scenario::GarbageKind;
 pub fn note_committee(actor: &Actor, committee: &Arc<Committee>) {
     actor.state.send_if_modified(|state| {
         let deals_again = state.part.garbage == Some(GarbageKind::InconsistentKeySharesThenDrop);
-        state.committee = deals_again.then(|| committee.clone());
+        state.newest.committee = deals_again.then(|| committee.clone());
         false
     });
 }
@@ -23,7 +23,7 @@ pub fn spoil(state: &State, message: &SiteMessage) -> Option<SiteMessage> {
     match (state.part.garbage?, message) {
         // Every parcel opens and matches its commitments, so nothing shows until the mask key is needed.
         (GarbageKind::InconsistentKeySharesThenDrop, SiteMessage::Deal(deal)) => {
-            let (honest, holders) = (&deal.dealing.body, state.committee.as_ref()?.share_keys());
+            let (honest, holders) = (&deal.dealing.body, state.newest.committee.as_ref()?.share_keys());
             let binding = *honest.binding().as_bytes();
             let (terms, parcels) =
                 Secrets::from_seed(binding).deal(&binding, &holders, honest.terms.threshold()).ok()?;

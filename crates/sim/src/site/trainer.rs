@@ -53,7 +53,7 @@ fn update(actor: &Actor, part: &Part, version: u64, base: Option<&Network>, spar
             update[element as usize] = f32::NAN;
         }
         Some(GarbageKind::TwoDifferentUpdates | GarbageKind::BoostedUpdate) => {
-            actor.state.send_modify(|state| state.update = Some(update[..].into()));
+            actor.state.send_modify(|state| state.newest.update = Some(update[..].into()));
         }
         Some(kind) => update.iter_mut().for_each(|value| *value *= kind.factor()),
         None => {}

@@ -51,7 +51,7 @@ pub async fn send(link: &Watched, query: UploadQuery, pieces: UploadPieces) -> A
     let upload = offered.ok_or_else(|| Error::Rejected("an upload must be offered first".into()))?;
     if link.actor.state.borrow().withholds_upload() {
         let pieces = pieces.try_collect().await.unwrap_or_default();
-        link.actor.state.send_modify(|state| state.masked = Some(Signing { upload, pieces }));
+        link.actor.state.send_modify(|state| state.newest.masked = Some(Signing { upload, pieces }));
         // Any verdict will do, so that the agent sends no more.
         return Err(Error::Refused { reason: Refusal::Withdrawn, seq: None });
     }
@@ -173,7 +173,7 @@ impl Body {
         let Some(pieces) = self.kept.take() else { return };
         self.actor.state.send_modify(|state| {
             let upload = state.offered.get(&self.round).cloned();
-            state.masked = upload.map(|upload| Signing { upload, pieces });
+            state.newest.masked = upload.map(|upload| Signing { upload, pieces });
         });
     }
 
