@@ -33,10 +33,10 @@ Now the coordinator advises a site that is not invited to fetch that round's ste
 | | Eight versions, s | MB fetched for each invitation |
 |---|---|---|
 | before | 172.7, 167.0, 171.5 | 5.4, 5.3, 5.4 |
-| keeping up | 159.4, 154.8, 161.8 | 4.4, 4.5, 4.5 |
+| keeping up | 159.4, 154.8, 161.8 | 5.4, 5.4, 5.5 |
 
-That is 7% more versions an hour, and under the ideal, which assumes whole downloads. We had expected the same bytes. They fell because a site that is cancelled while it
-still fetches a whole model has nothing to step from next time, and fewer now are.
+That is 7% more versions an hour, and under the ideal, which assumes whole downloads. At first the bytes seemed to fall too, to 4.5 MB. The simulator was leaving out what a site fetched
+while not invited; the table's bytes are from a second run with that mended.
 
 No advice is given where under half of the sites are invited, since a site would then fetch several steps for each turn; or where training takes under a second, since there is no lull.
 Overlapping the next round's keys and shares was not built: they already run beside the download and the training.
