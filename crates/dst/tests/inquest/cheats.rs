@@ -53,7 +53,9 @@ fn a_corrupted_word_before_any_bound_is_learned_is_never_saved() {
 #[test]
 fn the_round_after_a_repaired_one_has_all_its_sites_while_they_owe_their_answers() {
     let mut alliance = small([3], Garbage::NegativeVotes, Defence::Bluff);
+    alliance.plot.ignored_round = Some(3);
     alliance.save(2);
+    assert!(alliance.events.contains(&Event::InquestOpened { round: 3, cause: InquestCause::Repaired }));
     assert_eq!(alliance.count(|event| matches!(event, Event::Invited { sites, .. } if sites.len() < 20)), 0);
 }
 
