@@ -53,6 +53,21 @@ fn the_leader_takes_over_the_ranges_of_nodes_that_fail_while_stripping_masks() {
 }
 
 #[test]
+fn a_study_survives_losing_its_majority_after_the_seal_of_every_attempt() {
+    pass("every_attempt.toml");
+}
+
+#[test]
+fn a_coordinator_that_has_just_started_waits_for_its_sites_to_reconnect() {
+    assert_eq!(pass("cold_restarts.toml")["aborted_rounds"], 0);
+}
+
+#[test]
+fn events_are_played_however_slow_or_few_their_sites() {
+    pass("near_misses.toml");
+}
+
+#[test]
 fn an_unmet_expectation_and_a_fault_that_cannot_be_injected_both_fail_the_run() {
     let dir = tempfile::tempdir().unwrap();
     let scenario = r#"
