@@ -49,7 +49,7 @@ Each that a fault test, a simulation or a review found: what found it, its cause
 
 - **Found by** the promise checker, on the same scenario with seeds 1 and 2.
 - **Cause.** All the requests that waited for one staged upload were told of the ledger's line for it, whose count is 1.
-- **Fix.** The first is, and the others get a line as any refusal does. The same test covers it, in the runs where requests overlap.
+- **Fix.** Each gets a line, as any refusal does. The same test covers it, in the runs where requests overlap.
 
 ## Unread downloads could fill a node's memory
 
@@ -94,10 +94,15 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - A study after the first had no spot checks: a version's number was compared with the count of rounds. Test: `a_later_study_has_its_spot_checks_too`.
 - An answer to an inquest that was refused as too slow was never sent again, so an honest site stayed suspended.
 - A caller that hung up after a hash mismatch left its slot dead for the rest of the round.
-- Not mended: a batch or a message that is proposed twice during a failover can have its refusal logged twice.
-- **Found by** the same tests.
-- **Cause.** `--longest-poll` limited polls, but not the time that a connection lay in the pool.
-- **Fix.** It limits both.
+
+## A refusal could be logged twice
+
+- **Found by** the same review.
+- **Cause.** A batch or a site's message that was proposed again during a failover was judged again, with a new line. And with no failure at all, a batch that lost the race with
+  the seal got a line from the ledger for each upload, while its node, which had seen the seal, refused the same requests with lines of its own.
+- **Fix.** A message carries its request's id, and the ledger remembers the refusal. A batch writes no refusal at all: the node records one for each request that it turns away.
+  Tests, in `repeats.rs`: `a_refused_message_has_one_line_however_often_it_is_proposed_and_another_request_has_its_own`, `a_late_batch_adds_no_line_to_the_one_with_which_its_node_refuses_each_request`.
+
 ## A frozen leader's stall was paid for twice
 
 - **Found by** random faults: 2 of 44 pauses of the leader stalled a round for over 3 s, both at `invited`. Pausing it there twelve times gave up to 3.3 s.

@@ -84,7 +84,8 @@ pub async fn propose_paced(
     }
     let node = node.clone();
     let proposing = tokio::spawn(async move {
-        let outcome = node.propose(Command::Site { sender: sender.clone(), message }).await;
+        let outcome =
+            node.propose(Command::Site { id: rand::random(), sender: sender.clone(), message }).await;
         if !matches!(outcome, Ok(Outcome::Refused { .. })) {
             node.refusals.messages.lock().entry(sender).or_default().repay();
         }

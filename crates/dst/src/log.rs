@@ -99,7 +99,7 @@ impl Proposal {
 
 fn describe(command: Command) -> String {
     match command {
-        Command::Site { sender, message } => {
+        Command::Site { sender, message, .. } => {
             format!("{sender} in round {}: {:.8}", message.round(), format!("{message:?}"))
         }
         Command::Batch(batch) => {

@@ -37,12 +37,9 @@ impl Audit {
         self.push(event)
     }
 
-    pub fn record_refusal(&mut self, round: u64, site: &Name, reason: Refusal) -> u64 {
-        self.record(Event::Refused { round, site: Some(site.clone()), reason, count: 1 })
-    }
-
     pub fn refuse(&mut self, round: u64, site: &Name, reason: Refusal) -> Outcome {
-        Outcome::Refused { reason, seq: self.record_refusal(round, site, reason) }
+        let seq = self.record(Event::Refused { round, site: Some(site.clone()), reason, count: 1 });
+        Outcome::Refused { reason, seq }
     }
 
     /// Ed25519 is deterministic and all nodes share the key, so all write the same line. It repeats the time of the

@@ -42,7 +42,9 @@ pub enum Command {
         by: Membership,
         operation: Operation,
     },
+    /// The node draws the `id` for each request, so that a refusal is logged once however often it is proposed.
     Site {
+        id: u64,
         sender: Name,
         message: SiteMessage,
     },
@@ -168,10 +170,8 @@ pub enum Verdict {
     Accepted {
         seq: u64,
     },
-    Refused {
-        reason: Refusal,
-        seq: u64,
-    },
+    /// It has no audit line yet. The node records one for each request that it refuses, as only it knows of those.
+    Refused(Refusal),
     /// Nothing is wrong with this upload, but its batch was turned down. Put it in another.
     Again,
 }

@@ -160,7 +160,9 @@ impl Ledger {
                 let outcome = self.as_operator(&by, audit, act);
                 self.operations.remember(id, outcome)
             }),
-            Command::Site { sender, message } => self.hear(&sender, message, audit),
+            Command::Site { id, sender, message } => {
+                self.refusals.recall(id).unwrap_or_else(|| self.hear(id, &sender, message, audit))
+            }
             Command::Batch(batch) => self.take_batch(batch, audit),
             Command::Examined { round, finding } => self.take_finding(round, finding, audit),
             Command::Refuse { id, refusals } => {
@@ -184,7 +186,7 @@ impl Ledger {
     }
 
     /// A message that merely comes too late is moot: the site learns that from its next news.
-    fn hear(&mut self, sender: &Name, message: SiteMessage, audit: &mut Audit) -> Outcome {
+    fn hear(&mut self, id: u64, sender: &Name, message: SiteMessage, audit: &mut Audit) -> Outcome {
         let number = message.round();
         let heard = self.roster.standing(sender, audit.at).map(|site| site.membership.clone()).and_then(
             |site| match (&mut self.round, &mut self.study) {
@@ -194,7 +196,7 @@ impl Ledger {
                 _ => Ok(Outcome::Moot),
             },
         );
-        heard.unwrap_or_else(|reason| audit.refuse(number, sender, reason))
+        heard.unwrap_or_else(|reason| self.refusals.remember(id, audit.refuse(number, sender, reason)))
     }
 
     fn record_refusals(&mut self, id: u64, refusals: Vec<Refused>, audit: &mut Audit) -> Outcome {

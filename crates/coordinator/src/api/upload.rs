@@ -42,10 +42,7 @@ pub async fn receive(mut call: Call, body: Body) -> Reply<Vec<u8>> {
     };
     let seq = match verdict {
         Verdict::Accepted { seq } => seq,
-        Verdict::Refused { reason, seq } if slot.claim_refusal() => {
-            return Err(Failure::Refused { reason, seq });
-        }
-        Verdict::Refused { reason, .. } => return Err(call.refuse(reason).await),
+        Verdict::Refused(reason) => return Err(call.refuse(reason).await),
         Verdict::Again => match admit(&call, &slot.upload).await? {
             Admission::Accepted { seq } => seq,
             Admission::Welcome => return Err(offer_again()),

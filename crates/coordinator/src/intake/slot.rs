@@ -4,7 +4,6 @@ use std::borrow::Cow;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
@@ -24,7 +23,6 @@ pub struct Slot {
     pub len: usize,
     state: Mutex<State>,
     verdict: watch::Sender<Option<Verdict>>,
-    refusal_told: AtomicBool,
 }
 
 /// Where an upload's bytes are.
@@ -71,7 +69,6 @@ impl Slot {
             len,
             state: Mutex::new(State::Filling(filling.into())),
             verdict: watch::Sender::default(),
-            refusal_told: AtomicBool::new(false),
         }
     }
 
@@ -152,11 +149,6 @@ impl Slot {
     pub fn close(&self, verdict: Verdict) {
         *self.state.lock() = State::Closed;
         self.verdict.send_modify(|first| _ = first.get_or_insert(verdict));
-    }
-
-    /// True only once. The ledger's line counts one request, and any number may be waiting for this upload.
-    pub fn claim_refusal(&self) -> bool {
-        !self.refusal_told.swap(true, Relaxed)
     }
 
     pub async fn verdict(&self) -> Verdict {

@@ -61,9 +61,9 @@ impl Node {
             self.fold.last_accepted = Some(id);
         }
         for (upload, verdict) in batch.uploads.iter().zip(verdicts) {
-            let reply = match verdict {
-                Verdict::Accepted { seq } => Reply::Accepted { seq },
-                Verdict::Refused { reason, seq } => Reply::Refused { reason, seq },
+            let accepted = match verdict {
+                Verdict::Accepted { seq } => Ok(Reply::Accepted { seq }),
+                Verdict::Refused(reason) => Err(reason),
                 Verdict::Again => {
                     env.coverage.reach("node: upload put in another batch");
                     continue;
@@ -72,7 +72,12 @@ impl Node {
             if let Some(staged) =
                 self.fold.staged.remove(&upload.body.site).filter(|staged| staged.upload == *upload)
             {
-                self.reply(staged.call, reply, env);
+                match accepted {
+                    Ok(reply) => self.reply(staged.call, reply, env),
+                    // A copy of its request is being refused already.
+                    Err(_) if self.awaits(Purpose::Answer(staged.call)) => {}
+                    Err(reason) => self.refuse(staged.call, Some(batch.round), reason, env),
+                }
             }
         }
     }

@@ -39,12 +39,7 @@ impl Node {
         match self.take(call, request, env) {
             Ok(()) => {}
             Err(Failure::Unavailable) => self.reply(call, Reply::Unavailable, env),
-            Err(Failure::Refused(reason)) => {
-                let refused = Refused { caller: Some(caller(call, env)), round, reason, count: 1 };
-                self.requests.refusals.push((call, reason));
-                let command = Command::Refuse { id: env.fresh_id(), refusals: vec![refused] };
-                self.propose(Purpose::Answer(call), command, env);
-            }
+            Err(Failure::Refused(reason)) => self.refuse(call, round, reason, env),
         }
     }
 
@@ -59,6 +54,13 @@ impl Node {
                 None => self.requests.polls.push((call, after, docket, deadline)),
             }
         }
+    }
+
+    pub(super) fn refuse(&mut self, call: Call, round: Option<u64>, reason: Refusal, env: &mut Env) {
+        let refused = Refused { caller: Some(caller(call, env)), round, reason, count: 1 };
+        self.requests.refusals.push((call, reason));
+        let command = Command::Refuse { id: env.fresh_id(), refusals: vec![refused] };
+        self.propose(Purpose::Answer(call), command, env);
     }
 
     pub(super) fn answer_with(&mut self, call: Call, outcome: Outcome, env: &mut Env) {
@@ -109,7 +111,7 @@ impl Node {
             examination.map(Examination::run).transpose().map_err(Failure::Refused)?
         } else {
             let is_wanted = self.judge(|ledger| ledger.screen(&sender, &message), env)?;
-            is_wanted.then_some(Command::Site { sender, message })
+            is_wanted.then(|| Command::Site { id: env.fresh_id(), sender, message })
         };
         match command {
             Some(command) => self.propose(Purpose::Answer(call), command, env),

@@ -187,7 +187,9 @@ impl Alliance {
                 );
                 finding.ok()?
             }
-            Sent::Message(message) => Some(Command::Site { sender, message: message.clone() }),
+            Sent::Message(message) => {
+                Some(Command::Site { id: rand::random(), sender, message: message.clone() })
+            }
             Sent::Vouched(finding) => Some(finding.clone()),
             Sent::Upload(..) => None,
         }

@@ -137,7 +137,9 @@ impl Story {
             for effect in step(site, Input::News(news), rng) {
                 match effect {
                     Effect::Persist(memory) => *stored = memory,
-                    Effect::Send(message) => self.apply(Command::Site { sender: sender.clone(), message }),
+                    Effect::Send(message) => {
+                        self.apply(Command::Site { id: rand::random(), sender: sender.clone(), message })
+                    }
                     Effect::Upload(outgoing) => self.uploads.push(outgoing),
                     _ => {}
                 }

@@ -69,10 +69,7 @@ impl Ledger {
         let judge = |upload: &Signed<Upload>| match self.admit(upload, audit.at) {
             Ok(Admission::Welcome) => Verdict::Again,
             Ok(Admission::Accepted { seq }) => Verdict::Accepted { seq },
-            Err(reason) => Verdict::Refused {
-                reason,
-                seq: audit.record_refusal(upload.body.round, &upload.body.site, reason),
-            },
+            Err(reason) => Verdict::Refused(reason),
         };
         let verdicts: Vec<_> = batch.uploads.iter().map(judge).collect();
         let sites: BTreeSet<_> = batch.uploads.iter().map(|upload| &upload.body.site).collect();

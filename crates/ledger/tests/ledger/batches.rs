@@ -10,10 +10,7 @@ fn one_refused_upload_turns_its_whole_batch_down() {
     let mut rig = Rig::at(Stage::Upload);
     let batch = rig.batch(0..2);
     rig.operate(Operation::Revoke(name(1)));
-    assert!(matches!(
-        rig.judge(&batch)[..],
-        [Verdict::Again, Verdict::Refused { reason: Refusal::Revoked, .. }]
-    ));
+    assert!(matches!(rig.judge(&batch)[..], [Verdict::Again, Verdict::Refused(Refusal::Revoked)]));
     assert_eq!(rig.accepted(), 0);
 }
 

@@ -98,7 +98,7 @@ fn signed_again(mut command: Command) -> Command {
         Command::Batch(batch) => {
             batch.uploads.iter_mut().for_each(|upload| sign(upload, &key_of(&upload.body.site)))
         }
-        Command::Site { sender, message } => match message {
+        Command::Site { sender, message, .. } => match message {
             SiteMessage::Testify(_) => {}
             SiteMessage::Keys(keys) => sign(keys, &key_of(sender)),
             SiteMessage::Deal(deal) => sign(&mut deal.dealing, &key_of(sender)),
@@ -113,7 +113,7 @@ fn signed_again(mut command: Command) -> Command {
 }
 
 fn screen(ledger: &Ledger, entry: &Entry) {
-    if let Command::Site { sender, message } = &entry.command {
+    if let Command::Site { sender, message, .. } = &entry.command {
         _ = (ledger.screen(sender, message), ledger.screen_upload(sender, message.round()));
     }
 }

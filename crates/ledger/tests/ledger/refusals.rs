@@ -1,4 +1,5 @@
-//! Each refusal has its reason and its audit line, and changes nothing in the round.
+//! Each refusal has its reason, and changes nothing in the round. A message's has its audit line, and an upload's is
+//! left to the node that tells the site.
 
 use wardround_identity::{Digest, Signed, Time, codec};
 use wardround_ledger::{Command, Decision, Outcome, Refused, Verdict};
@@ -230,12 +231,10 @@ impl Rig {
 
     #[track_caller]
     fn refuses_upload(&mut self, upload: Signed<Upload>, reason: Refusal) {
-        let (Upload { round, site, .. }, seq, before) =
-            (upload.body.clone(), self.events.len(), self.accepted());
+        let before = (self.events.len(), self.accepted());
         assert_eq!(self.ledger.admit(&upload, self.now), Err(reason));
         let batch = self.batch_of(vec![upload]);
-        assert_eq!(self.judge(&batch), [Verdict::Refused { reason, seq: seq as u64 }]);
-        assert_eq!(self.events[seq..], [Event::Refused { round, site: Some(site), reason, count: 1 }]);
-        assert_eq!(self.accepted(), before);
+        assert_eq!(self.judge(&batch), [Verdict::Refused(reason)]);
+        assert_eq!((self.events.len(), self.accepted()), before);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::mem::discriminant;
 
 use wardround_identity::codec;
-use wardround_ledger::{Command, Decision, Entry, Ledger, Outcome, Refused};
+use wardround_ledger::{Command, Decision, Entry, Ledger, Outcome, Refused, Verdict};
 use wardround_protocol::{AbortReason, Operation, Refusal, Restoration, Settings, Stage};
 use wardround_secagg::encoding::Calibration;
 
@@ -50,6 +50,29 @@ fn no_entry_changes_the_round_or_the_study_when_it_comes_again_later() {
             assert!(state(&ledger) == before, "changed after entry {index} by {old:?}");
         }
     }
+}
+
+#[test]
+fn a_refused_message_has_one_line_however_often_it_is_proposed_and_another_request_has_its_own() {
+    let mut rig = Rig::at(Stage::Keys);
+    let (keys, lines) = (rig.keys(INVITED, |_| {}), rig.events.len());
+    let refused = rig.send(INVITED, keys.clone());
+    assert_eq!(rig.apply(rig.entries.last().unwrap().command.clone()), refused);
+    assert_eq!(rig.events.len(), lines + 1);
+    rig.send(INVITED, keys);
+    assert_eq!(rig.events.len(), lines + 2);
+}
+
+#[test]
+fn a_late_batch_adds_no_line_to_the_one_with_which_its_node_refuses_each_request() {
+    let mut rig = Rig::at(Stage::Upload);
+    let late = rig.batch([QUORUM]);
+    rig.play_until(Stage::Confirm);
+    let lines = rig.events.len();
+    for _ in 0..2 {
+        assert_eq!(rig.judge(&late), [Verdict::Refused(Refusal::Late)]);
+    }
+    assert_eq!(rig.events.len(), lines);
 }
 
 #[test]

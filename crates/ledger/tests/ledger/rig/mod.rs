@@ -109,7 +109,7 @@ impl Rig {
     }
 
     pub fn send(&mut self, site: usize, message: SiteMessage) -> Outcome {
-        self.apply(Command::Site { sender: name(site), message })
+        self.apply(Command::Site { id: self.entries.len() as u64, sender: name(site), message })
     }
 
     pub fn decide(&mut self, decision: Decision) -> Outcome {
