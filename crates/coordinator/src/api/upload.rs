@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::body::Body;
+use tokio::time::sleep;
 use wardround_identity::{Signed, Time, codec};
 use wardround_ledger::{Admission, Verdict};
 use wardround_net::{Pace, PacedBody};
@@ -12,9 +13,11 @@ use super::call::Call;
 use super::failure::{Failure, Reply};
 use crate::intake::slot::{Interrupted, Slot};
 use crate::intake::upload_words;
-use crate::node::Node;
+use crate::node::{Node, RETRY_PAUSE};
 
 const MAX_OFFER_BYTES: usize = 512;
+/// The other node may answer its peers and yet be unable to reach the leader.
+const LOOKS_FOR_A_VERDICT: u32 = 20;
 
 pub async fn offer(mut call: Call, body: Body) -> Reply<Vec<u8>> {
     let (site, upload) =
@@ -70,15 +73,29 @@ async fn make_room(call: &Call, upload: &Signed<Upload>) -> Reply<Offer> {
         return Ok(Offer::Wait);
     };
     call.insist_on(slot.upload.body == upload.body, Refusal::Duplicate).await?;
-    // Another node may have had these bytes accepted, and died before telling the site or this node.
-    node.barrier().await?;
-    match call.judge(|ledger| ledger.admit(upload, Time::now())).await? {
+    match admit_once_settled(call, upload).await? {
         Admission::Welcome => Ok(Offer::SendFrom(slot.resume().1 as u64)),
         Admission::Accepted { seq } => {
             staging.close(&slot, Verdict::Again);
             Ok(Offer::Accepted(receipt(node, seq).await?.into()))
         }
     }
+}
+
+/// Before asking for bytes. Another node may have had them accepted, and died before telling the site or this node. Or
+/// it is alive and about to, and the site left it during an election.
+async fn admit_once_settled(call: &Call, upload: &Signed<Upload>) -> Reply<Admission> {
+    let is_elsewhere = || call.node.gossip.is_about_to_be_judged(&upload.body.hash);
+    for _ in 0..LOOKS_FOR_A_VERDICT {
+        let was_elsewhere = is_elsewhere();
+        call.node.barrier().await?;
+        let admission = call.judge(|ledger| ledger.admit(upload, Time::now())).await?;
+        if admission != Admission::Welcome || !(was_elsewhere || is_elsewhere()) {
+            return Ok(admission);
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+    Ok(Admission::Welcome)
 }
 
 async fn fill(call: &Call, slot: &Arc<Slot>, offset: u64, body: Body) -> Reply<()> {

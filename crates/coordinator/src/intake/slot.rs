@@ -123,6 +123,11 @@ impl Slot {
         }
     }
 
+    /// Never waits for a writer, which means that it is not.
+    pub fn seems_whole(&self) -> bool {
+        matches!(self.state.try_lock().as_deref(), Some(State::Whole(_)))
+    }
+
     pub fn fills_memory(&self) -> bool {
         matches!(&*self.state.lock(), State::Filling(filling) if matches!(filling.room, Room::Memory(..)))
     }

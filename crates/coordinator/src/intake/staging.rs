@@ -4,7 +4,7 @@
 //! uploads take turns in a share of the node's memory [budget](crate::budget). Slow ones would keep it from the others, so
 //! they go to scratch files: at most one for each site in the cohort, and no more than the disk can spare.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::pin::pin;
 use std::sync::Arc;
@@ -14,7 +14,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, timeout, timeout_at};
-use wardround_identity::{Name, Signed};
+use wardround_identity::{Digest, Name, Signed};
 use wardround_ledger::Verdict;
 use wardround_net::blocking;
 use wardround_protocol::{Cursor, OFFER_HOLD_MS, Stage, Upload};
@@ -108,6 +108,10 @@ impl Staging {
             }
             self.completed.notified().await;
         }
+    }
+
+    pub fn whole_hashes(&self) -> BTreeSet<Digest> {
+        self.all().iter().filter(|slot| slot.seems_whole()).map(|slot| slot.upload.body.hash).collect()
     }
 
     pub fn close(&self, slot: &Arc<Slot>, verdict: Verdict) {

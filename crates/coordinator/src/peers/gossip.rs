@@ -1,4 +1,5 @@
-//! What nodes tell each other outside the log: that they are alive, which sites they see, which batches they have.
+//! What nodes tell each other outside the log: that they are alive, which sites they see, which batches and
+//! uploads they have.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,6 +27,8 @@ pub struct Report {
     pub life: Life,
     pub sites: Vec<u32>,
     pub batches: BTreeSet<Digest>,
+    /// The hashes of the whole uploads that wait here for a verdict.
+    pub uploads: BTreeSet<Digest>,
     pub status: NodeStatus,
 }
 
@@ -36,6 +39,10 @@ pub struct Gossip(Mutex<BTreeMap<NodeId, Report>>);
 impl Gossip {
     pub fn is_alive(&self, peer: NodeId) -> bool {
         self.0.lock().contains_key(&peer)
+    }
+
+    pub fn is_about_to_be_judged(&self, upload: &Digest) -> bool {
+        self.0.lock().values().any(|report| report.uploads.contains(upload))
     }
 
     pub fn statuses(&self) -> Vec<NodeStatus> {
@@ -53,6 +60,7 @@ pub fn report(node: &Node) -> Report {
         life: node.life,
         sites: node.presence.here(),
         batches: node.intake.batches.ids(),
+        uploads: node.intake.staging.whole_hashes(),
         status: upkeep::status(node),
     }
 }
