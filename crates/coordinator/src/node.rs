@@ -117,12 +117,29 @@ impl Node {
         self.replica.status().borrow().in_touch
     }
 
-    /// Resolves once this node has been out of touch for longer than an election takes.
+    /// Resolves once this node has been out of touch for longer than an election takes, or can hope for none.
     pub async fn cut_off(&self) {
         let mut status = self.replica.status();
         while status.wait_for(|status| !status.in_touch).await.is_ok()
-            && timeout(ELECTION, status.wait_for(|status| status.in_touch)).await.is_ok()
+            && self.is_in_touch_within(ELECTION).await
         {}
+    }
+
+    /// It does not wait while it hears too few replicas for an election.
+    pub async fn is_in_touch_within(&self, patience: Duration) -> bool {
+        let mut status = self.replica.status();
+        let isolated = async {
+            // Time for the reports to come back, in case it was this node that stood still.
+            sleep(2 * RETRY_PAUSE).await;
+            while self.hears_a_majority() {
+                sleep(RETRY_PAUSE / 2).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            in_touch = status.wait_for(|status| status.in_touch) => in_touch.is_ok(),
+            _ = timeout(patience, isolated) => false,
+        }
     }
 
     /// Rides out an election. An error is no verdict: the command may yet take effect.
@@ -168,6 +185,12 @@ impl Node {
             let in_use = [Some(study.newest().hash), study.compact_step, study.optimizer_state];
             self.files.cache().keep_only(&in_use.into_iter().flatten().collect());
         }
+    }
+
+    fn hears_a_majority(&self) -> bool {
+        let replicas = self.upkeep.lineup.borrow().replicas.clone();
+        let heard = replicas.iter().filter(|&&id| id == self.life.node || self.gossip.is_alive(id));
+        heard.count() > replicas.len() / 2
     }
 
     async fn through_election<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Unavailable>

@@ -13,6 +13,8 @@ use crate::node::Node;
 use crate::refusals;
 
 const LONGEST_HOLD: Duration = Duration::from_secs(30);
+/// A site that is sent away during an election may go to the very node that caused it. Sites allow an answer 1 s.
+const REST_OF_AN_ELECTION: Duration = Duration::from_millis(700);
 const MAX_POLL_BYTES: usize = 96;
 /// A release for the largest cohort is the longest, but for answers to inquests.
 const MAX_MESSAGE_BYTES: usize = 512 << 10;
@@ -29,7 +31,8 @@ pub async fn poll(call: Call, body: Body) -> Reply<Vec<u8>> {
         () = node.upkeep.until_leaving() => return Err(Failure::leaving()),
         () = sleep(Duration::from_millis(poll.hold_ms.into()).min(LONGEST_HOLD)) => {
             // "Nothing new" from a node that would not know would keep the site here.
-            node.in_touch().then(|| latest(node, &site, poll)).ok_or_else(Failure::cut_off)?
+            let in_touch = node.is_in_touch_within(REST_OF_AN_ELECTION).await;
+            in_touch.then(|| latest(node, &site, poll)).ok_or_else(Failure::cut_off)?
         }
     };
     // It may have been revoked while it waited.
