@@ -39,6 +39,14 @@ async fn a_paused_node_costs_at_most_three_seconds() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn in_short_rounds_a_paused_node_costs_little_more_than_an_election() {
+    let (mut rig, home) = Rig::running().await;
+    rig.invite().await;
+    rig.state().nodes[home].paused = true;
+    assert!(rig.ask(Stage::Deal, Notice::Committee(rig.play.committee().into())).await < 3 * SECOND / 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_message_that_is_stuck_at_a_paused_node_moves_on_with_the_poll() {
     let (mut rig, home) = Rig::running().await;
     rig.invite().await;

@@ -10,9 +10,10 @@ pub const LONGEST_HOLD: Duration = Duration::from_secs(20);
 /// Until an invitation has told how long rounds take.
 pub const FIRST_HOLD: Duration = Duration::from_secs(2);
 
-/// A dead node goes unnoticed for up to one hold, which should be small beside a round.
+/// A dead node goes unnoticed for up to one hold, which should be small beside a round. With the shortest, a site
+/// leaves a frozen leader about when the next is elected.
 pub fn hold_for(expected_training: Duration) -> Duration {
-    (expected_training / 20).max(Duration::from_secs(1))
+    (expected_training / 20).max(Duration::from_millis(400))
 }
 
 /// How late an answer may be before its node is left.
