@@ -6,6 +6,7 @@
 mod faults;
 mod findings;
 mod hostile;
+mod lineup;
 mod log;
 mod promises;
 mod record;

@@ -34,6 +34,17 @@ pub enum Fact {
     Healed {
         fault: u64,
     },
+    Replacing {
+        old: u64,
+        new: u64,
+    },
+    Replaced {
+        old: u64,
+    },
+    BackedUp {
+        audit_lines: usize,
+        newest: Version,
+    },
     Struck {
         site: String,
         round: u64,

@@ -7,6 +7,7 @@ use std::{fs, io};
 
 use crate::faults::Faults;
 use crate::hostile::Hostile;
+use crate::lineup::Lineup;
 use crate::log::Log;
 use crate::record::{Alliance, Entry, Exchange, Fact, Reply, Request, Upload};
 
@@ -14,6 +15,7 @@ pub struct Run {
     pub(crate) alliance: Alliance,
     /// In order of time.
     pub(crate) record: Vec<Entry>,
+    pub(crate) lineup: Lineup,
     pub(crate) faults: Faults,
     pub(crate) hostile: Hostile,
     pub(crate) exports: BTreeMap<u64, String>,
@@ -54,12 +56,14 @@ impl Run {
             _ => None,
         });
         let alliance = alliance.ok_or(Unreadable::NotFounded)?;
+        let lineup = Lineup::of(&alliance, &record);
         let exports: BTreeMap<_, _> =
-            (1..=alliance.nodes).filter_map(|node| Some((node, export_of(node)?))).collect();
+            lineup.last_nodes().filter_map(|node| Some((node, export_of(node)?))).collect();
         let longest = exports.values().max_by_key(|export| export.len());
         let log = longest.map_or_else(|| Log::parse(&lines_seen(&record)), |export| Log::parse(export));
         Ok(Self {
             alliance,
+            lineup,
             faults: Faults::of(&record),
             hostile: Hostile::of(&record),
             record,

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::str::FromStr;
 
 use rustix::process::{Signal, set_parent_process_death_signal};
-use wardround_coordinator::Config;
+use wardround_coordinator::{Config, UpkeepConfig};
 use wardround_disk::{Disk, faulty};
 use wardround_identity::{Kit, NodeAddress, Terms};
 
@@ -61,7 +61,8 @@ async fn node(
     let disk =
         if loses_power { faulty::open(folder.node_data(id)) } else { Disk::open(folder.node_data(id)) }?;
     let certificate_lifetime = Terms::default().certificate_lifetime;
-    let (monitor, validate, upkeep) = Default::default();
+    let (monitor, validate) = Default::default();
+    let upkeep = UpkeepConfig { archive: Some(folder.archive().display().to_string()), ..Default::default() };
     let config =
         Config { kit, disk, listen, monitor, trust_disk: false, validate, certificate_lifetime, upkeep };
     wardround_coordinator::run(config, std::future::pending()).await

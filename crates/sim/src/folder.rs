@@ -61,12 +61,16 @@ impl RunFolder {
         self.root.join(format!("nodes/node-{node}"))
     }
 
+    pub fn archive(&self) -> PathBuf {
+        self.root.join("archive")
+    }
+
     pub fn site_state(&self, site: &Name) -> PathBuf {
         self.site_states.join(site.as_str())
     }
 
     pub(crate) fn create(&self, scenario: &str) -> std::io::Result<()> {
-        for part in ["audit", "models", "kits", "logs", "nodes"] {
+        for part in ["archive", "audit", "models", "kits", "logs", "nodes"] {
             fs::create_dir_all(self.root.join(part))?;
         }
         fs::create_dir_all(&self.site_states)?;

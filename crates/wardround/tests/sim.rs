@@ -68,6 +68,14 @@ fn events_are_played_however_slow_or_few_their_sites() {
 }
 
 #[test]
+fn replacements_backups_and_the_archive_keep_every_promise_while_nodes_are_killed() {
+    let (_, audit) = pass_with_audit("upkeep.toml");
+    let changes: Vec<_> = audit.iter().filter(|line| line["kind"] == "nodes_changed").collect();
+    assert_eq!(changes.last().unwrap()["voters"], serde_json::json!([3, 4, 5]));
+    assert!(audit.iter().any(|line| line["kind"] == "archived"));
+}
+
+#[test]
 fn an_unmet_expectation_and_a_fault_that_cannot_be_injected_both_fail_the_run() {
     let dir = tempfile::tempdir().unwrap();
     let scenario = r#"
@@ -96,7 +104,7 @@ fn pass_with_audit(scenario: &str) -> (Value, Vec<Value>) {
     let run = tempfile::tempdir().unwrap();
     let (output, report) = play(&Path::new(SCENARIOS).join(scenario), &["--keep".as_ref(), run.path()]);
     assert!(output.status.success(), "{report:#}\n{}", String::from_utf8_lossy(&output.stderr));
-    let audit = fs::read_to_string(run.path().join("audit/node-1.jsonl")).unwrap();
+    let audit = fs::read_to_string(run.path().join("audit/node-3.jsonl")).unwrap();
     (report, audit.lines().map(|line| serde_json::from_str(line).unwrap()).collect())
 }
 

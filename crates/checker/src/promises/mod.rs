@@ -1,6 +1,7 @@
 //! A module for each promise. Its rules are named `module.rule`.
 
 mod admission;
+mod backups;
 mod durability;
 mod holders;
 mod kept;
@@ -16,7 +17,7 @@ mod versions;
 use crate::Run;
 use crate::findings::Findings;
 
-pub const ALL: [fn(&Run, &mut Findings); 12] = [
+pub const ALL: [fn(&Run, &mut Findings); 13] = [
     quorum::check,
     durability::check,
     versions::check,
@@ -29,4 +30,5 @@ pub const ALL: [fn(&Run, &mut Findings); 12] = [
     one_log::check,
     majority::check,
     kept::check,
+    backups::check,
 ];

@@ -17,6 +17,37 @@ fn void(story: &mut Story) {
     story.insert_above(json!({"kind": "sealed"}), json!({"kind": "voided", "round": 1, "sites": ["a"]}));
 }
 
+/// Before the story begins, node 4 takes the place of node 1.
+fn replace(story: &mut Story) {
+    story.record.push(json!({"at_us": 0, "fact": "replacing", "old": 1, "new": 4}));
+    story.record.push(json!({"at_us": 0, "fact": "replaced", "old": 1}));
+}
+
+#[test]
+fn a_new_replica_answers_for_the_old_versions_and_for_the_majority() {
+    breaks("durability.served", replace);
+    let with_nodes_down = |nodes: Value| {
+        broken_by(|story| {
+            first_fault(story, "kill", nodes);
+            replace(story);
+        })
+    };
+    assert!(with_nodes_down(json!([2, 4])).contains(&UNDECIDED));
+    assert!(!with_nodes_down(json!([1, 2])).contains(&UNDECIDED));
+}
+
+#[test]
+fn a_backup_whose_version_is_not_the_last_of_its_audit_lines_is_caught() {
+    let back_up = |story: &mut Story, beyond_the_save: u64| {
+        let saved = story.line(json!({"kind": "saved"})).clone();
+        let newest = json!({"number": saved["version"], "hash": saved["hash"]});
+        let audit_lines = saved["seq"].as_u64().unwrap() + beyond_the_save;
+        story.note(json!({"fact": "backed_up", "audit_lines": audit_lines, "newest": newest}));
+    };
+    assert_eq!(broken_by(|story| back_up(story, 1)), [""; 0]);
+    breaks("backups.one_state", |story| back_up(story, 0));
+}
+
 #[test]
 fn a_saved_model_that_a_replica_lost_is_caught() {
     breaks("durability.served", |story| story.forget(json!({"node": 3, "request": {"version": 1}})));

@@ -11,6 +11,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 pub use exchange::{Counted, Exchange, Pending, Reply, Request};
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, PublicKey};
+use wardround_protocol::Version;
 use wardround_secagg::encoding::{Calibration, Weights};
 
 use crate::scenario::{DiskOnReturn, FaultAction};
@@ -79,6 +80,19 @@ pub enum Fact {
     Fault(Fault),
     Healed {
         fault: usize,
+    },
+    /// The operator is about to order it.
+    Replacing {
+        old: u64,
+        new: u64,
+    },
+    /// The operator has seen that it is done, and stops the old node.
+    Replaced {
+        old: u64,
+    },
+    BackedUp {
+        audit_lines: u64,
+        newest: Version,
     },
     /// An event or a dropout hit a site.
     Struck {

@@ -64,7 +64,7 @@ pub async fn play(folder: RunFolder, venue: Venue, settings: toml::Table) -> any
     for reader in 0..scenario.readers.count {
         onlookers.spawn(readers::read(stage.clone(), stage.reader_kit(reader)?, reader, lookout.hurrier()));
     }
-    for replica in (0..scenario.study.replicas as usize).filter(|_| scenario.readers.count > 0) {
+    for replica in (0..stage.replicas().len()).filter(|_| scenario.readers.count > 0) {
         let kit = stage.reader_kit(scenario.readers.count + replica)?;
         onlookers.spawn(readers::pry(stage.clone(), kit, replica));
     }
@@ -104,11 +104,13 @@ async fn wind_up(stage: &Stage, mut director: Director, played: anyhow::Result<(
     let finished = played.is_ok();
     let patience = if finished { CATCHING_UP } else { CATCHING_UP / 10 };
     let mut results = vec![played, director.wind_up(), director.faults.heal_all(LAST_FAULTS).await];
+    results.push(director.upkeep.finish(patience).await);
+    let members = cluster.members().await;
     let (sites, ()) = tokio::join!(director.sites.finish(), director.strikes.mischiefs.finish());
     // A study that broke off may go on, and a line seen after the export would seem lost from it.
     drop(director.lookout);
-    results.push(aftermath::fetch_models(stage, director.saved, patience).await);
-    results.push(aftermath::export_audits(stage, Instant::now() + patience).await);
+    results.push(aftermath::fetch_models(stage, &members, director.saved, patience).await);
+    results.push(aftermath::export_audits(stage, &members, Instant::now() + patience).await);
     results.push(cluster.check_alive().await);
     let mut violations: Vec<_> =
         results.into_iter().filter_map(|result| Some(format!("{:#}", result.err()?))).collect();

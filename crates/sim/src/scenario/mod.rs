@@ -4,6 +4,7 @@ mod events;
 mod fields;
 mod garbage;
 mod timing;
+mod upkeep;
 mod world;
 
 pub use events::{
@@ -13,6 +14,7 @@ pub use events::{
 use fields::{Fields, Parsed};
 pub use garbage::{Garbage, GarbageKind};
 pub use timing::{Moment, Rounds, Until, When};
+pub use upkeep::{UpkeepAction, UpkeepEvent};
 pub use world::{Declared, Dist, Dropouts, Network, Readers, Region, Samples, Study, Task, Tensor, Training};
 
 #[derive(Clone, Debug)]
@@ -30,6 +32,7 @@ pub struct Scenario {
     pub readers: Readers,
     pub task: Option<Task>,
     pub coordinator_faults: Vec<CoordinatorFault>,
+    pub upkeep: Vec<UpkeepEvent>,
     /// With the credential events after them.
     pub site_events: Vec<SiteEvent>,
     pub value_events: Vec<ValueEvent>,
@@ -72,9 +75,22 @@ impl Scenario {
     pub fn whens(&self) -> impl Iterator<Item = &When> {
         let faults = self.coordinator_faults.iter().map(|event| &event.when);
         faults
+            .chain(self.upkeep.iter().map(|event| &event.when))
             .chain(self.site_events.iter().map(|event| &event.when))
             .chain(self.value_events.iter().map(|event| &event.when))
             .chain(self.garbage.iter().map(|event| &event.when))
+    }
+
+    pub fn replacements(&self) -> u64 {
+        self.upkeep.iter().filter(|event| matches!(event.action, UpkeepAction::Replace { .. })).count() as u64
+    }
+
+    /// Whether the links between nodes are slowed or cut.
+    pub fn shapes_node_links(&self) -> bool {
+        let cuts = |action| matches!(action, FaultAction::Partition | FaultAction::PartitionOneWay);
+        self.coordinator_faults.iter().any(|fault| cuts(fault.action))
+            || self.network.replica_rtt_ms > 0.0
+            || self.network.coordinator_mbit.is_some()
     }
 
     pub fn parameters(&self) -> usize {
@@ -110,6 +126,7 @@ impl Scenario {
                 .then(|| file.table("task", |task| Task::parse(task, &tensors)))
                 .transpose()?,
             coordinator_faults: file.events("coordinator_fault", CoordinatorFault::parse)?,
+            upkeep: file.events("upkeep", UpkeepEvent::parse)?,
             site_events: [
                 file.events("site_event", SiteEvent::parse)?,
                 file.events("credential_event", SiteEvent::parse_credential)?,
@@ -128,7 +145,12 @@ impl Scenario {
     fn beyond_the_simulator(&self) -> impl Iterator<Item = String> + use<> {
         let is_trained = self.tensors.iter().any(|tensor| tensor.dist == Dist::Trained);
         let wants_auroc = self.expect.max_auroc_gap_to_plain_replay.is_some();
+        let is_shaped = self.shapes_node_links() || !self.network.regions.is_empty();
         let used = [
+            (
+                "upkeep: a new replica's links are neither slowed nor cut",
+                is_shaped && self.replacements() > 0,
+            ),
             ("model.tensors: a trained tensor needs a [task]", is_trained && self.task.is_none()),
             ("expect.max_auroc_gap_to_plain_replay: needs a [task]", wants_auroc && self.task.is_none()),
         ];

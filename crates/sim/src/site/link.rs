@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use serde::Serialize;
-use wardround_identity::{Certificate, Signed, Time, codec};
+use wardround_identity::{Certificate, NodeAddress, Signed, Time, codec};
 use wardround_merkle::Hash;
 use wardround_protocol::client::{Error, Node};
 use wardround_protocol::{
-    ConsistencyQuery, ModelQuery, News, Notice, Offer, Poll, Receipt, SiteMessage, Stage, Upload, UploadQuery,
+    ConsistencyQuery, Lineup, ModelQuery, News, Notice, Offer, Poll, Receipt, SiteMessage, Stage, Upload,
+    UploadQuery,
 };
 use wardround_site::{Link, ModelPieces, UploadPieces};
 
@@ -119,6 +120,15 @@ impl Link for Watched {
             return Err(Error::Unavailable("the scenario puts this renewal off".into()));
         }
         self.exchange(Request::Renew, &(), self.node.renew(), |_| Reply::Done).await
+    }
+
+    async fn lineup(&self) -> Option<Lineup> {
+        self.actor.audible().await;
+        self.actor.aloud(self.node.lineup()).await.ok()
+    }
+
+    fn beside(&self, address: NodeAddress) -> Option<Self> {
+        Some(Self { node: self.node.beside(address), actor: self.actor.clone() })
     }
 }
 

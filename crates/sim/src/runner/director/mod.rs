@@ -22,6 +22,7 @@ use crate::control::{Point, SiteOrder};
 use crate::record::Fact;
 use crate::runner::inject::faults::Faults;
 use crate::runner::inject::strikes::{Blow, Strikes};
+use crate::runner::inject::upkeep::Upkeep;
 use crate::runner::observe::footprints::Footprints;
 use crate::runner::observe::lookout::Lookout;
 use crate::runner::observe::meter::Meter;
@@ -37,6 +38,7 @@ pub struct Director {
     pub sites: Sites,
     pub lookout: Lookout,
     pub faults: Faults,
+    pub upkeep: Upkeep,
     pub script: Script,
     pub meter: Meter,
     pub footprints: Footprints,
@@ -69,6 +71,7 @@ impl Director {
     pub fn new(stage: Arc<Stage>, cluster: Arc<Cluster>, sites: Sites, lookout: Lookout) -> Self {
         Self {
             faults: Faults::new(stage.clone(), cluster.clone()),
+            upkeep: Upkeep::new(stage.clone(), cluster.clone()),
             script: Script::default(),
             meter: Meter::start(cluster.clone()),
             footprints: Footprints::default(),
@@ -243,6 +246,11 @@ impl Director {
                     if self.faults.inject(fault, round, cast, &self.lookout).await? {
                         self.script.mark_happened(&fault.when.label, cast.version);
                     }
+                }
+                Act::Upkeep(index) => {
+                    let event = &world.scenario.upkeep[index];
+                    self.upkeep.begin(event.action, self.saved);
+                    self.script.mark_happened(&event.when.label, cast.version);
                 }
                 Act::PickSites(index) => {
                     let strikes = self.script.strikes(

@@ -13,6 +13,7 @@ use crate::world::{Cast, World, site_name};
 pub enum Act {
     /// By its index in the scenario.
     Fault(usize),
+    Upkeep(usize),
     /// A site event, by its index, whose sites cannot be picked before its moment.
     PickSites(usize),
     Strike(Strike),
@@ -47,6 +48,11 @@ impl Script {
         for (index, fault) in scenario.coordinator_faults.iter().enumerate() {
             if self.is_due(&fault.when, cast) {
                 attempt.cue(fault.when.at, None, Act::Fault(index));
+            }
+        }
+        for (index, event) in scenario.upkeep.iter().enumerate() {
+            if self.is_due(&event.when, cast) {
+                attempt.cue(event.when.at, None, Act::Upkeep(index));
             }
         }
         // Events take different sites, so those with the least choice go first.

@@ -84,11 +84,13 @@ impl Faults {
 
     async fn aim(&self, event: &CoordinatorFault, cast: &Cast, lookout: &Lookout) -> Option<Vec<u64>> {
         let world = &self.stage.world;
-        let (replicas, nodes) = (world.scenario.study.replicas, self.stage.wiring.direct().len());
+        let replicas: Vec<_> = self.stage.replicas().iter().map(|replica| replica.id).collect();
+        let (replicas, members) = (&replicas[..], self.cluster.members().await);
         let draws = world.draws.of(&event.when.label).at(cast.version).at(cast.attempt);
-        let order: Vec<_> = draws.shuffled(1..=nodes).into_iter().map(|id| id as u64).collect();
+        let order: Vec<_> =
+            draws.shuffled(members.iter().map(|&id| id as usize)).into_iter().map(|id| id as u64).collect();
         // A target that this cluster could never offer is not worth waiting for.
-        choose(event.target, &order, &order, replicas, Some(1))?;
+        choose(event.target, &order, &order, replicas, members.first().copied())?;
         let deadline = Instant::now() + AIMING;
         while Instant::now() < deadline {
             let whole = self.cluster.whole().await;
@@ -107,13 +109,13 @@ fn choose(
     target: Target,
     order: &[u64],
     whole: &[u64],
-    replicas: u64,
+    replicas: &[u64],
     leader: Option<u64>,
 ) -> Option<Vec<u64>> {
     let mut order = order.to_vec();
     order.sort_by_key(|id| !whole.contains(id));
     let followers = |count: usize| {
-        let followers = order.iter().copied().filter(|id| *id <= replicas && Some(*id) != leader);
+        let followers = order.iter().copied().filter(|id| replicas.contains(id) && Some(*id) != leader);
         Some(followers.take(count).collect::<Vec<_>>())
             .filter(|found| leader.is_some() && found.len() == count)
     };
@@ -122,7 +124,7 @@ fn choose(
         Target::Follower => followers(1),
         Target::LeaderAndOneFollower => Some([vec![leader?], followers(1)?].concat()),
         Target::ThreeFollowers => followers(3),
-        Target::Aggregator => order.iter().find(|id| **id > replicas).map(|id| vec![*id]),
+        Target::Aggregator => order.iter().find(|id| !replicas.contains(id)).map(|id| vec![*id]),
         Target::All => Some(order),
     }
 }
@@ -133,7 +135,7 @@ mod tests {
 
     #[test]
     fn followers_are_replicas_other_than_the_leader_and_whole_ones_come_first() {
-        let choose = |target| choose(target, &[4, 2, 1, 3], &[2, 3, 4], 3, Some(2));
+        let choose = |target| choose(target, &[4, 2, 1, 3], &[2, 3, 4], &[1, 2, 3], Some(2));
         assert_eq!(choose(Target::LeaderAndOneFollower), Some(vec![2, 3]));
         assert_eq!(choose(Target::Aggregator), Some(vec![4]));
         assert_eq!(choose(Target::ThreeFollowers), None);

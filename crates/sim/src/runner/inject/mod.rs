@@ -1,6 +1,7 @@
-//! Carries out what the director sets off: faults at coordinators, strikes at sites, and garbage.
+//! Carries out what the director sets off: faults at coordinators, strikes at sites, garbage, and upkeep.
 
 mod credentials;
 pub mod faults;
 pub mod senders;
 pub mod strikes;
+pub mod upkeep;

@@ -17,8 +17,8 @@ use crate::runner::stage::Stage;
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// Writes each node's export, even if they never come to agree.
-pub async fn export_audits(stage: &Stage, deadline: Instant) -> anyhow::Result<()> {
-    let nodes = stage.operator.nodes();
+pub async fn export_audits(stage: &Stage, members: &[u64], deadline: Instant) -> anyhow::Result<()> {
+    let nodes = nodes_among(stage, members);
     loop {
         let export = async |node| {
             timeout_at(deadline, whole_audit(node, AuditQuery { from: 0, unsigned: false })).await
@@ -45,8 +45,14 @@ pub async fn export_audits(stage: &Stage, deadline: Instant) -> anyhow::Result<(
 }
 
 /// Fetches each version from each replica, for the record, and keeps one copy.
-pub async fn fetch_models(stage: &Stage, newest: u64, patience: Duration) -> anyhow::Result<()> {
-    let replicas = &stage.operator.nodes()[..stage.world.scenario.study.replicas as usize];
+pub async fn fetch_models(
+    stage: &Stage,
+    members: &[u64],
+    newest: u64,
+    patience: Duration,
+) -> anyhow::Result<()> {
+    let mut replicas = nodes_among(stage, members);
+    replicas.retain(|node| stage.replicas().iter().any(|replica| replica.id == node.id()));
     for version in 1..=newest {
         let deadline = Instant::now() + patience;
         let copies =
@@ -57,6 +63,10 @@ pub async fn fetch_models(stage: &Stage, newest: u64, patience: Duration) -> any
         }
     }
     Ok(())
+}
+
+fn nodes_among(stage: &Stage, members: &[u64]) -> Vec<Node> {
+    stage.operator.nodes().iter().filter(|node| members.contains(&node.id())).cloned().collect()
 }
 
 async fn fetch_model(stage: &Stage, node: &Node, version: u64, deadline: Instant) -> anyhow::Result<Vec<u8>> {

@@ -19,8 +19,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// Records every answer as it came. Like any reader, it fetches only versions above the highest that it holds.
 pub async fn read(stage: Arc<Stage>, kit: Kit, first_node: usize, saw_a_save: watch::Sender<()>) {
     let (name, recorder) = (kit.name(), &stage.recorder);
-    let mut replicas = Node::all(&kit);
-    replicas.truncate(stage.world.scenario.study.replicas as usize);
+    let replicas = Node::all(&kit);
     let mut held = 0;
     for node in replicas.iter().cycle().skip(first_node) {
         sleep(seconds(stage.world.scenario.readers.poll_s)).await;

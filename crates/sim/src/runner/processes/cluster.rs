@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use anyhow::Context;
 use futures::future::join_all;
 use tokio::sync::Mutex;
 use wardround_disk::faulty;
+use wardround_identity::NodeAddress;
 
 use super::disks;
 use super::process::{Process, Usage};
@@ -29,6 +31,8 @@ struct Node {
     down: u32,
     frozen: u32,
     cut_off: u32,
+    /// It was replaced, and stays down.
+    is_retired: bool,
     /// By the processes that have been killed.
     used: Usage,
 }
@@ -38,6 +42,28 @@ impl Cluster {
         let ids = stage.wiring.direct().into_iter().map(|address| address.id);
         let nodes = ids.map(|id| Ok((id, Node { process: spawn(&stage, id)?, ..Node::default() })));
         Ok(Self { nodes: Mutex::new(nodes.collect::<anyhow::Result<_>>()?), stage })
+    }
+
+    pub async fn start_newcomer(&self) -> anyhow::Result<NodeAddress> {
+        let mut nodes = self.nodes.lock().await;
+        let newcomer = self.stage.wiring.with_newcomers().into_iter().nth(nodes.len());
+        let newcomer = newcomer.context("a replacement can happen only once; give each its own table")?;
+        nodes.insert(newcomer.id, Node { process: spawn(&self.stage, newcomer.id)?, ..Node::default() });
+        Ok(newcomer)
+    }
+
+    pub async fn retire(&self, id: u64) {
+        let mut nodes = self.nodes.lock().await;
+        let Some(node) = nodes.get_mut(&id) else { return };
+        (node.is_retired, node.down) = (true, node.down + 1);
+        if let Some(process) = node.process.take() {
+            node.used += process.kill().await;
+        }
+    }
+
+    /// The nodes that have been started, and not replaced.
+    pub async fn members(&self) -> Vec<u64> {
+        self.nodes.lock().await.iter().filter(|(_, node)| !node.is_retired).map(|(id, _)| *id).collect()
     }
 
     /// The nodes that no fault is on.

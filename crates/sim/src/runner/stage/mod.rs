@@ -7,7 +7,7 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::Context;
-use wardround_identity::{Kit, Membership, Name, Role, Root, Signed, Terms, Time};
+use wardround_identity::{Kit, Membership, Name, NodeAddress, Role, Root, Signed, Terms, Time};
 use wardround_protocol::client::Client;
 use wardround_protocol::{NewStudy, Operation, StudyFile};
 
@@ -48,8 +48,9 @@ impl Stage {
                 (fleet.root.clone(), Wiring::straight_to(fleet.root.nodes.clone()))
             }
         };
-        let operator = root.kit("operator".parse()?, Role::Operator, &Terms::default());
-        let nodes = root.nodes.iter().map(|node| root.node_kit(node.id, &Terms::default()));
+        let mut operator = root.kit("operator".parse()?, Role::Operator, &Terms::default());
+        operator.nodes = wiring.with_newcomers();
+        let nodes = operator.nodes.iter().map(|node| root.node_kit(node.id, &Terms::default()));
         nodes.chain([operator.clone()]).try_for_each(|kit| kit.save_unsynced(folder.kit(&kit.name())))?;
         let (recorder, study) = (Recorder::create(&folder.record())?, &world.scenario.study);
         let (replicas, nodes) = (study.replicas, root.nodes.len() as u64);
@@ -91,8 +92,15 @@ impl Stage {
         Ok(kit.membership())
     }
 
+    /// All that ever vote.
+    pub fn replicas(&self) -> Vec<NodeAddress> {
+        self.wiring.with_newcomers().into_iter().filter(|node| node.voter).collect()
+    }
+
     pub fn reader_kit(&self, reader: usize) -> anyhow::Result<Kit> {
-        Ok(self.root.kit(format!("reader-{reader}").parse()?, Role::Reader, &Terms::default()))
+        let mut kit = self.root.kit(format!("reader-{reader}").parse()?, Role::Reader, &Terms::default());
+        kit.nodes = self.replicas();
+        Ok(kit)
     }
 
     pub async fn operate(&self, operation: Operation) -> anyhow::Result<()> {

@@ -62,10 +62,11 @@ impl Fleet {
         };
         ensure!(
             scenario.coordinator_faults.is_empty()
+                && scenario.upkeep.is_empty()
                 && scenario.network.coordinator_mbit.is_none()
                 && scenario.network.replica_rtt_ms == 0.0
                 && !scenario.site_events.iter().any(|event| is_local(event.action)),
-            "on a fleet the simulator cannot fault or slow the nodes, reboot sites or add new ones; \
+            "on a fleet the simulator cannot fault, slow or maintain the nodes, reboot sites or add new ones; \
              take those out of the scenario"
         );
         Ok(())

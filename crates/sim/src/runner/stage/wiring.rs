@@ -9,12 +9,14 @@ use tokio::sync::watch;
 use wardround_identity::NodeAddress;
 
 use crate::network::{Direction, Path, Proxy, Rate};
-use crate::scenario::{FaultAction, Scenario};
+use crate::scenario::Scenario;
 use crate::world::seconds;
 
 #[derive(Default)]
 pub struct Wiring {
     direct: Vec<NodeAddress>,
+    /// The replicas that are to replace others, in order.
+    newcomers: Vec<NodeAddress>,
     listening: BTreeMap<u64, SocketAddr>,
     /// By the node that they lead to.
     for_sites: BTreeMap<u64, Proxy>,
@@ -34,16 +36,17 @@ pub struct Cut {
 
 impl Wiring {
     pub fn new(scenario: &Scenario) -> io::Result<Self> {
-        let listening = free_addresses(scenario.study.replicas + scenario.study.aggregators)?;
+        let founders = scenario.study.replicas + scenario.study.aggregators;
+        let listening = free_addresses(founders + scenario.replacements())?;
         let pairs = listening.keys().flat_map(|a| listening.keys().map(|b| (*a, *b))).filter(|(a, b)| a != b);
         let is_cut = pairs.map(|pair| (pair, watch::Sender::new(false))).collect();
         let address = |(&id, listen)| NodeAddress {
             id,
             url: format!("https://{listen}"),
-            voter: id <= scenario.study.replicas,
+            voter: id <= scenario.study.replicas || id > founders,
         };
-        let direct = listening.iter().map(address).collect();
-        let mut wiring = Self { direct, listening, is_cut, ..Self::default() };
+        let (direct, newcomers) = listening.iter().map(address).partition(|node| node.id <= founders);
+        let mut wiring = Self { direct, newcomers, listening, is_cut, ..Self::default() };
         wiring.start_proxies(scenario)?;
         Ok(wiring)
     }
@@ -57,9 +60,14 @@ impl Wiring {
         self.listening[&node]
     }
 
-    /// The addresses past every proxy, for the operator and readers.
+    /// The founders' addresses, past every proxy.
     pub fn direct(&self) -> Vec<NodeAddress> {
         self.direct.clone()
+    }
+
+    /// With those that have yet to join.
+    pub fn with_newcomers(&self) -> Vec<NodeAddress> {
+        [&self.direct[..], &self.newcomers].concat()
     }
 
     pub fn for_sites(&self) -> Vec<NodeAddress> {
@@ -67,7 +75,10 @@ impl Wiring {
     }
 
     pub fn for_node(&self, from: u64) -> Vec<NodeAddress> {
-        self.addresses(|to| self.between_nodes.get(&(from, to)))
+        let founders = self.addresses(|to| self.between_nodes.get(&(from, to)));
+        // As in the kit that `alliance issue` makes, a newcomer is no voter until the log says so.
+        let earlier = self.newcomers.iter().filter(|new| new.id <= from);
+        founders.into_iter().chain(earlier.map(|new| NodeAddress { voter: false, ..new.clone() })).collect()
     }
 
     /// Cuts may overlap: a link works when none of them crosses it.
@@ -106,16 +117,12 @@ impl Wiring {
                 Path { outbound: limited(&receiving[id]), inbound: limited(&sending[id]), ..Path::default() };
             self.for_sites.insert(*id, Proxy::start(*address, path)?);
         }
-        let mut actions = scenario.coordinator_faults.iter().map(|fault| fault.action);
-        let has_cuts =
-            actions.any(|action| matches!(action, FaultAction::Partition | FaultAction::PartitionOneWay));
-        let needed = has_cuts || network.replica_rtt_ms > 0.0 || network.coordinator_mbit.is_some();
         let direction = |from, to| Direction {
             rates: [&sending[&from][..], &receiving[&to]].concat(),
             delay: seconds(network.replica_rtt_ms / 2e3),
             cut: Some(self.is_cut[&(from, to)].subscribe()),
         };
-        for &(from, to) in self.is_cut.keys().filter(|_| needed) {
+        for &(from, to) in self.is_cut.keys().filter(|_| scenario.shapes_node_links()) {
             let path =
                 Path { outbound: direction(from, to), inbound: direction(to, from), ..Path::default() };
             self.between_nodes.insert((from, to), Proxy::start(self.listening[&to], path)?);

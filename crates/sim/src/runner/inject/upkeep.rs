@@ -1,0 +1,87 @@
+//! The operator's work on the cluster. The study and its faults go on meanwhile.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context;
+use tokio::sync::Mutex;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use wardround_coordinator::backup::Snapshot;
+use wardround_protocol::{NodeChange, Operation};
+
+use crate::record::Fact;
+use crate::runner::processes::cluster::Cluster;
+use crate::runner::stage::Stage;
+use crate::scenario::UpkeepAction;
+
+pub struct Upkeep {
+    stage: Arc<Stage>,
+    cluster: Arc<Cluster>,
+    /// The cluster takes one change at a time, so each action waits for those before it.
+    turn: Arc<Mutex<()>>,
+    actions: JoinSet<anyhow::Result<()>>,
+}
+
+const ONE_REQUEST: Duration = Duration::from_secs(30);
+const PAUSE: Duration = Duration::from_millis(100);
+
+impl Upkeep {
+    pub fn new(stage: Arc<Stage>, cluster: Arc<Cluster>) -> Self {
+        Self { stage, cluster, turn: Arc::default(), actions: JoinSet::new() }
+    }
+
+    pub fn begin(&mut self, action: UpkeepAction, newest_version: u64) {
+        let (stage, cluster, turn) = (self.stage.clone(), self.cluster.clone(), self.turn.clone());
+        self.actions.spawn(async move {
+            let _turn = turn.lock().await;
+            let done = match action {
+                UpkeepAction::Replace { node } => replace(&stage, &cluster, node).await,
+                UpkeepAction::Backup => back_up(&stage).await,
+                UpkeepAction::Archive => archive(&stage, newest_version).await,
+            };
+            done.inspect(|()| tracing::info!("{action:?} is done"))
+                .with_context(|| format!("{action:?} failed"))
+        });
+    }
+
+    pub async fn finish(&mut self, patience: Duration) -> anyhow::Result<()> {
+        while let Some(done) = timeout(patience, self.actions.join_next()).await.context("upkeep stalled")? {
+            done??;
+        }
+        Ok(())
+    }
+}
+
+async fn replace(stage: &Stage, cluster: &Cluster, old: u64) -> anyhow::Result<()> {
+    let newcomer = cluster.start_newcomer().await?;
+    let new = newcomer.id;
+    stage.recorder.note(Fact::Replacing { old, new });
+    stage.operate(Operation::ChangeNodes(NodeChange { add: Some(newcomer), remove: Some(old) })).await?;
+    while !stage.operator.cluster().await?.lineup.removed.contains(&old) {
+        sleep(PAUSE).await;
+    }
+    stage.recorder.note(Fact::Replaced { old });
+    cluster.retire(old).await;
+    Ok(())
+}
+
+/// The rest of a backup is versions and audit lines, which are fetched as anyone fetches them.
+async fn back_up(stage: &Stage) -> anyhow::Result<()> {
+    let fetching = stage.operator.retry(ONE_REQUEST, |node| async {
+        let (mut download, mut bytes) = (node.backup().await?, Vec::new());
+        while let Some(piece) = download.next().await? {
+            bytes.extend_from_slice(&piece);
+        }
+        Ok(bytes)
+    });
+    let snapshot = Snapshot::from_bytes(&fetching.await?)?;
+    let newest = *snapshot.versions().last().context("the backup has no version")?;
+    stage.recorder.note(Fact::BackedUp { audit_lines: snapshot.audit_lines(), newest });
+    Ok(())
+}
+
+async fn archive(stage: &Stage, before: u64) -> anyhow::Result<()> {
+    while stage.operator.retry(ONE_REQUEST, |node| node.archive(before)).await? < before {}
+    Ok(())
+}
