@@ -271,7 +271,9 @@ paths:
       parameters:
         - {name: id, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
       responses:
-        "200": {description: It does.}
+        "200":
+          description: That it does, or why not.
+          content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
   /peer/raft:
@@ -288,7 +290,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
   /peer/report:
     get:
-      summary: Which sites the node sees, and which batches it has
+      summary: Which sites the node sees, and which batches and whole uploads it has
       tags: [peer]
       x-roles: [node]
       responses:

@@ -126,7 +126,7 @@ fn next_to_archive(node: &Node, before: u64) -> Reply<Vec<Version>> {
 async fn check_that_it_is_shared(node: &Node, hash: Digest) -> Reply<()> {
     let peers = node.live_peers();
     let checks = peers.map(|peer| async move {
-        peer.finds_in_archive(hash).await.map_err(|error| {
+        peer.finds_in_archive(hash).await?.map_err(|error| {
             Failure::Rejected(format!(
                 "node {} does not find the archived versions ({error}), so they stay on the nodes; give all the same --archive",
                 peer.id

@@ -101,10 +101,11 @@ pub async fn keep_batch(call: Call, body: Body) -> Reply<Vec<u8>> {
     Ok(promise)
 }
 
-pub async fn archived(call: Call) -> Reply<()> {
+pub async fn archived(call: Call) -> Reply<Vec<u8>> {
     call.peer().await?;
     let Wanted { id } = call.query().await?;
-    Ok(archive_of(&call.node).map_err(Failure::Unavailable)?.has(id).await?)
+    let found = async { archive_of(&call.node)?.has(id).await.map_err(|error| error.to_string()) };
+    Ok(codec::encode::<Result<(), String>>(&found.await))
 }
 
 pub async fn audit(call: Call) -> Reply<Vec<u8>> {

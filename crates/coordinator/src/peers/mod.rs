@@ -176,8 +176,9 @@ impl Peer {
         )?)
     }
 
-    pub async fn finds_in_archive(&self, id: Digest) -> io::Result<()> {
-        self.fetch(route::ARCHIVED, &Wanted { id }).await.map(drop)
+    /// The inner error is the peer's own answer, and the outer one is trouble in reaching it.
+    pub async fn finds_in_archive(&self, id: Digest) -> io::Result<Result<(), String>> {
+        decode(self.fetch(route::ARCHIVED, &Wanted { id }).await?).await
     }
 
     /// It goes Raft's way, and so keeps a connection open there: an election need not wait for a handshake.
