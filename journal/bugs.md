@@ -219,3 +219,17 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Fix.** Once the study has stood still, the leader takes back as few such sites as the quorum needs, by an `excused` line. Only inquests that honest sites can bring about let a site off.
   The first form of the fix dropped the site from every inquest; an independent review showed two ways for a saboteur to escape by that. `dst/tests/inquest/excuses.rs` has a test of each.
   A pause counted as standing still, so a resumed study could excuse a site at once; `a_pause_is_no_standstill_and_excuses_nobody` shows that it no longer does.
+
+## A site sent its upload to a second node while the first was about to have it accepted
+
+- **Found by** random faults, once in 825, as a resend.
+- **Cause.** A site leaves a node that has been out of touch for 1.5 s. When the cluster came back, the next node's barrier could return just before the first node's batch was logged, and it asked for the bytes.
+- **Fix.** Nodes tell each other which whole uploads they have. A node that is offered one of those waits up to 2 s for its verdict before it asks.
+  In `scenarios/waiting_uploads.toml`, 22 and 36 uploads that were whole at a healthy node were sent again in two runs before, and none after:
+  `an_upload_that_waits_whole_at_a_healthy_node_is_not_sent_to_another`. A frozen node tells nobody, so its uploads are still sent again, and it may wake in time to have them accepted first.
+
+## `cluster archive` blamed the operator for a node that had just died
+
+- **Found by** the first run of `scenarios/upkeep.toml`.
+- **Cause.** Every running node must find the files in the archive. One that did not answer, and was still thought to be alive, counted as one that did not find them, which ended the command with "give all the same --archive".
+- **Fix.** Only a node's own answer is a verdict. Silence is trouble, and the command tries again. The scenario is unchanged.

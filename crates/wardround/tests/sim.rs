@@ -1,5 +1,6 @@
 //! Whole studies, with real processes and real faults.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use std::process::{Command, Output};
@@ -68,6 +69,25 @@ fn events_are_played_however_slow_or_few_their_sites() {
 }
 
 #[test]
+fn an_upload_that_waits_whole_at_a_healthy_node_is_not_sent_to_another() {
+    let (_, mut record) = pass_and_read("waiting_uploads.toml", "record.jsonl");
+    record.sort_by_key(|entry| entry["sent_us"].as_u64());
+    let faults = record.iter().filter(|entry| entry["fact"] == "fault");
+    let frozen: Vec<_> = faults.map(|fault| (&fault["round"], fault["nodes"].as_array().unwrap())).collect();
+    let mut waiting = BTreeSet::new();
+    for sent in
+        record.iter().filter(|entry| entry["request"]["kind"] == "upload" && entry["last_byte_us"].is_u64())
+    {
+        let upload = &sent["request"]["upload"];
+        assert!(sent["up_bytes"] == 0 || !waiting.contains(&upload.to_string()), "sent again: {sent}");
+        if !frozen.iter().any(|(round, nodes)| **round == upload["round"] && nodes.contains(&sent["node"])) {
+            waiting.insert(upload.to_string());
+        }
+    }
+    assert!(!waiting.is_empty());
+}
+
+#[test]
 fn replacements_backups_and_the_archive_keep_every_promise_while_nodes_are_killed() {
     let (_, audit) = pass_with_audit("upkeep.toml");
     let changes: Vec<_> = audit.iter().filter(|line| line["kind"] == "nodes_changed").collect();
@@ -101,11 +121,16 @@ fn pass(scenario: &str) -> Value {
 }
 
 fn pass_with_audit(scenario: &str) -> (Value, Vec<Value>) {
+    pass_and_read(scenario, "audit/node-3.jsonl")
+}
+
+/// With the lines of a file in the run's folder.
+fn pass_and_read(scenario: &str, file: &str) -> (Value, Vec<Value>) {
     let run = tempfile::tempdir().unwrap();
     let (output, report) = play(&Path::new(SCENARIOS).join(scenario), &["--keep".as_ref(), run.path()]);
     assert!(output.status.success(), "{report:#}\n{}", String::from_utf8_lossy(&output.stderr));
-    let audit = fs::read_to_string(run.path().join("audit/node-3.jsonl")).unwrap();
-    (report, audit.lines().map(|line| serde_json::from_str(line).unwrap()).collect())
+    let text = fs::read_to_string(run.path().join(file)).unwrap();
+    (report, text.lines().map(|line| serde_json::from_str(line).unwrap()).collect())
 }
 
 /// One at a time, since each is dozens of processes.
