@@ -233,3 +233,9 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Found by** the first run of `scenarios/upkeep.toml`.
 - **Cause.** Every running node must find the files in the archive. One that did not answer, and was still thought to be alive, counted as one that did not find them, which ended the command with "give all the same --archive".
 - **Fix.** Only a node's own answer is a verdict. Silence is trouble, and the command tries again. The scenario is unchanged.
+
+## The simulator gave a restarted node the founders' addresses again
+
+- **Found by** `scenarios/upkeep.toml` with seed 2: the last founder lost its disk after the other two had been replaced, and never started again.
+- **Cause.** In the simulator. The node had stored the new replicas in its kit, as it should, and the simulator overwrote that list at each start.
+- **Fix.** It changes only the addresses of the nodes that the kit lists. The scenario and the checker are unchanged.

@@ -50,7 +50,13 @@ async fn node(
     peers: Vec<NodeAddress>,
 ) -> anyhow::Result<()> {
     let mut kit = Kit::load(folder.kit(&format!("node-{id}").parse()?))?;
-    kit.nodes = peers;
+    // The node keeps its kit's list up with the lineup, so only the ways to those on it are the runner's to say.
+    for peer in peers {
+        kit.nodes
+            .iter_mut()
+            .filter(|node| node.id == peer.id)
+            .for_each(|node| node.url.clone_from(&peer.url));
+    }
     // Only a scenario with power losses pays for a disk that can suffer one.
     let loses_power = folder
         .world()?

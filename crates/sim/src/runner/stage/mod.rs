@@ -50,7 +50,11 @@ impl Stage {
         };
         let mut operator = root.kit("operator".parse()?, Role::Operator, &Terms::default());
         operator.nodes = wiring.with_newcomers();
-        let nodes = operator.nodes.iter().map(|node| root.node_kit(node.id, &Terms::default()));
+        let nodes = operator.nodes.iter().map(|node| {
+            let mut kit = root.node_kit(node.id, &Terms::default());
+            kit.nodes = wiring.in_kit_of(node.id);
+            kit
+        });
         nodes.chain([operator.clone()]).try_for_each(|kit| kit.save_unsynced(folder.kit(&kit.name())))?;
         let (recorder, study) = (Recorder::create(&folder.record())?, &world.scenario.study);
         let (replicas, nodes) = (study.replicas, root.nodes.len() as u64);

@@ -75,10 +75,16 @@ impl Wiring {
     }
 
     pub fn for_node(&self, from: u64) -> Vec<NodeAddress> {
-        let founders = self.addresses(|to| self.between_nodes.get(&(from, to)));
-        // As in the kit that `alliance issue` makes, a newcomer is no voter until the log says so.
-        let earlier = self.newcomers.iter().filter(|new| new.id <= from);
-        founders.into_iter().chain(earlier.map(|new| NodeAddress { voter: false, ..new.clone() })).collect()
+        self.addresses(|to| self.between_nodes.get(&(from, to)))
+    }
+
+    /// As in the kit that `alliance issue` makes, a newcomer does not vote until the log says so.
+    pub fn in_kit_of(&self, node: u64) -> Vec<NodeAddress> {
+        let so_far = self.newcomers.iter().filter(|new| new.id <= node);
+        self.direct()
+            .into_iter()
+            .chain(so_far.map(|new| NodeAddress { voter: false, ..new.clone() }))
+            .collect()
     }
 
     /// Cuts may overlap: a link works when none of them crosses it.
