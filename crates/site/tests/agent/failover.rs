@@ -93,3 +93,14 @@ async fn a_machine_on_which_everything_is_slow_still_uploads_once() {
     rig.upload().await;
     assert_eq!(rig.state().bytes_in, 2 * rig.upload_bytes());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_site_whose_link_was_broken_for_half_a_minute_is_back_within_two_seconds() {
+    for _ in 0..8 {
+        let (mut rig, _) = Rig::running().await;
+        rig.state().nodes.iter_mut().for_each(|node| node.dead = true);
+        sleep(30 * SECOND).await;
+        rig.state().nodes.iter_mut().for_each(|node| node.dead = false);
+        assert!(rig.invite().await < 2 * SECOND);
+    }
+}
