@@ -13,7 +13,7 @@ fn a_wiped_site_that_owes_a_harmless_inquest_does_not_stall_a_study_that_needs_i
 
 #[test]
 fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
-    let summary = sweep(0..300, None, available_parallelism().map_or(1, NonZero::get).min(8));
+    let summary = sweep(0..300, None, threads());
     assert!(summary.failures.is_empty(), "{summary}");
     let rare = [
         "aborted: BatchLost",
@@ -108,9 +108,13 @@ fn a_site_that_does_not_send_again_stalls_the_study() {
     assert_caught(Bug::NoResend, Promise::Progress);
 }
 
-/// Stops at the first seed that shows it, which is usually among the first few dozen.
+/// Stops soon after the first seed that shows it, which is usually among the first few dozen.
 fn assert_caught(bug: Bug, promise: Promise) {
-    let mut violations =
-        (0..1_000).flat_map(|seed| simulate(Plan { bug: Some(bug), ..Plan::draw(seed) }).violations);
+    let sweeps = (0..1_000).step_by(20).map(|first| sweep(first..first + 20, Some(bug), threads()));
+    let mut violations = sweeps.flat_map(|summary| summary.failures.into_values().flatten());
     assert!(violations.any(|violation| violation.promise == promise), "{bug:?} never broke {promise:?}");
+}
+
+fn threads() -> usize {
+    available_parallelism().map_or(1, NonZero::get).min(8)
 }
