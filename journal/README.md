@@ -55,6 +55,7 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [Deterministic simulation models the shells, and keeps the cryptography real](deterministic-simulation.md)
 - [The promise checker](promise-checker.md)
 - [Testing privacy](privacy-tests.md)
+- [Where `make test` spends its time](test-time.md)
 - [Following the guides](following-the-guides.md)
 - [The final check](final-check.md)
 - [Bugs](bugs.md)

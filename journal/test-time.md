@@ -1,0 +1,29 @@
+# Where `make test` spends its time
+
+It took 16 minutes on 32 cores. Cargo runs one test program at a time, the Python tests waited for all of those, and their packages were installed in between.
+Most of the long suites wait for processes: `test_networks.py` takes 115 s on two cores, and uses 34 s of CPU.
+
+| Option | Outcome |
+|---|---|
+| A `make` target for each suite, one at a time for every five cores | Chosen. It needs no new tool, Rust and Python share one budget, and two cores still run one suite at a time. |
+| `cargo-nextest` and `pytest-xdist` | Not tried. Nextest would have to be compiled first, and its process for each test would undo the lock that keeps the simulator's scenarios apart. |
+| A target for each crate | Not tried. `cargo test -p` chooses its dependencies' features anew, and so builds them again. |
+
+Suites that run side by side could draw the same port while a node was down. So a port is now [claimed](../crates/local/src/ports.rs) until its process ends.
+
+Each figure is one run of `time make test`, and all passed. The machine had 32 cores and was busy with other work, at a load of 130 to 370.
+
+| From | Cores | Wall | CPU |
+|---|---|---|---|
+| A fresh clone of `8840392`, with the packages' downloads cached | 32 | 11 min 36 s, of which 5 min 31 s to install and build | 68 min |
+| A finished build, shortly before `c7deea2` | 32 | 4 min 37 s | 20 min |
+| The same, under `taskset -c 30,31` and at a raised priority | 2 | 19 min 50 s | 20 min |
+
+A fresh build costs 38 minutes of CPU, so two cores should need about 20 minutes more for it. That was not run.
+
+## One test set the pace
+
+In the first of those runs the suites took 362 s, and `seeds` alone took 361; the next longest took 121. Its planted bug `no-resend` showed in only one of the 1,000 seeds that the test may try,
+and it tried them on one core. It now tries the same seeds on up to eight, and the suite took 127 s.
+
+That margin is thin. A change that shifts the simulation's draws may leave no seed that shows the bug, and the test will then fail.
