@@ -25,7 +25,9 @@ test:
 
 lint: lint-rust lint-python
 
+# The planted bugs must still fit the code, or `make planted-bugs` would rot unseen.
 lint-rust:
+	for plant in scripts/plants/*.patch; do patch --dry-run --quiet --forward -p1 <$$plant || exit; done
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
