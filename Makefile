@@ -12,9 +12,11 @@ demo: .venv-demo/ready
 	WARDROUND=$(CARGO_TARGET_DIR)/release/wardround .venv-demo/bin/python examples/sepsis/demo.py $(DEMO)
 
 # Needs a quiet machine with about 64 GB of memory. `BENCH=--help` lists the options.
+# Without any, it ends with the cost of recovery.
 bench:
 	cargo build --release --locked -p wardround -p wardround-yardstick
 	$(PYTHON) bench/run.py $(CARGO_TARGET_DIR)/release $(BENCH)
+	$(if $(BENCH),,cargo run --release --locked -p wardround-secagg --example costs)
 
 # Installing overlaps the build. The suites mostly wait for processes, so a large machine runs several at once.
 JOBS ?= $(shell echo $$(( ($$(nproc) + 4) / 5 )))

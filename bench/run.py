@@ -9,26 +9,28 @@ from collections import defaultdict
 from pathlib import Path
 from statistics import median
 
-from targets import FLOWER_UNMASK_S, Target, targets
+from targets import FLOWER_UNMASK_S, Target, fixed_targets, full_size_round
 
 SCENARIOS = Path(__file__).parent.parent / "scenarios"
-NAMES = ["flat_out", "larkspur", "slow_uploads", "fanout", "fanout_tenth", "small_rounds"]
+NAMES = list(dict.fromkeys(name for target in fixed_targets() for name in target.scenarios))
 
 
 def main() -> None:
     options = parse_options()
-    limits = json.loads(subprocess.check_output([options.binaries / "limits"]))
+    targets, limits = fixed_targets(), None
+    if "flat_out" in options.only:
+        limits = measure_limits(options.binaries / "limits")
+        targets = full_size_round(limits, options.flower) + targets
     new, old = defaultdict(list), defaultdict(list)
     for _ in range(options.runs):
         for name in options.only:
-            if options.against:
+            if options.against and (name != "time_boxed" or has_time_boxes(options.against)):
                 old[name].append(play(options.against, name))
             new[name].append(play(options.binaries / "wardround", name))
     if options.save:
         options.save.write_text(json.dumps({"limits": limits, "new": new, "old": old}))
-    print(f"{limits['cores']} cores. GB/s on one: {rates(limits['one'])}. On all: {rates(limits['all'])}.")
-    for target in targets(limits, options.flower):
-        if all(name in options.only for name in target.scenarios):
+    for target in targets:
+        if target.is_measured_by(new):
             print(describe(target, new, old))
 
 
@@ -43,10 +45,23 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
+def measure_limits(program: Path) -> dict:
+    limits = json.loads(subprocess.check_output([program]))
+    print(f"{limits['cores']} cores. GB/s on one: {rates(limits['one'])}. On all: {rates(limits['all'])}.")
+    return limits
+
+
+def has_time_boxes(program: Path) -> bool:
+    """The first version has neither them nor `--set`, and always closes a round at its quorum."""
+    return "--set" in subprocess.check_output([program.resolve(), "sim", "--help"], text=True)
+
+
 def play(program: Path, name: str) -> dict:
     """A run that breaks a promise or misses its accuracy ends the benchmark: its speed would mean nothing."""
     with tempfile.NamedTemporaryFile() as report:
         command = [program.resolve(), "sim", SCENARIOS / f"{name}.toml", "--report", report.name]
+        if name == "long_tail" and has_time_boxes(program):
+            command += ["--set", "inclusion=0"]
         run = subprocess.run(command, capture_output=True, text=True)
         if run.returncode:
             sys.exit(f"{program} failed {name}:\n{run.stderr[-500:]}{run.stdout[-500:]}")
@@ -59,7 +74,7 @@ def describe(target: Target, new: dict, old: dict) -> str:
         return [target.figure(*run) for run in runs]
 
     parts = [f"{target.what:<36} {spread(figures(new))}"]
-    if old:
+    if target.is_measured_by(old):
         parts.append(f"was {spread(figures(old))}")
     if target.bound is not None:
         verdict = "met" if target.is_met(median(figures(new))) else "MISSED"

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from operator import itemgetter
 from statistics import mean
 
 UPDATE_GB = 0.08
@@ -30,13 +31,16 @@ class Target:
     yardstick: str = ""
     at_least: bool = False
 
+    def is_measured_by(self, reports: dict) -> bool:
+        return all(name in reports for name in self.scenarios)
+
     def is_met(self, figure: float) -> bool:
         return figure >= self.bound if self.at_least else figure <= self.bound
 
 
-def targets(limits: dict, flower_s: float) -> list[Target]:
+def fixed_targets() -> list[Target]:
+    """Those whose bounds are the same on every machine."""
     return [
-        *full_size_round(limits, flower_s),
         *resources("flat_out"),
         *resources("larkspur")[:1],
         *resources("slow_uploads")[:3],
@@ -46,6 +50,7 @@ def targets(limits: dict, flower_s: float) -> list[Target]:
         Target("fanout: node CPU-s", ("fanout",), node_cpu_s),
         Target("fanout: node CPU / a tenth's", ("fanout", "fanout_tenth"), cpu_ratio, 15, "10 if linear"),
         Target("small_rounds: versions a second", ("small_rounds",), versions_per_s, 10, at_least=True),
+        *slow_hospitals(),
     ]
 
 
@@ -58,6 +63,21 @@ def full_size_round(limits: dict, flower_s: float) -> list[Target]:
         Target("flat_out: last upload to saved, s", run, close_to_saved_s, flower_s / 100, flower),
         Target("flat_out: unmasking CPU-s", run, each_round(unmask_cpu_s), yardstick=flower),
         Target("flat_out: node CPU-s a round", run, each_round(node_cpu_s)),
+    ]
+
+
+def slow_hospitals() -> list[Target]:
+    """`long_tail` is played with rounds that close at their quorum, which is as fast as it can be unboxed."""
+    whole, boxed = ("long_tail",), ("time_boxed",)
+    never_counted = itemgetter("sites_never_counted")
+    return [
+        Target("long_tail: wall / ideal", whole, over_ideal, 1.1, "ideal_s"),
+        Target("long_tail: versions an hour", whole, versions_per_hour),
+        Target("long_tail: sites never counted", whole, never_counted),
+        Target("time_boxed: versions an hour", boxed, versions_per_hour),
+        Target("time_boxed: pace / long_tail's", boxed + whole, pace_ratio, 1.8, at_least=True),
+        Target("time_boxed: sites never counted", boxed, never_counted, 0),
+        Target("time_boxed: rural share / city's", boxed, rural_over_city, 0.9, at_least=True),
     ]
 
 
@@ -124,3 +144,16 @@ def written_share(report: dict) -> float:
 
 def versions_per_s(report: dict) -> float:
     return report["saved_versions"] / report["wall_s"]
+
+
+def versions_per_hour(report: dict) -> float:
+    return 3600 * versions_per_s(report)
+
+
+def pace_ratio(boxed: dict, whole: dict) -> float:
+    return versions_per_s(boxed) / versions_per_s(whole)
+
+
+def rural_over_city(report: dict) -> float:
+    shares = report["counted_share_by_region"]
+    return shares["rural"] / shares["city"]
