@@ -152,6 +152,16 @@ class PoolGrid(Grid):
     run = property(_unused)
 
 
+def padded(unmask_stage, extra, layer):
+    """Unmasking costs the same whatever the values. The padding comes last, so the real part stays right."""
+
+    def call(grid, context, state):
+        state.aggregate_ndarrays += layers(np.ones(extra, state.aggregate_ndarrays[-1].dtype), layer)
+        return unmask_stage(grid, context, state)
+
+    return call
+
+
 def main():
     ap = argparse.ArgumentParser(description=__doc__)
     ap.add_argument("--sites", type=int, default=30)
@@ -166,6 +176,12 @@ def main():
         help="first stage they miss (default: they vanish after sharing keys)",
     )
     ap.add_argument("--layer", type=int, default=1_000_000, help="parameters per tensor")
+    ap.add_argument(
+        "--unmask-params",
+        type=lambda s: int(float(s)),
+        default=0,
+        help="pad the masked sum to this size, to time a large unmasking without the uploads before it",
+    )
     ap.add_argument("--workers", type=int, default=7)
     ap.add_argument("--seed", type=int, default=0)
     a = ap.parse_args()
@@ -205,6 +221,9 @@ def main():
 
         for s in STAGES:
             setattr(wf, s + "_stage", timed(s, getattr(wf, s + "_stage")))
+
+        if a.unmask_params > a.params:
+            wf.unmask_stage = padded(wf.unmask_stage, a.unmask_params - a.params, a.layer)
 
         # Time inside Flower's two costly server helpers (called through, not replaced).
         import flwr.server.workflow.secure_aggregation.secaggplus_workflow as mod
@@ -248,7 +267,7 @@ def main():
             parameters_to_ndarrays(
                 compat.arrayrecord_to_parameters(ctx.state.array_records[MAIN_PARAMS_RECORD], True)
             )
-        )
+        )[: a.params]
         want = np.zeros(a.params)
         for n in counted_ids:
             want += site_update(n, a.params) * np.float64(site_weight(n))
@@ -266,6 +285,7 @@ def main():
                 "flwr": flwr.__version__,
                 "sites": a.sites,
                 "params": a.params,
+                "unmask_params": max(a.params, a.unmask_params),
                 "shares": shares,
                 "threshold": threshold,
                 "dropped": len(dropped),
