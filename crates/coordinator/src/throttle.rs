@@ -27,7 +27,7 @@ const RISE: f64 = 1.25;
 const CAREFUL_RISE: f64 = 1.04;
 const NEAR: Range<f64> = 0.5..1.3;
 const FALL: f64 = 0.7;
-/// One late answer may be chance, so it never costs more than this.
+/// Little may have been sent only because little was wanted.
 const STEEPEST_FALL: f64 = 0.25;
 /// Long enough for each prompt peer to answer once.
 const LOOK: Duration = Duration::from_millis(250);
@@ -47,6 +47,8 @@ struct Rate {
     /// What was being sent when answers last began to be late.
     full_at: f64,
     is_falling: bool,
+    /// Both figures as they were, if the last answer began a fall.
+    before_fall: Option<(f64, f64)>,
 }
 
 /// Since the last look.
@@ -113,16 +115,19 @@ impl Throttle {
 
 impl Rate {
     fn new(bytes_per_s: f64) -> Self {
-        Self { bytes_per_s, full_at: f64::INFINITY, is_falling: false }
+        Self { bytes_per_s, full_at: f64::INFINITY, is_falling: false, before_fall: None }
     }
 
     /// With no answer at all it stays: the peers may be gone, or later than ever.
     fn revise(&mut self, seen: &Seen, span: Duration) {
         let Some(delay) = seen.delay else { return };
         let (rate, sent) = (self.bytes_per_s, seen.sent_bytes as f64 / span.as_secs_f64());
-        if delay > LATE && sent > LEAST_BYTES_PER_S {
+        if let Some(before) = self.before_fall.take().filter(|_| delay < LATE / 4) {
+            // A link's queue does not drain so fast. It was chance.
+            ((self.bytes_per_s, self.full_at), self.is_falling) = (before, false);
+        } else if delay > LATE && sent > LEAST_BYTES_PER_S {
             if !mem::replace(&mut self.is_falling, true) {
-                self.full_at = sent.min(rate);
+                self.before_fall = Some((rate, mem::replace(&mut self.full_at, sent.min(rate))));
             }
             self.bytes_per_s = (FALL * sent.min(rate)).max(STEEPEST_FALL * rate).max(LEAST_BYTES_PER_S);
         } else if delay < LATE / 2 {
@@ -205,6 +210,15 @@ mod tests {
         let began = Instant::now();
         link.download(320, Duration::ZERO).await;
         assert!(began.elapsed() < 2 * SECOND, "{:?}", began.elapsed());
+    }
+
+    #[test]
+    fn a_single_hiccup_costs_nothing_afterwards() {
+        let mut rate = Rate::new(1e9);
+        for (delay, is_slowed) in [(SECOND, true), (Duration::ZERO, false)] {
+            rate.revise(&Seen { sent_bytes: 1 << 30, held_back: false, delay: Some(delay) }, SECOND);
+            assert_eq!(rate.bytes_per_s < 1e9, is_slowed);
+        }
     }
 
     #[test]
