@@ -26,6 +26,7 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [The audit log: whole through compaction, and checkable offline](audit-log.md)
 - [The transport](transport.md)
 - [Floods and bad input](floods.md)
+- [What a node may spend](node-bounds.md)
 
 ## The site
 

@@ -239,3 +239,27 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Found by** `scenarios/upkeep.toml` with seed 2: the last founder lost its disk after the other two had been replaced, and never started again.
 - **Cause.** In the simulator. The node had stored the new replicas in its kit, as it should, and the simulator overwrote that list at each start.
 - **Fix.** It changes only the addresses of the nodes that the kit lists. The scenario and the checker are unchanged.
+
+## A node's memory grew to 3 GB under faults
+
+- **Found by** `fifty_rounds.toml`.
+- **Cause.** In a shorter run, mostly the allocator, which kept freed blocks. Extra batches after a failure also came on top of a full staging, and peers read whole files for a node that caught up.
+- **Fix.** [One budget, and a limit on the allocator](node-bounds.md#memory). The budget's tests are in `budget.rs`; only a full-size run shows the allocator's part.
+
+## Downloads and handshakes could starve the log
+
+- **Found by** 3,000 sites on three small machines, with 18 elections.
+- **Cause.** Nothing limited them, and they shared a runtime and a link with heartbeats.
+- **Fix.** [Threads apart, and a rate for downloads](node-bounds.md#heartbeats). Tests: in `throttle.rs` and `turns.rs`, and `nodes_sites_and_strangers_are_served_on_threads_apart`.
+
+## A replica that caught up opened hundreds of files
+
+- **Found by** `whole_study.toml`.
+- **Cause.** Each fetch asked all peers, and hung up on the slower.
+- **Fix.** [It asks one at a time](node-bounds.md#open-files): `a_peer_is_asked_only_if_those_before_it_fail_or_are_frozen`.
+
+## A lying node could make a site fetch 4 GiB
+
+- **Found by** review.
+- **Cause.** Only the node said how large the model was.
+- **Fix.** The root signs that into the charter: `a_model_must_have_the_size_that_the_root_signed`.

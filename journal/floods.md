@@ -18,7 +18,7 @@ All figures are from debug builds on a 32-core machine that other work kept at a
 | a site | staging | one slot at each node, in 800 MiB that all share. One that **gains under 128 KiB in a second** moves to scratch when another waits |
 | a member | downloads | **a piece at a time**; old versions come from disk, and **never enter the cache** |
 | either end | lists with one-byte entries | **16 notices, and 10,000 places** |
-| a node | a site's memory | replies of 64 MiB; **a model of 4 GiB** |
+| a node | a site's memory | replies of 64 MiB; **a model of the size in the charter** |
 | a node | a site's disk | **16 receipts a round, whose line is at most 1 KiB** |
 | a node | a site's CPU | polls **and offers** that are answered at once are not repeated at once |
 
@@ -68,4 +68,6 @@ million were taken, and no failure. Values were then written as JSON; they are n
   senders at 200 requests a second each, no round failed, but versions took 13 to 25 s instead of under 2, and a node reached 650 MB. The senders shared
   the machine, so we cannot say how much of that is the nodes'. A flood of that kind is a job for the network in front.
 - **A stalled download of the newest version** holds that version, once for all its readers, until the write times out after 75 s without progress.
-- **A lying node** can make a site fetch 4 GiB. Signing the model's size into the charter would bound that exactly.
+
+Since then, [handshakes have a bound](node-bounds.md#handshakes). A lying node could also make a site fetch 4 GiB, until the model's size went into the charter. Remembering the
+first size seen would have needed no new format, but would leave each site's first download open to the lie.

@@ -1,6 +1,7 @@
 # Random worlds and long studies
 
 All of this ran on one machine of 32 cores that was busy with other work (load 100 to 470), so times are high and uneven. [bugs.md](bugs.md) has what was found.
+A node's memory and open files were [bounded afterwards](node-bounds.md).
 
 ## Random worlds
 
