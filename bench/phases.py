@@ -6,14 +6,16 @@ python bench/phases.py FOLDER
 import json
 import sys
 from collections import defaultdict
+from itertools import pairwise
 from pathlib import Path
 from statistics import median
 
-HEADINGS = "round ideal | median: model dealt trained-to-offer offer-to-receipt | last: offer receipt | first: confirm release; next"
+HEADINGS = """round; ideal; the median site's model, deal, training to offer, offer to receipt;
+the last offer and receipt; the first confirmation and release; the next round. In seconds."""
 
 
 def read(folder: Path) -> tuple[list[dict], dict]:
-    """The attempts in order, and for each round, step and site the seconds at which the step began and ended."""
+    """The attempts in order; and by round, step and site, when the step began and ended."""
     attempts, steps = [], defaultdict(lambda: defaultdict(dict))
     for fact in map(json.loads, (folder / "record.jsonl").open()):
         at = fact["at_us"] / 1e6
@@ -56,7 +58,7 @@ def row(attempt: dict, following: dict, steps: dict) -> str:
 def main() -> None:
     attempts, steps = read(Path(sys.argv[1]))
     print(HEADINGS)
-    for attempt, following in zip(attempts, attempts[1:], strict=False):
+    for attempt, following in pairwise(attempts):
         if steps[attempt["round"]]["release"]:
             print(row(attempt, following, steps[attempt["round"]]))
 
