@@ -117,7 +117,7 @@ impl Node {
         self.replica.status().borrow().in_touch
     }
 
-    /// Resolves once this node has been out of touch for longer than an election takes, or can hope for none.
+    /// Resolves once this node has been out of touch for longer than an election takes.
     pub async fn cut_off(&self) {
         let mut status = self.replica.status();
         while status.wait_for(|status| !status.in_touch).await.is_ok()
@@ -125,21 +125,19 @@ impl Node {
         {}
     }
 
-    /// It does not wait while it hears too few replicas for an election.
+    /// Resolves once this node is out of touch, and hears too few replicas to hope for an election. That is sooner than
+    /// [`Self::cut_off`], which suits a poll but not an upload: its site would start over elsewhere.
+    pub async fn isolated(&self) {
+        let mut status = self.replica.status();
+        // The wait gives the reports time to come back, in case it was this node that stood still.
+        while status.wait_for(|status| !status.in_touch).await.is_ok()
+            && (self.is_in_touch_within(2 * RETRY_PAUSE).await || self.hears_a_majority())
+        {}
+    }
+
     pub async fn is_in_touch_within(&self, patience: Duration) -> bool {
         let mut status = self.replica.status();
-        let isolated = async {
-            // Time for the reports to come back, in case it was this node that stood still.
-            sleep(2 * RETRY_PAUSE).await;
-            while self.hears_a_majority() {
-                sleep(RETRY_PAUSE / 2).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            in_touch = status.wait_for(|status| status.in_touch) => in_touch.is_ok(),
-            _ = timeout(patience, isolated) => false,
-        }
+        timeout(patience, status.wait_for(|status| status.in_touch)).await.is_ok_and(|status| status.is_ok())
     }
 
     /// Rides out an election. An error is no verdict: the command may yet take effect.

@@ -28,12 +28,9 @@ pub async fn poll(call: Call, body: Body) -> Reply<Vec<u8>> {
     let news = tokio::select! {
         news = next_news(node, &site, poll) => news,
         () = node.cut_off() => return Err(Failure::cut_off()),
+        () = node.isolated() => return Err(Failure::cut_off()),
         () = node.upkeep.until_leaving() => return Err(Failure::leaving()),
-        () = sleep(Duration::from_millis(poll.hold_ms.into()).min(LONGEST_HOLD)) => {
-            // "Nothing new" from a node that would not know would keep the site here.
-            let in_touch = node.is_in_touch_within(REST_OF_AN_ELECTION).await;
-            in_touch.then(|| latest(node, &site, poll)).ok_or_else(Failure::cut_off)?
-        }
+        in_touch = hold(node, poll) => in_touch.then(|| latest(node, &site, poll)).ok_or_else(Failure::cut_off)?,
     };
     // It may have been revoked while it waited.
     call.member_even_if_expired().await?;
@@ -50,6 +47,12 @@ pub async fn message(mut call: Call, body: Body) -> Reply<Vec<u8>> {
         answer(refusals::propose_paced(&call.node, sender, message).await?)?;
     }
     Ok(codec::encode(&()))
+}
+
+/// Says whether the node is in touch by then. "Nothing new" from one that would not know would keep the site here.
+async fn hold(node: &Node, poll: Poll) -> bool {
+    sleep(Duration::from_millis(poll.hold_ms.into()).min(LONGEST_HOLD)).await;
+    node.is_in_touch_within(REST_OF_AN_ELECTION).await
 }
 
 async fn next_news(node: &Node, site: &Name, Poll { after, docket, .. }: Poll) -> News {
