@@ -86,16 +86,17 @@ async fn make_room(call: &Call, upload: &Signed<Upload>) -> Reply<Offer> {
 /// it is alive and about to, and the site left it during an election.
 async fn admit_once_settled(call: &Call, upload: &Signed<Upload>) -> Reply<Admission> {
     let is_elsewhere = || call.node.gossip.is_about_to_be_judged(&upload.body.hash);
-    for _ in 0..LOOKS_FOR_A_VERDICT {
+    let mut looks_left = LOOKS_FOR_A_VERDICT;
+    loop {
         let was_elsewhere = is_elsewhere();
         call.node.barrier().await?;
         let admission = call.judge(|ledger| ledger.admit(upload, Time::now())).await?;
-        if admission != Admission::Welcome || !(was_elsewhere || is_elsewhere()) {
+        looks_left -= 1;
+        if admission != Admission::Welcome || !(was_elsewhere || is_elsewhere()) || looks_left == 0 {
             return Ok(admission);
         }
         sleep(RETRY_PAUSE).await;
     }
-    Ok(Admission::Welcome)
 }
 
 async fn fill(call: &Call, slot: &Arc<Slot>, offset: u64, body: Body) -> Reply<()> {

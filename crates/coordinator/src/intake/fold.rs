@@ -25,13 +25,19 @@ use crate::peers::spread::spread;
 
 /// Few enough to stay in a core's cache while every upload is added.
 const PIECE_WORDS: usize = 1 << 15;
-/// A batch that took longer was held up by a failure, not by its bytes.
 const LONGEST_REST: Duration = Duration::from_secs(2);
 
 type Whole = (Arc<Slot>, Arc<Room>);
 
+/// Copies share the link with uploads, so under load they are made half of the time at most.
+#[derive(Default)]
+struct Rest {
+    last_batch: Duration,
+}
+
 pub async fn run(node: Arc<Node>) {
     let (mut last_accepted, mut rest_until) = (None, Instant::now());
+    let mut rest = Rest::default();
     for serial in 0.. {
         let (uploads, began) = (welcome_uploads(&node, rest_until).await, Instant::now());
         let round = uploads[0].0.upload.body.round;
@@ -50,12 +56,18 @@ pub async fn run(node: Arc<Node>) {
             verdicts = commit(&node, batch, parent.map(|(_, sum)| sum), &uploads) => verdicts,
             () = node.machine.past(round, Stage::Upload) => continue,
         };
-        // Copies share the link with uploads, so under load they are made half of the time at most.
-        rest_until = Instant::now() + began.elapsed().min(LONGEST_REST);
+        rest_until = Instant::now() + rest.after(began.elapsed());
         if standing_sum(&node, &id).is_some() {
             last_accepted = Some(id);
         }
         settle(&node, uploads, verdicts).await;
+    }
+}
+
+impl Rest {
+    /// One slow batch was held up by a failure and not by its bytes, and resting would pay for that twice.
+    fn after(&mut self, batch: Duration) -> Duration {
+        batch.min(std::mem::replace(&mut self.last_batch, batch)).min(LONGEST_REST)
     }
 }
 
@@ -154,5 +166,18 @@ async fn settle(node: &Node, uploads: Vec<Whole>, verdicts: io::Result<Vec<Verdi
             warn!("cannot read staged uploads back, so their sites will send them again: {error}");
             slots.for_each(|slot| node.intake.staging.close(&slot, Verdict::Again));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_that_an_election_held_up_earns_no_longer_rest_than_the_one_before() {
+        let mut rest = Rest::default();
+        let rests =
+            [300, 300, 1400, 300, 900, 900].map(|ms| rest.after(Duration::from_millis(ms)).as_millis());
+        assert_eq!(rests, [0, 300, 300, 300, 300, 900]);
     }
 }
