@@ -22,6 +22,7 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [A promise to keep bytes names the life in which it was made](lives.md)
 - [Keeping accepted uploads](keeping-uploads.md)
 - [Deadlines live in the leader's memory](deadlines.md)
+- [What a frozen node costs](frozen-nodes.md)
 - [When a round closes](closing-rule.md)
 - [The audit log: whole through compaction, and checkable offline](audit-log.md)
 - [The transport](transport.md)

@@ -263,3 +263,9 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Found by** review.
 - **Cause.** Only the node said how large the model was.
 - **Fix.** The root signs that into the charter: `a_model_must_have_the_size_that_the_root_signed`.
+## A node rested for two seconds after an outage, with whole uploads waiting
+
+- **Found by** `wardround sim --random 7004`: three uploads were sent again after a lost majority, although the next node waited for their verdict.
+- **Cause.** A node rests after a batch for as long as the batch took, and that one had waited out the outage. The next node gave up on it after as long, and asked for the bytes without a last look.
+- **Fix.** The rest is the shorter of the last two batches' times, and the wait ends on a look. Test: `a_batch_that_an_election_held_up_earns_no_longer_rest_than_the_one_before`.
+  [The other costs of a frozen node](frozen-nodes.md) were found by measuring.
