@@ -269,3 +269,44 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Cause.** A node rests after a batch for as long as the batch took, and that one had waited out the outage. The next node gave up on it after as long, and asked for the bytes without a last look.
 - **Fix.** The rest is the shorter of the last two batches' times, and the wait ends on a look. Test: `a_batch_that_an_election_held_up_earns_no_longer_rest_than_the_one_before`.
   [The other costs of a frozen node](frozen-nodes.md) were found by measuring.
+## Garbage in a study's first round was saved as a step of noise
+
+- **Found by** `--any 10224`, with an error of 2.7e3, and by a `boosted_update` from round 1 in a world written by hand.
+- **Cause.** Before the first calibration the bounds are empty, so the inquest cleared the sender. The retry was guarded, and a guarded round repairs and saves what it could have had convicted.
+- **Fix.** Such a failure guards one round and allows no repair. Test: `a_corrupted_word_before_any_bound_is_learned_is_never_saved`.
+
+## The round after a repaired one had no site to spare
+
+- **Found by** the same two runs, which invited 20 sites in place of 47 and 32. One of those rounds waited 20 s and aborted.
+- **Cause.** The ledger struck from an invitation all who owed an answer to an inquest into sabotage, though they had two more rounds to give it.
+- **Fix.** It strikes only the suspended. Test: `the_round_after_a_repaired_one_has_all_its_sites_while_they_owe_their_answers`.
+
+## Slow proofs left a round short of sites
+
+- **Found by** every kind of garbage at once, on a machine at load 300. No proof came for 5 s, so 62 honest sites were suspended, and a round of 55 could not reach its quorum of 50.
+- **Fix.** When going on would leave under half the usual margin, the leader waits for answers as long as for any site that it needs. It has no test of its own.
+
+## A study that had excused a bare quorum would abort for ever
+
+- **Found by** reading, after `--any 178 --set spot_check_rate=1` had invited exactly its quorum.
+- **Cause.** Sites were excused only while fewer than a quorum were free, and with any dropout a bare quorum fails.
+- **Fix.** A second failure for want of sites takes back half the usual margin, and a third all of it. Test: `sites_that_owe_a_spot_check_are_taken_back_when_a_bare_quorum_keeps_failing`.
+
+## Retries invited the site that had just failed them
+
+- **Found by** a world with 30 sites, 24 invited, a quorum of 24 and one `one_byte_per_second`. It saved one version of four in 200 s, and now all four in 67 s.
+- **Cause.** Invitations went by turns alone, and each such failure doubles the next wait.
+- **Fix.** A retry prefers the sites that have let no attempt at its version down. Test: `a_retry_does_without_a_site_that_withdrew_or_never_uploaded`.
+
+## After a restart of every node, the cohort formed without the sites that had yet to reconnect
+
+- **Found by** a single node that was killed at every moment: a cohort of 10 out of 16, with a quorum of 10.
+- **Cause.** A node that has just started has seen nobody, and nobody waits for offline sites.
+- **Fix.** For its first 2 s it takes the round's sites to be online. `scenarios/cold_restarts.toml` went from 3 aborts and 85 s to none and 21 s.
+
+## The simulator left events unplayed by the luck of the draw
+
+- **Found by** worlds written by hand, and `--any` 10164 and 10237.
+- **Cause.** A delay was dropped if its site was too slow to reach its moment. A small `fraction` picked nobody, and a large one left nobody for a `count`. And a sender of bad shares whose
+  event had a late moment was not on record when it was convicted, so it was called honest.
+- **Fix.** See [the simulator](../docs/simulator.md#events). `scenarios/near_misses.toml` has all four.
