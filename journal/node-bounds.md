@@ -14,7 +14,7 @@ We expected to find batches piling up. They were the smaller part, and **most of
 |---|---|---|---|---|
 | as found | 8 | 2,171 | 1,357 | 814, still growing by about 100 a round |
 | one budget, and a limit on what the allocator keeps | 8 | 1,581 | 1,158 | 423 |
-| and no read buffer on idle connections (as shipped) | 16 | **1,540** | 1,158 | 382, growing by about 10 a round after 12 rounds |
+| and no read buffer on idle connections | 16 | **1,540** | 1,158 | 382, growing by about 10 a round after 12 rounds |
 
 Each run had the leader killed, paused and cut off, power lost at one node and at all, and a wiped disk. **All fifty rounds have not been run again,** so we have not seen the heap level off.
 
@@ -24,8 +24,14 @@ Each run had the leader killed, paused and cut off, power lost at one node and a
 - The version before the newest leaves memory when uploads begin.
 - A peer's file is checked and sent a piece at a time, and a node fetches at most four at once. Before, three loops could fetch four each, and every peer read each whole.
 
-In `flat_out.toml` the peak fell from 1,630 and 1,621 MB to 1,379 and 1,434. The nodes' CPU for two rounds was 144 and 159 s before, and 154 and 150 after.
-Rounds took 8.9 to 15.3 s before and 12.3 to 18.2 after, which on that machine decides nothing.
+Two rounds of `flat_out.toml`, alternating, at a load of about 150:
+
+| Two runs each | Rounds, s | The nodes' CPU, s | A node's peak, MB |
+|---|---|---|---|
+| as found | 11.0, 12.3; 12.5, 11.8 | 151; 148 | 1,650; 1,654 |
+| as shipped | 14.3, 11.8; 10.5, 12.3 | 165; 146 | 1,413; 1,428 |
+
+Neither spilled an upload. An earlier pair took 8.9 to 15.3 s as found, and 12.3 to 18.2 s with a throttle that was slow to recover (see below); one upload spilled then.
 
 ## Heartbeats
 
@@ -43,6 +49,7 @@ The trial had 900 sites and 1M parameters for two rounds, in a network namespace
 | as found, two runs | 0.63, 0.81, 1.78; 0.62, 0.80, 1.40 | 0; 2 | 78.7; 72.1 |
 | always rising by a quarter | 0.37, 0.70, 0.86 | not counted | 66.2 |
 | rising by 4% near the rate that was last too much | 0.22, 0.60, 0.77 | 0 | 65.1 |
+| and undoing a fall that was chance (as shipped) | 0.29, 0.47, 0.76 | 0 | 54.7 |
 
 Three floors of 32 MB/s nearly fill that link, so its queue drains slowly. In `flat_out` a busy machine made the rate fall once in each of two runs, so a fall is now undone if the very next answer is prompt.
 The 3,000 sites on separate machines have not been tried again. Uploads are bounded by staging's places, and not by a rate.
