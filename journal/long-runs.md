@@ -12,21 +12,34 @@ A node's memory and open files were [bounded afterwards](node-bounds.md).
 | as found | 0 to 199; some ran twice, and one is in both columns | 162 | 39, of which 22 had `colluders = 0`; most others stalled |
 | shorter wait for silent sites, steered retries | 216 from 0 on | 212 | 76, 115, 137, 178 |
 | batches on disk after a loss | 7 that had failed, and 172 from 190 on | 176 | 214, 308, 331 |
-| the last fix | 0 to 215, and 308 | 216 | 124 |
+| those fixes together | 0 to 215, and 308 | 216 | 124 |
+| rarer forms drawn too | 10000 to 10299 | 296 | 10111, 10164, 10224, 10237; each passes since its fix |
+| no repair before a fair inquest | 1000 to 1199 | 198 | 1033, 1133 |
+| the same | 10300 to 10567 | 267 | 10491 |
 
 In the last batch five seeds (178, and 187 to 190) were started twice in one folder, which destroyed their disks. They were run again, and passed.
 
 The generator was changed once: seed 214 had two events in one round that each needed both giants, which no simulator could play.
 
-**Still failing, or unexplained.**
+Rarer forms are drawn only from seed 10,000 on, so the seeds below keep their worlds.
 
-- **124** ran out of time. A third of its sites lose their connections every two seconds and back off for up to ten, so uploads trickled in for 57 s. The quorum needed one that the network held back, and the
-  leader waits as long again as uploads have been coming.
-- **178** stalled once after version 2, before version 3's fault, and its record was lost. Six more runs did not show it again. The cause is unknown.
-- **331**: a lone honest outlier is clipped.
+**Explained since.**
+
+- **124** ran out of time, because sites whose links broke every two seconds backed off for up to ten. The back-off is now a 32nd of the outage. Seven runs passed, in 60 to 76 s of the 150 allowed,
+  and in the five that we measured no upload waited over 50 ms to try again.
+- **178** stalled once after version 2, and its record was lost. With `--set spot_check_rate=1` the study stands still at just that point, until an `excused` line: sites that came back on old disks owe an
+  answer that they cannot give. So we infer that the lost run drew a spot check in round 1, as one in a hundred does, before such sites were excused. Thirteen more runs passed.
+- **331** and **10111**: a [lone outlier](outliers.md) was clipped.
+
+**Still failing.**
+
+- **1033** waits for the operator. Two of its six sites are convicted, and two more were wiped while an inquest into sabotage asked about them.
+- **1133** saves a step that is off by 2.5e-2. Honest values are at 80% of the limit, so in the uncalibrated first round a flipped top bit gives a value that an honest site could have sent.
+- **10491** has an event for a region of which no free site was invited, so it is in `not_run`.
 
 Of 25 worlds written by hand, two more cannot end as written: the same clipping, and a replica that restarts while another of three is gone for good. It cannot tell that its disk is not old, so it [waits](recovery-gate.md).
 One expected no save while three of five replicas were cut off together, but those are a majority.
+About 80 more found several of the faults in [bugs.md](bugs.md), and the [worlds that cannot end](../docs/simulator.md#worlds-that-cannot-end).
 
 ## A whole study's length
 
