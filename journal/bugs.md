@@ -310,3 +310,9 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Cause.** A delay was dropped if its site was too slow to reach its moment. A small `fraction` picked nobody, and a large one left nobody for a `count`. And a sender of bad shares whose
   event had a late moment was not on record when it was convicted, so it was called honest.
 - **Fix.** See [the simulator](../docs/simulator.md#events). `scenarios/near_misses.toml` has all four.
+
+## After a cold start, the wait for deals still ran out before the sites were back
+
+- **Found by** `a_coordinator_that_has_just_started_waits_for_its_sites_to_reconnect`, on a busy machine; then in 2 of 30 runs of its scenario side by side.
+- **Cause.** The missing sites counted as online, but with a few deals to spare the leader waits only 0.4 s for online sites. The cohort was formed without two or three, and the round lacked uploads.
+- **Fix.** A leader that has just started and finds a round gathering keys or deals decides nothing until the sites have had their 2 s. The test is unchanged. 60 runs then had no abort, on a less busy machine.

@@ -8,10 +8,11 @@ mod validate;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::info;
 use wardround_identity::Time;
 use wardround_ledger::{Command, Conductor, Outcome, Sight};
+use wardround_protocol::Stage;
 
 use crate::node::Node;
 use crate::upkeep::steward;
@@ -37,6 +38,10 @@ pub async fn run(node: Arc<Node>) {
 }
 
 async fn conduct(node: &Node, term: u64, sites_back_at: Instant) {
+    // The waits for keys and deals are so short that they could run out before the sites are back.
+    if node.ledger().cursor().stage < Stage::Upload {
+        sleep_until(sites_back_at).await;
+    }
     let (mut conductor, began) = (Conductor::new(term, rand::random()), Instant::now());
     let mut changes = node.machine.changes();
     loop {
