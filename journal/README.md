@@ -60,4 +60,5 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [Where `make test` spends its time](test-time.md)
 - [Following the guides](following-the-guides.md)
 - [The final check](final-check.md)
+- [Fault tests that were changed](changed-tests.md)
 - [Bugs](bugs.md)
