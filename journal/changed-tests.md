@@ -18,3 +18,22 @@ checks that its replacement is as strict. These are the verdicts.
 | `d82ebf3`, `7100c4a`, five ledger tests | Yes. They pin waits and counts that were changed on purpose, as exactly as before. |
 | `26fed52`, the test firewall; the doctor's unknown name | Yes. The connection is now really held open, and the doctor must name the exact finding. |
 | `abc3e19`, `a090cf5`, the simulator | Yes. One labels uploads rightly, and one fires an event that was missed. No rule changed. |
+
+## The second check
+
+It covers the commits after `0014b41`, up to `a74787e`.
+
+| Change | As strict? |
+|---|---|
+| `bf5619a`, notes in place of `not_run` | Yes for slow training or changed values at sites that were not invited: the event was played, and changed nothing. **No** for a `delay_upload` whose sites were all left behind by the close. In `near_misses.toml` that site sends no upload at all, so none arrives late, and the run exits 0. |
+| `11d79db`, garbage on record from the start | Yes. Such a sender always spoiled its messages from the start, so no honest site is newly called hostile. Its `at` has no effect, and the report does not say so. |
+| `082df2f`, a longer stall limit | Yes for seeds below 10,000, whose draws and limit are the same. The new seeds have had 60 s a round, not 15, from the start, even those with no long outage. So they miss a short stall. |
+| `eab1c89`, `dst/src/check/mean.rs` | Yes. It asks for each site's bound, and with weights of 20 to 100 none is light enough to get a wider one. That also means that these runs never try the wider bound; the encoding's own tests do. |
+| `82f20fd`, `refuses_upload` | Yes for the ledger, which must now write no line. That the node writes one is left to `verdicts.refusal_logged`, which still catches its planted bug. Nothing asks for a line if the sender has hung up, and there is none. |
+| `3957e52`, the checker's lineup | Yes. With no replacement its rules are the old ones. A replaced node's audit log is never compared, and during a replacement a majority of either set counts. |
+| `8e75462`, a simulated node's kit | Yes. The simulator was wrong, and no rule or scenario changed. |
+| `dfef5b1`, planted bugs on several cores | Yes. The seeds, the plans and the promise are the same. |
+| `2abe0e4`, shared fixtures | Yes. The sizes, steps and assertions are the same; one rig now also checks that its founding succeeds. |
+| `be66852`, `db18ef4`, `df8018c` | Yes. Ports, a format's number, a new field of the charter, and a type. |
+| `cb82c93`, `e23e63e`, `4d8ece5`, three refitted plants | Yes. `scripts/planted-bugs` caught each by the rule that it names. |
+| `3a23da6`, `0f328b6`, `b6e9674`, `ed88025`, `ca9c5c1`, `c7deea2` | Yes. They add tests, move code, or run the same suites side by side. |
