@@ -1,6 +1,6 @@
 //! The one heavy computation of a round: encode, mask and hash the update, all in the trainer's buffer.
 
-use std::fmt;
+use std::{fmt, thread};
 
 use bytes::Bytes;
 use wardround_identity::{Digest, Name};
@@ -36,8 +36,10 @@ struct Body {
     clipped: Clipped,
 }
 
-/// Each piece is hashed while masking has left it in the second-level cache.
-const PIECE_WORDS: usize = 64 * 1024;
+/// Beyond this, encoding and hashing take most of the time anyway.
+const MOST_THREADS: usize = 4;
+/// Less is not worth a thread.
+const LEAST_PART_WORDS: usize = 1 << 16;
 
 impl MaskJob {
     pub fn run(self) -> Masked {
@@ -81,14 +83,27 @@ impl fmt::Debug for MaskJob {
     }
 }
 
+/// The last site's masking is time that the whole round waits for, so a large update is masked in parts, side by side.
 fn mask(Encoded { mut words, clipped }: Encoded, masks: &CheckedMasks) -> Body {
+    let threads = thread::available_parallelism().map_or(1, usize::from).min(MOST_THREADS);
+    let part_words = words.len().div_ceil(threads).next_multiple_of(LEAST_PART_WORDS);
     let mut hasher = blake3::Hasher::new();
-    for (index, piece) in words.chunks_mut(PIECE_WORDS).enumerate() {
-        masks.apply(index * PIECE_WORDS, piece);
-        piece.iter_mut().for_each(|word| *word = word.to_le());
-        hasher.update(bytemuck::cast_slice(piece));
-    }
+    thread::scope(|scope| {
+        let mut parts = (0..).step_by(part_words).zip(words.chunks_mut(part_words));
+        let first = parts.next();
+        let others: Vec<_> = parts.map(|part| scope.spawn(move || mask_part(masks, part))).collect();
+        let others = others.into_iter().map(|other| other.join().expect("masking does not panic"));
+        for bytes in first.map(|part| mask_part(masks, part)).into_iter().chain(others) {
+            hasher.update(bytes);
+        }
+    });
     Body { hash: hasher.finalize().into(), bytes: Bytes::from_owner(Words(words)), clipped }
+}
+
+fn mask_part<'a>(masks: &CheckedMasks, (first_word, words): (usize, &'a mut [u32])) -> &'a [u8] {
+    masks.apply(first_word, words);
+    words.iter_mut().for_each(|word| *word = word.to_le());
+    bytemuck::cast_slice(words)
 }
 
 /// Lends words to [`Bytes`] without copying them.
