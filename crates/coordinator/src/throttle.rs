@@ -19,7 +19,7 @@ use wardround_ledger::NodeId;
 
 /// Beyond a peer's quickest answer. It is far below the time after which a follower stands for election.
 const LATE: Duration = Duration::from_millis(200);
-const FIRST_BYTES_PER_S: f64 = 2e9;
+const FIRST_BYTES_PER_S: f64 = 4e9;
 /// Peers can be late for reasons of their own, and rounds must go on even then.
 const LEAST_BYTES_PER_S: f64 = 32e6;
 const RISE: f64 = 1.25;
