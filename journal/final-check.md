@@ -1,53 +1,82 @@
 # The final check
 
-Made by someone who wrote none of the system, against [the list of promises](../docs/promises.md). Commit `f80a0dc`, one release build, with seeds that no earlier run had used for the random and fleet runs.
+Made by someone who wrote none of the system, against [the list of promises](../docs/promises.md). Commit `a74787e`, one release build, with new seeds.
 
-**No run broke a promise of the brief. One of our own is not kept:** a study with no site to spare can [stall until an operator acts](#a-stall-after-an-inquest).
+**No run broke a promise of the brief.** There are [three smaller findings](#findings), and [five runs did not exit 0](#runs-that-did-not-exit-0). None was run again.
 
-## One machine
+## A second checker
 
-`wardround sim scenarios/NAME.toml`, and `wardround sim --random SEED --replicas N`, four at a time on a busy machine. No run had a violation or anything in `not_run`.
+Each record was judged by `crates/checker`, and by a throwaway Python script that shares nothing with it. That script holds the record against the brief's five promises.
+It also works out from each saved model's own bytes, by the witness tensor, which sites were counted and how often.
 
-| Run | Versions | Rounds aborted | Largest error |
-|---|---|---|---|
-| `smoke` | 5 | 0 | 9.1e-6 |
-| `failover` | 8 | 1 | 1.6e-4 |
-| `every_fault` | 8 | 1 | 6.6e-5 |
-| `hostile` | 12 | 2 | 1.7e-4 |
-| `outsiders` | 8 | 0 | 2.1e-4 |
-| `shared_stripping` | 4 | 0 | 6.7e-5 |
-| Even seeds from 9200 to 9210, 3 replicas | 150 | 3 | 1.9e-4 |
-| Odd seeds from 9201 to 9211, 5 replicas | 150 | 1 | 1.8e-4 |
+It caught 11 of 11 doctored records: a site counted twice in a model, a site dropped from a saved set, a version missing from a replica, a reader shown another hash, a skipped version,
+a bare upload, a seal under Q, a shorter log, an unlogged refusal, a stranger accepted, and an acceptance with no majority.
 
-The first five, and seeds 9100 to 9111, also passed at `4c5e787`. `make planted-bugs` caught 8 of 8, on the tree just before `ad8283a` with that commit's patch and the stricter checker of `713f080`.
+It raised one false alarm. In `--any 78203` it took a site to be counted 0.87 times, because it does not know that `max_abs_update` clamps a witness: 0.5 in place of 0.571.
 
 ## Separate machines
 
-`steady_load.toml` with 200 rounds and seeds 9003 and 9005, [as a fleet](../docs/machines.md). Each replica had a 2-core virtual machine, and each run's sites two of 8 cores.
-Both runs took the same faults, which hit one of three replicas, or one or two of five, each in turn:
-three power losses that dropped unsynced writes; three partitions, the last from the sites too; a power loss of all; three pauses;
-a power loss and a pause that together took the majority, after which the first came back with an empty disk; and another power loss of all.
+Six studies, [as fleets](../docs/machines.md). The replicas were on five 4-core virtual machines, which up to four studies shared, so each fault hit them all. The sites were on six of 8 cores. Clocks agreed to 1 ms.
+In every study 8% of the invited dropped out, uploads were delayed into the next round, certificates expired, two sites were revoked, and six kinds of garbage were sent in each round.
 
-| Replicas | Entries in the record | Versions | Violations | Lost | Largest error |
-|---|---|---|---|---|---|
-| 3 | 467,333 | 200 in 348 s | 0 | batches voided at both power losses of all; no round | 1.6e-4 |
-| 5 | 492,023 | 200 in 347 s | 0 | one round, as `batch_lost`, at a power loss of all | 1.6e-4 |
+| Study | Replicas | Entries in the record | Faults | Versions | Rounds lost | Largest error |
+|---|---|---|---|---|---|---|
+| 100 of 120 sites, 1M parameters, seed 77103 | 3 | 576,363 | 19 | 230 in 442 s | 1 | 1.4e-4 |
+| The same, seed 77105 | 5 | 608,931 | 19 | 230 in 421 s | 0 | 1.5e-4 |
+| 36 of 50 sites, links of 6 to 40 Mbit/s, some resetting, 1.5 s of training, seed 77107 | 3 | 146,274 | 19 | 90 in 470 s | 1 | 1.6e-4 |
+| 40 of 50 sites, 1 s of training, a replica replaced, seed 77109 | 3 | 296,297 | 17 | 240 in 530 s | 0 | by the witness only |
+| 40 of 48 sites, 9M parameters, 1 s of training, seed 77113 | 3 | 87,919 | 7 | 50 in 243 s | 0 | 1.3e-4 |
+| The same, seed 77115 | 5 | 93,814 | 7 | 50 in 243 s | 0 | 1.5e-4 |
 
-Changes of nodes, the archive and backups were read, but not run on separate machines or under the promise checker. Their own tests are all that runs them.
+The first four took these faults, of one of three replicas or one or two of five:
 
-## A stall after an inquest
+- power losses that dropped unsynced writes, pauses, and partitions: from the peers, one way, and from the sites too;
+- every replica cut off from every other, and all sites from all replicas;
+- three power losses of all, after one of which a replica had an old disk and, of five, another an empty one; and an old disk by itself;
+- `cluster replace`, with a power loss of another replica just after the order. It took 3 s;
+- at once: slow disks, lost packets, a partition, a power loss whose node came back empty, and a pause;
+- a machine destroyed, and an empty one in its place 52 s later.
 
-`wardround-dst --seeds 0..100000`: **46 seeds fail**, all on progress and none on safety. Try `--replay 2756`.
+The last two took seven faults of the first and third kinds, and then an empty disk. Both lost rounds were `batch_lost`, at a power loss of all.
+While a minority was down, the longest gap between two steps of a round was 2.5 s, but for the spot checks below. After a power loss of all, the first step came 1.6 to 4.8 s after the restart was ordered.
 
-In each, an honest outlier opens a `swamped` inquest, a counted site has lost its state folder and so can never answer, and the quorum needs that site. It is suspended, and no round starts until
-`wardround roster reinstate`. The `suspended` line is written only at an invitation, so the audit log does not say why; `roster list` does.
-It takes a study whose quorum cannot spare the sites that lost their state.
+## One machine
 
-It was mended after this check, with the test unchanged: see [the bug](bugs.md#a-wiped-site-that-owed-an-inquest-could-stall-a-small-study) and [the run that followed](deterministic-simulation.md).
-After that fix, `wardround sim --random` with seeds 9000 to 9015, half of them with five replicas, gave 400 more faults and no violation.
+`wardround sim`, four runs at a time on a busy machine. The first five are scenarios written for this check, with floods of garbage, revocations, late uploads and site reboots throughout.
 
-## Review
+| Run | Faults | Versions | Rounds aborted | Largest error |
+|---|---|---|---|---|
+| A power loss of all, twice at each of seven moments | 14 | 15 | 6 | 7.7e-5 |
+| The leader and a follower of five: empty disks, old disks, one-way partitions | 14 | 15 | 0 | 7.7e-5 |
+| The leader fails in every round, on 4 Mbit/s links with 1.5 s of training | 14 | 15 | 0 | 7.6e-5 |
+| Two replacements, backups and the archive under faults, with three replicas | 4 | 16 | 0 | 7.8e-5 |
+| The same with five | 5 | 16 | 1 | 7.7e-5 |
+| `--random` 78100 to 78105, the odd ones with `--replicas 5` | 150 | 150 | 0 | 1.6e-4 |
+| `--any` 78200 to 78211 | 29 | 35 | 14 | 6.1e-6 |
 
-Reading the evidence for bad shares, stripping by range, the relay, changes of nodes, the archive and backups found no way to frame a site or lose a version.
-It found [two bugs](bugs.md), both fixed: `study restore` could drop a set from the retry rule, and a batch came back from disk unchecked.
-The checker excused a site for the rest of a run after one lie, and now does so only in that lie's rounds.
+## Findings
+
+1. **A site can leave a healthy node that has its whole upload.** It happened once, when the leader came back from a partition. The site's poll went home, and its upload took that for a failed poll.
+   With under 100 ms at stake it does not ask whether its node is alive, so it sent 400 kB again. It had no receipt yet, and was counted once.
+2. **A spot check can hold the study for 5 s.** If a site that is online has not answered after two more rounds, the next invitation waits for it. Three of seven did so on the first three fleets, for 5.0 to 6.5 s.
+   [The inquest's page](../docs/inquest.md) told only of the two rounds.
+3. **The simulator cannot judge a replacement on separate machines, or one beside a partition.** It says so, and does not pass such a run.
+
+## Runs that did not exit 0
+
+| Run | Why |
+|---|---|
+| `--any 78201` | **It stalled,** with 1 version of 4. The quorum is 18 of 19, one site drops in each attempt, and a sum was opened to recalibrate. The retry rule then refuses the sets that are left: [a world that cannot end](../docs/simulator.md#worlds-that-cannot-end). |
+| Seed 77105 | `durability.served`, in both checkers. The check's own error: the study ended 26 s before the last fault was healed, so four replicas were asked for version 1 too early. They gave the right bytes then, and all five did when asked afterwards. |
+| Seed 77109 | The runner knows only the first replicas, and asked the removed one. So the three final replicas were asked with `model get` and `audit export`, and their answers added to the record, as one reader for each (as a single reader, they seemed to go backwards). All had the same 240 versions and log, and both checkers passed it. The float64 mean was not checked. |
+| Both runs with replacements on one machine | No violation, but `not_run`: a partition does not cut a new replica's links. |
+
+## The check before
+
+At `f80a0dc`, by another outsider: six scenarios and 12 random runs on one machine, and fleets of three and five replicas for 200 versions each. No run broke a promise of the brief.
+Its review found [two bugs](bugs.md), both fixed: `study restore` could drop a set from the retry rule, and a batch came back from disk unchecked. It also made the checker excuse a lying site only in that lie's rounds.
+
+### A stall after an inquest
+
+That check's `wardround-dst --seeds 0..100000` failed on 46 seeds, all on progress and none on safety. An honest outlier opened an inquest, a counted site had lost its state and could never answer, and the quorum needed it.
+It was mended with the test unchanged: see [the bug](bugs.md#a-wiped-site-that-owed-an-inquest-could-stall-a-small-study) and [the run that followed](deterministic-simulation.md).
