@@ -69,6 +69,21 @@ async fn a_site_goes_home_once_its_node_is_back() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn going_home_does_not_take_an_upload_from_a_healthy_node() {
+    let (mut rig, home) = Rig::running().await;
+    rig.state().nodes[home].dead = true;
+    rig.state().receipt_time = 25 * SECOND;
+    let formed = rig.form_cohort().await;
+    rig.open_uploads(&formed);
+    let whole = rig.upload_bytes();
+    rig.until(|state| state.bytes_in == whole).await;
+    rig.state().nodes[home].dead = false;
+    rig.until(|_| rig.receipts().len() == 1).await;
+    assert_eq!(last_polled(&rig), home);
+    assert!(!rig.state().requests.contains(&(home, Request::Offer)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_long_outage_is_met_with_few_requests_and_a_prompt_return() {
     let (mut rig, _) = Rig::running().await;
     rig.state().refusal = Some(wardround_protocol::Refusal::Malformed);

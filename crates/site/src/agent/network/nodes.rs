@@ -40,6 +40,8 @@ struct Learned {
     slack: Slack,
     /// How far the site has heard, and its last docket.
     heard: (Cursor, Digest),
+    /// The poll last moved because its home node was back, and not because anything failed.
+    went_home: bool,
 }
 
 const LEAST_BETWEEN_LINEUPS: Duration = Duration::from_millis(250);
@@ -62,6 +64,7 @@ impl<L: Link> Nodes<L> {
                 silence: Silence::new(longest_hold),
                 slack: Slack::default(),
                 heard: Default::default(),
+                went_home: false,
             }),
             renewal: Renewal::new(kit),
         })
@@ -109,6 +112,7 @@ impl<L: Link> Nodes<L> {
                 _ = ranking.changed() => continue,
             }
             if self.is_alive(home).await {
+                self.learned().went_home = true;
                 self.polled.send_replace(home);
             }
         }
@@ -173,6 +177,10 @@ impl<L: Link> Nodes<L> {
         *self.polled.borrow()
     }
 
+    pub fn went_home(&self) -> bool {
+        self.learned().went_home
+    }
+
     pub fn after(&self, node: usize) -> usize {
         self.addresses.after(node)
     }
@@ -210,6 +218,7 @@ impl<L: Link> Nodes<L> {
     fn leave(&self, node: usize) {
         self.polled.send_modify(|polled| {
             if *polled == node {
+                self.learned().went_home = false;
                 *polled = self.after(node);
             }
         });

@@ -166,10 +166,11 @@ impl<'a, L: Link> Route<'a, L> {
     /// While a node answers the long poll, requests to it are left to take their time.
     async fn node_is_gone(&self) {
         let Visit { node, activity } = &self.here;
-        let poll_has_just_failed = self.nodes.polled() == *node;
+        let was_polled = self.nodes.polled() == *node;
         loop {
             self.nodes.until_away_from(*node).await;
             activity.quiet_for(QUIET).await;
+            let poll_has_just_failed = was_polled && !self.nodes.went_home();
             if poll_has_just_failed && activity.at_stake() < SMALL_STAKE {
                 return;
             }
