@@ -139,14 +139,19 @@ impl Round {
         }
     }
 
-    /// The sites that withdrew; and those that had their time to upload, unless withdrawals had decided the round before.
+    /// The sites that withdrew; and those that had their time to send keys or to upload, unless withdrawals had decided
+    /// the round before.
     pub(crate) fn defaulters(&self) -> impl Iterator<Item = &Name> {
         let stayed = |site: &&Name| !self.withdrawn.contains(*site);
-        let waited =
-            self.intake().filter(|intake| intake.dealt.places.keys().filter(stayed).count() >= self.quorum());
-        self.invited.iter().filter(move |site| {
-            !stayed(site) || waited.is_some_and(|intake| !intake.accepted.contains_key(*site))
-        })
+        let staying = match self.intake() {
+            Some(intake) => intake.dealt.places.keys().filter(stayed).count(),
+            None => self.invited.iter().filter(stayed).count(),
+        };
+        let delivered = |site: &Name| match self.intake() {
+            Some(intake) => intake.accepted.contains_key(site),
+            None => self.answered.contains_key(site),
+        };
+        self.invited.iter().filter(move |site| !stayed(site) || staying >= self.quorum() && !delivered(site))
     }
 
     pub(crate) fn quorum(&self) -> usize {

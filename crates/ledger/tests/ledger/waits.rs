@@ -209,3 +209,15 @@ fn a_retry_does_without_a_site_that_withdrew_or_never_uploaded() {
         assert!(!sites.contains(&name(culprit)), "{sites:?}");
     }
 }
+
+#[test]
+fn a_retry_does_without_a_site_that_sent_no_keys() {
+    for culprit in 0..QUORUM {
+        let mut rig = Rig::sized(QUORUM, QUORUM);
+        rig.play_until(Stage::Keys);
+        rig.send_keys(0..culprit).send_keys(culprit + 1..QUORUM);
+        rig.order(Decision::Abort(AbortReason::TooFewKeys));
+        let (_, Decision::Invite(sites)) = Leader::new(0..QUORUM + 1).next(&rig) else { panic!() };
+        assert!(!sites.contains(&name(culprit)), "{sites:?}");
+    }
+}
