@@ -19,6 +19,8 @@ use wardround_ledger::NodeId;
 
 /// Beyond a peer's quickest answer. It is far below the time after which a follower stands for election.
 const LATE: Duration = Duration::from_millis(200);
+/// A route may become longer for good, so a peer's quickest answer is forgotten by this much with each answer.
+const FORGETTING: Duration = Duration::from_micros(200);
 const FIRST_BYTES_PER_S: f64 = 4e9;
 /// Peers can be late for reasons of their own, and rounds must go on even then.
 const LEAST_BYTES_PER_S: f64 = 32e6;
@@ -76,7 +78,8 @@ impl Throttle {
     }
 
     pub fn note_answer(&self, peer: NodeId, took: Duration) {
-        let quickest = *self.quickest.lock().entry(peer).and_modify(|q| *q = took.min(*q)).or_insert(took);
+        let revise = |quickest: &mut Duration| *quickest = took.min(*quickest + FORGETTING);
+        let quickest = *self.quickest.lock().entry(peer).and_modify(revise).or_insert(took);
         let delay = &mut self.seen.lock().delay;
         *delay = Some(delay.unwrap_or(Duration::MAX).min(took - quickest));
     }
@@ -219,6 +222,14 @@ mod tests {
             rate.revise(&Seen { sent_bytes: 1 << 30, held_back: false, delay: Some(delay) }, SECOND);
             assert_eq!(rate.bytes_per_s < 1e9, is_slowed);
         }
+    }
+
+    #[test]
+    fn a_route_that_has_become_longer_is_not_late_for_ever() {
+        let throttle = Throttle::new();
+        throttle.note_answer(1, Duration::ZERO);
+        (0..2000).for_each(|_| throttle.note_answer(1, 2 * LATE));
+        assert!(throttle.seen.lock().delay < Some(LATE / 2));
     }
 
     #[test]
