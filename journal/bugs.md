@@ -316,3 +316,15 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Found by** `a_coordinator_that_has_just_started_waits_for_its_sites_to_reconnect`, on a busy machine; then in 2 of 30 runs of its scenario side by side.
 - **Cause.** The missing sites counted as online, but with a few deals to spare the leader waits only 0.4 s for online sites. The cohort was formed without two or three, and the round lacked uploads.
 - **Fix.** A leader that has just started and finds a round gathering keys or deals decides nothing until the sites have had their 2 s. The test is unchanged. 60 runs then had no abort, on a less busy machine.
+
+## Going home took an upload from a healthy node
+
+- **Found by** [the final check](final-check.md): after a partition, one upload was sent twice. It was counted once.
+- **Cause.** A site moves its poll back to its home node once that answers again. A request at the node that it left took this for a failed poll.
+- **Fix.** Such a request now probes its node first.
+
+## Three findings of the last review
+
+- **A retry invited again a site that had sent no keys.** With the quorum equal to the invited, that failed the next round too. It now counts as having let the attempt down.
+- **The download throttle could stay on for good** if the routes to all peers became 200 ms longer. A peer's quickest answer is now slowly forgotten.
+- **Running out of file handles struck a sound model off a node's index.** With one replica, that version was unavailable until a restart. Such an error now fails only its request. This one has no test.

@@ -1,7 +1,9 @@
-//! The operating system's errors name no file and no remedy. These do, and keep their kind.
+//! The operating system's errors name no file and no remedy. These do.
 
 use std::io::{self, ErrorKind};
 use std::path::Path;
+
+use rustix::io::Errno;
 
 pub(crate) trait Explain<T> {
     fn explain(self, action: &str, path: &Path) -> io::Result<T>;
@@ -18,7 +20,15 @@ impl<T> Explain<T> for io::Result<T> {
                 ErrorKind::PermissionDenied => format!("{error}; run as the user who owns the folder"),
                 _ => error.to_string(),
             };
-            io::Error::new(error.kind(), format!("cannot {action} {}: {problem}", path.display()))
+            io::Error::new(kind_of(&error), format!("cannot {action} {}: {problem}", path.display()))
         })
+    }
+}
+
+/// The standard library has no kind for running out of file handles, which callers must tell from a failing disk.
+fn kind_of(error: &io::Error) -> io::ErrorKind {
+    match Errno::from_io_error(error) {
+        Some(Errno::MFILE | Errno::NFILE) => io::ErrorKind::ResourceBusy,
+        _ => error.kind(),
     }
 }

@@ -137,7 +137,13 @@ impl Files {
         // The turn must outlast a caller that hangs up, as the read does.
         let checking = tokio::spawn(async move {
             let _turn = turn;
-            if files.is_sound(hash).await { Ok(()) } else { files.restore(hash).await }
+            if files.is_sound(hash).await {
+                Ok(())
+            } else if files.0.index.lock().on_disk.contains(&hash) {
+                Err(io::Error::other("the file cannot be read just now"))
+            } else {
+                files.restore(hash).await
+            }
         });
         checking.await?
     }
@@ -216,6 +222,9 @@ impl Files {
         }
         let disk = self.0.disk.clone();
         let strike = |error: &io::Error| {
+            if is_shortage(error) {
+                return warn!("the model file {hash} cannot be read just now: {error}");
+            }
             warn!("the model file {hash} is damaged ({error}); it will be fetched from a peer");
             self.0.index.lock().on_disk.remove(&hash);
         };
@@ -277,6 +286,11 @@ fn check_in_pieces(disk: &Disk, hash: Digest) -> io::Result<u64> {
         hasher.update(&piece);
     }
     if Digest::from(hasher.finalize()) == hash { Ok(len) } else { Err(mismatch()) }
+}
+
+/// Such an error says nothing about the file, of which there may be no other copy.
+fn is_shortage(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::OutOfMemory | io::ErrorKind::ResourceBusy)
 }
 
 fn mismatch() -> io::Error {
