@@ -328,3 +328,10 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **A retry invited again a site that had sent no keys.** With the quorum equal to the invited, that failed the next round too. It now counts as having let the attempt down.
 - **The download throttle could stay on for good** if the routes to all peers became 200 ms longer. A peer's quickest answer is now slowly forgotten.
 - **Running out of file handles struck a sound model off a node's index.** With one replica, that version was unavailable until a restart. Such an error now fails only its request. This one has no test.
+## The simulator left a counted site's flipped bit out of the true mean
+
+- **Found by** `--any 1133`, with an error of 2.5e-2, and traced by a review.
+- **Cause.** Nothing was recorded of the flipped word, so its sender did not enter with what it really encoded. The check was wrong, not the system.
+- **Fix.** The flip is recorded, and enters [only where no coordinator could have told](../docs/simulator.md#garbage). Entering it always would have excused the noise that `--any 10224` once saved.
+  All nine runs of 1133 then passed: five saved both flips, with errors below 3e-7, and four aborted that round. 10224 still passes, with its sender convicted.
+  Test: `a_flip_is_still_a_violation_under_bounds_or_a_guard_beyond_the_limit_or_as_noise`, which fails if any of the three conditions is taken out.

@@ -30,11 +30,12 @@ Rarer forms are drawn only from seed 10,000 on, so the seeds below keep their wo
 - **178** stalled once after version 2, and its record was lost. With `--set spot_check_rate=1` the study stands still at just that point, until an `excused` line: sites that came back on old disks owe an
   answer that they cannot give. So we infer that the lost run drew a spot check in round 1, as one in a hundred does, before such sites were excused. Thirteen more runs passed.
 - **331** and **10111**: a [lone outlier](outliers.md) was clipped.
+- **1133** saved a step that seemed off by 2.5e-2. Honest values are at 80% of the limit, so in the uncalibrated first round a flipped top bit gives a value that an honest site could have sent.
+  The check [left the flip out](bugs.md#the-simulator-left-a-counted-sites-flipped-bit-out-of-the-true-mean).
 
 **Still failing.**
 
 - **1033** waits for the operator. Two of its six sites are convicted, and two more were wiped while an inquest into sabotage asked about them.
-- **1133** saves a step that is off by 2.5e-2. Honest values are at 80% of the limit, so in the uncalibrated first round a flipped top bit gives a value that an honest site could have sent.
 - **10491** has an event for a region of which no free site was invited, so it is in `not_run`.
 
 Of 25 worlds written by hand, two more cannot end as written: the same clipping, and a replica that restarts while another of three is gone for good. It cannot tell that its disk is not old, so it [waits](recovery-gate.md).

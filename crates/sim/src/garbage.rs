@@ -17,6 +17,9 @@ use wardround_site::{Link, UploadPieces};
 use crate::record::{Recorder, Reply, Request};
 use crate::world::{Draws, seconds};
 
+/// What `one_masked_element_corrupted_before_signing` flips in one word.
+pub const TOP_BIT: u32 = 1 << 31;
+
 pub struct Sender {
     pub party: Name,
     pub kit: Kit,

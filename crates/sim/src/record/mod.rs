@@ -77,6 +77,13 @@ pub enum Fact {
         calibration: Calibration,
         weights: Weights,
     },
+    /// The bytes with this hash have the top bit of word `index` flipped, in the encoding that these give.
+    Flipped {
+        hash: Digest,
+        index: usize,
+        calibration: Calibration,
+        weights: Weights,
+    },
     Fault(Fault),
     Healed {
         fault: usize,

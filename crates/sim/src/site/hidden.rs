@@ -19,7 +19,7 @@ use wardround_site::machine::{Effect, Identity, Input, Memory, Site};
 
 use super::actor::Actor;
 use super::mischief::{encoding, encoding_in};
-use crate::garbage::{Sender, Signing};
+use crate::garbage::{Sender, Signing, TOP_BIT};
 use crate::record::Fact;
 use crate::scenario::GarbageKind;
 
@@ -30,6 +30,8 @@ pub fn spoil(actor: &Actor, kit: &Kit, honest: &Signing, kind: GarbageKind) -> O
         honest.pieces.concat().as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
     let (world, encoding) = (&actor.host.world, encoding(actor, round)?);
     let mut rng = world.draws.of("hidden").site(actor.site).at(round).rng();
+    let Context { calibration, weights, .. } = actor.state.borrow().newest.context.clone()?;
+    let mut flipped = None;
     match kind {
         GarbageKind::RandomMaskedPayload => rng.fill(&mut words[..]),
         GarbageKind::BoostedUpdate => {
@@ -40,12 +42,17 @@ pub fn spoil(actor: &Actor, kit: &Kit, honest: &Signing, kind: GarbageKind) -> O
             let changes = boosted.into_iter().zip(own).map(|(new, old)| new.wrapping_sub(old));
             words.iter_mut().zip(changes).for_each(|(word, by)| *word = word.wrapping_add(by));
         }
-        _ => words[rng.random_range(0..encoding.parameters())] ^= 1 << 31,
+        _ => {
+            let index = rng.random_range(0..encoding.parameters());
+            words[index] ^= TOP_BIT;
+            flipped = Some(index);
+        }
     }
     let bytes: Bytes = words.into_iter().flat_map(u32::to_le_bytes).collect();
     let hash = Digest::of(&bytes);
-    if kind == GarbageKind::BoostedUpdate {
-        let Context { calibration, weights, .. } = actor.state.borrow().newest.context.clone()?;
+    if let Some(index) = flipped {
+        actor.host.recorder.note(Fact::Flipped { hash, index, calibration, weights });
+    } else if kind == GarbageKind::BoostedUpdate {
         actor.host.recorder.note(Fact::Boosted { hash, calibration, weights });
     }
     actor.state.send_modify(|state| state.spoiled.push(round));

@@ -8,6 +8,7 @@ use wardround_identity::Digest;
 use wardround_model::Model;
 
 use super::contributions::Contributions;
+use super::flips::Flip;
 use super::timeline::Saved;
 use crate::folder::RunFolder;
 use crate::scenario::{Dist, Tensor};
@@ -64,9 +65,16 @@ impl Averages {
             "the model has other tensors"
         );
         let counted = contributions.to(saved, world.network_in(&old).as_ref())?;
+        let flips = contributions.flips(saved);
         for (index, ((_, old), (_, new))) in old.tensors().zip(new.tensors()).enumerate() {
             let tensor = &world.scenario.tensors[index];
-            if let Some(problem) = self.judge(world, tensor, Gap::of(&counted, index, old, new)) {
+            let flips: Vec<_> = flips.iter().filter(|flip| flip.tensor == index).collect();
+            let mut gap = Gap::of(&counted, &[], index, old, new);
+            // No flip excuses a step of noise.
+            if !flips.is_empty() && gap.relative_error() <= NOISE {
+                gap = Gap::of(&counted, &flips, index, old, new);
+            }
+            if let Some(problem) = self.judge(world, tensor, gap) {
                 self.violations.push(format!("version {}, tensor {}: {problem}", saved.version, tensor.name));
             }
         }
@@ -83,8 +91,7 @@ impl Averages {
             return (error > limit)
                 .then(|| format!("should not have moved, but did by {error:.3e} (limit {limit:e})"));
         }
-        let (error, limit) =
-            ((gap.error_squared / gap.mean_squared).sqrt(), expect.max_rel_l2_error.unwrap_or(NOISE));
+        let (error, limit) = (gap.relative_error(), expect.max_rel_l2_error.unwrap_or(NOISE));
         self.max_rel_l2_error = self.max_rel_l2_error.max(error);
         if tensor.dist == Dist::Witness && gap.largest_error > WITNESS_TOLERANCE * gap.largest_mean {
             return Some("the witness shows other sites, weights or versions than the audit log".into());
@@ -95,14 +102,19 @@ impl Averages {
 
 impl Gap {
     /// `counted` holds each site's share of the weight, and `old` and `new` the tensor's bytes.
-    fn of(counted: &[(f64, Update)], tensor: usize, old: &[u8], new: &[u8]) -> Self {
+    fn of(counted: &[(f64, Update)], flips: &[&Flip], tensor: usize, old: &[u8], new: &[u8]) -> Self {
         let stretches = old.par_chunks(4 * STRETCH).zip(new.par_chunks(4 * STRETCH)).enumerate();
         let gaps = stretches.map(|(index, (old, new))| {
-            let mean = mean(counted, tensor, index * STRETCH, old.len() / 4);
+            let mut mean = mean(counted, tensor, index * STRETCH, old.len() / 4);
+            flips.iter().for_each(|flip| flip.enter(index * STRETCH, &mut mean));
             let elements = floats(old).zip(floats(new)).zip(mean);
             elements.map(|((old, new), mean)| Self::at(old, new, mean)).fold(Self::default(), Self::join)
         });
         gaps.reduce(Self::default, Self::join)
+    }
+
+    fn relative_error(self) -> f64 {
+        (self.error_squared / self.mean_squared).sqrt()
     }
 
     fn at(old: f32, new: f32, mean: f64) -> Self {
@@ -141,7 +153,7 @@ fn floats(bytes: &[u8]) -> impl Iterator<Item = f32> {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use super::*;
     use crate::scenario::tests::scenario;
     use crate::verdict::timeline::Timeline;
@@ -157,7 +169,18 @@ mod tests {
             sum.iter_mut().zip(update).for_each(|(sum, value)| *sum += weight * f64::from(value));
             total += weight;
         }
-        let mut bytes = sum.iter().flat_map(|sum| ((sum / total) as f32).to_le_bytes());
+        let step: Vec<_> = sum.iter().map(|sum| sum / total).collect();
+        violations_of(&world, &Contributions::new(&world, &[], &Timeline::default()), 200, &step)
+    }
+
+    /// The violations if version 1 is `step`, and the audit log counts the first `counted` sites.
+    pub fn violations_of(
+        world: &World,
+        contributions: &Contributions,
+        counted: usize,
+        step: &[f64],
+    ) -> Vec<String> {
+        let mut bytes = step.iter().flat_map(|value| (*value as f32).to_le_bytes());
         let tensors = world.layout().tensors().to_vec().into_iter();
         let model = tensors
             .map(|tensor| (tensor.clone(), bytes.by_ref().take(tensor.byte_len()).collect::<Vec<_>>()));
@@ -168,14 +191,9 @@ mod tests {
         folder.create("").unwrap();
         fs::write(folder.model(0), world.first_model().unwrap().bytes()).unwrap();
         fs::write(folder.model(1), model.bytes()).unwrap();
-        let sites = (0..200).map(site_name).collect();
-        check(
-            &world,
-            &folder,
-            &Contributions::new(&world, &[], &Timeline::default()),
-            &[Saved { version: 1, hash: Digest::of(model.bytes()), sites, ..Saved::default() }],
-        )
-        .violations
+        let sites = (0..counted).map(site_name).collect();
+        let saved = Saved { version: 1, hash: Digest::of(model.bytes()), sites, ..Saved::default() };
+        check(world, &folder, contributions, &[saved]).violations
     }
 
     #[test]

@@ -8,6 +8,7 @@ use wardround_identity::{Digest, Name};
 use wardround_protocol::Event;
 use wardround_secagg::encoding::Encoding;
 
+use super::flips::Flip;
 use super::timeline::{Saved, Timeline};
 use crate::record::{Entry, Fact};
 use crate::scenario::GarbageKind;
@@ -22,6 +23,8 @@ pub struct Contributions<'a> {
     encoded: BTreeMap<Digest, (f32, &'a [f64])>,
     /// The encoding of a boosted update, by its hash.
     boosted: BTreeMap<Digest, Encoding>,
+    /// The flips that may enter a mean, by the hash of their bytes.
+    flipped: BTreeMap<Digest, Flip>,
     /// The weight and the hash in the audit log, by round and site.
     accepted: BTreeMap<(u64, &'a Name), (u32, Digest)>,
     /// The sites that overstate their samples in some round.
@@ -30,9 +33,17 @@ pub struct Contributions<'a> {
 
 impl<'a> Contributions<'a> {
     pub fn new(world: &'a World, record: &'a [Entry], timeline: &'a Timeline) -> Self {
-        let (changes, encoded, boosted, accepted, boasters) = Default::default();
-        let mut all =
-            Self { world, updates: Updates::new(world), changes, encoded, boosted, accepted, boasters };
+        let (changes, encoded, boosted, flipped, accepted, boasters) = Default::default();
+        let mut all = Self {
+            world,
+            updates: Updates::new(world),
+            changes,
+            encoded,
+            boosted,
+            flipped,
+            accepted,
+            boasters,
+        };
         record.iter().for_each(|entry| all.add(&entry.fact));
         for (_, line) in &timeline.lines {
             if let Event::Accepted { round, site, weight, hash, .. } = &line.event {
@@ -49,6 +60,13 @@ impl<'a> Contributions<'a> {
         let total: f64 = counted.iter().map(|(weight, _)| weight).sum();
         counted.iter_mut().for_each(|(weight, _)| *weight /= total);
         Ok(counted)
+    }
+
+    /// The counted sites' flips that may enter the mean.
+    pub fn flips(&self, saved: &Saved) -> Vec<Flip> {
+        let accepted = || saved.sites.iter().filter_map(|name| self.accepted.get(&(saved.round, name)));
+        let total = accepted().map(|(weight, _)| f64::from(*weight)).sum();
+        accepted().filter_map(|(_, hash)| Some(self.flipped.get(hash)?.over(total))).collect()
     }
 
     fn of(&self, name: &Name, saved: &Saved, base: Option<&Network>) -> Option<(f64, Update<'_>)> {
@@ -87,6 +105,10 @@ impl<'a> Contributions<'a> {
                         .encoding(limit, calibration, *weights)
                         .map(|encoding| (*hash, encoding)),
                 );
+            }
+            Fact::Flipped { hash, index, calibration, weights } => {
+                let flip = Flip::unguarded(self.world, *index, calibration, *weights);
+                self.flipped.extend(flip.map(|flip| (*hash, flip)));
             }
             Fact::Struck { site, blow, .. } if *blow == GarbageKind::SampleCount2Pow40.to_string() => {
                 self.boasters.push(site);

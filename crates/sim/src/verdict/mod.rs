@@ -4,6 +4,7 @@ mod averages;
 mod contributions;
 mod expect;
 mod figures;
+mod flips;
 mod replay;
 mod report;
 mod timeline;
