@@ -335,3 +335,10 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Fix.** The flip is recorded, and enters [only where no coordinator could have told](../docs/simulator.md#garbage). Entering it always would have excused the noise that `--any 10224` once saved.
   All nine runs of 1133 then passed: five saved both flips, with errors below 3e-7, and four aborted that round. 10224 still passes, with its sender convicted.
   Test: `a_flip_is_still_a_violation_under_bounds_or_a_guard_beyond_the_limit_or_as_noise`, which fails if any of the three conditions is taken out.
+
+## A delayed upload that was never delivered passed as run
+
+- **Found by** [the second check](changed-tests.md#the-second-check) of changed tests: the delayed site in `near_misses.toml` sent no upload at all, and the run exited 0.
+- **Cause.** Since `bf5619a`, a delay that began after the close got only a note.
+- **Fix.** It is in `not_run` again. The scenario keeps its events and its seed, and now exits 1.
+  Test: `events_are_played_however_few_their_sites_but_a_delay_that_the_close_overtakes_is_not_run`.

@@ -64,8 +64,13 @@ fn a_coordinator_that_has_just_started_waits_for_its_sites_to_reconnect() {
 }
 
 #[test]
-fn events_are_played_however_slow_or_few_their_sites() {
-    pass("near_misses.toml");
+fn events_are_played_however_few_their_sites_but_a_delay_that_the_close_overtakes_is_not_run() {
+    let run = tempfile::tempdir().unwrap();
+    let (output, report) =
+        play(&Path::new(SCENARIOS).join("near_misses.toml"), &["--keep".as_ref(), run.path()]);
+    assert_eq!(report["violations"], serde_json::json!([]));
+    assert_eq!(report["not_run"], serde_json::json!(["site_event[0]: its moment or its target never came"]));
+    assert!(!output.status.success());
 }
 
 #[test]

@@ -265,9 +265,8 @@ impl Director {
                     if let Blow::DelayUpload(Until::Moment(until)) = strike.blow {
                         attempt.cue(until, None, Act::DeliverUpload { site: strike.site });
                     }
-                    if matches!(strike.blow, Blow::DelayUpload(_)) && attempt.is_closed() {
-                        self.script.mark_idle(&strike.event, cast.version);
-                    } else {
+                    // A delay that begins after the close may have no upload to deliver late, so it does not count as run.
+                    if !(matches!(strike.blow, Blow::DelayUpload(_)) && attempt.is_closed()) {
                         self.script.mark_happened(&strike.event, cast.version);
                     }
                     self.strikes.strike(&mut self.sites, strike, round, cast.version).await?;

@@ -27,7 +27,7 @@ pub enum Act {
 pub struct Script {
     /// By event and version.
     happened: BTreeSet<(String, u64)>,
-    /// Those that had their sites, but may have changed nothing: the sites were not invited, or the close came first.
+    /// Those that had their sites, but changed nothing, as the sites were not invited.
     idle: BTreeSet<(String, u64)>,
     pub senders: Senders,
     /// The sites of each value event, by its index and the version.
@@ -143,16 +143,11 @@ impl Script {
         self.happened.insert((event.into(), version));
     }
 
-    /// For a delay that began after the close.
-    pub fn mark_idle(&mut self, event: &str, version: u64) {
-        self.idle.insert((event.into(), version));
-    }
-
     /// For the report's `notes`.
     pub fn notes(&self) -> impl Iterator<Item = String> {
-        self.idle.difference(&self.happened).map(|(event, version)| {
-            format!("{event}: in round {version} its sites were not invited, or the close came first")
-        })
+        self.idle
+            .difference(&self.happened)
+            .map(|(event, version)| format!("{event}: in round {version} its sites were not invited"))
     }
 
     /// For `not_run`.
