@@ -342,3 +342,9 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Cause.** Since `bf5619a`, a delay that began after the close got only a note.
 - **Fix.** It is in `not_run` again. The scenario keeps its events and its seed, and now exits 1.
   Test: `events_are_played_however_few_their_sites_but_a_delay_that_the_close_overtakes_is_not_run`.
+
+## Some garbage ignored its event's moment without a word
+
+- **Found by** the same check.
+- **Cause.** Bad trainers and senders of bad shares act through the agent's own messages, so `at` has no effect on them.
+- **Fix.** The report's `notes` and [the simulator's page](../docs/simulator.md#garbage) say so. Test: `a_moment_that_has_no_effect_is_noted`.

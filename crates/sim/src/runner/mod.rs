@@ -117,10 +117,12 @@ async fn wind_up(stage: &Stage, mut director: Director, played: anyhow::Result<(
     violations.dedup();
     // A study that broke off has missed its later events, which says nothing new.
     let missed = if finished { director.script.missed(scenario.whens(), director.saved) } else { Vec::new() };
+    let mut notes = stage.venue.notes(scenario);
+    notes.extend(director.script.notes().chain(scenario.garbage.iter().flat_map(|event| event.notes())));
     Outcome {
         violations,
         not_run: [scenario.not_run.clone(), missed, director.script.senders.never_found(scenario)].concat(),
-        notes: stage.venue.notes(scenario).into_iter().chain(director.script.notes()).collect(),
+        notes,
         coordinator,
         unmask_cpu_s: director.meter.unmask_cpu_s,
         peak_scratch_mb: director.meter.peak_scratch_mb(),

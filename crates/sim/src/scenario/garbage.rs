@@ -4,8 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::When;
 use super::fields::{Fields, Parsed};
+use super::{Moment, When};
 
 #[derive(Clone, Debug)]
 pub struct Garbage {
@@ -45,6 +45,15 @@ pub enum GarbageKind {
 }
 
 impl Garbage {
+    /// For the report: the kinds that take no notice of the event's `at`.
+    pub fn notes(&self) -> impl Iterator<Item = String> {
+        let When { label, at, .. } = &self.when;
+        let kinds = self.kinds.iter().filter(|kind| *at != Moment::Invited && kind.is_in_the_agents_work());
+        kinds.map(move |kind| {
+            format!("{label}: `at = \"{at}\"` has no effect on {kind}, which acts all round")
+        })
+    }
+
     pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
         Ok(Self {
             when: When::parse(table)?,
@@ -64,6 +73,11 @@ impl GarbageKind {
     /// Its agent's messages are changed on their way out, and nothing is sent beside them.
     pub fn spoils_shares(self) -> bool {
         matches!(self, Self::InconsistentKeySharesThenDrop | Self::WrongUnmaskingHelp)
+    }
+
+    /// It goes out with the agent's own messages, whatever the event's moment.
+    pub fn is_in_the_agents_work(self) -> bool {
+        self.is_a_bad_trainer() || self.spoils_shares()
     }
 
     /// No node can tell it from an honest message as it arrives.
@@ -90,5 +104,23 @@ impl GarbageKind {
 impl fmt::Display for GarbageKind {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.serialize(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::scenario::tests::scenario;
+
+    #[test]
+    fn a_moment_that_has_no_effect_is_noted() {
+        let notes = |at: &str| {
+            let kinds = "['trainer_nan', 'endless_body', 'wrong_unmasking_help']";
+            let scenario = scenario(&format!("[[garbage]]\nround = 1\nkinds = {kinds}\n{at}"));
+            scenario.garbage[0].notes().collect::<Vec<_>>()
+        };
+        let note =
+            |kind| format!("garbage[0]: `at = \"saved\"` has no effect on {kind}, which acts all round");
+        assert_eq!(notes("at = 'saved'"), ["trainer_nan", "wrong_unmasking_help"].map(note));
+        assert_eq!(notes(""), [""; 0]);
     }
 }

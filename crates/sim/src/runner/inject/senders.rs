@@ -37,9 +37,8 @@ pub struct Mischiefs {
 }
 
 impl Litter {
-    /// Such garbage goes out with the agent's own messages, whatever the event's moment.
     pub fn is_in_the_agents_work(&self) -> bool {
-        self.kind.is_a_bad_trainer() || self.kind.spoils_shares()
+        self.kind.is_in_the_agents_work()
     }
 }
 
