@@ -348,3 +348,9 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Found by** the same check.
 - **Cause.** Bad trainers and senders of bad shares act through the agent's own messages, so `at` has no effect on them.
 - **Fix.** The report's `notes` and [the simulator's page](../docs/simulator.md#garbage) say so. Test: `a_moment_that_has_no_effect_is_noted`.
+
+## A random world had an event with nobody to hit
+
+- **Found by** `--any 10491`, which ends with the event in `not_run`.
+- **Cause.** The generator drew slow training for a region, and cannot know who will be invited. None of its free sites was.
+- **Not fixed.** The report is right, and the seed is [listed](../docs/simulator.md#worlds-that-cannot-end) and left as it is.
