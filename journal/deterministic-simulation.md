@@ -17,7 +17,7 @@ the loss of its batch, need several rare things in a row.
 After their fixes, seeds 0..35000 all passed, in 656 s on 6 threads (built with `-C target-cpu=native`). The table is of that run, which was before the inquest.
 
 At `f80a0dc`, 46 of seeds 0..100000 failed, in five runs of 462 to 568 s on 8 cores each. All were [one stall](final-check.md#a-stall-after-an-inquest), and no seed broke any other check.
-With that mended, at `1a0e861`, **all 100,000 pass**, in eight runs of 264 to 333 s on 8 cores each.
+With that mended all passed at `1a0e861`. At `c2bc5b1` **all 100,000 pass** again, in twelve runs of 193 to 291 s on 8 cores each.
 
 | Path | Seeds of 35,000 |
 |---|---|
