@@ -33,6 +33,20 @@ We did not simply raise the threshold: a node that is short of cores, or on a 1 
 One codegen unit for every crate made a cold build take 217 s. With the default and an incremental build, a seventh of all samples were in helpers of the cipher that were no longer inlined. So only `secagg` and the curve keep one unit.
 A cold build then took 108 s, though without debug information and beside a second one. Rounds took 11.4 and 12.1 s, within the first version's range.
 
+## The last site's masking
+
+`bench/phases.py` showed 0.41 s in `larkspur` between a site's training and its offer, on one core, while most of the machine was idle. The round waits for that once. A site now masks a large update on up to four cores,
+and hashes the parts as they finish. In the same runs the download throttle began at 4 GB/s and not 2, which had held back the first round.
+
+| `a74787e` and `388f3b0`, alternating | before | after |
+|---|---|---|
+| training to offer, s | 0.39 to 0.43 | 0.17 to 0.19 |
+| `larkspur`, wall over ideal | 1.301, 1.281, 1.267 | 1.263, 1.252, 1.274 |
+| three rounds of `flat_out`, s | 32.4, 31.6, 31.7 | 32.0, 29.7, 30.6 |
+| a site's CPU-s in `larkspur` | 0.622, 0.609, 0.631 | 0.637, 0.629, 0.627 |
+
+The ranges overlap, so only the first row is certain. What is left, the download and the stripping, is about what the machine's plain loops would take.
+
 ## What did not help
 
 - **Serving downloads in order**, eight at a time, with slow links giving way. We reasoned that the average site would get its model in half the time. The median fell only from 1.88 to 1.75 s, and two rounds of `larkspur`

@@ -354,3 +354,9 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Found by** `--any 10491`, which ends with the event in `not_run`.
 - **Cause.** The generator drew slow training for a region, and cannot know who will be invited. None of its free sites was.
 - **Not fixed.** The report is right, and the seed is [listed](../docs/simulator.md#worlds-that-cannot-end) and left as it is.
+
+## Not mended: two delays on separate machines
+
+- **A leader that restarts within 0.6 s can stall a round for 3.1 to 3.6 s.** That was 3 of 125 deaths in `--random` 30004, 30005 and 30038; the target is 3 s. We suspect that it is elected again, and then waits
+  the 2 s that `lead::RECONNECTING` allows after a cold start. The records were not kept, so that is not confirmed.
+- **One request for keys took 5 s,** on twelve nodes, while that site's polls were prompt. The cohort formed without it, and a round with no site to spare aborted. The cause is unknown.

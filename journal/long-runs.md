@@ -1,7 +1,7 @@
 # Random worlds and long studies
 
-All of this ran on one machine of 32 cores that was busy with other work (load 100 to 470), so times are high and uneven. [bugs.md](bugs.md) has what was found.
-A node's memory and open files were [bounded afterwards](node-bounds.md).
+Most of this ran on one machine of 32 cores that was busy with other work, so times are high and uneven. [bugs.md](bugs.md) has what was found.
+The first long runs led to [bounds on a node's memory and open files](node-bounds.md).
 
 ## Random worlds
 
@@ -16,8 +16,9 @@ A node's memory and open files were [bounded afterwards](node-bounds.md).
 | rarer forms drawn too | 10000 to 10299 | 296 | 10111, 10164, 10224, 10237; each passes since its fix |
 | no repair before a fair inquest | 1000 to 1199 | 198 | 1033, 1133 |
 | the same | 10300 to 10567 | 267 | 10491 |
+| `c2bc5b1`, half of them on separate machines | 20000 to 20249, and 20300 to 20525 | 471 | 20110, 20127, 20235, 20375, 20489 |
 
-In the last batch five seeds (178, and 187 to 190) were started twice in one folder, which destroyed their disks. They were run again, and passed.
+In the fourth batch five seeds (178, and 187 to 190) were started twice in one folder, which destroyed their disks. They were run again, and passed.
 
 The generator was changed once: seed 214 had two events in one round that each needed both giants, which no simulator could play.
 
@@ -36,6 +37,9 @@ Rarer forms are drawn only from seed 10,000 on, so the seeds below keep their wo
 **Still failing.**
 
 - **1033** waits for the operator. Two of its six sites are convicted, and two more were wiped while an inquest into sabotage asked about them.
+- **20110**, **20127**, **20235** and **20489** each set one tensor of a single site to 0.4, far above the others'. That site is [clipped](outliers.md), the version says so, and the tensor misses the plain mean by 0.8 to 0.9.
+  With `--set clip_outliers=false` the largest error in any of them is 3.3e-5.
+- **20375** has a quorum of 10 among 11 honest sites, one of which drops out of each attempt. After a spoiled round the retry rule stops it.
 - **10491** has an event for a region of which no free site was invited, so it is in `not_run`.
 
 Of 25 worlds written by hand, two more cannot end as written: the same clipping, and a replica that restarts while another of three is gone for good. It cannot tell that its disk is not old, so it [waits](recovery-gate.md).
@@ -44,24 +48,23 @@ About 80 more found several of the faults in [bugs.md](bugs.md), and the [worlds
 
 ## A whole study's length
 
-`wardround sim scenarios/whole_study.toml`, one run, before the fixes above: 3,000 versions in 1,079 s, under 68 coordinator faults, 60 site reboots and 65 credential events, with no operator and no violation.
-Two rounds aborted, both when all nodes lost power after the seal. A replica wiped at version 2,980 served all 3,000 at the end.
+`wardround sim scenarios/whole_study.toml`, one run of `c2bc5b1`: 3,000 versions in 541 s, under 68 coordinator faults, site reboots and credential turnover, with no operator and no violation.
+Two rounds aborted. A replica wiped at version 2,980 served all 3,000 at the end.
 
 | Versions | Fastest, s | Median, s | Node: most MB | open files | other disk, MB | Site: MB | open files | disk, MB |
 |---|---|---|---|---|---|---|---|---|
-| 1 to 600 | 0.091 | 0.346 | 97 | 82 | 0.49 | 35 | 22 | 0.7 |
-| 601 to 1,200 | 0.071 | 0.251 | 114 | 95 | 0.68 | 38 | 25 | 1.3 |
-| 1,201 to 1,800 | 0.085 | 0.389 | 119 | 92 | 0.56 | 38 | 25 | 2.0 |
-| 1,801 to 2,400 | 0.063 | 0.214 | 117 | 100 | 1.12 | 39 | 26 | 2.7 |
-| 2,401 to 3,000 | 0.059 | 0.140 | 121 | 103 | 0.81 | 39 | 26 | 3.4 |
+| 1 to 600 | 0.060 | 0.142 | 88 | 97 | 1.12 | 41 | 23 | 0.7 |
+| 601 to 1,200 | 0.059 | 0.101 | 98 | 110 | 1.12 | 43 | 23 | 1.3 |
+| 1,201 to 1,800 | 0.059 | 0.111 | 103 | 115 | 1.12 | 44 | 24 | 2.0 |
+| 1,801 to 2,400 | 0.060 | 0.079 | 91 | 121 | 1.12 | 44 | 24 | 2.7 |
+| 2,401 to 3,000 | 0.063 | 0.086 | 101 | 127 | 1.47 | 44 | 23 | 3.4 |
 
 These are from the report's `footprints`: medians of the largest process, unless the heading says otherwise, and a site's disk at the end. Round times follow the machine's load, and not the study's age.
 
-- A node's memory levels off near 120 MB, some 800 versions after it starts. No node lived longer than 1,500 versions.
 - A site's disk grows by 1.2 kB a version. That is its receipts, which are its part of the audit log.
-- A node's open files rose by about 20. Five revoked sites were still knocking by then, which may be why; that was not checked.
-- The table leaves out the last sample, taken while the wiped replica fetched 3,000 models: 537 open files and 134 MB. Each fetch asks all peers and hangs up on the slower, which is the likely cause.
-- The nodes wrote 23 GB in all, 2.6 MB each for a version of 4 kB.
+- **A node's open files are not flat:** they rose by 30. The simulator's revoked sites never stop calling, and [hold about three each](node-bounds.md#open-files), which explains only half of that.
+  No sample was over 141. In the first run the wiped replica's catching up took 537.
+- The nodes wrote 21 GB in all, 2.4 MB each for a version of 4 kB.
 
 ## Fifty rounds at full size
 

@@ -12,7 +12,7 @@ We first took these for one problem, which could not be mended. Only the second 
 | Bound weight times norm, by the heaviest site's | simple | every broken trainer gets a giant's pull |
 | **Bound weight times norm, by a sixteenth of the mean weight** | no round is lost, and no word changes | light sites get a looser bound in an inquest too |
 
-Only the last was built; the others fell on paper. It mends the first case. A sum can grow by at most a sixteenth, which fits in the quarter of the ring that was spare, so no precision is lost.
+Only the last was built; the others fell on paper. It mends the first case. A sum can grow by at most a sixteenth of what the whole cohort could make, which fits in the quarter of the ring that was spare, so no precision is lost.
 A hostile site gains nothing, since it could always declare more samples. In `larkspur.toml` it touches sites with under a few hundred samples.
 
 The checks on the sum must allow for it. With only the sites' side changed, three tests in `crates/secagg/tests/encoding` took honest sums for garbage.
