@@ -37,3 +37,14 @@ It covers the commits after `0014b41`, up to `a74787e`.
 | `be66852`, `db18ef4`, `df8018c` | Yes. Ports, a format's number, a new field of the charter, and a type. |
 | `cb82c93`, `e23e63e`, `4d8ece5`, three refitted plants | Yes. `scripts/planted-bugs` caught each by the rule that it names. |
 | `3a23da6`, `0f328b6`, `b6e9674`, `ed88025`, `ca9c5c1`, `c7deea2` | Yes. They add tests, move code, or run the same suites side by side. |
+
+## The third check
+
+It covers the commits after `a74787e`, up to `36ece45`.
+
+| Change | As strict? |
+|---|---|
+| `3ac5984`, a delay that began after the close | Yes, and stricter: it undoes the second check's **No**. `near_misses.toml` keeps its events and seed. Its test asks for no violation and for exactly that line in `not_run`, and a run gave just that. |
+| `2b6be66`, a flipped bit in the true mean | Yes, but for the one case that it is meant to pass: a counted site's flip in a round with neither bounds nor guard, within the limit, in a step that is not noise. **Such a model is saved with that element wrong.** The flip must then be in that very element and of that size, and no tolerance changed. The check takes the system's word that the round was uncalibrated, so it would miss a study that wrongly stayed so. `--any 1133` and `10224` each passed one run. |
+| `36ece45`, the refitted `upload-not-masked` plant | Yes. It removes the only call that masks, as before, and names the same rule. `scripts/planted-bugs upload-not-masked` passed with nothing planted, and caught it by `masks.applied`. |
+| `3cd6f56`, a note on garbage that ignores its moment | Yes. No rule changed. |

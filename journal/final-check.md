@@ -2,7 +2,8 @@
 
 Made by someone who wrote none of the system, against [the list of promises](../docs/promises.md). Commit `a74787e`, one release build, with new seeds.
 
-**No run broke a promise of the brief.** There are [three smaller findings](#findings), and [five runs did not exit 0](#runs-that-did-not-exit-0). None was run again.
+**No run broke a promise of the brief.** There are [three smaller findings](#findings), and [five runs did not exit 0](#runs-that-did-not-exit-0). None was run again on that commit.
+After the last fixes, the check was [repeated](#the-repeat-after-the-last-fixes).
 
 ## A second checker
 
@@ -70,6 +71,35 @@ While a minority was down, the longest gap between two steps of a round was 2.5 
 | Seed 77105 | `durability.served`, in both checkers. The check's own error: the study ended 26 s before the last fault was healed, so four replicas were asked for version 1 too early. They gave the right bytes then, and all five did when asked afterwards. |
 | Seed 77109 | The runner knows only the first replicas, and asked the removed one. So the three final replicas were asked with `model get` and `audit export`, and their answers added to the record, as one reader for each (as a single reader, they seemed to go backwards). All had the same 240 versions and log, and both checkers passed it. The float64 mean was not checked. |
 | Both runs with replacements on one machine | No violation, but `not_run`: a partition does not cut a new replica's links. |
+
+## The repeat after the last fixes
+
+By another outsider, on one release build of `36ece45`, whose system is that of `c2bc5b1`. The scenarios, seeds, faults and both checkers were the same, and each run was made once.
+It covers all 23 runs on one machine, and the two fleets with 9M parameters. **The four longer fleets were not repeated.**
+
+**No run broke a promise of the brief.** The second checker again caught 11 of 11 doctored records, and raised the same false alarm in `--any 78203` (0.88 times).
+
+| Run | Faults | Versions | Rounds aborted | Largest error |
+|---|---|---|---|---|
+| Separate machines, 3 replicas, seed 77113: 86,373 entries | 7 | 50 in 263 s | 0 | 1.4e-4 |
+| Separate machines, 5 replicas, seed 77115: 95,489 entries | 7 | 50 in 247 s | 0 | 1.3e-4 |
+| A power loss of all, twice at each of seven moments | 14 | 15 | 6 | 7.7e-5 |
+| The leader and a follower of five | 14 | 15 | 0 | 7.7e-5 |
+| The leader fails in every round, on thin links | 14 | 15 | 0 | 7.6e-5 |
+| Replacements, with three replicas | 4 | 16 | 0 | 7.8e-5 |
+| The same with five | 5 | 16 | 1 | 7.7e-5 |
+| `--random` 78100 to 78105 | 150 | 150 | 0 | 1.6e-4 |
+| `--any` 78200 to 78211 | 29 | 35 | 14 | 7.6e-6 |
+
+- **Three runs did not exit 0, as before.** `--any 78201` stalled with 1 version of 4, after 11 aborts. Both runs with replacements had no violation, but the same `not_run`.
+- **The first finding did not recur.** Accepted uploads were sent again only after a power loss of a majority. It was a race, so one run says little; `c30b2b9` has a test that forces it.
+- **The fleets were slower:** 263 and 247 s, against 243 s for both. While a minority was down, the longest gap between two steps was 3.1 s, against 2.5 s. That was with one of three replicas paused,
+  and the runner's `stalled_s` for it is 2.8 s. One run on other machines cannot tell whether the code is the cause.
+
+The system's changes since `a74787e` were also read, and no wrong answer, loss or leak was found. Two small things were, by reading alone:
+
+- After `too_few_deals`, a retry (`2033813`) holds missing keys against a site, but not a missing deal. So a site that sends keys and never deals can be invited again.
+- `c2bc5b1`, which keeps a sound model listed when file handles run out, has no test, and no run here provoked it.
 
 ## The check before
 
