@@ -68,15 +68,18 @@ These are from the report's `footprints`: medians of the largest process, unless
 
 ## Fifty rounds at full size
 
-`wardround sim scenarios/fifty_rounds.toml`, one run: 50 versions of 20 million parameters from 300 invited sites in 1,083 s (ideal 736 s), under 19 coordinator faults, with site reboots and expired certificates.
-No violation, and the largest error was 3.4e-4. One round aborted, when all nodes lost power after the seal.
+`wardround sim scenarios/fifty_rounds.toml`: 50 versions of 20 million parameters from 300 invited sites, under 19 coordinator faults, with site reboots and expired certificates.
+No run had a violation or sent an accepted upload again, and the largest error was 3.7e-4. Each aborted one round, when all nodes lost power after the seal. The machine was less busy with each run.
 
-| | |
-|---|---|
-| median version, in each ten | 22.3, 19.0, 20.3, 20.7, 18.5 s |
-| stall after the leader is killed; paused; cut off | 1.0 to 1.2; 3.2 to 4.7; 2.9 to 4.6 s |
-| accepted uploads sent again | 0 |
-| a node's memory as every fifth version is saved | 0.9 to 1.8 GB, with no trend |
-| a node's peak memory | **3.0 GB, over the target of 2** |
-| a node's open files; other disk | 528 to 979; 9 to 17 MB, with no trend |
-| a site's memory | 197 to 200 MB |
+| | Before the memory budget | `a74787e` | `c2bc5b1` |
+|---|---|---|---|
+| all 50, s (ideal about 736) | 1,083 | 983 | 911 |
+| median version in the first ten, and the last, s | 22.3, 18.5 | 22.0, 17.5 | 19.5, 16.9 |
+| stall after the leader is killed, s | 1.0 to 1.2 | 1.0 to 1.3 | 1.1 to 1.4 |
+| paused | 3.2 to 4.7 | 2.0 to 3.8 | 2.0 to 2.4 |
+| cut off | 2.9 to 4.6 | 2.3 to 2.9 | 2.2 to 2.6 |
+| a node's peak memory, GB | **3.0** | 1.63 | 1.60 |
+| its memory as every fifth version is saved, GB | 0.9 to 1.8 | 0.5 to 0.8 | 0.5 to 0.8 |
+| its open files | 528 to 979 | 432 to 834 | 593 to 847 |
+
+Memory, open files and other disk (9 to 18 MB) show no trend. A site's memory stayed near 200 MB.

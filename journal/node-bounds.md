@@ -16,7 +16,7 @@ We expected to find batches piling up. They were the smaller part, and **most of
 | one budget, and a limit on what the allocator keeps | 8 | 1,581 | 1,158 | 423 |
 | and no read buffer on idle connections | 16 | **1,540** | 1,158 | 382, growing by about 10 a round after 12 rounds |
 
-Each run had the leader killed, paused and cut off, power lost at one node and at all, and a wiped disk. **All fifty rounds have not been run again,** so we have not seen the heap level off.
+Each run had the leader killed, paused and cut off, power lost at one node and at all, and a wiped disk. [All fifty rounds](long-runs.md#fifty-rounds-at-full-size) later peaked at 1.6 GB, with no trend.
 
 - **One budget** of 1,050 MiB (`coordinator::budget`) counts staged uploads, batches and cached files. Batches and files never wait, since that could stall a round; they overdraw, and fewer uploads are let in.
   Two always are, so a model of over about 35M parameters takes more than the budget. The overdraft that we saw was under one batch.
