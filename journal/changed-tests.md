@@ -48,3 +48,8 @@ It covers the commits after `a74787e`, up to `36ece45`.
 | `2b6be66`, a flipped bit in the true mean | Yes, but for the one case that it is meant to pass: a counted site's flip in a round with neither bounds nor guard, within the limit, in a step that is not noise. **Such a model is saved with that element wrong.** The flip must then be in that very element and of that size, and no tolerance changed. The check takes the system's word that the round was uncalibrated, so it would miss a study that wrongly stayed so. `--any 1133` and `10224` each passed one run. |
 | `36ece45`, the refitted `upload-not-masked` plant | Yes. It removes the only call that masks, as before, and names the same rule. `scripts/planted-bugs upload-not-masked` passed with nothing planted, and caught it by `masks.applied`. |
 | `3cd6f56`, a note on garbage that ignores its moment | Yes. No rule changed. |
+
+## Going home
+
+`going_home_does_not_take_an_upload_from_a_healthy_node` failed once in `make test`. The test was wrong: it took the last poll for the long poll, and that may be a probe of the upload's node.
+The first replacement, `9d40c96`, was **not** as strict, since probes of home alone could satisfy it. The test now asks which node got the last held poll, as its check proposed.

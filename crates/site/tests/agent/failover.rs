@@ -78,10 +78,8 @@ async fn going_home_does_not_take_an_upload_from_a_healthy_node() {
     let whole = rig.upload_bytes();
     rig.until(|state| state.bytes_in == whole).await;
     rig.state().nodes[home].dead = false;
-    let before = rig.state().requests.len();
     rig.until(|_| rig.receipts().len() == 1).await;
-    // One poll finds home alive, and a second shows the move. The last of all may be a probe of the upload's node.
-    assert!(rig.state().requests[before..].iter().filter(|sent| **sent == (home, Request::Poll)).count() > 1);
+    assert_eq!(rig.state().last_held, Some(home));
     assert!(!rig.state().requests.contains(&(home, Request::Offer)));
 }
 

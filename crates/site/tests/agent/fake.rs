@@ -36,6 +36,8 @@ pub struct State {
     pub receipt: Option<Receipt>,
     /// Every request that reached a node.
     pub requests: Vec<(usize, Request)>,
+    /// The node that got the last long poll. A probe is a poll that is not held.
+    pub last_held: Option<usize>,
     pub messages: Vec<SiteMessage>,
     pub bytes_in: usize,
     pub bytes_out: usize,
@@ -145,6 +147,9 @@ impl FakeNode {
 impl Link for FakeNode {
     async fn poll(&self, &Poll { after, hold_ms, .. }: &Poll) -> Result<News, Error> {
         self.arrive(Request::Poll).await?;
+        if hold_ms > 0 {
+            self.cluster.state().last_held = Some(self.id);
+        }
         let until = Instant::now() + Duration::from_millis(hold_ms.into());
         let has_news = |state: MutexGuard<State>| state.cursor > after || state.finished;
         while self.is(|node| node.drops_polls) || (Instant::now() < until && !has_news(self.cluster.state()))
