@@ -52,9 +52,10 @@ It covers the commits after `a74787e`, up to `36ece45`.
 ## Going home
 
 `going_home_does_not_take_an_upload_from_a_healthy_node` failed once in `make test`. The test was wrong: it took the last poll for the long poll, and that may be a probe of the upload's node.
-The first replacement, `9d40c96`, was **not** as strict, since probes of home alone could satisfy it. The test now asks which node got the last held poll, as its check proposed.
+The first replacement, `9d40c96`, was **not** as strict, since probes of home alone could satisfy it. The test now asks which node got the last held poll, as its check proposed, and a further reading found that as strict.
 
 ## A new test whose first form failed
 
 `a_study_with_sites_to_spare_gets_over_a_swamping_boost_with_no_operator` was first written with 20 sites and a quorum of 15. It failed before it was committed: there the boost hid in the sum, as [a boost may](../docs/inquest.md#what-still-gets-through),
-and opened no inquest. It has 24 sites and a quorum of 19. The second check covered the commit that added it, but was not told of the first form.
+and opened no inquest. It has 24 sites and a quorum of 19. An independent reading found it as strict for its claim, and that the first form asked for more than the documents promise.
+We did not confirm which condition of `swamped` the first form missed. Recovery where the spare sites are invited ones is not tested.
