@@ -37,9 +37,11 @@ impl Faults {
         self.within(span_us).flat_map(|fault| fault.nodes.iter().copied()).collect()
     }
 
-    pub fn restarted(&self, node: u64, span_us: Range<u64>) -> bool {
+    /// When the node was last let start again before this time. Its process began a moment later.
+    pub fn last_restart_us(&self, node: u64, before_us: u64) -> Option<u64> {
         let kills = |fault: &Fault| matches!(fault.action.as_str(), "kill" | "power_loss");
-        self.within(span_us).any(|fault| kills(fault) && fault.nodes.contains(&node))
+        let stops = self.0.iter().filter(|fault| kills(fault) && fault.nodes.contains(&node));
+        stops.map(|fault| fault.during_us.end).filter(|&end_us| end_us < before_us).max()
     }
 
     pub fn all_healed_us(&self) -> u64 {

@@ -11,6 +11,7 @@ pub fn check(run: &Run, found: &mut Findings) {
     one_at_a_time(run, found);
     only_saved_versions(run, found);
     nodes_go_forward(run, found);
+    restarted_nodes_catch_up(run, found);
     readers_go_forward(run, found);
 }
 
@@ -64,26 +65,59 @@ fn only_saved_versions(run: &Run, found: &mut Findings) {
     }
 }
 
-/// A node may be stale, but only a restart lets it forget. This also catches a model that is served too early.
+/// A node may be stale, but it never forgets, even if it restarts on an old disk. This also catches a model that is
+/// served too early.
 fn nodes_go_forward(run: &Run, found: &mut Findings) {
-    let mut highest: BTreeMap<u64, Vec<(u64, u64, &Exchange)>> = BTreeMap::new();
+    let mut by_node: BTreeMap<u64, Highest> = BTreeMap::new();
     for (at_us, exchange) in run.exchanges() {
         let Some((version, _)) = shown(exchange) else { continue };
-        let (node, history) = (exchange.node, highest.entry(exchange.node).or_default());
-        let in_this_life = |earlier: &Exchange| !run.faults.restarted(node, earlier.sent_us..at_us);
-        if let Request::Version { number: None } = exchange.request
-            && let Some((_, before, earlier)) = history.iter().rfind(|(at, ..)| *at < exchange.sent_us)
-        {
+        let (node, highest) = (exchange.node, by_node.entry(exchange.node).or_default());
+        if let Request::Version { number: None } = exchange.request {
+            let before = highest.before(exchange.sent_us);
             require!(
                 found,
                 "versions.node_goes_forward",
-                *before <= version || !in_this_life(earlier),
+                before <= version,
                 "node {node} showed version {before}, and then called version {version} its newest"
             );
         }
-        if history.last().is_none_or(|(_, before, earlier)| version > *before || !in_this_life(earlier)) {
-            history.push((at_us, version, exchange));
+        highest.note(at_us, version);
+    }
+}
+
+/// A node catches up before it answers, so it has every version that any node had shown when it was started.
+fn restarted_nodes_catch_up(run: &Run, found: &mut Findings) {
+    let mut highest = Highest::default();
+    for (at_us, exchange) in run.exchanges() {
+        let Some((version, _)) = shown(exchange) else { continue };
+        if let Request::Version { number: None } = exchange.request
+            && let Some(started_us) = run.faults.last_restart_us(exchange.node, exchange.sent_us)
+        {
+            let (node, before) = (exchange.node, highest.before(started_us));
+            require!(
+                found,
+                "versions.restart_catches_up",
+                before <= version,
+                "node {node} restarted after version {before} was shown, and then called version {version} its newest"
+            );
         }
+        highest.note(at_us, version);
+    }
+}
+
+/// The highest version shown so far, as the times at which it rose and what it rose to.
+#[derive(Default)]
+struct Highest(Vec<(u64, u64)>);
+
+impl Highest {
+    fn note(&mut self, at_us: u64, version: u64) {
+        if version > self.before(u64::MAX) {
+            self.0.push((at_us, version));
+        }
+    }
+
+    fn before(&self, time_us: u64) -> u64 {
+        self.0.iter().rfind(|(at_us, _)| *at_us < time_us).map_or(0, |(_, version)| *version)
     }
 }
 

@@ -4,6 +4,7 @@ use serde_json::json;
 
 use crate::doctor::{breaks, broken_by};
 use crate::signing::hash_of;
+use crate::story::Story;
 
 #[test]
 fn a_skipped_version_or_a_wrong_parent_is_caught() {
@@ -39,17 +40,39 @@ fn a_model_served_before_it_was_saved_is_caught() {
 }
 
 #[test]
-fn a_node_may_go_backwards_only_by_restarting() {
+fn a_node_that_goes_backwards_is_caught_even_after_a_restart() {
     breaks("versions.node_goes_forward", |story| story.read_newest(2, 1));
-    let broken = broken_by(|story| {
-        story.note(json!({"fact": "fault", "fault": 9, "action": "kill", "nodes": [2]}));
-        story.note(json!({"fact": "healed", "fault": 9}));
+    breaks("versions.node_goes_forward", |story| {
+        restart(story, 2);
         story.read_newest(2, 1);
     });
-    assert!(!broken.contains(&"versions.node_goes_forward"));
+}
+
+#[test]
+fn a_restarted_node_must_have_what_other_nodes_showed_before_it_started() {
+    let node_3_stays_at_version_1 = |story: &mut Story| {
+        story.forget(json!({"node": 3, "request": {"kind": "model"}}));
+        story.forget(json!({"node": 3, "request": {"kind": "version"}}));
+        story.read_newest(3, 1);
+    };
+    assert!(!broken_by(node_3_stays_at_version_1).iter().any(|rule| rule.starts_with("versions.")));
+    breaks("versions.restart_catches_up", |story| {
+        restart(story, 3);
+        node_3_stays_at_version_1(story);
+    });
+    let caught_up = broken_by(|story| {
+        restart(story, 3);
+        story.read_newest(3, 2);
+    });
+    assert!(!caught_up.iter().any(|rule| rule.starts_with("versions.")));
 }
 
 #[test]
 fn a_reader_that_goes_backwards_is_caught() {
     breaks("versions.reader_goes_forward", |story| story.download("reader", 3, 1));
+}
+
+fn restart(story: &mut Story, node: u64) {
+    story.note(json!({"fact": "fault", "fault": 9, "action": "kill", "nodes": [node]}));
+    story.note(json!({"fact": "healed", "fault": 9}));
 }
