@@ -46,7 +46,17 @@ pub fn note_fault(folder: &Path, action: FaultAction, nodes: Vec<u64>) -> anyhow
     });
     let ((round, version), event, moment) = (attempt.unwrap_or_default(), "by hand".into(), "any".into());
     let disk = DiskOnReturn::Kept;
-    recorder.note(Fact::Fault(Fault { fault, event, round, version, moment, action, nodes, disk }));
+    recorder.note(Fact::Fault(Fault {
+        fault,
+        event,
+        round,
+        version,
+        moment,
+        action,
+        nodes,
+        disk,
+        disk_lost: None,
+    }));
     Ok(())
 }
 

@@ -24,6 +24,20 @@ fn a_study_survives_every_kind_of_fault() {
 }
 
 #[test]
+fn a_saved_version_survives_losing_one_disk_while_a_majority_is_down() {
+    let (_, record) = pass_and_read("lost_disks.toml", "record.jsonl");
+    let faults: Vec<_> = record.iter().filter(|entry| entry["fact"] == "fault").collect();
+    let nodes = |fault: &Value| fault["nodes"].as_array().unwrap().clone();
+    assert_eq!((nodes(faults[0]).len(), faults[0]["disk_lost"].is_u64()), (3, true));
+    // The laggard, the leader and the follower on its old disk are three different replicas.
+    let steps: Vec<_> = faults[1..4].iter().map(|fault| [&fault["action"], &fault["disk"]]).collect();
+    let expected = serde_json::json!([["partition", "kept"], ["kill", "kept"], ["kill", {"old": 3}]]);
+    assert_eq!(serde_json::json!(steps), expected);
+    let hit: BTreeSet<_> = faults[1..4].iter().flat_map(|fault| nodes(fault)).map(|id| id.as_u64()).collect();
+    assert_eq!(hit.len(), 3);
+}
+
+#[test]
 fn outsiders_lapsed_credentials_and_visible_garbage_are_refused_and_cost_no_round() {
     let (report, audit) = pass_with_audit("outsiders.toml");
     assert_eq!(report["aborted_rounds"], 0);

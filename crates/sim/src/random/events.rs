@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
 use super::world::Outline;
-use super::{Blow, COORDINATOR_MOMENTS, lost_disk, moment, one_of};
+use super::{Blow, COORDINATOR_MOMENTS, lost_disk, majority_down_and_disk_lost, moment, one_of};
 
 pub struct Events<'a> {
     pub toml: String,
@@ -40,10 +40,10 @@ const GARBAGE: [&str; 20] = [
 ];
 
 impl<'a> Events<'a> {
-    pub fn draw(rng: Xoshiro256PlusPlus, outline: &'a Outline) -> Self {
+    pub fn draw(rng: Xoshiro256PlusPlus, outline: &'a Outline, with_blackouts: bool) -> Self {
         let mut events = Self { toml: String::new(), absent: 0, rng, outline };
         if events.rng.random_bool(0.3) {
-            events.faults_that_lose_disks();
+            events.faults_that_lose_disks(with_blackouts && outline.replicas >= 3);
         } else if outline.replicas >= 3 && events.is_rare() {
             events.lasting_fault();
         } else {
@@ -66,8 +66,14 @@ impl<'a> Events<'a> {
     }
 
     /// One in each round, each in a healthy cluster.
-    fn faults_that_lose_disks(&mut self) {
+    fn faults_that_lose_disks(&mut self, with_blackouts: bool) {
         for round in 1..=self.outline.rounds {
+            if with_blackouts && self.rng.random() {
+                let (at, is_blackout) = (self.moment(), self.rng.random());
+                let keys = majority_down_and_disk_lost(&mut self.rng, round, is_blackout);
+                self.add("coordinator_fault", format!("{keys}at = {at:?}"));
+                continue;
+            }
             let blow = self.blow();
             let disk = if blow.may_lose_disk { lost_disk(&mut self.rng, round) } else { String::new() };
             self.fault(&blow, &format!("round = {round}\nwait_healthy = true\n{disk}"));

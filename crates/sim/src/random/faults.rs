@@ -4,14 +4,15 @@ use std::fmt::Write;
 
 use rand::{Rng, RngExt};
 
-use super::{Blow, lost_disk, moment, one_of};
+use super::{Blow, lost_disk, majority_down_and_disk_lost, moment, one_of};
 use crate::world::Draws;
 
 #[derive(Clone, Copy, Debug)]
 pub struct RandomScenario {
     pub seed: u64,
     pub replicas: u64,
-    /// Coordinator faults: one for each version.
+    /// Ordinary coordinator faults: one for each version. A few more versions follow, in each of which a disk is lost
+    /// while a majority is down.
     pub faults: u64,
 }
 
@@ -31,22 +32,34 @@ impl RandomScenario {
                 add_site_event(&mut file, &mut rng, round);
             }
         }
+        for index in 0..self.blackouts_and_laggards() {
+            // A version that has just been saved is the most to lose, so every seed tries each fault there first.
+            let at = if index < 2 { "saved".into() } else { moment(&mut rng, QUORUM) };
+            let keys = majority_down_and_disk_lost(&mut rng, self.faults + 1 + index, index % 2 == 0);
+            let _ = write!(file, "\n[[coordinator_fault]]\n{keys}at = {at:?}\n");
+        }
         file
+    }
+
+    /// One of each for every ten ordinary faults. They come last, so that a seed's ordinary faults stay those that the
+    /// journal cites.
+    fn blackouts_and_laggards(self) -> u64 {
+        if self.replicas >= 3 { 2 * self.faults.div_ceil(10) } else { 0 }
     }
 
     fn world(self, aggregators: u64) -> String {
         let Self { seed, replicas, faults } = self;
-        let seed = seed % (1 << 63);
+        let (seed, rounds) = (seed % (1 << 63), faults + self.blackouts_and_laggards());
         format!(
             r#"name = "random-{seed}"
 seed = {seed}
-study = {{ enrolled = 48, invited = 40, quorum = {QUORUM}, rounds = {faults}, replicas = {replicas}, aggregators = {aggregators} }}
+study = {{ enrolled = 48, invited = 40, quorum = {QUORUM}, rounds = {rounds}, replicas = {replicas}, aggregators = {aggregators} }}
 declared = {{ median_training_s = 0.2, max_abs_update = 4.0, max_samples = 100000 }}
 training = {{ median_s = 0.2, p99_over_median = 5.0, persistent_share = 0.5 }}
 samples = {{ median = 2500, sigma = 1.0, min = 100 }}
 dropouts = {{ before_keys = 0.025, after_sharing_keys = 0.025, mid_upload = 0.025, after_upload = 0.025 }}
 readers = {{ count = 3, poll_s = 0.05 }}
-expect = {{ saved_versions = {faults}, max_rel_l2_error = 1e-3, give_up_after_s = {give_up} }}
+expect = {{ saved_versions = {rounds}, max_rel_l2_error = 1e-3, give_up_after_s = {give_up} }}
 
 [model]
 tensors = [
@@ -54,7 +67,7 @@ tensors = [
   {{ name = "witness", shape = [48], dist = "witness", scale = 0.02 }},
 ]
 "#,
-            give_up = 120 + 20 * faults
+            give_up = 120 + 20 * rounds
         )
     }
 
@@ -108,7 +121,7 @@ fn timing(rng: &mut impl Rng, round: u64) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::scenario::Scenario;
+    use crate::scenario::{Moment, Scenario, Target};
 
     #[test]
     fn a_seed_gives_one_scenario_and_the_simulator_knows_all_its_words() {
@@ -116,7 +129,11 @@ mod tests {
             let random = RandomScenario { seed, replicas, faults: 25 };
             assert_eq!(random.to_toml(), random.to_toml());
             let scenario = Scenario::parse(&random.to_toml()).unwrap();
-            assert_eq!((scenario.not_run.len(), scenario.coordinator_faults.len()), (0, 25));
+            assert_eq!((scenario.not_run.len(), scenario.coordinator_faults.len()), (0, 31));
+            let at_saved =
+                || scenario.coordinator_faults.iter().filter(|fault| fault.when.at == Moment::Saved);
+            assert!(at_saved().any(|fault| fault.only_leader_loses_disk));
+            assert!(at_saved().any(|fault| fault.target == Target::AllButLaggards));
         }
     }
 }

@@ -14,12 +14,14 @@ use crate::world::Draws;
 
 /// Seeds from this one on also draw the vocabulary's rarer forms. Those below keep the worlds that the journal cites.
 const FIRST_WIDE_SEED: u64 = 10_000;
+/// Seeds from this one on may also lose a disk while a majority is down.
+const FIRST_BLACKOUT_SEED: u64 = 20_000;
 
 /// A small world and its events, drawn from the whole vocabulary. Its quorum may be tight, but can be reached.
 pub fn any_scenario(seed: u64) -> String {
     let draws = Draws::new(seed).of("any scenario");
     let outline = Outline::draw(&mut draws.of("outline").rng(), seed >= FIRST_WIDE_SEED);
-    let events = Events::draw(draws.of("events").rng(), &outline);
+    let events = Events::draw(draws.of("events").rng(), &outline, seed >= FIRST_BLACKOUT_SEED);
     let world = outline.to_toml(&mut draws.of("world").rng(), events.absent);
     format!("name = \"any-{seed}\"\nseed = {}\n{world}{}", seed % (1 << 63), events.toml)
 }
@@ -53,6 +55,22 @@ impl Blow {
     }
 }
 
+/// The keys of a fault that stops a majority and loses one disk, which the promises allow from three replicas on.
+/// In a blackout that is the leader's. Otherwise a follower's old disk meets the replicas that lag.
+fn majority_down_and_disk_lost(rng: &mut impl Rng, round: u64, is_blackout: bool) -> String {
+    let action = one_of(rng, &["kill", "power_loss"]);
+    let (target, disk) = if is_blackout {
+        ("all", "disk_lost = \"leader\"\n".into())
+    } else {
+        ("all_but_laggards", format!("disk = \"old\"\ndisk_from_round = {}\n", rng.random_range(1..=round)))
+    };
+    // Long enough for the laggards and the old disk to elect a leader, if they were to try.
+    let duration_s = rng.random_range(4.0..6.0);
+    format!(
+        "round = {round}\nwait_healthy = true\ntarget = {target:?}\naction = {action:?}\nduration_s = {duration_s:.2}\n{disk}"
+    )
+}
+
 /// Of either kind. `uploads:N` stays below `uploads`.
 fn moment(rng: &mut impl Rng, uploads: u64) -> String {
     match rng.random_range(0..4) {
@@ -84,7 +102,8 @@ mod tests {
     #[test]
     fn any_scenario_is_repeatable_and_known_and_together_they_send_every_kind_of_garbage() {
         let mut kinds = BTreeSet::new();
-        for seed in (0..500).chain(FIRST_WIDE_SEED..FIRST_WIDE_SEED + 500) {
+        for seed in [0, FIRST_WIDE_SEED, FIRST_BLACKOUT_SEED].into_iter().flat_map(|first| first..first + 500)
+        {
             assert_eq!(any_scenario(seed), any_scenario(seed));
             let scenario = Scenario::parse(&any_scenario(seed)).unwrap();
             assert_eq!(scenario.not_run, [""; 0]);

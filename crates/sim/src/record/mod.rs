@@ -129,6 +129,9 @@ pub struct Fault {
     pub action: FaultAction,
     pub nodes: Vec<u64>,
     pub disk: DiskOnReturn,
+    /// The one node that comes back on `disk`, if the others keep theirs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disk_lost: Option<u64>,
 }
 
 /// Takes entries from any task. They reach the file at once, so a run that is killed leaves its record.

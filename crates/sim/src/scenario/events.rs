@@ -13,6 +13,8 @@ pub struct CoordinatorFault {
     pub target: Target,
     pub action: FaultAction,
     pub disk: DiskOnReturn,
+    /// Of all the nodes that the fault stops, only the leader comes back on `disk`. The others keep theirs.
+    pub only_leader_loses_disk: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +26,9 @@ pub enum Target {
     ThreeFollowers,
     Aggregator,
     All,
+    /// The leader and just enough followers for a majority. The other replicas, the laggards, are cut off from the
+    /// round's invitation until the fault, so their logs lack what was decided in between.
+    AllButLaggards,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,13 +111,20 @@ impl CoordinatorFault {
     pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
         let (when, target, action) =
             (When::parse(table)?, table.required("target")?, table.required("action")?);
-        let disk = DiskOnReturn::parse(table)?;
+        let only_leader_loses_disk = match table.optional::<String>("disk_lost")?.as_deref() {
+            None => false,
+            Some("leader") if target == Target::All && !table.has("disk") => true,
+            Some(_) => {
+                return Err(table.bad("disk_lost", "must be `leader`, with `target = \"all\"` and no `disk`"));
+            }
+        };
+        let disk = if only_leader_loses_disk { DiskOnReturn::Wiped } else { DiskOnReturn::parse(table)? };
         if disk != DiskOnReturn::Kept && !matches!(action, FaultAction::Kill | FaultAction::PowerLoss) {
             return Err(
                 table.bad("disk", "only a node that was killed or lost power comes back on another disk")
             );
         }
-        Ok(Self { when, target, action, disk })
+        Ok(Self { when, target, action, disk, only_leader_loses_disk })
     }
 }
 

@@ -88,7 +88,9 @@ impl Scenario {
     /// Whether the links between nodes are slowed or cut.
     pub fn shapes_node_links(&self) -> bool {
         let cuts = |action| matches!(action, FaultAction::Partition | FaultAction::PartitionOneWay);
-        self.coordinator_faults.iter().any(|fault| cuts(fault.action))
+        self.coordinator_faults
+            .iter()
+            .any(|fault| cuts(fault.action) || fault.target == Target::AllButLaggards)
             || self.network.replica_rtt_ms > 0.0
             || self.network.coordinator_mbit.is_some()
     }

@@ -247,6 +247,10 @@ impl Director {
                         self.script.mark_happened(&fault.when.label, cast.version);
                     }
                 }
+                Act::CutOffLaggards(index) => {
+                    let fault = &world.scenario.coordinator_faults[index];
+                    self.faults.cut_off_laggards(fault, round, cast, &self.lookout).await?;
+                }
                 Act::Upkeep(index) => {
                     let event = &world.scenario.upkeep[index];
                     self.upkeep.begin(event.action, self.saved);

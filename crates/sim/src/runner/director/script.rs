@@ -6,13 +6,15 @@ use super::attempt::Attempt;
 use crate::record::{Fact, Recorder};
 use crate::runner::inject::senders::{Litter, Senders};
 use crate::runner::inject::strikes::{Blow, Strike};
-use crate::scenario::{Among, Moment, Rounds, SiteAction, SiteEvent, When};
+use crate::scenario::{Among, Moment, Rounds, SiteAction, SiteEvent, Target, When};
 use crate::world::{Cast, World, site_name};
 
 /// What a cue sets off.
 pub enum Act {
     /// By its index in the scenario.
     Fault(usize),
+    /// The first step of a fault on `all_but_laggards`.
+    CutOffLaggards(usize),
     Upkeep(usize),
     /// A site event, by its index, whose sites cannot be picked before its moment.
     PickSites(usize),
@@ -47,6 +49,9 @@ impl Script {
         }
         for (index, fault) in scenario.coordinator_faults.iter().enumerate() {
             if self.is_due(&fault.when, cast) {
+                if fault.target == Target::AllButLaggards {
+                    attempt.cue(Moment::Invited, None, Act::CutOffLaggards(index));
+                }
                 attempt.cue(fault.when.at, None, Act::Fault(index));
             }
         }

@@ -1,5 +1,6 @@
 //! Aims the scenario's coordinator faults at nodes, and heals them when their time is up.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use crate::record::Fault;
 use crate::runner::observe::lookout::Lookout;
 use crate::runner::processes::cluster::Cluster;
 use crate::runner::stage::Stage;
-use crate::scenario::{CoordinatorFault, Target};
+use crate::scenario::{CoordinatorFault, DiskOnReturn, FaultAction, Moment, Target};
 use crate::world::Cast;
 
 pub struct Faults {
@@ -22,6 +23,14 @@ pub struct Faults {
     timed: JoinSet<anyhow::Result<()>>,
     lasting: JoinSet<anyhow::Result<()>>,
     heal_now: watch::Sender<bool>,
+    /// The partitions that keep laggards behind, by the label of the event whose moment will end each.
+    laggards: BTreeMap<String, Fault>,
+}
+
+/// The nodes that a fault is to hit, and the leader at that time.
+struct Aim {
+    nodes: Vec<u64>,
+    leader: Option<u64>,
 }
 
 /// How long a fault waits for its target to exist, as during an election. Sites wait with it.
@@ -29,8 +38,8 @@ const AIMING: Duration = Duration::from_secs(30);
 
 impl Faults {
     pub fn new(stage: Arc<Stage>, cluster: Arc<Cluster>) -> Self {
-        let (timed, lasting, heal_now) = Default::default();
-        Self { stage, cluster, injected: 0, timed, lasting, heal_now }
+        let (timed, lasting, heal_now, laggards) = Default::default();
+        Self { stage, cluster, injected: 0, timed, lasting, heal_now, laggards }
     }
 
     /// Whether the target existed.
@@ -41,22 +50,91 @@ impl Faults {
         cast: &Cast,
         lookout: &Lookout,
     ) -> anyhow::Result<bool> {
-        let Some(nodes) = self.aim(event, cast, lookout).await else { return Ok(false) };
-        let CoordinatorFault { when, action, disk, .. } = event.clone();
-        let (event, moment, version) = (when.label, when.at.to_string(), cast.version);
-        let fault = Fault { fault: self.injected, event, round, version, moment, action, nodes, disk };
+        if event.target == Target::AllButLaggards {
+            return self.leave_it_to_the_laggards(event, round, cast, lookout).await;
+        }
+        let Some(Aim { nodes, leader }) = self.aim(event, cast, lookout).await else { return Ok(false) };
+        let disk_lost = leader.filter(|_| event.only_leader_loses_disk);
+        let fault = self.begin(Fault { disk_lost, ..describe(event, round, cast, nodes) }).await?;
+        self.heal_after(fault, event.when.duration);
+        Ok(true)
+    }
+
+    /// The first step of a fault on `all_but_laggards`, at the round's invitation. A second attempt at the version
+    /// finds the laggards still cut off.
+    pub async fn cut_off_laggards(
+        &mut self,
+        event: &CoordinatorFault,
+        round: u64,
+        cast: &Cast,
+        lookout: &Lookout,
+    ) -> anyhow::Result<()> {
+        if self.laggards.contains_key(&event.when.label) {
+            return Ok(());
+        }
+        let Some(majority) = self.aim(event, cast, lookout).await else { return Ok(()) };
+        let cut = Fault {
+            moment: Moment::Invited.to_string(),
+            action: FaultAction::Partition,
+            disk: DiskOnReturn::Kept,
+            ..describe(event, round, cast, self.replicas_but(&majority.nodes))
+        };
+        let cut = self.begin(cut).await?;
+        self.laggards.insert(event.when.label.clone(), cut);
+        Ok(())
+    }
+
+    /// The second step. The replicas that are up to date stop, and the laggards are connected again. One follower comes
+    /// back at once, on the event's `disk`. With the laggards it is a majority, which must not decide anything if that
+    /// disk has forgotten.
+    async fn leave_it_to_the_laggards(
+        &mut self,
+        event: &CoordinatorFault,
+        round: u64,
+        cast: &Cast,
+        lookout: &Lookout,
+    ) -> anyhow::Result<bool> {
+        let Some(cut) = self.laggards.remove(&event.when.label) else { return Ok(false) };
+        let mut up_to_date = self.replicas_but(&cut.nodes);
+        let leader = lookout.leader(&up_to_date);
+        up_to_date.sort_by_key(|id| Some(*id) != leader);
+        let follower = up_to_date.split_off(up_to_date.len() - 1);
+        let away = Fault { disk: DiskOnReturn::Kept, ..describe(event, round, cast, up_to_date) };
+        let away = self.begin(away).await?;
+        let forgetful = self.begin(describe(event, round, cast, follower)).await?;
+        self.heal_after(away, event.when.duration);
+        self.heal_after(forgetful, Some(Duration::ZERO));
+        self.heal_after(cut, Some(Duration::ZERO));
+        Ok(true)
+    }
+
+    /// Gives the fault its number, and puts it in place.
+    async fn begin(&mut self, fault: Fault) -> anyhow::Result<Fault> {
+        let fault = Fault { fault: self.injected, ..fault };
         self.cluster.inject(&fault).await?;
-        tracing::info!("version {version}, {}: {action:?} of {:?}", fault.moment, fault.nodes);
+        tracing::info!(
+            "version {}, {}: {:?} of {:?}",
+            fault.version,
+            fault.moment,
+            fault.action,
+            fault.nodes
+        );
         self.injected += 1;
+        Ok(fault)
+    }
+
+    fn heal_after(&mut self, fault: Fault, duration: Option<Duration>) {
         let (cluster, mut heal_now) = (self.cluster.clone(), self.heal_now.subscribe());
-        let healers = if when.duration.is_some() { &mut self.timed } else { &mut self.lasting };
+        let healers = if duration.is_some() { &mut self.timed } else { &mut self.lasting };
         healers.spawn(async move {
             let _ =
-                tokio::time::timeout(when.duration.unwrap_or(Duration::MAX), heal_now.wait_for(|now| *now))
-                    .await;
+                tokio::time::timeout(duration.unwrap_or(Duration::MAX), heal_now.wait_for(|now| *now)).await;
             cluster.heal(&fault).await
         });
-        Ok(true)
+    }
+
+    fn replicas_but(&self, these: &[u64]) -> Vec<u64> {
+        self.stage.replicas().iter().map(|replica| replica.id).filter(|id| !these.contains(id)).collect()
     }
 
     /// Faults without a duration last to the end of the study, and do not count.
@@ -73,6 +151,9 @@ impl Faults {
         while !self.are_healed()? && Instant::now() < deadline {
             sleep(Duration::from_millis(50)).await;
         }
+        for cut in std::mem::take(&mut self.laggards).into_values() {
+            self.heal_after(cut, None);
+        }
         self.heal_now.send_replace(true);
         for healers in [&mut self.timed, &mut self.lasting] {
             while let Some(healed) = healers.join_next().await {
@@ -82,9 +163,8 @@ impl Faults {
         Ok(())
     }
 
-    async fn aim(&self, event: &CoordinatorFault, cast: &Cast, lookout: &Lookout) -> Option<Vec<u64>> {
-        let world = &self.stage.world;
-        let replicas: Vec<_> = self.stage.replicas().iter().map(|replica| replica.id).collect();
+    async fn aim(&self, event: &CoordinatorFault, cast: &Cast, lookout: &Lookout) -> Option<Aim> {
+        let (world, replicas) = (&self.stage.world, self.replicas_but(&[]));
         let (replicas, members) = (&replicas[..], self.cluster.members().await);
         let draws = world.draws.of(&event.when.label).at(cast.version).at(cast.attempt);
         let order: Vec<_> =
@@ -94,14 +174,24 @@ impl Faults {
         let deadline = Instant::now() + AIMING;
         while Instant::now() < deadline {
             let whole = self.cluster.whole().await;
-            if let Some(nodes) = choose(event.target, &order, &whole, replicas, lookout.leader(&whole)) {
-                return Some(nodes);
+            let leader = lookout.leader(&whole);
+            if let Some(nodes) = choose(event.target, &order, &whole, replicas, leader)
+                && (leader.is_some() || !event.only_leader_loses_disk)
+            {
+                return Some(Aim { nodes, leader });
             }
             lookout.hurry();
             sleep(Duration::from_millis(20)).await;
         }
         None
     }
+}
+
+/// The event's fault on these nodes, as the record will have it once it has a number.
+fn describe(event: &CoordinatorFault, round: u64, cast: &Cast, nodes: Vec<u64>) -> Fault {
+    let CoordinatorFault { when, action, disk, .. } = event.clone();
+    let (event, moment, version) = (when.label, when.at.to_string(), cast.version);
+    Fault { fault: 0, event, round, version, moment, action, nodes, disk, disk_lost: None }
 }
 
 /// Takes nodes in `order`, and those that are `whole` first, so that overlapping faults add up.
@@ -125,6 +215,8 @@ fn choose(
         Target::LeaderAndOneFollower => Some([vec![leader?], followers(1)?].concat()),
         Target::ThreeFollowers => followers(3),
         Target::Aggregator => order.iter().find(|id| !replicas.contains(id)).map(|id| vec![*id]),
+        Target::AllButLaggards if replicas.len() < 3 => None,
+        Target::AllButLaggards => Some([vec![leader?], followers(replicas.len() / 2)?].concat()),
         Target::All => Some(order),
     }
 }
@@ -139,5 +231,6 @@ mod tests {
         assert_eq!(choose(Target::LeaderAndOneFollower), Some(vec![2, 3]));
         assert_eq!(choose(Target::Aggregator), Some(vec![4]));
         assert_eq!(choose(Target::ThreeFollowers), None);
+        assert_eq!(choose(Target::AllButLaggards), Some(vec![2, 3]));
     }
 }

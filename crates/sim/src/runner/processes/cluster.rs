@@ -100,7 +100,9 @@ impl Cluster {
         self.stage.recorder.note(Fact::Healed { fault: fault.fault });
         self.set_cut(fault, false);
         for (id, node) in nodes.iter_mut().filter(|(id, _)| fault.nodes.contains(id)) {
-            let (disk, action, on_return) = (self.stage.folder.node_data(*id), fault.action, fault.disk);
+            let (disk, action) = (self.stage.folder.node_data(*id), fault.action);
+            let keeps_disk = fault.disk_lost.is_some_and(|loser| loser != *id);
+            let on_return = if keeps_disk { DiskOnReturn::Kept } else { fault.disk };
             tokio::task::spawn_blocking(move || damage(&disk, action, on_return)).await??;
             *node.count(fault.action) -= 1;
             if node.down == 0 && node.process.is_none() {

@@ -41,7 +41,7 @@ pub struct Args {
     /// Replicas in the random scenario
     #[arg(long, default_value_t = 3)]
     replicas: u64,
-    /// Coordinator faults in the random scenario, one for each version
+    /// Coordinator faults in the random scenario, one for each version. For every ten, two more lose a disk while a majority is down
     #[arg(long, default_value_t = 25)]
     faults: u64,
     /// Print the random scenario instead of playing it
