@@ -8,6 +8,9 @@ use wardround_secagg::{DealTerms, KeyProof, MaskKey, Parcel, Ring, Share, ShareK
 use crate::{Charter, Complaint, Testimony, Version};
 
 /// Asks a site to take part in a round.
+///
+/// Its digest is part of the round's [`Context`], so every field is bound into the masks. Anything else that the
+/// coordinator has to tell a trainer belongs here.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Invitation {
     pub round: u64,
@@ -69,8 +72,8 @@ pub struct Deal {
 pub struct Context {
     pub study: Digest,
     pub round: u64,
-    /// The hash of the model that was trained on.
-    pub base: Digest,
+    /// The digest of the whole [`Invitation`], which names the model and holds all that the trainer is told.
+    pub invitation: Digest,
     pub committee: Digest,
     /// The root of the Merkle tree over the cohort's members, by place.
     pub cohort: wardround_merkle::Hash,
@@ -165,6 +168,12 @@ pub enum SiteMessage {
     /// The only kind that belongs to a round that has ended.
     Testify(Testimony),
     Complain(Signed<Complaint>),
+}
+
+impl Invitation {
+    pub fn digest(&self) -> Digest {
+        Digest::of_value("wardround invitation v1", self)
+    }
 }
 
 impl Committee {

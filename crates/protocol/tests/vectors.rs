@@ -50,10 +50,18 @@ fn vectors() -> BTreeMap<&'static str, String> {
         dealing: deal.dealing.clone(),
     };
     let cohort = Cohort::arrange(sites.iter().zip(&deals).map(member).collect());
+    let invitation = Invitation {
+        round: ROUND,
+        charter: charter.clone(),
+        base: Version { number: 0, hash: charter.body.first_model, bytes: charter.body.model_bytes },
+        quorum: 3,
+        expected_training_ms: 600_000,
+        trainer_settings: r#"{"steps":20}"#.into(),
+    };
     let context = Context {
         study,
         round: ROUND,
-        base: charter.body.first_model,
+        invitation: invitation.digest(),
         committee: committee.digest(),
         cohort: cohort.tree().root(),
         ring: Ring::complete(3),
@@ -69,6 +77,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
     BTreeMap::from([
         ("membership", hex(&first.membership)),
         ("charter", hex(&charter)),
+        ("invitation", hex(&invitation)),
         ("keys", hex(&committee.holders[0].keys)),
         ("dealing", hex(&deals[0].dealing)),
         ("binding", hex(&deals[0].dealing.body.binding())),

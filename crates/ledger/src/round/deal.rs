@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Signed, Statement};
 use wardround_merkle::Tree;
 use wardround_protocol::{
-    Cohort, Committee, Context, Conviction, Deal, Event, Graph, Member, Offence, Placed, Refusal,
+    Cohort, Committee, Context, Conviction, Deal, Event, Graph, Invitation, Member, Offence, Placed, Refusal,
 };
 use wardround_secagg::Ring;
 use wardround_secagg::inquest::Challenge;
@@ -89,7 +89,7 @@ impl Round {
         if members.len() < quorum {
             return Outcome::Moot;
         }
-        let dealt = Dealt::new(Cohort::arrange(members), taking, self.invitation.round, study, authority);
+        let dealt = Dealt::new(Cohort::arrange(members), taking, &self.invitation, study, authority);
         audit.record(Event::CohortFormed {
             round: self.invitation.round,
             context: dealt.context_digest,
@@ -116,14 +116,20 @@ impl Dealt {
         Placed { place, member: self.cohort.members[place as usize].clone(), proof: tree.prove(place.into()) }
     }
 
-    fn new(cohort: Cohort, taking: &mut Taking, round: u64, study: &Study, authority: &Authority) -> Self {
+    fn new(
+        cohort: Cohort,
+        taking: &mut Taking,
+        invitation: &Invitation,
+        study: &Study,
+        authority: &Authority,
+    ) -> Self {
         let (size, quorum, charter) =
-            (cohort.members.len() as u32, study.settings.quorum, &study.charter.body);
+            (cohort.members.len() as u32, invitation.quorum, &invitation.charter.body);
         let tree = cohort.tree();
         let context = Context {
             study: charter.digest(),
-            round,
-            base: study.newest().hash,
+            round: invitation.round,
+            invitation: invitation.digest(),
             committee: taking.seated.digest,
             cohort: tree.root(),
             ring: match study.settings.graph {

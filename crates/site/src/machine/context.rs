@@ -12,9 +12,9 @@ impl Round {
     /// Takes `context` as the round's, if it follows from what the site already knows.
     pub fn adopt(&mut self, turn: &Turn, context: &Context) -> Result<(), Misbehaviour> {
         let (invitation, charter) = (self.invited.invitation(), self.invited.charter());
-        let invited = (self.invited.study(), invitation.round, invitation.base.hash, invitation.quorum);
-        let Context { study, round, base, quorum, ring, weights, .. } = *context;
-        require((study, round, base, quorum) == invited, Misbehaviour::ContextAgainstInvitation)?;
+        let invited = (self.invited.study(), invitation.round, invitation.digest(), invitation.quorum);
+        let Context { study, round, invitation, quorum, ring, weights, .. } = *context;
+        require((study, round, invitation, quorum) == invited, Misbehaviour::ContextAgainstInvitation)?;
         require(
             context.committee == self.checked_committee()?.digest(),
             Misbehaviour::ContextAgainstCommittee,

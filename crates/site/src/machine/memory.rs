@@ -31,7 +31,8 @@ struct Joined {
     study: Digest,
     chartered_at: Time,
     base: Version,
-    quorum: u32,
+    /// The digest of the whole invitation.
+    invitation: Digest,
 }
 
 /// The round's secrets, and each thing that may be done with them only once.
@@ -125,7 +126,7 @@ impl Joined {
             study: invited.study(),
             chartered_at: invited.charter().signed_at,
             base: invitation.base,
-            quorum: invitation.quorum,
+            invitation: invitation.digest(),
         }
     }
 

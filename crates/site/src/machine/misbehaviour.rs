@@ -49,7 +49,7 @@ pub enum Misbehaviour {
     #[error("it named two different committees for one round")]
     SecondCommittee,
 
-    #[error("the context names another study, round, model or quorum than the invitation")]
+    #[error("the context does not belong to the invitation that this site was given")]
     ContextAgainstInvitation,
     #[error("the context names another committee than the one that this site was shown")]
     ContextAgainstCommittee,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use wardround_identity::Signed;
-use wardround_protocol::{Confirmation, Endorsement, Notice, Release, Seal, SiteMessage, Stage};
+use wardround_protocol::{Confirmation, Endorsement, Invitation, Notice, Release, Seal, SiteMessage, Stage};
 use wardround_secagg::{Secret, Share};
 use wardround_site::machine::{Effect, Misbehaviour};
 
@@ -36,6 +36,21 @@ impl Coordinator {
     pub fn after_uploads() -> (Self, Formed) {
         let (play, formed) = Play::uploaded();
         (Self::new(play), formed)
+    }
+
+    /// Every site has dealt, and `sites` were given a changed invitation. The context is that of the usual one.
+    pub fn after_other_invitation(sites: Range<usize>, change: impl Fn(&mut Invitation)) -> (Self, Formed) {
+        let mut liar = Self::new(Play::new());
+        liar.play.tell_each(0..SITES, Stage::Keys, |play, site| {
+            let mut invitation = play.invitation.clone();
+            if sites.contains(&site) {
+                change(&mut invitation);
+            }
+            Notice::Invited(invitation)
+        });
+        liar.deal();
+        let usual = liar.play.form();
+        (liar, usual)
     }
 
     pub fn tell(

@@ -118,17 +118,27 @@ fn it_lowers_the_colluders() {
 /// With a model that makes all other updates zero, the sum would be the victim's (Pasquini et al., CCS 2022).
 #[test]
 fn it_shows_a_victim_a_different_model() {
-    let (mut liar, crafted) = (Coordinator::new(Play::new()), Digest::of(b"a crafted model"));
-    liar.tell(0..SITES, Stage::Keys, |play, site| {
-        let mut invitation = play.invitation.clone();
-        if site == VICTIM {
-            invitation.base.hash = crafted;
-        }
-        Notice::Invited(invitation)
-    });
-    liar.deal();
-    two_contexts_give_noise(liar, |context| context.base = crafted);
-    refused_in_context(|context| context.base = crafted, ContextAgainstInvitation);
+    let craft = |invitation: &mut Invitation| invitation.base.hash = Digest::of(b"a crafted model");
+    let (liar, _) = Coordinator::after_other_invitation(VICTIM..SITES, craft);
+    let mut crafted = liar.play.invitation.clone();
+    craft(&mut crafted);
+    two_contexts_give_noise(liar, |context| context.invitation = crafted.digest());
+    refused_in_context(|context| context.invitation = crafted.digest(), ContextAgainstInvitation);
+}
+
+/// A trainer that is given no time, or no steps, submits zero. If all sites but one did, the sum would be the victim's.
+#[test]
+fn it_tells_all_sites_but_a_victim_not_to_train() {
+    let changes: [fn(&mut Invitation); 3] = [
+        |invitation| invitation.expected_training_ms = 1,
+        |invitation| invitation.trainer_settings = r#"{"steps":0}"#.into(),
+        |invitation| invitation.base.number += 1_000_000,
+    ];
+    for change in changes {
+        let (mut liar, usual) = Coordinator::after_other_invitation(0..VICTIM, change);
+        assert_eq!(liar.place(0..SITES, &usual), all(0..VICTIM, ContextAgainstInvitation));
+        assert!(liar.play.sent.uploads.keys().eq([&VICTIM]));
+    }
 }
 
 /// With a far finer scale, the victim's update would stand out from the sum.

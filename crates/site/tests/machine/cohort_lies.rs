@@ -57,8 +57,11 @@ fn a_context_with_a_lowered_quorum_is_refused() {
 }
 
 #[test]
-fn a_context_for_another_model_is_refused() {
-    refuse_context(|context| context.base = Digest::of(b"a trap"), Misbehaviour::ContextAgainstInvitation);
+fn a_context_for_another_invitation_is_refused() {
+    refuse_context(
+        |context| context.invitation = Digest::of(b"a trap"),
+        Misbehaviour::ContextAgainstInvitation,
+    );
 }
 
 #[test]

@@ -64,6 +64,14 @@ fn a_second_model_for_one_round_is_refused_even_after_a_reboot() {
 }
 
 #[test]
+fn second_settings_for_one_round_are_refused_even_after_a_reboot() {
+    let mut play = Play::invited();
+    play.reboot(0);
+    let effects = invite(&mut play, |invitation| invitation.expected_training_ms += 1);
+    assert_caught(&effects, Misbehaviour::SecondInvitation);
+}
+
+#[test]
 fn a_replayed_round_is_refused_even_after_a_reboot() {
     let mut play = Play::invited();
     play.tell(0, Stage::Ended, []);

@@ -226,7 +226,7 @@ impl Play {
         let context = Context {
             study: self.invitation.charter.body.digest(),
             round: self.invitation.round,
-            base: self.invitation.base.hash,
+            invitation: self.invitation.digest(),
             committee: self.committee().digest(),
             cohort: cohort.tree().root(),
             ring: Ring::for_cohort(cohort.members.len() as u32, QUORUM, COLLUDERS),
