@@ -82,7 +82,7 @@ impl Conviction {
         charter: &Charter,
     ) -> Option<&'a Dealing> {
         let dealing = dealing.verify(&site.key).ok()?;
-        ((dealing.study, dealing.round, &dealing.site) == (charter.digest(), self.round, &site.name))
+        (dealing.is_by(site) && (dealing.study, dealing.round) == (charter.digest(), self.round))
             .then_some(dealing)
     }
 }

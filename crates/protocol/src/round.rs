@@ -1,7 +1,7 @@
 //! What the parties of a round sign, in the order in which they sign it. `docs/protocol.md` is the specification.
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Membership, Name, Signature, Signed, Statement};
+use wardround_identity::{Digest, Membership, Name, PublicKey, Signature, Signed, Statement};
 use wardround_secagg::encoding::{Calibration, Weights};
 use wardround_secagg::{DealTerms, KeyProof, MaskKey, Parcel, Ring, Share, ShareKey};
 
@@ -51,6 +51,8 @@ pub struct Dealing {
     pub study: Digest,
     pub round: u64,
     pub site: Name,
+    /// The site's identity key. A name alone is not enough, because a key that the site has replaced has the same name.
+    pub signer: PublicKey,
     pub committee: Digest,
     pub mask_key: MaskKey,
     /// Without it, a site that opened its mask with this one could be opening its mask with a third.
@@ -210,7 +212,12 @@ impl Committee {
 impl Dealing {
     /// What each of this dealer's parcels is bound to.
     pub fn binding(&self) -> Digest {
-        binding(&self.study, self.round, &self.committee, &self.site)
+        binding(&self.study, self.round, &self.committee, &self.site, &self.signer)
+    }
+
+    /// Whether it names this member as its dealer, by both name and key. It checks no signature.
+    pub fn is_by(&self, member: &Membership) -> bool {
+        (&self.site, self.signer) == (&member.name, member.key)
     }
 
     pub fn owns_mask_key(&self) -> bool {
@@ -219,8 +226,8 @@ impl Dealing {
 }
 
 /// [`Dealing::binding`], for a dealer that has yet to deal.
-pub fn binding(study: &Digest, round: u64, committee: &Digest, dealer: &Name) -> Digest {
-    Digest::of_value("wardround binding v1", &(study, round, committee, dealer))
+pub fn binding(study: &Digest, round: u64, committee: &Digest, dealer: &Name, signer: &PublicKey) -> Digest {
+    Digest::of_value("wardround binding v1", &(study, round, committee, dealer, signer))
 }
 
 impl Context {

@@ -108,13 +108,22 @@ impl Site {
     }
 
     fn deal(&self, study: Digest, committee: &Committee) -> Deal {
-        let keys = committee.share_keys();
-        let binding = binding(&study, ROUND, &committee.digest(), &self.name());
+        let (keys, signer) = (committee.share_keys(), self.key.public());
+        let binding = binding(&study, ROUND, &committee.digest(), &self.name(), &signer);
         let (terms, parcels) = self.secrets.deal(binding.as_bytes(), &keys, committee.threshold(1)).unwrap();
         let (site, committee, mask_key) = (self.name(), committee.digest(), self.secrets.mask_key());
         let possession = self.secrets.prove_mask_key(binding.as_bytes());
-        let dealing =
-            Dealing { study, round: ROUND, site, committee, mask_key, possession, weight: 100, terms };
+        let dealing = Dealing {
+            study,
+            round: ROUND,
+            site,
+            signer,
+            committee,
+            mask_key,
+            possession,
+            weight: 100,
+            terms,
+        };
         Deal { dealing: self.key.sign(dealing), parcels }
     }
 

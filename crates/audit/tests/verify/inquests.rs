@@ -51,7 +51,8 @@ fn a_suspended_site_is_invited_only_once_it_has_answered_or_was_reinstated() {
 #[test]
 fn a_conviction_needs_evidence_and_lasts_until_an_operator_ends_it() {
     let (study, committee, site) = (charter().digest(), Digest::default(), name("a"));
-    let (binding, secrets) = (binding(&study, 1, &committee, &site), Secrets::from_seed([1; 32]));
+    let (binding, secrets) =
+        (binding(&study, 1, &committee, &site, &key("a").public()), Secrets::from_seed([1; 32]));
     let convicted = |story: &Story, mask_key| {
         let (terms, _) = secrets.deal(binding.as_bytes(), &[secrets.share_key(); 2], 2).unwrap();
         let possession = secrets.prove_mask_key(binding.as_bytes());
@@ -59,6 +60,7 @@ fn a_conviction_needs_evidence_and_lasts_until_an_operator_ends_it() {
             study,
             round: 1,
             site: site.clone(),
+            signer: key("a").public(),
             committee,
             mask_key,
             possession,

@@ -61,6 +61,7 @@ impl Round {
             return require(before.dealing == deal.dealing, Refusal::Duplicate).map(|()| Outcome::Done);
         }
         let dealing = deal.dealing.verify(&sender.body.key).map_err(|_| Refusal::BadSignature)?;
+        require(dealing.is_by(&sender.body), Refusal::WrongSender)?;
         require(
             dealing.study == charter.digest() && dealing.committee == seated.digest,
             Refusal::WrongContext,

@@ -35,8 +35,11 @@ impl Round {
             threshold: committee.threshold(self.invited.charter().colluders),
             own_seat: committee.seat_of(&turn.me.name),
         };
-        let own_keys = checked.own_seat.map(|seat| &committee.holders[seat as usize].keys.body);
-        if own_keys.is_some_and(|keys| keys.share_key != turn.pledges.secrets.share_key()) {
+        let is_own = |holder: &Holder| {
+            turn.me.is(&holder.membership.body)
+                && holder.keys.body.share_key == turn.pledges.secrets.share_key()
+        };
+        if checked.own_seat.is_some_and(|seat| !is_own(&committee.holders[seat as usize])) {
             return Err(SitOut::KeysLost);
         }
         if turn.stage <= Stage::Deal && turn.pledges.contribution.is_none() {
@@ -54,14 +57,15 @@ impl Round {
         checked: &CheckedCommittee,
     ) -> Result<Deal, Misbehaviour> {
         let (study, round, site) = (self.invited.study(), self.number(), turn.me.name.clone());
-        let binding = binding(&study, round, &checked.digest, &site);
+        let signer = turn.me.key.public();
+        let binding = binding(&study, round, &checked.digest, &site, &signer);
         let secrets = &turn.pledges.secrets;
         let (terms, parcels) = secrets
             .deal(binding.as_bytes(), &committee.share_keys(), checked.threshold)
             .map_err(|_| Misbehaviour::UnusableCommittee)?;
         let (mask_key, weight) = (secrets.mask_key(), turn.pledges.weight);
         let (committee, possession) = (checked.digest, secrets.prove_mask_key(binding.as_bytes()));
-        let dealing = Dealing { study, round, site, committee, mask_key, possession, weight, terms };
+        let dealing = Dealing { study, round, site, signer, committee, mask_key, possession, weight, terms };
         Ok(Deal { dealing: turn.me.key.sign(dealing), parcels })
     }
 }

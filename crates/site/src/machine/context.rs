@@ -40,11 +40,12 @@ impl Round {
     }
 }
 
-/// Checks that a real site dealt for this very round, to this very committee.
+/// Checks that a real site dealt under its own name and key, for this very round, to this very committee.
 pub(super) fn check_member(turn: &mut Turn, context: &Context, member: &Member) -> Result<(), Misbehaviour> {
     let site = || member.site().clone();
     let signer = turn.peers.key_of(member.site(), &member.membership)?;
     let dealing = (member.dealing.verify(&signer).ok())
+        .filter(|dealing| dealing.is_by(&member.membership.body))
         .filter(|dealing| (dealing.study, dealing.round) == (context.study, context.round))
         .ok_or_else(|| Misbehaviour::ForgedDealing { site: site() })?;
     require(dealing.committee == context.committee, Misbehaviour::DealtElsewhere { site: site() })?;

@@ -2,7 +2,7 @@
 
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Signed, Time};
+use wardround_identity::{Digest, PublicKey, Signed, Time};
 use wardround_protocol::{Confirmation, Cursor, Stage, Upload, Version, Withdrawal, WithdrawalCause};
 use wardround_secagg::Secrets;
 use zeroize::Zeroizing;
@@ -18,6 +18,8 @@ pub struct Memory {
     joined: Option<Joined>,
     /// Erased when the site leaves that round.
     pledges: Option<Pledges>,
+    /// The identity key under which the site drew the secrets in `pledges` and `cases`.
+    signer: Option<PublicKey>,
     /// The last time that it sat a round out. The coordinator would wait for it until it hears this.
     sat_out: Option<Withdrawal>,
     /// The rounds for which it may yet have to answer.
@@ -59,6 +61,20 @@ impl Memory {
         self.pledges.as_ref().map(|pledges| &pledges.secrets)
     }
 
+    /// Gives up the open round and all inquests if the site has changed its identity key.
+    ///
+    /// Secrets are dealt under one key only. Otherwise, whoever stole the old key could have the self seed released from
+    /// the old dealing, while the site masks with it under the new one.
+    pub(super) fn forget_secrets_unless_under(&mut self, signer: PublicKey) {
+        if self.signer.is_some_and(|before| before != signer) {
+            if let Some(round) = self.open_round() {
+                self.sit_out(Withdrawal { round, cause: WithdrawalCause::KeysLost });
+            }
+            self.erase_pledges();
+            self.cases.clear();
+        }
+    }
+
     /// Just before an open round, to hear all of it again, and otherwise just after the last.
     pub(super) fn cursor_at_boot(&self) -> Cursor {
         let Some(Joined { round, .. }) = self.joined else { return Cursor::default() };
@@ -70,6 +86,7 @@ impl Memory {
     pub(super) fn join(
         &mut self,
         invited: &Invited,
+        signer: PublicKey,
         samples: u64,
         rng: &mut impl CryptoRng,
     ) -> Result<(), Misbehaviour> {
@@ -82,6 +99,7 @@ impl Memory {
         let mut seed = Zeroizing::new([0; 32]);
         rng.fill_bytes(&mut *seed);
         self.joined = Some(joined);
+        self.signer = Some(signer);
         self.pledges = Some(Pledges {
             secrets: Secrets::from_seed(*seed),
             weight: invited.charter().weight_of(samples),

@@ -29,7 +29,7 @@ mod testimony;
 mod update;
 
 use rand::CryptoRng;
-use wardround_identity::{Digest, Name, PublicKey, SigningKey, Time};
+use wardround_identity::{Digest, Membership, Name, PublicKey, SigningKey, Time};
 use wardround_protocol::{
     Cursor, Invitation, News, Notice, Refusal, SiteMessage, Stage, Withdrawal, WithdrawalCause,
 };
@@ -65,9 +65,17 @@ pub struct Identity {
     pub root: PublicKey,
 }
 
+impl Identity {
+    /// Whether this is the site's own membership, and not that of another key under its name.
+    fn is(&self, member: &Membership) -> bool {
+        (&self.name, self.key.public()) == (&member.name, member.key)
+    }
+}
+
 impl Site {
     /// A site that has just booted. One that has never run starts from [`Memory::default`].
-    pub fn new(me: Identity, memory: Memory, samples: u64) -> Self {
+    pub fn new(me: Identity, mut memory: Memory, samples: u64) -> Self {
+        memory.forget_secrets_unless_under(me.key.public());
         let (peers, cursor, unsent) = (Peers::new(me.root), memory.cursor_at_boot(), memory.sat_out());
         Self { me, peers, memory, samples, cursor, round: None, unsent, witness: Witness::default() }
     }
@@ -184,8 +192,9 @@ impl Site {
             let lie = Misbehaviour::ReplayedRound { round: invitation.round };
             return effects.push(Effect::Caught { round, lie });
         }
+        let signer = self.me.key.public();
         let joined = invitation::check(round, invitation, &self.me.root)
-            .and_then(|invited| self.memory.join(&invited, self.samples, rng).map(|()| invited));
+            .and_then(|invited| self.memory.join(&invited, signer, self.samples, rng).map(|()| invited));
         match joined {
             Ok(invited) if self.round.is_none() => {
                 self.round = Some(Round::new(invited));

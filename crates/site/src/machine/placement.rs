@@ -31,7 +31,9 @@ impl Round {
             check_member(turn, context, &placed.member)?;
         }
         let (secrets, dealt) = (&turn.pledges.secrets, &own.member.dealing.body);
-        if (dealt.mask_key, dealt.weight) != (secrets.mask_key(), turn.pledges.weight) {
+        let is_own = turn.me.is(&own.member.membership.body)
+            && (dealt.mask_key, dealt.weight) == (secrets.mask_key(), turn.pledges.weight);
+        if !is_own {
             return Err(SitOut::KeysLost);
         }
 

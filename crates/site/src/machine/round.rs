@@ -34,7 +34,7 @@ pub(super) struct Turn<'a> {
 
 /// Why a site gives up both its roles in a round.
 pub(super) enum SitOut {
-    /// The round holds keys that this site signed, and it no longer has their secrets.
+    /// The round holds keys under this site's name, and the site does not have their secrets.
     KeysLost,
     Misbehaved(Misbehaviour),
 }

@@ -137,7 +137,10 @@ fn check(me: &Identity, case: &Case, summons: &Summons) -> Result<(), Misbehavio
         context.digest() == case.context && committee.digest() == context.committee,
         Misbehaviour::SecondContext,
     )?;
-    require(*own.member.site() == me.name, Misbehaviour::WrongPlace { site: own.member.site().clone() })?;
+    require(
+        me.is(&own.member.membership.body),
+        Misbehaviour::WrongPlace { site: own.member.site().clone() },
+    )?;
     let places = placement.neighbours.iter().map(|neighbour| neighbour.place);
     require(places.eq(context.ring.neighbours(own.place)), Misbehaviour::WrongNeighbours)?;
     for placed in std::iter::once(own).chain(&placement.neighbours) {

@@ -56,7 +56,7 @@ impl Rig {
     pub fn deal(&self, site: usize, edit: impl FnOnce(&mut Dealing)) -> Deal {
         let (seated, secrets) = (heard!(self, site, Notice::Committee), self.secrets(site));
         let (study, round, committee) = (self.study(), self.round(), seated.digest());
-        let binding = binding(&study, round, &committee, &name(site));
+        let binding = binding(&study, round, &committee, &name(site), &key(site).public());
         let (terms, parcels) =
             secrets.deal(binding.as_bytes(), &seated.share_keys(), seated.threshold(1)).unwrap();
         let (mask_key, possession) = (secrets.mask_key(), secrets.prove_mask_key(binding.as_bytes()));
@@ -64,6 +64,7 @@ impl Rig {
             study,
             round,
             site: name(site),
+            signer: key(site).public(),
             committee,
             mask_key,
             possession,
