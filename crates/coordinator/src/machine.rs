@@ -129,6 +129,8 @@ impl Machine {
         let ledger = self.ledger();
         let (now, disputes) = (ledger.cursor(), ledger.disputes_raised());
         let finished = ledger.study().is_some_and(|study| study.finished);
+        // A revoked node must not get the entries that follow, so this cannot wait for the list of addresses.
+        self.peers.forget(&ledger.lineup().removed);
         drop(ledger);
         self.cursor.send_if_modified(|cursor| std::mem::replace(cursor, now) != now);
         // A study that is stopped between rounds is news to every site, though the cursor stays.

@@ -51,8 +51,9 @@ impl Ledger {
     ) -> Result<(), Rejection> {
         match operation {
             Operation::Enrol(memberships) => self.roster.enrol(memberships, &authority.root, by, audit)?,
-            Operation::Revoke(name) if name == *by => return Err(Rejection::OwnKit),
-            Operation::Revoke(name) => self.roster.revoke(name, by, audit),
+            Operation::Revoke(site) => self.roster.revoke(site, by, audit)?,
+            Operation::RevokeStaff { role, name } => self.roster.revoke_staff(role, name, by, audit)?,
+            Operation::RevokeNode(node) => self.revoke_node(node, by, audit)?,
             Operation::Reinstate(site) => self.reinstate(site, by, audit)?,
             Operation::Pause { at_version } => self.pause(at_version, by, audit)?,
             Operation::Resume => self.resume(by, audit)?,

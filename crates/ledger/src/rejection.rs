@@ -49,4 +49,11 @@ pub enum Rejection {
     SoleReplica,
     #[error("version {0} was archived meanwhile; try again")]
     Archived(u64),
+    #[error("only an operator, an auditor or a reader is revoked by role and name")]
+    NotStaff,
+    #[error(
+        "without node {0}, no majority of the replicas would be left; first bring back or replace those that are \
+         down, or add one"
+    )]
+    NoMajorityLeft(u64),
 }

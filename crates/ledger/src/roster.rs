@@ -7,14 +7,16 @@ use wardround_identity::{Digest, Membership, Name, PublicKey, Role, Signed, Time
 use wardround_protocol::{Conviction, Event, Refusal, Turnout};
 
 use crate::audit::Audit;
-use crate::{Rejection, Round};
+use crate::{NodeId, Rejection, Round};
 
 /// A site is its name: however many certificates it holds, it is enrolled, invited and counted once.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Roster {
     sites: BTreeMap<Name, Enrolment>,
-    /// Names of any role.
+    /// Sites only. A hospital chooses its own name, so a name alone must not speak for a member of another role.
     revoked: BTreeSet<Name>,
+    revoked_staff: BTreeSet<(Role, Name)>,
+    revoked_nodes: BTreeSet<NodeId>,
     /// By name, so that a new key is no way back.
     convicted: BTreeSet<Name>,
     /// Every key ever enrolled, so that one that was replaced or revoked never returns.
@@ -48,8 +50,10 @@ impl Roster {
                 self.standing(&member.name, now).map(drop)
             }
             (Role::Site, _) if self.keys.contains(&member.key) => Err(Refusal::Revoked),
-            _ if self.revoked.contains(&member.name) => Err(Refusal::Revoked),
+            (Role::Site, _) if self.revoked.contains(&member.name) => Err(Refusal::Revoked),
             (Role::Site, _) => Err(Refusal::NotEnrolled),
+            (Role::Node { id }, _) if self.revoked_nodes.contains(&id) => Err(Refusal::Revoked),
+            (role, _) if self.revoked_staff.contains(&(role, member.name.clone())) => Err(Refusal::Revoked),
             _ if member.not_after < now => Err(Refusal::MembershipEnded),
             _ => Ok(()),
         }
@@ -68,6 +72,10 @@ impl Roster {
 
     pub fn convicted(&self) -> &BTreeSet<Name> {
         &self.convicted
+    }
+
+    pub fn revoked_nodes(&self) -> &BTreeSet<NodeId> {
+        &self.revoked_nodes
     }
 
     pub fn get(&self, site: &Name) -> Option<&Enrolment> {
@@ -116,10 +124,37 @@ impl Roster {
         Ok(())
     }
 
-    pub(crate) fn revoke(&mut self, name: Name, by: &Name, audit: &mut Audit) {
-        if self.revoked.insert(name.clone()) {
-            let key = self.sites.get(&name).map(|site| site.membership.body.key);
-            audit.record(Event::Revoked { site: name, key, by: by.clone() });
+    pub(crate) fn revoke(&mut self, site: Name, by: &Name, audit: &mut Audit) -> Result<(), Rejection> {
+        let key =
+            self.sites.get(&site).ok_or_else(|| Rejection::UnknownSite(site.clone()))?.membership.body.key;
+        if self.revoked.insert(site.clone()) {
+            audit.record(Event::Revoked { site, key: Some(key), by: by.clone() });
+        }
+        Ok(())
+    }
+
+    /// The roster does not list the staff, since the root's membership is all that they need. So any name is taken.
+    pub(crate) fn revoke_staff(
+        &mut self,
+        role: Role,
+        name: Name,
+        by: &Name,
+        audit: &mut Audit,
+    ) -> Result<(), Rejection> {
+        match role {
+            Role::Operator if name == *by => return Err(Rejection::OwnKit),
+            Role::Operator | Role::Auditor | Role::Reader => {}
+            _ => return Err(Rejection::NotStaff),
+        }
+        if self.revoked_staff.insert((role, name.clone())) {
+            audit.record(Event::StaffRevoked { role, name, by: by.clone() });
+        }
+        Ok(())
+    }
+
+    pub(crate) fn revoke_node(&mut self, node: NodeId, by: &Name, audit: &mut Audit) {
+        if self.revoked_nodes.insert(node) {
+            audit.record(Event::NodeRevoked { node, by: by.clone() });
         }
     }
 

@@ -31,7 +31,8 @@ pub struct Server {
     limits: Limits,
     handshakes: Pool<IpAddr>,
     strangers: Pool<IpAddr>,
-    members: Pool<Name>,
+    /// By role and name, or a site called like a node could crowd that node's connections out.
+    members: Pool<(Role, Name)>,
     turns: Turns<IpAddr>,
     runtimes: Runtimes,
 }
@@ -91,7 +92,7 @@ impl Server {
             Role::Node { .. } => (self.limits.per_node, self.runtimes.nodes.clone()),
             _ => (self.limits.per_member, self.runtimes.members.clone()),
         };
-        let slot = self.members.enter(member.name, share);
+        let slot = self.members.enter((member.role, member.name), share);
         let converse = async move {
             match stream.get_mut().0.settle_for_member() {
                 Ok(()) => self.converse(stream, &caller).await,

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Membership, Name, PublicKey, Signature, Signed, Time};
+use wardround_identity::{Digest, Membership, Name, PublicKey, Role, Signature, Signed, Time};
 use wardround_model::Metrics;
 
 use crate::{
@@ -30,10 +30,21 @@ pub enum Event {
         membership: Signed<Membership>,
         by: Name,
     },
-    /// For good, whatever the role. The name can return only by being enrolled with a new key.
+    /// The site can return only by being enrolled with a new key.
     Revoked {
         site: Name,
         key: Option<PublicKey>,
+        by: Name,
+    },
+    /// An operator, an auditor or a reader is shut out for good.
+    StaffRevoked {
+        role: Role,
+        name: Name,
+        by: Name,
+    },
+    /// The other nodes no longer talk to this one. If it was a replica, a `nodes_changed` line follows.
+    NodeRevoked {
+        node: u64,
         by: Name,
     },
     /// From here on the site is not invited, and all that it sends is refused. What was accepted stays counted.

@@ -15,7 +15,8 @@ pub struct Lineup {
     pub aggregators: BTreeSet<u64>,
     /// Only those that an operator gave. Each party reaches the founders as its own kit says.
     pub addresses: BTreeMap<u64, String>,
-    /// An id is never used again, so that a removed node's kit and disk count for nothing.
+    /// An id is never used again, so that a removed node's kit and disk count for nothing. A revoked replica is listed
+    /// here at once, and among the replicas too until the others have voted it out.
     pub removed: BTreeSet<u64>,
     /// One at a time.
     pub change: Option<NodeChange>,
@@ -81,6 +82,14 @@ impl Lineup {
         let leaver = self.change.as_ref().and_then(|change| change.remove);
         let newcomer = self.newcomer().filter(|new| new.voter).map(|new| new.id);
         self.replicas.iter().copied().filter(|&id| Some(id) != leaver).chain(newcomer).collect()
+    }
+
+    /// Whether the nodes that are `able`, and not removed, are a majority of each electorate.
+    pub fn has_majority_of(&self, able: impl Fn(u64) -> bool) -> bool {
+        self.electorates().iter().all(|replicas| {
+            replicas.iter().filter(|&&id| able(id) && !self.removed.contains(&id)).count()
+                > replicas.len() / 2
+        })
     }
 
     /// A model is saved once a majority of each of these has it, since either may be voting by then.

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Membership, Name, Signed};
+use wardround_identity::{Membership, Name, Role, Signed};
 
 use crate::{Charter, NodeChange, Settings};
 
@@ -10,6 +10,7 @@ use crate::{Charter, NodeChange, Settings};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Operation {
     Enrol(Vec<Signed<Membership>>),
+    /// Shut a site out. It can return only with a new key.
     Revoke(Name),
     /// Start no round once this version is saved. The round under way goes on.
     Pause {
@@ -39,6 +40,13 @@ pub enum Operation {
     },
     /// Marks and signs the place in the audit log that a backup reaches.
     NoteBackup,
+    /// Shut an operator, an auditor or a reader out for good.
+    RevokeStaff {
+        role: Role,
+        name: Name,
+    },
+    /// Stop talking to a node at once, and then remove it from the cluster.
+    RevokeNode(u64),
 }
 
 /// Nothing is withdrawn: the versions in between stay as they were.

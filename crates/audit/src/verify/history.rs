@@ -107,6 +107,8 @@ impl History {
             | Event::RetryBlocked { .. }
             | Event::RetryAllowed { .. }
             | Event::Withdrew { .. }
+            | Event::StaffRevoked { .. }
+            | Event::NodeRevoked { .. }
             | Event::NodeChangeOrdered { .. }
             | Event::NodeChangeCancelled { .. }
             | Event::NodesChanged { .. }

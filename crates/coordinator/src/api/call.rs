@@ -58,9 +58,16 @@ impl Call {
         Ok(member.clone())
     }
 
-    /// For what any member may know, even from a node that has not caught up or has been removed.
+    /// For what any member may know, even from a node that has not caught up or has been removed. A revoked node may ask
+    /// too, since that is how it learns to stop serving.
     pub async fn member_at_any_time(&self) -> Reply<()> {
-        if self.standing_member().is_some() { Ok(()) } else { self.member(|_| true).await.map(drop) }
+        let is_a_node =
+            self.caller.membership().is_some_and(|member| matches!(member.role, Role::Node { .. }));
+        if is_a_node || self.standing_member().is_some() {
+            Ok(())
+        } else {
+            self.member(|_| true).await.map(drop)
+        }
     }
 
     /// Nodes help each other to catch up, so this one need not have done so itself, nor have heard of the caller yet.

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::body::Body;
 use futures::future::join_all;
 use wardround_identity::{Digest, Role, codec};
-use wardround_ledger::{Backup, Command};
+use wardround_ledger::{Backup, Command, NodeId, Rejection};
 use wardround_net::blocking;
 use wardround_protocol::{ClusterStatus, Lineup, Operation, Version};
 
@@ -97,6 +97,19 @@ pub async fn recall(call: &Call, number: u64) -> Reply<()> {
         () = node.cut_off() => return Err(Failure::cut_off()),
     };
     call.propose(Command::Recall { version: number, keepers, until_round }).await
+}
+
+/// Rejects the revocation of a replica unless a majority is ready without it. The ledger checks only that there are
+/// enough other replicas, since it cannot know which of them are running.
+pub async fn check_that_it_can_be_spared(node: &Node, revoked: NodeId) -> Reply<()> {
+    node.barrier().await?;
+    let (nodes, lineup) = (statuses(node).await, node.ledger().lineup().clone());
+    let votes = lineup.electorates().iter().any(|replicas| replicas.contains(&revoked));
+    let is_ready = |id| id != revoked && nodes.iter().any(|node| node.id == id && node.ready);
+    if votes && !lineup.removed.contains(&revoked) && !lineup.has_majority_of(is_ready) {
+        return Err(Failure::Rejected(Rejection::NoMajorityLeft(revoked).to_string()));
+    }
+    Ok(())
 }
 
 pub fn archive_of(node: &Node) -> Result<&Archive, String> {

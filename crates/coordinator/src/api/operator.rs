@@ -25,10 +25,13 @@ const REVOCATION_SPREAD: Duration = Duration::from_secs(2);
 pub async fn operate(call: Call, body: Body) -> Reply<Vec<u8>> {
     let by = call.member(|role| role == Role::Operator).await?;
     let operation = call.read(body, MAX_OPERATION_BYTES).await?;
-    if let Operation::Restore(restoration) = &operation {
-        cluster::recall(&call, restoration.from_version).await?;
+    match &operation {
+        Operation::Restore(restoration) => cluster::recall(&call, restoration.from_version).await?,
+        Operation::RevokeNode(id) => cluster::check_that_it_can_be_spared(&call.node, *id).await?,
+        _ => {}
     }
-    let revokes = matches!(operation, Operation::Revoke(_));
+    let revokes =
+        matches!(operation, Operation::Revoke(_) | Operation::RevokeStaff { .. } | Operation::RevokeNode(_));
     let OperateQuery { id } = call.query().await?;
     call.propose(Command::Operate { id: id.unwrap_or_else(rand::random), by, operation }).await?;
     if revokes {

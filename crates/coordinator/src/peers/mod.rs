@@ -7,7 +7,7 @@ pub mod relay;
 pub mod spread;
 mod transfer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -122,6 +122,13 @@ impl Peers {
         for (id, url) in urls {
             let [http, raft_http] = [(); 2].map(|()| wardround_net::client(kit, Some(id)));
             peers.push(Peer { id, url: url.into(), is_removed: false.into(), http, raft_http });
+        }
+    }
+
+    /// Makes no further call to these nodes.
+    pub fn forget(&self, removed: &BTreeSet<NodeId>) {
+        for (_, peer) in self.0.peers.iter().filter(|(_, peer)| removed.contains(&peer.id)) {
+            peer.is_removed.store(true, Ordering::Relaxed);
         }
     }
 

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use wardround_merkle::Frontier;
 use wardround_protocol::{AbortReason, Event};
 
-use crate::{Applied, Authority, Ledger, Outcome, Study};
+use crate::{Applied, Authority, Ledger, Outcome, Roster, Study};
 
 /// Sites that outlived the backup joined rounds that it does not know of, and a number is never used twice.
 const ROUNDS_SKIPPED: u64 = 1_000_000;
@@ -27,6 +27,10 @@ impl Backup {
 
     pub fn study(&self) -> Option<&Study> {
         self.ledger.study()
+    }
+
+    pub fn roster(&self) -> &Roster {
+        self.ledger.roster()
     }
 
     pub fn audit_frontier(&self) -> &Frontier {

@@ -23,8 +23,39 @@ impl Ledger {
         if !self.lineup().replicas.is_empty() {
             return Outcome::Moot;
         }
-        self.nodes.lineup = Lineup { replicas, aggregators, ..Lineup::default() };
+        // A cluster that was restored from a backup has revoked nodes from the start.
+        let removed = self.roster.revoked_nodes().clone();
+        self.nodes.lineup = Lineup { replicas, aggregators, removed, ..Lineup::default() };
         Outcome::Done
+    }
+
+    /// Counts the node as removed at once, so that no other talks to it, and does not wait for a change under way.
+    ///
+    /// To Raft it is then a replica that has died, and the leader removes it as it would a dead one. An id that is not
+    /// in the cluster is taken too, since a kit can be stolen before its node joins or after it has left.
+    pub(crate) fn revoke_node(
+        &mut self,
+        node: NodeId,
+        by: &Name,
+        audit: &mut Audit,
+    ) -> Result<(), Rejection> {
+        if self.roster.revoked_nodes().contains(&node) {
+            return Ok(());
+        }
+        let lineup = &mut self.nodes.lineup;
+        if !lineup.has_majority_of(|id| id != node) {
+            return Err(Rejection::NoMajorityLeft(node));
+        }
+        self.roster.revoke_node(node, by, audit);
+        let is_newcomer = lineup.newcomer().is_some_and(|new| new.id == node);
+        if is_newcomer && !lineup.committed {
+            lineup.change = None;
+            audit.record(Event::NodeChangeCancelled { by: by.clone() });
+        }
+        lineup.revision += 1;
+        self.nodes.remove(node);
+        self.order_removal_of_a_revoked_replica();
+        Ok(())
     }
 
     pub(crate) fn order_change(
@@ -58,6 +89,7 @@ impl Ledger {
             lineup.revision += 1;
             add.into_iter().for_each(|newcomer| self.nodes.remove(newcomer.id));
             audit.record(Event::NodeChangeCancelled { by: by.clone() });
+            self.order_removal_of_a_revoked_replica();
         }
         Ok(())
     }
@@ -99,14 +131,23 @@ impl Ledger {
             return Outcome::Done;
         }
         (lineup.replicas, lineup.change, lineup.committed) = (lineup.next_replicas(), None, false);
-        if let Some(NodeAddress { id, url, voter }) = add {
+        if let Some(NodeAddress { id, url, voter }) = add.filter(|new| !lineup.removed.contains(&new.id)) {
             lineup.addresses.insert(id, url);
             lineup.aggregators.extend((!voter).then_some(id));
         }
         remove.into_iter().for_each(|node| self.nodes.remove(node));
         let Lineup { replicas, aggregators, .. } = self.lineup().clone();
         audit.record(Event::NodesChanged { replicas, aggregators });
+        self.order_removal_of_a_revoked_replica();
         Outcome::Done
+    }
+
+    /// Changes are made one at a time, so this is tried again whenever one ends. The caller has raised the revision.
+    fn order_removal_of_a_revoked_replica(&mut self) {
+        let Lineup { replicas, removed, change, .. } = &mut self.nodes.lineup;
+        if let (None, Some(&revoked)) = (&change, replicas.intersection(removed).next()) {
+            *change = Some(NodeChange { add: None, remove: Some(revoked) });
+        }
     }
 }
 

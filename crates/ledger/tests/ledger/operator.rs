@@ -47,7 +47,7 @@ fn a_revoked_site_is_left_off_the_invitation() {
 #[test]
 fn only_another_operator_can_revoke_one_and_its_acts_are_then_refused() {
     let mut rig = Rig::new();
-    let revoke = Operation::Revoke(operator().name);
+    let revoke = Operation::RevokeStaff { role: Role::Operator, name: operator().name };
     assert_eq!(rig.operate(revoke.clone()), Outcome::Rejected(Rejection::OwnKit));
     rig.apply(Command::Operate {
         id: u64::MAX,

@@ -50,6 +50,46 @@ fn a_removed_node_cannot_join_again() {
 }
 
 #[test]
+fn a_revoked_replica_is_shut_out_at_once_and_removed_after_the_change_under_way() {
+    let mut rig = Rig::new();
+    rig.operate(Operation::ChangeNodes(replacement()));
+    assert_eq!(rig.operate(Operation::RevokeNode(1)), Outcome::Done);
+    assert!(rig.ledger.lineup().removed.contains(&1) && rig.ledger.life_of(1).is_none());
+    (0..2).for_each(|_| _ = advance(&mut rig));
+
+    let removal = NodeChange { add: None, remove: Some(1) };
+    assert_eq!(rig.ledger.lineup().change, Some(removal.clone()));
+    assert_eq!(rig.operate(Operation::CancelChange(removal)), Outcome::Rejected(Rejection::ChangeCommitted));
+    (0..2).for_each(|_| _ = advance(&mut rig));
+    assert_eq!(rig.ledger.lineup().nodes(), [0, 3].into());
+}
+
+#[test]
+fn a_second_replica_of_three_cannot_be_revoked_before_or_after_the_first_is_out() {
+    let mut rig = Rig::new();
+    rig.operate(Operation::RevokeNode(2));
+    for _ in 0..3 {
+        assert_eq!(rig.operate(Operation::RevokeNode(1)), Outcome::Rejected(Rejection::NoMajorityLeft(1)));
+        advance(&mut rig);
+    }
+    assert_eq!(rig.ledger.lineup().replicas, [0, 1].into());
+}
+
+#[test]
+fn a_revoked_newcomer_never_joins() {
+    for committed in [false, true] {
+        let mut rig = Rig::new();
+        rig.operate(Operation::ChangeNodes(NodeChange { add: Some(address(3)), remove: None }));
+        if committed {
+            advance(&mut rig);
+        }
+        assert_eq!(rig.operate(Operation::RevokeNode(3)), Outcome::Done);
+        (0..3).for_each(|_| _ = advance(&mut rig));
+        assert_eq!(rig.ledger.lineup().nodes(), [0, 1, 2].into());
+    }
+}
+
+#[test]
 fn an_archived_version_is_restored_only_once_a_majority_has_it_again() {
     let mut rig = Rig::at(Stage::Unmask);
     rig.play_until(Stage::Ended);

@@ -2,11 +2,13 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde_json::json;
-use wardround_identity::{Membership, Name};
+use wardround_identity::{Membership, Name, Role};
 use wardround_protocol::{Operation, Refusal, SiteStatus, Turnout};
 
+use crate::commands::alliance::Staff;
+use crate::commands::cluster;
 use crate::commands::enrol::read_admission;
 use crate::output::Output;
 use crate::session::Session;
@@ -22,10 +24,17 @@ pub enum Command {
         admissions: Vec<PathBuf>,
     },
     /// Shut a member out, at once and for good; a site can return only with a new key
+    ///
+    /// A revoked node is removed from the cluster. That is refused if no majority of the replicas would be left.
     Revoke {
         #[command(flatten)]
         session: Session,
+        /// The member's name, or a node's id
+        #[arg(value_name = "NAME|ID")]
         name: Name,
+        /// The member's role, unless it is a site
+        #[arg(long, value_enum)]
+        role: Option<Staff>,
     },
     /// Invite a site again that was convicted, or that cannot answer an inquest
     Reinstate {
@@ -43,7 +52,7 @@ pub enum Command {
 pub async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Add { session, admissions } => add(&session, &admissions, output).await,
-        Command::Revoke { session, name } => revoke(&session, name, output).await,
+        Command::Revoke { session, name, role } => revoke(&session, name, role, output).await,
         Command::Reinstate { session, name } => {
             session.operate(Operation::Reinstate(name.clone())).await?;
             output.print(json!({ "reinstated": name }), format!("Reinstated {name}."))
@@ -58,19 +67,31 @@ async fn add(session: &Session, admissions: &[PathBuf], output: Output) -> Resul
     output.print(json!({ "added": admissions.len() }), format!("Added {} site(s).", admissions.len()))
 }
 
-/// The cluster knows only sites by name, so it revokes any name at all. A slip of the finger must not pass for success.
-async fn revoke(session: &Session, name: Name, output: Output) -> Result<()> {
-    session.operate(Operation::Revoke(name.clone())).await?;
-    output.print(json!({ "revoked": name }), format!("Revoked {name}."))?;
-    if session
-        .client()?
-        .sites()
-        .await
-        .is_ok_and(|sites| sites.iter().all(|site| site.membership.name != name))
-    {
-        eprintln!("No site has that name. If you meant a site, find its name with `wardround roster list`.");
-    }
-    Ok(())
+async fn revoke(session: &Session, name: Name, staff: Option<Staff>, output: Output) -> Result<()> {
+    let role = match staff {
+        None => Role::Site,
+        Some(Staff::Operator) => Role::Operator,
+        Some(Staff::Auditor) => Role::Auditor,
+        Some(Staff::Reader) => Role::Reader,
+        Some(Staff::Node) => {
+            Role::Node { id: name.as_str().parse().context("give the node's id, which is a number")? }
+        }
+    };
+    let text = match role {
+        Role::Site => {
+            session.operate(Operation::Revoke(name.clone())).await?;
+            format!("Revoked the site {name}.")
+        }
+        Role::Node { id } => {
+            let replicas = cluster::revoke(session, id).await?.lineup.replicas;
+            format!("Revoked node {id}. The replicas are now {replicas:?}.")
+        }
+        role => {
+            session.operate(Operation::RevokeStaff { role, name: name.clone() }).await?;
+            format!("Revoked the {role} {name}. The cluster has no list of {role}s, so check the spelling.")
+        }
+    };
+    output.print(json!({ "revoked": name, "role": role }), text)
 }
 
 async fn list(session: &Session, output: Output) -> Result<()> {

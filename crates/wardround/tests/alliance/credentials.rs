@@ -1,6 +1,6 @@
 //! Expiry and revocation. A [`Node`] keeps its connection open and never renews by itself.
 
-use wardround_identity::{Kit, Time};
+use wardround_identity::{Kit, Role, Time};
 use wardround_protocol::Refusal;
 use wardround_protocol::client::{Client, Error, Node};
 
@@ -78,7 +78,8 @@ async fn a_revocation_holds_on_open_connections_at_every_node_and_after_a_failov
     let kits = ["mercy", "reader"].map(|name| cluster.office.kit(name));
     for kit in &kits {
         let nodes = connect(&cluster, kit).await;
-        cluster.run(&format!("roster revoke {} --kit operator", kit.name())).await;
+        let role = if kit.role() == Role::Reader { "--role reader" } else { "" };
+        cluster.run(&format!("roster revoke {} {role} --kit operator", kit.name())).await;
         for node in &nodes {
             assert_eq!(standing(node).await, Err(Refusal::Revoked));
         }
@@ -128,4 +129,25 @@ async fn an_ended_membership_cannot_renew_until_the_root_extends_it() {
     let extended = cluster.office.kit("mercy");
     assert!(extended.key.public() == kit.key.public() && extended.membership().body.not_after > Time::now());
     Client::new(&extended).with_patience(GIVE_UP).status().await.unwrap();
+}
+
+#[tokio::test]
+async fn enrolling_a_site_does_not_revive_a_revoked_operator_of_the_same_name() {
+    let cluster = Cluster::start("1h").await;
+    cluster.office.run("alliance issue operator olga --root root --out stolen").await;
+    cluster.run("roster revoke olga --role operator --kit operator").await;
+    cluster.enrol("olga").await;
+    cluster.run("status --kit olga").await;
+    cluster.office.fails("roster list --kit stolen", "revoked").await;
+}
+
+#[tokio::test]
+async fn revoking_a_site_leaves_an_operator_of_the_same_name_alone() {
+    let cluster = Cluster::start("1h").await;
+    cluster.office.run("alliance issue operator olga --root root --out staff").await;
+    cluster.office.fails("roster revoke olga --kit operator", "no site is called olga").await;
+    cluster.enrol("olga").await;
+    cluster.run("roster revoke olga --kit staff").await;
+    cluster.office.fails("status --kit olga", "revoked").await;
+    cluster.run("roster list --kit staff").await;
 }

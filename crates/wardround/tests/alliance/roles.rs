@@ -18,7 +18,7 @@ async fn each_role_can_do_only_its_own_part() {
         ("study start study.toml --charter charter.json", &["operator"]),
         ("study allow-retry", &["operator"]),
         ("roster add site.admission", &["operator"]),
-        ("roster revoke nobody", &["operator"]),
+        ("roster revoke nobody --role reader", &["operator"]),
     ];
     for (command, allowed) in rules {
         for member in everyone {
@@ -46,7 +46,8 @@ async fn only_nodes_in_good_standing_may_use_the_routes_between_nodes() {
     let cluster = Cluster::start("1h").await;
     cluster.enrol("site").await;
     let leader = cluster.leader().await;
-    let follower = format!("node-{}", leader % 3 + 1);
+    let id = leader % 3 + 1;
+    let follower = format!("node-{id}");
     let ask = async |member: &str| {
         let kit = cluster.office.kit(member);
         let (node, http) = (Node::all(&kit).remove(leader as usize - 1), wardround_net::client(&kit, None));
@@ -56,7 +57,8 @@ async fn only_nodes_in_good_standing_may_use_the_routes_between_nodes() {
         assert_eq!(ask(member).await, Err(Refusal::Forbidden));
     }
     assert_eq!(ask(&follower).await, Ok(()));
-    cluster.run(&format!("roster revoke {follower} --kit operator --replica {leader}")).await;
+    cluster.run("cluster wait --kit operator").await;
+    cluster.run(&format!("roster revoke {id} --role node --kit operator --replica {leader}")).await;
     assert_eq!(ask(&follower).await, Err(Refusal::Revoked));
     cluster.enrol("late").await;
 }

@@ -122,6 +122,17 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     output.print(&status, describe(&status))
 }
 
+/// Revokes a node, and waits until the others have voted it out.
+pub async fn revoke(session: &Session, id: u64) -> Result<ClusterStatus> {
+    session.operate(Operation::RevokeNode(id)).await?;
+    wait(session, |status| {
+        let is_out = status.lineup.removed.contains(&id) && !status.lineup.nodes().contains(&id);
+        let doing = || what_is_changing(status).unwrap_or("waiting for a leader".into());
+        (!is_out).then(|| format!("node {id} is shut out; {}", doing()))
+    })
+    .await
+}
+
 pub fn space(node: &NodeStatus) -> String {
     let free = node
         .free_bytes

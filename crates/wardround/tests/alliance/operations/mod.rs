@@ -3,6 +3,7 @@
 mod archive;
 mod backup;
 mod nodes;
+mod revocation;
 mod upgrade;
 
 use std::collections::BTreeSet;

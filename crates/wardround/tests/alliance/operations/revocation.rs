@@ -1,0 +1,61 @@
+//! Revoking a node, which must shut it out in both directions and never cost the cluster its majority.
+
+use std::fs;
+
+use super::{goes_on, log_verifies, nodes, running_study};
+use crate::cluster::Cluster;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revoked_leader_gets_no_more_of_the_log_and_the_study_goes_on() {
+    let (mut cluster, _agents) = running_study().await;
+    cluster.run("cluster wait --kit operator").await;
+    let revoked = cluster.leader().await;
+    cluster.run(&revoke_node(revoked)).await;
+    cluster.enrol("newcomer").await;
+    goes_on(&cluster).await;
+    let its_log = fs::read_to_string(cluster.office.path(&format!("data-{revoked}/audit/audit.jsonl")));
+    assert!(!its_log.unwrap().contains("newcomer"), "the revoked node still follows the log");
+    assert!(!nodes(&cluster).await.lineup.nodes().contains(&revoked));
+
+    // The two that remain take in a third, and then survive a failure again.
+    cluster.kill(revoked).await;
+    let url = cluster.issue_node(4).await;
+    cluster.start_node(4);
+    cluster.run(&format!("cluster add 4 {url} --kit operator")).await;
+    cluster.kill(cluster.running()[0]).await;
+    goes_on(&cluster).await;
+    log_verifies(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_revoked_node_does_not_make_a_majority() {
+    let mut cluster = Cluster::start("1h").await;
+    let leader = cluster.leader().await;
+    let (revoked, other) = (leader % 3 + 1, (leader + 1) % 3 + 1);
+    cluster.run("cluster wait --kit operator").await;
+    cluster.run(&revoke_node(revoked)).await;
+    cluster.kill(other).await;
+    cluster.office.admit("mercy", "").await;
+    cluster.office.fails("roster add mercy.admission --kit operator --patience 3s", "unavailable").await;
+
+    cluster.start_node(other);
+    cluster.run("roster add mercy.admission --kit operator").await;
+}
+
+#[tokio::test]
+async fn a_revocation_that_would_leave_no_majority_is_refused() {
+    let mut cluster = Cluster::start("1h").await;
+    cluster.run("cluster wait --kit operator").await;
+    cluster.kill(3).await;
+    cluster.leader().await;
+    cluster.office.fails(&revoke_node(2), "no majority").await;
+
+    cluster.run(&revoke_node(3)).await;
+    cluster.office.fails(&revoke_node(2), "no majority").await;
+    cluster.enrol("mercy").await;
+    assert_eq!(nodes(&cluster).await.lineup.replicas, [1, 2].into());
+}
+
+pub fn revoke_node(id: u64) -> String {
+    format!("roster revoke {id} --role node --kit operator")
+}
