@@ -59,3 +59,12 @@ The first replacement, `9d40c96`, was **not** as strict, since probes of home al
 `a_study_with_sites_to_spare_gets_over_a_swamping_boost_with_no_operator` was first written with 20 sites and a quorum of 15. It failed before it was committed: there the boost hid in the sum, as [a boost may](../docs/inquest.md#what-still-gets-through),
 and opened no inquest. It has 24 sites and a quorum of 19. An independent reading found it as strict for its claim, and that the first form asked for more than the documents promise.
 We did not confirm which condition of `swamped` the first form missed. Recovery where the spare sites are invited ones is not tested.
+
+## When the charter took in the settings
+
+- `no_edge_between_honest_sites_is_opened` and `answers_to_different_challenges_cannot_be_set_against_each_other` (`dst/tests/inquest/lying_coordinator.rs`) failed while they were setting up.
+  They assumed that the first two counted sites are neighbours on the ring. Places follow from hashes that include the charter's digest, so that was luck. They now look up a neighbour of the first site.
+  Their lies and their assertions are the same.
+- `steering.rs` amends a study to 50 rounds, so its charter now signs `max_rounds = 50`.
+- `a_thin_link_gets_less_time_to_train` no longer expects a floor of a quarter of the time box, because the floor moved to the charter. `a_delayed_download_does_not_shorten_training_below_the_signed_least` tests it there,
+  and `the_smallest_study_gets_its_defaults` tests that the default is still a quarter.

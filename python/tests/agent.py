@@ -43,7 +43,8 @@ class Agent:
         """Waits for the script to ask for a task, and gives it one."""
         assert self.receive()["kind"] == "ready"
         file, text = model.read_bytes(), json.dumps(settings or {})
-        self.send("task", file, version=3, round=5, settings=text, time_left=time_left, bytes=len(file))
+        task = {"study": "sepsis", "version": 3, "round": 5, "settings": text, "time_left": time_left}
+        self.send("task", file, **task, bytes=len(file))
 
     def receive(self) -> dict:
         """The next message, with the floats that follow it under "floats"."""

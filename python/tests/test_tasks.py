@@ -14,6 +14,7 @@ from agent import ROOT, Agent
 def test_weights_changed_in_place_go_back_as_a_difference_in_name_order(model):
     script = """
         for task in wardround.connect(samples=np.int64(4)):
+            assert task.study == "sepsis"
             assert (task.version, task.round, task.settings) == (3, 5, {"rate": 0.5})
             assert task.time_left is None and not task.should_stop
             task.weights["w"] += [[1, 2], [3, 4]]

@@ -44,7 +44,7 @@ def _next_task(link: Link, samples: int) -> Task | None:
     deadline = None if message["time_left"] is None else time.monotonic() + message["time_left"]
     model = parse(link.read(message["bytes"]))
     settings = json.loads(message["settings"] or "{}")
-    return Task(link, model, message["version"], message["round"], settings, deadline)
+    return Task(link, model, message["study"], message["version"], message["round"], settings, deadline)
 
 
 @functools.cache

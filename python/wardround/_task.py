@@ -26,6 +26,8 @@ class Task:
 
     weights: Weights
     """The model, as arrays that are yours to change. NumPy has no bfloat16, so that comes as float32."""
+    study: str
+    """The name of the study, as in the charter that this hospital approved."""
     version: int
     """The saved version that `weights` come from."""
     round: int
@@ -37,12 +39,14 @@ class Task:
         self,
         link: Link,
         model: Model,
+        study: str,
         version: int,
         round: int,
         settings: dict[str, Any],
         deadline: float | None,
     ) -> None:
         self.weights = model.copy()
+        self.study = study
         self.version = version
         self.round = round
         self.settings = settings
@@ -52,7 +56,7 @@ class Task:
         self._open = True
 
     def __repr__(self) -> str:
-        return f"Task(version={self.version}, round={self.round})"
+        return f"Task(study={self.study!r}, version={self.version}, round={self.round})"
 
     @property
     def time_left(self) -> float | None:

@@ -5,7 +5,7 @@ use rand::rngs::StdRng;
 use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Time};
 use wardround_ledger::Authority;
 use wardround_model::{DType, Model, Optimizer, Real, Tensor};
-use wardround_protocol::{Charter, Graph, Settings, Target};
+use wardround_protocol::{Charter, Graph, Recipe, Settings, Target};
 use wardround_site::machine::Identity;
 
 use crate::Plan;
@@ -37,6 +37,7 @@ impl Cast {
     pub fn draw(plan: &Plan, rng: &mut StdRng) -> Self {
         let [root, cluster_key, operator] = [(); 3].map(|()| SigningKey::from_seed(rng.random()));
         let first_model = tiny_model(rng);
+        let settings = settings(plan);
         let sizes: &[f32] = if plan.drift { &[0.5, 0.02, 0.001, 0.000_05] } else { &[0.05] };
         Self {
             operator: membership("operator", Role::Operator, &operator),
@@ -50,8 +51,12 @@ impl Cast {
                 colluders: plan.colluders,
                 max_weight: MAX_WEIGHT,
                 max_abs_update: 1.0,
+                max_rounds: plan.versions,
+                least_training_ms: TRAINING_MS / 4,
+                clip_outliers: true,
+                recipe: Recipe { optimizer: settings.optimizer, ..Recipe::default() },
             }),
-            settings: settings(plan),
+            settings,
             first_model,
             update_sizes: (0..plan.versions).map(|_| pick(rng, sizes)).collect(),
             authority: Authority {

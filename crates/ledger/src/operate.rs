@@ -24,7 +24,7 @@ impl Ledger {
             Some(study) if !study.finished => {
                 return Err(Rejection::AnotherStudy(study.charter.body.name.clone()));
             }
-            // Sites refuse a charter older than one that they have joined.
+            // A charter is good for one study. Starting it again would give it more rounds than the root signed.
             Some(study) if limits.signed_at <= study.charter.body.signed_at => {
                 return Err(Rejection::Finished);
             }

@@ -23,7 +23,9 @@ pub enum Rejection {
     AnotherStudy(Name),
     #[error("no study has been started; start one first")]
     NoStudy,
-    #[error("the study has finished; amend it with more rounds, or sign and start another")]
+    #[error(
+        "the study has finished; amend it with more rounds if its charter allows them, or sign and start another"
+    )]
     Finished,
     #[error("version {0} is not one of this study's; choose one that is")]
     NoSuchVersion(u64),

@@ -228,8 +228,6 @@ impl Study {
     /// Lets an amendment take effect, and ends the study if it has its versions.
     pub(crate) fn between_rounds(&mut self, audit: &mut Audit) {
         if let Some(settings) = self.amendment.take() {
-            // One optimizer's moments mean nothing to another.
-            self.optimizer_state.take_if(|_| settings.optimizer.name() != self.settings.optimizer.name());
             self.settings = settings;
         }
         if self.newest().number >= self.last_version() {

@@ -66,6 +66,20 @@ impl Optimizer {
             Self::FedYogi(_) => "FedYogi",
         }
     }
+
+    /// Every hyperparameter, by its name in the `[optimizer]` table.
+    pub fn settings(&self) -> Vec<(&'static str, Real)> {
+        match *self {
+            Self::FedAvg { learning_rate } => vec![("learning_rate", learning_rate)],
+            Self::FedAvgM { learning_rate, momentum } => {
+                vec![("learning_rate", learning_rate), ("momentum", momentum)]
+            }
+            Self::FedAdam(adaptive) | Self::FedYogi(adaptive) => {
+                let Adaptive { learning_rate, beta1, beta2, tau } = adaptive;
+                vec![("learning_rate", learning_rate), ("beta1", beta1), ("beta2", beta2), ("tau", tau)]
+            }
+        }
+    }
 }
 
 impl Default for Optimizer {

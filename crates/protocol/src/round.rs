@@ -19,8 +19,9 @@ pub struct Invitation {
     pub base: Version,
     /// At least the charter's least quorum.
     pub quorum: u32,
+    /// At least the charter's least training time.
     pub expected_training_ms: u64,
-    /// A JSON object, handed to the trainer as it is.
+    /// A JSON object that the charter's recipe allows. It is handed to the trainer as it is.
     pub trainer_settings: String,
 }
 

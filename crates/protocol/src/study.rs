@@ -4,6 +4,8 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Statement, Time};
 use wardround_model::Optimizer;
 
+use crate::{ForbiddenChange, Recipe};
+
 /// The most sites that one round may invite. It bounds every message.
 pub const MAX_INVITED: u32 = 10_000;
 
@@ -13,7 +15,7 @@ pub const MAX_MODEL_BYTES: usize = 4 << 30;
 /// Half of the largest committee, which then still unmasks with a quarter of its holders gone.
 pub const MAX_COLLUDERS: u32 = wardround_secagg::MAX_HOLDERS / 2;
 
-/// The limits of a study, signed by the offline root. Sites hold the coordinator to them.
+/// The terms of a study, signed by the offline root. The ledger, the sites and `audit verify` all enforce them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Charter {
     pub name: Name,
@@ -30,9 +32,19 @@ pub struct Charter {
     pub max_weight: u32,
     /// No weight moves further than this in one round at one site.
     pub max_abs_update: f32,
+    /// The most versions that the study may save. The more sums there are, the more they reveal of each site.
+    pub max_rounds: u64,
+    /// No trainer is asked to stop before it has had this long. Otherwise a coordinator could silence all sites but one.
+    pub least_training_ms: u64,
+    /// The only value that [`Settings::clip_outliers`] may have.
+    pub clip_outliers: bool,
+    pub recipe: Recipe,
 }
 
-/// What the operator chooses.
+/// The settings in force. The operator chooses them, within the charter.
+///
+/// Before adding one, ask whether it could help to isolate a site. If so, the charter must limit it:
+/// `journal/charter.md` gives the answer for each of these.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
     /// Versions to save.
@@ -107,6 +119,15 @@ pub enum InvalidStudy {
     BadUpdateLimit,
     #[error("max_samples is 0; set it to the most samples that one site may count for")]
     NoWeight,
+    #[error("rounds ({rounds}) is above the signed max_rounds ({max}); lower it or sign a new study")]
+    RoundsAboveCharter { rounds: u64, max: u64 },
+    #[error(
+        "expected_training_s is below the signed least training time of {} s; raise it or sign a new study",
+        *least_ms as f64 / 1e3
+    )]
+    TrainingBelowCharter { least_ms: u64 },
+    #[error("{0}; undo the change, or sign a new study")]
+    Forbidden(#[from] ForbiddenChange),
 }
 
 /// 5% of the invited, from 1 to 30, and no more than the quorum can bear.
@@ -132,6 +153,7 @@ impl Statement for Charter {
 impl Settings {
     pub fn check(&self, charter: &Charter) -> Result<(), InvalidStudy> {
         let (quorum, least, colluders) = (self.quorum, charter.least_quorum, charter.colluders);
+        let (rounds, max, least_ms) = (self.rounds, charter.max_rounds, charter.least_training_ms);
         let rules = [
             (self.rounds > 0, InvalidStudy::NoRounds),
             (quorum <= self.invite, InvalidStudy::QuorumAboveInvite { quorum, invite: self.invite }),
@@ -144,7 +166,15 @@ impl Settings {
             ),
             ((1..=MAX_COLLUDERS).contains(&colluders), InvalidStudy::BadColluders),
             (charter.max_weight > 0, InvalidStudy::NoWeight),
+            (rounds <= max, InvalidStudy::RoundsAboveCharter { rounds, max }),
+            (self.expected_training_ms >= least_ms, InvalidStudy::TrainingBelowCharter { least_ms }),
+            (
+                self.clip_outliers == charter.clip_outliers,
+                ForbiddenChange::NotAmendable { name: "clip_outliers".into() }.into(),
+            ),
         ];
-        rules.into_iter().try_for_each(|(holds, otherwise)| if holds { Ok(()) } else { Err(otherwise) })
+        rules.into_iter().try_for_each(|(holds, otherwise)| if holds { Ok(()) } else { Err(otherwise) })?;
+        charter.recipe.check_optimizer(&self.optimizer)?;
+        Ok(charter.recipe.check_trainer_settings(&self.trainer_settings)?)
     }
 }

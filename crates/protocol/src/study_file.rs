@@ -1,5 +1,6 @@
 //! `study.toml`, and the defaults for all that it leaves out.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -7,13 +8,17 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Time};
 use wardround_model::{Model, ModelError, OptimizerError, OptimizerSettings};
 
-use crate::{Charter, Graph, InvalidStudy, Settings, Target, usual_colluders};
+use crate::{Charter, Graph, InvalidStudy, Range, Recipe, Settings, Target, usual_colluders};
 
 const DEFAULT_MAX_SAMPLES: u32 = 1_000_000;
 /// Enough to wait out the rush at the end of a time box, and too little to wait for a long tail.
 const DEFAULT_INCLUSION: f64 = 0.5;
 const DEFAULT_SPOT_CHECK_RATE: f64 = 0.01;
+/// Of `expected_training_s`. A site on a thin link needs the rest for its transfers, or it misses the round.
+const DEFAULT_LEAST_TRAINING_SHARE: f64 = 0.25;
 const MAX_TRAINER_SETTINGS_BYTES: usize = 64 << 10;
+/// A hospital must be able to read them all before it approves.
+const MAX_AMENDABLE: usize = 100;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -23,9 +28,13 @@ pub struct StudyFile {
     pub model: PathBuf,
     /// Versions to save.
     pub rounds: u64,
+    /// How far the operator may raise `rounds`. Default: not at all.
+    pub max_rounds: Option<u64>,
     pub invite: u32,
     pub quorum: u32,
     pub expected_training_s: f64,
+    /// No trainer is asked to stop before it has had this long. Default: a quarter of `expected_training_s`.
+    pub least_training_s: Option<f64>,
     pub max_abs_update: f32,
     /// Default: [`usual_colluders`].
     pub colluders: Option<u32>,
@@ -50,6 +59,9 @@ pub struct StudyFile {
     /// Handed to every trainer.
     #[serde(default)]
     pub settings: toml::Table,
+    /// The numbers in `optimizer` and `settings` that the operator may change, as in `settings.batch = [64, 256]`.
+    #[serde(default)]
+    pub amendable: toml::Table,
 }
 
 /// The study stops as soon as the sites' evaluation reaches any of these.
@@ -79,6 +91,12 @@ pub enum StudyFileError {
     Model { path: PathBuf, error: ModelError },
     #[error("expected_training_s must be a number of seconds from 0 to a week")]
     TrainingTime,
+    #[error("least_training_s must be a number of seconds from 0 to expected_training_s")]
+    LeastTrainingTime,
+    #[error("in [amendable], `{name}` {problem}")]
+    Amendable { name: String, problem: &'static str },
+    #[error("[amendable] has more than {MAX_AMENDABLE} entries; name only what the operator needs to change")]
+    TooManyAmendable,
     #[error("spot_check_rate must be from 0 (never) to 1 (after every round)")]
     SpotCheckRate,
     #[error("inclusion must be from 0 (close at the quorum) to 1000 (wait for nearly every site)")]
@@ -105,8 +123,7 @@ impl StudyFile {
 
     /// Reads the first model, and checks everything.
     pub fn define(&self, now: Time) -> Result<Definition, StudyFileError> {
-        let first_model = self.first_model()?;
-
+        let (first_model, settings) = (self.first_model()?, self.operator_settings()?);
         let charter = Charter {
             name: self.name.clone(),
             signed_at: now,
@@ -116,8 +133,11 @@ impl StudyFile {
             colluders: self.colluders.unwrap_or(usual_colluders(self.invite, self.quorum)),
             max_weight: self.max_samples.unwrap_or(DEFAULT_MAX_SAMPLES),
             max_abs_update: self.max_abs_update,
+            max_rounds: self.max_rounds.unwrap_or(self.rounds),
+            least_training_ms: self.least_training_ms()?,
+            clip_outliers: settings.clip_outliers,
+            recipe: self.recipe(&settings)?,
         };
-        let settings = self.operator_settings()?;
         settings.check(&charter)?;
         Ok(Definition { charter, settings, first_model })
     }
@@ -130,7 +150,34 @@ impl StudyFile {
         model.map_err(|error| StudyFileError::Model { path: path(), error })
     }
 
-    /// All that the charter does not fix.
+    fn least_training_ms(&self) -> Result<u64, StudyFileError> {
+        let least = self.least_training_s.unwrap_or(self.expected_training_s * DEFAULT_LEAST_TRAINING_SHARE);
+        if !(0.0..=self.expected_training_s).contains(&least) {
+            return Err(StudyFileError::LeastTrainingTime);
+        }
+        Ok((least * 1e3).round() as u64)
+    }
+
+    fn recipe(&self, settings: &Settings) -> Result<Recipe, StudyFileError> {
+        let mut recipe = Recipe {
+            optimizer: settings.optimizer,
+            trainer_settings: settings.trainer_settings.clone(),
+            amendable: BTreeMap::new(),
+        };
+        let entries = dotted_entries(&self.amendable);
+        if entries.len() > MAX_AMENDABLE {
+            return Err(StudyFileError::TooManyAmendable);
+        }
+        for (name, ends) in entries {
+            match range_of(&name, ends, &recipe) {
+                Ok(range) => recipe.amendable.insert(name, range),
+                Err(problem) => return Err(StudyFileError::Amendable { name, problem }),
+            };
+        }
+        Ok(recipe)
+    }
+
+    /// The settings that this file asks for. [`Settings::check`] says whether a charter allows them.
     pub fn operator_settings(&self) -> Result<Settings, StudyFileError> {
         const WEEK_S: f64 = 7.0 * 24.0 * 3600.0;
         if !(0.0..=WEEK_S).contains(&self.expected_training_s) {
@@ -144,7 +191,7 @@ impl StudyFile {
         if !(0.0..=1000.0).contains(&inclusion) {
             return Err(StudyFileError::Inclusion);
         }
-        let trainer_settings = serde_json::to_string(&self.settings).ok();
+        let trainer_settings = serde_json::to_value(&self.settings).ok().map(|json| json.to_string());
         Ok(Settings {
             rounds: self.rounds,
             invite: self.invite,
@@ -176,4 +223,37 @@ impl TargetTable {
             loss_millionths: millionths(self.loss, f64::MAX)?,
         })
     }
+}
+
+/// The values in a table and in the tables inside it, by names such as `settings.batch`.
+fn dotted_entries(table: &toml::Table) -> Vec<(String, &toml::Value)> {
+    let mut entries = Vec::new();
+    for (key, value) in table {
+        match value.as_table() {
+            Some(inner) => entries.extend(
+                dotted_entries(inner).into_iter().map(|(name, value)| (format!("{key}.{name}"), value)),
+            ),
+            None => entries.push((key.clone(), value)),
+        }
+    }
+    entries
+}
+
+/// Reads one entry of `[amendable]`, or says what is wrong with it.
+fn range_of(name: &str, ends: &toml::Value, recipe: &Recipe) -> Result<Range, &'static str> {
+    let signed = recipe.number(name).ok_or(
+        "is no number in [settings] or [optimizer]; name one as in `settings.batch` or `optimizer.momentum`",
+    )?;
+    let [min, max] = (ends.clone().try_into::<Vec<f64>>().ok())
+        .and_then(|ends| <[f64; 2]>::try_from(ends).ok())
+        .filter(|ends| ends.iter().all(|end| end.is_finite()))
+        .ok_or("needs its lowest and highest value, as in [0.1, 0.5]")?;
+    let range = Range::new(min, max);
+    if !signed.as_f64().is_some_and(|signed| range.contains(signed)) {
+        return Err("has a range that leaves out its own value; widen the range");
+    }
+    if !signed.is_f64() && (min.fract() != 0.0 || max.fract() != 0.0) {
+        return Err("is a whole number and would have to stay one; give its value a decimal point");
+    }
+    Ok(range)
 }

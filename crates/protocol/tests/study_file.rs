@@ -4,7 +4,7 @@ use std::fs;
 
 use wardround_identity::Time;
 use wardround_model::{DType, Model, Tensor};
-use wardround_protocol::{Definition, StudyFile, StudyFileError};
+use wardround_protocol::{Charter, Definition, Settings, StudyFile, StudyFileError};
 
 const SMALLEST: &str = r#"name = "sepsis"
 model = "first.safetensors"
@@ -27,6 +27,8 @@ fn define(text: &str, weight: f32) -> Result<Definition, StudyFileError> {
 fn the_smallest_study_gets_its_defaults() {
     let Definition { charter, settings, .. } = define(SMALLEST, 0.0).unwrap();
     assert_eq!((charter.least_quorum, charter.colluders, settings.expected_training_ms), (8, 1, 600_000));
+    assert_eq!((charter.max_rounds, charter.least_training_ms), (100, 150_000));
+    assert_eq!(charter.recipe, Default::default());
 }
 
 #[test]
@@ -47,6 +49,15 @@ fn each_mistake_is_named() {
         ("first.", "other.", "check the path"),
         ("first.safetensors", "study.toml", "first model"),
         ("= 1.0", "= 1.0\n[target]\nauroc = 80", "from 0 to 1"),
+        ("= 600", "= 600\nleast_training_s = 601", "from 0 to expected_training_s"),
+        ("rounds = 100", "rounds = 100\nmax_rounds = 99", "above the signed max_rounds"),
+        ("= 1.0", "= 1.0\n[amendable]\nsettings.batch = [1, 2]", "is no number in"),
+        ("= 1.0", "= 1.0\n[amendable]\noptimizer.momentum = [0, 1]", "is no number in"),
+        ("= 1.0", "= 1.0\n[amendable]\nmax_abs_update = [1, 2]", "is no number in"),
+        ("= 1.0", "= 1.0\n[amendable]\noptimizer.learning_rate = [1, 2, 3]", "lowest and highest"),
+        ("= 1.0", "= 1.0\n[amendable]\noptimizer.learning_rate = [1, inf]", "lowest and highest"),
+        ("= 1.0", "= 1.0\n[amendable]\noptimizer.learning_rate = [2, 3]", "leaves out its own value"),
+        ("= 1.0", "= 1.0\n[settings]\nrate = 1\n[amendable]\nsettings.rate = [0.5, 1]", "decimal point"),
     ] {
         let error = define(&SMALLEST.replace(right, wrong), 0.0).unwrap_err().to_string();
         assert!(error.contains(advice), "{wrong}: {error}");
@@ -56,4 +67,70 @@ fn each_mistake_is_named() {
 #[test]
 fn a_first_model_with_nan_is_refused() {
     assert!(matches!(define(SMALLEST, f32::NAN), Err(StudyFileError::Model { .. })));
+}
+
+const RECIPE: &str = r#"
+[optimizer]
+name = "FedAvgM"
+learning_rate = 0.9999999999999999
+momentum = 0.8
+[settings]
+batch = 128
+steps = 20
+adam = { beta = 0.9, epsilon = 1e-8 }
+[amendable]
+optimizer.momentum = [0.5, 0.9]
+settings.batch = [64, 256]
+settings.adam.beta = [0.8, 0.99]
+"#;
+
+#[test]
+fn the_operator_may_change_only_the_amendable_numbers_within_their_ranges() {
+    let study = format!("{SMALLEST}{RECIPE}");
+    let charter = define(&study, 0.0).unwrap().charter;
+    for (signed, wanted, complaint) in [
+        ("momentum = 0.8", "momentum = 0.5", None),
+        ("batch = 128", "batch = 256", None),
+        ("beta = 0.9", "beta = 0.95", None),
+        ("= 600", "= 150", None),
+        ("rounds = 100", "rounds = 99", None),
+        (
+            "momentum = 0.8",
+            "momentum = 0.91",
+            Some("`optimizer.momentum` to be only a number from 0.5 to 0.9"),
+        ),
+        ("0.9999999999999999", "1.0", Some("change of `optimizer.learning_rate`")),
+        ("batch = 128", "batch = 63", Some("`settings.batch` to be only a number from 64 to 256")),
+        ("batch = 128", "batch = '128'", Some("`settings.batch` to be only a number")),
+        ("batch = 128", "batch = 100.5", Some("only a whole number")),
+        ("batch = 128", "", Some("change of `settings.batch`")),
+        ("steps = 20", "steps = 1", Some("change of `settings.steps`")),
+        ("1e-8", "1e-7", Some("change of `settings.adam.epsilon`")),
+        ("= 600", "= 149.9", Some("least training time of 150 s")),
+        ("= 600", "= 0", Some("least training time")),
+    ] {
+        let file: StudyFile = toml::from_str(&study.replace(signed, wanted)).unwrap();
+        match (file.operator_settings().unwrap().check(&charter), complaint) {
+            (Ok(()), None) => {}
+            (Err(error), Some(complaint)) if error.to_string().contains(complaint) => {}
+            (outcome, _) => panic!("{wanted}: {outcome:?}"),
+        }
+    }
+}
+
+/// JSON parsers disagree on which of two equal keys counts.
+#[test]
+fn a_setting_cannot_hide_behind_a_repeated_key() {
+    let Definition { charter, settings, .. } = define(&format!("{SMALLEST}{RECIPE}"), 0.0).unwrap();
+    let trainer_settings = settings.trainer_settings.replacen('{', r#"{"batch":1,"#, 1);
+    let error = Settings { trainer_settings, ..settings }.check(&charter).unwrap_err();
+    assert!(error.to_string().contains("not written as the charter's are"));
+}
+
+/// Charters travel as JSON, in files and in the audit log, and their signatures must still verify.
+#[test]
+fn a_charter_keeps_its_digest_through_json() {
+    let charter = define(&format!("{SMALLEST}{RECIPE}"), 0.0).unwrap().charter;
+    let read: Charter = serde_json::from_str(&serde_json::to_string(&charter).unwrap()).unwrap();
+    assert_eq!(read.digest(), charter.digest());
 }

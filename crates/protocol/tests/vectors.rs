@@ -41,6 +41,14 @@ fn vectors() -> BTreeMap<&'static str, String> {
         colluders: 1,
         max_weight: 1_000,
         max_abs_update: 1.0,
+        max_rounds: 100,
+        least_training_ms: 150_000,
+        clip_outliers: true,
+        recipe: Recipe {
+            trainer_settings: r#"{"batch":128}"#.into(),
+            amendable: [("settings.batch".into(), Range::new(64.0, 256.0))].into(),
+            ..Recipe::default()
+        },
     });
     let study = charter.body.digest();
     let committee = Committee { holders: sites.iter().map(|site| site.holder(study)).collect() };

@@ -36,16 +36,29 @@ pub trait Trainer: Send + 'static {
 
 /// One round's work.
 pub struct Task {
+    /// The name of the study.
+    pub study: String,
     /// The version that `model` is.
     pub version: u64,
     pub round: u64,
     pub model: Model,
     /// The study's settings for trainers, as a JSON object.
     pub settings_json: String,
-    /// How long the trainer may take, counted from the call to [`Trainer::train`].
+    /// What is left of the round's time box, counted from the call to [`Trainer::train`]. See [`Task::time_allowed`].
     pub time_left: Option<Duration>,
+    /// The charter's least training time, counted from the moment at which the trainer starts on the task.
+    pub least_time: Duration,
     /// Capacity to leave after the update, so that control words can be appended without copying it.
     pub spare_words: usize,
+}
+
+impl Task {
+    /// How long a trainer may take that starts after the task has `waited` for it. `None` if the round sets no time.
+    ///
+    /// A coordinator can cause that wait, by keeping the trainer busy with a round that it then aborts.
+    pub fn time_allowed(&self, waited: Duration) -> Option<Duration> {
+        self.time_left.map(|left| left.saturating_sub(waited).max(self.least_time))
+    }
 }
 
 /// One site's result, still unmasked. It has no `Debug`, so it cannot end up in a log.

@@ -37,10 +37,10 @@ pub(crate) struct Writer(OwnedWriteHalf);
 impl Writer {
     /// Consumes the task, so that the model is not held while the trainer works.
     pub async fn task(&mut self, task: Task, given: Instant) -> io::Result<()> {
-        let Task { version, round, model, settings_json, time_left, .. } = task;
-        let time_left = time_left.map(|left| left.saturating_sub(given.elapsed()).as_secs_f64());
-        let bytes = model.bytes().len();
-        self.send(&ToTrainer::Task { version, round, settings: &settings_json, time_left, bytes }).await?;
+        let time_left = task.time_allowed(given.elapsed()).map(|allowed| allowed.as_secs_f64());
+        let Task { study, version, round, model, settings_json, .. } = task;
+        let (study, settings, bytes) = (&study, &settings_json, model.bytes().len());
+        self.send(&ToTrainer::Task { study, version, round, settings, time_left, bytes }).await?;
         self.0.write_all(model.bytes()).await
     }
 
@@ -126,7 +126,7 @@ impl Reader {
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 enum ToTrainer<'a> {
-    Task { version: u64, round: u64, settings: &'a str, time_left: Option<f64>, bytes: usize },
+    Task { study: &'a str, version: u64, round: u64, settings: &'a str, time_left: Option<f64>, bytes: usize },
     Cancel,
     Finish,
 }

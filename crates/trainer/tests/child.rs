@@ -40,7 +40,20 @@ async fn a_task_reaches_the_trainer_and_its_update_comes_back_with_room_to_spare
     assert_eq!(trained.update, [1.0]);
     assert!(trained.update.capacity() > task().spare_words);
     assert_eq!(std::fs::read(dir.path().join("model")).unwrap(), task().model.bytes().to_vec());
-    assert!(signalled(&dir, "task").await.contains(r#""version":3,"round":5"#));
+    assert!(signalled(&dir, "task").await.contains(r#""study":"sepsis","version":3,"round":5"#));
+}
+
+#[tokio::test]
+async fn the_least_training_time_counts_from_when_a_busy_trainer_takes_the_task() {
+    let (mut trainer, dir) = start(r#"await go; next; signal task "$line"; submit $ONE; next"#, PATIENT);
+    let least_time = Duration::from_secs(40);
+    let go = async {
+        sleep(Duration::from_millis(20)).await;
+        std::fs::write(dir.path().join("go"), "").unwrap();
+    };
+    let training = soon(trainer.train(Task { time_left: Some(least_time), least_time, ..task() }));
+    assert!(tokio::join!(training, go).0.is_ok());
+    assert!(signalled(&dir, "task").await.contains(r#""time_left":40.0,"#));
 }
 
 #[tokio::test]
@@ -186,7 +199,16 @@ fn start(script: &str, patience: Patience) -> (ChildTrainer, TempDir) {
 
 fn task() -> Task {
     let model = Model::from_tensors([(Tensor::new("w", [1], DType::F32), [0; 4])]).unwrap();
-    Task { version: 3, round: 5, model, settings_json: "{}".into(), time_left: None, spare_words: 100 }
+    Task {
+        study: "sepsis".into(),
+        version: 3,
+        round: 5,
+        model,
+        settings_json: "{}".into(),
+        time_left: None,
+        least_time: Duration::ZERO,
+        spare_words: 100,
+    }
 }
 
 async fn train(trainer: &mut ChildTrainer) -> Result<Trained, Failure> {

@@ -73,6 +73,10 @@ pub enum Flaw {
     // The study and its versions.
     #[error("the root did not sign this charter")]
     ForgedCharter,
+    #[error("the charter is not newer than that of the study before, so it may have been used already")]
+    CharterReused,
+    #[error("a round begins although the study has the {0} versions that its charter allows")]
+    TooManyVersions(u64),
     #[error("the study breaks its charter: {0}")]
     InvalidStudy(InvalidStudy),
     #[error("no study is running")]

@@ -154,6 +154,8 @@ impl History {
         ensure(self.quorum.is_none(), Flaw::SecondStudy)?;
         let charter = charter.verify(root_key).or(Err(Flaw::ForgedCharter))?;
         settings.check(charter).map_err(Flaw::InvalidStudy)?;
+        let is_newer = self.charter.as_ref().is_none_or(|earlier| earlier.signed_at < charter.signed_at);
+        ensure(is_newer, Flaw::CharterReused)?;
         self.charter = Some(charter.clone());
         self.quorum = Some(settings.quorum);
         self.models.clear();
@@ -184,6 +186,9 @@ impl History {
     fn invite(&mut self, round: u64, base_version: u64, quorum: u32, sites: Vec<Name>) -> Result<(), Flaw> {
         let least = self.between_rounds(base_version)?;
         ensure(quorum >= least, Flaw::QuorumLowered { least, found: quorum })?;
+        let max_rounds = self.charter.as_ref().ok_or(Flaw::NoStudy)?.max_rounds;
+        // The charter's first model is among the models, and does not count.
+        ensure(self.models.len() as u64 <= max_rounds, Flaw::TooManyVersions(max_rounds))?;
         // A number used twice would let the first round's signatures be replayed in the second.
         ensure(self.last_round < Some(round), Flaw::RoundReused(round))?;
         sites.iter().try_for_each(|site| self.roster.is_innocent(site))?;

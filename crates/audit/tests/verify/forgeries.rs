@@ -2,7 +2,8 @@
 
 use wardround_audit::Flaw;
 use wardround_identity::{Membership, Role, Time};
-use wardround_protocol::{AbortReason, Event, InvalidStudy};
+use wardround_model::{Optimizer, Real};
+use wardround_protocol::{AbortReason, Charter, Event, ForbiddenChange, InvalidStudy, Settings};
 
 use crate::story::*;
 
@@ -143,6 +144,39 @@ fn no_version_has_fewer_sites_than_the_signed_quorum() {
     );
     rejected("start", Flaw::ForgedCharter, |story| {
         *story.event("start") = started(story.root.cluster.key.sign(charter()), 3);
+    });
+}
+
+#[test]
+fn no_amendment_leaves_the_signed_terms() {
+    let fixed = |name: &str| InvalidStudy::Forbidden(ForbiddenChange::NotAmendable { name: name.into() });
+    let Event::StudyStarted { settings, by, .. } = Story::new().event("start").clone() else { panic!() };
+    let slow = Optimizer::FedAvg { learning_rate: Real(1e-6) };
+    let signed = || settings.clone();
+    for (settings, invalid) in [
+        (Settings { optimizer: slow, ..signed() }, fixed("optimizer.learning_rate")),
+        (Settings { trainer_settings: "{}".into(), ..signed() }, fixed("settings.note")),
+        (Settings { clip_outliers: false, ..signed() }, fixed("clip_outliers")),
+        (Settings { rounds: 11, ..signed() }, InvalidStudy::RoundsAboveCharter { rounds: 11, max: 10 }),
+        (
+            Settings { expected_training_ms: 1, ..signed() },
+            InvalidStudy::TrainingBelowCharter { least_ms: 150_000 },
+        ),
+    ] {
+        rejected("new", Flaw::InvalidStudy(invalid), |story| {
+            story.insert_before("2 invite", Event::Amended { settings, by: by.clone() })
+        });
+    }
+}
+
+#[test]
+fn a_charter_gives_no_more_versions_than_it_says() {
+    rejected("4 invite", Flaw::TooManyVersions(2), |story| {
+        *story.event("start") = started(story.root.sign(Charter { max_rounds: 2, ..charter() }), 3);
+    });
+    rejected("2 invite", Flaw::CharterReused, |story| {
+        story.insert_before("2 invite", Event::StudyFinished { version: 1 });
+        *story.event("2 invite") = started(story.root.sign(charter()), 3);
     });
 }
 

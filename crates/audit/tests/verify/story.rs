@@ -4,7 +4,7 @@ use wardround_audit::{Evidence, Flaw, Report, VerifyError, verify};
 use wardround_identity::{Digest, Membership, Name, Role, Root, Signed, SigningKey, Time};
 use wardround_merkle::Frontier;
 use wardround_protocol::{
-    AbortReason, Charter, Checkpoint, Event, Graph, Line, Refusal, Settings, Target, Upload,
+    AbortReason, Charter, Checkpoint, Event, Graph, Line, Recipe, Refusal, Settings, Target, Upload,
 };
 
 pub const START: u64 = 1_000;
@@ -175,6 +175,10 @@ pub fn charter() -> Charter {
         colluders: 1,
         max_weight: 1_000,
         max_abs_update: 0.1,
+        max_rounds: 10,
+        least_training_ms: 150_000,
+        clip_outliers: true,
+        recipe: Recipe { trainer_settings: "{\"note\":\n\"é\"}".into(), ..Recipe::default() },
     }
 }
 
@@ -188,7 +192,7 @@ pub fn revoked(site: &str) -> Event {
 
 pub fn started(charter: Signed<Charter>, quorum: u32) -> Event {
     let settings = Settings {
-        rounds: 10,
+        rounds: charter.body.max_rounds,
         invite: 5,
         quorum,
         expected_training_ms: 600_000,
@@ -199,7 +203,7 @@ pub fn started(charter: Signed<Charter>, quorum: u32) -> Event {
         graph: Graph::Ring,
         optimizer: wardround_model::Optimizer::default(),
         target: Target::default(),
-        trainer_settings: "{\"note\":\n\"é\"}".into(),
+        trainer_settings: charter.body.recipe.trainer_settings.clone(),
     };
     Event::StudyStarted { charter, settings, by: name("operator") }
 }

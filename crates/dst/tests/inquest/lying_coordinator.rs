@@ -10,6 +10,7 @@ use wardround_secagg::inquest::Projection;
 use wardround_site::machine::{Effect, Input, Misbehaviour, Silence};
 
 use crate::alliance::Alliance;
+use crate::hospital::Hospital;
 use crate::troubles::spot_checked;
 
 type Reaction = Result<Vec<Testimony>, Silence>;
@@ -36,6 +37,13 @@ fn answer(reaction: Reaction) -> Answer {
 
 fn nudge(summons: &mut Summons, by: u32) {
     summons.residue = summons.residue + Projection::from_fn(|row| if row == 0 { by } else { 0 });
+}
+
+/// A counted site next to the one that gave this answer. Places on the ring follow from hashes, so it must be looked up.
+fn neighbour_of(answer: &Answer, alliance: &Alliance) -> usize {
+    let key = answer.edges[0].other.key;
+    let has_key = |site: &Hospital| site.stored.secrets().is_some_and(|secrets| secrets.mask_key() == key);
+    alliance.hospitals.iter().position(has_key).unwrap()
 }
 
 /// What `from` signed of its edge with `to`.
@@ -118,7 +126,9 @@ fn there_is_no_inquest_on_a_set_that_the_holders_did_not_confirm() {
 #[test]
 fn no_edge_between_honest_sites_is_opened() {
     let (mut alliance, counted) = spot_checked();
-    let [own, same] = [0, 1].map(|index| answer(summon(&mut alliance, counted[index], |_| ())));
+    let own = answer(summon(&mut alliance, counted[0], |_| ()));
+    let neighbour = neighbour_of(&own, &alliance);
+    let same = answer(summon(&mut alliance, neighbour, |_| ()));
     let (place, genuine) = dispute(&same, &own);
     let forged = Attestation { commitments: Digest::of(b"other"), ..genuine };
     let of_another_edge = same.edges.iter().find(|edge| edge.other != own.own).unwrap().attestation();
@@ -134,7 +144,7 @@ fn answers_to_different_challenges_cannot_be_set_against_each_other() {
     let (mut alliance, counted) = spot_checked();
     let own = answer(summon(&mut alliance, counted[0], |_| ()));
     // What a neighbour would sign if it were told another challenge.
-    let neighbour = &alliance.hospitals[counted[1]];
+    let neighbour = &alliance.hospitals[neighbour_of(&own, &alliance)];
     let (key, secrets) = (neighbour.me.key.clone(), neighbour.stored.secrets().unwrap().clone());
     let end = own.edges.iter().map(|edge| edge.other).find(|end| end.key == secrets.mask_key()).unwrap();
     let mut question = own.question;

@@ -24,10 +24,11 @@ impl Trainer for Sleeper {
     }
 
     async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
-        let Task { version, round, model, time_left, spare_words, .. } = task;
+        let allowed = task.time_allowed(Duration::ZERO);
+        let Task { version, round, model, spare_words, .. } = task;
         let (actor, part) = (self.0.clone(), self.0.state.borrow().part.clone());
         let (training, base) = (seconds(part.training_s), actor.host.world.network_in(&model));
-        let stop = time_left.filter(|_| actor.host.world.scenario.training.interruptible);
+        let stop = allowed.filter(|_| actor.host.world.scenario.training.interruptible);
         let training = stop.map_or(training, |stop| stop.min(training));
         let done = Instant::now() + training;
         let making =

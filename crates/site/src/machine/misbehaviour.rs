@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use wardround_identity::Name;
-use wardround_protocol::Version;
+use wardround_protocol::{ForbiddenChange, Version};
 
 /// Exactly how the coordinator broke the protocol. No crash, delay or lost message can cause any of these.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize)]
@@ -20,6 +20,10 @@ pub enum Misbehaviour {
     QuorumBelowCharter { quorum: u32, least: u32 },
     #[error("a quorum of {quorum} hides nobody from {colluders} colluding site(s)")]
     QuorumTooSmall { quorum: u32, colluders: u32 },
+    #[error("the round's time box of {told_ms} ms is below the charter's least training time, {least_ms} ms")]
+    TrainingBelowCharter { told_ms: u64, least_ms: u64 },
+    #[error("it gave the trainer settings that the root did not sign: {0}")]
+    SettingsAgainstCharter(ForbiddenChange),
     #[error("version 0 is not the charter's first model")]
     WrongFirstModel,
     #[error("it named a model of {bytes} bytes, and the charter's has {signed}")]

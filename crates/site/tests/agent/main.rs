@@ -10,4 +10,5 @@ mod play;
 mod receipts;
 mod rig;
 mod rounds;
+mod terms;
 mod transfers;

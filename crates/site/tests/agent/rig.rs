@@ -36,6 +36,8 @@ pub struct Script {
     pub hangs: bool,
     pub fails: Option<Failure>,
     pub begun: usize,
+    /// Of the last task.
+    pub time_left: Option<Duration>,
     pub finished: bool,
 }
 
@@ -189,7 +191,8 @@ impl Trainer for FakeTrainer {
     }
 
     async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
-        self.0.send_modify(|script| script.begun += 1);
+        let allowed = task.time_allowed(Duration::ZERO);
+        self.0.send_modify(|script| (script.begun, script.time_left) = (script.begun + 1, allowed));
         let failure = self.0.subscribe().wait_for(|script| !script.hangs).await.unwrap().fails.clone();
         let update = vec![PLANTED; task.model.layout().parameters()];
         failure.map_or(Ok(Trained { update, evaluation: None }), Err)

@@ -8,6 +8,7 @@ mod old_key;
 #[path = "../play/mod.rs"]
 mod play;
 mod sums;
+mod terms;
 
 use wardround_identity::Digest;
 use wardround_protocol::{Cohort, Committee, Context, Endorsement, Invitation, Notice, Stage};

@@ -70,8 +70,17 @@ impl Play {
             colluders: COLLUDERS,
             max_weight: 100,
             max_abs_update: 1.0,
+            max_rounds: 100,
+            least_training_ms: 0,
+            clip_outliers: true,
+            // Wide enough that a test can tell sites different settings without leaving the charter.
+            recipe: Recipe {
+                trainer_settings: r#"{"steps":20}"#.into(),
+                amendable: [("settings.steps".into(), Range::new(0.0, 100.0))].into(),
+                ..Recipe::default()
+            },
         });
-        let trainer_settings = "{}".into();
+        let trainer_settings = charter.body.recipe.trainer_settings.clone();
         let invitation = Invitation {
             round: ROUND,
             charter,
@@ -83,6 +92,22 @@ impl Play {
         let sites = kits.iter().map(|kit| boot(kit, Memory::default(), 10)).collect();
         let stored = vec![Memory::default(); SITES];
         Self { root, kits, model, invitation, sent: Sent::default(), stored, sites }
+    }
+
+    /// A new play, whose study has other terms than the usual ones.
+    pub fn under(change: impl FnOnce(&mut Charter)) -> Self {
+        let mut play = Self::new();
+        play.sign_charter(change);
+        play
+    }
+
+    /// The root signs a changed charter, and the invitation takes its settings.
+    pub fn sign_charter(&mut self, change: impl FnOnce(&mut Charter)) {
+        let mut charter = self.invitation.charter.body.clone();
+        change(&mut charter);
+        self.invitation.expected_training_ms = charter.least_training_ms;
+        self.invitation.trainer_settings = charter.recipe.trainer_settings.clone();
+        self.invitation.charter = self.root.sign(charter);
     }
 
     /// Every site has sent its keys.

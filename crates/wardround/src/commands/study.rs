@@ -15,14 +15,14 @@ use crate::session::Session;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// On the offline machine: sign the limits that sites will hold the coordinator to
+    /// On the offline machine: sign the terms that sites will hold the coordinator to
     Sign {
         /// The study.toml, with its first model at hand
         study: PathBuf,
         /// The folder made by `wardround alliance create`
         #[arg(long, value_name = "DIR")]
         root: PathBuf,
-        /// The signed limits, called the charter
+        /// The signed terms, called the charter
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
@@ -49,9 +49,11 @@ pub enum Command {
     Stop(Session),
     /// Change the settings of later rounds to those in a study file
     ///
-    /// The signed limits stay as they are: the name, the first model, colluders, max_samples, max_abs_update and the
-    /// least quorum. A study that has finished goes on if the file leaves it rounds to do; sites must then start their
-    /// agents again.
+    /// You may change invite, inclusion, compact_steps, spot_check_rate, graph and [target]. Within the charter's limits
+    /// you may change rounds, quorum, expected_training_s, and the numbers that it names under [amendable]. Any other
+    /// change to clip_outliers, [settings] or [optimizer] is refused, and the rest of the file is not read.
+    ///
+    /// A study that has finished goes on if the file leaves it rounds to do; sites must then start their agents again.
     Amend {
         study: PathBuf,
         #[command(flatten)]
@@ -120,10 +122,11 @@ async fn start(study: &Path, charter_path: &Path, session: &Session, output: Out
     let charter: Signed<Charter> = files::read_json(charter_path, "a charter from `wardround study sign`")?;
     let Definition { charter: wanted, settings, first_model } =
         StudyFile::load(study)?.define(charter.body.signed_at)?;
-    // A higher quorum than the signed one only adds privacy.
     settings.check(&charter.body)?;
+    // That check covers the terms within which the file may vary. All others must be the same.
+    let Charter { least_quorum, max_rounds, least_training_ms, recipe, .. } = charter.body.clone();
     ensure!(
-        Charter { least_quorum: charter.body.least_quorum, ..wanted } == charter.body,
+        Charter { least_quorum, max_rounds, least_training_ms, recipe, ..wanted } == charter.body,
         "the name, first model or limits in {} are not those signed in {}; undo the change, or sign it again",
         study.display(),
         charter_path.display(),

@@ -12,3 +12,4 @@ mod operations;
 mod roles;
 mod sites;
 mod steering;
+mod terms;

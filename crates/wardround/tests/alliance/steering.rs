@@ -15,6 +15,7 @@ async fn a_study_is_amended_restored_stopped_and_followed_by_another() {
     for name in SITES {
         cluster.enrol(name).await;
     }
+    cluster.office.write("study.toml", cluster.office.read("study.toml") + "max_rounds = 50\n");
     cluster.start_study().await;
     run_until(&cluster, 3).await;
     let agents = SITES.map(|name| run_site(&cluster, name));

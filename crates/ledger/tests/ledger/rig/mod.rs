@@ -9,7 +9,7 @@ use wardround_fixtures::{authority, founding};
 use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Time, codec};
 use wardround_ledger::{Authority, Command, Decision, Entry, Ledger, Life, Outcome};
 use wardround_model::{DType, Model, Optimizer, Tensor};
-use wardround_protocol::{Charter, Event, Graph, Line, Operation, Settings, SiteMessage, Target};
+use wardround_protocol::{Charter, Event, Graph, Line, Operation, Recipe, Settings, SiteMessage, Target};
 
 pub use self::leader::Leader;
 
@@ -76,6 +76,10 @@ impl Rig {
             colluders: 1,
             max_weight: 100,
             max_abs_update: 1.0,
+            max_rounds: VERSIONS + 5,
+            least_training_ms: 250,
+            clip_outliers: true,
+            recipe: Recipe::default(),
         });
         let settings = Settings {
             rounds: VERSIONS,

@@ -41,7 +41,7 @@ impl<T: Trainer> Bench<T> {
         nodes: &Nodes<impl Link>,
         invitation: Invitation,
     ) -> Result<Input, Stopped> {
-        let Invitation { round, base, expected_training_ms, trainer_settings, .. } = invitation;
+        let Invitation { round, charter, base, expected_training_ms, trainer_settings, .. } = invitation;
         let invited = Instant::now();
         let bytes = match Download::of(base, &mut self.download) {
             Ok(download) => download.finish(nodes).await?,
@@ -56,6 +56,7 @@ impl<T: Trainer> Bench<T> {
         };
         let layout = model.layout().clone();
         let task = Task {
+            study: charter.body.name.to_string(),
             version: base.number,
             round,
             model,
@@ -63,6 +64,7 @@ impl<T: Trainer> Bench<T> {
             time_left: self
                 .time_box
                 .time_left(Duration::from_millis(expected_training_ms), invited.elapsed()),
+            least_time: Duration::from_millis(charter.body.least_training_ms),
             spare_words: layout.upload_words() - layout.parameters(),
         };
         Ok(match self.trainer.train(task).await {

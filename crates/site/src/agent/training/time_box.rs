@@ -1,6 +1,7 @@
 //! How long the trainer may take, if its update is to arrive as the round's time box ends.
 //!
-//! The coordinator sets the end, and the site allows for its own link, which it knows best.
+//! The coordinator sets the end, and the site allows for its own link, which it knows best. The coordinator can
+//! also slow that link down, so the trainer gets the charter's least training time even if less is left.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,8 +9,6 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 
-/// However slow the link, this share of the box is for training.
-const LEAST_SHARE: f64 = 0.25;
 /// Until an upload has been timed: uplinks are commonly this much thinner than downlinks.
 const UPLOAD_PER_DOWNLOAD: u32 = 4;
 
@@ -36,7 +35,7 @@ impl TimeBox {
     pub fn time_left(&self, length: Duration, download: Duration) -> Option<Duration> {
         let upload = self.upload().unwrap_or(UploadTime::first(download * UPLOAD_PER_DOWNLOAD));
         let left = length.saturating_sub(download + upload.allowance());
-        (!length.is_zero()).then(|| left.max(length.mul_f64(LEAST_SHARE)))
+        (!length.is_zero()).then_some(left)
     }
 
     pub fn time_upload(&self) -> Stopwatch {
@@ -105,10 +104,10 @@ mod tests {
     }
 
     #[test]
-    fn a_thin_link_gets_less_time_to_train_but_never_none() {
+    fn a_thin_link_gets_less_time_to_train() {
         assert_eq!(time_left_after(&[]), 530);
         assert_eq!(time_left_after(&[(64, true); 20]), 510);
-        assert_eq!(time_left_after(&[(6400, true)]), 150);
+        assert_eq!(time_left_after(&[(6400, true)]), 0);
     }
 
     #[test]

@@ -56,9 +56,17 @@ async fn train(
     Definition { charter, settings, first_model }: Definition,
 ) -> Finding {
     let time_left = Some(Duration::from_millis(settings.expected_training_ms)).filter(|time| !time.is_zero());
-    let settings_json = settings.trainer_settings;
     let began = Instant::now();
-    let task = Task { version: 0, round: 0, model: first_model, settings_json, time_left, spare_words: 0 };
+    let task = Task {
+        study: charter.name.to_string(),
+        version: 0,
+        round: 0,
+        model: first_model,
+        settings_json: settings.trainer_settings,
+        time_left,
+        least_time: Duration::from_millis(charter.least_training_ms),
+        spare_words: 0,
+    };
     let update = match trainer.train(task).await {
         Ok(trained) => trained.update,
         Err(failure) => {

@@ -1,0 +1,51 @@
+//! A coordinator tells every site the same harmful thing. The masks would cancel, so only the charter can stop it.
+
+use wardround_protocol::{ForbiddenChange, Invitation, Range, Stage};
+use wardround_site::machine::Misbehaviour::{SettingsAgainstCharter, TrainingBelowCharter};
+
+use crate::coordinator::{Coordinator, Refusals, all};
+use crate::play::*;
+
+/// With one step on one record, each update is one patient's gradient, and a sum of them can be taken apart.
+#[test]
+fn it_gives_every_trainer_one_step_or_a_batch_of_one() {
+    let range = Range::new(64.0, 256.0);
+    for (settings, change) in [
+        (r#"{"batch":128,"steps":1}"#, ForbiddenChange::NotAmendable { name: "settings.steps".into() }),
+        (r#"{"batch":1,"steps":20}"#, ForbiddenChange::OutOfRange { name: "settings.batch".into(), range }),
+    ] {
+        let refusals = nobody_joins(|invitation| invitation.trainer_settings = settings.into());
+        assert_eq!(refusals, all(0..SITES, SettingsAgainstCharter(change)));
+    }
+}
+
+/// Trainers that obey the time box would take no step, and the sum would be the update of the one site that does not.
+#[test]
+fn it_gives_every_site_a_time_box_of_one_millisecond() {
+    let refusals = nobody_joins(|invitation| invitation.expected_training_ms = 1);
+    assert_eq!(refusals, all(0..SITES, TrainingBelowCharter { told_ms: 1, least_ms: 150_000 }));
+}
+
+#[test]
+fn settings_within_the_charter_are_no_lie() {
+    let mut play = study();
+    play.invitation.trainer_settings = r#"{"batch":64,"steps":20}"#.into();
+    play.tell_each(0..SITES, Stage::Keys, |play, _| play.invitation());
+    assert_eq!(play.sent.keys.len(), SITES);
+}
+
+fn study() -> Play {
+    Play::under(|charter| {
+        charter.least_training_ms = 150_000;
+        charter.recipe.trainer_settings = r#"{"batch":128,"steps":20}"#.into();
+        charter.recipe.amendable = [("settings.batch".into(), Range::new(64.0, 256.0))].into();
+    })
+}
+
+fn nobody_joins(change: impl FnOnce(&mut Invitation)) -> Refusals {
+    let mut liar = Coordinator::new(study());
+    change(&mut liar.play.invitation);
+    let refusals = liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation());
+    assert!(liar.play.sent.keys.is_empty(), "{} sites joined", liar.play.sent.keys.len());
+    refusals
+}
