@@ -35,6 +35,13 @@ fn a_saved_version_survives_losing_one_disk_while_a_majority_is_down() {
     assert_eq!(serde_json::json!(steps), expected);
     let hit: BTreeSet<_> = faults[1..4].iter().flat_map(|fault| nodes(fault)).map(|id| id.as_u64()).collect();
     assert_eq!(hit.len(), 3);
+    // No node has the compact step after the blackout. Sites must not queue up for a search each, at 5 s a search.
+    for download in
+        record.iter().filter(|entry| entry["fact"] == "exchange" && entry["request"]["kind"] == "model")
+    {
+        let took_us = download["at_us"].as_u64().unwrap() - download["sent_us"].as_u64().unwrap();
+        assert!(took_us < 25_000_000, "{download}");
+    }
 }
 
 #[test]

@@ -13,6 +13,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
+use tokio::time::Instant;
 use tracing::warn;
 use wardround_disk::Disk;
 use wardround_identity::Digest;
@@ -42,7 +43,8 @@ struct Shared {
     failure: watch::Sender<Option<String>>,
 }
 
-type Turn = tokio::sync::Mutex<()>;
+/// The right to do one kind of work on one file. It holds the time at which a fetch last failed, for those who waited.
+type Turn = tokio::sync::Mutex<Option<Instant>>;
 
 #[derive(Default)]
 struct Index {
@@ -90,14 +92,19 @@ impl Files {
     }
 
     /// From memory, from disk, or else from a peer.
+    ///
+    /// Callers that waited for a fetch share its failure. With a silent peer each fetch takes seconds to fail, and
+    /// hundreds of sites would otherwise wait for one each, in a row.
     pub async fn load(&self, hash: Digest) -> io::Result<Bytes> {
         if let Some(bytes) = self.0.cache.get(hash) {
             return Ok(bytes);
         }
-        let _turn = self.turn(hash, Work::Fetch).await;
+        let asked_at = Instant::now();
+        let mut failed_at = self.turn(hash, Work::Fetch).await;
         let bytes = match self.load_local(hash).await {
             Some(bytes) => bytes,
-            None => self.fetch(hash).await?,
+            None if *failed_at > Some(asked_at) => return Err(io::Error::other("no peer has sent the file")),
+            None => self.fetch(hash).await.inspect_err(|_| *failed_at = Some(Instant::now()))?,
         };
         self.0.cache.insert(hash, bytes.clone());
         Ok(bytes)
@@ -253,7 +260,7 @@ impl Files {
         writing.await?
     }
 
-    async fn turn(&self, hash: Digest, work: Work) -> tokio::sync::OwnedMutexGuard<()> {
+    async fn turn(&self, hash: Digest, work: Work) -> tokio::sync::OwnedMutexGuard<Option<Instant>> {
         let lock = {
             let mut turns = self.0.turns.lock();
             turns.retain(|_, lock| lock.strong_count() > 0);
