@@ -23,6 +23,13 @@ def test_every_type_survives_either_writer_and_either_reader(save, load, tmp_pat
         np.testing.assert_array_equal(loaded[name], array, strict=True)
 
 
+@pytest.mark.parametrize("weights", [{}, {"w": np.zeros((0, 3), np.float32)}])
+def test_a_model_with_no_parameters_is_refused_and_no_file_is_written(weights, tmp_path):
+    with pytest.raises(ValueError, match="no parameters"):
+        wardround.save_model(weights, tmp_path / "model")
+    assert not (tmp_path / "model").exists()
+
+
 def test_order_and_values_survive_whatever_the_layout_in_memory(tmp_path):
     weights = {"z": np.arange(6.0).reshape(2, 3).T, "a": np.arange(3, dtype=">f4")}
     wardround.save_model(weights, tmp_path / "model")

@@ -1,5 +1,6 @@
 """PyTorch and Flower, the real packages, against a stand-in agent."""
 
+import subprocess
 import sys
 from pathlib import Path
 
@@ -56,6 +57,14 @@ def test_an_unknown_order_is_refused_and_not_guessed(model, flower_python):
     with Agent([flower_python, FLOWER_SITE]) as agent:
         agent.give(model)
         assert "does not record the order" in agent.receive()["message"]
+
+
+def test_a_flower_client_without_get_parameters_gives_no_first_model(flower_python, tmp_path):
+    script = "import flwr.client, wardround.flower as f; f.save_model(flwr.client.NumPyClient(), 'first')"
+    run = subprocess.run([flower_python, "-c", script], cwd=tmp_path, capture_output=True, text=True)
+    assert run.returncode == 1
+    assert "get_parameters() returned nothing" in run.stderr
+    assert not (tmp_path / "first").exists()
 
 
 def test_a_flower_client_with_only_fit_runs_and_a_long_list_is_refused(model, flower_python):

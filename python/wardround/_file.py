@@ -37,6 +37,8 @@ def save_model(weights: Mapping[str, Any], path: str | os.PathLike[str]) -> None
     """
     header: dict[str, Any] = {"__metadata__": {_ORDER: json.dumps(list(weights))}}
     stored = {name: _store(name, value) for name, value in weights.items()}
+    if not any(array.size for _, array in stored.values()):
+        raise ValueError("the model has no parameters; pass its tensors by name, such as net.state_dict()")
     # The widest types go first, so that every tensor is aligned.
     names = sorted(stored, key=lambda name: -stored[name][1].itemsize)
     end = 0

@@ -68,6 +68,12 @@ def run(
 def save_model(client: NumPyClient, path: str | os.PathLike[str], names: Sequence[str] | None = None) -> None:
     """Writes the client's parameters as a study's first model, under `names` or else their numbers."""
     parameters = client.get_parameters({})
+    if len(parameters) == 0:
+        # Flower's base class returns an empty list, so a client need not define the method.
+        raise ValueError(
+            "the client's get_parameters() returned nothing; define it, "
+            "or write the first model with wardround.save_model(net.state_dict(), path)"
+        )
     names = [str(index) for index in range(len(parameters))] if names is None else names
     _file.save_model(dict(zip(names, parameters, strict=True)), path)
 
