@@ -44,10 +44,7 @@ pub async fn run(kit: &Kit, listener: TcpListener, announce: impl Fn(&str) + Sen
         latest: Mutex::default(),
         history: Mutex::default(),
     });
-    let serving = async {
-        _ = axum::serve(listener, server::router(dashboard.clone())).await;
-        std::future::pending().await
-    };
+    let serving = async { wardround_net::serve_plain(listener, server::router(dashboard.clone())).await };
     let Err(refusal) = tokio::select! {
         ended = dashboard.keep_looking() => ended,
         ended = dashboard.follow_audit_log() => ended,

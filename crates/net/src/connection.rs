@@ -139,7 +139,7 @@ const LINGER: Duration = Duration::from_secs(5);
 const LINGER_BYTES: u64 = 32 << 20;
 
 /// One IPv6 host commonly has a whole /64.
-fn source(address: IpAddr) -> IpAddr {
+pub fn source(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address => address,

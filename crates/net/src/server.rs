@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 use wardround_identity::{Kit, Time};
@@ -52,8 +52,15 @@ async fn accept(listener: TcpListener, server: Arc<Server>, door: Handle) {
     let mut connections = JoinSet::new();
     loop {
         while connections.try_join_next().is_some() {}
+        let (socket, peer) = next_connection(&listener).await;
+        connections.spawn_on(server.clone().admit(socket, peer).await, &door);
+    }
+}
+
+pub(crate) async fn next_connection(listener: &TcpListener) -> (TcpStream, SocketAddr) {
+    loop {
         match listener.accept().await {
-            Ok((socket, peer)) => drop(connections.spawn_on(server.clone().admit(socket, peer).await, &door)),
+            Ok(connection) => return connection,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection; trying again");
                 tokio::time::sleep(Duration::from_millis(100)).await;

@@ -31,7 +31,7 @@ pub async fn run(node: Arc<Node>, listener: Option<TcpListener>) {
         .with_state((node.clone(), tallies.clone()));
     let serving = async {
         if let Some(listener) = listener {
-            _ = axum::serve(listener, router).await;
+            wardround_net::serve_plain(listener, router).await;
         }
     };
     tokio::join!(chronicle::follow(&node, &tallies), serving);
