@@ -57,6 +57,29 @@ def test_watch_gives_each_change_once_outlasts_an_outage_and_ends_with_the_study
     assert (shown[-1]["version"], shown[-1]["finished"]) == (2, True)
 
 
+def test_a_closed_pipe_causes_no_panic_and_changes_no_exit_status(alliance):
+    alliance.start_nodes()
+    alliance.enrol()
+    alliance.start_study()
+    for line, code in [
+        ("status --kit operator", 0),
+        ("status --json --kit operator", 0),
+        ("status --watch --kit operator", 0),
+        ("roster list --kit operator", 0),
+        ("audit export --kit operator", 0),
+        ("completions bash", 0),
+        ("sim --random 1 --print", 0),
+        ("doctor --kit missing", 1),
+        ("status --kit missing", 1),
+    ]:
+        reader, writer = os.pipe()
+        os.close(reader)
+        with open(writer, "wb") as closed:
+            streams = {"stdout": closed, "stderr": closed}
+            run = subprocess.run(command(line), cwd=alliance.folder, timeout=PATIENCE_S, **streams)
+        assert run.returncode == code, line
+
+
 def test_bash_completes_subcommands():
     script = """
         source <("$WARDROUND" completions bash)

@@ -1,5 +1,10 @@
 //! The `wardround` command: the list of subcommands, and what they share.
 
+// These replace the standard printing macros in every command. The standard ones panic when a reader such as `head` has
+// closed the pipe. These drop the text, so the command finishes its work and its exit status stays true.
+#[macro_use(eprintln, print, println)]
+extern crate anstream;
+
 #[cfg(target_os = "linux")]
 mod allocator;
 mod commands;
@@ -138,7 +143,7 @@ fn start_logging() {
     let filter = EnvFilter::try_from_env("WARDROUND_LOG")
         .unwrap_or_else(|_| "warn,openraft=off,wardround=info".into());
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
-    let logs = logs.with_writer(io::stderr);
+    let logs = logs.with_writer(io::stderr).log_internal_errors(false);
     if logs_json() {
         logs.json().flatten_event(true).init();
     } else {

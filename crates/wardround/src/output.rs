@@ -1,6 +1,7 @@
 //! What a command prints: sentences for people, or JSON for scripts. Progress, warnings and errors go to stderr.
 
 use std::fmt::Display;
+use std::io;
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -21,6 +22,14 @@ impl Output {
             println!("{text}");
         }
         Ok(())
+    }
+}
+
+/// For a command that only prints, and may go on for long: it has succeeded when a reader such as `head` has seen enough.
+pub fn until_reader_leaves(outcome: Result<()>) -> Result<()> {
+    match outcome {
+        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => Ok(()),
+        outcome => outcome,
     }
 }
 

@@ -1,7 +1,5 @@
 //! `wardround completions`: a script for the shell.
 
-use std::io::{self, Write};
-
 use anyhow::Result;
 use clap_complete::Shell;
 
@@ -15,5 +13,6 @@ pub fn run(Args { shell }: Args, mut command: clap::Command) -> Result<()> {
     // The generator panics if it cannot write, as when `head` has seen enough.
     let mut script = Vec::new();
     clap_complete::generate(shell, &mut command, "wardround", &mut script);
-    Ok(io::stdout().write_all(&script)?)
+    print!("{}", String::from_utf8(script)?);
+    Ok(())
 }

@@ -35,11 +35,7 @@ pub async fn run(Args { session, unsigned, filter }: Args) -> Result<()> {
         if filter.keeps(line)? { Ok(out.write_all(line)?) } else { Ok(()) }
     };
     let outcome = each_line(&session.client()?, unsigned, &mut print).await.and_then(|()| Ok(out.flush()?));
-    match outcome {
-        // A reader such as `head` has seen enough.
-        Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => Ok(()),
-        outcome => outcome,
-    }
+    output::until_reader_leaves(outcome)
 }
 
 #[derive(clap::Args, Default, PartialEq)]
