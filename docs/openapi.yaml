@@ -58,6 +58,17 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Lineup"}}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/recovery:
+    get:
+      summary: Which replicas this node must hear after a restart, before it takes part again
+      tags: [read]
+      x-roles: [site, reader, auditor, operator, node]
+      responses:
+        "200":
+          description: Even from a node that is starting. `wardround status` asks every node when there is no leader.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Recovery"}}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /v1/cluster:
     get:
       summary: Whether each node is ready, and its free space
@@ -520,6 +531,12 @@ components:
         loss_millionths: {$ref: "#/components/schemas/MaybeCount"}
         auroc_millionths: {$ref: "#/components/schemas/MaybeCount"}
         auprc_millionths: {$ref: "#/components/schemas/MaybeCount"}
+    Recovery:
+      description: The list `waiting_for` is empty once the node has heard enough replicas.
+      type: object
+      properties:
+        node: {$ref: "#/components/schemas/Count"}
+        waiting_for: {type: array, items: {$ref: "#/components/schemas/Count"}}
     Health:
       description: The study's remaining versions will take `bytes_to_come` of the disk.
       type: object

@@ -18,16 +18,18 @@ T = TypeVar("T")
 
 
 class Cluster:
-    """Three coordinators and their sites. Leaving the `with` block stops them all; logs stay in `folder`."""
+    """The coordinators and their sites. Leaving the `with` block stops them all; logs stay in `folder`."""
 
-    def __init__(self, folder: Path, study: Path, sites: int, options: Sequence[str] = ()) -> None:
+    def __init__(
+        self, folder: Path, study: Path, sites: int, options: Sequence[str] = (), replicas: int = 3
+    ) -> None:
         self.folder = folder
         self.sites: dict[int, subprocess.Popen] = {}
         self._program = shutil.which(os.environ.get("WARDROUND", "wardround"))
         if self._program is None:
             raise SystemExit("there is no `wardround` command; run `pip install .` in the repository's root")
         self._started: list[subprocess.Popen] = []
-        self._dev_options = ["--replicas", "3", "--sites", sites, "--study", study, *options]
+        self._dev_options = ["--replicas", replicas, "--sites", sites, "--study", study, *options]
 
     def __enter__(self) -> "Cluster":
         self.folder.mkdir(parents=True, exist_ok=True)

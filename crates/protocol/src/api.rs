@@ -37,6 +37,8 @@ pub mod route {
     pub const OPERATE: &str = "/v1/operate";
     /// `GET` the `Lineup`.
     pub const NODES: &str = "/v1/nodes";
+    /// `GET` this node's `Recovery`.
+    pub const RECOVERY: &str = "/v1/recovery";
     /// `GET` the `ClusterStatus`.
     pub const CLUSTER: &str = "/v1/cluster";
     /// `POST` a version's number, to archive some of those before it. Get the first that is not archived.

@@ -23,7 +23,7 @@ pub use api::*;
 pub use cohort::{Cohort, Member, Placed, weights_of};
 pub use event::{Event, Line};
 pub use inquest::*;
-pub use lineup::{ClusterStatus, Lineup, NodeChange, NodeStatus};
+pub use lineup::{ClusterStatus, Lineup, NodeChange, NodeStatus, Recovery};
 pub use news::{Cursor, Holding, KeepUp, News, Notice, Placement, Poll, Stage};
 pub use offence::{Conviction, Offence, Packed};
 pub use operation::{NewStudy, Operation, Restoration};

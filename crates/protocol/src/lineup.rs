@@ -46,6 +46,14 @@ pub struct NodeStatus {
     pub low_on_space: bool,
 }
 
+/// What keeps a node that has restarted from taking part again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    pub node: u64,
+    /// The silent replicas that it must hear first, in case its own disk is old. Empty once it has heard enough.
+    pub waiting_for: Vec<u64>,
+}
+
 /// One node's view of them all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterStatus {

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use wardround_identity::{Digest, Role, codec};
 use wardround_ledger::{Backup, Command, NodeId, Rejection};
 use wardround_net::blocking;
-use wardround_protocol::{ClusterStatus, Lineup, Operation, Version};
+use wardround_protocol::{ClusterStatus, Lineup, Operation, Recovery, Version};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
@@ -30,6 +30,13 @@ const RECALL_ROUNDS: u64 = 100;
 pub async fn lineup(call: Call) -> Reply<Json<Lineup>> {
     call.member_at_any_time().await?;
     Ok(Json(call.node.upkeep.lineup.borrow().clone()))
+}
+
+/// Answered by a node that is starting too, since only such a node has anything to tell.
+pub async fn recovery(call: Call) -> Reply<Json<Recovery>> {
+    call.member_at_any_time().await?;
+    let waiting_for = call.node.replica.status().borrow().waiting_for.clone();
+    Ok(Json(Recovery { node: call.node.life.node, waiting_for }))
 }
 
 pub async fn status(call: Call) -> Reply<Json<ClusterStatus>> {

@@ -40,6 +40,7 @@ pub fn router(node: Arc<Node>) -> Router {
         .route(route::OPERATE, post(operator::operate))
         .route(route::STUDY, post(operator::start_study))
         .route(route::NODES, get(cluster::lineup))
+        .route(route::RECOVERY, get(cluster::recovery))
         .route(route::CLUSTER, get(cluster::status))
         .route(route::ARCHIVE, post(cluster::archive))
         .route(route::BACKUP, post(cluster::backup))

@@ -15,8 +15,8 @@ use wardround_net::reqwest::{self, Body, RequestBuilder, Response, StatusCode};
 use super::Error;
 use crate::{
     AuditQuery, ClusterStatus, ConsistencyQuery, Health, Lineup, ModelQuery, NewStudy, News, Offer,
-    Operation, Poll, Problem, Progress, Receipt, SiteMessage, SiteStatus, Status, Upload, UploadQuery,
-    Version, VersionQuery, route,
+    Operation, Poll, Problem, Progress, Receipt, Recovery, SiteMessage, SiteStatus, Status, Upload,
+    UploadQuery, Version, VersionQuery, route,
 };
 
 /// Bounds what a lying node can make a client hold. The largest honest reply is the news of a huge cohort.
@@ -98,6 +98,10 @@ impl Node {
 
     pub async fn health(&self) -> Result<Health, Error> {
         self.get(route::HEALTH, &()).await
+    }
+
+    pub async fn recovery(&self) -> Result<Recovery, Error> {
+        self.get(route::RECOVERY, &()).await
     }
 
     pub async fn progress(&self) -> Result<Option<Progress>, Error> {

@@ -1,15 +1,18 @@
 //! `wardround status`: how far the study has got.
 
+mod waiting;
+
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use console::Term;
 use serde::Serialize;
 use wardround_protocol::client::{Client, Error};
 use wardround_protocol::{NodeStatus, Stage, Status};
 
+use self::waiting::Waiting;
 use crate::commands::cluster;
-use crate::output::Output;
+use crate::output::{self, Output};
 use crate::session::Session;
 
 #[derive(clap::Args)]
@@ -24,8 +27,17 @@ pub struct Args {
 #[derive(Serialize)]
 struct Report {
     #[serde(flatten)]
-    status: Status,
+    look: Look,
     nodes: Vec<NodeStatus>,
+}
+
+/// One look at the cluster.
+#[derive(Serialize)]
+struct Look {
+    /// There is none if every node that runs is waiting.
+    #[serde(flatten)]
+    status: Option<Status>,
+    waits_for_operator: Option<Waiting>,
 }
 
 const NODES_PATIENCE: Duration = Duration::from_secs(2);
@@ -33,16 +45,41 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
 
 pub async fn run(Args { session, watch }: Args, output: Output) -> Result<()> {
     if watch {
-        return follow(&session, output).await;
+        return output::until_reader_leaves(follow(&session, output).await);
     }
     let client = session.client()?;
-    let status = client.status().await?;
-    session.remember(&client);
-    let nodes = node_statuses(&client, &status).await;
+    let look = Look::take(&session, &client).await?;
+    let Some(status) = &look.status else {
+        output.print(&look, look.describe())?;
+        bail!("no node can show the study while the cluster waits for an operator");
+    };
+    let nodes = node_statuses(&client, status).await;
     let disks =
         nodes.iter().map(|node| format!("\n{:<8} {}", format!("node {}", node.id), cluster::space(node)));
-    let text = describe(&status) + &disks.collect::<String>();
-    output.print(Report { status, nodes }, text)
+    let text = look.describe() + &disks.collect::<String>();
+    output.print(Report { look, nodes }, text)
+}
+
+impl Look {
+    async fn take(session: &Session, client: &Client) -> Result<Self, Error> {
+        let status = client.status().await;
+        session.remember(client);
+        let waits_for_operator = match &status {
+            Ok(Status { leader: None, .. }) | Err(Error::Unavailable(_)) => Waiting::find(client).await,
+            _ => None,
+        };
+        match status {
+            Err(error) if waits_for_operator.is_none() => Err(error),
+            status => Ok(Self { status: status.ok(), waits_for_operator }),
+        }
+    }
+
+    fn describe(&self) -> String {
+        let waiting = self.waits_for_operator.iter();
+        let waiting =
+            waiting.map(|waiting| format!("waiting  {}", waiting.advice.replace('\n', "\n         ")));
+        self.status.iter().map(describe).chain(waiting).collect::<Vec<_>>().join("\n")
+    }
 }
 
 /// From the node that has just answered. The study's status is worth showing without them.
@@ -60,11 +97,14 @@ async fn follow(session: &Session, output: Output) -> Result<()> {
     let client = session.client()?.with_patience(Duration::ZERO);
     let mut screen = Screen::new(output);
     loop {
-        match client.status().await {
-            Ok(status) => {
-                session.remember(&client);
-                screen.show(if output.json { serde_json::to_string(&status)? } else { describe(&status) })?;
-                if status.finished {
+        match Look::take(session, &client).await {
+            // Scripts expect a status on every line.
+            Ok(Look { status: None, waits_for_operator: Some(waiting) }) if output.json => {
+                tracing::warn!("{}", waiting.advice);
+            }
+            Ok(look) => {
+                screen.show(if output.json { serde_json::to_string(&look)? } else { look.describe() })?;
+                if look.status.is_some_and(|status| status.finished) {
                     return Ok(());
                 }
             }

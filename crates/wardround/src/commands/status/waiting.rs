@@ -1,0 +1,50 @@
+//! Finds out whether the cluster waits for an operator, and says what to do.
+//!
+//! A replica that restarts cannot tell whether its disk is old, so it must hear enough of the others before it votes.
+//! If those are gone for good, no leader can be elected, even though a majority of the replicas runs.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::Serialize;
+use wardround_protocol::client::{Client, Node};
+
+#[derive(Serialize)]
+pub struct Waiting {
+    /// The nodes that have restarted, and may not vote yet.
+    restarted: BTreeSet<u64>,
+    /// The replicas that they are waiting to hear.
+    silent: BTreeSet<u64>,
+    pub advice: String,
+}
+
+const PATIENCE: Duration = Duration::from_secs(2);
+
+impl Waiting {
+    /// Asks every node. Call it only when there is no leader, since a node may also wait because it alone is cut off.
+    pub async fn find(client: &Client) -> Option<Self> {
+        let ask = async |node: &Node| tokio::time::timeout(PATIENCE, node.recovery()).await.ok()?.ok();
+        let answers = join_all(client.nodes().iter().map(ask)).await;
+        let (mut restarted, mut silent) = (BTreeSet::new(), BTreeSet::new());
+        for answer in answers.into_iter().flatten().filter(|answer| !answer.waiting_for.is_empty()) {
+            restarted.insert(answer.node);
+            silent.extend(answer.waiting_for);
+        }
+        (!restarted.is_empty()).then(|| Self { advice: advice(&restarted, &silent), restarted, silent })
+    }
+}
+
+fn advice(restarted: &BTreeSet<u64>, silent: &BTreeSet<u64>) -> String {
+    let (restarted, silent) = (names(restarted), names(silent));
+    format!(
+        "The cluster waits for an operator: {restarted} restarted, and cannot rule out an old disk without hearing from {silent}.\n\
+         Start or reconnect {silent}, and the cluster goes on by itself.\n\
+         If you cannot, and a majority runs on disks that were neither wiped nor restored, start {restarted} once with --trust-disk.\n\
+         Then replace {silent}. See NoLeader in docs/runbook.md."
+    )
+}
+
+fn names(nodes: &BTreeSet<u64>) -> String {
+    nodes.iter().map(|id| format!("node {id}")).collect::<Vec<_>>().join(" and ")
+}
