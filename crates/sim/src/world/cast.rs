@@ -98,7 +98,10 @@ impl Cast {
         }
     }
 
-    /// The time that no coordinator could beat.
+    /// The Q-th smallest time for a whole download, training and upload, among the sites that never drop.
+    ///
+    /// It is a yardstick and not a lower bound: a round can also count sites that drop after uploading, send compact
+    /// steps, and cut training short.
     pub fn ideal_s(&self, world: &World) -> f64 {
         self.nth_finish_s(world, world.scenario.study.quorum)
     }
