@@ -479,6 +479,7 @@ components:
         - wrong_context
         - duplicate
         - withdrawn
+        - left_out
         - wrong_size
         - hash_mismatch
         - too_slow
@@ -516,12 +517,21 @@ components:
         finished: {type: boolean}
         paused: {type: boolean}
         retry_blocked: {type: boolean}
+        retry_wait: {oneOf: [{$ref: "#/components/schemas/RetryWait"}, {type: "null"}]}
         metrics: {oneOf: [{$ref: "#/components/schemas/Metrics"}, {type: "null"}]}
         sites_enrolled: {$ref: "#/components/schemas/Count"}
         sites_online: {$ref: "#/components/schemas/Count"}
         node: {$ref: "#/components/schemas/Count"}
         leader: {$ref: "#/components/schemas/MaybeCount"}
         in_touch: {type: boolean}
+    RetryWait:
+      description: Why the retry rule lets no round start. Only operators and auditors are told. The last three come only with `sites`.
+      type: object
+      properties:
+        for: {enum: [sites, waiver_after_backup]}
+        missing: {type: array, items: {$ref: "#/components/schemas/Name"}}
+        answers_due: {$ref: "#/components/schemas/MaybeCount"}
+        exposed: {type: array, items: {$ref: "#/components/schemas/Name"}}
     Metrics:
       description: An evaluation pooled over three sites or more.
       type: object

@@ -68,3 +68,17 @@ We did not confirm which condition of `swamped` the first form missed. Recovery 
 - `steering.rs` amends a study to 50 rounds, so its charter now signs `max_rounds = 50`.
 - `a_thin_link_gets_less_time_to_train` no longer expects a floor of a quarter of the time box, because the floor moved to the charter. `a_delayed_download_does_not_shorten_training_below_the_signed_least` tests it there,
   and `the_smallest_study_gets_its_defaults` tests that the default is still a quarter.
+
+## The retry rule without its stop
+
+These changed with [the retry rule](retry-rule.md), and await an independent check.
+
+| Test | Change |
+|---|---|
+| The deterministic simulation's progress check | Its operator no longer sends `allow-retry`. A run may instead end in a wait, if the study says that no site's return would help and a search of every set agrees. Seeds, limits and faults are the same. The retry check now also covers sets that were opened with no share released. |
+| `dst/src/check/batches.rs`, and the checker's `kept.outlasts_minority` | A batch may be voided without a node's failure if it holds a site that a `left_out` line names. The checker allows that only after an opened sum on the same version. |
+| The checker's `retry.isolates_nobody` | `retry_allowed` used to excuse the next seal altogether. It now excuses only the sites that its waiver names, and so does `silent_sites_exempted`, until the next saved version. |
+| `a_boost_that_makes_the_study_recalibrate_convicts_its_sender` | It waited for eight `retry_rule` aborts and then sent `allow-retry`. It now expects the wait at once, applies a waiver for one site, and allows no further lost round. |
+| `retry_rule_stops_the_study_after_eight_rounds_until_the_operator_allows_more`, `after_the_retry_rule_strikes_the_opened_set_is_invited_at_every_other_try` | Removed with the behaviour that they described. `ledger/tests/ledger/retries.rs` asks for the opposite of the first, and for an allowed set at the first try. |
+| The other retry tests in `aborts.rs` and `waits.rs` | Moved to `retries.rs`, some with 12 sites in place of 7. The site that stays out of every retry now costs no round, where it cost one. |
+| The backup test and the test of roles | They sign a waiver before `study allow-retry`. |

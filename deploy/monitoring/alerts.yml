@@ -74,9 +74,10 @@ groups:
 
       - alert: RetryBlocked
         expr: max(wardround_study_retry_blocked == 1 and wardround_node_leads == 1)
+        for: 5m
         labels: {severity: critical}
         annotations:
-          summary: The retry rule has stopped the study until an operator decides
+          summary: The retry rule holds the study until a site returns
           runbook: docs/runbook.md#retryblocked
 
       - alert: RoundsKeepAborting

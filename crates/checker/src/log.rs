@@ -74,7 +74,16 @@ pub enum Event {
         round: u64,
         reason: String,
     },
-    RetryAllowed,
+    RetryAllowed {
+        waiver: Signed<RetryWaiver>,
+    },
+    SilentSitesExempted {
+        sites: Vec<String>,
+    },
+    LeftOut {
+        round: u64,
+        sites: Vec<String>,
+    },
     StudyFinished,
     Checkpoint {
         checkpoint: Signed<Checkpoint>,
@@ -86,6 +95,11 @@ pub enum Event {
     /// A kind that no promise speaks of.
     #[serde(other)]
     Other,
+}
+
+#[derive(Deserialize)]
+pub struct RetryWaiver {
+    pub sites: Vec<String>,
 }
 
 #[derive(Deserialize)]

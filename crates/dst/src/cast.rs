@@ -55,6 +55,7 @@ impl Cast {
                 least_training_ms: TRAINING_MS / 4,
                 clip_outliers: true,
                 recipe: Recipe { optimizer: settings.optimizer, ..Recipe::default() },
+                answer_deadline_s: 86_400,
             }),
             settings,
             first_model,

@@ -33,7 +33,7 @@ impl Coverage {
                 self.reach("round: sparse ring");
             }
             Event::Voided { .. } => self.reach("round: batch voided"),
-            Event::RetryBlocked { .. } => self.reach("round: retries blocked"),
+            Event::LeftOut { .. } => self.reach("round: sites left out"),
             Event::Saved { clipped_sites: 0, .. } => self.reach("round: saved"),
             Event::Saved { .. } => self.reach("round: saved with clipping"),
             _ => {}

@@ -1,4 +1,4 @@
-//! The operator starts the study, meddles during the storm, and answers when the study asks for a decision.
+//! The operator starts the study, meddles during the storm, and ends its own pauses. It never helps the study on.
 
 use wardround_ledger::{Command, Life};
 use wardround_protocol::Operation;
@@ -36,11 +36,10 @@ impl Env {
         self.send(Packet::Proposal { from: Party::Operator, proposal });
     }
 
-    pub fn look_after_study(&mut self) {
-        match self.log.ledger.study().filter(|_| self.now.is_multiple_of(LOOKS_EVERY)) {
-            Some(study) if study.retry_blocked() => self.operate(Operation::AllowRetry),
-            Some(study) if study.paused() => self.operate(Operation::Resume),
-            _ => {}
+    pub fn end_own_pause(&mut self) {
+        if self.now.is_multiple_of(LOOKS_EVERY) && self.log.ledger.study().is_some_and(|study| study.paused())
+        {
+            self.operate(Operation::Resume);
         }
     }
 }

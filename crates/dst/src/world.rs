@@ -4,6 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use wardround_identity::Digest;
 use wardround_ledger::Command;
+use wardround_protocol::RetryWait;
 
 use crate::check::{self, Watch};
 use crate::env::{Env, TICK};
@@ -65,6 +66,10 @@ impl World {
             self.tick();
             let noticed = watch.look(self);
             self.env.history.violations.extend(noticed);
+            if self.rightly_waits_for_a_waiver() {
+                self.env.coverage.reach("study: waits for a waiver");
+                break;
+            }
         }
         self.env.commit_at_once(Command::Checkpoint);
         [self.env.history.violations.clone(), check::judge(&self.env)].concat()
@@ -81,7 +86,7 @@ impl World {
         }
         let Self { env, nodes, sites } = self;
         env.hold_elections(nodes.iter().filter(|node| node.votes()).map(|node| node.life.node));
-        env.look_after_study();
+        env.end_own_pause();
         for node in nodes {
             if env.runs(Party::Node(node.life.node)) {
                 node.tick(env);
@@ -118,6 +123,15 @@ impl World {
             && self.study_has_ended()
             && self.nodes.iter().all(|node| node.is_up_to_date(env))
             && sites.into_iter().all(|(_, site)| self.sites[site.number as usize].has_finished())
+    }
+
+    /// The study says that no site's return would help it, and a search of all sets agrees.
+    fn rightly_waits_for_a_waiver(&self) -> bool {
+        let env = &self.env;
+        let wait = || env.log.ledger.retry_wait(env.true_time(), |_| true);
+        !env.is_stormy()
+            && matches!(wait(), Some(RetryWait::Sites { missing, .. }) if missing.is_empty())
+            && check::allows_no_set(env)
     }
 
     fn study_has_ended(&self) -> bool {

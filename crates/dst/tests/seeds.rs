@@ -24,6 +24,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "node: snapshot installed",
         "node: upload put in another batch",
         "round: batch voided",
+        "round: sites left out",
         "round: sparse ring",
         "withdrew: KeysLost",
         "withdrew: UpdateLost",

@@ -122,6 +122,10 @@ pub enum Decision {
     FormCohort,
     /// No node has this batch any more.
     Void(Digest),
+    /// Does without these sites, so that the rest are a set that the retry rule allows.
+    LeaveOut(Vec<Name>),
+    /// Between rounds: ends the retry rule's protection of the sites that have ignored an inquest for too long.
+    ExemptSilentSites,
     Seal,
     Save(NewVersion),
     /// Aborts, and has the next round use these scales.

@@ -223,17 +223,22 @@ impl Ledger {
         let Some(round) = self.round.as_mut().filter(|round| round.number() == number) else {
             return match decision {
                 Decision::Invite(sites) => self.invite(number, sites, audit),
+                Decision::ExemptSilentSites if number == self.last_round + 1 => {
+                    self.exempt_silent_sites(audit)
+                }
                 _ => Outcome::Moot,
             };
         };
         match decision {
-            Decision::Invite(_) => Outcome::Moot,
+            Decision::Invite(_) | Decision::ExemptSilentSites => Outcome::Moot,
             Decision::FormCommittee => round.form_committee(),
             Decision::FormCohort => round.form_cohort(study, authority, audit),
             Decision::Void(batch) if round.is_sealed() && round.batches().any(|(id, _)| *id == batch) => {
                 self.abort(number, AbortReason::BatchLost, authority, audit)
             }
             Decision::Void(batch) => round.void(&batch, &mut self.roster, audit),
+            Decision::LeaveOut(_) if !study.retry_rule(&self.roster).applies() => Outcome::Moot,
+            Decision::LeaveOut(sites) => round.leave_out(sites, &mut self.roster, audit),
             Decision::Seal => round.seal(study, &self.roster, audit),
             Decision::Save(new) => self.save(new, authority, audit),
             Decision::Recalibrate(calibration) => {

@@ -14,6 +14,7 @@ mod nodes;
 mod once;
 mod operate;
 mod rejection;
+mod retry;
 mod roster;
 mod round;
 mod screen;

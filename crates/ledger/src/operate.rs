@@ -6,7 +6,6 @@ use wardround_identity::{Membership, Name};
 use wardround_protocol::{AbortReason, Event, Operation, Restoration, Settings};
 
 use crate::audit::Audit;
-use crate::study::Attempts;
 use crate::{Authority, Ledger, Outcome, Rejection, Study};
 
 impl Ledger {
@@ -58,7 +57,7 @@ impl Ledger {
             Operation::Pause { at_version } => self.pause(at_version, by, audit)?,
             Operation::Resume => self.resume(by, audit)?,
             Operation::SpotCheck => self.request_spot_check(by, audit)?,
-            Operation::AllowRetry => self.allow_retry(by, audit)?,
+            Operation::AllowRetry(waiver) => self.allow_retry(waiver, by, authority, audit)?,
             Operation::AbortRound { round } => _ = self.abort(round, AbortReason::Operator, authority, audit),
             Operation::Stop => self.stop(by, authority, audit)?,
             Operation::Amend(settings) => self.amend(settings, by, audit)?,
@@ -119,15 +118,6 @@ impl Ledger {
         Ok(())
     }
 
-    fn allow_retry(&mut self, by: &Name, audit: &mut Audit) -> Result<(), Rejection> {
-        let study = self.study_mut()?;
-        if study.retry_blocked() {
-            study.attempts = Attempts::default();
-            audit.record(Event::RetryAllowed { by: by.clone() });
-        }
-        Ok(())
-    }
-
     fn stop(&mut self, by: &Name, authority: &Authority, audit: &mut Audit) -> Result<(), Rejection> {
         if !self.study_mut()?.finished {
             audit.record(Event::Stopped { by: by.clone() });
@@ -157,7 +147,7 @@ impl Ledger {
 
     fn restore(
         &mut self,
-        Restoration { from_version, version, opened }: Restoration,
+        Restoration { from_version, version }: Restoration,
         by: &Name,
         authority: &Authority,
         audit: &mut Audit,
@@ -177,7 +167,7 @@ impl Ledger {
         self.abort(self.last_round, AbortReason::Operator, authority, audit);
         let study = self.study.as_mut().filter(|study| !study.finished).ok_or(Rejection::Finished)?;
         audit.record(Event::Restored { version, from_version, hash: earlier.hash, by: by.clone() });
-        study.restore(earlier, opened);
+        study.restore(earlier);
         study.between_rounds(audit);
         Ok(())
     }

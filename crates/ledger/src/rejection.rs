@@ -31,6 +31,12 @@ pub enum Rejection {
     NoSuchVersion(u64),
     #[error("another version was saved meanwhile; pause the study, and try again")]
     Overtaken,
+    #[error("the waiver is not signed by this alliance's root; make it with `wardround study sign-waiver`")]
+    ForeignWaiver,
+    #[error(
+        "the waiver is not for version {newest} of this study; see whether `wardround status` still needs one"
+    )]
+    StaleWaiver { newest: u64 },
     #[error("an operator cannot revoke its own kit; use another operator's")]
     OwnKit,
     #[error("no site is called {0}; find its name with `wardround roster list`")]

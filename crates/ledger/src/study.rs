@@ -1,6 +1,6 @@
 //! What lasts from round to round.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -8,15 +8,12 @@ use wardround_identity::{Digest, Name, Signed};
 use wardround_model::Metrics;
 use wardround_protocol::{AbortReason, Charter, Event, Invitation, Settings, Target, Version};
 use wardround_secagg::encoding::Calibration;
-use wardround_secagg::retry;
 
 use crate::audit::Audit;
 use crate::inquest::Vigil;
 use crate::nodes::OnMajority;
-use crate::{NewVersion, Roster, Round};
-
-/// After this many rounds that the retry rule would not let seal, only the operator can decide.
-const RETRY_RULE_ABORTS: u32 = 8;
+use crate::retry::OpenedSums;
+use crate::{NewVersion, Round};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Study {
@@ -41,6 +38,7 @@ pub struct Study {
     pub(crate) amendment: Option<Settings>,
     pub(crate) pause_at_version: Option<u64>,
     pub(crate) attempts: Attempts,
+    pub(crate) opened_sums: OpenedSums,
     /// How long the last two saved rounds took. The shorter is the usual, since a fault may have stretched the other.
     pub(crate) recent_rounds_ms: [u64; 2],
     pub(crate) vigil: Vigil,
@@ -50,14 +48,9 @@ pub struct Study {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Attempts {
     pub aborts: u32,
-    pub retry_rule_aborts: u32,
     pub short_of_uploads: u32,
     pub lost_a_batch: bool,
     pub last_abort: Option<AbortReason>,
-    /// The sets whose sums count as revealed.
-    pub opened: Vec<BTreeSet<Name>>,
-    /// The sites that had uploaded when the retry rule last ended a round.
-    pub unsealed: BTreeSet<Name>,
     /// For each site, how many rounds failed for want of updates while it withheld its own.
     pub letdowns: BTreeMap<Name, u32>,
 }
@@ -100,21 +93,8 @@ impl Study {
         self.attempts.lost_a_batch
     }
 
-    pub fn retry_blocked(&self) -> bool {
-        self.attempts.retry_rule_aborts >= RETRY_RULE_ABORTS
-    }
-
-    /// The retry rule. A convicted site has no claim to privacy, and hides nobody: otherwise shutting it out would block
-    /// the retry.
-    pub(crate) fn may_open<'a>(&self, sites: impl IntoIterator<Item = &'a Name>, roster: &Roster) -> bool {
-        let innocent = |site: &&Name| !roster.convicted().contains(*site);
-        let opened: Vec<_> =
-            self.attempts.opened.iter().map(|set| set.iter().filter(innocent).collect()).collect();
-        retry::is_safe(&opened, &sites.into_iter().filter(innocent).collect())
-    }
-
     pub(crate) fn wants_round(&self) -> bool {
-        !(self.finished || self.paused() || self.retry_blocked())
+        !(self.finished || self.paused() || self.opened_sums.may_be_incomplete)
     }
 
     /// `bytes` is the size of the charter's first model.
@@ -134,6 +114,7 @@ impl Study {
             finished: false,
             pause_at_version: None,
             attempts: Attempts::default(),
+            opened_sums: OpenedSums::new(),
             recent_rounds_ms: [0; 2],
             vigil: Vigil::default(),
         }
@@ -188,6 +169,7 @@ impl Study {
             metrics,
         });
         self.versions.push(version);
+        self.opened_sums.note_saved();
         self.vigil.note_version(version.number);
         (self.optimizer_state, self.compact_step) = (optimizer_state, compact_step);
         self.calibration = calibration;
@@ -200,16 +182,12 @@ impl Study {
     }
 
     /// The optimizer starts from rest, and the scales are learned anew.
-    pub(crate) fn restore(&mut self, earlier: Version, opened: Vec<Vec<Name>>) {
-        let mut opened: Vec<_> = opened.into_iter().map(BTreeSet::from_iter).collect();
-        // On the newest model, more may have been opened since the operator read the log.
-        if earlier.hash == self.newest().hash {
-            opened.append(&mut self.attempts.opened);
-        }
+    pub(crate) fn restore(&mut self, earlier: Version) {
+        self.opened_sums.note_restored(earlier.number - self.first_version);
         self.versions.push(Version { number: self.newest().number + 1, ..earlier });
         self.recalled = None;
         (self.optimizer_state, self.compact_step, self.metrics, self.calibration) = Default::default();
-        self.attempts = Attempts { opened, ..Attempts::default() };
+        self.attempts = Attempts::default();
     }
 
     pub(crate) fn recall(&mut self, number: u64, _: OnMajority) {
@@ -218,11 +196,6 @@ impl Study {
 
     pub(crate) fn forget_what_is_not_backed_up(&mut self) {
         (self.compact_step, self.recalled) = (None, None);
-    }
-
-    pub(crate) fn block_retries(&mut self, round: u64, audit: &mut Audit) {
-        self.attempts.retry_rule_aborts = RETRY_RULE_ABORTS;
-        audit.record(Event::RetryBlocked { round });
     }
 
     /// Lets an amendment take effect, and ends the study if it has its versions.
@@ -261,14 +234,6 @@ impl Study {
         self.attempts.last_abort = Some(reason);
         if matches!(reason, AbortReason::TooFewKeys | AbortReason::TooFewDeals | AbortReason::TooFewUploads) {
             ended.defaulters().for_each(|site| *self.attempts.letdowns.entry(site.clone()).or_default() += 1);
-        }
-        if reason == AbortReason::RetryRule {
-            self.attempts.retry_rule_aborts += 1;
-            self.attempts.unsealed =
-                ended.intake().into_iter().flat_map(|intake| intake.accepted.keys().cloned()).collect();
-            if self.retry_blocked() {
-                audit.record(Event::RetryBlocked { round });
-            }
         }
         self.between_rounds(audit);
     }

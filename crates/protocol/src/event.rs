@@ -7,7 +7,7 @@ use wardround_identity::{Digest, Membership, Name, PublicKey, Role, Signature, S
 use wardround_model::Metrics;
 
 use crate::{
-    AbortReason, Charter, Checkpoint, Conviction, InquestCause, NodeChange, Refusal, Settings,
+    AbortReason, Charter, Checkpoint, Conviction, InquestCause, NodeChange, Refusal, RetryWaiver, Settings,
     WithdrawalCause,
 };
 
@@ -86,13 +86,15 @@ pub enum Event {
     Resumed {
         by: Name,
     },
-    /// The retry rule left no set to seal, and no round starts until the operator decides.
-    RetryBlocked {
-        round: u64,
-    },
-    /// The operator lets the next seal ignore the sums opened so far on this model.
+    /// The root lets retries expose the sites that its waiver names.
     RetryAllowed {
+        waiver: Signed<RetryWaiver>,
         by: Name,
+    },
+    /// These sites let the charter's deadline for answering an inquest pass, and the study could not go on without
+    /// them. So the retry rule no longer protects them on this model.
+    SilentSitesExempted {
+        sites: Vec<Name>,
     },
     Invited {
         round: u64,
@@ -129,7 +131,13 @@ pub enum Event {
         reason: Refusal,
         count: u64,
     },
-    /// These acceptances no longer stand, because every copy of their batch was lost. The sites may send again.
+    /// The round does without these sites, so that the rest are a set that the retry rule allows.
+    LeftOut {
+        round: u64,
+        sites: Vec<Name>,
+    },
+    /// These acceptances no longer stand, because every copy of their batch was lost, or because it holds a site that
+    /// was just left out. The other sites may send again.
     Voided {
         round: u64,
         sites: Vec<Name>,

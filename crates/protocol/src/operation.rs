@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, Role, Signed};
 
-use crate::{Charter, NodeChange, Settings};
+use crate::{Charter, NodeChange, RetryWaiver, Settings};
 
 /// An operator's act. Each is audited, and doing one twice is harmless.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,7 +20,8 @@ pub enum Operation {
     AbortRound {
         round: u64,
     },
-    AllowRetry,
+    /// Waive the retry rule as far as the root has signed.
+    AllowRetry(Signed<RetryWaiver>),
     /// End the study now, aborting the round under way.
     Stop,
     /// For the rounds after the one under way, within the same charter.
@@ -55,8 +56,6 @@ pub struct Restoration {
     pub from_version: u64,
     /// The number that it is to have. If another version has taken that meanwhile, nothing happens.
     pub version: u64,
-    /// The sets whose sums were opened on that model, from the audit log, for the retry rule.
-    pub opened: Vec<Vec<Name>>,
 }
 
 /// It may follow a finished study. Version numbers then go on, and its first model takes the next.

@@ -40,6 +40,10 @@ pub enum Refusal {
     Duplicate,
     #[error("the site has withdrawn from this round")]
     Withdrawn,
+    #[error(
+        "the round does without this update, because with it the sum could expose a site; wait for the next"
+    )]
+    LeftOut,
     #[error("the body is shorter or longer than it must be")]
     WrongSize,
     #[error("the bytes do not match their signed hash")]

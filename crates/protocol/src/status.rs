@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, Time};
 use wardround_model::Metrics;
 
-use crate::{Refusal, Stage};
+use crate::{Refusal, RetryWait, Stage};
 
 /// One node's view, which may be stale.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -21,8 +21,10 @@ pub struct Status {
     pub quorum: u32,
     pub finished: bool,
     pub paused: bool,
-    /// The retry rule has stopped the study until the operator decides.
+    /// A quorum is online, but the retry rule lets no round start.
     pub retry_blocked: bool,
+    /// What it waits for. This names sites, so only operators and auditors are told.
+    pub retry_wait: Option<RetryWait>,
     /// The sites' latest evaluation.
     pub metrics: Option<Metrics>,
     pub sites_enrolled: u32,

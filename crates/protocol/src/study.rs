@@ -39,6 +39,8 @@ pub struct Charter {
     /// The only value that [`Settings::clip_outliers`] may have.
     pub clip_outliers: bool,
     pub recipe: Recipe,
+    /// A site that ignores an inquest into a spoiled round for this long can lose the retry rule's protection.
+    pub answer_deadline_s: u64,
 }
 
 /// The settings in force. The operator chooses them, within the charter.

@@ -13,6 +13,8 @@ use crate::{Charter, Graph, InvalidStudy, Range, Recipe, Settings, Target, usual
 const DEFAULT_MAX_SAMPLES: u32 = 1_000_000;
 /// Enough to wait out the rush at the end of a time box, and too little to wait for a long tail.
 const DEFAULT_INCLUSION: f64 = 0.5;
+/// Long enough for a hospital to mend a link or a server.
+const DEFAULT_ANSWER_DEADLINE_S: u64 = 24 * 3600;
 const DEFAULT_SPOT_CHECK_RATE: f64 = 0.01;
 /// Of `expected_training_s`. A site on a thin link needs the rest for its transfers, or it misses the round.
 const DEFAULT_LEAST_TRAINING_SHARE: f64 = 0.25;
@@ -40,6 +42,9 @@ pub struct StudyFile {
     pub colluders: Option<u32>,
     /// A site with more samples weighs this much. Default: a million.
     pub max_samples: Option<u32>,
+    /// How long a site has to answer an inquest into a spoiled round. After that, a study that cannot go on otherwise
+    /// retries without it, which may expose that site's update. Default: a day.
+    pub answer_deadline_s: Option<u64>,
     /// How many percent longer a round may take to count 1% more sites. 0 closes at the quorum. Default: 0.5.
     pub inclusion: Option<f64>,
     /// Halves downloads, and adds an error of about 1e-4 of each step. Default: true.
@@ -137,6 +142,7 @@ impl StudyFile {
             least_training_ms: self.least_training_ms()?,
             clip_outliers: settings.clip_outliers,
             recipe: self.recipe(&settings)?,
+            answer_deadline_s: self.answer_deadline_s.unwrap_or(DEFAULT_ANSWER_DEADLINE_S),
         };
         settings.check(&charter)?;
         Ok(Definition { charter, settings, first_model })

@@ -49,6 +49,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
             amendable: [("settings.batch".into(), Range::new(64.0, 256.0))].into(),
             ..Recipe::default()
         },
+        answer_deadline_s: 86_400,
     });
     let study = charter.body.digest();
     let committee = Committee { holders: sites.iter().map(|site| site.holder(study)).collect() };

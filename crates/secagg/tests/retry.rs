@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use rand::prelude::*;
-use wardround_secagg::retry::is_safe;
+use wardround_secagg::retry::{Rule, SiteSet, is_safe};
 
 type Set = BTreeSet<u32>;
 
@@ -78,7 +78,7 @@ fn three_sets_can_isolate_a_site_though_no_two_do() {
 }
 
 #[test]
-fn what_an_operator_allowed_once_does_not_block_later_sets() {
+fn sets_that_already_expose_a_site_do_not_block_later_ones() {
     let opened = [set(0..200), set(0..199)];
     assert!(is_safe(&opened, &set(10..210)));
     assert!(!is_safe(&opened, &set(0..198)));
@@ -91,4 +91,47 @@ fn one_site_is_found_behind_a_dozen_sets_of_thousands() {
     opened.push(&set(0..3000) - &opened[3]);
     assert!(is_safe(&opened, &set(3..3000)));
     assert!(!is_safe(&opened, &set(1..3000)));
+}
+
+#[test]
+fn the_search_finds_an_allowed_subset_whenever_one_exists() {
+    let mut rng = StdRng::seed_from_u64(3);
+    let mut verdicts = [0, 0];
+    for _ in 0..1000 {
+        let sites = rng.random_range(4..=9);
+        let opened: Vec<_> = (0..rng.random_range(1..=3)).map(|_| random_set(&mut rng, sites, 0.8)).collect();
+        let (exempt, online) = (random_set(&mut rng, sites, 0.1), random_set(&mut rng, sites, 0.85));
+        let (rule, quorum) = (Rule::new(opened, exempt), rng.random_range(3..sites) as usize);
+        let fits =
+            |set: &Set| set.len() >= quorum && set.is_subset(&online) && rule.allows(set.iter().copied());
+        let every = (0..1 << sites).map(|bits: u32| set((0..sites).filter(|site| bits >> site & 1 == 1)));
+        let largest = every.filter(fits).map(|set| set.len()).max();
+
+        let found: Vec<_> =
+            rule.allowed_subsets(Vec::from_iter(online.clone()), quorum, usize::MAX).collect();
+        assert!(found.iter().all(fits));
+        assert_eq!(found.first().map(Set::len), largest);
+        verdicts[usize::from(largest.is_some())] += 1;
+    }
+    assert!(verdicts.iter().all(|&count| count > 100), "too one-sided to show much: {verdicts:?}");
+}
+
+#[test]
+fn the_exemptions_that_the_rule_asks_for_are_enough() {
+    let mut rng = StdRng::seed_from_u64(4);
+    for _ in 0..1000 {
+        let opened: Vec<_> = (0..rng.random_range(1..=3)).map(|_| random_set(&mut rng, 12, 0.85)).collect();
+        let rule = Rule::new(opened, random_set(&mut rng, 12, 0.05));
+        let online = Vec::from_iter(random_set(&mut rng, 12, 0.85));
+        let quorum = online.len() - rng.random_range(0..=1);
+        let needed = rule.exemptions_needed(&online, quorum);
+        assert!(rule.exempting(needed).allowed_subsets(online, quorum, 12).next().is_some());
+    }
+}
+
+#[test]
+fn a_stored_set_takes_one_bit_for_each_site() {
+    let stored: SiteSet = (0..400).filter(|site| site % 4 != 0).collect();
+    assert!((0..500).all(|site| stored.contains(site) == (site < 400 && site % 4 != 0)));
+    assert_eq!(postcard::to_allocvec(&stored).unwrap().len(), 51);
 }

@@ -116,6 +116,16 @@ pub enum Flaw {
     #[error("only {sites} sites are counted, and the quorum is {quorum}")]
     BelowQuorum { sites: usize, quorum: u32 },
 
+    // The retry rule.
+    #[error("with the sums opened earlier on its model, the sum of round {0} would isolate one or two sites")]
+    UnsafeRetry(u64),
+    #[error("the root did not sign this waiver for this study and version")]
+    ForgedWaiver,
+    #[error("a round starts in a cluster that was restored from a backup, without the root's waiver")]
+    WaiverMissing,
+    #[error("{0} has not let the charter's deadline for answering an inquest into sabotage pass")]
+    NotSilent(Name),
+
     // Inquests.
     #[error("round {0} has not just ended with its sum opened, so there can be no inquest on it")]
     GroundlessInquest(u64),

@@ -1,12 +1,14 @@
 //! Replaying the events against the promises. It shares no logic with the ledger, so it can catch its bugs.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use wardround_identity::{Digest, Membership, Name, PublicKey, Signed, Time};
-use wardround_protocol::{Charter, Conviction, Event, Line, Settings, Upload};
+use wardround_protocol::{Charter, Conviction, Event, Line, RetryWaiver, Settings, Upload};
 
 use super::flaw::{Flaw, ensure};
 use super::inquests::Inquests;
+use super::retries::Retries;
 use super::roster::Roster;
 use super::round::Round;
 
@@ -37,6 +39,7 @@ pub(super) struct History {
     last_round: Option<u64>,
     open: Option<Round>,
     inquests: Inquests,
+    retries: Retries,
     tally: Tally,
 }
 
@@ -72,8 +75,16 @@ impl History {
                 self.round(round)?.void(&sites)?;
                 self.tally.voided += sites.len() as u64;
             }
-            Event::Sealed { round, sites } => self.round(round)?.seal(&sites)?,
-            Event::Opened { round } => self.round(round)?.open()?,
+            Event::Sealed { round, sites } => {
+                self.round(round)?.seal(&sites)?;
+                self.retries.seal(round, &sites, &self.roster.convicted)?;
+            }
+            Event::Opened { round } => {
+                self.round(round)?.open()?;
+                self.retries.open();
+            }
+            Event::RetryAllowed { waiver, .. } => self.waive(&waiver, root_key)?,
+            Event::SilentSitesExempted { sites } => self.exempt_silent(&sites, line.at)?,
             Event::Saved { round, version, hash, parent, sites, .. } => {
                 self.round(round)?.save(&sites)?;
                 self.extend_chain(version, hash, parent)?;
@@ -85,7 +96,7 @@ impl History {
                 self.tally.in_aborted_rounds += self.close_round();
             }
             Event::InquestOpened { round, cause } => {
-                self.inquests.open(round, cause, &self.roster.convicted)?
+                self.inquests.open(round, cause, line.at, &self.roster.convicted)?
             }
             Event::Excused { site } => self.inquests.let_off(site)?,
             Event::Answered { round, site } => self.inquests.answer(round, site)?,
@@ -97,15 +108,17 @@ impl History {
                 self.inquests = Inquests::default();
             }
             // A backup leaves the open inquests out.
-            Event::ClusterRestored { .. } => self.inquests = Inquests::default(),
+            Event::ClusterRestored { .. } => {
+                self.inquests = Inquests::default();
+                self.retries.awaits_waiver = true;
+            }
             // These change neither who may be counted nor who was.
             Event::Paused { .. }
             | Event::Resumed { .. }
             | Event::Stopped { .. }
             | Event::Guarded { .. }
             | Event::SpotCheckRequested { .. }
-            | Event::RetryBlocked { .. }
-            | Event::RetryAllowed { .. }
+            | Event::LeftOut { .. }
             | Event::Withdrew { .. }
             | Event::StaffRevoked { .. }
             | Event::NodeRevoked { .. }
@@ -159,7 +172,7 @@ impl History {
         self.charter = Some(charter.clone());
         self.quorum = Some(settings.quorum);
         self.models.clear();
-        self.add_version(charter.first_model);
+        self.retries = Retries::starting_at(self.add_version(charter.first_model));
         Ok(())
     }
 
@@ -174,13 +187,35 @@ impl History {
         self.between_rounds(version.wrapping_sub(1))?;
         ensure(self.models.get(&from_version) == Some(&hash), Flaw::NeverSaved(hash))?;
         self.add_version(hash);
+        self.retries.restore(version, from_version);
         Ok(())
     }
 
-    fn add_version(&mut self, hash: Digest) {
+    fn waive(&mut self, waiver: &Signed<RetryWaiver>, root_key: &PublicKey) -> Result<(), Flaw> {
+        let (charter, (newest, _)) = self.charter.as_ref().zip(self.tally.newest).ok_or(Flaw::NoStudy)?;
+        let waiver = waiver.verify(root_key).or(Err(Flaw::ForgedWaiver))?;
+        ensure((waiver.study, waiver.version) == (charter.digest(), newest), Flaw::ForgedWaiver)?;
+        self.retries.exempt(&waiver.sites);
+        self.retries.awaits_waiver &= !waiver.after_backup;
+        Ok(())
+    }
+
+    fn exempt_silent(&mut self, sites: &[Name], at: Time) -> Result<(), Flaw> {
+        let deadline = Duration::from_secs(self.charter.as_ref().ok_or(Flaw::NoStudy)?.answer_deadline_s);
+        for site in sites {
+            let is_overdue = self.inquests.suspect_since(site).is_some_and(|since| since + deadline <= at);
+            ensure(is_overdue, Flaw::NotSilent(site.clone()))?;
+        }
+        self.retries.exempt(sites);
+        Ok(())
+    }
+
+    /// Returns its number.
+    fn add_version(&mut self, hash: Digest) -> u64 {
         let version = self.tally.newest.map_or(0, |(newest, _)| newest + 1);
         self.models.insert(version, hash);
         self.tally.newest = Some((version, hash));
+        version
     }
 
     fn invite(&mut self, round: u64, base_version: u64, quorum: u32, sites: Vec<Name>) -> Result<(), Flaw> {
@@ -189,6 +224,7 @@ impl History {
         let max_rounds = self.charter.as_ref().ok_or(Flaw::NoStudy)?.max_rounds;
         // The charter's first model is among the models, and does not count.
         ensure(self.models.len() as u64 <= max_rounds, Flaw::TooManyVersions(max_rounds))?;
+        ensure(!self.retries.awaits_waiver, Flaw::WaiverMissing)?;
         // A number used twice would let the first round's signatures be replayed in the second.
         ensure(self.last_round < Some(round), Flaw::RoundReused(round))?;
         sites.iter().try_for_each(|site| self.roster.is_innocent(site))?;
@@ -217,6 +253,7 @@ impl History {
         ensure(version == newest + 1, Flaw::WrongVersion { expected: newest + 1, found: version })?;
         ensure(parent == newest_hash, Flaw::WrongParent)?;
         self.add_version(hash);
+        self.retries.save(version);
         self.tally.saved += 1;
         Ok(())
     }

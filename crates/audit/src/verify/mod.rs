@@ -1,12 +1,13 @@
 //! Checking an export offline, trusting nothing but the alliance's root key.
 //!
-//! One pass does it, remembering only the tree's right edge, the roster and the open round. The signatures
-//! show that the coordinator wrote these lines; the rules show that what it wrote keeps its promises.
+//! One pass does it, remembering only the tree's right edge, the roster, the opened sets and the open round.
+//! The signatures show that the coordinator wrote these lines; the rules show that what it wrote keeps its promises.
 
 mod evidence;
 mod flaw;
 mod history;
 mod inquests;
+mod retries;
 mod roster;
 mod round;
 

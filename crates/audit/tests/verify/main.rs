@@ -4,6 +4,7 @@ mod evidence;
 mod forgeries;
 mod inquests;
 mod ledger;
+mod retries;
 mod scale;
 mod story;
 mod tampering;

@@ -179,6 +179,7 @@ pub fn charter() -> Charter {
         least_training_ms: 150_000,
         clip_outliers: true,
         recipe: Recipe { trainer_settings: "{\"note\":\n\"é\"}".into(), ..Recipe::default() },
+        answer_deadline_s: 86_400,
     }
 }
 

@@ -1,6 +1,6 @@
 //! Accepted means kept: the failure of a minority of nodes voids nothing, and costs no site a second upload or training.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Run;
 use crate::findings::{Findings, require};
@@ -17,8 +17,21 @@ pub fn check(run: &Run, found: &mut Findings) {
 
 /// Nodes that fail one after another add up, since one that comes back has lost what it held in memory.
 fn outlasts_a_minority(run: &Run, rounds: &Rounds, found: &mut Findings) {
+    let mut left_out = BTreeSet::new();
     for line in &run.log.lines {
         let round = match &line.event {
+            Event::LeftOut { round, sites } => {
+                // Only a retry may leave sites out, and only the batches that hold them may be voided for it.
+                let base = rounds.get(round).map(|round| round.base_version);
+                let mut earlier = rounds.range(..round).map(|(_, earlier)| earlier);
+                if earlier.any(|earlier| earlier.opened.is_some() && Some(earlier.base_version) == base) {
+                    left_out.extend(sites.iter().map(|site| (round, site)));
+                }
+                continue;
+            }
+            Event::Voided { round, sites } if sites.iter().any(|site| left_out.contains(&(round, site))) => {
+                continue;
+            }
             Event::Voided { round, .. } => round,
             Event::Aborted { round, reason } if reason == "batch_lost" => round,
             _ => continue,

@@ -1,4 +1,5 @@
-//! No retry lets the sums opened on one model be combined so as to isolate one or two unconvicted sites.
+//! No retry lets the sums opened on one model be combined so as to isolate one or two sites, unless
+//! they were convicted or the log names them as exempt.
 //!
 //! The algebra is modulo a prime of 61 bits. It differs from the rationals only if that prime divides a determinant
 //! of zeros and ones, which takes more than thirty sets.
@@ -19,22 +20,25 @@ type Vector<'a> = BTreeMap<&'a str, u128>;
 struct Span<'a>(BTreeMap<&'a str, Vector<'a>>);
 
 pub fn check<'a>(run: &'a Run, found: &mut Findings) {
-    let (rounds, mut allowed) = (rounds::of(&run.log), false);
+    let rounds = rounds::of(&run.log);
     let mut opened: BTreeMap<u64, Vec<&[String]>> = BTreeMap::new();
-    let mut convicted = BTreeSet::new();
+    let (mut convicted, mut exempt) = (BTreeSet::new(), BTreeSet::new());
     for line in &run.log.lines {
         match &line.event {
-            Event::RetryAllowed => allowed = true,
+            Event::RetryAllowed { waiver } => exempt.extend(&waiver.body.sites),
+            Event::SilentSitesExempted { sites } => exempt.extend(sites),
+            Event::Saved(_) => exempt.clear(),
             Event::Convicted { site } => _ = convicted.insert(site),
             Event::Reinstated { site } => _ = convicted.remove(site),
             Event::Sealed { round: number, sites } => {
                 let round = &rounds[number];
                 let earlier = opened.entry(round.base_version).or_default();
-                let innocent = |set: &'a [String]| set.iter().filter(|site| !convicted.contains(site));
+                let innocent = |set: &'a [String]| {
+                    set.iter().filter(|site| !convicted.contains(site) && !exempt.contains(site))
+                };
                 let before = earlier.iter().fold(Span::default(), |span, set| span.with(innocent(set)));
                 let after = before.with(innocent(sites));
-                let exempt = std::mem::take(&mut allowed) || before.0.is_empty();
-                let isolated = if exempt { None } else { after.isolates_anew(&before) };
+                let isolated = if before.0.is_empty() { None } else { after.isolates_anew(&before) };
                 require!(
                     found,
                     "retry.isolates_nobody",

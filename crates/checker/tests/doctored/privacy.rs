@@ -109,13 +109,18 @@ fn a_holder_that_releases_two_sets_of_shares_is_caught() {
 }
 
 #[test]
-fn a_retry_may_isolate_a_site_only_on_the_operators_word() {
+fn a_retry_may_isolate_only_the_sites_that_a_waiver_names() {
     breaks("retry.isolates_nobody", retry_without_one_site);
-    let broken = broken_by(|story| {
-        retry_without_one_site(story);
-        story.insert_above(json!({"kind": "invited", "round": 3}), json!({"kind": "retry_allowed"}));
-    });
-    assert!(!broken.contains(&"retry.isolates_nobody"));
+    let isolates_after_waiving = |site: &str| {
+        let broken = broken_by(|story| {
+            retry_without_one_site(story);
+            let waiver = json!({"body": {"sites": [site]}, "signature": ""});
+            let line = json!({"kind": "retry_allowed", "waiver": waiver});
+            story.insert_above(json!({"kind": "invited", "round": 3}), line);
+        });
+        broken.contains(&"retry.isolates_nobody")
+    };
+    assert_eq!(["e", "d"].map(isolates_after_waiving), [false, true]);
 }
 
 #[test]

@@ -54,8 +54,10 @@ pub async fn sites(call: Call) -> Reply<Json<Vec<SiteStatus>>> {
 }
 
 pub async fn status(call: Call) -> Reply<Json<Status>> {
-    call.member(|_| true).await?;
-    Ok(Json(monitor::status(&call.node)))
+    let member = call.member(|_| true).await?;
+    let mut status = monitor::status(&call.node);
+    status.retry_wait.take_if(|_| !matches!(member.role, Role::Operator | Role::Auditor));
+    Ok(Json(status))
 }
 
 pub async fn health(call: Call) -> Reply<Json<Health>> {

@@ -72,7 +72,9 @@ fn tell(Line { seq, at, event }: Line, began: &mut Time, tallies: &Tallies) {
         Event::Convicted { site, conviction } => {
             warn!(seq, round = conviction.round, %site, "convicted a site")
         }
-        Event::RetryBlocked { round } => warn!(seq, round, "the retry rule has stopped the study"),
+        Event::SilentSitesExempted { sites } => {
+            warn!(seq, ?sites, "the retry rule no longer protects sites that ignored an inquest")
+        }
         Event::StudyFinished { version } => info!(seq, version, "finished the study"),
         Event::StudyStarted { .. } | Event::Resumed { .. } | Event::RetryAllowed { .. } => {
             tallies.restart_wait()

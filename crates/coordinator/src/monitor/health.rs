@@ -12,6 +12,7 @@ pub fn status(node: &Node) -> Status {
     let ledger = node.ledger();
     let (study, round, cursor) = (ledger.study(), ledger.round(), ledger.cursor());
     let sites = || ledger.roster().in_good_standing(Time::now()).map(|(_, site)| site.number as usize);
+    let retry_wait = ledger.retry_wait(Time::now(), |site| online.get(site as usize) == Some(&true));
     Status {
         study: study.map(|study| study.charter.body.name.clone()),
         version: study.map_or(0, |study| study.newest().number),
@@ -23,7 +24,8 @@ pub fn status(node: &Node) -> Status {
         quorum: study.map_or(0, |study| study.settings.quorum),
         finished: study.is_some_and(|study| study.finished),
         paused: study.is_some_and(|study| study.paused()),
-        retry_blocked: study.is_some_and(|study| study.retry_blocked()),
+        retry_blocked: retry_wait.is_some(),
+        retry_wait,
         metrics: study.and_then(|study| study.metrics),
         sites_enrolled: sites().count() as u32,
         sites_online: sites().filter(|&site| online.get(site) == Some(&true)).count() as u32,

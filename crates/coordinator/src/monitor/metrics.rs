@@ -126,7 +126,7 @@ fn of_study(status: &Status, ledger: &Ledger, tallies: &Tallies) -> Gauges {
     let wait = tallies.waiting_since.lock().elapsed();
     vec![
         ("study_running", "1 if the study should be saving versions", running.into()),
-        ("study_retry_blocked", "1 if the retry rule waits for the operator", status.retry_blocked.into()),
+        ("study_retry_blocked", "1 if the retry rule lets no round start", status.retry_blocked.into()),
         ("study_version", "The newest saved version", status.version as f64),
         ("study_last_version", "The version with which the study ends", status.rounds as f64),
         ("study_quorum", "The fewest sites in a version", status.quorum.into()),

@@ -31,8 +31,8 @@ impl Scene<'_> {
     }
 
     fn retry_blocked(&self) -> Option<Concern> {
-        let text = "Another retry could isolate one site's update, so no round starts.";
-        concern(self.look.status.retry_blocked, Critical, "RetryBlocked", text.into())
+        let wait = self.look.status.retry_wait.as_ref()?;
+        concern(true, Critical, "RetryBlocked", wait.to_string())
     }
 
     fn too_few_sites(&self) -> Option<Concern> {

@@ -82,7 +82,11 @@ fn each_trouble_raises_its_own_concern_which_the_runbook_explains() {
     let troubles: [Trouble; 10] = [
         (|look| look.status.in_touch = false, "NoLeader", Level::Warning),
         (|look| (look.status.in_touch, look.out_of_touch_for) = (false, MINUTE), "NoLeader", Level::Critical),
-        (|look| look.status.retry_blocked = true, "RetryBlocked", Level::Critical),
+        (
+            |look| look.status.retry_wait = Some(wardround_protocol::RetryWait::WaiverAfterBackup),
+            "RetryBlocked",
+            Level::Critical,
+        ),
         (
             |look| look.sites[2..4].iter_mut().for_each(|site| site.online = false),
             "TooFewSites",

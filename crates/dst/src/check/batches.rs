@@ -1,4 +1,5 @@
-//! An accepted upload outlasts any minority: more nodes than that keep it, and it is given up only if all fail.
+//! An accepted upload outlasts any minority: more nodes than that keep it, and it is given up only if all fail,
+//! or if its batch holds a site that a retry leaves out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,8 +31,14 @@ impl Watch {
             self.standing.insert(*id, gone.remove(id).unwrap_or_else(|| (kept.keepers.clone(), env.now)));
         }
         let lines = &env.history.lines[std::mem::replace(&mut self.lines_seen, env.history.lines.len())..];
-        let given_up = lines.iter().any(|line| {
-            matches!(line.event, Event::Voided { .. } | Event::Aborted { reason: AbortReason::BatchLost, .. })
+        let is_left_out = |site| {
+            lines
+                .iter()
+                .any(|line| matches!(&line.event, Event::LeftOut { sites, .. } if sites.contains(site)))
+        };
+        let given_up = lines.iter().any(|line| match &line.event {
+            Event::Voided { sites, .. } => !sites.iter().any(is_left_out),
+            event => matches!(event, Event::Aborted { reason: AbortReason::BatchLost, .. }),
         });
         let was_lost =
             |(keepers, since): &(Vec<Life>, Ms)| keepers.iter().all(|&life| has_failed(life, *since, world));

@@ -16,6 +16,7 @@ mod privacy;
 mod progress;
 mod retry;
 
+pub(crate) use self::retry::allows_no_set;
 use crate::env::Env;
 use crate::world::World;
 
@@ -43,7 +44,7 @@ pub enum Promise {
     RetryRule,
     /// Honest parties are never taken for liars.
     Honesty,
-    /// Once the storm is over, the study finishes without long waits.
+    /// Once the storm is over, the study finishes without long waits or help, unless the retry rule allows no set at all.
     Progress,
     NoPanic,
 }

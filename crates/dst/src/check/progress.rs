@@ -18,7 +18,6 @@ pub struct Watch {
 const LONGEST_STALL: Ms = 90_000;
 /// The conductor's wait for a silent site, at its longest.
 const LONGEST_SILENCE: Ms = 9 * 300_000;
-/// The retry rule may take four, and again after each recalibration.
 const MOST_ATTEMPTS: u32 = 20;
 
 impl Watch {

@@ -1,4 +1,4 @@
-//! The retry rule, over every set for which any holder released anything.
+//! The retry rule, over every set that was opened, or for which any holder released anything.
 //!
 //! Some combination of the sets weighs only two sites exactly if hiding those two lowers the sets' rank.
 
@@ -8,11 +8,38 @@ use super::{Finding, ensure};
 use crate::env::Env;
 
 pub fn check(env: &Env) -> Finding {
+    opened_on_newest_model(env).map(drop)
+}
+
+/// Whether no quorum of the sites in good standing could be opened, even if all were online. It tries every set.
+///
+/// The last opened set can always be opened again, so this takes a site of it that was revoked or whose membership
+/// has ended. Going on would expose that site, so the study rightly waits for the root's waiver.
+pub fn allows_no_set(env: &Env) -> bool {
+    let opened = opened_on_newest_model(env).unwrap_or_default();
+    let roster = env.log.ledger.roster();
+    let stands =
+        |site: usize| roster.standing(&env.cast.hospitals[site].identity.name, env.true_time()).is_ok();
+    let sites = 0..env.plan.sites;
+    let sets = (0..1_i64 << sites.end).map(|bits| Vec::from_iter(sites.clone().map(|site| bits >> site & 1)));
+    let mut quorums = sets.filter(|set| {
+        set.iter().sum::<i64>() >= env.plan.quorum.into()
+            && sites.clone().all(|site| set[site] == 0 || stands(site))
+    });
+    !opened.is_empty() && quorums.all(|set| isolated_pair(&[&opened[..], &[set]].concat()).is_some())
+}
+
+/// Checks the rule on the way. A set that the log calls opened binds later retries even if nothing was released.
+fn opened_on_newest_model(env: &Env) -> Result<Vec<Vec<i64>>, String> {
     let mut opened: Vec<Vec<i64>> = Vec::new();
+    let is_open = |round: &u64| {
+        !env.history.rounds[round].releases.is_empty()
+            || env.history.events().any(|event| *event == Event::Opened { round: *round })
+    };
     for event in env.history.events() {
         match event {
-            Event::Saved { .. } | Event::RetryAllowed { .. } => opened.clear(),
-            Event::Sealed { round, sites } if !env.history.rounds[round].releases.is_empty() => {
+            Event::Saved { .. } => opened.clear(),
+            Event::Sealed { round, sites } if is_open(round) => {
                 let hospitals = env.cast.hospitals.iter();
                 opened
                     .push(hospitals.map(|hospital| sites.contains(&hospital.identity.name).into()).collect());
@@ -22,7 +49,7 @@ pub fn check(env: &Env) -> Finding {
             _ => {}
         }
     }
-    Ok(())
+    Ok(opened)
 }
 
 /// Each set has a 1 or a 0 for each site.

@@ -30,6 +30,8 @@ pub struct Alliance {
     pub plot: Plot,
     pub model: Model,
     pub events: Vec<Event>,
+    /// The wall clock, which stands still unless a test moves it.
+    pub now: Time,
     /// The chance that an honest site vanishes once its upload is sent, and for how many rounds at most.
     pub dropouts: (f64, u64),
     /// Every tick has a new leader, which starts from a snapshot, and every finding is proposed twice.
@@ -52,6 +54,7 @@ impl Alliance {
             plot: Plot::default(),
             model: zeros(ELEMENTS),
             events: Vec::new(),
+            now: NOW,
             dropouts: (0.0, 1),
             fails_over: false,
             authority: authority(),
@@ -161,7 +164,8 @@ impl Alliance {
         let round = self.ledger.cursor().round;
         let held: BTreeSet<_> = self.sum.iter().map(|(id, _)| *id).collect();
         let online = &|site: u32| self.hospitals[site as usize].is_online(&self.ledger);
-        let sight = Sight { now: self.clock, wall_clock: NOW, online, alive: &[NODE].into(), held: &held };
+        let sight =
+            Sight { now: self.clock, wall_clock: self.now, online, alive: &[NODE].into(), held: &held };
         let command = self.conductor.decide(&self.ledger, &sight);
         command.into_iter().for_each(|command| _ = self.apply(command));
         let Some(unmasking) = self.ledger.unmasking() else { return };
@@ -231,7 +235,7 @@ impl Alliance {
     }
 
     fn apply(&mut self, command: Command) -> Outcome {
-        let applied = self.ledger.apply(&self.authority, Entry { at: NOW, command });
+        let applied = self.ledger.apply(&self.authority, Entry { at: self.now, command });
         for line in applied.lines {
             self.events.push(serde_json::from_str::<Line>(&line).unwrap().event);
             self.export += &(line + "\n");

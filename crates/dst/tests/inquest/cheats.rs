@@ -1,7 +1,7 @@
 //! Each kind of garbage, and each way of denying it.
 
 use wardround_fixtures::{admit, root};
-use wardround_protocol::{Conviction, Event, InquestCause, Offence, Operation};
+use wardround_protocol::{Conviction, Event, InquestCause, Offence, Operation, RetryWait, RetryWaiver};
 use wardround_site::machine::Input;
 
 use crate::alliance::Alliance;
@@ -160,20 +160,26 @@ fn a_boost_that_makes_the_study_recalibrate_convicts_its_sender() {
     alliance.hospitals[..2].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(200)));
     alliance.save(1);
     alliance.plot = Plot::new([3], Garbage::Boost, Defence::Bluff);
-    alliance.run_until(|alliance| alliance.count(|event| matches!(event, Event::CohortFormed { .. })) == 3);
+    alliance.run_until(|alliance| !alliance.convicted().is_empty() && alliance.ledger.round().is_none());
     assert!(alliance.events.contains(&Event::InquestOpened { round: 2, cause: InquestCause::Swamped }));
     assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![3]));
     // The next quorum is every honest site, which is one more than the opened sum had.
-    alliance.run_until(|alliance| alliance.ledger.study().unwrap().retry_blocked());
-    alliance.operate(Operation::AllowRetry);
+    let Some(RetryWait::Sites { exposed: sites, .. }) = alliance.ledger.retry_wait(alliance.now, |_| true)
+    else {
+        panic!("the study does not wait")
+    };
+    assert_eq!(sites.len(), 1);
+    let study = alliance.ledger.study().unwrap().charter.body.digest();
+    alliance.operate(Operation::AllowRetry(root().sign(RetryWaiver {
+        study,
+        version: 1,
+        sites,
+        after_backup: false,
+    })));
     alliance.save(2);
     assert_eq!((alliance.convicted(), guarded_rounds(&alliance)), (vec![3], 0));
     assert_eq!(alliance.count(|event| matches!(event, Event::InquestOpened { .. })), 1);
-    let retry_rule = wardround_protocol::AbortReason::RetryRule;
-    assert_eq!(
-        alliance.count(|event| matches!(event, Event::Aborted { reason, .. } if *reason != retry_rule)),
-        1
-    );
+    assert_eq!(alliance.rounds_lost(), 1);
     assert_clean(&mut alliance);
 }
 

@@ -7,6 +7,7 @@ mod excuses;
 mod hospital;
 mod lying_coordinator;
 mod plot;
+mod silence;
 mod troubles;
 
 use self::alliance::Alliance;

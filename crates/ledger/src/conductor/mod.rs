@@ -7,6 +7,7 @@ mod closing;
 mod custody;
 mod invite;
 mod pace;
+mod retry;
 mod setup;
 mod uploads;
 mod witnesses;
@@ -16,6 +17,7 @@ use std::time::Duration;
 
 use wardround_identity::{Digest, Name, Time};
 use wardround_protocol::AbortReason;
+use wardround_secagg::retry::Rule;
 
 use self::closing::Closing;
 use self::custody::Custody;
@@ -56,6 +58,8 @@ pub struct Sight<'a> {
 struct Scene<'a> {
     ledger: &'a Ledger,
     study: &'a Study,
+    /// The retry rule, for the newest version.
+    rule: Rule<&'a Name>,
     sight: &'a Sight<'a>,
     pace: &'a mut Pace,
     closing: &'a mut Closing,
@@ -76,8 +80,10 @@ impl Conductor {
             ledger.cursor(),
             ledger.round().map_or(ledger.inquests.findings, |round| round.count().0),
         );
+        let study = ledger.study()?;
+        let rule = study.retry_rule(&ledger.roster);
         let mut scene =
-            Scene { ledger, study: ledger.study()?, sight, pace: &mut self.pace, closing: &mut self.closing };
+            Scene { ledger, study, rule, sight, pace: &mut self.pace, closing: &mut self.closing };
         let (round, decision) = match ledger.round() {
             None => (ledger.last_round + 1, scene.invite(self.seed)?),
             Some(round) => {
@@ -116,6 +122,7 @@ impl Scene<'_> {
     /// `None` if the site can take no further part, and otherwise whether it is online.
     fn presence(&self, round: &Round, site: &Name) -> Option<bool> {
         let enrolment = self.ledger.roster.standing(site, self.sight.wall_clock).ok()?;
-        (!round.withdrawn.contains(site)).then(|| (self.sight.online)(enrolment.number))
+        let is_left_out = round.intake().is_some_and(|intake| intake.left_out.contains(site));
+        (!round.withdrawn.contains(site) && !is_left_out).then(|| (self.sight.online)(enrolment.number))
     }
 }

@@ -54,6 +54,9 @@ impl Scene<'_> {
         if answers.done < round.quorum() {
             return self.give_up(round, &answers, AbortReason::TooFewDeals);
         }
+        if !self.has_allowed_dealers(round) {
+            return self.give_up_on_dealers(round);
+        }
         let grace = (self.expected_training() / 10).clamp(LEAST_DEAL_GRACE, MOST_DEAL_GRACE);
         // With under a fifth to spare, ordinary dropouts can make any one site decide the round.
         let is_tight = (answers.done - round.quorum()) * 5 < answers.done;

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use wardround_protocol::AbortReason;
+
 use super::closing::Tally;
-use super::invite::LEAST_DIFFERENCE;
 use super::{Scene, custody};
 use crate::round::Intake;
 use crate::{Decision, Round};
@@ -30,22 +31,23 @@ impl Scene<'_> {
         let Err(shortfall) = round.may_seal(self.study, &self.ledger.roster) else {
             let inclusion = f64::from(self.study.settings.inclusion_hundredths) / 100.0;
             let wants_more =
-                self.closing.is_worth_waiting(tally, inclusion) && !self.waiting_may_spoil_a_retry(intake);
+                self.closing.is_worth_waiting(tally, inclusion) && self.allows_all_uploads(round, intake);
             let waits = wants_more || !custody::all_at_hand(round, self.sight);
             return (!waits).then_some(Decision::Seal);
         };
+        if shortfall == AbortReason::RetryRule
+            && let Some(decision) = self.leave_out_extra_sites(round, intake)
+        {
+            return Some(decision);
+        }
+        if tally.accepted + owing.len() >= round.quorum() && self.is_ruled_out(round) {
+            return Some(Decision::Abort(AbortReason::RetryRule));
+        }
         let needed = round.quorum().saturating_sub(tally.accepted).max(1);
         let hopeless = owing.len() < needed
             || self.pace.short_for(tally.awaited < needed).min(self.pace.quiet()) > self.patience()
             || self.pace.has_dried_up(self.wait_for_trainers());
         hopeless.then_some(Decision::Abort(shortfall))
-    }
-
-    /// A retry that may be sealed now could, with more sites, come too close to the set that was opened before it.
-    fn waiting_may_spoil_a_retry(&self, intake: &Intake) -> bool {
-        self.study.attempts.opened.last().is_some_and(|opened| {
-            intake.accepted.keys().filter(|site| !opened.contains(*site)).count() < LEAST_DIFFERENCE
-        })
     }
 
     /// For sites that are online and send nothing. A study may understate its training time, so it is at least twice

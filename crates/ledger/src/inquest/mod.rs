@@ -8,7 +8,7 @@ mod vigil;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::Name;
+use wardround_identity::{Name, Time};
 use wardround_protocol::{Attestation, Conviction, Event, InquestCause};
 use wardround_secagg::inquest::{Claim, Shape};
 
@@ -64,8 +64,7 @@ impl Ledger {
 
     /// Those of them that owe it to an inquest into sabotage. The others may be excused if the quorum needs them.
     pub(crate) fn suspects(&self) -> BTreeSet<&Name> {
-        let into_sabotage = self.inquests.open.values().filter(|record| !record.cause.may_be_harmless());
-        &into_sabotage.flat_map(Record::debtors).collect::<BTreeSet<_>>() & &self.suspended()
+        &self.inquests.suspects_since().map(|(site, _)| site).collect::<BTreeSet<_>>() & &self.suspended()
     }
 
     /// `round` has just ended.
@@ -75,7 +74,7 @@ impl Ledger {
             return;
         };
         let number = round.number();
-        let Some(record) = Record::new(round, inquiry) else { return };
+        let Some(record) = Record::new(round, inquiry, audit.at) else { return };
         if cause.is_sabotage() && study.has_no_bounds() {
             study.vigil.note_blind_failure();
         } else if cause.is_sabotage() {
@@ -148,6 +147,12 @@ impl Inquests {
             .values_mut()
             .filter(|record| record.cause.may_be_harmless())
             .for_each(|record| _ = record.excuse(site));
+    }
+
+    /// The sites that owe an answer to an inquest into sabotage, each with the time at which that inquest opened.
+    pub fn suspects_since(&self) -> impl Iterator<Item = (&Name, Time)> {
+        let into_sabotage = self.open.values().filter(|record| !record.cause.may_be_harmless());
+        into_sabotage.flat_map(|record| record.debtors().map(|site| (site, record.opened_at)))
     }
 
     /// The debtors that the next round would be the first to go without.

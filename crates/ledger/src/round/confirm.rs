@@ -9,7 +9,7 @@ use wardround_protocol::{Confirmation, Endorsement, Event, Refusal};
 
 use super::{Phase, Releasing, Round, Sealed, Seated, require};
 use crate::audit::Audit;
-use crate::{Outcome, Study};
+use crate::{Outcome, Roster, Study};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Confirming {
@@ -24,6 +24,7 @@ impl Round {
         sender: &Membership,
         confirmation: Signed<Confirmation>,
         study: &mut Study,
+        roster: &Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
         let Phase::Confirm(Confirming { sealed, signatures }) = &mut self.phase else {
@@ -35,7 +36,7 @@ impl Round {
         confirmation.verify(&sender.key).map_err(|_| Refusal::BadSignature)?;
         signatures.entry(seat).or_insert(confirmation.signature);
         if signatures.len() >= seated.threshold as usize {
-            study.attempts.opened.push(sealed.set());
+            study.opened_sums.note_opened(sealed.intake.accepted.keys(), roster);
             audit.record(Event::Opened { round: self.number() });
             self.advance(|phase| match phase {
                 Phase::Confirm(Confirming { sealed, signatures }) => {

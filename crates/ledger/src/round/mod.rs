@@ -129,7 +129,7 @@ impl Round {
             SiteMessage::Keys(keys) => self.take_keys(sender, keys),
             SiteMessage::Deal(deal) => self.take_deal(sender, deal, roster, audit),
             SiteMessage::Confirm(confirmation) => {
-                self.take_confirmation(&sender.body, confirmation, study, audit)
+                self.take_confirmation(&sender.body, confirmation, study, roster, audit)
             }
             SiteMessage::Release(release) => self.take_release(sender, release, roster, audit),
             SiteMessage::Complain(complaint) => self.take_complaint(sender, complaint, roster, audit),
@@ -148,7 +148,7 @@ impl Round {
             None => self.invited.iter().filter(stayed).count(),
         };
         let delivered = |site: &Name| match self.intake() {
-            Some(intake) => intake.accepted.contains_key(site),
+            Some(intake) => intake.accepted.contains_key(site) || intake.left_out.contains(site),
             None => self.answered.contains_key(site),
         };
         self.invited.iter().filter(move |site| !stayed(site) || staying >= self.quorum() && !delivered(site))

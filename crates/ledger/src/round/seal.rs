@@ -1,6 +1,6 @@
 //! The counted set is fixed, once and for good.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -23,16 +23,22 @@ impl Round {
     /// Whether the uploads accepted so far may be sealed, or else the reason to give if no more come.
     pub(crate) fn may_seal(&self, study: &Study, roster: &Roster) -> Result<(), AbortReason> {
         let enough = self.intake().filter(|intake| intake.accepted.len() >= self.quorum());
-        let Intake { dealt, accepted, .. } = enough.ok_or(AbortReason::TooFewUploads)?;
-        let counted: Vec<_> =
-            dealt.cohort.members.iter().map(|member| accepted.contains_key(member.site())).collect();
-        if !dealt.context.ring.window_rule_holds(&counted, self.colluders()) {
+        let Intake { accepted, .. } = enough.ok_or(AbortReason::TooFewUploads)?;
+        if !self.window_rule_holds(|site| accepted.contains_key(site)) {
             return Err(AbortReason::WindowRule);
         }
-        if !study.may_open(accepted.keys(), roster) {
+        if !study.retry_rule(roster).allows(accepted.keys()) {
             return Err(AbortReason::RetryRule);
         }
         Ok(())
+    }
+
+    pub(crate) fn window_rule_holds(&self, is_counted: impl Fn(&Name) -> bool) -> bool {
+        self.intake().is_some_and(|Intake { dealt, .. }| {
+            let counted: Vec<_> =
+                dealt.cohort.members.iter().map(|member| is_counted(member.site())).collect();
+            dealt.context.ring.window_rule_holds(&counted, self.colluders())
+        })
     }
 
     pub(crate) fn seal(&mut self, study: &Study, roster: &Roster, audit: &mut Audit) -> Outcome {
@@ -53,10 +59,6 @@ impl Round {
 
 impl Sealed {
     pub fn sites(&self) -> Vec<Name> {
-        self.intake.accepted.keys().cloned().collect()
-    }
-
-    pub fn set(&self) -> BTreeSet<Name> {
         self.intake.accepted.keys().cloned().collect()
     }
 

@@ -38,6 +38,8 @@ pub(crate) struct Intake {
     pub projections: BTreeMap<Name, Projection>,
     /// Accepted sites that could not send again. They withdraw if their batch is lost.
     pub leaving: BTreeMap<Name, WithdrawalCause>,
+    /// The sites that the round does without, for the retry rule's sake. They stay holders.
+    pub left_out: BTreeSet<Name>,
     pub batches: BTreeMap<Digest, Kept>,
     pub retired: BTreeSet<Digest>,
     pub voidings: u32,
@@ -56,12 +58,13 @@ impl Ledger {
                 .map(|()| Admission::Accepted { seq: last.seq });
         }
         let open = self.open_round(site, *round)?;
-        let dealt = &open.intake().ok_or(Refusal::NotInCohort)?.dealt;
+        let Intake { dealt, left_out, .. } = open.intake().ok_or(Refusal::NotInCohort)?;
         // A site that was given a new key in mid-round is not the one that dealt.
         let dealer = dealt.member(site).map(|member| member.membership.body.key);
         require(dealer == Some(enrolment.membership.body.key), Refusal::NotInCohort)?;
         require(*context == dealt.context_digest, Refusal::WrongContext)?;
         require(!open.withdrawn.contains(site), Refusal::Withdrawn)?;
+        require(!left_out.contains(site), Refusal::LeftOut)?;
         Ok(Admission::Welcome)
     }
 
@@ -91,6 +94,24 @@ impl Ledger {
 }
 
 impl Round {
+    /// Voids the batches that hold these sites' uploads, and refuses those uploads from now on. That is as safe as
+    /// refusing a late upload: no share of the site's self mask is released, so its bytes stay hidden.
+    pub(crate) fn leave_out(&mut self, sites: Vec<Name>, roster: &mut Roster, audit: &mut Audit) -> Outcome {
+        let Phase::Upload(intake) = &mut self.phase else { return Outcome::Moot };
+        if sites.is_empty() || !sites.iter().all(|site| intake.accepted.contains_key(site)) {
+            return Outcome::Moot;
+        }
+        intake.left_out.extend(sites.iter().cloned());
+        let holds_one = |kept: &Kept| kept.sites.iter().any(|site| intake.left_out.contains(site));
+        let batches: Vec<_> =
+            intake.batches.iter().filter(|(_, kept)| holds_one(kept)).map(|(id, _)| *id).collect();
+        audit.record(Event::LeftOut { round: self.invitation.round, sites });
+        for batch in batches {
+            self.void(&batch, roster, audit);
+        }
+        Outcome::Done
+    }
+
     pub(crate) fn void(&mut self, batch: &Digest, roster: &mut Roster, audit: &mut Audit) -> Outcome {
         let Phase::Upload(intake) = &mut self.phase else { return Outcome::Moot };
         let Some(Kept { mut sites, .. }) = intake.batches.remove(batch) else { return Outcome::Moot };
@@ -115,6 +136,7 @@ impl Intake {
             accepted: BTreeMap::new(),
             projections: BTreeMap::new(),
             leaving: BTreeMap::new(),
+            left_out: BTreeSet::new(),
             batches: BTreeMap::new(),
             retired: BTreeSet::new(),
             voidings: 0,

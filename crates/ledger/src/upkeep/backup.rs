@@ -40,7 +40,7 @@ impl Backup {
     /// The same on any machine and at any time, so its lines repeat the time of the backup's last.
     ///
     /// Sums may have been opened on the newest model after the backup, and the retry rule cannot know which. So no
-    /// round starts until an operator allows it.
+    /// round starts until the root has signed a waiver.
     pub fn restore(self, authority: &Authority) -> (Ledger, Vec<String>) {
         let Self { mut ledger, open_round } = self;
         let at = ledger.last_audited_at();
@@ -53,7 +53,7 @@ impl Backup {
                     audit.record(Event::Aborted { round, reason: AbortReason::Operator });
                     study.between_rounds(audit);
                 }
-                study.block_retries(ledger.last_round, audit);
+                study.opened_sums.may_be_incomplete = true;
             }
             ledger.last_round += ROUNDS_SKIPPED;
             audit.checkpoint(authority);

@@ -1,7 +1,7 @@
 //! Each way in which a round can fail. All leave the version as it was.
 
 use wardround_ledger::{Decision, Outcome};
-use wardround_protocol::{AbortReason, Event, InquestCause, Operation, Restoration, Stage};
+use wardround_protocol::{AbortReason, Event, InquestCause, Operation, Stage};
 
 use crate::rig::*;
 
@@ -45,51 +45,6 @@ fn retry_rule_when_a_set_differs_by_one_site_from_one_that_was_opened() {
     rig.accept(0..QUORUM + 1);
     assert_eq!(rig.decide(Decision::Seal), Outcome::Moot);
     rig.is_given_up(AbortReason::RetryRule);
-}
-
-#[test]
-fn retry_rule_remembers_a_set_that_a_restore_of_the_same_model_had_not_heard_of() {
-    let mut rig = opened_and_aborted();
-    let restoration = Restoration { from_version: 0, version: 1, opened: Vec::new() };
-    assert_eq!(rig.operate(Operation::Restore(restoration)), Outcome::Done);
-    rig.play_until(Stage::Upload);
-    rig.accept(0..QUORUM + 1);
-    assert_eq!(rig.decide(Decision::Seal), Outcome::Moot);
-}
-
-#[test]
-fn retry_rule_allows_the_same_set_or_one_that_differs_by_three() {
-    for sites in [QUORUM, QUORUM + 3] {
-        let mut rig = opened_and_aborted();
-        rig.play_until(Stage::Upload);
-        rig.accept(0..sites);
-        rig.order(Decision::Seal);
-    }
-}
-
-#[test]
-fn retry_rule_ignores_a_set_that_was_sealed_but_never_opened() {
-    let mut rig = Rig::at(Stage::Confirm);
-    rig.send_confirmations(0..THRESHOLD - 1).order(Decision::Abort(AbortReason::TooFewConfirmations));
-    rig.play_until(Stage::Upload);
-    rig.accept(0..QUORUM + 1);
-    rig.order(Decision::Seal);
-}
-
-#[test]
-fn retry_rule_stops_the_study_after_eight_rounds_until_the_operator_allows_more() {
-    let mut rig = opened_and_aborted();
-    for _ in 0..8 {
-        rig.play_until(Stage::Keys);
-        rig.order(Decision::Abort(AbortReason::RetryRule));
-    }
-    assert_eq!(*rig.last_event(), Event::RetryBlocked { round: 9 });
-    assert_eq!(rig.decide(Decision::Invite((0..INVITED).map(name).collect())), Outcome::Moot);
-    rig.operate(Operation::AllowRetry);
-    assert!(matches!(rig.last_event(), Event::RetryAllowed { .. }));
-    rig.play_until(Stage::Upload);
-    rig.accept(0..QUORUM + 1);
-    rig.order(Decision::Seal);
 }
 
 #[test]
@@ -179,20 +134,4 @@ impl Rig {
         assert!(self.ledger.round().is_none());
         assert_eq!(self.version(), 0);
     }
-}
-
-#[test]
-fn one_site_that_stays_out_of_every_retry_cannot_block_the_study() {
-    let mut rig = Rig::sized(12, 6);
-    rig.play_until(Stage::Upload);
-    rig.accept(0..12);
-    rig.order(Decision::Seal);
-    rig.play_until(Stage::Unmask);
-    rig.order(Decision::Recalibrate(Default::default()));
-    rig.order(Leader::new(0..12).next(&rig).1);
-    rig.play_until(Stage::Upload);
-    rig.send_withdrawals(11..12).accept(0..11);
-    rig.order(Decision::Abort(AbortReason::RetryRule));
-    let (_, Decision::Invite(sites)) = Leader::new(0..12).next(&rig) else { panic!("no invitation") };
-    assert!(sites.len() == 9 && !sites.contains(&name(11)), "{sites:?}");
 }

@@ -7,6 +7,7 @@ mod keeping_up;
 mod operator;
 mod refusals;
 mod repeats;
+mod retries;
 mod rig;
 mod saving;
 mod shares;

@@ -108,11 +108,11 @@ pub fn eventful_study() -> Rig {
         rig.play_until(Stage::Keys);
         rig.order(ending);
     }
-    rig.operate(Operation::AllowRetry);
+    rig.operate(Operation::AllowRetry(rig.waiver(&[0])));
     rig.play_until(Stage::Keys);
     rig.operate(Operation::AbortRound { round: rig.round() });
     let settings = Settings { rounds: VERSIONS + 5, ..rig.ledger.study().unwrap().settings.clone() };
-    let restoration = Restoration { from_version: 0, version: 2, opened: Default::default() };
+    let restoration = Restoration { from_version: 0, version: 2 };
     for operation in [Operation::Amend(settings), Operation::Restore(restoration), Operation::Stop] {
         assert_eq!(rig.operate(operation), Outcome::Done);
     }

@@ -2,7 +2,7 @@
 
 use wardround_identity::{NodeAddress, codec};
 use wardround_ledger::{Backup, Command, Decision, NewVersion, Outcome, Rejection};
-use wardround_protocol::{NodeChange, Operation, Restoration, Stage};
+use wardround_protocol::{NodeChange, Operation, Restoration, RetryWait, Stage};
 
 use crate::rig::*;
 
@@ -98,7 +98,7 @@ fn an_archived_version_is_restored_only_once_a_majority_has_it_again() {
     assert_eq!(rig.apply(archive(1)), Outcome::Done);
     assert_eq!(rig.ledger.study().unwrap().files().count(), 1);
 
-    let restore = Operation::Restore(Restoration { from_version: 0, version: 2, opened: Vec::new() });
+    let restore = Operation::Restore(Restoration { from_version: 0, version: 2 });
     let recall = |keepers, until_round| Command::Recall { version: 0, keepers: lives(keepers), until_round };
     assert_eq!(rig.apply(recall(&[0], 9)), Outcome::NotKept);
     assert_eq!(rig.apply(recall(&[0, 1], 1)), Outcome::NotKept);
@@ -117,11 +117,12 @@ fn a_backup_holds_no_share() {
 }
 
 #[test]
-fn a_restored_ledger_reuses_no_round_and_waits_for_the_operator() {
+fn a_restored_ledger_reuses_no_round_and_waits_for_a_waiver() {
     let rig = Rig::at(Stage::Upload);
     let (ledger, lines) = Backup::of(&rig.ledger).restore(&rig.authority);
     assert!(ledger.round().is_none() && ledger.cursor().round > 1_000_000);
-    assert!(ledger.study().unwrap().retry_blocked() && ledger.lineup().replicas.is_empty());
+    assert_eq!(ledger.retry_wait(rig.now, |_| true), Some(RetryWait::WaiverAfterBackup));
+    assert!(ledger.lineup().replicas.is_empty());
     assert!(lines[0].contains("cluster_restored") && lines[1].contains("aborted"), "{lines:?}");
 }
 

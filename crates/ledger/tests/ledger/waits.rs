@@ -45,33 +45,6 @@ fn rounds_that_keep_failing_back_off_up_to_half_a_minute() {
 }
 
 #[test]
-fn after_the_retry_rule_strikes_the_opened_set_is_invited_at_every_other_try() {
-    let mut rig = Rig::at(Stage::Unmask);
-    rig.order(Decision::Abort(AbortReason::TooFewShares));
-    for aborts in 1..=3 {
-        rig.play_until(Stage::Keys);
-        rig.order(Decision::Abort(AbortReason::RetryRule));
-        let opened = Decision::Invite((0..QUORUM).map(name).collect());
-        assert_eq!(Leader::new(0..INVITED).next(&rig).1 == opened, aborts % 2 == 1);
-    }
-}
-
-#[test]
-fn once_the_opened_set_has_failed_the_next_try_has_sites_to_spare_and_favours_new_ones() {
-    let mut rig = Rig::at(Stage::Unmask);
-    rig.order(Decision::Abort(AbortReason::TooFewShares));
-    for reason in [AbortReason::RetryRule, AbortReason::TooFewKeys] {
-        rig.play_until(Stage::Keys);
-        rig.order(Decision::Abort(reason));
-    }
-    let (_, Decision::Invite(sites)) = Leader::new(0..INVITED + 1).next(&rig) else {
-        panic!("no invitation")
-    };
-    assert_eq!(sites.len(), INVITED);
-    assert!((QUORUM..=INVITED).all(|site| sites.contains(&name(site))), "{sites:?}");
-}
-
-#[test]
 fn nobody_waits_for_the_keys_or_deals_of_offline_sites() {
     let (mut rig, mut leader) = (Rig::at(Stage::Keys), Leader::new(0..QUORUM));
     assert_eq!(leader.next(rig.send_keys(0..QUORUM)), (0, Decision::FormCommittee));

@@ -79,6 +79,7 @@ impl Play {
                 amendable: [("settings.steps".into(), Range::new(0.0, 100.0))].into(),
                 ..Recipe::default()
             },
+            answer_deadline_s: 86_400,
         });
         let trainer_settings = charter.body.recipe.trainer_settings.clone();
         let invitation = Invitation {

@@ -1,14 +1,12 @@
 //! `wardround study`: signs, starts and steers a study.
 
-use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use serde_json::json;
-use wardround_identity::{Digest, Name, Root, Signed, Time};
-use wardround_protocol::{Charter, Definition, Event, Line, NewStudy, Operation, Restoration, StudyFile};
+use wardround_identity::{Name, Root, Signed, Time};
+use wardround_protocol::{Charter, Definition, NewStudy, Operation, Restoration, RetryWaiver, StudyFile};
 
-use crate::commands::audit::each_line;
 use crate::files;
 use crate::output::{self, Output};
 use crate::session::Session;
@@ -72,13 +70,43 @@ pub enum Command {
         #[command(flatten)]
         session: Session,
     },
-    /// Let a round be retried although that could expose a site
+    /// On the offline machine: sign a waiver of the retry rule, for `study allow-retry`
     ///
-    /// Two sums over the same model, from nearly the same sites, differ by nearly one site's update. When no set of
-    /// sites avoids that, the study stops. This lets the next round go ahead regardless, and records who decided.
-    AllowRetry(Session),
+    /// Two sums over the same model, from nearly the same sites, differ by nearly one site's update. When no set of the
+    /// online sites avoids that, the study waits, and goes on by itself when the missing sites return. If they will not,
+    /// a waiver lets it go on at the cost of those sites' privacy in this one step. `wardround status` says which sites
+    /// to name. Ask their hospitals first.
+    SignWaiver(WaiverArgs),
+    /// Let a round be retried although that could expose the sites that the root's waiver names
+    AllowRetry {
+        /// Made by `wardround study sign-waiver`
+        waiver: PathBuf,
+        #[command(flatten)]
+        session: Session,
+    },
     /// Have the sites of the next saved round prove that they kept to their bounds
     SpotCheck(Session),
+}
+
+#[derive(clap::Args)]
+pub struct WaiverArgs {
+    /// The study's charter, made by `wardround study sign`
+    charter: PathBuf,
+    /// The study's newest version. If that restored an earlier one, the waiver also covers the steps that are repeated
+    #[arg(long, value_name = "N")]
+    at_version: u64,
+    /// A site whose update may be exposed; repeat it for each
+    #[arg(long = "site", value_name = "NAME", required_unless_present = "after_backup")]
+    sites: Vec<Name>,
+    /// Let a cluster that was restored from a backup go on, although it cannot know which sums were opened since
+    #[arg(long)]
+    after_backup: bool,
+    /// The folder made by `wardround alliance create`
+    #[arg(long, value_name = "DIR")]
+    root: PathBuf,
+    /// The signed waiver
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
 }
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
@@ -101,7 +129,11 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::SpotCheck(session) => {
             (session, Operation::SpotCheck, "The next saved round will be checked.")
         }
-        Command::AllowRetry(session) => (session, Operation::AllowRetry, "The next round may go ahead."),
+        Command::SignWaiver(args) => return sign_waiver(args, output),
+        Command::AllowRetry { waiver, session } => {
+            let waiver = files::read_json(&waiver, "a waiver from `wardround study sign-waiver`")?;
+            (session, Operation::AllowRetry(waiver), "The waiver is in force, and in the audit log.")
+        }
     };
     session.operate(operation).await?;
     output.print(json!({ "done": true }), done)
@@ -116,6 +148,19 @@ fn sign(study: &Path, root: &Path, out: &Path, output: Output) -> Result<()> {
          Give {out} to the operator for `study start`."
     );
     output.print(&charter.body, text)
+}
+
+fn sign_waiver(args: WaiverArgs, output: Output) -> Result<()> {
+    let WaiverArgs { charter, at_version: version, sites, after_backup, root, out } = args;
+    let charter: Signed<Charter> = files::read_json(&charter, "a charter from `wardround study sign`")?;
+    let waiver =
+        Root::load(&root)?.sign(RetryWaiver { study: charter.body.digest(), version, sites, after_backup });
+    files::write_json(&out, &waiver)?;
+    let (name, out) = (&charter.body.name, out.display());
+    let text = format!(
+        "Signed a waiver for version {version} of {name}. Give {out} to the operator for `study allow-retry`."
+    );
+    output.print(&waiver.body, text)
 }
 
 async fn start(study: &Path, charter_path: &Path, session: &Session, output: Output) -> Result<()> {
@@ -145,39 +190,9 @@ async fn start(study: &Path, charter_path: &Path, session: &Session, output: Out
 
 async fn restore(from_version: u64, session: &Session, output: Output) -> Result<()> {
     let client = session.client()?;
-    let hash = client.version(Some(from_version)).await?.hash;
-    // Asked first, so that a version saved while the log is read overtakes the order, which would lack its set.
     let version = client.status().await?.version + 1;
-    let mut history = Openings::default();
-    each_line(&client, false, &mut |line: &[u8]| {
-        Ok(serde_json::from_slice(line).map(|line| history.note(line))?)
-    })
-    .await?;
-    let opened = history.by_model.remove(&hash).unwrap_or_default();
-    client.operate(&Operation::Restore(Restoration { from_version, version, opened })).await?;
+    client.operate(&Operation::Restore(Restoration { from_version, version })).await?;
     let text =
         format!("Version {version} is the model of version {from_version}, and the study goes on from it.");
     output.print(json!({ "version": version, "from_version": from_version }), text)
-}
-
-/// Which sets' sums were opened on which model. Training on one again gives nearly the same updates.
-#[derive(Default)]
-struct Openings {
-    newest: Digest,
-    sealed: Vec<Name>,
-    by_model: BTreeMap<Digest, Vec<Vec<Name>>>,
-}
-
-impl Openings {
-    fn note(&mut self, line: Line) {
-        match line.event {
-            Event::StudyStarted { charter, .. } => self.newest = charter.body.first_model,
-            Event::Saved { hash, .. } | Event::Restored { hash, .. } => self.newest = hash,
-            Event::Sealed { sites, .. } => self.sealed = sites,
-            Event::Opened { .. } => {
-                self.by_model.entry(self.newest).or_default().push(self.sealed.split_off(0))
-            }
-            _ => {}
-        }
-    }
 }

@@ -9,6 +9,7 @@ mod life;
 mod mistakes;
 mod office;
 mod operations;
+mod retries;
 mod roles;
 mod sites;
 mod steering;

@@ -10,13 +10,17 @@ async fn each_role_can_do_only_its_own_part() {
     let cluster = Cluster::start("1h").await;
     cluster.enrol("site").await;
     cluster.start_study().await;
+    cluster
+        .office
+        .run("study sign-waiver charter.json --at-version 0 --site site --root root --out waiver.json")
+        .await;
     let everyone = ["site", "reader", "auditor", "operator", "node-1"];
     let rules: [(&str, &[&str]); 7] = [
         ("status", &everyone),
         ("model get --out model", &["site", "reader", "operator"]),
         ("audit export", &["auditor", "operator"]),
         ("study start study.toml --charter charter.json", &["operator"]),
-        ("study allow-retry", &["operator"]),
+        ("study allow-retry waiver.json", &["operator"]),
         ("roster add site.admission", &["operator"]),
         ("roster revoke nobody --role reader", &["operator"]),
     ];

@@ -80,6 +80,7 @@ impl Rig {
             least_training_ms: 250,
             clip_outliers: true,
             recipe: Recipe::default(),
+            answer_deadline_s: 86_400,
         });
         let settings = Settings {
             rounds: VERSIONS,

@@ -9,7 +9,6 @@ mod script;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::bail;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval};
@@ -145,7 +144,6 @@ impl Director {
                 self.end().await?;
                 self.aborted_in_a_row += 1;
             }
-            Event::RetryBlocked { round } => bail!("the retry rule stopped the study after round {round}"),
             Event::StudyFinished { .. } => self.finished = true,
             _ => return Ok(()),
         }

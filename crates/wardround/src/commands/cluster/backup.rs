@@ -45,7 +45,7 @@ pub async fn restore(folder: &Path, kit: &Path, data: &Path, output: Output) -> 
     let newest = backup::restore(folder, &Kit::load(kit)?, disk).await?.map(|version| version.number);
     let text = format!(
         "{} is restored{}. Start this node with it, and the others with empty folders.\n\
-         No round starts until `wardround study allow-retry`. Read \"Restore\" in docs/operations.md first: every site \
+         No round starts until the root has signed a waiver. Read \"Restore\" in docs/operations.md first: every site \
          that saw more than this backup will stop, until its hospital accepts the restore.",
         data.display(),
         newest.map(|number| format!(" up to version {number}")).unwrap_or_default(),

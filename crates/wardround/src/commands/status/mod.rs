@@ -168,10 +168,11 @@ fn activity(status: &Status) -> String {
         Stage::Keys | Stage::Deal => format!("round {round}: {invited} sites are exchanging keys"),
         Stage::Upload => format!("round {round}: {accepted} updates from {invited} sites, {quorum} needed"),
         Stage::Confirm | Stage::Unmask => format!("round {round}: unmasking the sum of {accepted} updates"),
-        Stage::Ended if status.retry_blocked => {
-            "stopped, since another retry could expose a site; see `wardround study allow-retry --help`"
-                .into()
-        }
+        Stage::Ended if status.retry_blocked => match &status.retry_wait {
+            Some(wait) => format!("held by the retry rule. {wait}"),
+            None => "held by the retry rule, since a retry could expose a site; an operator can see for whom"
+                .into(),
+        },
         Stage::Ended if status.paused => "paused; go on with `wardround study resume`".into(),
         Stage::Ended => format!("between rounds; the next needs {quorum} sites online"),
     }

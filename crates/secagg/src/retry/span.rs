@@ -1,7 +1,4 @@
-//! The retry rule: which sets may be opened on a model for which others have been opened already.
-//!
-//! A site that trains again from the same model sends nearly the same update, whatever its keys. So the sums of
-//! two sets that differ by one site give away that site's update, and longer combinations can do the same.
+//! The linear algebra of the retry rule: whether some combination of sets touches just one or two sites.
 
 use std::collections::BTreeSet;
 
@@ -10,8 +7,9 @@ use num_bigint::{BigInt, Sign};
 /// Whether `candidate`'s sum may be opened after the sums of `opened`.
 ///
 /// It may not if some rational combination of the sets' indicator vectors is non-zero on just one or two sites,
-/// and cannot be made from `opened` alone. So a set may be opened again, and what an operator once allowed does
-/// not block every later set. The first set is always safe: its size is the quorum's business.
+/// and cannot be made from `opened` alone. So a set may be opened again, and sets that already expose a site, as
+/// they may after a conviction, do not block every later one.
+/// The first set is always safe: its size is the quorum's business.
 pub fn is_safe<T: Ord>(opened: &[BTreeSet<T>], candidate: &BTreeSet<T>) -> bool {
     if opened.is_empty() {
         return true;

@@ -1,0 +1,99 @@
+//! A coordinator cannot break the retry rule, or exempt a site from it, and still have a log that verifies.
+
+use wardround_audit::Flaw;
+use wardround_identity::{SigningKey, Time};
+use wardround_protocol::{AbortReason, Charter, Event, InquestCause, RetryWaiver};
+
+use crate::story::*;
+
+/// Round 2 opens the sum of `opened` and aborts. Then come `between`, and round 3 seals a, b, c and e.
+fn retry(opened: &str, between: impl FnOnce(&Story) -> Vec<Event>) -> Story {
+    let mut story = Story::new();
+    ["2 accept a", "2 accept e"].into_iter().for_each(|label| story.remove(label));
+    let opening = [Event::Sealed { round: 2, sites: names(opened) }, Event::Opened { round: 2 }];
+    for event in opened.split(' ').map(|site| accepted(2, site)).chain(opening) {
+        story.insert_before("2 abort", event);
+    }
+    *story.event("2 abort") = Event::Aborted { round: 2, reason: AbortReason::Garbage };
+    between(&story).into_iter().for_each(|event| story.insert_before("3 invite", event));
+    story
+}
+
+fn flaw(story: &Story) -> Option<Flaw> {
+    story.verify(&text(&story.lines())).err().map(|(_, flaw)| flaw)
+}
+
+fn waiver(sites: &str) -> RetryWaiver {
+    RetryWaiver { study: charter().digest(), version: 1, sites: names(sites), after_backup: false }
+}
+
+fn allowed(story: &Story, waiver: RetryWaiver) -> Event {
+    Event::RetryAllowed { waiver: story.root.sign(waiver), by: name("operator") }
+}
+
+#[test]
+fn a_retry_that_isolates_one_or_two_sites_is_rejected() {
+    for opened in ["a b c", "a b c d e", "a b c d"] {
+        assert_eq!(flaw(&retry(opened, |_| vec![])), Some(Flaw::UnsafeRetry(3)), "{opened}");
+    }
+    for opened in ["a b c e", "a b d"] {
+        assert_eq!(flaw(&retry(opened, |_| vec![])), None, "{opened}");
+    }
+}
+
+#[test]
+fn a_restore_leads_back_to_the_sum_that_was_saved_on_that_model() {
+    let mut story = Story::new();
+    *story.event("1 accept d") = accepted(1, "c");
+    *story.event("1 seal") = Event::Sealed { round: 1, sites: names("a b c") };
+    *story.event("1 save") = saved(1, 1, "a b c");
+    assert_eq!(flaw(&story), None);
+    let restored = Event::Restored { version: 2, from_version: 0, hash: model(0), by: name("operator") };
+    story.insert_before("3 invite", restored);
+    *story.event("3 invite") = invited(3, 2, 3);
+    assert_eq!(flaw(&story), Some(Flaw::UnsafeRetry(3)));
+}
+
+#[test]
+fn a_waiver_excuses_only_its_sites_and_only_if_the_root_signed_it_for_this_version() {
+    let with = |waiver| flaw(&retry("a b c", |story| vec![allowed(story, waiver)]));
+    assert_eq!(with(waiver("e")), None);
+    assert_eq!(with(waiver("d")), Some(Flaw::UnsafeRetry(3)));
+    assert_eq!(with(RetryWaiver { version: 0, ..waiver("e") }), Some(Flaw::ForgedWaiver));
+    assert_eq!(with(RetryWaiver { study: model(0), ..waiver("e") }), Some(Flaw::ForgedWaiver));
+    let forged =
+        Event::RetryAllowed { waiver: SigningKey::from_seed([1; 32]).sign(waiver("e")), by: name("x") };
+    assert_eq!(flaw(&retry("a b c", |_| vec![forged])), Some(Flaw::ForgedWaiver));
+}
+
+#[test]
+fn a_restored_cluster_starts_no_round_without_a_waiver_for_that() {
+    for (after_backup, expected) in [(false, Some(Flaw::WaiverMissing)), (true, None)] {
+        let restored = Event::ClusterRestored { version: Some(1) };
+        let waiver = RetryWaiver { after_backup, ..waiver("a") };
+        assert_eq!(flaw(&retry("a b c e", |story| vec![restored, allowed(story, waiver)])), expected);
+    }
+}
+
+#[test]
+fn a_site_is_exempted_as_silent_only_if_it_owes_an_inquest_into_sabotage_past_the_deadline() {
+    let not_silent = Some(Flaw::NotSilent(name("d")));
+    for (cause, has_answered, waited_ms, expected) in [
+        (InquestCause::Garbage, false, 2_000, None),
+        (InquestCause::Garbage, false, 1_000, not_silent.clone()),
+        (InquestCause::Garbage, true, 2_000, not_silent.clone()),
+        (InquestCause::Swamped, false, 2_000, not_silent.clone()),
+    ] {
+        let answer = has_answered.then(|| Event::Answered { round: 2, site: name("d") });
+        let exempted = Event::SilentSitesExempted { sites: names("d") };
+        let events = [Event::InquestOpened { round: 2, cause }].into_iter().chain(answer).chain([exempted]);
+        let mut story = retry("a b c d e", |_| events.collect());
+        *story.event("start") = started(story.root.sign(Charter { answer_deadline_s: 2, ..charter() }), 3);
+        let lines = story.lines_with(|line| {
+            if matches!(line.event, Event::SilentSitesExempted { .. }) {
+                line.at = Time(line.at.0 + waited_ms);
+            }
+        });
+        assert_eq!(story.verify(&text(&lines)).err().map(|(_, flaw)| flaw), expected, "{cause:?}");
+    }
+}

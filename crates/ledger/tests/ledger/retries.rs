@@ -1,0 +1,310 @@
+//! The retry rule: what it forbids, how the leader keeps to it, and how a study gets past it.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use wardround_identity::{Digest, Name, Signed};
+use wardround_ledger::{Backup, Decision, Outcome, Rejection};
+use wardround_protocol::{
+    AbortReason, Event, Operation, Refusal, Restoration, RetryWait, RetryWaiver, Settings, Stage,
+};
+
+use crate::rig::*;
+
+#[test]
+fn a_retry_is_sealed_only_with_the_same_set_or_one_that_differs_by_three() {
+    for (sites, is_allowed) in [(0..10, true), (0..11, false), (1..11, false), (0..12, false), (1..12, true)]
+    {
+        assert_eq!(seals(&mut opened_and_aborted(0..10), sites.clone()), is_allowed, "{sites:?}");
+    }
+}
+
+#[test]
+fn a_set_that_was_sealed_but_never_opened_does_not_count() {
+    let mut rig = Rig::at(Stage::Confirm);
+    rig.send_confirmations(0..THRESHOLD - 1).order(Decision::Abort(AbortReason::TooFewConfirmations));
+    assert!(seals(&mut rig, 0..QUORUM + 1));
+}
+
+#[test]
+fn a_study_says_which_site_it_waits_for_and_goes_on_by_itself_when_that_returns() {
+    let (mut rig, mut leader) = (opened_and_aborted(0..12), Leader::new(0..11));
+    assert!(leader.never_decides(&rig));
+    assert_eq!(wait(&rig, 0..11), waiting_for(&[11], &[11]));
+    leader.online = 0..12;
+    assert_eq!(wait(&rig, 0..12), None);
+    rig.order(leader.next(&rig).1);
+    assert!(seals(&mut rig, 0..12));
+}
+
+#[test]
+fn no_number_of_failed_retries_stops_the_study() {
+    let mut rig = opened_and_aborted(0..12);
+    for _ in 0..12 {
+        rig.play_until(Stage::Keys);
+        rig.order(Decision::Abort(AbortReason::RetryRule));
+    }
+    assert!(matches!(Leader::new(0..12).next(&rig).1, Decision::Invite(_)));
+}
+
+#[test]
+fn a_retry_invites_spare_sites_and_favours_those_that_no_opened_sum_holds() {
+    let mut rig = Rig::at(Stage::Unmask);
+    rig.order(Decision::Abort(AbortReason::TooFewShares));
+    let (_, Decision::Invite(sites)) = Leader::new(0..INVITED + 1).next(&rig) else {
+        panic!("no invitation")
+    };
+    assert_eq!(sites.len(), INVITED);
+    assert!((QUORUM..=INVITED).all(|site| sites.contains(&name(site))), "{sites:?}");
+}
+
+#[test]
+fn a_retry_with_no_place_to_spare_invites_the_opened_set_again() {
+    let mut rig = Rig::sized(QUORUM, QUORUM);
+    rig.play_until(Stage::Unmask);
+    rig.order(Decision::Abort(AbortReason::TooFewShares));
+    assert_eq!(Leader::new(0..QUORUM + 1).next(&rig).1, Decision::Invite((0..QUORUM).map(name).collect()));
+}
+
+/// The expectation is worked out by hand: with 12 sites, a quorum of 10 and one opened set, a retry needs that very
+/// set, or ten or more sites that differ from it in three.
+#[test]
+fn a_retry_among_twelve_is_lost_only_if_no_allowed_set_has_uploaded() {
+    let cases: [(usize, &[usize], bool); 13] = [
+        (12, &[], true),
+        (12, &[0], false),
+        (11, &[], true),
+        (11, &[11], true),
+        (11, &[0], true),
+        (11, &[0, 1], true),
+        (11, &[0, 11], false),
+        (10, &[], true),
+        (10, &[11], true),
+        (10, &[10, 11], true),
+        (10, &[0], true),
+        (10, &[0, 1], true),
+        (10, &[0, 11], false),
+    ];
+    for (opened, dropouts, is_saved) in cases {
+        let (mut rig, mut leader) = (opened_and_aborted(0..opened), Leader::new(0..12));
+        rig.order(leader.next(&rig).1);
+        rig.play_until(Stage::Upload);
+        dropouts.iter().for_each(|&site| _ = rig.send_withdrawals(site..site + 1));
+        let ending = loop {
+            let is_welcome = |site: &usize| {
+                let admission = rig.ledger.admit(&rig.upload(*site, |_| {}), rig.now);
+                admission == Ok(wardround_ledger::Admission::Welcome)
+            };
+            rig.accept(Vec::from_iter((0..12).filter(is_welcome)));
+            match leader.next(&rig) {
+                (0, decision @ Decision::LeaveOut(_)) => rig.order(decision),
+                ending => break ending,
+            }
+        };
+        let expected = if is_saved { Decision::Seal } else { Decision::Abort(AbortReason::RetryRule) };
+        assert_eq!(ending, (0, expected), "{opened} opened, {dropouts:?} dropped out");
+        rig.order(ending.1);
+    }
+}
+
+#[test]
+fn leaving_a_site_out_voids_only_its_batch_and_refuses_its_upload() {
+    let mut rig = opened_and_aborted(0..11);
+    rig.play_until(Stage::Upload);
+    rig.accept(0..9);
+    rig.accept(9..12);
+    let (_, decision) = Leader::new(0..12).next(&rig);
+    assert_eq!(decision, Decision::LeaveOut(vec![name(11)]));
+    rig.order(decision.clone());
+    assert_eq!(*rig.last_event(), Event::Voided { round: 2, sites: (9..12).map(name).collect() });
+    assert_eq!(rig.ledger.admit(&rig.upload(11, |_| {}), rig.now), Err(Refusal::LeftOut));
+    rig.accept(9..11);
+    assert_eq!(rig.decide(decision), Outcome::Moot);
+    rig.order(Decision::Seal);
+}
+
+#[test]
+fn a_first_attempt_leaves_nobody_out() {
+    let mut rig = Rig::at(Stage::Upload);
+    rig.accept(0..INVITED);
+    assert_eq!(rig.decide(Decision::LeaveOut(vec![name(0)])), Outcome::Moot);
+}
+
+#[test]
+fn a_retry_is_given_up_before_any_upload_once_a_site_that_it_needs_has_withdrawn() {
+    for stage in [Stage::Deal, Stage::Upload] {
+        let mut rig = opened_and_aborted(0..12);
+        rig.play_until(stage);
+        if stage == Stage::Deal {
+            rig.send_deals(0..11);
+        }
+        let decided = Leader::new(0..12).next(rig.send_withdrawals(11..12));
+        assert_eq!(decided, (0, Decision::Abort(AbortReason::RetryRule)), "{stage:?}");
+    }
+}
+
+#[test]
+fn the_cohort_of_a_retry_waits_for_a_site_that_it_needs() {
+    let (mut rig, mut leader) = (opened_and_aborted(0..12), Leader::new(0..11));
+    rig.play_until(Stage::Deal);
+    assert_eq!(leader.within(Duration::from_secs(14), rig.send_deals(0..11)), None);
+    assert_eq!(leader.next(rig.send_deals(11..12)).1, Decision::FormCohort);
+}
+
+#[test]
+fn one_site_that_stays_out_of_every_retry_cannot_block_a_study_with_sites_to_spare() {
+    let mut rig = Rig::sized(12, 6);
+    open_and_abort(&mut rig, 0..12);
+    rig.play_until(Stage::Upload);
+    rig.send_withdrawals(11..12).accept(0..11);
+    rig.order(Leader::new(0..12).next(&rig).1);
+    assert!(seals(&mut rig, 0..9));
+}
+
+#[test]
+fn a_restore_keeps_the_sums_that_were_opened_on_its_model_whether_they_were_saved_or_not() {
+    let mut aborted = Rig::new();
+    open_and_abort(&mut aborted, 0..QUORUM);
+    let mut saved = Rig::new();
+    save_a_version(&mut saved);
+    for mut rig in [aborted, saved] {
+        restore(&mut rig, 0);
+        assert!(!seals(&mut rig, 0..QUORUM + 1));
+    }
+}
+
+#[test]
+fn a_step_that_is_repeated_after_a_restore_is_compared_with_the_first_time_though_its_model_differs() {
+    let mut rig = Rig::new();
+    (0..2).for_each(|_| save_a_version(&mut rig));
+    restore(&mut rig, 0);
+    rig.update *= 1.001;
+    save_a_version(&mut rig);
+    let versions = &rig.ledger.study().unwrap().versions;
+    assert_ne!(versions[1].hash, versions[4].hash);
+    assert!(!seals(&mut rig, 0..QUORUM + 1));
+}
+
+#[test]
+fn revoking_a_site_does_not_end_its_protection() {
+    let mut rig = opened_and_aborted(0..12);
+    // The rig enrols one site more than it invites.
+    [11, 12].into_iter().for_each(|site| _ = rig.operate(Operation::Revoke(name(site))));
+    assert!(Leader::new(0..12).never_decides(&rig));
+    assert_eq!(wait(&rig, 0..12), waiting_for(&[], &[11]));
+}
+
+#[test]
+fn a_waiver_must_be_the_roots_and_for_this_study_and_version() {
+    let mut rig = opened_and_aborted(0..12);
+    let body = rig.waiver(&[11]).body;
+    let cases = [
+        (key(0).sign(body.clone()), Rejection::ForeignWaiver),
+        (root().sign(RetryWaiver { version: 1, ..body.clone() }), Rejection::StaleWaiver { newest: 0 }),
+        (
+            root().sign(RetryWaiver { study: Digest::of(b"other"), ..body }),
+            Rejection::StaleWaiver { newest: 0 },
+        ),
+        (rig.waiver(&[11, 99]), Rejection::UnknownSite(name(99))),
+    ];
+    for (waiver, rejection) in cases {
+        assert_eq!(rig.operate(Operation::AllowRetry(waiver)), Outcome::Rejected(rejection));
+    }
+    assert!(!seals(&mut rig, 0..11));
+}
+
+#[test]
+fn a_waiver_exposes_only_the_sites_that_it_names() {
+    for (sites, is_allowed) in [(0..11, true), (1..12, false), (0..10, false)] {
+        let mut rig = opened_and_aborted(0..12);
+        assert_eq!(rig.operate(Operation::AllowRetry(rig.waiver(&[11]))), Outcome::Done);
+        assert_eq!(wait(&rig, 0..11), None);
+        assert_eq!(seals(&mut rig, sites.clone()), is_allowed, "{sites:?}");
+    }
+}
+
+#[test]
+fn a_waiver_does_not_reach_the_next_version() {
+    let mut rig = Rig::new();
+    open_and_abort(&mut rig, 0..QUORUM + 1);
+    rig.operate(Operation::AllowRetry(rig.waiver(&[QUORUM])));
+    save_a_version(&mut rig);
+    open_and_abort(&mut rig, 0..QUORUM + 1);
+    assert!(!seals(&mut rig, 0..QUORUM));
+}
+
+#[test]
+fn the_waiver_that_the_status_asks_for_is_enough_when_another_site_must_stand_in() {
+    let mut rig = opened_and_aborted(0..10);
+    assert_eq!(wait(&rig, 1..11), waiting_for(&[0], &[0, 10]));
+    rig.operate(Operation::AllowRetry(rig.waiver(&[0, 10])));
+    assert!(seals(&mut rig, 1..11));
+}
+
+#[test]
+fn a_cluster_restored_from_a_backup_keeps_its_record_and_waits_for_the_roots_waiver() {
+    let mut rig = opened_and_aborted(0..12);
+    rig.ledger = Backup::of(&rig.ledger).restore(&rig.authority).0;
+    rig.operate(Operation::AllowRetry(rig.waiver(&[])));
+    restore(&mut rig, 0);
+    assert_eq!(wait(&rig, 0..12), Some(RetryWait::WaiverAfterBackup));
+    assert_eq!(rig.decide(Decision::Invite((0..12).map(name).collect())), Outcome::Moot);
+
+    let waiver = root().sign(RetryWaiver { after_backup: true, ..rig.waiver(&[]).body });
+    assert_eq!(rig.operate(Operation::AllowRetry(waiver)), Outcome::Done);
+    assert_eq!(wait(&rig, 0..11), waiting_for(&[11], &[11]));
+    rig.order(Leader::new(0..12).next(&rig).1);
+}
+
+impl Rig {
+    pub fn waiver(&self, sites: &[usize]) -> Signed<RetryWaiver> {
+        let study = self.ledger.study().unwrap().charter.body.digest();
+        root().sign(RetryWaiver { study, version: self.version(), sites: names(sites), after_backup: false })
+    }
+}
+
+/// In a study of twelve sites with a quorum of ten.
+fn opened_and_aborted(sites: Range<usize>) -> Rig {
+    let mut rig = Rig::sized(12, 10);
+    open_and_abort(&mut rig, sites);
+    rig
+}
+
+fn open_and_abort(rig: &mut Rig, sites: Range<usize>) {
+    assert!(seals(rig, sites));
+    rig.play_until(Stage::Unmask);
+    rig.order(Decision::Abort(AbortReason::HeldBack));
+}
+
+fn seals(rig: &mut Rig, sites: Range<usize>) -> bool {
+    rig.play_until(Stage::Upload);
+    rig.accept(sites);
+    rig.decide(Decision::Seal) == Outcome::Done
+}
+
+/// From the first quorum.
+fn save_a_version(rig: &mut Rig) {
+    rig.operate(Operation::Amend(Settings {
+        rounds: VERSIONS + 5,
+        ..rig.ledger.study().unwrap().settings.clone()
+    }));
+    rig.play_until(Stage::Keys);
+    rig.play_until(Stage::Ended);
+}
+
+fn restore(rig: &mut Rig, from_version: u64) {
+    let restoration = Restoration { from_version, version: rig.version() + 1 };
+    assert_eq!(rig.operate(Operation::Restore(restoration)), Outcome::Done);
+}
+
+fn wait(rig: &Rig, online: Range<u32>) -> Option<RetryWait> {
+    rig.ledger.retry_wait(rig.now, |site| online.contains(&site))
+}
+
+fn waiting_for(missing: &[usize], exposed: &[usize]) -> Option<RetryWait> {
+    Some(RetryWait::Sites { missing: names(missing), answers_due: None, exposed: names(exposed) })
+}
+
+fn names(sites: &[usize]) -> Vec<Name> {
+    sites.iter().copied().map(name).collect()
+}

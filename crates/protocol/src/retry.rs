@@ -1,0 +1,63 @@
+//! What people see of the retry rule: why a study waits, and the root's permission to go on all the same.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Name, Statement, Time};
+
+/// The root's permission for retries that could expose the sites that it names, and no others.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RetryWaiver {
+    /// The digest of the study's charter.
+    pub study: Digest,
+    /// The waiver can be used only while this version is the newest.
+    pub version: u64,
+    /// They lose the rule's protection on this version's model. If that was restored, they also lose it on the way
+    /// back to where the study had got before.
+    pub sites: Vec<Name>,
+    /// The cluster was restored from a backup, and may go on without knowing which sums were opened after that.
+    pub after_backup: bool,
+}
+
+/// Why no round starts, although a quorum is online.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "for", rename_all = "snake_case")]
+pub enum RetryWait {
+    /// The rule allows no set of the sites that can be invited now.
+    Sites {
+        /// The study goes on by itself once these are online and owe no answer to an inquest. Empty if no site's
+        /// return would help, as when a site of the opened sum was revoked.
+        missing: Vec<Name>,
+        /// Set if the study can also go on without the sites that owe such answers, from this time.
+        answers_due: Option<Time>,
+        /// The sites that a waiver would have to name for the study to go on now.
+        exposed: Vec<Name>,
+    },
+    /// The cluster was restored from a backup, so its record of opened sums may be incomplete.
+    WaiverAfterBackup,
+}
+
+impl Statement for RetryWaiver {
+    const DOMAIN: &'static str = "wardround retry waiver v1";
+}
+
+impl fmt::Display for RetryWait {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self::Sites { missing, answers_due, exposed } = self else {
+            return f.write_str(
+                "The cluster was restored from a backup, and cannot know which sums were opened since. \
+                 It needs a waiver from the root: see `wardround study sign-waiver --help`.",
+            );
+        };
+        let list = |sites: &[Name]| Vec::from_iter(sites.iter().map(Name::as_str)).join(", ");
+        if missing.is_empty() {
+            f.write_str("A site that a safe retry needs has left the study.")?;
+        } else {
+            write!(f, "The study waits for {}, and will then go on by itself.", list(missing))?;
+        }
+        if let Some(time) = answers_due {
+            write!(f, " From {time} it goes on without the sites that have not answered their inquest.")?;
+        }
+        write!(f, " A retry now could expose {}, so it needs the root's waiver.", list(exposed))
+    }
+}
