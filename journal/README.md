@@ -56,6 +56,7 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [Random worlds and long studies](long-runs.md)
 - [Deterministic simulation models the shells, and keeps the cryptography real](deterministic-simulation.md)
 - [The promise checker](promise-checker.md)
+- [Losing a disk while a majority is down](lost-disks.md)
 - [Testing privacy](privacy-tests.md)
 - [Where `make test` spends its time](test-time.md)
 - [Following the guides](following-the-guides.md)

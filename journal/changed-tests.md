@@ -82,3 +82,13 @@ These changed with [the retry rule](retry-rule.md), and await an independent che
 | `retry_rule_stops_the_study_after_eight_rounds_until_the_operator_allows_more`, `after_the_retry_rule_strikes_the_opened_set_is_invited_at_every_other_try` | Removed with the behaviour that they described. `ledger/tests/ledger/retries.rs` asks for the opposite of the first, and for an allowed set at the first try. |
 | The other retry tests in `aborts.rs` and `waits.rs` | Moved to `retries.rs`, some with 12 sites in place of 7. The site that stays out of every retry now costs no round, where it cost one. |
 | The backup test and the test of roles | They sign a waiver before `study allow-retry`. |
+
+## Lost disks, and restarts in the checker
+
+Nobody else has checked these yet. [Losing a disk while a majority is down](lost-disks.md) has the reasons.
+
+| Change | What differs |
+|---|---|
+| `sim --random` | Each seed keeps its faults, and gains two versions for every ten, in which a disk is lost while a majority is down. The stall limit is still 120 s and 20 s for each version. The generator's unit test expects 31 faults for 25, and both new kinds. `--any` changes only from seed 20000 on. |
+| `a_node_may_go_backwards_only_by_restarting` | It required the checker to excuse a node that went back after a restart, which was wrong. Its replacement keeps the first case, and requires a violation in the second. |
+| `scripts/planted-bugs` | A patch may name the runs that must catch it. The eight earlier patches name none, and play `planted_bugs.toml` unchanged. |

@@ -64,6 +64,8 @@ a ghost's *vote* (beyond a unit test) rest on the argument alone.
 ## Limits
 
 - A new cluster, or one that restarts whole, needs all its voters, or `trust_disk`.
+- A majority on intact disks can therefore be without a leader: [the runbook](../docs/runbook.md#when-restarted-replicas-wait-for-an-operator) lists the cases, and `wardround status` reports them.
+  A node that waits at the gate serves no status, so the command asks each node's `/v1/recovery` whenever it finds no leader.
 - A single voter has nobody to ask. It refuses to start on a damaged file, but cannot notice a wiped or old one, nor
   damage to its very last commit after a crash, which looks like a torn write.
 - `changing-nodes.md` says how the gate finds the voters when they have changed.
