@@ -1,7 +1,8 @@
 //! After a round: keep what an inquest would need, and check a summons before answering it.
 //!
 //! An answer shows nothing of the update but that it is small. Whether a site answers at all depends on the update,
-//! though, so a site considers one challenge and one residue for each round, and pledges them first.
+//! though, so a site considers one challenge and one residue for each round. It checks the residue against the bytes
+//! that it sent, and then pledges both before it answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Signed};
 use wardround_protocol::{Confirmation, Cursor, Docket, Placed, Question, Stage, Summons};
 use wardround_secagg::Secrets;
-use wardround_secagg::inquest::{Bounds, Claim, Shape};
+use wardround_secagg::inquest::{Bounds, Claim, Projection, Shape};
 
 use super::memory::only;
 use super::misbehaviour::require;
@@ -38,7 +39,7 @@ pub(super) type Cases = BTreeMap<u64, Case>;
 pub(super) struct Witness {
     /// The digest of the last docket.
     pub heard: Digest,
-    /// The last upload's round and bytes, by which a false residue shows.
+    /// The last upload's round and bytes, kept until its residue has been checked against them.
     upload: Option<(u64, Bytes)>,
     /// Each round with the place whose edge was opened, or `None` for the answer.
     given: BTreeSet<(u64, Option<u32>)>,
@@ -90,13 +91,20 @@ impl Witness {
         summons: &Summons,
     ) -> Result<Vec<TestimonyJob>, Misbehaviour> {
         check(me, case, summons)?;
-        let asked = Digest::of_value("wardround question v1", &(summons.challenge, summons.residue));
-        require(only(&mut case.question, &asked), Misbehaviour::SecondChallenge)?;
         let (context, own) = (&summons.placement.context, &summons.placement.own);
         let (study, round, challenge) = (context.study, context.round, summons.challenge);
         let question = Question { study, round, context: case.context, challenge, shape: case.shape };
         let is_counted = |placed: &&Placed| summons.seal.counted[placed.place as usize];
         let (counted, absent): (Vec<_>, Vec<_>) = summons.placement.neighbours.iter().partition(is_counted);
+
+        // A false residue is never pledged. Otherwise the coordinator could ask for the answer once the bytes are gone.
+        if let Some((_, bytes)) = self.upload.as_ref().filter(|(kept, _)| *kept == round) {
+            let residue = residue_of(bytes, &question, &case.secrets, own.place, &absent)?;
+            require(residue == summons.residue, Misbehaviour::FalseResidue)?;
+            self.upload = None;
+        }
+        let asked = Digest::of_value("wardround question v1", &(summons.challenge, summons.residue));
+        require(only(&mut case.question, &asked), Misbehaviour::SecondChallenge)?;
 
         let mut tasks = Vec::new();
         for &(place, attestation) in &summons.disputes {
@@ -112,11 +120,9 @@ impl Witness {
             tasks.push((Some(place), Task::Open { other: other.end(), theirs: attestation.commitments }));
         }
         if summons.wants_answer {
-            let [counted, absent] =
-                [counted, absent].map(|placed| placed.into_iter().map(Placed::end).collect());
-            let bytes = self.upload.take_if(|(kept, _)| *kept == round).map(|(_, bytes)| bytes);
+            let counted = counted.into_iter().map(Placed::end).collect();
             let claim = Box::new(Claim { residue: summons.residue, bounds: case.bounds });
-            tasks.push((None, Task::Answer { claim, counted, absent, bytes }));
+            tasks.push((None, Task::Answer { claim, counted }));
         }
         let job = |(_, task)| TestimonyJob {
             question,
@@ -127,6 +133,23 @@ impl Witness {
         };
         Ok(tasks.into_iter().filter(|(which, _)| self.given.insert((round, *which))).map(job).collect())
     }
+}
+
+/// The projection of an upload, less that of the masks which unmasking has opened: its self mask, and those that it
+/// shares with `absent` neighbours.
+fn residue_of(
+    upload: &[u8],
+    question: &Question,
+    secrets: &Secrets,
+    place: u32,
+    absent: &[&Placed],
+) -> Result<Projection, Misbehaviour> {
+    let absent: Vec<_> = absent.iter().map(|other| (other.place, other.end().key)).collect();
+    let opened = secrets
+        .masks(question.context.as_bytes(), place, &absent)
+        .map_err(|invalid| Misbehaviour::InvalidMaskKey { place: invalid.place })?;
+    let projector = question.projector();
+    Ok(projector.residue(projector.project(bytemuck::cast_slice(upload)), &opened.negated()))
 }
 
 /// The context's digest fixes the committee and the cohort, which the site checked before it uploaded.

@@ -2,11 +2,10 @@
 
 use std::fmt;
 
-use bytes::Bytes;
 use rand::CryptoRng;
 use wardround_identity::{Digest, SigningKey};
 use wardround_protocol::{Answer, AnsweredEdge, EdgeOpening, Question, Testimony};
-use wardround_secagg::inquest::{Claim, Edge, Projection, Smallness};
+use wardround_secagg::inquest::{Claim, Edge, Smallness};
 use wardround_secagg::{End, InvalidMaskKey, Secrets};
 
 use super::Misbehaviour;
@@ -21,8 +20,8 @@ pub struct TestimonyJob {
 }
 
 pub(super) enum Task {
-    /// After a reboot there are no `bytes`, and the residue is taken on trust.
-    Answer { claim: Box<Claim>, counted: Vec<End>, absent: Vec<End>, bytes: Option<Bytes> },
+    /// The claim's residue was checked against the upload, unless a reboot had lost its bytes before the first summons.
+    Answer { claim: Box<Claim>, counted: Vec<End> },
     /// `other` has signed `theirs`, and owns its key.
     Open { other: End, theirs: Digest },
 }
@@ -45,24 +44,9 @@ impl TestimonyJob {
 
     pub fn run(self, rng: &mut impl CryptoRng) -> Result<Testimony, Silence> {
         match &self.task {
-            Task::Answer { claim, counted, absent, bytes } => {
-                if let Some(bytes) = bytes
-                    && self.residue(bytes, absent)? != claim.residue
-                {
-                    return Err(Misbehaviour::FalseResidue.into());
-                }
-                self.answer(**claim, counted, rng)
-            }
+            Task::Answer { claim, counted } => self.answer(**claim, counted, rng),
             Task::Open { other, theirs } => Ok(self.open(*other, *theirs)?),
         }
-    }
-
-    fn residue(&self, upload: &[u8], absent: &[End]) -> Result<Projection, Misbehaviour> {
-        let absent: Vec<_> = absent.iter().map(|end| (end.place, end.key)).collect();
-        let open =
-            self.secrets.masks(self.question.context.as_bytes(), self.own.place, &absent).map_err(invalid)?;
-        let projector = self.question.projector();
-        Ok(projector.residue(projector.project(bytemuck::cast_slice(upload)), &open.negated()))
     }
 
     fn answer(&self, claim: Claim, counted: &[End], rng: &mut impl CryptoRng) -> Result<Testimony, Silence> {
