@@ -57,7 +57,7 @@ pub enum Flaw {
     // The roster.
     #[error("the root did not sign this membership for the site {0}")]
     ForgedMembership(Name),
-    #[error("{0} is enrolled with a key that was revoked")]
+    #[error("{0} is enrolled with a key that was revoked or replaced")]
     RevokedKey(Name),
     #[error("{0} is not enrolled, or was revoked")]
     NotEnrolled(Name),

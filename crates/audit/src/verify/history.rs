@@ -49,7 +49,7 @@ impl History {
             Event::Enrolled { site, membership, .. } => self.enrol(site, &membership, root_key)?,
             Event::Revoked { site, key, .. } => {
                 self.excuse(&site);
-                self.roster.revoke(&site, key);
+                self.roster.revoke(&site, key, self.last_round);
             }
             Event::Convicted { site, conviction } => self.convict(site, &conviction, root_key)?,
             Event::Reinstated { site, .. } => {
@@ -146,12 +146,18 @@ impl History {
         if self.roster.key_of(&site) != Some(membership.body.key) {
             self.excuse(&site);
         }
-        self.roster.enrol(site, membership, root_key)
+        self.roster.enrol(site, membership, root_key, self.last_round)
     }
 
     fn convict(&mut self, site: Name, conviction: &Conviction, root_key: &PublicKey) -> Result<(), Flaw> {
         let charter = self.charter.as_ref().ok_or(Flaw::NoStudy)?;
-        let proved = conviction.membership.body.name == site && conviction.is_proved(root_key, charter);
+        let (accused, round) = (&conviction.membership.body, conviction.round);
+        // Whoever stole a key that the site has given up can sign any offence with it. Such a key answers only for a
+        // round in which it was still in use, and only while that round is being judged.
+        let is_being_judged = self.last_round == Some(round) || self.inquests.is_open(round);
+        let is_own_key = self.roster.key_of(&site) == Some(accused.key)
+            || is_being_judged && self.roster.was_retired_since(&accused.key, round);
+        let proved = accused.name == site && is_own_key && conviction.is_proved(root_key, charter);
         ensure(proved, Flaw::Framed(site.clone()))?;
         self.inquests.excuse(&site);
         self.roster.convicted.insert(site);

@@ -32,6 +32,10 @@ impl Inquests {
         Ok(())
     }
 
+    pub fn is_open(&self, round: u64) -> bool {
+        self.owing.contains_key(&round)
+    }
+
     pub fn answer(&mut self, round: u64, site: Name) -> Result<(), Flaw> {
         ensure(self.of(round)?.remove(&site).is_some(), Flaw::OwesNothing(site))
     }

@@ -10,7 +10,8 @@ use super::flaw::{Flaw, ensure};
 #[derive(Default)]
 pub(super) struct Roster {
     sites: BTreeMap<Name, Membership>,
-    revoked: BTreeSet<PublicKey>,
+    /// The keys that were revoked or replaced, each with the last round that had begun by then.
+    retired: BTreeMap<PublicKey, Option<u64>>,
     pub convicted: BTreeSet<Name>,
 }
 
@@ -20,18 +21,26 @@ impl Roster {
         site: Name,
         signed: &Signed<Membership>,
         root_key: &PublicKey,
+        last_round: Option<u64>,
     ) -> Result<(), Flaw> {
         let membership =
             signed.verify(root_key).ok().filter(|body| body.name == site && body.role == Role::Site);
         let membership = membership.ok_or(Flaw::ForgedMembership(site.clone()))?;
-        ensure(!self.revoked.contains(&membership.key), Flaw::RevokedKey(site.clone()))?;
-        self.sites.insert(site, membership.clone());
+        ensure(!self.retired.contains_key(&membership.key), Flaw::RevokedKey(site.clone()))?;
+        let replaced = self.sites.insert(site, membership.clone()).filter(|old| old.key != membership.key);
+        self.retired.extend(replaced.map(|old| (old.key, last_round)));
         Ok(())
     }
 
-    pub fn revoke(&mut self, site: &Name, key: Option<PublicKey>) {
-        self.revoked.extend(self.sites.remove(site).map(|membership| membership.key));
-        self.revoked.extend(key);
+    pub fn revoke(&mut self, site: &Name, key: Option<PublicKey>, last_round: Option<u64>) {
+        for key in self.sites.remove(site).map(|membership| membership.key).into_iter().chain(key) {
+            self.retired.entry(key).or_insert(last_round);
+        }
+    }
+
+    /// Whether the key was still in use when `round` began, and has been revoked or replaced since.
+    pub fn was_retired_since(&self, key: &PublicKey, round: u64) -> bool {
+        self.retired.get(key).is_some_and(|&last_round| last_round >= Some(round))
     }
 
     pub fn key_of(&self, site: &Name) -> Option<PublicKey> {
@@ -45,7 +54,8 @@ impl Roster {
     /// Checks that the upload is signed by a site in good standing.
     pub fn authorize(&self, upload: &Signed<Upload>, at: Time) -> Result<(), Flaw> {
         let site = &upload.body.site;
-        let membership = self.sites.get(site).filter(|membership| !self.revoked.contains(&membership.key));
+        let membership =
+            self.sites.get(site).filter(|membership| !self.retired.contains_key(&membership.key));
         let membership = membership.ok_or(Flaw::NotEnrolled(site.clone()))?;
         self.is_innocent(site)?;
         ensure(at <= membership.not_after, Flaw::MembershipEnded(site.clone()))?;

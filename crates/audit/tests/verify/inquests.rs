@@ -1,7 +1,7 @@
 //! A coordinator can neither frame a site, nor quietly let off one that owes an answer.
 
 use wardround_audit::Flaw;
-use wardround_identity::Digest;
+use wardround_identity::{Digest, Membership};
 use wardround_protocol::{Conviction, Dealing, Event, InquestCause, Offence, binding};
 use wardround_secagg::Secrets;
 
@@ -46,6 +46,38 @@ fn a_suspended_site_is_invited_only_once_it_has_answered_or_was_reinstated() {
     assert_eq!(verdict([opened(1), Event::InquestClosed { round: 1 }]), Err(Flaw::StillOwes(name("a"))));
     assert_eq!(verdict([opened(1), suspended("a"), answered("a")]), Ok(()));
     assert_eq!(verdict([opened(1), suspended("a"), reinstated("a")]), Ok(()));
+}
+
+/// Whoever stole a site's old key can sign any offence with it, for any round.
+#[test]
+fn a_key_that_a_site_has_replaced_cannot_convict_it_in_a_later_round() {
+    let (study, site, secrets) = (charter().digest(), name("a"), Secrets::from_seed([1; 32]));
+    let verdict = |replaced_before: &str, convicted_before: &str, round: u64| {
+        let mut story = Story::new();
+        let (terms, _) = secrets.deal(&[0; 32], &[secrets.share_key(); 2], 2).unwrap();
+        let dealing = Dealing {
+            study,
+            round,
+            site: site.clone(),
+            signer: key("a").public(),
+            committee: Digest::default(),
+            mask_key: secrets.mask_key(),
+            possession: secrets.prove_mask_key(&[0; 32]),
+            weight: 1,
+            terms,
+        };
+        let (old, offence) =
+            (story.root.sign(membership("a")), Offence::UnownedKey(key("a").sign(dealing).into()));
+        let new = story.root.sign(Membership { key: key("a, again").public(), ..membership("a") });
+        story.insert_before(replaced_before, enrolled(new));
+        let conviction = Conviction { round, membership: old, offence };
+        story.insert_before(convicted_before, Event::Convicted { site: site.clone(), conviction });
+        story.verify(&text(&story.lines())).err().map(|(_, flaw)| flaw)
+    };
+    // A new key is no way out of the round in which the old one offended, so the next invitation is the flaw.
+    assert_eq!(verdict("3 save", "3 save", 3), Some(Flaw::StillConvicted(site.clone())));
+    assert_eq!(verdict("4 invite", "4 accept c", 4), Some(Flaw::Framed(site.clone())));
+    assert_eq!(verdict("4 invite", "4 accept c", 3), Some(Flaw::Framed(site.clone())));
 }
 
 #[test]
