@@ -103,7 +103,7 @@ impl Agent {
                 env.history.sent(&self.name, &message);
                 self.outbox.push_back(message);
             }
-            Effect::Train(invitation) => self.work.train(invitation, env),
+            Effect::Train(job) => self.work.train(job.invitation().clone(), env),
             Effect::Mask(job) => self.work.mask(job, env),
             Effect::Upload(outgoing) => {
                 self.work.record(&outgoing.upload.body, env.cast.hospitals[self.number].samples, env);

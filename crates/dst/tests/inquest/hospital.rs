@@ -25,6 +25,8 @@ pub struct Hospital {
     pub away_through: u64,
     /// By round, kept for good, as a hostile site would.
     pub secrets: BTreeMap<u64, Secrets>,
+    /// All the news that it has heard.
+    pub heard: Vec<News>,
     number: usize,
     machine: Site,
     rng: StdRng,
@@ -47,6 +49,7 @@ impl Hospital {
             stored: Memory::default(),
             away_through: 0,
             secrets: Default::default(),
+            heard: Vec::new(),
             number,
             machine,
             rng,
@@ -69,6 +72,7 @@ impl Hospital {
     pub fn act(&mut self, ledger: &Ledger, model: &Model, plot: &Plot) -> Vec<(usize, Sent)> {
         let is_heard = self.is_online(ledger) && ledger.roster().standing(&self.me.name, NOW).is_ok();
         let Some(mut news) = is_heard.then(|| self.news(ledger)).flatten() else { return Vec::new() };
+        self.heard.push(news.clone());
         let mut sent = Vec::new();
         if let Some(docket) = news.docket.as_mut().filter(|_| plot.includes(self.number)) {
             let answers = docket
@@ -87,7 +91,7 @@ impl Hospital {
             for effect in self.step(input) {
                 match effect {
                     Effect::Send(message) => sent.push(Sent::Message(message)),
-                    Effect::Train(invitation) => inputs.push(self.train(invitation.round, model)),
+                    Effect::Train(job) => inputs.push(self.train(job.invitation().round, model)),
                     Effect::Mask(job) => inputs.push(Input::Masked(job.run())),
                     Effect::Upload(outgoing) => sent.extend(self.upload(outgoing, ledger, model, plot)),
                     Effect::Testify(job) => {
@@ -109,7 +113,7 @@ impl Hospital {
         effects
     }
 
-    fn train(&mut self, round: u64, model: &Model) -> Input {
+    pub fn train(&mut self, round: u64, model: &Model) -> Input {
         let update = (0..ELEMENTS).map(|_| STEP * self.rng.random_range(0.5..1.5)).collect();
         Input::Trained {
             round,

@@ -60,7 +60,8 @@ pub fn site(index: u8, memory: Memory) -> Site {
 /// Steps a site, and trains and masks for it. Returns its other effects.
 pub fn step(site: &mut Site, input: Input, rng: &mut StdRng) -> Vec<Effect> {
     let perform = |effect| match effect {
-        Effect::Train(Invitation { round, .. }) => {
+        Effect::Train(job) => {
+            let round = job.invitation().round;
             let layout = model().layout().clone();
             let trained = Trained { update: vec![0.25; layout.parameters()], evaluation: None };
             Err(Input::Trained { round, layout, trained })

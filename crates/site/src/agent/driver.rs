@@ -14,7 +14,7 @@ use tracing::{Instrument, error, info, warn};
 use wardround_identity::Time;
 use wardround_model::Layout;
 use wardround_net::blocking;
-use wardround_protocol::{Invitation, KeepUp, SiteMessage, WithdrawalCause};
+use wardround_protocol::{KeepUp, SiteMessage, WithdrawalCause};
 use wardround_trainer::Trainer;
 
 use super::evidence::Evidence;
@@ -27,7 +27,7 @@ use super::training::time_box::TimeBox;
 use super::training::{self, Bench};
 use super::upload::Uploader;
 use super::{Link, Stopped};
-use crate::machine::{Effect, Input, MaskJob, Misbehaviour, Outgoing, Site, TestimonyJob};
+use crate::machine::{Effect, Input, MaskJob, Misbehaviour, Outgoing, Site, TestimonyJob, TrainJob};
 
 pub(super) struct Driver<T, L> {
     nodes: Arc<Nodes<L>>,
@@ -130,7 +130,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 blocking(move || store.save(&memory)).await?;
             }
             Effect::Send(message) => self.send(message),
-            Effect::Train(invitation) => self.train(invitation),
+            Effect::Train(job) => self.train(job),
             Effect::KeepUp(advice) => self.keep_up(advice),
             Effect::Mask(job) => self.mask(job),
             Effect::Upload(outgoing) => self.upload(outgoing),
@@ -172,12 +172,13 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         });
     }
 
-    fn train(&mut self, invitation: Invitation) {
+    fn train(&mut self, job: TrainJob) {
+        let invitation = job.invitation();
         info!(round = invitation.round, version = invitation.base.number, "invited; training");
         self.hold = pace::hold_for(Duration::from_millis(invitation.expected_training_ms));
         let (nodes, bench) = (self.nodes.clone(), self.bench.clone());
         self.spawn_until(self.round.work_stopped.clone(), async move {
-            bench.lock().await.train(&nodes, invitation).await.map(Some)
+            bench.lock().await.train(&nodes, job).await.map(Some)
         });
     }
 

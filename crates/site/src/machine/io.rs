@@ -5,10 +5,10 @@ use std::fmt;
 use bytes::Bytes;
 use wardround_identity::Signed;
 use wardround_model::Layout;
-use wardround_protocol::{Invitation, KeepUp, News, Refusal, SiteMessage, Upload, WithdrawalCause};
+use wardround_protocol::{KeepUp, News, Refusal, SiteMessage, Upload, WithdrawalCause};
 use wardround_trainer::Trained;
 
-use super::{MaskJob, Masked, Memory, Misbehaviour, TestimonyJob};
+use super::{MaskJob, Masked, Memory, Misbehaviour, TestimonyJob, TrainJob};
 
 /// Something that happened. An input for a round that the site has left is ignored.
 pub enum Input {
@@ -33,8 +33,8 @@ pub enum Effect {
     Persist(Memory),
     /// Send this after the messages before it, and again until it is answered or the round is over.
     Send(SiteMessage),
-    /// Fetch the invitation's base version, check its hash, and train on it.
-    Train(Invitation),
+    /// Fetch the job's base version, check its hash, and train on it.
+    Train(TrainJob),
     /// Fetch this step, if the site holds the version before. Nothing is trained on it, so nothing rests on its truth.
     KeepUp(KeepUp),
     /// Run this job, which takes a while.

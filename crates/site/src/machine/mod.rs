@@ -26,6 +26,7 @@ mod round;
 mod seal;
 mod summons;
 mod testimony;
+mod train;
 mod update;
 
 use rand::CryptoRng;
@@ -42,6 +43,7 @@ use peers::Peers;
 use round::{Round, SitOut, Turn};
 use summons::Witness;
 pub use testimony::{Silence, TestimonyJob};
+pub use train::TrainJob;
 
 /// One site's state machine.
 pub struct Site {

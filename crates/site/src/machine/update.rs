@@ -15,7 +15,7 @@ use super::memory::Contribution;
 use super::placement::CheckedMasks;
 use super::round::{Round, SitOut, Turn};
 use super::summons::Case;
-use super::{Effect, MaskJob, Masked, Misbehaviour, Outgoing};
+use super::{Effect, MaskJob, Masked, Misbehaviour, Outgoing, TrainJob};
 
 /// Training runs while the cohort forms, so the update and its masks may come in either order.
 #[derive(Default)]
@@ -107,7 +107,7 @@ impl Round {
     fn start(&self, turn: &mut Turn) -> State {
         match turn.pledges.contribution.clone() {
             None => {
-                turn.effects.push(Effect::Train(self.invited.invitation().clone()));
+                turn.effects.push(Effect::Train(TrainJob::new(&self.invited)));
                 State::Training
             }
             Some(Contribution::Masked { upload, size }) => {

@@ -50,3 +50,22 @@ async fn no_advice_makes_a_site_fetch_a_whole_model() {
     sit_out(&rig).await;
     assert_eq!(rig.state().bytes_out, 0);
 }
+
+/// Advice is not bound into the masks, so a coordinator can give it to one site alone.
+#[tokio::test(start_paused = true)]
+async fn a_model_that_was_fetched_on_false_advice_is_not_trained_on() {
+    let (mut rig, _) = Rig::running().await;
+    rig.upload().await;
+    let true_base = Version { number: rig.play.invitation.base.number + 1, ..rig.play.invitation.base };
+    let step_bytes = save(&mut rig);
+    rig.state().bytes_out = 0;
+    sit_out(&rig).await;
+    assert_eq!(rig.state().bytes_out, step_bytes);
+
+    // The invitation has the advice's version number, and another hash.
+    rig.next_round();
+    rig.play.invitation.base = true_base;
+    rig.invite().await;
+    rig.until(|_| rig.script.borrow().begun == 2).await;
+    assert_eq!(rig.script.borrow().model, true_base.hash);
+}

@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 use wardround_disk::faulty;
+use wardround_identity::Digest;
 use wardround_protocol::{Cursor, Notice, Receipt, SiteMessage, Stage, WithdrawalCause};
 use wardround_site::{Agent, Stopped};
 use wardround_trainer::{Failure, Task, Trained, Trainer};
@@ -38,6 +39,8 @@ pub struct Script {
     pub begun: usize,
     /// Of the last task.
     pub time_left: Option<Duration>,
+    /// The hash of the last model that it was given.
+    pub model: Digest,
     pub finished: bool,
 }
 
@@ -191,8 +194,11 @@ impl Trainer for FakeTrainer {
     }
 
     async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
-        let allowed = task.time_allowed(Duration::ZERO);
-        self.0.send_modify(|script| (script.begun, script.time_left) = (script.begun + 1, allowed));
+        self.0.send_modify(|script| {
+            script.begun += 1;
+            script.time_left = task.time_allowed(Duration::ZERO);
+            script.model = Digest::of(task.model.bytes());
+        });
         let failure = self.0.subscribe().wait_for(|script| !script.hangs).await.unwrap().fails.clone();
         let update = vec![PLANTED; task.model.layout().parameters()];
         failure.map_or(Ok(Trained { update, evaluation: None }), Err)

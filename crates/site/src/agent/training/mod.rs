@@ -11,13 +11,13 @@ use tokio::time::Instant;
 use tracing::{info, warn};
 use wardround_model::{Layout, Model};
 use wardround_protocol::{Invitation, Version, WithdrawalCause};
-use wardround_trainer::{Failure, Task, Trainer};
+use wardround_trainer::{Failure, Trainer};
 
 use self::download::Download;
 use self::time_box::TimeBox;
 use crate::agent::network::nodes::Nodes;
 use crate::agent::{Link, Stopped};
-use crate::machine::{Input, Masked};
+use crate::machine::{Input, Masked, TrainJob};
 
 /// The trainer, and the model that it was last given.
 pub struct Bench<T> {
@@ -36,12 +36,8 @@ impl<T: Trainer> Bench<T> {
     }
 
     /// Dropping the future cancels the download or the training.
-    pub async fn train(
-        &mut self,
-        nodes: &Nodes<impl Link>,
-        invitation: Invitation,
-    ) -> Result<Input, Stopped> {
-        let Invitation { round, charter, base, expected_training_ms, trainer_settings, .. } = invitation;
+    pub async fn train(&mut self, nodes: &Nodes<impl Link>, job: TrainJob) -> Result<Input, Stopped> {
+        let &Invitation { round, base, expected_training_ms, .. } = job.invitation();
         let invited = Instant::now();
         let bytes = match Download::of(base, &mut self.download) {
             Ok(download) => download.finish(nodes).await?,
@@ -55,18 +51,9 @@ impl<T: Trainer> Bench<T> {
             Err(why) => return Ok(withdraw(round, WithdrawalCause::CoordinatorMisbehaved, why)),
         };
         let layout = model.layout().clone();
-        let task = Task {
-            study: charter.body.name.to_string(),
-            version: base.number,
-            round,
-            model,
-            settings_json: trainer_settings,
-            time_left: self
-                .time_box
-                .time_left(Duration::from_millis(expected_training_ms), invited.elapsed()),
-            least_time: Duration::from_millis(charter.body.least_training_ms),
-            spare_words: layout.upload_words() - layout.parameters(),
-        };
+        let time_left =
+            self.time_box.time_left(Duration::from_millis(expected_training_ms), invited.elapsed());
+        let task = job.into_task(model, time_left);
         Ok(match self.trainer.train(task).await {
             Ok(trained) => Input::Trained { round, layout, trained },
             Err(failure) => withdraw(round, cause_of(&failure), failure),

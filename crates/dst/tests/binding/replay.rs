@@ -1,0 +1,152 @@
+//! Records what the sites of a short study hear, and tells what becomes of a site's uploads if it hears something else.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use wardround_fixtures::zeros;
+use wardround_protocol::{KeepUp, News, Notice, Stage};
+use wardround_site::machine::{Effect, Input, TrainJob};
+
+use crate::alliance::{Alliance, ELEMENTS};
+use crate::hospital::Hospital;
+use crate::plot::{Defence, Garbage, Plot};
+
+/// What a lie did to a site's uploads.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Outcome {
+    /// The site noticed nothing, and sent the same uploads.
+    Ignored,
+    /// The site named the lie, or kept an upload back.
+    Refused,
+    /// An upload changed, and so did its masks.
+    Noise,
+    /// An upload changed under masks that still cancel, so the coordinator could read the change from the sum.
+    Leak,
+}
+
+/// One honest site's part in the study.
+pub struct Recording {
+    pub news: Vec<News>,
+    number: usize,
+    truth: Run,
+}
+
+/// What a site did with a story.
+#[derive(Default)]
+struct Run {
+    jobs: Vec<TrainJob>,
+    /// By round. Each is less its self mask, which the coordinator learns for every counted site.
+    uploads: BTreeMap<u64, Vec<u32>>,
+    has_caught_a_lie: bool,
+}
+
+const HOSTILE: usize = 0;
+
+impl Recording {
+    /// A study in which sites hear every kind of notice. One site spoils a round and lies in the inquest, so that
+    /// there are summonses and disputes too. Later rounds give whatever a site heard a chance to change an upload.
+    pub fn of_honest_sites() -> Vec<Self> {
+        let mut alliance = Alliance::new(7, "invite = 5\nquorum = 4\ncolluders = 1\nspot_check_rate = 0");
+        alliance.save(1);
+        alliance.plot = Plot::new([HOSTILE], Garbage::Noise, Defence::FalseEdge);
+        // A proof would draw on the site's random numbers, and a replay makes none.
+        alliance.plot.trusts_honest_proofs = true;
+        alliance.run_until(|alliance| !alliance.convicted().is_empty());
+        alliance.save(2);
+
+        // The ledger gives this advice only for a larger model.
+        let advice = KeepUp { base: alliance.ledger.study().unwrap().newest(), after_ms: 250 };
+        let record = |(number, hospital): (usize, Hospital)| {
+            let mut news = hospital.heard;
+            let first = news.iter_mut().find(|news| news.cursor.stage == Stage::Upload).unwrap();
+            first.notices.push(Notice::KeepUp(advice));
+            let truth = run(number, news.iter().cloned().map(Input::News).collect(), |_| true);
+            assert!(!truth.has_caught_a_lie && truth.uploads.keys().eq(hospital.secrets.keys()));
+            Self { news, number, truth }
+        };
+        alliance
+            .hospitals
+            .into_iter()
+            .enumerate()
+            .filter(|(number, _)| *number != HOSTILE)
+            .map(record)
+            .collect()
+    }
+
+    /// The trainer here is as easy to steer as any can be: it submits zero if its job differs at all from the true one.
+    pub fn replay(&self, story: Vec<Input>) -> Outcome {
+        self.judge(&run(self.number, story, |job| self.truth.jobs.contains(job)))
+    }
+
+    pub fn replay_with_idle_trainer(&self) -> Outcome {
+        self.judge(&run(self.number, self.news.iter().cloned().map(Input::News).collect(), |_| false))
+    }
+
+    /// The other sites' uploads stay as they were, so the sum changes by just as much as this site's upload does.
+    fn judge(&self, run: &Run) -> Outcome {
+        let of_round = |(round, truth): (&u64, &Vec<u32>)| match run.uploads.get(round) {
+            None => Outcome::Refused,
+            Some(words) if words == truth => Outcome::Ignored,
+            Some(words) if is_noise(words.iter().zip(truth).map(|(a, b)| a.wrapping_sub(*b))) => {
+                Outcome::Noise
+            }
+            Some(_) => Outcome::Leak,
+        };
+        let noticed = run.has_caught_a_lie.then_some(Outcome::Refused);
+        self.truth.uploads.iter().map(of_round).chain(noticed).max().unwrap()
+    }
+}
+
+/// A site with the same number draws the same secrets and the same updates as it did in the study.
+fn run(number: usize, story: Vec<Input>, trains_on: impl Fn(&TrainJob) -> bool) -> Run {
+    let (mut site, model, mut run) = (Hospital::new(number), zeros(ELEMENTS), Run::default());
+    let (mut inputs, mut places) = (VecDeque::from(story), BTreeMap::new());
+    while let Some(input) = inputs.pop_front() {
+        places.extend(places_in(&input));
+        for effect in site.step(input) {
+            match effect {
+                Effect::Train(job) => {
+                    let mut result = site.train(job.invitation().round, &model);
+                    if let Input::Trained { trained, .. } = &mut result
+                        && !trains_on(&job)
+                    {
+                        trained.update.fill(0.0);
+                    }
+                    run.jobs.push(job);
+                    inputs.push_front(result);
+                }
+                Effect::Mask(job) => inputs.push_front(Input::Masked(job.run())),
+                Effect::Upload(outgoing) => {
+                    let (upload, bytes) = (outgoing.upload.body, outgoing.bytes.unwrap());
+                    let mut words: Vec<_> =
+                        bytes.as_chunks().0.iter().map(|&it| u32::from_le_bytes(it)).collect();
+                    let secrets = site.stored.secrets().unwrap();
+                    let self_mask =
+                        secrets.masks(upload.context.as_bytes(), places[&upload.round], &[]).unwrap();
+                    self_mask.negated().apply(0, &mut words);
+                    run.uploads.insert(upload.round, words);
+                }
+                Effect::Caught { .. } | Effect::CannotTestify { .. } => run.has_caught_a_lie = true,
+                _ => {}
+            }
+        }
+    }
+    run
+}
+
+/// The round and the place of each placement in an input.
+fn places_in(input: &Input) -> Vec<(u64, u32)> {
+    let Input::News(news) = input else { return Vec::new() };
+    let place = |notice: &Notice| match notice {
+        Notice::Placement(placement) => Some((placement.context.round, placement.own.place)),
+        _ => None,
+    };
+    news.notices.iter().filter_map(place).collect()
+}
+
+/// Whether the words' top four bits take each value about equally often, to within eight standard deviations.
+/// Those of an encoded update are nearly all 0 or 15.
+fn is_noise(words: impl ExactSizeIterator<Item = u32>) -> bool {
+    let (mean, mut counts) = (words.len() / 16, [0usize; 16]);
+    words.for_each(|word| counts[word as usize >> 28] += 1);
+    counts.iter().all(|count| count.abs_diff(mean) < 8 * mean.isqrt())
+}

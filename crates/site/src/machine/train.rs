@@ -1,0 +1,43 @@
+//! The trainer's job for one round.
+//!
+//! Sites that train on different terms must not be summed: if all but one are told to do nothing, the sum is that
+//! one's update. So a job holds only the invitation, whose digest is bound into the masks, and only the state machine
+//! can make one.
+
+use std::time::Duration;
+
+use wardround_model::Model;
+use wardround_protocol::Invitation;
+use wardround_trainer::Task;
+
+use super::invitation::Invited;
+
+/// An order to train, from an invitation that the site has checked.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TrainJob(Invitation);
+
+impl TrainJob {
+    pub fn invitation(&self) -> &Invitation {
+        &self.0
+    }
+
+    /// All that the trainer is told. `model` is the file with the invitation's hash, and `time_left` is what the
+    /// site's own link leaves of the invitation's training time.
+    pub fn into_task(self, model: Model, time_left: Option<Duration>) -> Task {
+        let (Self(invitation), layout) = (self, model.layout());
+        Task {
+            study: invitation.charter.body.name.to_string(),
+            version: invitation.base.number,
+            round: invitation.round,
+            settings_json: invitation.trainer_settings,
+            time_left,
+            least_time: Duration::from_millis(invitation.charter.body.least_training_ms),
+            spare_words: layout.upload_words() - layout.parameters(),
+            model,
+        }
+    }
+
+    pub(super) fn new(invited: &Invited) -> Self {
+        Self(invited.invitation().clone())
+    }
+}
