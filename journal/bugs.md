@@ -355,6 +355,12 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Cause.** The generator drew slow training for a region, and cannot know who will be invited. None of its free sites was.
 - **Not fixed.** The report is right, and the seed is [listed](../docs/simulator.md#worlds-that-cannot-end) and left as it is.
 
+## A lying coordinator could read one site's update
+
+- **Found by** an independent review, with working exploits.
+- **Cause.** The masks were not bound to the whole invitation, nor a deal to its dealer's key. An inquest's residue was pledged before it was checked.
+- **Fix.** See [binding.md](binding.md). Tests: `it_tells_all_sites_but_a_victim_not_to_train`, and `old_key.rs` and `inquest.rs` in `crates/site/tests/hostile`.
+
 ## Not mended: two delays on separate machines
 
 - **A leader that restarts within 0.6 s can stall a round for 3.1 to 3.6 s.** That was 3 of 125 deaths in `--random` 30004, 30005 and 30038; the target is 3 s. We suspect that it is elected again, and then waits

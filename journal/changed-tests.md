@@ -92,3 +92,8 @@ Nobody else has checked these yet. [Losing a disk while a majority is down](lost
 | `sim --random` | Each seed keeps its faults, and gains two versions for every ten, in which a disk is lost while a majority is down. The stall limit is still 120 s and 20 s for each version. The generator's unit test expects 31 faults for 25, and both new kinds. `--any` changes only from seed 20000 on. |
 | `a_node_may_go_backwards_only_by_restarting` | It required the checker to excuse a node that went back after a restart, which was wrong. Its replacement keeps the first case, and requires a violation in the second. |
 | `scripts/planted-bugs` | A patch may name the runs that must catch it. The eight earlier patches name none, and play `planted_bugs.toml` unchanged. |
+
+## The context names the whole invitation
+
+`Context` lost its field for the model's hash, and gained the invitation's digest. So `it_shows_a_victim_a_different_model` now gives the victim a context with the crafted invitation's digest, and
+`a_context_for_another_model_is_refused` became `a_context_for_another_invitation_is_refused`. Both expect what they did before. This has yet to be checked by someone who did not make the change.
