@@ -232,9 +232,16 @@ impl Study {
         self.attempts.short_of_uploads += u32::from(reason == AbortReason::TooFewUploads);
         self.attempts.lost_a_batch |= reason == AbortReason::BatchLost;
         self.attempts.last_abort = Some(reason);
-        if matches!(reason, AbortReason::TooFewKeys | AbortReason::TooFewDeals | AbortReason::TooFewUploads) {
-            ended.defaulters().for_each(|site| *self.attempts.letdowns.entry(site.clone()).or_default() += 1);
-        }
+        let culprits: Vec<_> = match reason {
+            // Such a retry is given up at once, before the other sites have had their time.
+            AbortReason::RetryRule if !ended.withdrawn.is_empty() => ended.withdrawn.iter().collect(),
+            AbortReason::TooFewKeys
+            | AbortReason::TooFewDeals
+            | AbortReason::TooFewUploads
+            | AbortReason::RetryRule => ended.defaulters().collect(),
+            _ => Vec::new(),
+        };
+        culprits.into_iter().for_each(|site| *self.attempts.letdowns.entry(site.clone()).or_default() += 1);
         self.between_rounds(audit);
     }
 }

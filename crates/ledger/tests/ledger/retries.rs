@@ -162,6 +162,28 @@ fn one_site_that_stays_out_of_every_retry_cannot_block_a_study_with_sites_to_spa
 }
 
 #[test]
+fn a_newcomer_that_keeps_letting_retries_down_is_replaced_by_the_opened_set() {
+    for withdraws in [true, false] {
+        let mut rig = Rig::sized(5, 4);
+        open_and_abort(&mut rig, 0..5);
+        for _ in 0..2 {
+            rig.order(Decision::Invite([0, 1, 2, 3, 5].map(name).into()));
+            rig.send_keys(0..4).send_keys(5..6).order(Decision::FormCommittee);
+            rig.send_deals(0..4).send_deals(5..6).order(Decision::FormCohort);
+            if withdraws {
+                rig.send_withdrawals(5..6);
+            } else {
+                rig.accept(0..4);
+            }
+            let (_, decision) = Leader::new(0..6).next(&rig);
+            assert_eq!(decision, Decision::Abort(AbortReason::RetryRule));
+            rig.order(decision);
+        }
+        assert_eq!(Leader::new(0..6).next(&rig).1, Decision::Invite((0..5).map(name).collect()));
+    }
+}
+
+#[test]
 fn a_restore_keeps_the_sums_that_were_opened_on_its_model_whether_they_were_saved_or_not() {
     let mut aborted = Rig::new();
     open_and_abort(&mut aborted, 0..QUORUM);
