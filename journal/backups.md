@@ -19,7 +19,7 @@ Sites treat a shortened log as evidence. Letting the coordinator announce a rest
 but the hospital would then never hear that its receipts no longer hold. So it takes one command there, which works only on a site that has stopped, and keeps the evidence.
 
 Two more things go back with a backup. Round numbers would be used twice, and sites that are ahead would wait in silence, so the numbers jump. The retry rule forgets the sums opened since,
-so the study comes back blocked, and the line that unblocks it names an operator.
+so the study comes back blocked, and only a [waiver from the root](retry-rule.md#who-can-get-past-the-rule) unblocks it.
 
 ## The archive is a prefix, and the nodes hold its keys
 

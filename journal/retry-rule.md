@@ -42,6 +42,9 @@ This is the chance that a retry is lost when each site drops out with probabilit
 | 12, 8 | 44% | under 0.1% | 0.8% |
 | 20, 16 | 62% | 0.3% | 1.5% |
 
+With real processes we ran `small_consortium.toml` with a small model, 18 versions, `--set inclusion=100`, and updates that changed 500-fold every two versions, so that each run opened and aborted eight sums. In two runs with a quorum of 10,
+the rule cost 6 rounds for those 16 sums, all after a sum of all 12. In two runs with a quorum of 9 it cost none. Four retries were saved by leaving sites out.
+
 We wanted a retry among 12 sites with a quorum of 10 to be lost rarely, and missed that. If all 12 were in the opened sum, the only allowed set is all 12, and no steering changes that.
 A study with three sites to spare does not have this problem. The other remedy is to abort fewer rounds after their sum is open.
 
