@@ -507,6 +507,7 @@ components:
       type: object
       properties:
         study: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
+        charter: {description: "The digest of the study's charter", oneOf: [{$ref: "#/components/schemas/Hash"}, {type: "null"}]}
         version: {$ref: "#/components/schemas/Count"}
         rounds: {$ref: "#/components/schemas/Count"}
         round: {$ref: "#/components/schemas/Count"}

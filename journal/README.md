@@ -15,6 +15,7 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [Honest outliers](outliers.md)
 - [Deciding the retry rule](retry-rule.md)
 - [The inquest](inquest.md)
+- [What the root signs, and what a hospital approves](charter.md)
 
 ## The coordinator
 

@@ -68,6 +68,9 @@ We did not confirm which condition of `swamped` the first form missed. Recovery 
 - `steering.rs` amends a study to 50 rounds, so its charter now signs `max_rounds = 50`.
 - `a_thin_link_gets_less_time_to_train` no longer expects a floor of a quarter of the time box, because the floor moved to the charter. `a_delayed_download_does_not_shorten_training_below_the_signed_least` tests it there,
   and `the_smallest_study_gets_its_defaults` tests that the default is still a quarter.
+- `an_older_charter_cannot_bring_back_weaker_limits` became `no_other_charter_can_bring_in_weaker_limits_whether_it_is_older_or_newer`. The site now ignores any charter but the approved one, and its agent stops, where it used to withdraw from one round.
+  `a_newer_study_may_start_again_from_version_0` became `another_approved_study_may_start_again_from_version_0`, since the hospital must now approve it.
+- Every test that runs an agent approves its study first. Nothing else in them changed.
 
 ## The retry rule without its stop
 

@@ -81,8 +81,10 @@ class Alliance(contextlib.ExitStack):
         self.run("study sign study.toml --root root --out charter.json")
         self.operate("study start study.toml --charter charter.json")
 
-    def start_sites(self, options: str = "", **environment: str) -> None:
-        for site in SITES:
+    def start_sites(self, options: str = "", sites=SITES, **environment: str) -> None:
+        """Each hospital approves the study, and starts its agent."""
+        for site in sites:
+            self.run(f"approve charter.json --kit {site}")
             line = f"site --kit {site} --state {site}.state {options} -- {sys.executable} train.py"
             self.start(site, command(line), WARDROUND_LOG="warn,wardround=debug", **environment)
 

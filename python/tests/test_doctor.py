@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 import pytest
 
-from alliance import Alliance, free_port
+from alliance import SITES, Alliance, free_port
 from cluster import wait_for
 from middleboxes import OUTSIDE, start_squid, tool, wait_for_port
 
@@ -20,6 +20,9 @@ def healthy(tmp_path_factory) -> Iterator[Alliance]:
         alliance.start_nodes()
         alliance.enrol()
         alliance.write_study()
+        alliance.run("study sign study.toml --root root --out charter.json")
+        for site in SITES:
+            alliance.run(f"approve charter.json --kit {site}")
         yield alliance
 
 
@@ -35,13 +38,16 @@ def examine(alliance: Alliance, options: str, **circumstances) -> dict[str, str]
 
 
 def test_a_healthy_site_passes_every_check(healthy):
-    findings = healthy.run(f"doctor --kit a --state a.state --study study.toml -- {sys.executable} train.py")
+    findings = healthy.run(
+        f"doctor --kit a --state a.state --study-file study.toml -- {sys.executable} train.py"
+    )
     passed = {finding["code"] for finding in findings if finding["level"] == "ok"}
     assert passed == {
         "kit_ok",
         "route_ok",
         "clock_ok",
         "cluster_ok",
+        "approval_ok",
         "disk_ok",
         "trainer_ok",
         "trainer_trains",
@@ -66,7 +72,7 @@ def test_it_finds_a_membership_that_is_ending_or_has_ended(healthy):
 
 def test_it_finds_a_site_that_is_not_enrolled_or_revoked(healthy):
     healthy.admit("new")
-    assert examine(healthy, "--kit new") == {"cluster_not_enrolled": "problem"}
+    assert examine(healthy, "--kit new") == {"cluster_not_enrolled": "problem", "approval_missing": "warning"}
     healthy.operate("roster revoke c")
     wait_for(lambda: examine(healthy, "--kit c") == {"cluster_refuses": "problem"}, "the revocation to show")
 
@@ -163,6 +169,6 @@ def test_it_finds_a_trainer_that_fails_steps_too_far_or_is_slow(healthy, work, e
     (healthy.folder / "odd.py").write_text(script)
     healthy.write_study(expected_training_s=0.01)
     try:
-        assert examine(healthy, f"--kit a --study study.toml -- {sys.executable} odd.py") == expected
+        assert examine(healthy, f"--kit a --study-file study.toml -- {sys.executable} odd.py") == expected
     finally:
         healthy.write_study()

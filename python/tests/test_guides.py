@@ -135,7 +135,9 @@ def run_the_study(reader: Reader) -> None:
         for name in ("study.toml", "first.safetensors"):
             reader.carry(f"scientist/{name}", f"{machine}/{name}")
     reader.run("operator")
-    reader.carry("offline/charter.json", "operator/charter.json")
+    for machine in ("operator", *HOSPITALS):
+        reader.carry("offline/charter.json", f"{machine}/charter.json")
+    reader.run("hospital")
     reader.run("operator")
     until_the_end = reader.start("hospital") + reader.start("operator")
     wait_for(lambda: reader.version() == 2, "the pause")

@@ -71,6 +71,12 @@ impl<'a> Folder<'a> {
         self.replace(&path, text).map_err(|cause| KitError::Unwritable { path, cause })
     }
 
+    pub fn remove(self, name: &str) -> Result<(), KitError> {
+        let path = self.path.join(name);
+        let removed = fs::remove_file(&path).and_then(|()| fs::File::open(self.path)?.sync_all());
+        removed.map_err(|cause| KitError::Unwritable { path, cause })
+    }
+
     /// Never replaces a key, since nothing could bring it back.
     pub fn write_key(self, name: &str, key: &SigningKey) -> Result<(), KitError> {
         if !self.has(name) {

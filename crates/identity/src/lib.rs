@@ -3,6 +3,7 @@
 //! The offline [`Root`] signs each party's [`Membership`]. A short-lived [`Certificate`] carries that membership into
 //! TLS, where it makes a [`Caller`]. A [`Kit`] is the folder that holds one party's credentials.
 
+mod approval;
 mod caller;
 mod certificate;
 mod cluster;
@@ -18,6 +19,7 @@ mod root;
 mod signing;
 mod time;
 
+pub use approval::{Approval, Approvals, NoApproval};
 pub use caller::Caller;
 pub use certificate::{BadCertificate, Certificate};
 pub use cluster::{ClusterKey, NodeAddress};

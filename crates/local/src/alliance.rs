@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use wardround_identity::{Kit, Name, NodeAddress, Role, Root, Terms};
+use wardround_identity::{Approvals, Kit, Name, NodeAddress, Role, Root, Terms};
 use wardround_protocol::client::Client;
 use wardround_protocol::{Definition, NewStudy, Operation};
 
@@ -87,16 +87,26 @@ impl LocalAlliance {
         Client::new(&self.operator).with_patience(Duration::from_secs(120))
     }
 
-    /// Enrols every site, signs the study and starts it.
+    /// Where [`Self::start_study`] writes the signed charter.
+    pub fn charter_file(&self) -> PathBuf {
+        self.dir.join("charter.json")
+    }
+
+    /// Signs the study, approves it in every site's kit, enrols the sites and starts it.
     pub async fn start_study(&self, Definition { charter, settings, first_model }: Definition) -> Result<()> {
         const SITES_PER_ENTRY: usize = 500;
+        let (digest, charter) = (charter.digest(), self.root.sign(charter));
+        std::fs::write(self.charter_file(), serde_json::to_vec_pretty(&charter)?)?;
+        for site in &self.sites {
+            Approvals::in_kit(self.kit_dir(site)).add_unsynced(&charter.body.name, digest)?;
+        }
         let client = self.client();
         for sites in self.sites.chunks(SITES_PER_ENTRY) {
             let enrolment = Operation::Enrol(sites.iter().map(Kit::membership).collect());
             client.operate(&enrolment).await.context("cannot enrol the sites")?;
         }
         let first_model = first_model.bytes().to_vec().into();
-        let study = NewStudy { charter: self.root.sign(charter), settings, first_model };
+        let study = NewStudy { charter, settings, first_model };
         client.start_study(&study, |_| {}).await.context("cannot start the study")
     }
 }

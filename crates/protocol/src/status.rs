@@ -1,7 +1,7 @@
 //! What a node tells those who watch a study: how far it has got, who has answered, and how the node is doing.
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Membership, Name, Time};
+use wardround_identity::{Digest, Membership, Name, Time};
 use wardround_model::Metrics;
 
 use crate::{Refusal, RetryWait, Stage};
@@ -10,6 +10,8 @@ use crate::{Refusal, RetryWait, Stage};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub study: Option<Name>,
+    /// The digest of the study's charter, which is what a hospital approves.
+    pub charter: Option<Digest>,
     /// The newest saved version; 0 before any study too.
     pub version: u64,
     /// The version with which the study ends.

@@ -21,8 +21,8 @@ use tokio::runtime::{Builder, Runtime};
 use tracing_subscriber::EnvFilter;
 
 use crate::commands::{
-    alliance, audit, cluster, completions, dashboard, dev, doctor, enrol, fleet, model, node, plan, roster,
-    sim, site, status, study,
+    alliance, approve, audit, cluster, completions, dashboard, dev, doctor, enrol, fleet, model, node, plan,
+    roster, sim, site, status, study,
 };
 use crate::output::Output;
 
@@ -44,7 +44,9 @@ struct Cli {
 enum Command {
     /// Run a whole local cluster with a study, until interrupted
     Dev(dev::Args),
-    /// At a hospital: take part in the study, until it ends
+    /// At a hospital: read a study's signed terms, and agree to them
+    Approve(approve::Args),
+    /// At a hospital: take part in an approved study, until it ends
     Site(site::Args),
     /// Check the kit, clock, route, disk and trainer, and say how to fix what is wrong
     Doctor(doctor::Args),
@@ -109,6 +111,7 @@ fn main() -> ExitCode {
 async fn run(command: Command, output: Output) -> Result<()> {
     match command {
         Command::Dev(args) => dev::run(args, output).await,
+        Command::Approve(args) => approve::run(args, output),
         Command::Site(args) => site::run(args).await,
         Command::Doctor(args) => doctor::run(args, output).await,
         Command::Node(args) => node::run(args).await,

@@ -15,6 +15,7 @@ pub fn status(node: &Node) -> Status {
     let retry_wait = ledger.retry_wait(Time::now(), |site| online.get(site as usize) == Some(&true));
     Status {
         study: study.map(|study| study.charter.body.name.clone()),
+        charter: study.map(|study| study.charter.body.digest()),
         version: study.map_or(0, |study| study.newest().number),
         rounds: study.map_or(0, Study::last_version),
         round: cursor.round,

@@ -69,7 +69,12 @@ impl Agent {
         Self {
             number,
             name: hospital.identity.name.clone(),
-            machine: Site::new(hospital.identity.clone(), stored.clone(), hospital.samples),
+            machine: Site::new(
+                hospital.identity.clone(),
+                env.cast.charter.body.digest(),
+                stored.clone(),
+                hospital.samples,
+            ),
             stored,
             finished: false,
             polls: Line::default(),
@@ -128,6 +133,7 @@ impl Agent {
                     env.history.accusations.push((self.name.clone(), lie));
                 }
             }
+            Effect::NotApproved { .. } => unreachable!("the only charter is approved by all"),
             Effect::Finished => self.finished = true,
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use wardround_fixtures::zeros;
+use wardround_identity::Digest;
 use wardround_protocol::{KeepUp, News, Notice, Stage};
 use wardround_site::machine::{Effect, Input, TrainJob};
 
@@ -27,6 +28,7 @@ pub enum Outcome {
 pub struct Recording {
     pub news: Vec<News>,
     number: usize,
+    approved: Digest,
     truth: Run,
 }
 
@@ -55,13 +57,14 @@ impl Recording {
 
         // The ledger gives this advice only for a larger model.
         let advice = KeepUp { base: alliance.ledger.study().unwrap().newest(), after_ms: 250 };
+        let approved = alliance.ledger.study().unwrap().charter.body.digest();
         let record = |(number, hospital): (usize, Hospital)| {
             let mut news = hospital.heard;
             let first = news.iter_mut().find(|news| news.cursor.stage == Stage::Upload).unwrap();
             first.notices.push(Notice::KeepUp(advice));
-            let truth = run(number, news.iter().cloned().map(Input::News).collect(), |_| true);
+            let truth = run(number, approved, news.iter().cloned().map(Input::News).collect(), |_| true);
             assert!(!truth.has_caught_a_lie && truth.uploads.keys().eq(hospital.secrets.keys()));
-            Self { news, number, truth }
+            Self { news, number, approved, truth }
         };
         alliance
             .hospitals
@@ -74,11 +77,16 @@ impl Recording {
 
     /// The trainer here is as easy to steer as any can be: it submits zero if its job differs at all from the true one.
     pub fn replay(&self, story: Vec<Input>) -> Outcome {
-        self.judge(&run(self.number, story, |job| self.truth.jobs.contains(job)))
+        self.judge(&run(self.number, self.approved, story, |job| self.truth.jobs.contains(job)))
     }
 
     pub fn replay_with_idle_trainer(&self) -> Outcome {
-        self.judge(&run(self.number, self.news.iter().cloned().map(Input::News).collect(), |_| false))
+        self.judge(&run(
+            self.number,
+            self.approved,
+            self.news.iter().cloned().map(Input::News).collect(),
+            |_| false,
+        ))
     }
 
     /// The other sites' uploads stay as they were, so the sum changes by just as much as this site's upload does.
@@ -97,8 +105,8 @@ impl Recording {
 }
 
 /// A site with the same number draws the same secrets and the same updates as it did in the study.
-fn run(number: usize, story: Vec<Input>, trains_on: impl Fn(&TrainJob) -> bool) -> Run {
-    let (mut site, model, mut run) = (Hospital::new(number), zeros(ELEMENTS), Run::default());
+fn run(number: usize, approved: Digest, story: Vec<Input>, trains_on: impl Fn(&TrainJob) -> bool) -> Run {
+    let (mut site, model, mut run) = (Hospital::new(number, approved), zeros(ELEMENTS), Run::default());
     let (mut inputs, mut places) = (VecDeque::from(story), BTreeMap::new());
     while let Some(input) = inputs.pop_front() {
         places.extend(places_in(&input));

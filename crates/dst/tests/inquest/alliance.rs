@@ -48,9 +48,10 @@ pub struct Alliance {
 impl Alliance {
     /// `study` has the lines of study.toml that differ between tests.
     pub fn new(enrolled: usize, study: &str) -> Self {
+        let study = define(&format!("{STUDY}{study}"), &zeros(ELEMENTS), NOW);
         let mut alliance = Self {
             ledger: Ledger::default(),
-            hospitals: (0..enrolled).map(Hospital::new).collect(),
+            hospitals: (0..enrolled).map(|number| Hospital::new(number, study.charter.digest())).collect(),
             plot: Plot::default(),
             model: zeros(ELEMENTS),
             events: Vec::new(),
@@ -67,7 +68,6 @@ impl Alliance {
         let sites =
             alliance.hospitals.iter().map(|site| admit(site.me.name.as_str(), Role::Site, &site.me.key));
         let mut commands = founding(&[NODE], sites.collect());
-        let study = define(&format!("{STUDY}{study}"), &alliance.model, NOW);
         commands.push(start_study(study, vec![NODE]));
         for command in commands {
             assert_eq!(alliance.apply(command), Outcome::Done);

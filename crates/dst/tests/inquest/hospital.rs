@@ -28,6 +28,7 @@ pub struct Hospital {
     /// All the news that it has heard.
     pub heard: Vec<News>,
     number: usize,
+    approved: Digest,
     machine: Site,
     rng: StdRng,
 }
@@ -39,11 +40,11 @@ pub enum Sent {
 }
 
 impl Hospital {
-    pub fn new(number: usize) -> Self {
+    pub fn new(number: usize, approved: Digest) -> Self {
         let key = SigningKey::from_seed(*Digest::of(&number.to_le_bytes()).as_bytes());
         let me = Identity { name: format!("site-{number:03}").parse().unwrap(), key, root: root().public() };
         let (machine, rng) =
-            (Site::new(me.clone(), Memory::default(), 10), StdRng::seed_from_u64(number as u64));
+            (Site::new(me.clone(), approved, Memory::default(), 10), StdRng::seed_from_u64(number as u64));
         Self {
             me,
             stored: Memory::default(),
@@ -51,13 +52,14 @@ impl Hospital {
             secrets: Default::default(),
             heard: Vec::new(),
             number,
+            approved,
             machine,
             rng,
         }
     }
 
     pub fn reboot(&mut self) {
-        self.machine = Site::new(self.me.clone(), self.stored.clone(), 10);
+        self.machine = Site::new(self.me.clone(), self.approved, self.stored.clone(), 10);
     }
 
     pub fn is_online(&self, ledger: &Ledger) -> bool {

@@ -52,9 +52,11 @@ pub fn model() -> Model {
     Model::from_tensors(tensors.map(|tensor| (tensor.clone(), vec![0; tensor.byte_len()]))).unwrap()
 }
 
+static CHARTER: LazyLock<Digest> = LazyLock::new(|| define(STUDY, &model(), NOW).charter.digest());
+
 pub fn site(index: u8, memory: Memory) -> Site {
     let name = format!("site-{index}").parse().unwrap();
-    Site::new(Identity { name, key: key(index), root: root().public() }, memory, 100)
+    Site::new(Identity { name, key: key(index), root: root().public() }, *CHARTER, memory, 100)
 }
 
 /// Steps a site, and trains and masks for it. Returns its other effects.

@@ -93,7 +93,9 @@ async fn testify(actor: Arc<Actor>, kit: Kit, memory: Memory, news: News) -> Opt
 
 /// A site that has just booted has no bytes to compare, and so proves whatever is within its bounds.
 fn prove(kit: &Kit, memory: Memory, news: News) -> Option<Testimony> {
-    let mut site = Site::new(Identity { name: kit.name(), key: kit.key.clone(), root: kit.root }, memory, 1);
+    let study = news.docket.as_ref()?.summonses.first()?.placement.context.study;
+    let mut site =
+        Site::new(Identity { name: kit.name(), key: kit.key.clone(), root: kit.root }, study, memory, 1);
     site.step(Input::News(news), Time::now(), &mut rand::rng()).into_iter().find_map(|effect| match effect {
         Effect::Testify(job) => job.run(&mut rand::rng()).ok(),
         _ => None,

@@ -22,7 +22,7 @@ use tokio::task::JoinHandle;
 use tokio_util::task::TaskTracker;
 use tracing::Instrument;
 use wardround_disk::{Disk, faulty};
-use wardround_identity::Kit;
+use wardround_identity::{Approvals, Kit};
 use wardround_site::Agent;
 
 use self::actor::Actor;
@@ -134,7 +134,8 @@ async fn run_agent(actor: Arc<Actor>) {
         let mut kit = Kit::load(host.folder.kit(&actor.name))?;
         let _last_mile = LastMile::lay(&host.world, actor.site, &mut kit.nodes)?;
         actor.state.send_modify(|state| state.kit = Some(kit.clone()));
-        let agent = Agent::new(kit, host.open_disk(&actor)?, Sleeper(actor.clone()));
+        let approval = Approvals::in_kit(host.folder.kit(&actor.name)).choose(None)?;
+        let agent = Agent::new(kit, approval, host.open_disk(&actor)?, Sleeper(actor.clone()));
         anyhow::Ok(agent.map_links(|node| Watched { node, actor: actor.clone() }).run().await?)
     };
     if let Err(error) = run.instrument(tracing::info_span!("site", name = %actor.name)).await {

@@ -11,10 +11,10 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{Instrument, error, info, warn};
-use wardround_identity::Time;
+use wardround_identity::{Approval, Time};
 use wardround_model::Layout;
 use wardround_net::blocking;
-use wardround_protocol::{KeepUp, SiteMessage, WithdrawalCause};
+use wardround_protocol::{KeepUp, News, Notice, SiteMessage, WithdrawalCause};
 use wardround_trainer::Trainer;
 
 use super::evidence::Evidence;
@@ -23,6 +23,7 @@ use super::network::pace;
 use super::network::route::Route;
 use super::receipts::{Receipts, Witness};
 use super::store::Store;
+use super::terms_log::TermsLog;
 use super::training::time_box::TimeBox;
 use super::training::{self, Bench};
 use super::upload::Uploader;
@@ -31,6 +32,8 @@ use crate::machine::{Effect, Input, MaskJob, Misbehaviour, Outgoing, Site, Testi
 
 pub(super) struct Driver<T, L> {
     nodes: Arc<Nodes<L>>,
+    approval: Approval,
+    terms_log: TermsLog,
     store: Store,
     receipts: Receipts,
     evidence: Evidence,
@@ -60,10 +63,19 @@ struct RoundTasks {
 const WIND_UP: Duration = Duration::from_secs(2);
 
 impl<T: Trainer, L: Link> Driver<T, L> {
-    pub fn new(nodes: Nodes<L>, store: Store, receipts: Receipts, evidence: Evidence, trainer: T) -> Self {
+    pub fn new(
+        nodes: Nodes<L>,
+        approval: Approval,
+        store: Store,
+        receipts: Receipts,
+        evidence: Evidence,
+        trainer: T,
+    ) -> Self {
         let time_box = TimeBox::default();
         Self {
             nodes: Arc::new(nodes),
+            approval,
+            terms_log: TermsLog::default(),
             store,
             receipts,
             evidence,
@@ -94,6 +106,9 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         self.poll(&site);
         while let Some(input) = next_input(&mut self.tasks).await? {
             let was_news = matches!(input, Input::News(_));
+            if let Input::News(news) = &input {
+                self.check_approval(news).await?;
+            }
             if let Input::Trained { layout, .. } = &input {
                 self.round.layout = layout.clone();
             }
@@ -109,6 +124,16 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             }
         }
         unreachable!("a poll is always under way")
+    }
+
+    /// Reads the kit again at each invitation, so that a hospital can withdraw its approval while the agent runs.
+    async fn check_approval(&mut self, news: &News) -> Result<(), Stopped> {
+        if !news.notices.iter().any(|notice| matches!(notice, Notice::Invited(_))) {
+            return Ok(());
+        }
+        let approval = self.approval.clone();
+        let stands = blocking(move || approval.still_stands()).await.map_err(Stopped::ApprovalUnreadable)?;
+        if stands { Ok(()) } else { Err(Stopped::ApprovalWithdrawn(self.approval.study.clone())) }
     }
 
     /// A holder checks hundreds of signatures in one step.
@@ -142,6 +167,9 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             Effect::StopWork => self.round.work_stopped.cancel(),
             Effect::RoundOver => mem::take(&mut self.round).cancel(),
             Effect::Caught { round, lie } => self.caught(round, &lie)?,
+            Effect::NotApproved { study, charter } => {
+                return Err(Stopped::NotApproved { study, charter, approved: self.approval.study.clone() });
+            }
             Effect::Finished => return Ok(ControlFlow::Break(())),
         }
         Ok(ControlFlow::Continue(()))
@@ -174,6 +202,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
 
     fn train(&mut self, job: TrainJob) {
         let invitation = job.invitation();
+        self.terms_log.note(invitation);
         info!(round = invitation.round, version = invitation.base.number, "invited; training");
         self.hold = pace::hold_for(Duration::from_millis(invitation.expected_training_ms));
         let (nodes, bench) = (self.nodes.clone(), self.bench.clone());

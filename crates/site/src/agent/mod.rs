@@ -9,6 +9,7 @@ mod network;
 mod receipts;
 mod stopped;
 mod store;
+mod terms_log;
 mod training;
 mod upload;
 
@@ -16,7 +17,7 @@ use std::time::Duration;
 
 use tracing::info;
 use wardround_disk::Disk;
-use wardround_identity::{Kit, Role};
+use wardround_identity::{Approval, Kit, Role};
 use wardround_protocol::client::Node;
 use wardround_trainer::Trainer;
 
@@ -35,6 +36,7 @@ use crate::machine::{Identity, Site};
 /// One site, ready to run.
 pub struct Agent<T, L = Node> {
     kit: Kit,
+    approval: Approval,
     disk: Disk,
     trainer: T,
     links: Vec<L>,
@@ -42,17 +44,18 @@ pub struct Agent<T, L = Node> {
 }
 
 impl<T: Trainer> Agent<T> {
-    /// `disk` is the site's state folder, which it must find again after a reboot.
-    pub fn new(kit: Kit, disk: Disk, trainer: T) -> Self {
-        Self { links: Node::distinct(&kit), kit, disk, trainer, longest_hold: pace::LONGEST_HOLD }
+    /// It works only for the charter in `approval`. `disk` is the site's state folder, which it must find again after a
+    /// reboot.
+    pub fn new(kit: Kit, approval: Approval, disk: Disk, trainer: T) -> Self {
+        Self { links: Node::distinct(&kit), kit, approval, disk, trainer, longest_hold: pace::LONGEST_HOLD }
     }
 }
 
 impl<T: Trainer, L: Link> Agent<T, L> {
     /// Wraps or replaces the link to each node.
     pub fn map_links<M: Link>(self, wrap: impl FnMut(L) -> M) -> Agent<T, M> {
-        let Self { kit, disk, trainer, links, longest_hold } = self;
-        Agent { links: links.into_iter().map(wrap).collect(), kit, disk, trainer, longest_hold }
+        let Self { kit, approval, disk, trainer, links, longest_hold } = self;
+        Agent { links: links.into_iter().map(wrap).collect(), kit, approval, disk, trainer, longest_hold }
     }
 
     /// Keeps long polls shorter than a proxy's limit on silent connections.
@@ -62,7 +65,7 @@ impl<T: Trainer, L: Link> Agent<T, L> {
 
     /// Takes part in rounds until the study ends. Dropping the future is as safe as a power cut.
     pub async fn run(self) -> Result<(), Stopped> {
-        let Self { kit, disk, mut trainer, links, longest_hold } = self;
+        let Self { kit, approval, disk, mut trainer, links, longest_hold } = self;
         if kit.role() != Role::Site {
             return Err(Stopped::NotASite(kit.role()));
         }
@@ -74,9 +77,10 @@ impl<T: Trainer, L: Link> Agent<T, L> {
 
         // A site that polls counts as online, and would be invited to rounds that it cannot train for.
         let samples = samples(&mut trainer).await;
-        info!(site = %me.name, "the trainer is ready; waiting for an invitation");
-        Driver::new(nodes, store, receipts, evidence, trainer)
-            .run(Site::new(me, memory, samples), witness)
+        let (study, charter) = (&approval.study, approval.charter);
+        info!(site = %me.name, %study, %charter, "the trainer is ready; waiting for an invitation");
+        Driver::new(nodes, approval, store, receipts, evidence, trainer)
+            .run(Site::new(me, charter, memory, samples), witness)
             .await
     }
 }

@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use wardround_identity::Role;
+use wardround_identity::{Digest, KitError, Name, Role};
 use wardround_protocol::Refusal;
 
 #[derive(Debug, thiserror::Error)]
@@ -12,6 +12,20 @@ pub enum Stopped {
     NotASite(Role),
     #[error("the kit lists no nodes; add the coordinator's addresses to its cluster.toml")]
     NoNodes,
+    #[error(
+        "the coordinator invited this site to the study {study} with the charter {charter}, but this agent works only \
+         for {approved} with the charter that the hospital approved. To take part, get that charter from the alliance, \
+         run `wardround approve CHARTER`, and start the agent with `--study {study}`. If the alliance announced no such \
+         study, tell it"
+    )]
+    NotApproved { study: Name, charter: Digest, approved: Name },
+    #[error(
+        "the hospital's approval of {0} was withdrawn or replaced; to take part again, approve the study's charter \
+         and start the agent again"
+    )]
+    ApprovalWithdrawn(Name),
+    #[error("the site cannot tell whether its study is still approved: {0}")]
+    ApprovalUnreadable(KitError),
     #[error("the coordinator has shut this site out: {0}")]
     ShutOut(Refusal),
     #[error("the site cannot keep its state, and may not go on without: {0}")]

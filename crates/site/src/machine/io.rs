@@ -3,7 +3,7 @@
 use std::fmt;
 
 use bytes::Bytes;
-use wardround_identity::Signed;
+use wardround_identity::{Digest, Name, Signed};
 use wardround_model::Layout;
 use wardround_protocol::{KeepUp, News, Refusal, SiteMessage, Upload, WithdrawalCause};
 use wardround_trainer::Trained;
@@ -51,6 +51,9 @@ pub enum Effect {
     RoundOver,
     /// The coordinator lied. The site's answer to that is among the other effects.
     Caught { round: u64, lie: Misbehaviour },
+    /// The site was invited under a charter that the root signed and its hospital did not approve, and has ignored that.
+    /// It is no proof of a lie, since the alliance may have gone on to its next study.
+    NotApproved { study: Name, charter: Digest },
     /// The study has saved its last version.
     Finished,
 }

@@ -2,7 +2,7 @@
 
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, PublicKey, Signed, Time};
+use wardround_identity::{Digest, PublicKey, Signed};
 use wardround_protocol::{Confirmation, Cursor, Stage, Upload, Version, Withdrawal, WithdrawalCause};
 use wardround_secagg::Secrets;
 use zeroize::Zeroizing;
@@ -31,7 +31,8 @@ pub struct Memory {
 struct Joined {
     round: u64,
     study: Digest,
-    chartered_at: Time,
+    /// The number of the first version of this study that the site was given.
+    first_version: u64,
     base: Version,
     /// The digest of the whole invitation.
     invitation: Digest,
@@ -90,10 +91,10 @@ impl Memory {
         samples: u64,
         rng: &mut impl CryptoRng,
     ) -> Result<(), Misbehaviour> {
-        let joined = Joined::by(invited);
+        let joined = Joined::by(invited, self.joined);
         match self.joined {
             Some(last) if last == joined => return Ok(()),
-            Some(last) => joined.follows(&last)?,
+            Some(last) => joined.follows(&last, invited.charter().max_rounds)?,
             None => {}
         }
         let mut seed = Zeroizing::new([0; 32]);
@@ -137,28 +138,31 @@ impl Memory {
 }
 
 impl Joined {
-    fn by(invited: &Invited) -> Self {
+    fn by(invited: &Invited, last: Option<Self>) -> Self {
         let invitation = invited.invitation();
+        let same_study = last.filter(|last| last.study == invited.study());
         Self {
             round: invitation.round,
             study: invited.study(),
-            chartered_at: invited.charter().signed_at,
+            first_version: same_study.map_or(invitation.base.number, |last| last.first_version),
             base: invitation.base,
             invitation: invitation.digest(),
         }
     }
 
-    fn follows(&self, last: &Self) -> Result<(), Misbehaviour> {
+    fn follows(&self, last: &Self, max_rounds: u64) -> Result<(), Misbehaviour> {
         let (seen, told) = (last.base, self.base);
         if self.round == last.round {
             Err(Misbehaviour::SecondInvitation)
         } else if self.study != last.study {
-            // The root's signature never expires, so an old charter could bring back limits since raised.
-            if self.chartered_at < last.chartered_at { Err(Misbehaviour::OlderCharter) } else { Ok(()) }
+            // Only the hospital can bring this about, by starting its agent for another approved study.
+            Ok(())
         } else if told.number < seen.number {
             Err(Misbehaviour::VersionWentBack { seen, told })
         } else if told.number == seen.number && told != seen {
             Err(Misbehaviour::VersionChanged { seen, told })
+        } else if told.number - self.first_version >= max_rounds {
+            Err(Misbehaviour::TooManyVersions { max: max_rounds })
         } else {
             Ok(())
         }

@@ -14,8 +14,8 @@ pub enum Misbehaviour {
     SecondInvitation,
     #[error("the study's charter is not signed by the alliance's root key")]
     UnsignedCharter,
-    #[error("the study's charter is older than that of a study which this site has already joined")]
-    OlderCharter,
+    #[error("it asked for more than the {max} versions that the charter allows")]
+    TooManyVersions { max: u64 },
     #[error("the round's quorum of {quorum} is below the charter's least, {least}")]
     QuorumBelowCharter { quorum: u32, least: u32 },
     #[error("a quorum of {quorum} hides nobody from {colluders} colluding site(s)")]

@@ -48,6 +48,8 @@ pub use train::TrainJob;
 /// One site's state machine.
 pub struct Site {
     me: Identity,
+    /// The digest of the only charter under which this site takes part.
+    approved: Digest,
     peers: Peers,
     memory: Memory,
     samples: u64,
@@ -76,10 +78,22 @@ impl Identity {
 
 impl Site {
     /// A site that has just booted. One that has never run starts from [`Memory::default`].
-    pub fn new(me: Identity, mut memory: Memory, samples: u64) -> Self {
+    ///
+    /// `approved` is the digest of the charter that its hospital approved.
+    pub fn new(me: Identity, approved: Digest, mut memory: Memory, samples: u64) -> Self {
         memory.forget_secrets_unless_under(me.key.public());
         let (peers, cursor, unsent) = (Peers::new(me.root), memory.cursor_at_boot(), memory.sat_out());
-        Self { me, peers, memory, samples, cursor, round: None, unsent, witness: Witness::default() }
+        Self {
+            me,
+            approved,
+            peers,
+            memory,
+            samples,
+            cursor,
+            round: None,
+            unsent,
+            witness: Witness::default(),
+        }
     }
 
     /// What to poll after.
@@ -195,7 +209,12 @@ impl Site {
             return effects.push(Effect::Caught { round, lie });
         }
         let signer = self.me.key.public();
-        let joined = invitation::check(round, invitation, &self.me.root)
+        let checked = invitation::check(round, invitation, &self.me.root);
+        if let Some(other) = checked.as_ref().ok().filter(|invited| invited.study() != self.approved) {
+            return effects
+                .push(Effect::NotApproved { study: other.charter().name.clone(), charter: other.study() });
+        }
+        let joined = checked
             .and_then(|invited| self.memory.join(&invited, signer, self.samples, rng).map(|()| invited));
         match joined {
             Ok(invited) if self.round.is_none() => {

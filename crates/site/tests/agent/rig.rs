@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 use wardround_disk::faulty;
-use wardround_identity::Digest;
+use wardround_identity::{Approvals, Digest};
 use wardround_protocol::{Cursor, Notice, Receipt, SiteMessage, Stage, WithdrawalCause};
 use wardround_site::{Agent, Stopped};
 use wardround_trainer::{Failure, Task, Trained, Trainer};
@@ -66,7 +66,9 @@ impl Rig {
 
     pub fn boot(&mut self) {
         let disk = faulty::open(self.path("")).unwrap();
-        let agent = Agent::new(self.play.kits[0].clone(), disk, FakeTrainer(self.script.clone()))
+        self.approvals().add_unsynced(&self.play.invitation.charter.body.name, self.play.approved).unwrap();
+        let approval = self.approvals().choose(None).unwrap();
+        let agent = Agent::new(self.play.kits[0].clone(), approval, disk, FakeTrainer(self.script.clone()))
             .map_links(|node| FakeNode { cluster: self.cluster.clone(), id: node.id() as usize });
         self.agent = Some(tokio::spawn(agent.run()));
     }
@@ -153,6 +155,10 @@ impl Rig {
         let mut state = self.state();
         state.receipt = None;
         state.nodes.iter_mut().for_each(|node| node.staged.clear());
+    }
+
+    pub fn approvals(&self) -> Approvals {
+        Approvals::in_kit(self.folder.path().join("kit"))
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

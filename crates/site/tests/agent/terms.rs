@@ -1,5 +1,8 @@
 //! The agent holds to the terms that its hospital approved.
 
+use wardround_protocol::{Charter, Stage};
+use wardround_site::Stopped;
+
 use crate::rig::*;
 
 #[tokio::test(start_paused = true)]
@@ -12,4 +15,29 @@ async fn a_delayed_download_does_not_shorten_training_below_the_signed_least() {
     rig.invite().await;
     assert!(rig.until(|_| rig.script.borrow().begun == 1).await > 30 * SECOND);
     assert_eq!(rig.script.borrow().time_left, Some(40 * SECOND));
+}
+
+/// The hospital once approved a pilot as well, but this agent was started for the study.
+#[tokio::test(start_paused = true)]
+async fn an_agent_stops_rather_than_work_for_another_study_even_one_that_is_approved() {
+    let (mut rig, _) = Rig::running().await;
+    let pilot = Charter { name: "pilot".parse().unwrap(), ..rig.play.invitation.charter.body.clone() };
+    rig.approvals().add(&pilot.name, pilot.digest()).unwrap();
+    rig.play.invitation.charter = rig.play.root.sign(pilot);
+    rig.announce(Stage::Keys, [rig.play.invitation()]);
+    assert!(matches!(rig.exit().await, Err(Stopped::NotApproved { study, .. }) if study.as_str() == "pilot"));
+    assert_eq!(rig.state().messages, []);
+    assert_eq!(rig.script.borrow().begun, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_running_agent_joins_no_round_after_its_approval_is_withdrawn() {
+    let (mut rig, _) = Rig::running().await;
+    rig.upload().await;
+    rig.approvals().withdraw(&rig.play.invitation.charter.body.name).unwrap();
+    rig.next_round();
+    let sent = rig.state().messages.len();
+    rig.announce(Stage::Keys, [rig.play.invitation()]);
+    assert!(matches!(rig.exit().await, Err(Stopped::ApprovalWithdrawn(_))));
+    assert_eq!((rig.state().messages.len(), rig.script.borrow().begun), (sent, 1));
 }

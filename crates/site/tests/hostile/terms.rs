@@ -1,6 +1,8 @@
 //! A coordinator tells every site the same harmful thing. The masks would cancel, so only the charter can stop it.
 
-use wardround_protocol::{ForbiddenChange, Invitation, Range, Stage};
+use wardround_identity::Time;
+use wardround_protocol::{Charter, ForbiddenChange, Invitation, Range, Stage};
+use wardround_site::machine::Effect;
 use wardround_site::machine::Misbehaviour::{SettingsAgainstCharter, TrainingBelowCharter};
 
 use crate::coordinator::{Coordinator, Refusals, all};
@@ -24,6 +26,18 @@ fn it_gives_every_trainer_one_step_or_a_batch_of_one() {
 fn it_gives_every_site_a_time_box_of_one_millisecond() {
     let refusals = nobody_joins(|invitation| invitation.expected_training_ms = 1);
     assert_eq!(refusals, all(0..SITES, TrainingBelowCharter { told_ms: 1, least_ms: 150_000 }));
+}
+
+/// With a quorum of three, two colluders read the third site's update. These sites have no memory of any study.
+#[test]
+fn it_shows_new_sites_the_charter_of_a_small_pilot() {
+    let mut play = study();
+    let pilot = Charter { signed_at: Time(1), least_quorum: 3, ..play.invitation.charter.body.clone() };
+    (play.invitation.charter, play.invitation.quorum) = (play.root.sign(pilot), 3);
+    for site in 0..SITES {
+        let effects = play.tell(site, Stage::Keys, [play.invitation()]);
+        assert!(matches!(effects[..], [Effect::NotApproved { .. }]), "{effects:?}");
+    }
 }
 
 #[test]

@@ -31,22 +31,47 @@ fn a_quorum_that_hides_nobody_is_refused_even_if_the_root_signed_it() {
 }
 
 #[test]
-fn an_older_charter_cannot_bring_back_weaker_limits() {
-    let mut play = Play::invited();
-    let old =
-        play.root.sign(Charter { signed_at: Time(1), colluders: 0, ..play.invitation.charter.body.clone() });
-    let effects = invite(&mut play, |invitation| (invitation.round, invitation.charter) = (ROUND + 1, old));
-    assert_caught(&effects, Misbehaviour::OlderCharter);
+fn no_other_charter_can_bring_in_weaker_limits_whether_it_is_older_or_newer() {
+    for signed_at in [Time(1), Time(2000)] {
+        let mut play = Play::invited();
+        let other =
+            play.root.sign(Charter { signed_at, colluders: 0, ..play.invitation.charter.body.clone() });
+        let effects =
+            invite(&mut play, |invitation| (invitation.round, invitation.charter) = (ROUND + 1, other));
+        assert_eq!(kinds(&effects), ["persist", "over", "not approved"]);
+    }
 }
 
 #[test]
-fn a_newer_study_may_start_again_from_version_0() {
+fn a_site_that_approves_a_study_after_it_was_invited_can_still_join_that_round() {
+    let mut play = Play::new();
+    let other = play.root.sign(Charter { signed_at: Time(2000), ..play.invitation.charter.body.clone() });
+    assert_eq!(kinds(&invite(&mut play, |invitation| invitation.charter = other)), ["not approved"]);
+    play.sign_charter(|_| {});
+    assert_eq!(kinds(&invite(&mut play, |_| {})), ["persist", "keys", "train"]);
+}
+
+#[test]
+fn another_approved_study_may_start_again_from_version_0() {
     let mut play = Play::invited();
-    let (signed_at, first_model) = (Time(2000), play.invitation.base.hash);
-    play.invitation.charter =
-        play.root.sign(Charter { signed_at, first_model, ..play.invitation.charter.body });
+    let first_model = play.invitation.base.hash;
+    play.sign_charter(|charter| charter.first_model = first_model);
     let effects = invite(&mut play, |invitation| (invitation.round, invitation.base.number) = (ROUND + 1, 0));
-    assert_eq!(kinds(&effects), ["persist", "over", "keys", "train"]);
+    assert_eq!(kinds(&effects), ["persist", "keys", "train"]);
+}
+
+#[test]
+fn a_site_trains_on_no_more_versions_than_the_charter_allows_even_across_reboots() {
+    let mut play = Play::under(|charter| charter.max_rounds = 2);
+    let next_version = |invitation: &mut Invitation| {
+        invitation.round += 1;
+        invitation.base.number += 1;
+    };
+    for _ in 0..2 {
+        assert!(kinds(&invite(&mut play, next_version)).contains(&"train"));
+        play.reboot(0);
+    }
+    assert_caught(&invite(&mut play, next_version), Misbehaviour::TooManyVersions { max: 2 });
 }
 
 #[test]

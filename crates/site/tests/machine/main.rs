@@ -53,6 +53,7 @@ fn kinds(effects: &[Effect]) -> Vec<&'static str> {
         Effect::StopWork => "stop",
         Effect::RoundOver => "over",
         Effect::Caught { .. } => "caught",
+        Effect::NotApproved { .. } => "not approved",
         Effect::Finished => "finished",
     };
     effects.iter().map(kind).collect()

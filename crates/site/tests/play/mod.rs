@@ -31,6 +31,8 @@ pub struct Play {
     pub sent: Sent,
     /// What each site last had stored.
     pub stored: Vec<Memory>,
+    /// The digest of the charter that every hospital has approved.
+    pub approved: Digest,
     sites: Vec<Site>,
 }
 
@@ -90,9 +92,10 @@ impl Play {
             expected_training_ms: 0,
             trainer_settings,
         };
-        let sites = kits.iter().map(|kit| boot(kit, Memory::default(), 10)).collect();
+        let approved = invitation.charter.body.digest();
+        let sites = kits.iter().map(|kit| boot(kit, approved, Memory::default(), 10)).collect();
         let stored = vec![Memory::default(); SITES];
-        Self { root, kits, model, invitation, sent: Sent::default(), stored, sites }
+        Self { root, kits, model, invitation, sent: Sent::default(), stored, approved, sites }
     }
 
     /// A new play, whose study has other terms than the usual ones.
@@ -102,13 +105,17 @@ impl Play {
         play
     }
 
-    /// The root signs a changed charter, and the invitation takes its settings.
+    /// The root signs a changed charter, every site restarts with it approved, and the invitation takes its settings.
     pub fn sign_charter(&mut self, change: impl FnOnce(&mut Charter)) {
         let mut charter = self.invitation.charter.body.clone();
         change(&mut charter);
         self.invitation.expected_training_ms = charter.least_training_ms;
         self.invitation.trainer_settings = charter.recipe.trainer_settings.clone();
+        self.approved = charter.digest();
         self.invitation.charter = self.root.sign(charter);
+        for (site, kit) in self.kits.iter().enumerate() {
+            self.sites[site] = boot(kit, self.approved, self.stored[site].clone(), 10);
+        }
     }
 
     /// Every site has sent its keys.
@@ -211,7 +218,7 @@ impl Play {
 
     /// The trainer comes back with another sample count, as it well may.
     pub fn reboot(&mut self, site: usize) {
-        self.sites[site] = boot(&self.kits[site], self.stored[site].clone(), 11);
+        self.sites[site] = boot(&self.kits[site], self.approved, self.stored[site].clone(), 11);
     }
 
     pub fn wipe(&mut self, site: usize) {
@@ -330,6 +337,6 @@ impl Sent {
     }
 }
 
-fn boot(kit: &Kit, memory: Memory, samples: u64) -> Site {
-    Site::new(Identity { name: kit.name(), key: kit.key.clone(), root: kit.root }, memory, samples)
+fn boot(kit: &Kit, approved: Digest, memory: Memory, samples: u64) -> Site {
+    Site::new(Identity { name: kit.name(), key: kit.key.clone(), root: kit.root }, approved, memory, samples)
 }

@@ -81,6 +81,7 @@ impl Args {
 struct Cluster<'a> {
     replicas: Vec<Running<'a>>,
     root: PathBuf,
+    charter: PathBuf,
     operator_kit: PathBuf,
     auditor_kit: PathBuf,
     reader_kit: PathBuf,
@@ -135,6 +136,7 @@ fn announce(alliance: &LocalAlliance, replicas: Vec<Running>, output: Output) ->
     let cluster = Cluster {
         replicas,
         root: alliance.dir.join("root"),
+        charter: alliance.charter_file(),
         operator_kit: alliance.kit_dir(&alliance.operator),
         auditor_kit: alliance.kit_dir(&alliance.auditor),
         reader_kit: alliance.kit_dir(&alliance.reader),

@@ -1,6 +1,7 @@
 //! A module for each subcommand, under its name.
 
 pub mod alliance;
+pub mod approve;
 pub mod audit;
 pub mod cluster;
 pub mod completions;

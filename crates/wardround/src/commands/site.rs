@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use wardround_disk::Disk;
-use wardround_identity::Kit;
-use wardround_site::Agent;
+use wardround_identity::{Approvals, Kit, Name, Role};
+use wardround_site::{Agent, Stopped};
 use wardround_trainer::{ChildTrainer, Patience};
 
 #[derive(clap::Args)]
@@ -19,6 +19,9 @@ pub struct Args {
     /// from a backup
     #[arg(long, value_name = "DIR")]
     state: PathBuf,
+    /// The approved study to work for. It may be left out while only one is approved
+    #[arg(long, value_name = "NAME")]
+    study: Option<Name>,
     /// The longest that a connection is left silent. Lower it if a firewall cuts idle connections sooner
     #[arg(long, default_value = "20s", value_parser = humantime::parse_duration, value_name = "TIME")]
     longest_poll: Duration,
@@ -27,9 +30,12 @@ pub struct Args {
     trainer: Vec<OsString>,
 }
 
-pub async fn run(Args { kit, state, longest_poll, trainer }: Args) -> Result<()> {
+pub async fn run(Args { kit: kit_dir, state, study, longest_poll, trainer }: Args) -> Result<()> {
     ensure!(longest_poll >= Duration::from_secs(1), "--longest-poll is too short; set it to 1s or more");
-    let (kit, disk) = (Kit::load(kit)?, Disk::open(state)?);
+    let kit = Kit::load(&kit_dir)?;
+    ensure!(kit.role() == Role::Site, Stopped::NotASite(kit.role()));
+    let approval = Approvals::in_kit(&kit_dir).choose(study.as_ref())?;
+    let disk = Disk::open(state)?;
     let trainer = ChildTrainer::spawn(&trainer, Patience::default())?;
-    Ok(Agent::new(kit, disk, trainer).with_longest_hold(longest_poll).run().await?)
+    Ok(Agent::new(kit, approval, disk, trainer).with_longest_hold(longest_poll).run().await?)
 }

@@ -7,6 +7,7 @@ use serde_json::json;
 use wardround_identity::{Name, Root, Signed, Time};
 use wardround_protocol::{Charter, Definition, NewStudy, Operation, Restoration, RetryWaiver, StudyFile};
 
+use crate::commands::approve;
 use crate::files;
 use crate::output::{self, Output};
 use crate::session::Session;
@@ -142,10 +143,9 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
 fn sign(study: &Path, root: &Path, out: &Path, output: Output) -> Result<()> {
     let charter = Root::load(root)?.sign(StudyFile::load(study)?.define(Time::now())?.charter);
     files::write_json(out, &charter)?;
-    let (Charter { name, least_quorum, colluders, .. }, out) = (&charter.body, out.display());
+    let (terms, out) = (approve::in_plain_words(&charter.body), out.display());
     let text = format!(
-        "Signed {name}: no sum of fewer than {least_quorum} sites is opened, and {colluders} may collude.\n\
-         Give {out} to the operator for `study start`."
+        "{terms}\n\nGive {out} to the operator for `study start`, and to each hospital for `approve`."
     );
     output.print(&charter.body, text)
 }

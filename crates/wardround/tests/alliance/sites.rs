@@ -3,13 +3,22 @@
 use tokio::task::JoinHandle;
 use wardround_disk::Disk;
 use wardround_fixtures::Steady;
+use wardround_identity::{Approvals, Signed};
+use wardround_protocol::Charter;
 use wardround_site::{Agent, Stopped};
 
 use crate::cluster::Cluster;
 
 pub const STEP: f32 = 0.125;
 
+/// The hospital approves the office's `charter.json` first.
 pub fn run_site(cluster: &Cluster, name: &str) -> JoinHandle<Result<(), Stopped>> {
     let disk = Disk::open(cluster.office.path(&format!("{name}.state"))).unwrap();
-    tokio::spawn(Agent::new(cluster.office.kit(name), disk, Steady { samples: 100, step: STEP }).run())
+    let charter: Signed<Charter> = serde_json::from_str(&cluster.office.read("charter.json")).unwrap();
+    let approvals = Approvals::in_kit(cluster.office.path(name));
+    approvals.add(&charter.body.name, charter.body.digest()).unwrap();
+    let approval = approvals.choose(None).unwrap();
+    tokio::spawn(
+        Agent::new(cluster.office.kit(name), approval, disk, Steady { samples: 100, step: STEP }).run(),
+    )
 }

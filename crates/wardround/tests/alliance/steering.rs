@@ -74,6 +74,5 @@ async fn start_with_another_model(cluster: &Cluster) {
     let tensor = |name, len| (Tensor::new(name, [len], DType::F32), 1f32.to_le_bytes().repeat(len));
     let model = Model::from_tensors([tensor("u", 1), tensor("v", PARAMETERS - 1)]).unwrap();
     std::fs::write(cluster.office.path("first.safetensors"), model.bytes()).unwrap();
-    cluster.office.run("study sign study.toml --root root --out next.json").await;
-    cluster.run("study start study.toml --charter next.json --kit operator").await;
+    cluster.start_study().await;
 }

@@ -10,7 +10,7 @@ use tokio::process::Child;
 use tokio::time::timeout;
 use wardround_disk::Disk;
 use wardround_fixtures::{Steady, define, zeros};
-use wardround_identity::{Kit, Time};
+use wardround_identity::{Approvals, Kit, Time};
 use wardround_local::{LocalAlliance, Plan};
 use wardround_protocol::{AuditQuery, Line, Operation};
 use wardround_site::Agent;
@@ -49,7 +49,8 @@ impl Ward {
     pub async fn run_study(&self) {
         let run = |kit: &Kit| {
             let disk = Disk::open(self.alliance.kit_dir(kit).join("state")).unwrap();
-            tokio::spawn(Agent::new(kit.clone(), disk, Steady { samples: 10, step: 0.25 }).run())
+            let approval = Approvals::in_kit(self.alliance.kit_dir(kit)).choose(None).unwrap();
+            tokio::spawn(Agent::new(kit.clone(), approval, disk, Steady { samples: 10, step: 0.25 }).run())
         };
         let agents = try_join_all(self.alliance.sites[..HONEST].iter().map(run));
         timeout(STALL, agents)

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use tokio::process::{Child, Command};
 use tokio::time::{Instant, sleep};
 use wardround_fixtures::{define, zeros};
-use wardround_identity::Time;
+use wardround_identity::{Approvals, Time};
 use wardround_local::{LocalAlliance, Plan};
 use wardround_protocol::Operation;
 
@@ -180,6 +180,9 @@ impl Trial {
             ["kit", "update"].map(|kind| self.folder.path().join(format!("tapped-{site}.{kind}")));
         if !kit.exists() {
             self.taps[site].kit.save_unsynced(&kit).unwrap();
+            let approval =
+                Approvals::in_kit(self.alliance.kit_dir(&self.taps[site].kit)).choose(None).unwrap();
+            Approvals::in_kit(&kit).add_unsynced(&approval.study, approval.charter).unwrap();
             fs::write(&update, plants::floats(site)).unwrap();
         }
         let log = File::options().create(true).append(true).open(self.site_log(site)).unwrap();

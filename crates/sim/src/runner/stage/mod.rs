@@ -7,9 +7,9 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::Context;
-use wardround_identity::{Kit, Membership, Name, NodeAddress, Role, Root, Signed, Terms, Time};
+use wardround_identity::{Approvals, Kit, Membership, Name, NodeAddress, Role, Root, Signed, Terms, Time};
 use wardround_protocol::client::Client;
-use wardround_protocol::{NewStudy, Operation, StudyFile};
+use wardround_protocol::{Definition, NewStudy, Operation, StudyFile};
 
 use self::venue::Venue;
 use self::wiring::Wiring;
@@ -27,15 +27,16 @@ pub struct Stage {
     /// It reaches the nodes past every proxy, and never gives up.
     pub operator: Client,
     pub operator_name: Name,
-    /// The user's own lines of the study file.
-    settings: toml::Table,
+    study: NewStudy,
 }
 
 /// Sites enrolled by one operation.
 const ENROLMENT_BATCH: usize = 500;
 
 impl Stage {
-    /// Founds the alliance, and writes the nodes' and the operator's kits.
+    /// Founds the alliance, signs the study, and writes the nodes' and the operator's kits.
+    ///
+    /// `settings` are the user's own lines of the study file.
     pub fn new(folder: RunFolder, venue: Venue, settings: toml::Table) -> anyhow::Result<Self> {
         let world = folder.world()?;
         let (root, wiring) = match &venue {
@@ -59,14 +60,21 @@ impl Stage {
         let (recorder, study) = (Recorder::create(&folder.record())?, &world.scenario.study);
         let (replicas, nodes) = (study.replicas, root.nodes.len() as u64);
         recorder.note(Fact::Founded { root: root.public(), replicas, nodes, quorum: study.quorum });
+        fs::write(folder.model(0), world.first_model()?.bytes())?;
+        let Definition { charter, settings, first_model } =
+            study_file(&world, &folder, settings)?.define(Time::now())?;
         Ok(Self {
+            study: NewStudy {
+                charter: root.sign(charter),
+                settings,
+                first_model: first_model.bytes().clone(),
+            },
             recorder,
             operator_name: operator.name(),
             operator: Client::new(&operator).with_patience(Duration::from_secs(365 * 24 * 3600)),
             world,
             folder,
             venue,
-            settings,
             wiring,
             root,
         })
@@ -78,21 +86,18 @@ impl Stage {
         for batch in sites.collect::<anyhow::Result<Vec<_>>>()?.chunks(ENROLMENT_BATCH) {
             self.operate(Operation::Enrol(batch.to_vec())).await?;
         }
-        fs::write(self.folder.model(0), self.world.first_model()?.bytes())?;
-        let study = self.study_file()?.define(Time::now())?;
-        let (charter, first_model) = (self.root.sign(study.charter), study.first_model.bytes().clone());
-        self.operator
-            .start_study(&NewStudy { charter, settings: study.settings, first_model }, |_| {})
-            .await?;
+        self.operator.start_study(&self.study, |_| {}).await?;
         self.operate(Operation::Pause { at_version: 0 }).await
     }
 
-    /// Writes a site's kit.
+    /// Writes a site's kit, with the study approved.
     pub fn admit(&self, site: usize) -> anyhow::Result<Signed<Membership>> {
         let region = self.world.region(site).and_then(|region| region.name.parse().ok());
         let mut kit = self.root.kit(site_name(site), Role::Site, &Terms { region, ..Terms::default() });
         kit.nodes = self.wiring.for_sites();
         kit.save_unsynced(self.folder.kit(&kit.name()))?;
+        let charter = &self.study.charter.body;
+        Approvals::in_kit(self.folder.kit(&kit.name())).add_unsynced(&charter.name, charter.digest())?;
         Ok(kit.membership())
     }
 
@@ -114,25 +119,25 @@ impl Stage {
         exchange.end(&result, |()| Reply::Done);
         result.context("the coordinator turned the operator down")
     }
+}
 
-    /// The smallest study file, through the ordinary defaults. It sees only `[study]`, `[declared]` and the tensors.
-    fn study_file(&self) -> anyhow::Result<StudyFile> {
-        let (study, declared) = (&self.world.scenario.study, &self.world.scenario.declared);
-        let mut file = toml::toml! {
-            name = "simulation"
-            model = "models/0.safetensors"
-            rounds = (study.rounds as i64)
-            invite = (study.invited as i64)
-            quorum = (study.quorum as i64)
-            expected_training_s = (declared.median_training_s)
-            max_abs_update = (declared.max_abs_update)
-            max_samples = (declared.max_samples)
-        };
-        // A study always withstands one colluder, which covers a world with none.
-        file.extend(study.colluders.map(|colluders| ("colluders".into(), colluders.max(1).into())));
-        file.extend(self.settings.clone());
-        let path = self.folder.root.join("study.toml");
-        fs::write(&path, file.to_string())?;
-        Ok(StudyFile::load(&path)?)
-    }
+/// The smallest study file, through the ordinary defaults. It sees only `[study]`, `[declared]` and the tensors.
+fn study_file(world: &World, folder: &RunFolder, settings: toml::Table) -> anyhow::Result<StudyFile> {
+    let (study, declared) = (&world.scenario.study, &world.scenario.declared);
+    let mut file = toml::toml! {
+        name = "simulation"
+        model = "models/0.safetensors"
+        rounds = (study.rounds as i64)
+        invite = (study.invited as i64)
+        quorum = (study.quorum as i64)
+        expected_training_s = (declared.median_training_s)
+        max_abs_update = (declared.max_abs_update)
+        max_samples = (declared.max_samples)
+    };
+    // A study always withstands one colluder, which covers a world with none.
+    file.extend(study.colluders.map(|colluders| ("colluders".into(), colluders.max(1).into())));
+    file.extend(settings);
+    let path = folder.root.join("study.toml");
+    fs::write(&path, file.to_string())?;
+    Ok(StudyFile::load(&path)?)
 }

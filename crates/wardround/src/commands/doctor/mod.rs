@@ -1,5 +1,6 @@
 //! `wardround doctor`: finds what would keep a member from working, and says how to fix it.
 
+mod approval;
 mod disk;
 mod finding;
 mod kit;
@@ -11,6 +12,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use wardround_identity::{Name, Role};
 
 use self::finding::{Finding, Level};
 use crate::output::Output;
@@ -24,9 +26,12 @@ pub struct Args {
     /// A site's state folder, or a node's data folder
     #[arg(long, visible_alias = "data", value_name = "DIR")]
     state: Option<PathBuf>,
-    /// Let the trainer train once on this study's first model. The result goes nowhere
+    /// The approved study that a site would work for. It may be left out while only one is approved
+    #[arg(long, value_name = "NAME")]
+    study: Option<Name>,
+    /// Let the trainer train once on the first model of this study.toml. The result goes nowhere
     #[arg(long, value_name = "FILE", requires = "trainer")]
-    study: Option<PathBuf>,
+    study_file: Option<PathBuf>,
     /// How long to wait for a node's answer
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
     patience: Duration,
@@ -47,13 +52,17 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     let (kit, found) = kit::check(&args.kit);
     report(found);
     if let Some(kit) = &kit {
-        report(route::check(kit, args.patience).await);
+        let (found, status) = route::check(kit, args.patience).await;
+        report(found);
+        if kit.role() == Role::Site {
+            report(vec![approval::check(&args.kit, args.study.as_ref(), status.as_ref())]);
+        }
     }
     if let Some(state) = &args.state {
         report(disk::check(state));
     }
     if !args.trainer.is_empty() {
-        report(trainer::check(&args.trainer, args.start_within, args.study.as_deref()).await?);
+        report(trainer::check(&args.trainer, args.start_within, args.study_file.as_deref()).await?);
     }
     if output.json {
         println!("{}", serde_json::to_string(&findings)?);

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use wardround_identity::Kit;
 use wardround_net::reqwest::{self, Response, header};
 use wardround_protocol::client::{Client, Error};
-use wardround_protocol::{Refusal, route};
+use wardround_protocol::{Refusal, Status, route};
 
 use super::{Finding, Level};
 
@@ -58,7 +58,8 @@ const CAUSES: [(&str, &str, &str); 9] = [
     ),
 ];
 
-pub async fn check(kit: &Kit, patience: Duration) -> Vec<Finding> {
+/// Also returns the cluster's status, if it gave one.
+pub async fn check(kit: &Kit, patience: Duration) -> (Vec<Finding>, Option<Status>) {
     let http = &wardround_net::client(kit, None);
     let visits = kit.nodes.iter().map(async |node| {
         let answer = http.get(format!("{}{}", node.url, route::STATUS)).timeout(patience).send().await;
@@ -68,15 +69,19 @@ pub async fn check(kit: &Kit, patience: Duration) -> Vec<Finding> {
         }
     });
     let (mut findings, skews): (Vec<_>, Vec<_>) = join_all(visits).await.into_iter().unzip();
+    let mut status = None;
     if findings.iter().any(|finding| finding.level == Level::Ok) {
         // One node is enough to work with.
         for finding in findings.iter_mut().filter(|finding| finding.level == Level::Problem) {
             finding.level = Level::Warning;
         }
         findings.extend(skews.into_iter().flatten().min_by_key(|skew| skew.size).map(judge_clock));
-        findings.push(standing(kit, patience).await);
+        // It asks for the status only. A poll would make the site count as online, and get it invited.
+        let answer = Client::new(kit).with_patience(patience).status().await;
+        findings.push(standing(&answer));
+        status = answer.ok();
     }
-    findings
+    (findings, status)
 }
 
 fn diagnose(url: &str, error: &reqwest::Error) -> Finding {
@@ -123,10 +128,9 @@ fn judge_clock(Skew { size, is_ahead }: Skew) -> Finding {
     }
 }
 
-/// Asks for the status only. A poll would make the site count as online, and get it invited.
-async fn standing(kit: &Kit, patience: Duration) -> Finding {
+fn standing(answer: &Result<Status, Error>) -> Finding {
     const OPERATORS: &str = "Nothing is wrong here. Tell the operator.";
-    match Client::new(kit).with_patience(patience).status().await {
+    match answer {
         Ok(status) if status.in_touch => Finding::ok("cluster_ok", "it has a majority, and accepts this kit"),
         Ok(_) => Finding::warning("cluster_no_majority", "too few of its nodes are in touch", OPERATORS),
         Err(Error::Refused { reason: Refusal::NotEnrolled, .. }) => Finding::problem(

@@ -1,0 +1,134 @@
+//! `wardround approve`: a hospital reads a study's signed terms, and agrees to them or withdraws its agreement.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+use wardround_identity::{Approvals, Kit, Name, Role, Signed};
+use wardround_protocol::{Charter, Recipe};
+
+use crate::files;
+use crate::output::Output;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "It asks no questions: running it is the hospital's consent. Read the terms first with --show."
+)]
+pub struct Args {
+    /// The study's signed terms, as the alliance sent them
+    #[arg(required_unless_present = "withdraw")]
+    charter: Option<PathBuf>,
+    /// The folder with this site's credentials
+    #[arg(long, env = "WARDROUND_KIT", value_name = "DIR")]
+    kit: PathBuf,
+    /// Only show the terms, and approve nothing
+    #[arg(long)]
+    show: bool,
+    /// Withdraw the approval of this study. A running agent stops when it is next invited
+    #[arg(long, value_name = "STUDY", conflicts_with_all = ["charter", "show"])]
+    withdraw: Option<Name>,
+}
+
+pub fn run(Args { charter, kit: kit_dir, show, withdraw }: Args, output: Output) -> Result<()> {
+    let (kit, approvals) = (Kit::load(&kit_dir)?, Approvals::in_kit(&kit_dir));
+    if let Some(study) = withdraw {
+        approvals.withdraw(&study)?;
+        let text = format!(
+            "Withdrew the approval of {study}. A running agent joins no further round; stop it to leave the one under way."
+        );
+        return output.print(json!({ "study": study, "approved": false }), text);
+    }
+    let charter = read_charter(&charter.expect("clap requires a charter or --withdraw"), &kit)?;
+    let (study, digest) = (&charter.name, charter.digest());
+    // An unreadable approval counts as none, so that approving again mends it.
+    let before = approvals.get(study).ok().flatten().map(|approval| approval.charter);
+    let outcome = if show {
+        match before {
+            Some(before) if before == digest => "This hospital has approved these terms.".into(),
+            _ => "Nothing was approved. To approve these terms, run this again without --show.".into(),
+        }
+    } else {
+        let role = kit.role();
+        ensure!(
+            role == Role::Site,
+            "this is a kit for the role of {role}; only a site's kit can approve a study"
+        );
+        approvals.add(study, digest)?;
+        match before.filter(|&before| before != digest) {
+            Some(before) => {
+                format!("Approved {study}, in place of its charter {before}. Start the agent again.")
+            }
+            None => format!("Approved {study}. To undo this, run `wardround approve --withdraw {study}`."),
+        }
+    };
+    let approved = !show || before == Some(digest);
+    output.print(
+        json!({ "study": study, "digest": digest, "approved": approved, "terms": charter }),
+        format!("{}\n\n{outcome}", in_plain_words(&charter)),
+    )
+}
+
+/// Every term of a charter, for a person who must decide whether to agree to it.
+pub fn in_plain_words(charter: &Charter) -> String {
+    // Listing every field makes the compiler ask for a sentence about any new one.
+    let Charter {
+        name,
+        signed_at,
+        first_model,
+        model_bytes,
+        least_quorum,
+        colluders,
+        max_weight,
+        max_abs_update,
+        max_rounds,
+        least_training_ms,
+        clip_outliers,
+        recipe: Recipe { optimizer, trainer_settings, amendable },
+        answer_deadline_s,
+    } = charter;
+    let least_training = humantime::format_duration(Duration::from_millis(*least_training_ms));
+    let answer_deadline = humantime::format_duration(Duration::from_secs(*answer_deadline_s));
+    let clipping = match clip_outliers {
+        true => "A few updates that are far larger than the rest may be scaled down.",
+        false => "Updates that are far larger than the rest are averaged as they are.",
+    };
+    let hyperparameters = optimizer.settings().into_iter().map(|(key, value)| format!("{key} = {}", value.0));
+    let (optimizer, hyperparameters) = (optimizer.name(), Vec::from_iter(hyperparameters).join(", "));
+    let ranges = amendable.iter().map(|(name, range)| format!("{} {range}", name.escape_debug()));
+    let changes = match Vec::from_iter(ranges).join("; ") {
+        none if none.is_empty() => "The operator may change none of these settings.".into(),
+        ranges => format!("The operator may change only these settings: {ranges}."),
+    };
+    format!(
+        "The study {name}, signed by the alliance's root at {signed_at}.\n\
+         Its charter has the digest {digest}.\n\
+         \n\
+         Privacy\n\
+         - A hospital's update is masked, and is only ever opened in a sum over at least {least_quorum} hospitals (the least quorum).\n\
+         - That holds even if the coordinator lies and {colluders} hospital(s) collude with it.\n\
+         - The study saves at most {max_rounds} versions of the model. Many sums together reveal more about a hospital than one does.\n\
+         - If a round is spoiled, every hospital's agent must prove that it was not the cause. If one has not answered after {answer_deadline}, \
+         the round may be repeated without it, which can expose its update for that round. The root can also allow such a repeat.\n\
+         - The coordinator sees how many samples each hospital has, up to {max_weight}. None weighs more than that in the average.\n\
+         \n\
+         Training\n\
+         - It starts from a model of {model_bytes} bytes, with the hash {first_model}.\n\
+         - Every trainer gets these settings: {trainer_settings}\n\
+         - The average update is applied with {optimizer} ({hyperparameters}).\n\
+         - {changes}\n\
+         - A trainer is given at least {least_training} in each round.\n\
+         - One hospital moves a weight by at most {max_abs_update} in one round. {clipping}",
+        digest = charter.digest(),
+    )
+}
+
+fn read_charter(path: &Path, kit: &Kit) -> Result<Charter> {
+    let signed: Signed<Charter> = files::read_json(path, "a charter from `wardround study sign`")?;
+    signed.verify(&kit.root).ok().cloned().with_context(|| {
+        format!(
+            "{} was not signed by this alliance's root, or was changed since; do not use it",
+            path.display()
+        )
+    })
+}

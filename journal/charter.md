@@ -1,0 +1,57 @@
+# What the root signs, and what a hospital approves
+
+## The problem
+
+An independent review of commit `875819e` showed three things.
+
+- **An operator's kit was enough to isolate a site.** It set a tiny server learning rate and a large batch, saved a version, revoked the victim and saved another. The difference had a cosine of 0.97 with the victim's update.
+- **A coordinator could give every site the same harmful settings**, such as one step on one record, or a time box of 1 ms. Binding the invitation into the masks does not help, because the masks still cancel.
+- **A site took any charter that the root had ever signed.** With a pilot's charter (a quorum of 3) and two colluders, the review read a new site's exact update. A hospital was also never told a study's name or settings.
+
+We wrote these as tests first, and saw each fail: all 40 sites joined under each of the three lies in `site/tests/hostile/terms.rs`, `study amend` took the tiny learning rate (`wardround/tests/alliance/terms.rs`),
+and a slow download left the trainer 15 s of a 60 s time box where the test asks for 40 (`site/tests/agent/terms.rs`).
+
+## Which settings the root signs
+
+For each setting we asked whether it gives an operator a way to isolate a site that it would not have otherwise. The operator can always revoke sites, so it can already choose who is counted, down to the quorum.
+
+| Setting | Now | Why |
+|---|---|---|
+| `[settings]` | signed, with ranges | They decide what an update reveals. |
+| `[optimizer]` | signed, with ranges | A tiny learning rate holds the model still, so that sites repeat their updates. |
+| `expected_training_s` | at least the signed `least_training_s` | A short time box silences the trainers that obey it. A longer one only lets slow sites finish the signed work. |
+| `rounds` | at most the signed `max_rounds` | Every further sum is one more equation about each site. A charter also starts only one study, or the limit would mean nothing. |
+| `clip_outliers` | signed | Two sums that differ in how one site was clipped reveal that site. |
+| `quorum` | at least the signed one, as before | |
+| `invite`, `inclusion` | free | They affect who is counted, which revocation does more exactly. |
+| `compact_steps` | free | It rounds a step by about 1e-4, which hides nothing. |
+| `graph` | free | Sites accept only the ring that the charter implies, or the complete graph. |
+| `spot_check_rate` | free | The operator can ask for a spot check in any round anyway. |
+| `[target]` | free | It can only end a study sooner. |
+
+Sites check the trainers' settings, the time box and the quorum in each invitation, and train on at most `max_rounds` versions for as long as they keep their state folder. They cannot check the optimizer or the clipping,
+because they cannot check that a version is the mean at all. The ledger and `audit verify` enforce those, which stops an operator but not a coordinator that lies.
+
+Only numbers can be amendable. A list of allowed strings would be easy to add, but no study has needed one. The check compares the text of the settings, not parsed values, because JSON parsers disagree about repeated keys.
+
+## The least training time
+
+The agent used to keep a quarter of the time box for training, but the coordinator chose the box. The floor is now the charter's, and is counted from the moment at which the trainer takes the task. So neither a delayed download nor a trainer kept busy by an aborted round shortens it.
+
+The default is a quarter of `expected_training_s`. That is the old floor, so with the default every trainer gets at least what it got before and nothing changes on a slow link.
+
+A coordinator that delays the downloads of all sites but one can still make that site train up to four times as long as the others. A study with good links should sign a larger value.
+
+## Approval
+
+| Option | Why not |
+|---|---|
+| A least quorum in each site's membership | The root would still decide alone, and it covers one term of many. |
+| `wardround site --charter FILE` | It pins as well, but leaves no separate act of consent, and no moment at which someone reads the terms. |
+| Accept any approved charter | A hospital that once approved a pilot could be taken back to it. |
+| **One file in the kit for each approved study, and one study for each agent** | Chosen. |
+
+That made the rule "never an older charter" unnecessary, so we removed it. It had never stopped a newer, weaker charter.
+
+An agent that is invited under another charter exits with an explanation. It could have stayed and sat the rounds out, but it would then count as online, take an invitation in every round, and fail quietly for weeks.
+A lying coordinator can thus stop an agent, as it already could by saying that the site was revoked.
