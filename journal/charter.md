@@ -32,6 +32,17 @@ For each setting we asked whether it gives an operator a way to isolate a site t
 Sites check the trainers' settings, the time box and the quorum in each invitation, and train on at most `max_rounds` versions for as long as they keep their state folder. They cannot check the optimizer or the clipping,
 because they cannot check that a version is the mean at all. The ledger and `audit verify` enforce those, which stops an operator but not a coordinator that lies.
 
+**What an operator can still learn.** We replayed the review's attack in NumPy, with the sepsis example's trainer and settings and 12 synthetic hospitals: one version with every site, and the next without the victim.
+The table gives the cosine of the estimate with the victim's update, as the median and the largest over the 12 victims. The script was not kept.
+
+| At version | A model held still, and a batch of 4,096 | The signed settings | One sum alone |
+|---|---|---|---|
+| 3 | 0.93, 1.00 | 0.57, 0.77 | 0.54, 0.80 |
+| 10 | 0.87, 0.98 | 0.31, 0.66 | 0.21, 0.56 |
+| 30 | 0.81, 0.98 | 0.26, 0.75 | 0.17, 0.72 |
+
+So with these settings, revoking a site shows little more than one sum does. That depends on the recipe: a study that signs large batches and small steps is open to the attack from the start.
+
 Only numbers can be amendable. A list of allowed strings would be easy to add, but no study has needed one. The check compares the text of the settings, not parsed values, because JSON parsers disagree about repeated keys.
 
 ## The least training time
@@ -39,6 +50,8 @@ Only numbers can be amendable. A list of allowed strings would be easy to add, b
 The agent used to keep a quarter of the time box for training, but the coordinator chose the box. The floor is now the charter's, and is counted from the moment at which the trainer takes the task. So neither a delayed download nor a trainer kept busy by an aborted round shortens it.
 
 The default is a quarter of `expected_training_s`. That is the old floor, so with the default every trainer gets at least what it got before and nothing changes on a slow link.
+This is an argument from the code. We did not time `time_boxed.toml` with other values. There, rural sites have [well under a second to spare](../docs/long-tail.md#figures) in a box of 3 s, so we expect a larger floor to make them late.
+`long_tail.toml` is not affected, because its trainers never stop early. `wardround sim --set least_training_s=N` tries another value.
 
 A coordinator that delays the downloads of all sites but one can still make that site train up to four times as long as the others. A study with good links should sign a larger value.
 
