@@ -128,7 +128,10 @@ def test_it_takes_only_an_operators_or_auditors_kit_and_stops_when_that_is_revok
         address, token = cluster.start_dashboard("auditor").split("#")
         session = {"Authorization": f"Bearer {fetch(f'{address}api/sign-in', token.encode())[1]}"}
         wait_for(lambda: "site-2" in fetch(f"{address}api/view", **session)[1], "the auditor's view")
-        subprocess.run([program, "roster", "revoke", "auditor", "--kit", kits / "operator"], check=True)
+        subprocess.run(
+            [program, "roster", "revoke", "auditor", "--role", "auditor", "--kit", kits / "operator"],
+            check=True,
+        )
         wait_for(lambda: "has stopped: refused" in cluster.log("dashboard"), "the dashboard to stop")
 
 
