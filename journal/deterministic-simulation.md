@@ -34,6 +34,10 @@ With that mended all passed at `1a0e861`. At `c2bc5b1` **all 100,000 pass** agai
 
 The window rule never fails in cohorts this small, so only the ledger's own tests reach it.
 
+**Without the operator's help.** The runs above had an operator who sent `allow-retry` whenever the study was blocked, which hid [a permanent stall](retry-rule.md#keeping-to-the-rule-without-losing-rounds).
+That is gone. With the new retry rule, seeds 0..20000 all passed on a build from just before it was committed, and seeds 20000..28000 all passed at `f1e41f3` (debug builds, 8 threads, a busy machine).
+Of those 28,000 runs, 360 (1.3%) end with the study waiting for the root's waiver. In each, a site of an opened sum had been revoked or its membership had ended, and a search of every set found none that would not expose a site.
+
 **Do the checkers bite?** `cargo test` plants ten bugs in the shells, and each is caught. Two were also planted by hand in the real ledger: without the retry rule 33 of
 200 seeds failed, and with a voiding that leaves its sites accepted, 29 of 200.
 
