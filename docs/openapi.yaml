@@ -213,9 +213,9 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
   /v1/renew:
     post:
-      summary: Renew the caller's certificate, even an expired one
+      summary: Renew the caller's certificate, even an expired one; nodes renew their own
       tags: [operate]
-      x-roles: [site, reader, auditor, operator, node]
+      x-roles: [site, reader, auditor, operator]
       responses:
         "200":
           description: A `Certificate`.
@@ -224,7 +224,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
   /v1/operate:
     post:
-      summary: Steer the study or change the roster; acts with one id take effect once
+      summary: Steer the study, change the roster or the nodes, or rotate the cluster key; acts with one id take effect once
       tags: [operate]
       x-roles: [operator]
       parameters:
@@ -284,6 +284,17 @@ paths:
       responses:
         "200":
           description: That it does, or why not.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /peer/rotation:
+    get:
+      summary: The newest rotation of the cluster key that has a copy for the calling node, whose certificate may be old
+      tags: [peer]
+      x-roles: [node]
+      responses:
+        "200":
+          description: A signed `Rotation`, or none.
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -599,6 +610,7 @@ components:
       properties:
         id: {$ref: "#/components/schemas/Count"}
         release: {type: string}
+        key_generation: {type: integer, minimum: 1, description: Of the cluster key that the node uses.}
         ready: {type: boolean}
         leaving: {type: boolean}
         free_bytes: {$ref: "#/components/schemas/MaybeCount"}

@@ -42,6 +42,7 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 ## Running a study
 
 - [Credentials](credentials.md)
+- [Revoking a node, and rotating the cluster key](key-rotation.md)
 - [Changing the nodes of a running cluster](changing-nodes.md)
 - [Backups and the archive](backups.md)
 - [The dashboard, and what monitoring is made from](dashboard.md)

@@ -100,3 +100,13 @@ Nobody else has checked these yet. [Losing a disk while a majority is down](lost
 
 `Context` lost its field for the model's hash, and gained the invitation's digest. So `it_shows_a_victim_a_different_model` now gives the victim a context with the crafted invitation's digest, and
 `a_context_for_another_model_is_refused` became `a_context_for_another_invitation_is_refused`. Both expect what they did before. This has yet to be checked by someone who did not make the change.
+
+## Revocation by role, and rotation of the cluster key
+
+These have not had an independent check yet.
+
+| Change | Why |
+|---|---|
+| The checker's rule `receipts.same_bytes` | Two receipts for one upload may now differ in their signer and signature, if the signers are cluster keys of different generations. Line, proof and checkpoint must still be equal. A run without a rotation has one generation, so the rule is the same there. |
+| `only_nodes_in_good_standing_may_use_the_routes_between_nodes`, `a_revocation_holds_on_open_connections_at_every_node_and_after_a_failover`, `each_role_can_do_only_its_own_part`, `only_another_operator_can_revoke_one_and_its_acts_are_then_refused`, and the dashboard's test of a revoked kit | They name the role of the member that they revoke. The first also waits until all nodes are ready, since a revocation is now refused without a ready majority. What they expect is unchanged. |
+| The simulator's readers and operator | They renew a certificate that is refused as expired. Without that, `scenarios/key_rotation.toml` stalled on its first run. The scenario itself is as it was first written. |

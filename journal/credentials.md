@@ -37,3 +37,4 @@ three-second certificates that expiry tests want, so the extension carries milli
 
 **Left open.** The cluster key cannot be rotated, and clients have no list of revoked nodes: a stolen node kit passes for a node until its
 membership ends. That breaks durability and the audit log's signatures, which already assume honest nodes, but not privacy.
+[The key can now be rotated](key-rotation.md).

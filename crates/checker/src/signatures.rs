@@ -35,22 +35,27 @@ pub struct Charter {
 
 impl Signed<Membership> {
     pub fn is_site(&self, root: &str) -> bool {
-        self.has_role("site", 0, root)
+        self.body.role == "site" && self.is_signed(number(0), root)
     }
 
-    /// `index` is the role's number on the wire.
-    fn has_role(&self, role: &str, index: u64, root: &str) -> bool {
+    fn is_cluster(&self, root: &str) -> bool {
+        let generation = self.body.role["cluster"]["generation"].as_u64();
+        generation.is_some_and(|generation| self.is_signed([number(5), number(generation)].concat(), root))
+    }
+
+    /// `role` is as on the wire.
+    fn is_signed(&self, role: Vec<u8>, root: &str) -> bool {
         let Membership { name, key, region, not_after, .. } = &self.body;
         let region = region.as_deref().map_or(vec![0], |region| [vec![1], text(region)].concat());
-        let encoded = [text(name), number(index), bytes(key), region, number(*not_after)];
-        self.body.role == role && verify(root, &self.signature, "wardround membership v1", &encoded)
+        let encoded = [text(name), role, bytes(key), region, number(*not_after)];
+        verify(root, &self.signature, "wardround membership v1", &encoded)
     }
 }
 
 impl Signed<Checkpoint> {
     pub fn is_by_cluster(&self, signer: &Signed<Membership>, root: &str) -> bool {
         let encoded = [number(self.body.size as u64), bytes(&self.body.root)];
-        signer.has_role("cluster", 5, root)
+        signer.is_cluster(root)
             && verify(&signer.body.key, &self.signature, "wardround checkpoint v1", &encoded)
     }
 }

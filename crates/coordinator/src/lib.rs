@@ -70,6 +70,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     let mut tasks = JoinSet::new();
     tasks.spawn(upkeep::addresses::run(node.clone()));
     tasks.spawn(upkeep::readiness::settle(node.clone()));
+    tasks.spawn(upkeep::rotation::run(node.clone()));
     tasks.spawn(upkeep::space::watch(node.clone()));
     tasks.spawn(peers::gossip::listen(node.clone()));
     tasks.spawn(catch_up::run(node.clone()));

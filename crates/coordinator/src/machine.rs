@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use tracing::warn;
 use wardround_audit::{Damaged, Rewound, Store};
 use wardround_disk::Disk;
-use wardround_identity::codec;
+use wardround_identity::{Kit, Rotation, Signed, codec};
 use wardround_ledger::{Applied, Authority, Entry, Ledger, Outcome};
 use wardround_merkle::Frontier;
 use wardround_net::blocking;
@@ -18,9 +18,12 @@ use wardround_protocol::{Cursor, Stage};
 
 use crate::node::RETRY_PAUSE;
 use crate::peers::Peers;
+use crate::upkeep::rotation;
 
 pub struct Machine {
-    authority: Authority,
+    kit: Kit,
+    /// It follows the ledger's rotations of the cluster key, and is changed only under the ledger's lock.
+    authority: RwLock<Arc<Authority>>,
     /// It may hold lines that the ledger has yet to replay, so clients get only those below the ledger's frontier.
     pub audit: Arc<Store>,
     ledger: RwLock<Ledger>,
@@ -34,9 +37,10 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn open(authority: Authority, disk: Disk, peers: Peers) -> io::Result<Self> {
+    pub fn open(kit: Kit, disk: Disk, peers: Peers) -> io::Result<Self> {
         Ok(Self {
-            authority,
+            authority: Arc::new(rotation::authority(&kit, None)?).into(),
+            kit,
             audit: Arc::new(Store::open(disk)?),
             ledger: RwLock::default(),
             aligned: AtomicBool::new(false),
@@ -50,6 +54,12 @@ impl Machine {
 
     pub fn ledger(&self) -> RwLockReadGuard<'_, Ledger> {
         self.ledger.read()
+    }
+
+    /// The cluster key as of the last entry applied, so an old key never signs for a line after its rotation.
+    pub fn authority(&self) -> Arc<Authority> {
+        let _ledger = self.ledger();
+        self.authority.read().clone()
     }
 
     /// Changes with every entry.
@@ -125,6 +135,15 @@ impl Machine {
         }
     }
 
+    fn follow_rotation(&self, ledger: &Ledger) -> io::Result<()> {
+        let is_behind =
+            |new: &&Signed<Rotation>| new.body.membership != self.authority.read().cluster_membership;
+        if let Some(new) = ledger.rotation().filter(is_behind) {
+            *self.authority.write() = Arc::new(rotation::authority(&self.kit, Some(new))?);
+        }
+        Ok(())
+    }
+
     fn announce(&self) {
         let ledger = self.ledger();
         let (now, disputes) = (ledger.cursor(), ledger.disputes_raised());
@@ -150,8 +169,9 @@ impl wardround_replica::Machine for Machine {
             let _nothing_to_fetch = self.audit.rewind(&Frontier::default())?;
         }
         let mut ledger = self.ledger.write();
-        let Applied { outcome, lines } = ledger.apply(&self.authority, entry);
+        let Applied { outcome, lines } = ledger.apply(&self.authority.read(), entry);
         self.audit.append(&lines)?;
+        self.follow_rotation(&ledger)?;
         drop(ledger);
         self.announce();
         Ok(outcome)
@@ -166,7 +186,10 @@ impl wardround_replica::Machine for Machine {
         let ledger: Ledger = codec::decode(snapshot).map_err(io::Error::other)?;
         self.fetch_audit_up_to(ledger.audit_frontier()).await?;
         self.aligned.store(true, Ordering::Relaxed);
-        *self.ledger.write() = ledger;
+        let mut current = self.ledger.write();
+        self.follow_rotation(&ledger)?;
+        *current = ledger;
+        drop(current);
         self.announce();
         Ok(())
     }

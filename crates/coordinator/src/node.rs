@@ -8,8 +8,8 @@ use anyhow::{Context, Result, bail};
 use parking_lot::RwLockReadGuard;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
-use wardround_identity::{ClusterKey, Kit, Role, Time};
-use wardround_ledger::{Authority, Command, Entry, Ledger, Life, Outcome};
+use wardround_identity::{Kit, Role, Time};
+use wardround_ledger::{Command, Entry, Ledger, Life, Outcome};
 use wardround_protocol::Stage;
 use wardround_replica::{Replica, Unavailable};
 
@@ -33,7 +33,6 @@ const ELECTION: Duration = Duration::from_millis(1500);
 pub struct Node {
     pub config: Config,
     pub life: Life,
-    pub cluster_key: ClusterKey,
     pub machine: Arc<Machine>,
     pub replica: Replica<Machine>,
     pub peers: Peers,
@@ -52,15 +51,14 @@ pub struct Node {
 impl Node {
     pub fn start(config: Config) -> Result<Arc<Self>> {
         let Config { kit, disk, .. } = &config;
-        let (authority, raft) = founding(kit, config.trust_disk)?;
+        let raft = founding(kit, config.trust_disk)?;
         format::check(disk)?;
-        let (id, cluster_key) = (raft.id, kit.cluster.clone().context("a node's kit has the cluster key")?);
+        let id = raft.id;
         let (peers, budget) = (Peers::new(kit, id), Budget::default());
         let throttle = Arc::new(Throttle::new());
-        let machine = Arc::new(Machine::open(authority, disk.sub("audit")?, peers.clone())?);
+        let machine = Arc::new(Machine::open(kit.clone(), disk.sub("audit")?, peers.clone())?);
         Ok(Arc::new(Self {
             life: Life { node: id, nonce: rand::random() },
-            cluster_key,
             upkeep: Upkeep::new(&config.upkeep)?,
             files: Files::open(disk.sub("models")?, peers.clone(), budget.clone())
                 .context("cannot open the model store")?,
@@ -206,15 +204,14 @@ impl Node {
     }
 }
 
-/// What a node's kit gives the ledger and the log.
-pub fn founding(kit: &Kit, trust_disk: bool) -> Result<(Authority, wardround_replica::Config)> {
-    let (Role::Node { id }, Some(ClusterKey { key, membership })) = (kit.role(), kit.cluster.clone()) else {
+/// What a node's kit gives the log.
+pub fn founding(kit: &Kit, trust_disk: bool) -> Result<wardround_replica::Config> {
+    let Role::Node { id } = kit.role() else {
         bail!("this is the kit of a {}; a coordinator needs a node's kit", kit.role());
     };
     if kit.nodes.iter().all(|node| node.id != id) {
         bail!("the kit's cluster.toml does not list node {id}; add it there");
     }
     let ids = |voter| kit.nodes.iter().filter(|node| node.voter == voter).map(|node| node.id).collect();
-    let authority = Authority { root: kit.root, cluster_key: key, cluster_membership: membership };
-    Ok((authority, wardround_replica::Config { id, voters: ids(true), learners: ids(false), trust_disk }))
+    Ok(wardround_replica::Config { id, voters: ids(true), learners: ids(false), trust_disk })
 }

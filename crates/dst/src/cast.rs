@@ -62,7 +62,11 @@ impl Cast {
             update_sizes: (0..plan.versions).map(|_| pick(rng, sizes)).collect(),
             authority: Authority {
                 root: root.public(),
-                cluster_membership: root.sign(membership("cluster", Role::Cluster, &cluster_key)),
+                cluster_membership: root.sign(membership(
+                    "cluster",
+                    Role::Cluster { generation: 1 },
+                    &cluster_key,
+                )),
                 cluster_key,
             },
         }

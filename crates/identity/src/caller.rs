@@ -9,8 +9,9 @@ use crate::{BadCertificate, Certificate, Membership, PublicKey, Signed, Time};
 pub enum Caller {
     /// It showed no certificate, or none of this alliance.
     Stranger,
-    /// It holds the key of a membership that the root signed. The certificate may have expired.
-    Member { membership: Signed<Membership>, certificate_not_after: Time },
+    /// It holds the key of a membership that the root signed. The certificate may have expired, or be from a
+    /// cluster key of an earlier generation.
+    Member { membership: Signed<Membership>, certificate_not_after: Time, generation: u32 },
 }
 
 impl Caller {
@@ -21,6 +22,7 @@ impl Caller {
             Ok(()) | Err(BadCertificate::Expired(_)) => Self::Member {
                 membership: certificate.membership().clone(),
                 certificate_not_after: certificate.not_after(),
+                generation: certificate.generation(),
             },
             Err(_) => Self::Stranger,
         }

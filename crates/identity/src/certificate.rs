@@ -15,7 +15,9 @@ use time::OffsetDateTime;
 use x509_parser::oid_registry::OID_SIG_ED25519;
 use x509_parser::prelude::X509Certificate;
 
-use crate::{Digest, Membership, PublicKey, Role, Signature, Signed, SigningKey, Time, codec};
+use crate::{
+    Digest, FIRST_GENERATION, Membership, PublicKey, Role, Signature, Signed, SigningKey, Time, codec,
+};
 
 /// A well-formed certificate, which may or may not be genuine: call [`Certificate::verify`]. Cheap to clone.
 #[derive(Clone, PartialEq, Eq)]
@@ -37,6 +39,11 @@ pub enum BadCertificate {
     NotYetValid(Time),
     #[error("it expired at {0}; check the clocks at both ends")]
     Expired(Time),
+    #[error(
+        "it is from the cluster key of generation {found}, which generation {newest} has replaced; if that lasts, tell \
+         the alliance's operator"
+    )]
+    Retired { found: u32, newest: u32 },
 }
 
 impl Certificate {
@@ -53,6 +60,11 @@ impl Certificate {
 
     pub fn membership(&self) -> &Signed<Membership> {
         &self.0.claims.subject
+    }
+
+    /// Of the cluster key that issued it. One that the root issued itself counts as of the first.
+    pub fn generation(&self) -> u32 {
+        self.issuer().and_then(|issuer| issuer.body.role.generation()).unwrap_or(FIRST_GENERATION)
     }
 
     pub fn issued_at(&self) -> Time {
@@ -74,7 +86,7 @@ impl Certificate {
         let issuer = match &claims.issuer {
             None => root,
             Some(cluster) => match cluster.verify(root) {
-                Ok(Membership { role: Role::Cluster, key, .. }) => key,
+                Ok(Membership { role: Role::Cluster { .. }, key, .. }) => key,
                 _ => return Err(BadCertificate::ForeignIssuer),
             },
         };
@@ -114,6 +126,10 @@ impl Certificate {
         };
         claims.not_after = claims.not_after.min(claims.latest_end());
         claims.sign(&subject.body.key, signer)
+    }
+
+    pub(crate) fn issuer(&self) -> Option<&Signed<Membership>> {
+        self.0.claims.issuer.as_ref()
     }
 
     /// Whether a renewal could end later than this certificate does.

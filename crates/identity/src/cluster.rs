@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{Folder, KitError};
-use crate::{Certificate, Membership, PublicKey, Role, Signed, SigningKey, Time};
+use crate::{Certificate, Membership, PublicKey, Signed, SigningKey, Time};
 
 /// The online key. It renews members' certificates, but can admit nobody.
 #[derive(Debug, Clone)]
@@ -36,7 +36,7 @@ impl ClusterKey {
         let key = folder.read_key(KEY)?;
         let membership: Signed<Membership> = folder.read(MEMBERSHIP, |text| serde_json::from_str(text))?;
         match membership.verify(root) {
-            Ok(body) if body.role == Role::Cluster && body.key == key.public() => {
+            Ok(body) if body.role.generation().is_some() && body.key == key.public() => {
                 Ok(Self { key, membership })
             }
             _ => Err(folder.damaged(MEMBERSHIP, format!("it is not the root's certification of {KEY}"))),
@@ -45,8 +45,32 @@ impl ClusterKey {
 
     pub(crate) fn save(&self, folder: Folder) -> Result<(), KitError> {
         folder.write_key(KEY, &self.key)?;
-        folder
-            .write(MEMBERSHIP, &serde_json::to_string_pretty(&self.membership).expect("a membership is JSON"))
+        folder.write_json(MEMBERSHIP, &self.membership)
+    }
+
+    /// The root's certification of the newest cluster key that the folder's owner has heard of, if it has heard of a
+    /// rotation.
+    pub(crate) fn load_newest(
+        folder: Folder,
+        root: &PublicKey,
+    ) -> Result<Option<Signed<Membership>>, KitError> {
+        if !folder.has(NEWEST) {
+            return Ok(None);
+        }
+        let membership: Signed<Membership> = folder.read(NEWEST, |text| serde_json::from_str(text))?;
+        match membership.verify(root) {
+            Ok(body) if body.role.generation().is_some() => Ok(Some(membership)),
+            _ => Err(folder.damaged(NEWEST, "it is not the root's certification of a cluster key")),
+        }
+    }
+
+    /// Never goes back to an earlier generation, which another program with the same kit may have left behind.
+    pub(crate) fn save_newest(membership: &Signed<Membership>, folder: Folder) -> Result<(), KitError> {
+        let stored = folder.read(NEWEST, |text| serde_json::from_str::<Signed<Membership>>(text));
+        match stored {
+            Ok(stored) if stored.body.role.generation() >= membership.body.role.generation() => Ok(()),
+            _ => folder.write_json(NEWEST, membership),
+        }
     }
 }
 
@@ -98,6 +122,7 @@ impl NodeAddress {
 
 const KEY: &str = "cluster.key";
 const MEMBERSHIP: &str = "cluster-membership.json";
+const NEWEST: &str = "newest-cluster-key.json";
 const ADDRESSES: &str = "cluster.toml";
 
 #[derive(Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use std::fs;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
+use serde::Serialize;
 use zeroize::Zeroizing;
 
 use crate::{BadCertificate, SigningKey};
@@ -25,6 +26,8 @@ pub enum KitError {
     Unfit(BadCertificate),
     #[error("the certificate is for another key or member; use the folder in which the request was made")]
     NotOurs,
+    #[error("the rotation is not signed by this alliance's root key; ask the alliance for the right file")]
+    ForeignRotation,
 }
 
 /// Each file is replaced whole or not at all, and only its owner can read it.
@@ -69,6 +72,10 @@ impl<'a> Folder<'a> {
     pub fn write(self, name: &str, text: &str) -> Result<(), KitError> {
         let path = self.path.join(name);
         self.replace(&path, text).map_err(|cause| KitError::Unwritable { path, cause })
+    }
+
+    pub fn write_json(self, name: &str, value: &impl Serialize) -> Result<(), KitError> {
+        self.write(name, &serde_json::to_string_pretty(value).expect("a kit's statements are JSON"))
     }
 
     pub fn remove(self, name: &str) -> Result<(), KitError> {

@@ -5,19 +5,22 @@ use parking_lot::RwLock;
 
 use crate::files::Folder;
 use crate::{
-    Certificate, ClusterKey, KitError, Membership, Name, NodeAddress, PublicKey, Role, Signed, SigningKey,
-    Time,
+    BadCertificate, Certificate, ClusterKey, FIRST_GENERATION, Keyring, KitError, Membership, Name,
+    NodeAddress, PublicKey, Role, Rotation, Signed, SigningKey, Time,
 };
 
-/// One party's credentials and the cluster's addresses. Clones share the certificate, so a renewal reaches them all.
+/// One party's credentials and the cluster's addresses. Clones share the certificate and the newest cluster key, so a
+/// renewal or a rotation reaches them all.
 #[derive(Debug, Clone)]
 pub struct Kit {
     pub root: PublicKey,
     pub key: SigningKey,
     pub nodes: Vec<NodeAddress>,
-    /// Only nodes hold it.
-    pub cluster: Option<ClusterKey>,
+    /// Only nodes have cluster keys.
+    pub cluster: Option<Keyring>,
     certificate: Arc<RwLock<Certificate>>,
+    /// The newest cluster key that this party has heard of, unless that is the first. It trusts no older one.
+    newest_key: Arc<RwLock<Option<Signed<Membership>>>>,
     dir: Option<PathBuf>,
     pinned: bool,
 }
@@ -38,6 +41,9 @@ impl Kit {
             key,
             nodes,
             cluster: None,
+            newest_key: Arc::new(RwLock::new(
+                certificate.issuer().filter(|_| certificate.generation() > FIRST_GENERATION).cloned(),
+            )),
             certificate: Arc::new(RwLock::new(certificate)),
             dir: None,
             pinned: false,
@@ -52,8 +58,11 @@ impl Kit {
         let kit = Self::new(root, key, certificate, NodeAddress::load_all(folder)?).map_err(|_| {
             folder.damaged(CERTIFICATE, format!("it does not match {IDENTITY_KEY} and {ROOT}"))
         })?;
-        let is_node = matches!(kit.role(), Role::Node { .. });
-        let cluster = is_node.then(|| ClusterKey::load(folder, &root)).transpose()?;
+        ClusterKey::load_newest(folder, &root)?.iter().for_each(|newest| kit.hear_of(newest));
+        let cluster = match kit.role() {
+            Role::Node { id } => Some(Keyring::load(id, folder, &root)?),
+            _ => None,
+        };
         Ok(Self { cluster, pinned: NodeAddress::are_pinned(folder)?, dir: Some(dir.as_ref().into()), ..kit })
     }
 
@@ -83,10 +92,46 @@ impl Kit {
         self.certificate().membership().body.role
     }
 
-    /// From half-life on, which leaves the other half to ride out an outage; never once renewing would gain nothing.
+    /// Of the newest cluster key that this party has heard of.
+    pub fn generation(&self) -> u32 {
+        generation_of(&self.newest_key.read())
+    }
+
+    /// The cluster key of [`Self::generation`], if this is a node and has it.
+    pub fn cluster_key(&self) -> Option<ClusterKey> {
+        let (keyring, newest) = (self.cluster.as_ref()?, self.newest_key.read().clone());
+        keyring.key_for(newest.as_ref().unwrap_or(&keyring.first().membership))
+    }
+
+    /// Refuses a certificate from a cluster key that has been replaced, and learns of a new key from one that it issued.
+    ///
+    /// The caller has verified the certificate, and so the root's signature on its issuer.
+    pub fn check_generation(&self, certificate: &Certificate) -> Result<(), BadCertificate> {
+        certificate.issuer().into_iter().for_each(|issuer| self.hear_of(issuer));
+        let (found, newest) = (certificate.generation(), self.generation());
+        if found < newest { Err(BadCertificate::Retired { found, newest }) } else { Ok(()) }
+    }
+
+    /// From now on trusts no cluster key older than the rotation's. A node also takes its copy of the new key, if
+    /// there is one, and certifies itself with that.
+    pub fn accept_rotation(&self, rotation: &Signed<Rotation>) -> Result<(), KitError> {
+        let membership = &rotation.verify(&self.root).map_err(|_| KitError::ForeignRotation)?.membership;
+        if let Some(keyring) = &self.cluster
+            && keyring.open(rotation, &self.root) == Ok(true)
+            && let Some(Err(error)) = self.folder().map(|folder| keyring.save_rotation(folder))
+        {
+            tracing::warn!(%error, "the new cluster key is kept in memory only");
+        }
+        self.hear_of(membership);
+        self.renew_with_cluster_key(Time::now())
+    }
+
+    /// After a rotation of the cluster key; and from half-life on, which leaves the other half to ride out an outage,
+    /// unless renewing would gain nothing.
     pub fn renewal_due(&self, now: Time) -> bool {
         let certificate = self.certificate();
-        certificate.can_be_extended() && now >= certificate.issued_at() + certificate.lifetime() / 2
+        let is_half_over = now >= certificate.issued_at() + certificate.lifetime() / 2;
+        certificate.generation() < self.generation() || (certificate.can_be_extended() && is_half_over)
     }
 
     /// Uses `certificate` for new connections, and stores it in the folder that the kit was loaded from.
@@ -97,9 +142,10 @@ impl Kit {
         if (member.key, &member.name, member.role) != (self.key.public(), &self.name(), self.role()) {
             return Err(KitError::NotOurs);
         }
+        self.check_generation(&certificate).map_err(KitError::Unfit)?;
         let pem = certificate.to_pem();
         *self.certificate.write() = certificate;
-        if let Some(Err(error)) = self.dir.as_deref().map(|dir| Folder::at(dir).write(CERTIFICATE, &pem)) {
+        if let Some(Err(error)) = self.folder().map(|folder| folder.write(CERTIFICATE, &pem)) {
             tracing::info!(%error, "the renewed certificate is kept in memory only");
         }
         Ok(())
@@ -112,7 +158,7 @@ impl Kit {
 
     /// Changes the addresses in the folder that the kit was loaded from, for its next use. They need no trust.
     pub fn store_addresses(&self, update: impl FnOnce(&[NodeAddress]) -> Vec<NodeAddress>) {
-        let Some(folder) = self.dir.as_deref().filter(|_| !self.is_pinned()).map(Folder::at) else { return };
+        let Some(folder) = self.folder().filter(|_| !self.is_pinned()) else { return };
         let stored = NodeAddress::load_all(folder).and_then(|known| match update(&known) {
             nodes if nodes != known && NodeAddress::check_all(&nodes).is_ok() => {
                 NodeAddress::save_all(&nodes, folder)
@@ -126,20 +172,50 @@ impl Kit {
 
     /// A node renews its own certificate, for the same lifetime, so that a cluster can start after any outage.
     pub fn renew_with_cluster_key(&self, now: Time) -> Result<(), KitError> {
-        let (Some(cluster), true) = (&self.cluster, self.renewal_due(now)) else { return Ok(()) };
+        let (Some(cluster), true) = (self.cluster_key(), self.renewal_due(now)) else { return Ok(()) };
         let old = self.certificate();
         self.renewed(cluster.issue(old.membership(), now, old.lifetime()))
+    }
+
+    /// `membership` is one that the root has signed for a cluster key.
+    fn hear_of(&self, membership: &Signed<Membership>) {
+        let generation = membership.body.role.generation().unwrap_or_default();
+        {
+            let mut newest = self.newest_key.write();
+            if generation <= generation_of(&newest) {
+                return;
+            }
+            *newest = Some(membership.clone());
+        }
+        let Some(folder) = self.folder() else { return };
+        tracing::info!(
+            "the cluster key is now of generation {generation}; no node with an older one is trusted"
+        );
+        if let Err(error) = ClusterKey::save_newest(membership, folder) {
+            tracing::warn!(%error, "after a restart, this kit will trust the old cluster key until it meets the new");
+        }
+    }
+
+    fn folder(&self) -> Option<Folder<'_>> {
+        self.dir.as_deref().map(Folder::at)
     }
 
     fn write(&self, folder: Folder) -> Result<(), KitError> {
         folder.write_key(IDENTITY_KEY, &self.key)?;
         folder.write(ROOT, &format!("{}\n", self.root))?;
         NodeAddress::save_all(&self.nodes, folder)?;
-        if let Some(cluster) = &self.cluster {
-            cluster.save(folder)?;
+        if let Some(keyring) = &self.cluster {
+            keyring.save(folder)?;
+        }
+        if let Some(newest) = &*self.newest_key.read() {
+            ClusterKey::save_newest(newest, folder)?;
         }
         folder.write(CERTIFICATE, &self.certificate().to_pem())
     }
+}
+
+fn generation_of(newest_key: &Option<Signed<Membership>>) -> u32 {
+    newest_key.as_ref().and_then(|newest| newest.body.role.generation()).unwrap_or(FIRST_GENERATION)
 }
 
 pub(crate) const IDENTITY_KEY: &str = "identity.key";

@@ -16,6 +16,7 @@ mod kit;
 mod membership;
 mod name;
 mod root;
+mod rotation;
 mod signing;
 mod time;
 
@@ -31,5 +32,6 @@ pub use kit::Kit;
 pub use membership::{Membership, Role};
 pub use name::{BadName, Name};
 pub use root::{Root, Terms};
+pub use rotation::{EncryptedKeys, FIRST_GENERATION, Keyring, Rotation};
 pub use signing::{BadSignature, PublicKey, Signature, Signed, SigningKey, Statement};
 pub use time::Time;

@@ -29,8 +29,16 @@ pub enum Role {
     Operator,
     /// One coordinator process.
     Node { id: u64 },
-    /// The key that all nodes share, which renews certificates and signs audit checkpoints.
-    Cluster,
+    /// The key that all nodes share, which renews certificates and signs audit checkpoints. Each key that replaces
+    /// another has a higher generation.
+    Cluster { generation: u32 },
+}
+
+impl Role {
+    /// Only a cluster key has one.
+    pub fn generation(self) -> Option<u32> {
+        if let Self::Cluster { generation } = self { Some(generation) } else { None }
+    }
 }
 
 impl Statement for Membership {
@@ -45,7 +53,7 @@ impl fmt::Display for Role {
             Self::Auditor => f.write_str("auditor"),
             Self::Operator => f.write_str("operator"),
             Self::Node { id } => write!(f, "node {id}"),
-            Self::Cluster => f.write_str("cluster"),
+            Self::Cluster { generation } => write!(f, "cluster key {generation}"),
         }
     }
 }

@@ -3,15 +3,18 @@ use std::time::Duration;
 
 use crate::files::Folder;
 use crate::{
-    Certificate, ClusterKey, Kit, KitError, Membership, Name, NodeAddress, PublicKey, Role, Signed,
-    SigningKey, Statement, Time,
+    Certificate, ClusterKey, EncryptedKeys, FIRST_GENERATION, Keyring, Kit, KitError, Membership, Name,
+    NodeAddress, PublicKey, Role, Rotation, Signed, SigningKey, Statement, Time,
 };
 
 /// The alliance's offline key, with what it hands out in kits. No coordinator ever holds it.
 #[derive(Debug, Clone)]
 pub struct Root {
     key: SigningKey,
+    /// The first cluster key. Later ones derive from the root key, so a copy of the root's folder never lacks one.
     pub cluster: ClusterKey,
+    /// Certifies the key of the last rotation.
+    newest_key: Option<Signed<Membership>>,
     pub nodes: Vec<NodeAddress>,
 }
 
@@ -36,14 +39,8 @@ impl Root {
     /// A new alliance in memory, whose cluster key is good for ten years.
     pub fn generate(nodes: Vec<NodeAddress>) -> Self {
         let (key, cluster_key) = (SigningKey::generate(), SigningKey::generate());
-        let membership = key.sign(Membership {
-            name: "cluster".parse().expect("a valid name"),
-            role: Role::Cluster,
-            key: cluster_key.public(),
-            region: None,
-            not_after: Time::now() + 3650 * DAY,
-        });
-        Self { key, cluster: ClusterKey { key: cluster_key, membership }, nodes }
+        let membership = key.sign(cluster_membership(FIRST_GENERATION, &cluster_key));
+        Self { key, cluster: ClusterKey { key: cluster_key, membership }, newest_key: None, nodes }
     }
 
     /// A new alliance, saved in `dir`.
@@ -58,6 +55,7 @@ impl Root {
         let key = folder.read_key(ROOT_KEY)?;
         Ok(Self {
             cluster: ClusterKey::load(folder, &key.public())?,
+            newest_key: ClusterKey::load_newest(folder, &key.public())?,
             nodes: NodeAddress::load_all(folder)?,
             key,
         })
@@ -68,6 +66,9 @@ impl Root {
         let folder = Folder::at(dir.as_ref());
         folder.write_key(ROOT_KEY, &self.key)?;
         self.cluster.save(folder)?;
+        if let Some(newest) = &self.newest_key {
+            ClusterKey::save_newest(newest, folder)?;
+        }
         NodeAddress::save_all(&self.nodes, folder)
     }
 
@@ -84,8 +85,24 @@ impl Root {
     }
 
     /// The certificate ends early if the membership does.
+    ///
+    /// After a rotation the new cluster key issues it, so that the member never trusts an older one. But not a node's:
+    /// if the cluster had not changed over yet, its sites would learn of the new key there, and refuse all other nodes.
     pub fn issue(&self, member: &Signed<Membership>, now: Time, lifetime: Duration) -> Certificate {
-        Certificate::issue(&self.key, None, member, now, lifetime)
+        match self.newest_key.as_ref().filter(|_| !matches!(member.body.role, Role::Node { .. })) {
+            Some(newest) => {
+                Certificate::issue(&self.later_key(self.generation()), Some(newest), member, now, lifetime)
+            }
+            None => Certificate::issue(&self.key, None, member, now, lifetime),
+        }
+    }
+
+    /// Makes the next cluster key, for these nodes alone. Save the root afterwards, so that later kits have it.
+    pub fn rotate(&mut self, nodes: impl IntoIterator<Item = u64>) -> Signed<Rotation> {
+        let generation = self.generation() + 1;
+        let membership = self.sign(cluster_membership(generation, &self.later_key(generation)));
+        self.newest_key = Some(membership.clone());
+        self.rotation(membership, nodes)
     }
 
     /// A whole kit, private key included. A real hospital makes its own key instead: see [`crate::EnrolmentRequest`].
@@ -94,13 +111,54 @@ impl Root {
         let membership = self.admit(name, role, key.public(), terms);
         let certificate = self.issue(&membership, Time::now(), terms.certificate_lifetime);
         let mut kit = Kit::new(self.public(), key, certificate, self.nodes.clone()).expect("its parts match");
-        kit.cluster = matches!(role, Role::Node { .. }).then(|| self.cluster.clone());
+        if let Role::Node { id } = role {
+            let keyring = Keyring::new(id, self.cluster.clone(), self.rotation_key(id));
+            if let Some(newest) = self.newest_key.clone() {
+                keyring.open(&self.rotation(newest, [id]), &self.public()).expect("this root signed it");
+            }
+            kit.cluster = Some(keyring);
+        }
         kit
     }
 
     /// The kit of the node called `node-{id}`.
     pub fn node_kit(&self, id: u64, terms: &Terms) -> Kit {
         self.kit(format!("node-{id}").parse().expect("a valid name"), Role::Node { id }, terms)
+    }
+
+    fn generation(&self) -> u32 {
+        self.newest_key.as_ref().and_then(|newest| newest.body.role.generation()).unwrap_or(FIRST_GENERATION)
+    }
+
+    fn rotation(
+        &self,
+        membership: Signed<Membership>,
+        nodes: impl IntoIterator<Item = u64>,
+    ) -> Signed<Rotation> {
+        let keys: Vec<_> =
+            (FIRST_GENERATION + 1..=self.generation()).map(|later| self.later_key(later)).collect();
+        let copy = |id| EncryptedKeys::new(id, &keys, &membership.body, &self.rotation_key(id));
+        let copies = nodes.into_iter().map(copy).collect();
+        self.sign(Rotation { membership, copies })
+    }
+
+    fn later_key(&self, generation: u32) -> SigningKey {
+        self.key.derive("wardround cluster key v1", &generation)
+    }
+
+    /// Derived from the id, so that the root needs no record of the kits that it has issued.
+    fn rotation_key(&self, node: u64) -> SigningKey {
+        self.key.derive("wardround rotation key v1", &node)
+    }
+}
+
+fn cluster_membership(generation: u32, key: &SigningKey) -> Membership {
+    Membership {
+        name: "cluster".parse().expect("a valid name"),
+        role: Role::Cluster { generation },
+        key: key.public(),
+        region: None,
+        not_after: Time::now() + 3650 * DAY,
     }
 }
 

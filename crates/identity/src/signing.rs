@@ -6,8 +6,8 @@ use ed25519_dalek::Signer;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use crate::Digest;
 use crate::fixed_bytes::fixed_bytes;
+use crate::{Digest, codec};
 
 /// Something that can be signed.
 pub trait Statement: Serialize {
@@ -60,6 +60,16 @@ impl SigningKey {
     /// The private key in the form that TLS libraries read.
     pub fn to_pkcs8(&self) -> Zeroizing<Vec<u8>> {
         Zeroizing::new([PKCS8_HEADER, self.0.as_bytes()].concat())
+    }
+
+    /// Another key, which only a holder of this one can work out, and which tells nothing about this one.
+    pub(crate) fn derive(&self, domain: &str, value: &impl Serialize) -> Self {
+        let material = Zeroizing::new([self.seed(), &codec::encode(value)[..]].concat());
+        Self::from_seed(*Zeroizing::new(blake3::derive_key(domain, &material)))
+    }
+
+    pub(crate) fn seed(&self) -> &[u8; 32] {
+        self.0.as_bytes()
     }
 
     pub(crate) fn from_pkcs8(der: &[u8]) -> Option<Self> {

@@ -113,3 +113,36 @@ fn an_admission_completes_only_the_kit_that_asked_for_it() {
     let kit = admission.accept(ours.path()).unwrap();
     assert_eq!((kit.role(), kit.key.public(), kit.nodes), (Role::Site, request.body.key, root.nodes));
 }
+
+#[test]
+fn a_copy_of_a_new_cluster_key_opens_only_for_the_node_that_it_was_made_for() {
+    let mut root = root();
+    let [kept, stolen] = [1, 2].map(|id| root.node_kit(id, &Terms::default()));
+    let rotation = root.rotate([1]);
+    // Even with the root's signature on the swap, the other node's copy is of no use.
+    let mut swapped = rotation.body.clone();
+    swapped.copies[0].node = 2;
+    for offered in [&rotation, &root.sign(swapped)] {
+        stolen.accept_rotation(offered).unwrap();
+        assert!(stolen.cluster_key().is_none() && stolen.certificate().generation() == 1);
+    }
+    kept.accept_rotation(&rotation).unwrap();
+    assert_eq!(kept.cluster_key().unwrap().key.public(), rotation.body.membership.body.key);
+    assert_eq!(Kit::load(saved(&kept)).unwrap().certificate().generation(), 2);
+}
+
+#[test]
+fn a_kit_never_goes_back_to_an_older_cluster_key() {
+    let mut root = root();
+    let dir = saved(&site(&root));
+    let [one, another] = [(); 2].map(|()| Kit::load(&dir).unwrap());
+    let (second, third) = (root.rotate([1]), root.rotate([1]));
+    one.accept_rotation(&third).unwrap();
+    for kit in [&one, &another] {
+        kit.accept_rotation(&second).unwrap();
+    }
+    let kit = Kit::load(&dir).unwrap();
+    assert_eq!((one.generation(), kit.generation()), (3, 3));
+    let from_the_thief = root.cluster.issue(&kit.membership(), Time::now(), HOUR);
+    assert!(matches!(kit.renewed(from_the_thief), Err(KitError::Unfit(_))));
+}

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Membership, Name, PublicKey, Signed, SigningKey, Time};
+use wardround_identity::{Membership, Name, PublicKey, Rotation, Signed, SigningKey, Time};
 use wardround_merkle::Frontier;
 use wardround_protocol::{AbortReason, Event, SiteMessage};
 
@@ -27,6 +27,7 @@ pub struct Ledger {
     pub(crate) last_round: u64,
     pub(crate) inquests: Inquests,
     pub(crate) nodes: Nodes,
+    pub(crate) rotation: Option<Signed<Rotation>>,
     /// The latest term in which a leader decided anything.
     term: u64,
     operations: Once,
@@ -34,7 +35,7 @@ pub struct Ledger {
     audit: Tail,
 }
 
-/// What all nodes are given alike before the first entry.
+/// What all nodes are given alike with an entry. The cluster key is that of [`Ledger::rotation`], or else the first.
 #[derive(Clone, Debug)]
 pub struct Authority {
     pub root: PublicKey,

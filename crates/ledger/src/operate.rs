@@ -53,6 +53,7 @@ impl Ledger {
             Operation::Revoke(site) => self.roster.revoke(site, by, audit)?,
             Operation::RevokeStaff { role, name } => self.roster.revoke_staff(role, name, by, audit)?,
             Operation::RevokeNode(node) => self.revoke_node(node, by, audit)?,
+            Operation::RotateKey(rotation) => self.rotate_key(*rotation, &authority.root, by, audit)?,
             Operation::Reinstate(site) => self.reinstate(site, by, audit)?,
             Operation::Pause { at_version } => self.pause(at_version, by, audit)?,
             Operation::Resume => self.resume(by, audit)?,

@@ -64,4 +64,18 @@ pub enum Rejection {
          down, or add one"
     )]
     NoMajorityLeft(u64),
+    #[error("the rotation is not signed by this alliance's root; make it with the right root")]
+    ForeignRotation,
+    #[error(
+        "the cluster key is already of generation {0}; make a later one with `wardround alliance rotate-key`"
+    )]
+    OldRotation(u32),
+    #[error(
+        "the rotation gives the new key to node {0}, which was removed; destroy it, and make one without that node"
+    )]
+    RotationForRemovedNode(u64),
+    #[error(
+        "the rotation leaves out node {0}; revoke or remove that node first, or make a rotation that includes it"
+    )]
+    RotationLeavesOut(u64),
 }

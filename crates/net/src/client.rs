@@ -27,7 +27,8 @@ pub fn lanes(kit: &Kit) -> [Client; LANES] {
     Lane::all().map(|lane| Client::new(kit, Target::Lane(lane)))
 }
 
-/// Clones share connections. After a renewal, no request uses a connection made with the old certificate.
+/// Clones share connections. After a renewal, no request uses a connection made with the old certificate; and
+/// once the kit has heard of a new cluster key, none uses a connection that was made before.
 #[derive(Debug, Clone)]
 pub struct Client(Arc<Shared>);
 
@@ -83,14 +84,18 @@ impl Client {
         let Connections { idle_limit, open } = &mut *self.connections();
         let Shared { kit, target, .. } = &*self.0;
         let (certificate, generation) = (kit.certificate(), target.generation());
-        open.take_if(|open| open.certificate != certificate || open.generation != generation);
+        let key_generation = kit.generation();
+        open.take_if(|open| {
+            (&open.certificate, open.generation, open.key_generation)
+                != (&certificate, generation, key_generation)
+        });
         let open = open.get_or_insert_with(|| {
             let http = build(
                 tls::client_config(kit, &certificate, target.clone(), generation),
                 proxy(environment),
                 *idle_limit,
             );
-            Open { certificate, generation, http }
+            Open { certificate, generation, key_generation, http }
         });
         open.http.clone()
     }
@@ -120,6 +125,7 @@ struct Connections {
 struct Open {
     certificate: Certificate,
     generation: u64,
+    key_generation: u32,
     http: reqwest::Client,
 }
 

@@ -15,7 +15,7 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible,
     ServerConfig, SignatureScheme,
 };
-use wardround_identity::{Certificate, Kit, PublicKey, Role, Time};
+use wardround_identity::{Certificate, Kit, Role, Time};
 
 use crate::lanes::Lane;
 
@@ -51,7 +51,7 @@ pub fn client_config(kit: &Kit, certificate: &Certificate, target: Target, gener
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(NodeOfAlliance { root: kit.root, target, generation }))
+        .with_custom_certificate_verifier(Arc::new(NodeOfAlliance { kit: kit.clone(), target, generation }))
         .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(certified(certificate, tls_key(kit)))));
     config.resumption = Resumption::disabled();
     config
@@ -148,7 +148,7 @@ impl ClientCertVerifier for AnyKeyHolder {
 /// Host names prove nothing here, so nodes can move, or sit behind a load balancer, without new certificates.
 #[derive(Debug)]
 struct NodeOfAlliance {
-    root: PublicKey,
+    kit: Kit,
     target: Target,
     generation: u64,
 }
@@ -156,8 +156,11 @@ struct NodeOfAlliance {
 impl NodeOfAlliance {
     fn check(&self, der: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
         let certificate = Certificate::from_der(der)?;
-        let role = certificate.verify(&self.root)?.role;
+        let role = certificate.verify(&self.kit.root)?.role;
         certificate.check_time(Time::now())?;
+        if matches!(role, Role::Node { .. }) {
+            self.kit.check_generation(&certificate)?;
+        }
         match (role, &self.target) {
             (Role::Node { .. }, Target::AnyNode) => Ok(()),
             (Role::Node { id }, Target::Node(expected)) if id == *expected => Ok(()),

@@ -45,7 +45,12 @@ fn lapse(root: &Root, kit: &Kit) {
 }
 
 fn member(kit: &Kit) -> Caller {
-    Caller::Member { membership: kit.membership(), certificate_not_after: kit.certificate().not_after() }
+    let certificate = kit.certificate();
+    Caller::Member {
+        membership: kit.membership(),
+        certificate_not_after: certificate.not_after(),
+        generation: certificate.generation(),
+    }
 }
 
 async fn who(client: &Client, address: SocketAddr) -> Result<Caller, String> {

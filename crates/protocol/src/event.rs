@@ -229,6 +229,12 @@ pub enum Event {
     ClusterRestored {
         version: Option<u64>,
     },
+    /// The cluster key that `signer` names signs from here on. Only these nodes were given it.
+    KeyRotated {
+        signer: Signed<Membership>,
+        nodes: BTreeSet<u64>,
+        by: Name,
+    },
     /// The cluster's signature over all the lines before this one.
     Checkpoint {
         checkpoint: Signed<Checkpoint>,

@@ -36,6 +36,8 @@ pub struct NodeChange {
 pub struct NodeStatus {
     pub id: u64,
     pub release: String,
+    /// Of the cluster key that it uses.
+    pub key_generation: u32,
     /// It serves, votes if it should, and has its share of what is kept, so another node may be stopped.
     pub ready: bool,
     /// It is being stopped or removed.

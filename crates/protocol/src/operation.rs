@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Membership, Name, Role, Signed};
+use wardround_identity::{Membership, Name, Role, Rotation, Signed};
 
 use crate::{Charter, NodeChange, RetryWaiver, Settings};
 
@@ -48,6 +48,8 @@ pub enum Operation {
     },
     /// Stop talking to a node at once, and then remove it from the cluster.
     RevokeNode(u64),
+    /// Change over to a new cluster key, which the root has made for exactly the nodes that remain.
+    RotateKey(Box<Signed<Rotation>>),
 }
 
 /// Nothing is withdrawn: the versions in between stay as they were.

@@ -1,7 +1,7 @@
 //! A site's proof that the audit log holds its acceptance.
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Membership, PublicKey, Role, Signed, Statement};
+use wardround_identity::{Membership, PublicKey, Signed, Statement};
 use wardround_merkle::Hash;
 
 use crate::{Event, Line, Upload};
@@ -16,7 +16,8 @@ pub struct Checkpoint {
     pub root: Hash,
 }
 
-/// An `accepted` line, proved to be the last under a signed checkpoint. Every node gives the same one.
+/// An `accepted` line, proved to be the last under a signed checkpoint. Every node gives the same one, but for
+/// the signature after a rotation of the cluster key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {
     pub line: String,
@@ -42,7 +43,7 @@ impl Checkpoint {
         signer: &Signed<Membership>,
         root_key: &PublicKey,
     ) -> Result<&'a Self, BadReceipt> {
-        let signer = signer.verify(root_key).ok().filter(|signer| signer.role == Role::Cluster);
+        let signer = signer.verify(root_key).ok().filter(|signer| signer.role.generation().is_some());
         signer.and_then(|signer| signed.verify(&signer.key).ok()).ok_or(BadReceipt::Signature)
     }
 }

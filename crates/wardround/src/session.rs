@@ -25,7 +25,7 @@ pub struct Session {
 }
 
 impl Session {
-    fn kit(&self) -> Result<Kit> {
+    pub fn kit(&self) -> Result<Kit> {
         let mut kit = Kit::load(&self.kit)?;
         if let Some(id) = self.replica {
             let ids: Vec<u64> = kit.nodes.iter().map(|node| node.id).collect();
@@ -52,6 +52,10 @@ impl Session {
         if let Err(error) = raise_seen(&self.kit.join(SEEN), client.highest_version()) {
             tracing::warn!(%error, "the kit's folder cannot be written, so a later command may show an older version");
         }
+    }
+
+    pub fn patience(&self) -> Duration {
+        self.patience
     }
 
     pub async fn operate(&self, operation: Operation) -> Result<()> {

@@ -11,9 +11,13 @@ use wardround_protocol::Checkpoint;
 use super::flaw::{Flaw, VerifyError, ensure};
 use super::for_each_line;
 
-/// Signed roots, by the size of their tree.
+/// What is known from elsewhere about the log.
 #[derive(Clone, Debug, Default)]
-pub struct Evidence(BTreeMap<u64, Hash>);
+pub struct Evidence {
+    /// Signed roots, by the size of their tree and the generation of the cluster key that signed them.
+    roots: BTreeMap<(u64, u32), Hash>,
+    newest_generation: u32,
+}
 
 /// The fields that receipts and `checkpoint` lines share, and those that receipts add.
 #[derive(Deserialize)]
@@ -26,6 +30,11 @@ struct Item {
 }
 
 impl Evidence {
+    /// For someone who has heard of this generation of the cluster key. An export must then be signed by it or a later.
+    pub fn since_generation(newest_generation: u32) -> Self {
+        Self { newest_generation, ..Self::default() }
+    }
+
     /// Adds the checkpoints in a file of JSON lines: a site's receipts, an earlier export, or `checkpoint` lines
     /// kept from one. Each must be signed, so that a mismatch is the coordinator's doing and not the witness's.
     /// Returns how many there were.
@@ -34,24 +43,36 @@ impl Evidence {
         for_each_line(file, |text| {
             let Item { checkpoint, signer, line, proof } = serde_json::from_slice(text)?;
             let Some(checkpoint) = checkpoint else { return Ok(()) };
-            let signed = signer.and_then(|signer| Checkpoint::verify(&checkpoint, &signer, root_key).ok());
-            let &Checkpoint { size, root } = signed.ok_or(Flaw::CheckpointSignature)?;
+            let signer = signer.ok_or(Flaw::CheckpointSignature)?;
+            let &Checkpoint { size, root } =
+                Checkpoint::verify(&checkpoint, &signer, root_key).or(Err(Flaw::CheckpointSignature))?;
+            let generation = signer.body.role.generation().ok_or(Flaw::CheckpointSignature)?;
             let is_last =
                 |line: String| verify_inclusion(line.as_bytes(), size.wrapping_sub(1), size, &proof, &root);
             ensure(line.is_none_or(is_last), Flaw::ReceiptProof)?;
             count += 1;
-            ensure(*self.0.entry(size).or_insert(root) == root, Flaw::Forked { size })
+            ensure(*self.roots.entry((size, generation)).or_insert(root) == root, Flaw::Forked { size })
         })?;
         if count == 0 { Err(VerifyError::NoEvidence) } else { Ok(count) }
     }
 
-    pub(super) fn check_prefix(&self, frontier: &Frontier) -> Result<(), Flaw> {
+    /// Checks the roots for the log so far, whose cluster key is of `generation`. Returns how many do not count,
+    /// because a key signed them that had been replaced by then.
+    pub(super) fn check_prefix(&self, frontier: &Frontier, generation: u32) -> Result<u64, Flaw> {
         let size = frontier.size();
-        ensure(self.0.get(&size).is_none_or(|root| *root == frontier.root()), Flaw::Forked { size })
+        let mut counting = self.roots.range((size, generation)..=(size, u32::MAX));
+        ensure(counting.all(|(_, root)| *root == frontier.root()), Flaw::Forked { size })?;
+        Ok(self.roots.range((size, 0)..(size, generation)).count() as u64)
     }
 
-    pub(super) fn check_length(&self, lines: u64) -> Result<(), Flaw> {
-        let size = self.0.last_key_value().map_or(0, |(size, _)| *size);
-        ensure(size <= lines, Flaw::Truncated { size })
+    /// Like [`Self::check_prefix`], for what lies beyond the export's last line.
+    pub(super) fn check_end(&self, lines: u64, generation: u32) -> Result<u64, Flaw> {
+        let beyond = || self.roots.range((lines + 1, 0)..).map(|(key, _)| *key);
+        if let Some((size, _)) = beyond().rfind(|&(_, signer)| signer >= generation) {
+            return Err(Flaw::Truncated { size });
+        }
+        let newest = self.newest_generation;
+        ensure(generation >= newest, Flaw::RetiredKey { found: generation, newest })?;
+        Ok(beyond().count() as u64)
     }
 }

@@ -43,6 +43,17 @@ pub enum Flaw {
         "the export does not end with a checkpoint, so nobody vouches for its last lines; export it again"
     )]
     NoFinalCheckpoint,
+    #[error(
+        "the checkpoint is signed by the cluster key of generation {found}, where that of {current} belongs"
+    )]
+    WrongGeneration { current: u32, found: u32 },
+    #[error("the root did not sign this cluster key, or it is no newer than the one before")]
+    ForgedRotation,
+    #[error(
+        "the export ends under the cluster key of generation {found}, which generation {newest} has replaced, so the \
+         holder of a retired node's kit could have made it; export again, and give this one with --against"
+    )]
+    RetiredKey { found: u32, newest: u32 },
 
     // Evidence from elsewhere.
     #[error("the receipt's line is not in the tree that its checkpoint signs")]

@@ -127,6 +127,7 @@ impl History {
             | Event::NodesChanged { .. }
             | Event::NodeMoved { .. }
             | Event::Archived { .. }
+            | Event::KeyRotated { .. }
             | Event::BackedUp { .. }
             | Event::Checkpoint { .. } => {}
         }

@@ -14,7 +14,7 @@ mod round;
 use std::fmt;
 use std::io::BufRead;
 
-use wardround_identity::{Membership, PublicKey, Signed, Time};
+use wardround_identity::{FIRST_GENERATION, Membership, PublicKey, Signed, Time};
 use wardround_merkle::Frontier;
 use wardround_protocol::{Checkpoint, Event, Line};
 
@@ -40,6 +40,8 @@ pub fn verify(
         frontier: Frontier::default(),
         at: Time::default(),
         signed: None,
+        generation: FIRST_GENERATION,
+        by_retired_keys: 0,
         history: History::default(),
     };
     for_each_line(export, |text| verifier.check(text))?;
@@ -54,6 +56,11 @@ pub struct Report {
     pub checkpoint: Checkpoint,
     /// The time of the last line.
     pub until: Time,
+    /// Of the cluster key that signed the last line.
+    pub generation: u32,
+    /// Checkpoints in the evidence that a cluster key signed for lines after its replacement. They do not count, but
+    /// show that someone used a retired node's kit.
+    pub by_retired_keys: u64,
     pub tally: Tally,
 }
 
@@ -63,6 +70,9 @@ struct Verifier<'a> {
     frontier: Frontier,
     at: Time,
     signed: Option<Checkpoint>,
+    /// Of the cluster key that signs at this line.
+    generation: u32,
+    by_retired_keys: u64,
     history: History,
 }
 
@@ -78,10 +88,15 @@ impl Verifier<'_> {
             // Nothing signs an export's last line, so none of its fields may be free.
             ensure(line.at == self.at, Flaw::CheckpointTime)?;
         }
+        if let Event::KeyRotated { signer, .. } = &line.event {
+            let generation = signer.verify(self.root_key).ok().and_then(|signer| signer.role.generation());
+            self.generation = generation.filter(|&new| new > self.generation).ok_or(Flaw::ForgedRotation)?;
+        }
         self.at = line.at;
         self.history.record(line, self.root_key)?;
         self.frontier.push(text);
-        self.evidence.check_prefix(&self.frontier)
+        self.by_retired_keys += self.evidence.check_prefix(&self.frontier, self.generation)?;
+        Ok(())
     }
 
     fn check_checkpoint(
@@ -91,6 +106,8 @@ impl Verifier<'_> {
     ) -> Result<(), Flaw> {
         let checkpoint =
             *Checkpoint::verify(signed, signer, self.root_key).or(Err(Flaw::CheckpointSignature))?;
+        let (current, found) = (self.generation, signer.body.role.generation().unwrap_or_default());
+        ensure(found == current, Flaw::WrongGeneration { current, found })?;
         let truth = Checkpoint { size: self.frontier.size(), root: self.frontier.root() };
         let from_line = self.signed.map_or(0, |signed| signed.size) + 1;
         ensure(checkpoint == truth, Flaw::CheckpointRoot { from_line })?;
@@ -102,8 +119,14 @@ impl Verifier<'_> {
         let lines = self.frontier.size();
         let checkpoint =
             self.signed.filter(|signed| signed.size + 1 == lines).ok_or(Flaw::NoFinalCheckpoint)?;
-        self.evidence.check_length(lines)?;
-        Ok(Report { checkpoint, until: self.at, tally: self.history.into_tally() })
+        let by_retired_keys = self.by_retired_keys + self.evidence.check_end(lines, self.generation)?;
+        Ok(Report {
+            checkpoint,
+            until: self.at,
+            generation: self.generation,
+            by_retired_keys,
+            tally: self.history.into_tally(),
+        })
     }
 }
 
@@ -121,11 +144,12 @@ fn for_each_line(
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { checkpoint: Checkpoint { size, root }, until, tally } = self;
+        let Self { checkpoint: Checkpoint { size, root }, until, generation, tally, .. } = self;
         let Tally { saved, aborted, accepted, counted, in_aborted_rounds, voided, pending, refused, newest } =
             tally;
         writeln!(f, "lines     {}, until {until}", size + 1)?;
         writeln!(f, "root      {root} over the first {size}")?;
+        writeln!(f, "signed    by the cluster key of generation {generation}")?;
         writeln!(f, "rounds    {saved} saved, {aborted} aborted")?;
         if let Some((version, hash)) = newest {
             writeln!(f, "newest    version {version}, {hash}")?;

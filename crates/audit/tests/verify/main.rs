@@ -5,6 +5,7 @@ mod forgeries;
 mod inquests;
 mod ledger;
 mod retries;
+mod rotation;
 mod scale;
 mod story;
 mod tampering;

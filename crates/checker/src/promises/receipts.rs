@@ -25,11 +25,20 @@ pub fn check(run: &Run, found: &mut Findings) {
             require!(
                 found,
                 "receipts.same_bytes",
-                earlier == receipt || rounds.get(round).is_some_and(|round| round.was_voided(site, between)),
+                is_same(earlier, receipt)
+                    || rounds.get(round).is_some_and(|round| round.was_voided(site, between)),
                 "{site} got two different receipts for its upload in round {round}"
             );
         }
     }
+}
+
+/// After a rotation of the cluster key, the new key signs the same checkpoint.
+fn is_same(one: &Receipt, other: &Receipt) -> bool {
+    one == other
+        || (one.signer.body.role != other.signer.body.role
+            && (&one.line, &one.proof, &one.checkpoint.body)
+                == (&other.line, &other.proof, &other.checkpoint.body))
 }
 
 fn accepts(receipt: &Receipt, upload: &Upload) -> bool {

@@ -15,9 +15,11 @@ pub fn public_key(party: &str) -> String {
 }
 
 pub fn membership(name: &str, role: &str) -> Value {
-    let index = if role == "site" { 0 } else { 5 };
-    let encoded =
-        [text(name), vec![index], key(name).verifying_key().to_bytes().into(), vec![0], number(NOT_AFTER)];
+    let (role, wire) = match role {
+        "site" => (json!("site"), vec![0]),
+        _ => (json!({"cluster": {"generation": 1}}), vec![5, 1]),
+    };
+    let encoded = [text(name), wire, key(name).verifying_key().to_bytes().into(), vec![0], number(NOT_AFTER)];
     let body =
         json!({"name": name, "role": role, "key": public_key(name), "region": null, "not_after": NOT_AFTER});
     json!({"body": body, "signature": sign("root", "wardround membership v1", &encoded)})

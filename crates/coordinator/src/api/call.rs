@@ -76,7 +76,19 @@ impl Call {
             Some(Role::Node { id }) if self.node.upkeep.lineup.borrow().removed.contains(&id) => {
                 Err(Failure::unavailable(format_args!("node {id} was removed from the cluster")))
             }
+            // This is no verdict, since an honest node is a moment behind in every rotation.
+            Some(Role::Node { id }) if self.is_from_a_replaced_key() => {
+                Err(Failure::unavailable(format_args!("node {id} does not have the new cluster key")))
+            }
             Some(Role::Node { .. }) if !self.has_expired() => Ok(()),
+            _ => self.member(|_| false).await.and(Err(Failure::Missing)),
+        }
+    }
+
+    /// The id of a calling node, which may be unable to renew its certificate before it has had the answer.
+    pub async fn peer_even_if_expired(&self) -> Reply<u64> {
+        match self.standing_member().map(|member| member.role) {
+            Some(Role::Node { id }) => Ok(id),
             _ => self.member(|_| false).await.and(Err(Failure::Missing)),
         }
     }
@@ -174,8 +186,14 @@ impl Call {
             .filter(|member| self.node.ledger().roster().check(member, Time::now()).is_ok())
     }
 
+    /// A rotation of the cluster key ends every certificate. The member then renews, and so hears of the new key.
     fn has_expired(&self) -> bool {
         matches!(self.caller, Caller::Member { certificate_not_after, .. } if certificate_not_after < Time::now())
+            || self.is_from_a_replaced_key()
+    }
+
+    fn is_from_a_replaced_key(&self) -> bool {
+        matches!(self.caller, Caller::Member { generation, .. } if generation < self.node.config.kit.generation())
     }
 }
 

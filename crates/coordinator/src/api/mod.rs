@@ -48,6 +48,7 @@ pub fn router(node: Arc<Node>) -> Router {
         .route(peers::route::RAFT, post(peer::raft))
         .route(peers::route::REPORT, get(peer::report))
         .route(peers::route::BARRIER, get(peer::barrier))
+        .route(peers::route::ROTATION, get(peer::rotation))
         .route(peers::route::FILES, get(peer::files))
         .route(peers::route::FILE, get(peer::file).put(peer::keep_file))
         .route(peers::route::BATCH, get(peer::batch).put(peer::keep_batch))

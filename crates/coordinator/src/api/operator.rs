@@ -9,7 +9,7 @@ use wardround_identity::{Role, Time, codec};
 use wardround_ledger::Command;
 use wardround_model::Model;
 use wardround_net::blocking;
-use wardround_protocol::{MAX_MODEL_BYTES, NewStudy, OperateQuery, Operation};
+use wardround_protocol::{MAX_MODEL_BYTES, NewStudy, OperateQuery, Operation, Refusal};
 
 use super::call::Call;
 use super::cluster;
@@ -30,8 +30,13 @@ pub async fn operate(call: Call, body: Body) -> Reply<Vec<u8>> {
         Operation::RevokeNode(id) => cluster::check_that_it_can_be_spared(&call.node, *id).await?,
         _ => {}
     }
-    let revokes =
-        matches!(operation, Operation::Revoke(_) | Operation::RevokeStaff { .. } | Operation::RevokeNode(_));
+    let revokes = matches!(
+        operation,
+        Operation::Revoke(_)
+            | Operation::RevokeStaff { .. }
+            | Operation::RevokeNode(_)
+            | Operation::RotateKey(_)
+    );
     let OperateQuery { id } = call.query().await?;
     call.propose(Command::Operate { id: id.unwrap_or_else(rand::random), by, operation }).await?;
     if revokes {
@@ -66,8 +71,11 @@ pub async fn start_study(call: Call, body: Body) -> Reply<Vec<u8>> {
 }
 
 /// Needs a majority, so that a node that has not heard of a revocation prolongs nobody's access.
+///
+/// Nodes renew their own certificates. If they could ask here, a retired kit would get one from the new cluster key.
 pub async fn renew(call: Call) -> Reply<Vec<u8>> {
-    call.member_even_if_expired().await?;
+    let role = call.member_even_if_expired().await?.role;
+    call.insist_on(!matches!(role, Role::Node { .. }), Refusal::Forbidden).await?;
     call.node.barrier().await?;
     let member = call.member_even_if_expired().await?;
     // The roster may have a longer membership for the same key than the one in the old certificate.
@@ -75,5 +83,8 @@ pub async fn renew(call: Call) -> Reply<Vec<u8>> {
     let enrolled = enrolled.filter(|enrolled| member.role == Role::Site && enrolled.body.key == member.key);
     let membership = enrolled.as_ref().or(call.signed_membership()).ok_or(Failure::Missing)?;
     let lifetime = call.node.config.certificate_lifetime;
-    Ok(codec::encode(&call.node.cluster_key.issue(membership, Time::now(), lifetime)))
+    let cluster_key = call.node.config.kit.cluster_key();
+    let cluster_key =
+        cluster_key.ok_or_else(|| Failure::unavailable("it does not have the new cluster key yet"))?;
+    Ok(codec::encode(&cluster_key.issue(membership, Time::now(), lifetime)))
 }

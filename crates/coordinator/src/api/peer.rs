@@ -20,6 +20,7 @@ use crate::intake::fallback;
 use crate::intake::words::as_bytes;
 use crate::peers::{BatchLabel, FileLabel, Wanted, WantedWords, gossip, relay};
 use crate::strip::{self, Part};
+use crate::upkeep;
 
 /// A snapshot in the middle of the largest round is the longest.
 const MAX_RAFT_BYTES: usize = 1 << 30;
@@ -39,6 +40,12 @@ pub async fn report(call: Call) -> Reply<Vec<u8>> {
 pub async fn barrier(call: Call) -> Reply<()> {
     call.peer().await?;
     Ok(call.node.replica.barrier().await?)
+}
+
+/// A rotation holds no secret, since each node's copy of the key is encrypted for that node.
+pub async fn rotation(call: Call) -> Reply<Vec<u8>> {
+    let peer = call.peer_even_if_expired().await?;
+    Ok(codec::encode(&upkeep::rotation::for_peer(&call.node, peer)))
 }
 
 pub async fn files(call: Call) -> Reply<Vec<u8>> {

@@ -143,8 +143,9 @@ async fn receipt(node: &Node, seq: u64) -> Reply<Receipt> {
             Ok((store.line(seq)?, store.prove_inclusion(seq, size)?, store.root_at(size)?))
         })
         .await?;
-    let checkpoint = node.cluster_key.key.sign(Checkpoint { size, root });
-    Ok(Receipt { line, proof, checkpoint, signer: node.cluster_key.membership.clone() })
+    let authority = node.machine.authority();
+    let checkpoint = authority.cluster_key.sign(Checkpoint { size, root });
+    Ok(Receipt { line, proof, checkpoint, signer: authority.cluster_membership.clone() })
 }
 
 async fn unless_cut_off<T>(node: &Node, work: impl Future<Output = T>) -> Reply<T> {

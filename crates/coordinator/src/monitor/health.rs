@@ -58,7 +58,7 @@ pub fn health(node: &Node) -> Health {
         bytes_to_come: bytes_to_come(node),
         certificate_not_after: kit.certificate().not_after(),
         membership_not_after: kit.membership().body.not_after,
-        cluster_key_not_after: node.cluster_key.membership.body.not_after,
+        cluster_key_not_after: node.machine.authority().cluster_membership.body.not_after,
         peers: node.peers.all().map(peer).collect(),
     }
 }

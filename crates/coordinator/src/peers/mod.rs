@@ -17,7 +17,7 @@ use futures::TryFutureExt;
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
-use wardround_identity::{Digest, Kit, NodeAddress, codec};
+use wardround_identity::{Digest, Kit, NodeAddress, Rotation, Signed, codec};
 use wardround_ledger::{Life, NodeId};
 use wardround_net::reqwest::{Body, Method, RequestBuilder, Response};
 use wardround_protocol::Lineup;
@@ -32,6 +32,7 @@ pub mod route {
     pub const RAFT: &str = "/peer/raft";
     pub const REPORT: &str = "/peer/report";
     pub const BARRIER: &str = "/peer/barrier";
+    pub const ROTATION: &str = "/peer/rotation";
     pub const FILES: &str = "/peer/files";
     pub const FILE: &str = "/peer/file";
     pub const BATCH: &str = "/peer/batch";
@@ -197,6 +198,11 @@ impl Peer {
     /// Returns once the peer has applied all that is committed.
     pub async fn barrier(&self) -> io::Result<()> {
         self.fetch(route::BARRIER, &()).await.map(drop)
+    }
+
+    /// The newest rotation of the cluster key that the peer knows of and that has a copy for this node.
+    pub async fn rotation(&self) -> io::Result<Option<Signed<Rotation>>> {
+        decode(self.fetch(route::ROTATION, &()).await?).await
     }
 
     /// The hashes of all the files on its disk.

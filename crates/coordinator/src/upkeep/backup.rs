@@ -18,6 +18,7 @@ use wardround_merkle::Frontier;
 use wardround_protocol::Version;
 
 use super::format::{self, FORMAT};
+use super::rotation;
 use crate::{files, node};
 
 pub const LEDGER: &str = "ledger";
@@ -74,7 +75,8 @@ pub async fn restore(folder: &Path, kit: &Kit, disk: Disk) -> Result<Option<Vers
     if let Some(node) = kit.nodes.iter().find(|node| revoked.contains(&node.id)) {
         bail!("node {} was revoked; take it out of every kit's cluster.toml, and use a new id", node.id);
     }
-    let (authority, raft) = node::founding(kit, false)?;
+    let raft = node::founding(kit, false)?;
+    let authority = rotation::authority(kit, snapshot.backup.rotation())?;
 
     format::check(&disk)?;
     copy_models(&snapshot, &folder.join(MODELS), &disk.sub("models")?)?;

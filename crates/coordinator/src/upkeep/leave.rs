@@ -33,7 +33,7 @@ pub async fn retire(node: &Node) {
     node.replica.shutdown().await;
     warn!(
         "node {} was removed from the cluster, and only gives out the others' addresses; stop it once every site \
-         has been online since, and destroy its kit and its data",
+         has been online since, destroy its kit and its data, and rotate the cluster key",
         node.life.node
     );
 }

@@ -8,6 +8,7 @@ pub mod backup;
 pub mod format;
 pub mod leave;
 pub mod readiness;
+pub mod rotation;
 pub mod space;
 pub mod steward;
 
@@ -73,6 +74,7 @@ pub fn status(node: &Node) -> NodeStatus {
     NodeStatus {
         id: node.life.node,
         release: env!("CARGO_PKG_VERSION").into(),
+        key_generation: node.config.kit.generation(),
         ready: readiness::is_ready(node),
         leaving: node.upkeep.is_leaving(),
         free_bytes: space.map(|space| space.free_bytes),

@@ -1,6 +1,7 @@
 //! The ledger without its secrets, and a new cluster's ledger made from that.
 
 use serde::{Deserialize, Serialize};
+use wardround_identity::{Rotation, Signed};
 use wardround_merkle::Frontier;
 use wardround_protocol::{AbortReason, Event};
 
@@ -27,6 +28,10 @@ impl Backup {
 
     pub fn study(&self) -> Option<&Study> {
         self.ledger.study()
+    }
+
+    pub fn rotation(&self) -> Option<&Signed<Rotation>> {
+        self.ledger.rotation()
     }
 
     pub fn roster(&self) -> &Roster {

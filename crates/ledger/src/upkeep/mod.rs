@@ -3,5 +3,6 @@
 mod archive;
 mod backup;
 mod lineup;
+mod rotation;
 
 pub use backup::Backup;

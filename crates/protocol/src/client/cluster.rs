@@ -199,6 +199,9 @@ impl Client {
 
     /// Whether it succeeded. Trouble is no error, since the old certificate may still do.
     async fn renew(&self, node: &Node) -> Result<bool, Error> {
+        if self.kit.cluster.is_some() {
+            return Ok(self.kit.renew_with_cluster_key(Time::now()).is_ok());
+        }
         match within(SILENCE, node, node.renew()).await {
             Ok(certificate) => Ok(self.kit.renewed(certificate).is_ok()),
             Err(Error::Unavailable(_)) => Ok(false),

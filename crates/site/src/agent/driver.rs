@@ -97,6 +97,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             stopped = nodes.keep_renewing() => return Err(stopped),
             never = nodes.keep_going_home() => never,
             never = nodes.keep_learning() => never,
+            never = nodes.keep_greeting() => never,
         }
         info!("the study has ended");
         self.wind_up().await

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use serde_json::json;
 use wardround_identity::{
-    Admission, EnrolmentRequest, Kit, Name, NodeAddress, PublicKey, Role, Root, Signed, Terms, Time,
+    Admission, EnrolmentRequest, Kit, Name, NodeAddress, PublicKey, Role, Root, Rotation, Signed, Terms, Time,
 };
 
 use crate::files;
@@ -58,6 +58,21 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
     },
+    /// Make a new cluster key, so that the kit of a node that was stolen or retired becomes useless
+    ///
+    /// Nothing changes until an operator gives the file to `wardround cluster rotate-key`. Do that next, since kits
+    /// that are issued from now on trust only the new key.
+    RotateKey {
+        /// The folder made by `wardround alliance create`
+        #[arg(long, value_name = "DIR")]
+        root: PathBuf,
+        /// The ids of all the nodes that stay in the cluster, such as 1,2,4; no other can read the new key
+        #[arg(long, value_name = "IDS", value_delimiter = ',', required = true)]
+        nodes: Vec<u64>,
+        /// The rotation; it holds no secret
+        #[arg(long, value_name = "FILE")]
+        out: PathBuf,
+    },
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -101,6 +116,7 @@ pub fn run(command: Command, output: Output) -> Result<()> {
             );
             output.print(json!({ "membership": kit.membership().body }), text)
         }
+        Command::RotateKey { root, nodes, out } => rotate_key(&root, nodes, &out, output),
         Command::Admit { request, expect_key, region, grant, out } => {
             let request: Signed<EnrolmentRequest> =
                 files::read_json(&request, "a request from `wardround enrol request`")?;
@@ -112,6 +128,10 @@ pub fn run(command: Command, output: Output) -> Result<()> {
             admit(&request, &grant.root()?, &Terms { region, ..grant.terms() }, &out, output)
         }
     }
+}
+
+pub fn read_rotation(path: &Path) -> Result<Signed<Rotation>> {
+    files::read_json(path, "a rotation from `wardround alliance rotate-key`")
 }
 
 /// Parses a lifetime in which there is time to renew.
@@ -166,6 +186,21 @@ fn issue(role: Staff, name: Name, url: Option<String>, grant: &Grant) -> Result<
             )
         }
     })
+}
+
+/// The root is saved first, so that it never makes two rotations of one generation for different nodes.
+fn rotate_key(dir: &Path, nodes: Vec<u64>, out: &Path, output: Output) -> Result<()> {
+    let mut root = Root::load(dir)?;
+    let rotation = root.rotate(nodes.clone());
+    root.save(dir)?;
+    files::write_json(out, &rotation)?;
+    let (generation, out) = (rotation.body.generation(), out.display());
+    let text = format!(
+        "Made the cluster key of generation {generation}, for the nodes {nodes:?}.\n\
+         Give {out} to the operator for `cluster rotate-key`, and copy {} to its second place again.",
+        dir.display()
+    );
+    output.print(json!({ "generation": generation, "nodes": nodes }), text)
 }
 
 fn admit(

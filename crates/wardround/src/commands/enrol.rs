@@ -5,8 +5,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
 use wardround_disk::Disk;
-use wardround_identity::{Admission, EnrolmentRequest, Name, NodeAddress, PublicKey};
+use wardround_identity::{Admission, EnrolmentRequest, Kit, Name, NodeAddress, PublicKey};
 
+use crate::commands::alliance::read_rotation;
 use crate::files;
 use crate::output::Output;
 
@@ -44,6 +45,16 @@ pub enum Command {
         #[arg(long, value_name = "DIR")]
         state: PathBuf,
     },
+    /// Have a kit of any role refuse every node whose cluster key is older than this rotation's
+    ///
+    /// A kit learns of a new key by itself, from the first true node that it reaches. This is for a kit that might
+    /// reach only a stolen one. Restart the program that uses the kit afterwards.
+    AcceptRotation {
+        /// Made by `wardround alliance rotate-key`. The root has signed it, so it may come by any route
+        rotation: PathBuf,
+        #[arg(long, value_name = "DIR")]
+        kit: PathBuf,
+    },
 }
 
 pub fn run(command: Command, output: Output) -> Result<()> {
@@ -57,6 +68,7 @@ pub fn run(command: Command, output: Output) -> Result<()> {
             );
             output.print(json!({ "evidence": evidence, "receipts": receipts }), text)
         }
+        Command::AcceptRotation { rotation, kit } => accept_rotation(&rotation, &kit, output),
         Command::Request { kit, name, out } => {
             let request = EnrolmentRequest::create(&kit, name)?;
             files::write_json(&out, &request)?;
@@ -73,6 +85,21 @@ pub fn run(command: Command, output: Output) -> Result<()> {
 
 pub fn read_admission(path: &Path) -> Result<Admission> {
     files::read_json(path, "an admission from `wardround alliance admit`")
+}
+
+fn accept_rotation(path: &Path, dir: &Path, output: Output) -> Result<()> {
+    let rotation = read_rotation(path)?;
+    Kit::load(dir)?.accept_rotation(&rotation)?;
+    // A kit that cannot be written only warns, since a running program can go on without that.
+    let generation = Kit::load(dir)?.generation();
+    ensure!(
+        generation >= rotation.body.generation(),
+        "cannot write to {}; check its permissions",
+        dir.display()
+    );
+    let text =
+        format!("This kit trusts no cluster key older than generation {generation}. Restart what uses it.");
+    output.print(json!({ "generation": generation }), text)
 }
 
 fn accept(admission: Admission, dir: &Path, expect_root: Option<PublicKey>, output: Output) -> Result<()> {

@@ -84,7 +84,10 @@ async fn revoke(session: &Session, name: Name, staff: Option<Staff>, output: Out
         }
         Role::Node { id } => {
             let replicas = cluster::revoke(session, id).await?.lineup.replicas;
-            format!("Revoked node {id}. The replicas are now {replicas:?}.")
+            format!(
+                "Revoked node {id}. The replicas are now {replicas:?}.\n\
+                 Its kit still passes for a node to sites until you run `wardround alliance rotate-key`."
+            )
         }
         role => {
             session.operate(Operation::RevokeStaff { role, name: name.clone() }).await?;

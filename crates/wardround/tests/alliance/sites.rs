@@ -11,14 +11,16 @@ use crate::cluster::Cluster;
 
 pub const STEP: f32 = 0.125;
 
-/// The hospital approves the office's `charter.json` first.
 pub fn run_site(cluster: &Cluster, name: &str) -> JoinHandle<Result<(), Stopped>> {
+    tokio::spawn(agent(cluster, name).run())
+}
+
+/// The hospital approves the office's `charter.json` first.
+pub fn agent(cluster: &Cluster, name: &str) -> Agent<Steady> {
     let disk = Disk::open(cluster.office.path(&format!("{name}.state"))).unwrap();
     let charter: Signed<Charter> = serde_json::from_str(&cluster.office.read("charter.json")).unwrap();
     let approvals = Approvals::in_kit(cluster.office.path(name));
     approvals.add(&charter.body.name, charter.body.digest()).unwrap();
     let approval = approvals.choose(None).unwrap();
-    tokio::spawn(
-        Agent::new(cluster.office.kit(name), approval, disk, Steady { samples: 100, step: STEP }).run(),
-    )
+    Agent::new(cluster.office.kit(name), approval, disk, Steady { samples: 100, step: STEP })
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -22,6 +23,7 @@ pub struct Nodes<L> {
     /// As the last news named it.
     lineup_revision: watch::Sender<u64>,
     learned: Mutex<Learned>,
+    longest_hold: Duration,
     pub renewal: Renewal,
 }
 
@@ -46,6 +48,9 @@ struct Learned {
 
 const LEAST_BETWEEN_LINEUPS: Duration = Duration::from_millis(250);
 const HOMESICK: Duration = Duration::from_secs(10);
+/// Ten minutes by default. Connections are dropped after one idle hold, so each greeting makes a new handshake.
+const HOLDS_BETWEEN_GREETINGS: u32 = 30;
+const GREETING_PATIENCE: Duration = Duration::from_secs(30);
 /// An election is over sooner, and is not worth a hospital's attention.
 const WORTH_A_WARNING: Duration = Duration::from_secs(10);
 
@@ -66,6 +71,7 @@ impl<L: Link> Nodes<L> {
                 heard: Default::default(),
                 went_home: false,
             }),
+            longest_hold,
             renewal: Renewal::new(kit),
         })
     }
@@ -138,6 +144,16 @@ impl<L: Link> Nodes<L> {
                 }
             }
             sleep(LEAST_BETWEEN_LINEUPS).await;
+        }
+    }
+
+    /// Connects to every other node now and then, since the handshake tells the kit of a new cluster key. A stolen node
+    /// could otherwise keep the site to itself for ever, just by answering its polls.
+    pub async fn keep_greeting(&self) -> ! {
+        loop {
+            sleep(jittered(self.longest_hold * HOLDS_BETWEEN_GREETINGS)).await;
+            let others = self.addresses.links().enumerate().filter(|(node, _)| *node != self.polled());
+            join_all(others.map(|(_, link)| timeout(GREETING_PATIENCE, link.lineup()))).await;
         }
     }
 

@@ -15,7 +15,7 @@ use crate::output::Output;
 pub struct Args {
     /// A whole, unfiltered export; /dev/stdin reads it from a pipe
     file: PathBuf,
-    /// Any kit of the alliance, for the root key in it
+    /// Any kit of the alliance, for the root key and the newest cluster key that it knows of
     #[arg(long, env = "WARDROUND_KIT", value_name = "DIR")]
     kit: Option<PathBuf>,
     /// The alliance's root key in hexadecimal, instead of a kit
@@ -27,20 +27,31 @@ pub struct Args {
 }
 
 pub fn run(Args { file, kit, root, against }: Args, output: Output) -> Result<()> {
-    let root = match root {
-        Some(root) => root,
-        None => Kit::load(kit.context("say which alliance to trust, with --kit DIR or --root KEY")?)?.root,
+    let (root, mut evidence) = match root {
+        Some(root) => (root, Evidence::default()),
+        None => {
+            let kit = Kit::load(kit.context("say which alliance to trust, with --kit DIR or --root KEY")?)?;
+            (kit.root, Evidence::since_generation(kit.generation()))
+        }
     };
-    let (mut evidence, mut checkpoints) = (Evidence::default(), 0);
+    let mut checkpoints = 0;
     for path in &against {
         let added = evidence.add(open(path)?, &root);
         checkpoints += added.with_context(|| format!("cannot check against {}", path.display()))?;
     }
     let report = verify(open(&file)?, &root, &evidence)
         .with_context(|| format!("{} does not verify", file.display()))?;
+    checkpoints -= report.by_retired_keys;
+    if report.by_retired_keys > 0 {
+        eprintln!(
+            "{} checkpoint(s) in the evidence do not count, since a cluster key signed them after it was replaced. \
+             Whoever gave them out has a retired node's kit. Tell the alliance's operator.",
+            report.by_retired_keys
+        );
+    }
     if output.json {
-        let Report { checkpoint, until, tally } = report;
-        let summary = json!({ "root": root, "checkpoint": checkpoint, "until": until, "tally": tally, "checkpoints_borne_out": checkpoints });
+        let Report { checkpoint, until, generation, by_retired_keys, tally } = report;
+        let summary = json!({ "root": root, "checkpoint": checkpoint, "until": until, "generation": generation, "tally": tally, "checkpoints_by_retired_keys": by_retired_keys, "checkpoints_borne_out": checkpoints });
         println!("{summary}");
         return Ok(());
     }

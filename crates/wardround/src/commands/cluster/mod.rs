@@ -2,15 +2,17 @@
 
 mod backup;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tokio::time::sleep;
 use wardround_identity::NodeAddress;
+use wardround_protocol::client::{Client, Error};
 use wardround_protocol::{ClusterStatus, NodeChange, NodeStatus, Operation};
 
+use crate::commands::alliance::read_rotation;
 use crate::output::Output;
 use crate::session::Session;
 
@@ -59,6 +61,13 @@ pub enum Command {
         #[command(flatten)]
         session: Session,
     },
+    /// Change over to a new cluster key, while the study runs; revoke or remove the nodes that are not to have it first
+    RotateKey {
+        /// Made by `wardround alliance rotate-key`
+        rotation: PathBuf,
+        #[command(flatten)]
+        session: Session,
+    },
     /// Move old versions to the nodes' --archive; `model get` still fetches them
     Archive {
         /// The oldest version that stays on the replicas
@@ -89,6 +98,7 @@ pub enum Command {
 }
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
+const NODE_PATIENCE: Duration = Duration::from_secs(5);
 /// For one request, which moves a few hundred megabytes to the archive and back.
 const ARCHIVE_STEP: Duration = Duration::from_secs(900);
 
@@ -115,6 +125,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Move { id, url, session } => {
             operate(&session, Operation::MoveNode { node: id, url: url.trim_end_matches('/').into() }).await?
         }
+        Command::RotateKey { rotation, session } => rotate_key(&session, &rotation).await?,
         Command::Archive { before, session } => return archive(&session, before, output).await,
         Command::Backup { folder, session } => return backup::make(&session, &folder, output).await,
         Command::Restore { backup, kit, data } => return backup::restore(&backup, &kit, &data, output).await,
@@ -171,6 +182,26 @@ async fn change(session: &Session, change: NodeChange) -> Result<ClusterStatus> 
         && change.remove.iter().all(|old| !nodes.contains(old));
     ensure!(is_made, "the change was cancelled");
     Ok(status)
+}
+
+/// A stolen node could answer that it is done, and do nothing. So this waits for a handshake that shows the new key.
+async fn rotate_key(session: &Session, path: &Path) -> Result<ClusterStatus> {
+    let rotation = read_rotation(path)?;
+    let generation = rotation.body.generation();
+    session.operate(Operation::RotateKey(Box::new(rotation))).await?;
+    let kit = &session.kit()?;
+    let client = Client::new(kit).with_patience(session.patience());
+    let shown = client.retry(NODE_PATIENCE, |node| async move {
+        let status = node.cluster().await?;
+        if kit.generation() < generation {
+            let id = node.id();
+            return Err(Error::Unavailable(format!(
+                "node {id} does not show the new key; try another --replica"
+            )));
+        }
+        Ok(status)
+    });
+    Ok(shown.await?)
 }
 
 async fn wait(
@@ -240,7 +271,12 @@ fn describe(status: &ClusterStatus) -> String {
         } else {
             "starting"
         };
-        format!("node {id:<3} {role:<10}  {state:<8}  release {}  {}", node.release, space(node))
+        format!(
+            "node {id:<3} {role:<10}  {state:<8}  release {}  cluster key {}  {}",
+            node.release,
+            node.key_generation,
+            space(node)
+        )
     };
     let no_leader = status.leader.is_none().then(|| "no leader is heard, so this may be out of date".into());
     let archived = (status.archived_before > 0)

@@ -4,6 +4,7 @@ mod archive;
 mod backup;
 mod nodes;
 mod revocation;
+mod rotation;
 mod upgrade;
 
 use std::collections::BTreeSet;

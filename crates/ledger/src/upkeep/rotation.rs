@@ -1,0 +1,45 @@
+//! The entry at which the cluster key changes.
+//!
+//! The key signs checkpoints and draws the inquest's challenge, and both must come out the same on every node. So all
+//! nodes change it at the same place in the log: each gives the next entry an [`Authority`](crate::Authority) with the
+//! key that [`Ledger::rotation`] names.
+
+use wardround_identity::{FIRST_GENERATION, Name, PublicKey, Rotation, Signed};
+use wardround_protocol::Event;
+
+use crate::audit::Audit;
+use crate::{Ledger, Rejection};
+
+impl Ledger {
+    /// The last rotation of the cluster key, if there has been one.
+    pub fn rotation(&self) -> Option<&Signed<Rotation>> {
+        self.rotation.as_ref()
+    }
+
+    pub(crate) fn rotate_key(
+        &mut self,
+        signed: Signed<Rotation>,
+        root: &PublicKey,
+        by: &Name,
+        audit: &mut Audit,
+    ) -> Result<(), Rejection> {
+        if self.rotation() == Some(&signed) {
+            return Ok(());
+        }
+        let rotation = signed.verify(root).map_err(|_| Rejection::ForeignRotation)?;
+        let current = self.rotation().map_or(FIRST_GENERATION, |last| last.body.generation());
+        if rotation.generation() <= current {
+            return Err(Rejection::OldRotation(current));
+        }
+        let (lineup, nodes) = (self.lineup(), rotation.nodes());
+        if let Some(&removed) = lineup.removed.intersection(&nodes).next() {
+            return Err(Rejection::RotationForRemovedNode(removed));
+        }
+        if let Some(&left_out) = (&lineup.nodes() - &lineup.removed).difference(&nodes).next() {
+            return Err(Rejection::RotationLeavesOut(left_out));
+        }
+        audit.record(Event::KeyRotated { signer: rotation.membership.clone(), nodes, by: by.clone() });
+        self.rotation = Some(signed);
+        Ok(())
+    }
+}

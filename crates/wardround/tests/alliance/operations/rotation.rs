@@ -1,0 +1,311 @@
+//! Rotating the cluster key while a study runs, and what a thief can still do with an old kit.
+
+use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use axum::Router;
+use axum::routing::post;
+use tokio::task::JoinHandle;
+use wardround_identity::{Kit, Rotation, Signed, Time, codec};
+use wardround_protocol::client::{Error, Node};
+use wardround_protocol::{Checkpoint, Event, Line, News, Poll, Refusal, route};
+
+use super::revocation::revoke_node;
+use super::{SITES, goes_on, log_verifies, lost_no_round, nodes, pause, running_study};
+use crate::cluster::Cluster;
+use crate::credentials::verdict;
+use crate::office::eventually;
+use crate::sites::{agent, run_site};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_stolen_kit_passes_for_a_node_until_the_rotation_and_not_after() {
+    let (mut cluster, [offline, ..]) = running_study().await;
+    cluster.run("cluster wait --kit operator").await;
+    cluster.kill(3).await;
+    let stolen = cluster.office.kit("node-3");
+    let _thief = impersonate(&stolen);
+    let is_fooled =
+        async |cluster: &Cluster, member: &str| is_fooled(cluster.office.kit(member), &stolen).await;
+    cluster.office.run("alliance issue reader cut-off --root root --out cut-off").await;
+    cluster.run(&revoke_node(3)).await;
+    for member in ["a", "b", "reader", "operator"] {
+        assert!(is_fooled(&cluster, member).await, "{member}");
+    }
+
+    offline.abort();
+    _ = offline.await;
+    rotate(&cluster, "1,2").await;
+    let _returned = run_site(&cluster, "a");
+    goes_on(&cluster).await;
+    cluster.run("status --kit reader").await;
+    cluster.office.admit("newcomer", "").await;
+    // Each kit is loaded afresh, as after a restart.
+    for member in SITES.into_iter().chain(["reader", "operator", "newcomer", "node-1"]) {
+        assert!(!is_fooled(&cluster, member).await, "{member}");
+    }
+
+    // A kit that has met no true node since needs its staff to give it the rotation.
+    assert!(is_fooled(&cluster, "cut-off").await);
+    cluster.office.run("enrol accept-rotation rotation.json --kit cut-off").await;
+    assert!(!is_fooled(&cluster, "cut-off").await);
+    cluster.run("model get --kit cut-off --out model.safetensors").await;
+    log_verifies(&cluster).await;
+}
+
+/// A site polls one node for as long as that answers, so a thief could keep it from ever meeting the new key.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sites_that_the_thief_keeps_waiting_find_the_new_key_by_themselves() {
+    let (mut cluster, agents) = running_study().await;
+    cluster.run("cluster wait --kit operator").await;
+    for agent in agents {
+        agent.abort();
+        _ = agent.await;
+    }
+    cluster.kill(3).await;
+    let polls = Arc::new(AtomicU32::new(0));
+    let counter = polls.clone();
+    let nothing_new = async move |body: axum::body::Bytes| {
+        let poll: Poll = codec::decode(&body).unwrap();
+        counter.fetch_add(1, Ordering::Relaxed);
+        tokio::time::sleep(Duration::from_millis(poll.hold_ms.into())).await;
+        codec::encode(&News::nothing(poll.after))
+    };
+    let _thief = serve_as(&cluster.office.kit("node-3"), Router::new().route(route::POLL, post(nothing_new)));
+    let _agents = SITES
+        .map(|name| tokio::spawn(agent(&cluster, name).with_longest_hold(Duration::from_millis(400)).run()));
+    eventually("a site settles at the thief", async || (polls.load(Ordering::Relaxed) > 4).then_some(()))
+        .await;
+
+    cluster.run(&revoke_node(3)).await;
+    rotate(&cluster, "1,2").await;
+    goes_on(&cluster).await;
+}
+
+/// The node was removed in good order and never revoked, so the roster has nothing against its kit.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_retired_kit_gets_neither_the_new_key_nor_a_certificate_and_its_signatures_do_not_count() {
+    let (mut cluster, _agents) = running_study().await;
+    let url = cluster.issue_node(4).await;
+    cluster.start_node(4);
+    cluster.run(&format!("cluster replace 3 4 {url} --kit operator")).await;
+    cluster.kill(3).await;
+    // A spare kit that never joined is left out as well.
+    cluster.issue_node(5).await;
+    cluster.office.write("before.jsonl", &cluster.run("audit export --kit auditor").await);
+    let rotation = rotate(&cluster, "1,2,4").await;
+    goes_on(&cluster).await;
+
+    for name in ["node-3", "node-5"] {
+        let kit = cluster.office.kit(name);
+        kit.accept_rotation(&rotation).unwrap();
+        assert!(kit.cluster_key().is_none());
+        let node = &Node::all(&kit)[0];
+        assert_eq!(verdict(async || node.renew().await).await, Err(Refusal::Forbidden));
+        let log = node.start(node.connections().get(format!("{}/peer/audit", node.url()))).await;
+        assert!(matches!(log.err(), Some(Error::Unavailable(why)) if why.contains(&name.replace('-', " "))));
+    }
+
+    let old_key = cluster.office.kit("node-3").cluster.unwrap().first().clone();
+    cluster.office.run("alliance issue reader late --root root --out late").await;
+    let mut accomplice = cluster.office.kit("late");
+    let certificate = old_key.issue(&accomplice.membership(), Time::now(), Duration::from_secs(3600));
+    accomplice = Kit::new(accomplice.root, accomplice.key, certificate, accomplice.nodes).unwrap();
+    let node = &Node::all(&accomplice)[0];
+    assert_eq!(verdict(async || node.status().await).await, Err(Refusal::CertificateExpired));
+
+    // The thief signs the true log afresh, and also offers the log from before the rotation as the whole truth.
+    let export = cluster.run("audit export --kit auditor").await;
+    let (above, last) = export.trim_end().rsplit_once('\n').unwrap();
+    let mut last: Line = serde_json::from_str(last).unwrap();
+    let Event::Checkpoint { checkpoint, signer } = &mut last.event else {
+        panic!("it ends with a checkpoint")
+    };
+    (*checkpoint, *signer) = (old_key.key.sign::<Checkpoint>(checkpoint.body), old_key.membership);
+    let office = &cluster.office;
+    office.write("forged.jsonl", format!("{above}\n{}\n", last.to_json()));
+    office.fails("audit verify forged.jsonl --kit auditor", "generation 1, where that of 2 belongs").await;
+    office.fails("audit verify before.jsonl --kit auditor", "retired node's kit").await;
+    office.write("whole.jsonl", &export);
+    office.run("audit verify whole.jsonl --kit auditor --against before.jsonl").await;
+    lost_no_round(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rotations_outlive_a_leader_that_is_killed_midway() {
+    let (mut cluster, _agents) = running_study().await;
+    // At once, while the entry is on its way, and as soon as the leader itself has changed over.
+    for delay_ms in [Some(0), Some(20), Some(50), None, None] {
+        cluster.run("cluster wait --kit operator").await;
+        let (leader, generation) = (cluster.leader().await, make(&cluster, "1,2,3").await.body.generation());
+        let mut command =
+            cluster.office.command("cluster rotate-key rotation.json --kit operator --patience 180s");
+        let command = command.stdout(std::process::Stdio::null()).spawn().unwrap();
+        match delay_ms {
+            Some(delay_ms) => tokio::time::sleep(Duration::from_millis(delay_ms)).await,
+            None => {
+                let has_changed = || cluster.office.kit(&format!("node-{leader}")).generation() == generation;
+                tokio::time::timeout(crate::office::GIVE_UP, async {
+                    while !has_changed() {
+                        tokio::time::sleep(Duration::from_millis(1)).await;
+                    }
+                })
+                .await
+                .unwrap();
+            }
+        }
+        cluster.kill(leader).await;
+        assert!(command.wait_with_output().await.unwrap().status.success());
+        goes_on(&cluster).await;
+        cluster.start_node(leader);
+    }
+    assert_eq!(cluster.audit("--kind key_rotated").await.len(), 5);
+    all_replicas_agree(&cluster, 6).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_missed_two_rotations_and_a_new_node_draw_the_same_challenges_as_the_rest() {
+    let (mut cluster, _agents) = running_study().await;
+    cluster.run("cluster wait --kit operator").await;
+    cluster.stop(1).await;
+    for _ in 0..2 {
+        rotate(&cluster, "1,2,3").await;
+        goes_on(&cluster).await;
+    }
+    cluster.start_node(1);
+    cluster.run("cluster wait --kit operator").await;
+    let url = cluster.issue_node(4).await;
+    cluster.start_node(4);
+    cluster.run(&format!("cluster replace 2 4 {url} --kit operator")).await;
+    cluster.kill(2).await;
+
+    // A node whose challenge differed would project uploads differently, and honest sites' proofs would fail.
+    for checks in 1..=3 {
+        let closed = cluster.audit("--kind inquest_closed").await.len();
+        cluster.run("study spot-check --kit operator").await;
+        if checks == 2 {
+            rotate(&cluster, "1,3,4").await;
+        }
+        let is_closed = async || (cluster.audit("--kind inquest_closed").await.len() > closed).then_some(());
+        eventually("the inquest closes", is_closed).await;
+    }
+    assert!(cluster.audit("--kind answered").await.len() >= 3 * SITES.len());
+    assert_eq!(cluster.audit("--kind convicted").await, [""; 0]);
+    all_replicas_agree(&cluster, 4).await;
+    lost_no_round(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_rotation_must_be_the_roots_the_newest_and_for_exactly_the_nodes_that_stay() {
+    let cluster = Cluster::start("1h").await;
+    let (office, apply) = (&cluster.office, "cluster rotate-key rotation.json --kit operator");
+    office.run("alliance create --root own --node https://127.0.0.1:1").await;
+    office.run("alliance rotate-key --root own --nodes 1,2,3 --out rotation.json").await;
+    office.fails(apply, "not signed by this alliance's root").await;
+    office
+        .fails("enrol accept-rotation rotation.json --kit reader", "not signed by this alliance's root")
+        .await;
+    make(&cluster, "1,2").await;
+    office.fails(apply, "leaves out node 3").await;
+    fs::rename(office.path("rotation.json"), office.path("earlier.json")).unwrap();
+
+    cluster.run("cluster wait --kit operator").await;
+    cluster.run(&revoke_node(3)).await;
+    make(&cluster, "1,2,3").await;
+    office.fails(apply, "node 3, which was removed").await;
+    rotate(&cluster, "1,2").await;
+    cluster.run(apply).await;
+    office.fails("cluster rotate-key earlier.json --kit operator", "already of generation 4").await;
+    office.fails("cluster rotate-key rotation.json --kit auditor", "role may not").await;
+    assert_eq!(cluster.audit("--kind key_rotated").await.len(), 1);
+}
+
+#[tokio::test]
+async fn a_thief_who_says_that_the_rotation_is_done_is_not_believed() {
+    let mut cluster = Cluster::start("1h").await;
+    cluster.kill(3).await;
+    let _thief = impersonate(&cluster.office.kit("node-3"));
+    make(&cluster, "1,2").await;
+    let to_the_thief = "cluster rotate-key rotation.json --kit operator --replica 3 --patience 1s";
+    cluster.office.fails(to_the_thief, "does not show the new key").await;
+}
+
+#[tokio::test]
+async fn a_backup_from_before_a_rotation_is_restored_under_the_new_key() {
+    let mut cluster = Cluster::start("1h").await;
+    cluster.enrol("mercy").await;
+    cluster.start_study().await;
+    cluster.run("cluster backup backup --kit operator").await;
+    rotate(&cluster, "1,2,3").await;
+    make(&cluster, "1,2,3").await;
+    for id in 1..=3 {
+        cluster.kill(id).await;
+        let office = &cluster.office;
+        for folder in [format!("node-{id}"), format!("data-{id}")] {
+            fs::remove_dir_all(office.path(&folder)).unwrap();
+        }
+        office.run(&format!("alliance issue node {id} --root root --out node-{id}")).await;
+        office.run(&format!("enrol accept-rotation rotation.json --kit node-{id}")).await;
+    }
+    cluster.office.run("cluster restore backup --kit node-1 --data data-1").await;
+    (1..=3).for_each(|id| cluster.start_node(id));
+    cluster.run("cluster rotate-key rotation.json --kit operator").await;
+    cluster.office.write("audit.jsonl", &cluster.run("audit export --kit auditor").await);
+    assert!(cluster.office.run("audit verify audit.jsonl --kit auditor").await.contains("generation 3"));
+}
+
+/// Writes `rotation.json`.
+async fn make(cluster: &Cluster, nodes: &str) -> Signed<Rotation> {
+    cluster.office.run(&format!("alliance rotate-key --root root --nodes {nodes} --out rotation.json")).await;
+    serde_json::from_str(&cluster.office.read("rotation.json")).unwrap()
+}
+
+async fn rotate(cluster: &Cluster, nodes: &str) -> Signed<Rotation> {
+    let rotation = make(cluster, nodes).await;
+    cluster.run("cluster rotate-key rotation.json --kit operator").await;
+    rotation
+}
+
+/// Serves at the stolen node's address. It says yes to every operation, and describes a cluster with the new key.
+fn impersonate(stolen: &Kit) -> JoinHandle<std::io::Result<()>> {
+    let status = serde_json::json!({
+        "lineup": wardround_protocol::Lineup::default(), "leader": 3, "nodes": [], "archived_before": 0,
+    });
+    let router = Router::new()
+        .route(route::OPERATE, post(async || ()))
+        .route(route::CLUSTER, axum::routing::get(async move || axum::Json(status)));
+    serve_as(stolen, router)
+}
+
+fn serve_as(stolen: &Kit, router: Router) -> JoinHandle<std::io::Result<()>> {
+    let address = address_of(stolen).url.strip_prefix("https://").unwrap().parse().unwrap();
+    let listener = wardround_net::listen(address).unwrap();
+    tokio::spawn(wardround_net::serve(listener, stolen, router, Default::default()))
+}
+
+async fn is_fooled(kit: Kit, stolen: &Kit) -> bool {
+    match Node::all(&kit)[0].beside(address_of(stolen).clone()).cluster().await {
+        Ok(_) => true,
+        Err(Error::Unavailable(why)) if why.contains("has replaced") => false,
+        Err(other) => panic!("{other}"),
+    }
+}
+
+fn address_of(node: &Kit) -> &wardround_identity::NodeAddress {
+    node.nodes.iter().find(|address| format!("node-{}", address.id) == node.name().as_str()).unwrap()
+}
+
+async fn all_replicas_agree(cluster: &Cluster, generation: u32) {
+    cluster.run("cluster wait --kit operator").await;
+    pause(cluster).await;
+    let status = nodes(cluster).await;
+    assert!(status.nodes.iter().all(|node| node.key_generation == generation), "{status:?}");
+    log_verifies(cluster).await;
+    let first = cluster.office.read("audit.jsonl");
+    for id in cluster.running() {
+        assert!(
+            cluster.run(&format!("audit export --kit operator --replica {id}")).await.starts_with(&first)
+        );
+    }
+}

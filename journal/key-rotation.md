@@ -1,0 +1,65 @@
+# Revoking a node, and rotating the cluster key
+
+## The problem
+
+An independent review of `875819e` showed that revoking a node only made the others refuse its calls. They went on calling it. We wrote that as tests with real processes, and saw each fail:
+
+- With another node killed, an operation still committed, so the revoked node's vote made the majority.
+- After the leader was revoked, the study saved no two further versions in 180 s.
+- A revocation that left no majority was accepted.
+- Revocation was by name alone, so enrolling a site called `olga` revived the revoked operator `olga`.
+
+Even a working revocation would reach only the other nodes. Every node's kit holds the *cluster key*, which issues certificates and signs the audit log. With it a thief could pass for a node to every site until the kit's membership ended.
+The only remedy was a new alliance.
+
+## Revoking a node
+
+| Option | Why not |
+|---|---|
+| Refuse to revoke a node that is in the cluster, and have the operator remove it first | A removal trusts the node until it is over, and waits behind any other change, which may take hours. |
+| Shut it out, and leave it as a dead replica until it is replaced | While one of three is dead, neither other can restart without an operator. Two of two can. |
+| **Count it as removed at once, and then vote it out as a dead replica** | Chosen. It needs no new step in Raft, and waits for nothing before it shuts the node out. |
+
+The ledger refuses a revocation if too few other replicas exist. The node that takes the request also refuses it if too few are running, which the ledger cannot know.
+
+## Getting a new key to the right nodes
+
+These were weighed on paper, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| The operator copies a key file to each node | A node without the file cannot apply the log, so one forgotten machine is a failure. The secret travels by hand. |
+| The key goes through the log in the clear, after the revocation | The operator's command may reach the thief, which then has the new key. Every disk and backup would hold it. |
+| The nodes make the key, and the root certifies it | It takes two trips to the offline machine, and a second way to hand the key to nodes that were down. |
+| The root encrypts it to each node's identity key | The root would need a record of which kit each node really runs. A kit that was issued but not yet deployed would lock its node out. |
+| **The root encrypts it under a secret that it derives from each node's id, and puts in that node's kit** | Chosen. The root keeps no record, and the rotation is public. The price is that all kits for one id share that secret. |
+
+All nodes sign with one key so that their audit lines are the same bytes, and the inquest's challenge derives from it too. So the key changes at one entry of the log. A node that replays the log needs the earlier keys, so each copy holds them all.
+
+## Telling everyone else
+
+A list of revoked nodes would need a root signature for each, and a way to deliver it. But every certificate already carries the root's certification of the key that issued it. We added a *generation* to that, and two rules:
+
+1. A kit remembers the highest generation that it has seen in a node's handshake, and refuses nodes below it.
+2. A node treats a certificate of an earlier generation as expired.
+
+So a member with an open connection is refused once, renews as it always could, and has then heard of the new key. No message was added for sites, readers or operators. A node that missed the rotation is refused the log by rule 1, so it asks its peers for the rotation itself.
+
+## What the first version missed
+
+Each was noticed on rereading the design, written as a test, and seen to fail before it was mended.
+
+- **A retired kit could renew.** A node that was removed, or never joined, is not revoked, and the renewal route gave it a certificate from the new key. Nodes always renew their own, so the route now refuses them.
+- **A thief could keep a site.** A site polls one node for as long as it answers, so a thief at that address kept it from ever meeting the new key, and the study stood still for the test's 180 s. Sites now connect to all their other nodes about every ten minutes.
+
+The simulator's first run with a rotation stalled too. Its sites had renewed, but its own readers and its lookout had never needed to, and did not. They do now.
+
+## What it costs
+
+We ran `scenarios/steady_load.toml` with 400 sites, 300 invited, a quorum of 200, 90,400 parameters and 2 s of training, on a debug build and a very busy machine. It had four rotations in twelve rounds, and the leader was killed during the last.
+All twelve versions were saved, with no aborted round, no voided upload and no election but the one after the kill. Rounds took 3.4 to 3.8 s, with or without a rotation. The audit log gained 1,973 `certificate_expired` lines, about 1.2 for each member and rotation.
+
+## Left open
+
+[The threat model](../docs/threat-model.md#stolen-and-restored-machines) lists what a thief can still do. The largest part is that a thief can send a site false addresses before the site has heard of the new key. Only the hospital's staff can undo that.
+Addresses signed by the root would close it, but every move of a node would then need the offline key. The deterministic simulation has no rotations, since it has no TLS and one key for the whole run.
