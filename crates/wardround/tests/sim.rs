@@ -122,6 +122,13 @@ fn replacements_backups_and_the_archive_keep_every_promise_while_nodes_are_kille
 }
 
 #[test]
+fn rotations_of_the_cluster_key_keep_every_promise_while_nodes_are_killed() {
+    let (_, audit) = pass_with_audit("key_rotation.toml");
+    assert_eq!(audit.iter().filter(|line| line["kind"] == "key_rotated").count(), 5);
+    assert_eq!(audit.last().unwrap()["signer"]["body"]["role"]["cluster"]["generation"], 6);
+}
+
+#[test]
 fn an_unmet_expectation_and_a_fault_that_cannot_be_injected_both_fail_the_run() {
     let dir = tempfile::tempdir().unwrap();
     let scenario = r#"

@@ -18,6 +18,8 @@ pub enum UpkeepAction {
     Backup,
     /// Of all versions but the newest.
     Archive,
+    /// Of the cluster key.
+    RotateKey,
 }
 
 impl UpkeepEvent {
@@ -26,6 +28,7 @@ impl UpkeepEvent {
             "replace" => UpkeepAction::Replace { node: table.required("node")? },
             "backup" => UpkeepAction::Backup,
             "archive" => UpkeepAction::Archive,
+            "rotate_key" => UpkeepAction::RotateKey,
             other => return Err(table.bad("action", &format!("unknown action `{other}`"))),
         };
         Ok(Self { when: When::parse(table)?, action })

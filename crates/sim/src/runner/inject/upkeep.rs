@@ -8,6 +8,7 @@ use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use wardround_coordinator::backup::Snapshot;
+use wardround_identity::Root;
 use wardround_protocol::{NodeChange, Operation};
 
 use crate::record::Fact;
@@ -18,8 +19,8 @@ use crate::scenario::UpkeepAction;
 pub struct Upkeep {
     stage: Arc<Stage>,
     cluster: Arc<Cluster>,
-    /// The cluster takes one change at a time, so each action waits for those before it.
-    turn: Arc<Mutex<()>>,
+    /// The cluster takes one change at a time, so each action waits for those before it. The root counts the rotations.
+    turn: Arc<Mutex<Root>>,
     actions: JoinSet<anyhow::Result<()>>,
 }
 
@@ -28,17 +29,19 @@ const PAUSE: Duration = Duration::from_millis(100);
 
 impl Upkeep {
     pub fn new(stage: Arc<Stage>, cluster: Arc<Cluster>) -> Self {
-        Self { stage, cluster, turn: Arc::default(), actions: JoinSet::new() }
+        let turn = Arc::new(Mutex::new(stage.root.clone()));
+        Self { stage, cluster, turn, actions: JoinSet::new() }
     }
 
     pub fn begin(&mut self, action: UpkeepAction, newest_version: u64) {
         let (stage, cluster, turn) = (self.stage.clone(), self.cluster.clone(), self.turn.clone());
         self.actions.spawn(async move {
-            let _turn = turn.lock().await;
+            let mut root = turn.lock().await;
             let done = match action {
                 UpkeepAction::Replace { node } => replace(&stage, &cluster, node).await,
                 UpkeepAction::Backup => back_up(&stage).await,
                 UpkeepAction::Archive => archive(&stage, newest_version).await,
+                UpkeepAction::RotateKey => rotate_key(&stage, &mut root).await,
             };
             done.inspect(|()| tracing::info!("{action:?} is done"))
                 .with_context(|| format!("{action:?} failed"))
@@ -78,6 +81,17 @@ async fn back_up(stage: &Stage) -> anyhow::Result<()> {
     let snapshot = Snapshot::from_bytes(&fetching.await?)?;
     let newest = *snapshot.versions().last().context("the backup has no version")?;
     stage.recorder.note(Fact::BackedUp { audit_lines: snapshot.audit_lines(), newest });
+    Ok(())
+}
+
+/// The nodes that are yet to join get a copy too, since their kits were made at the start.
+async fn rotate_key(stage: &Stage, root: &mut Root) -> anyhow::Result<()> {
+    let removed = stage.operator.cluster().await?.lineup.removed;
+    let nodes =
+        stage.wiring.with_newcomers().into_iter().map(|node| node.id).filter(|id| !removed.contains(id));
+    stage.operate(Operation::RotateKey(Box::new(root.rotate(nodes)))).await?;
+    // Any request through the client renews the operator's certificate, which the lookout uses without renewing it.
+    stage.operator.cluster().await?;
     Ok(())
 }
 

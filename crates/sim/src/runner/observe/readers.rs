@@ -6,8 +6,8 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use wardround_identity::{Digest, Kit, Name};
-use wardround_protocol::ModelQuery;
 use wardround_protocol::client::{Error, Node};
+use wardround_protocol::{ModelQuery, Refusal};
 
 use crate::record::{Recorder, Reply, Request};
 use crate::runner::stage::Stage;
@@ -26,6 +26,7 @@ pub async fn read(stage: Arc<Stage>, kit: Kit, first_node: usize, saw_a_save: wa
         let exchange = recorder.begin(&name, node.id(), Request::Version { number: None });
         let Ok(newest) = timeout(PATIENCE, node.version(None)).await else { continue };
         exchange.end(&newest, |version| Reply::Version { version: *version });
+        renew_if_expired(&kit, node, &newest).await;
         if let Some(newest) = newest.ok().flatten().filter(|newest| newest.number > held) {
             saw_a_save.send_replace(());
             if fetch(recorder, &name, node, newest.number, |_| {}).await.is_ok() {
@@ -49,7 +50,9 @@ pub async fn pry(stage: Arc<Stage>, kit: Kit, replica: usize) {
         else {
             continue;
         };
-        if exchange.end_with(answer, |_| Reply::Model { hash: None }).is_ok() {
+        let answer = exchange.end_with(answer, |_| Reply::Model { hash: None }).map(drop);
+        renew_if_expired(&kit, node, &answer).await;
+        if answer.is_ok() {
             version += 1;
             let exchange = recorder.begin(&name, node.id(), Request::Version { number: None });
             if let Ok(newest) = timeout(PATIENCE, node.version(None)).await {
@@ -84,4 +87,13 @@ pub async fn fetch(
     let hash = download.await;
     exchange.end(&hash, |hash| Reply::Model { hash: Some(*hash) });
     hash
+}
+
+/// A rotation of the cluster key ends every certificate. If this attempt fails, the next refusal brings another.
+async fn renew_if_expired<T>(kit: &Kit, node: &Node, answer: &Result<T, Error>) {
+    if let Err(Error::Refused { reason: Refusal::CertificateExpired, .. }) = answer
+        && let Ok(Ok(certificate)) = timeout(PATIENCE, node.renew()).await
+    {
+        _ = kit.renewed(certificate);
+    }
 }
