@@ -33,6 +33,7 @@ quorum = {sites}
 graph = "complete"
 expected_training_s = 60
 max_abs_update = 1.0
+max_samples = 20000
 """
 
 

@@ -36,6 +36,7 @@ SMALLEST_STUDY = {
     "quorum": len(SITES),
     "expected_training_s": 600,
     "max_abs_update": 1.0,
+    "max_samples": 20000,
 }
 STUDY = SMALLEST_STUDY | {"settings": {"training_s": 0}}
 

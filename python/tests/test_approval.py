@@ -35,6 +35,23 @@ def test_showing_the_terms_approves_nothing(alliance):
     assert (alliance.folder / "a/approved-test").read_text().strip() == digest
 
 
+def test_the_terms_explain_the_limits_on_an_update(alliance):
+    alliance.admit("a")
+    for limits, words in [
+        ({}, "Up to 1 update(s) that are far larger than the rest are scaled down"),
+        ({}, "up to 20000. None weighs more"),
+        ({"max_abs_update": {"default": 0.5, "w*": 30}}, "by at most 0.5 in one round. Tensors with"),
+        ({"max_abs_update": {"default": 0.5, "w*": 30}}, "own limits: w* by 30."),
+        ({"clip_norm": "median"}, "so about half are.\n"),
+        ({"clip_norm": "median", "clip_norm_range": [0.1, 2]}, "never below 0.1. It is never above 2."),
+        ({"clip_norm": 0.25}, "is above 0.25 is scaled down"),
+        ({"clip_norm": "none"}, "No update is scaled down"),
+    ]:
+        sign(alliance, "charter.json", **limits)
+        terms = alliance.attempt("approve charter.json --kit a --show", check=True).stdout
+        assert words in terms and "it withdraws from that round" in terms
+
+
 def test_only_a_site_approves_and_only_what_its_root_signed(alliance):
     alliance.admit("a")
     sign(alliance, "charter.json")

@@ -105,7 +105,8 @@ def test_a_flower_client_runs_unchanged(model, flower_python):
     ("fault", "cause", "complaint"),
     [
         ("task.submit({'w': np.ones(3), 'b': [0]})", "wrong_shape", "`w` has shape (3,), not (2, 2)"),
-        ("task.submit({**task.weights, 'b': [np.nan]})", "not_finite", "`b` holds NaN"),
+        ("task.submit({**task.weights, 'b': [np.nan]})", "out_of_range", "`b` holds NaN"),
+        ("task.submit({**task.weights, 'b': task.weights['b'] + 3})", "out_of_range", "`b` moved by 3"),
         ("raise KeyError('patient 4711')", "trainer_failed", "the trainer raised KeyError"),
         ("os.kill(os.getpid(), 9)", "trainer_failed", "SIGKILL"),
     ],
@@ -122,6 +123,36 @@ def test_a_failing_trainer_withdraws_with_a_clear_error_and_costs_nothing_else(
         assert "patient" not in str(withdrawal)
         assert complaint in cluster.log("site-3")
         assert not cluster.audit("aborted")
+
+
+def test_a_tensor_with_a_limit_of_its_own_moves_further_than_the_others_and_is_not_cut(model):
+    body = """
+        for task in wardround.connect(samples=10):
+            task.submit({"w": task.weights["w"] + 0.25, "b": task.weights["b"] + 13 + site})
+    """
+    first = wardround.load_model(model)
+    limits = {"default": 1.0, "b*": 100.0}
+    with running(model.parent, scripts(body), rounds=1, max_abs_update=limits) as cluster:
+        last = finish(cluster)
+        np.testing.assert_allclose(last["w"] - first["w"], 0.25, rtol=1e-3)
+        np.testing.assert_allclose(last["b"] - first["b"], 14, rtol=1e-3)
+        assert not cluster.audit("withdrew")
+
+
+@pytest.mark.parametrize("clip_norm", ["outliers", "none"])
+def test_an_outlier_within_the_limit_is_clipped_and_reported_unless_the_charter_says_none(model, clip_norm):
+    body = """
+        for task in wardround.connect(samples=10):
+            step = 0.9 if site == 4 else 2**-16
+            task.submit({name: array + step for name, array in task.weights.items()})
+    """
+    with running(model.parent, scripts(body, 5), invite=5, quorum=5, clip_norm=clip_norm) as cluster:
+        step = finish(cluster)["w"] - cluster.model(1)["w"]
+        clipped = cluster.audit("saved")[-1]["clipped_sites"]
+        if clip_norm == "none":
+            assert clipped == 0 and step == pytest.approx((0.9 + 4 * 2**-16) / 5, rel=1e-3)
+        else:
+            assert clipped == 1 and step.max() < 0.005
 
 
 def gated(gate: Path) -> list[list[str]]:

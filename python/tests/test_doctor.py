@@ -160,7 +160,7 @@ def test_it_finds_a_trainer_that_is_missing_crashes_or_never_connects(healthy):
     ("work", "expected"),
     [
         ("task.submit({'w': [1.0]})", {"trainer_fails": "problem"}),
-        ("task.submit({'w': task.weights['w'] + 3})", {"trainer_steps_too_far": "warning"}),
+        ("task.submit({'w': task.weights['w'] + 3})", {"trainer_steps_too_far": "problem"}),
         ("time.sleep(0.1); task.submit(task.weights)", {"trainer_slow": "warning"}),
     ],
 )
@@ -170,5 +170,20 @@ def test_it_finds_a_trainer_that_fails_steps_too_far_or_is_slow(healthy, work, e
     healthy.write_study(expected_training_s=0.01)
     try:
         assert examine(healthy, f"--kit a --study-file study.toml -- {sys.executable} odd.py") == expected
+    finally:
+        healthy.write_study()
+
+
+def test_it_names_the_tensor_that_moves_too_far_and_a_limit_that_would_do(healthy):
+    work = "task.submit({'w': task.weights['w'] + 13.1})"
+    (healthy.folder / "far.py").write_text(
+        f"import wardround\nfor task in wardround.connect(samples=1): {work}"
+    )
+    options = f"--kit a --study-file study.toml -- {sys.executable} far.py"
+    report = healthy.attempt(f"doctor {options}").stdout
+    assert "`w` moved by 13.1 (limit 1)" in report and '"w" = 30' in report
+    healthy.write_study(max_abs_update={"default": 1.0, "w": 30})
+    try:
+        assert examine(healthy, options) == {}
     finally:
         healthy.write_study()

@@ -78,7 +78,7 @@ def test_every_node_counts_and_logs_what_the_audit_log_holds(cluster):
             "saved_round_seconds_count": 2,
             "updates_counted_total": 6,
             "aborts_total too_few_uploads": 1,
-            "withdrawals_total not_finite": 1,
+            "withdrawals_total out_of_range": 1,
             "refusals_total forbidden": 1,
             "inquests_total spot_check": 1,
             "round_stage upload": 1,

@@ -4,7 +4,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Time};
 use wardround_ledger::Authority;
-use wardround_model::{DType, Model, Optimizer, Real, Tensor};
+use wardround_model::{DType, Model, Optimizer, Real, Tensor, UpdateLimits};
 use wardround_protocol::{Charter, Graph, Recipe, Settings, Target};
 use wardround_site::machine::Identity;
 
@@ -50,10 +50,9 @@ impl Cast {
                 least_quorum: plan.quorum,
                 colluders: plan.colluders,
                 max_weight: MAX_WEIGHT,
-                max_abs_update: 1.0,
+                limits: UpdateLimits::uniform(1.0),
                 max_rounds: plan.versions,
                 least_training_ms: TRAINING_MS / 4,
-                clip_outliers: true,
                 recipe: Recipe { optimizer: settings.optimizer, ..Recipe::default() },
                 answer_deadline_s: 86_400,
             }),
@@ -97,7 +96,6 @@ fn settings(plan: &Plan) -> Settings {
         expected_training_ms: TRAINING_MS,
         inclusion_hundredths: plan.inclusion_hundredths,
         compact_steps: true,
-        clip_outliers: true,
         spot_check_millionths: 0,
         graph: Graph::Ring,
         optimizer: if plan.momentum > 0.0 { with_momentum } else { Optimizer::default() },

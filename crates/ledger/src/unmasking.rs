@@ -23,8 +23,6 @@ pub struct Unmasking {
     charter: Charter,
     optimizer: Optimizer,
     compact_steps: bool,
-    /// How many sites may be clipped without the bounds giving way to them.
-    outliers: u32,
     context: Context,
     threshold: u32,
     dealers: Vec<Dealer>,
@@ -74,7 +72,6 @@ impl Ledger {
             charter: study.charter.body.clone(),
             optimizer: study.settings.optimizer,
             compact_steps: study.settings.compact_steps,
-            outliers: if study.settings.clip_outliers { study.charter.body.colluders } else { 0 },
             context: dealt.context.clone(),
             threshold: dealt.seated.threshold,
             dealers: releasing.dealers(),
@@ -110,9 +107,10 @@ impl Unmasking {
     pub fn finish(&self, sum: Vec<u32>, base: &Model, state: Option<&[u8]>) -> Result<Unmasked, Decision> {
         let garbage = Decision::Abort(AbortReason::Garbage);
         let Context { calibration, weights, .. } = &self.context;
-        let encoding = base.layout().encoding(self.charter.max_abs_update.into(), calibration, *weights);
+        let encoding = base.layout().encoding(&self.charter.limits, calibration, *weights);
         let encoding = encoding.map_err(|_| garbage.clone())?;
-        match encoding.decode(sum, self.counted, self.outliers) {
+        let outliers = self.charter.limits.clip_norm.outliers(self.charter.colluders);
+        match encoding.decode(sum, self.counted, outliers) {
             Verdict::Good { mean, extra, next, clipped_sites, repaired } if !repaired || self.may_repair => {
                 let files = self.optimizer.step(base, state, &mean).map_err(|_| garbage)?;
                 let mut unmasked = self.describe(base, files, next, clipped_sites, Metrics::from_sum(&extra));

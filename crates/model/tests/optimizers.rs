@@ -1,7 +1,9 @@
 //! The server optimizers, and a whole round from sites' weights to the next version.
 
 use half::f16;
-use wardround_model::{DType, Evaluation, Metrics, Model, Optimizer, OptimizerSettings, StepError, Tensor};
+use wardround_model::{
+    DType, Evaluation, Metrics, Model, Optimizer, OptimizerSettings, StepError, Tensor, UpdateLimits,
+};
 use wardround_secagg::encoding::{Calibration, Verdict, Weights};
 
 const NAMES: [&str; 4] = ["FedAvg", "FedAvgM", "FedAdam", "FedYogi"];
@@ -124,7 +126,8 @@ fn a_round_gives_the_weighted_mean_though_counters_move_far_beyond_the_limit() {
         (2, batch_norm(1900, 2.0, -0.5)),
     ];
     let cohort = Weights::of(sites.iter().map(|&(weight, _)| weight));
-    let encoding = base.layout().encoding(1.0, &Calibration::default(), cohort).unwrap();
+    let encoding =
+        base.layout().encoding(&UpdateLimits::uniform(1.0), &Calibration::default(), cohort).unwrap();
     let evaluation = Evaluation::to_words(Some(&Evaluation::new(10, Some(5.0)).unwrap()));
     let mut sum = vec![0u32; base.layout().upload_words()];
     for (place, (weight, trained)) in (0..).zip(&sites) {

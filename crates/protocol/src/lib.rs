@@ -19,6 +19,7 @@ mod shares;
 mod status;
 mod study;
 mod study_file;
+mod study_limits;
 
 pub use api::*;
 pub use cohort::{Cohort, Member, Placed, weights_of};
@@ -40,3 +41,4 @@ pub use study::{
     usual_colluders,
 };
 pub use study_file::{Definition, StudyFile, StudyFileError, TargetTable};
+pub use study_limits::{BadLimits, read_clip_norm};

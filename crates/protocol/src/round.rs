@@ -151,7 +151,9 @@ pub struct Withdrawal {
 pub enum WithdrawalCause {
     TrainerFailed,
     WrongShape,
-    NotFinite,
+    /// The update held NaN or infinity, or moved a weight further than `max_abs_update`. A crafted model can make
+    /// either depend on one patient, so the coordinator is not told which it was.
+    OutOfRange,
     /// The site rebooted after masking an update, and may not mask another.
     UpdateLost,
     /// The site lost the keys that it had published.

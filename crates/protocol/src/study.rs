@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Statement, Time};
-use wardround_model::Optimizer;
+use wardround_model::{Optimizer, UpdateLimits};
 
 use crate::{ForbiddenChange, Recipe};
 
@@ -30,14 +30,12 @@ pub struct Charter {
     pub colluders: u32,
     /// A site with more samples weighs this much.
     pub max_weight: u32,
-    /// No weight moves further than this in one round at one site.
-    pub max_abs_update: f32,
+    /// How far one site may move the model in one round.
+    pub limits: UpdateLimits,
     /// The most versions that the study may save. The more sums there are, the more they reveal of each site.
     pub max_rounds: u64,
     /// No trainer is asked to stop before it has had this long. Otherwise a coordinator could silence all sites but one.
     pub least_training_ms: u64,
-    /// The only value that [`Settings::clip_outliers`] may have.
-    pub clip_outliers: bool,
     pub recipe: Recipe,
     /// A site that ignores an inquest into a spoiled round for this long can lose the retry rule's protection.
     pub answer_deadline_s: u64,
@@ -59,8 +57,6 @@ pub struct Settings {
     pub inclusion_hundredths: u32,
     /// Round each step of a large tensor to 15 bits, so that sites can fetch it in place of the whole model.
     pub compact_steps: bool,
-    /// Whether as many sites as may collude are clipped if they are far larger than the rest, or the bounds follow them.
-    pub clip_outliers: bool,
     /// The share of saved rounds whose sites must prove that they kept to their bounds.
     pub spot_check_millionths: u32,
     pub graph: Graph,
@@ -117,8 +113,10 @@ pub enum InvalidStudy {
     QuorumTooSmall { quorum: u32, colluders: u32 },
     #[error("colluders must be from 1 to {MAX_COLLUDERS}; leave it out for the default")]
     BadColluders,
-    #[error("max_abs_update must be a number above 0, such as 1.0")]
+    #[error("every max_abs_update must be a number from 1e-30 to 1e30, such as 1.0")]
     BadUpdateLimit,
+    #[error("a number in clip_norm must be above 0, and clip_norm_range needs 0 <= floor <= ceiling")]
+    BadClipNorm,
     #[error("max_samples is 0; set it to the most samples that one site may count for")]
     NoWeight,
     #[error("rounds ({rounds}) is above the signed max_rounds ({max}); lower it or sign a new study")]
@@ -162,18 +160,12 @@ impl Settings {
             (self.invite <= MAX_INVITED, InvalidStudy::TooManyInvited),
             (quorum >= least, InvalidStudy::QuorumBelowCharter { quorum, least }),
             (least >= colluders.saturating_add(2), InvalidStudy::QuorumTooSmall { quorum: least, colluders }),
-            (
-                charter.max_abs_update.is_normal() && charter.max_abs_update > 0.0,
-                InvalidStudy::BadUpdateLimit,
-            ),
+            (charter.limits.are_encodable(), InvalidStudy::BadUpdateLimit),
+            (charter.limits.clip_norm.is_valid(), InvalidStudy::BadClipNorm),
             ((1..=MAX_COLLUDERS).contains(&colluders), InvalidStudy::BadColluders),
             (charter.max_weight > 0, InvalidStudy::NoWeight),
             (rounds <= max, InvalidStudy::RoundsAboveCharter { rounds, max }),
             (self.expected_training_ms >= least_ms, InvalidStudy::TrainingBelowCharter { least_ms }),
-            (
-                self.clip_outliers == charter.clip_outliers,
-                ForbiddenChange::NotAmendable { name: "clip_outliers".into() }.into(),
-            ),
         ];
         rules.into_iter().try_for_each(|(holds, otherwise)| if holds { Ok(()) } else { Err(otherwise) })?;
         charter.recipe.check_optimizer(&self.optimizer)?;

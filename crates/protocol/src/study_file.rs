@@ -8,9 +8,8 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Time};
 use wardround_model::{Model, ModelError, OptimizerError, OptimizerSettings};
 
-use crate::{Charter, Graph, InvalidStudy, Range, Recipe, Settings, Target, usual_colluders};
+use crate::{BadLimits, Charter, Graph, InvalidStudy, Range, Recipe, Settings, Target, usual_colluders};
 
-const DEFAULT_MAX_SAMPLES: u32 = 1_000_000;
 /// Enough to wait out the rush at the end of a time box, and too little to wait for a long tail.
 const DEFAULT_INCLUSION: f64 = 0.5;
 /// Long enough for a hospital to mend a link or a server.
@@ -37,10 +36,11 @@ pub struct StudyFile {
     pub expected_training_s: f64,
     /// No trainer is asked to stop before it has had this long. Default: a quarter of `expected_training_s`.
     pub least_training_s: Option<f64>,
-    pub max_abs_update: f32,
+    /// A number, or a table of numbers by tensor name pattern with a `default`.
+    pub max_abs_update: toml::Value,
     /// Default: [`usual_colluders`].
     pub colluders: Option<u32>,
-    /// A site with more samples weighs this much. Default: a million.
+    /// A site with more samples weighs this much. It is required, and is an option only so that the error can explain it.
     pub max_samples: Option<u32>,
     /// How long a site has to answer an inquest into a spoiled round. After that, a study that cannot go on otherwise
     /// retries without it, which may expose that site's update. Default: a day.
@@ -49,9 +49,10 @@ pub struct StudyFile {
     pub inclusion: Option<f64>,
     /// Halves downloads, and adds an error of about 1e-4 of each step. Default: true.
     pub compact_steps: Option<bool>,
-    /// Clip the few sites, at most `colluders`, whose updates are far larger than the rest's. Without this the mean is
-    /// always the plain one, but one broken or hostile trainer can move it as far as `max_abs_update` lets it. Default: true.
-    pub clip_outliers: Option<bool>,
+    /// `"outliers"`, `"median"`, `"none"` or a number. Default: `"outliers"`.
+    pub clip_norm: Option<toml::Value>,
+    /// The least and the greatest norm that `"median"` may clip to. Default: any.
+    pub clip_norm_range: Option<[f32; 2]>,
     /// The share of saved rounds after which each site must prove that it kept to its bounds. That costs it a second
     /// or two of one core. Default: 0.01.
     pub spot_check_rate: Option<f64>,
@@ -110,6 +111,13 @@ pub enum StudyFileError {
     Target,
     #[error("[settings] is over 64 KiB; give trainers large inputs some other way")]
     SettingsTooLarge,
+    #[error(
+        "max_samples is missing; set it to the most samples that one site may count for, such as the median \
+         hospital's. Without a cap, a site that claims enough samples decides the model alone"
+    )]
+    NoMaxSamples,
+    #[error(transparent)]
+    Limits(#[from] BadLimits),
     #[error(transparent)]
     Optimizer(#[from] OptimizerError),
     #[error(transparent)]
@@ -129,6 +137,10 @@ impl StudyFile {
     /// Reads the first model, and checks everything.
     pub fn define(&self, now: Time) -> Result<Definition, StudyFileError> {
         let (first_model, settings) = (self.first_model()?, self.operator_settings()?);
+        let limits = self.limits()?;
+        if let Some(pattern) = limits.unused_pattern(first_model.layout()) {
+            return Err(BadLimits::UnusedPattern(pattern.into()).into());
+        }
         let charter = Charter {
             name: self.name.clone(),
             signed_at: now,
@@ -136,11 +148,10 @@ impl StudyFile {
             model_bytes: first_model.bytes().len() as u64,
             least_quorum: self.quorum,
             colluders: self.colluders.unwrap_or(usual_colluders(self.invite, self.quorum)),
-            max_weight: self.max_samples.unwrap_or(DEFAULT_MAX_SAMPLES),
-            max_abs_update: self.max_abs_update,
+            max_weight: self.max_samples.ok_or(StudyFileError::NoMaxSamples)?,
+            limits,
             max_rounds: self.max_rounds.unwrap_or(self.rounds),
             least_training_ms: self.least_training_ms()?,
-            clip_outliers: settings.clip_outliers,
             recipe: self.recipe(&settings)?,
             answer_deadline_s: self.answer_deadline_s.unwrap_or(DEFAULT_ANSWER_DEADLINE_S),
         };
@@ -206,7 +217,6 @@ impl StudyFile {
             spot_check_millionths: (spot_check_rate * 1e6).round() as u32,
             inclusion_hundredths: (inclusion * 100.0).round() as u32,
             compact_steps: self.compact_steps.unwrap_or(true),
-            clip_outliers: self.clip_outliers.unwrap_or(true),
             graph: self.graph,
             optimizer: self.optimizer.validate()?,
             target: self.target.validate()?,
@@ -232,7 +242,7 @@ impl TargetTable {
 }
 
 /// The values in a table and in the tables inside it, by names such as `settings.batch`.
-fn dotted_entries(table: &toml::Table) -> Vec<(String, &toml::Value)> {
+pub(crate) fn dotted_entries(table: &toml::Table) -> Vec<(String, &toml::Value)> {
     let mut entries = Vec::new();
     for (key, value) in table {
         match value.as_table() {

@@ -3,8 +3,9 @@
 use std::fs;
 
 use wardround_identity::Time;
-use wardround_model::{DType, Model, Tensor};
+use wardround_model::{DType, Model, Tensor, UpdateLimits};
 use wardround_protocol::{Charter, Definition, Settings, StudyFile, StudyFileError};
+use wardround_secagg::encoding::ClipNorm;
 
 const SMALLEST: &str = r#"name = "sepsis"
 model = "first.safetensors"
@@ -12,6 +13,7 @@ rounds = 100
 invite = 12
 quorum = 8
 expected_training_s = 600
+max_samples = 20000
 max_abs_update = 1.0
 "#;
 
@@ -46,6 +48,19 @@ fn each_mistake_is_named() {
         ("rounds = 100", "rounds = 0", "number of versions"),
         ("= 600", "= -1", "expected_training_s"),
         ("= 1.0", "= nan", "max_abs_update"),
+        ("= 1.0", "= 1e-35", "from 1e-30 to 1e30"),
+        ("= 1.0", "= '1.0'", "a table of numbers"),
+        ("= 1.0", "= { w = 1.0 }", "with a default"),
+        ("= 1.0", "= { default = 1.0, w = 0 }", "from 1e-30 to 1e30"),
+        ("= 1.0", "= { default = 1.0, '*.running_vra' = 9 }", "`*.running_vra` matches no tensor"),
+        ("max_samples = 20000", "", "max_samples is missing; set it"),
+        ("= 20000", "= 0", "max_samples is 0"),
+        ("= 1.0", "= 1.0\nclip_norm = 'mean'", "\"none\" or a number"),
+        ("= 1.0", "= 1.0\nclip_norm = 0", "must be above 0"),
+        ("= 1.0", "= 1.0\nclip_norm = inf", "must be above 0"),
+        ("= 1.0", "= 1.0\nclip_norm_range = [1, 2]", "applies only to"),
+        ("= 1.0", "= 1.0\nclip_norm = 'median'\nclip_norm_range = [2, 1]", "floor <= ceiling"),
+        ("= 1.0", "= 1.0\nclip_norm = 'median'\nclip_norm_range = [nan, 1]", "floor <= ceiling"),
         ("first.", "other.", "check the path"),
         ("first.safetensors", "study.toml", "first model"),
         ("= 1.0", "= 1.0\n[target]\nauroc = 80", "from 0 to 1"),
@@ -61,6 +76,31 @@ fn each_mistake_is_named() {
     ] {
         let error = define(&SMALLEST.replace(right, wrong), 0.0).unwrap_err().to_string();
         assert!(error.contains(advice), "{wrong}: {error}");
+    }
+}
+
+#[test]
+fn the_limits_on_an_update_are_in_the_charter() {
+    let limits = |text: &str| {
+        let charter = define(&SMALLEST.replace("1.0", text), 0.0).unwrap().charter;
+        let read: Charter = serde_json::from_str(&serde_json::to_string(&charter).unwrap()).unwrap();
+        assert_eq!(read.digest(), charter.digest());
+        charter.limits
+    };
+    assert_eq!(limits("2"), UpdateLimits::uniform(2.0));
+    let by_name = [("w*".into(), 100.0)].into();
+    assert_eq!(
+        limits("{ default = 0.1, 'w*' = 100 }"),
+        UpdateLimits { by_name, ..UpdateLimits::uniform(0.1) }
+    );
+    for (text, clip_norm) in [
+        ("'outliers'", ClipNorm::Outliers),
+        ("'none'", ClipNorm::None),
+        ("0.3", ClipNorm::Fixed(0.3)),
+        ("'median'", ClipNorm::Median { floor: 0.0, ceiling: f32::MAX }),
+        ("'median'\nclip_norm_range = [0.01, 5]", ClipNorm::Median { floor: 0.01, ceiling: 5.0 }),
+    ] {
+        assert_eq!(limits(&format!("1\nclip_norm = {text}")).clip_norm, clip_norm);
     }
 }
 

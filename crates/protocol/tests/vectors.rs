@@ -7,6 +7,7 @@ use std::{env, fs};
 
 use serde::Serialize;
 use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Time, codec};
+use wardround_model::UpdateLimits;
 use wardround_protocol::*;
 use wardround_secagg::{Ring, Secret, Secrets};
 
@@ -40,10 +41,9 @@ fn vectors() -> BTreeMap<&'static str, String> {
         least_quorum: 3,
         colluders: 1,
         max_weight: 1_000,
-        max_abs_update: 1.0,
+        limits: UpdateLimits::uniform(1.0),
         max_rounds: 100,
         least_training_ms: 150_000,
-        clip_outliers: true,
         recipe: Recipe {
             trainer_settings: r#"{"batch":128}"#.into(),
             amendable: [("settings.batch".into(), Range::new(64.0, 256.0))].into(),

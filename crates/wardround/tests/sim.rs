@@ -60,8 +60,11 @@ fn outsiders_lapsed_credentials_and_visible_garbage_are_refused_and_cost_no_roun
 fn each_tensor_stays_accurate_through_jumps_of_scale_and_bad_trainers() {
     let (_, audit) = pass_with_audit("values.toml");
     assert!(audit.iter().any(|line| line["reason"] == "recalibrate" && line["round"] != 1));
-    assert!(audit.iter().any(|line| line["kind"] == "withdrew" && line["cause"] == "not_finite"));
-    assert!(audit.iter().any(|line| line["clipped_sites"].as_u64() > Some(0)));
+    // One trainer sends NaN and one multiplies by a billion. Both withdraw, so no update is left to clip.
+    let withdrawals =
+        audit.iter().filter(|line| line["kind"] == "withdrew" && line["cause"] == "out_of_range");
+    assert_eq!(withdrawals.map(|line| line["site"].as_str()).collect::<BTreeSet<_>>().len(), 2);
+    assert!(audit.iter().all(|line| line["clipped_sites"].as_u64().unwrap_or(0) == 0));
 }
 
 #[test]

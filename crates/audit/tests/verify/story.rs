@@ -3,6 +3,7 @@
 use wardround_audit::{Evidence, Flaw, Report, VerifyError, verify};
 use wardround_identity::{Digest, Membership, Name, Role, Root, Signed, SigningKey, Time};
 use wardround_merkle::Frontier;
+use wardround_model::UpdateLimits;
 use wardround_protocol::{
     AbortReason, Charter, Checkpoint, Event, Graph, Line, Recipe, Refusal, Settings, Target, Upload,
 };
@@ -174,10 +175,9 @@ pub fn charter() -> Charter {
         least_quorum: 3,
         colluders: 1,
         max_weight: 1_000,
-        max_abs_update: 0.1,
+        limits: UpdateLimits::uniform(0.1),
         max_rounds: 10,
         least_training_ms: 150_000,
-        clip_outliers: true,
         recipe: Recipe { trainer_settings: "{\"note\":\n\"é\"}".into(), ..Recipe::default() },
         answer_deadline_s: 86_400,
     }
@@ -199,7 +199,6 @@ pub fn started(charter: Signed<Charter>, quorum: u32) -> Event {
         expected_training_ms: 600_000,
         inclusion_hundredths: 0,
         compact_steps: true,
-        clip_outliers: true,
         spot_check_millionths: 0,
         graph: Graph::Ring,
         optimizer: wardround_model::Optimizer::default(),

@@ -66,8 +66,8 @@ fn weighted_mean(updates: &[&Update], clipping: Option<&Encoding>, env: &Env) ->
 /// What sets the sites' bounds. No site may be clipped unless the log says that some were.
 fn clipping(round: &Transcript, clipped_sites: u32, env: &Env) -> Option<Encoding> {
     let context = &round.holding.as_ref().filter(|_| clipped_sites > 0)?.context;
-    let limit = env.cast.charter.body.max_abs_update.into();
-    env.cast.first_model.layout().encoding(limit, &context.calibration, context.weights).ok()
+    let limits = &env.cast.charter.body.limits;
+    env.cast.first_model.layout().encoding(limits, &context.calibration, context.weights).ok()
 }
 
 fn weights(file: &Digest, env: &Env) -> Vec<f64> {

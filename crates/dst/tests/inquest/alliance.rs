@@ -20,7 +20,7 @@ use crate::plot::Plot;
 /// Too many for low limbs.
 pub const ELEMENTS: usize = 6000;
 pub const NOW: Time = START;
-const STUDY: &str = "name = 's'\nmodel = 'm'\nrounds = 1000\nexpected_training_s = 1\nmax_abs_update = 1\n";
+const STUDY: &str = "name = 's'\nmodel = 'm'\nrounds = 1000\nexpected_training_s = 1\nmax_abs_update = 1\nmax_samples = 1000000\n";
 const NODE: Life = Life { node: 0, nonce: 0 };
 const TICK: Duration = Duration::from_millis(250);
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::prelude::*;
 use wardround_ledger::{Command, Finding, Ledger};
-use wardround_model::Model;
+use wardround_model::{Model, UpdateLimits};
 use wardround_protocol::{Answer, AnsweredEdge, Attestation, Context, Placed, Question, Summons, Testimony};
 use wardround_secagg::End;
 use wardround_secagg::encoding::Encoding;
@@ -240,5 +240,5 @@ fn hidden(own: End, claim: &Claim, neighbours: &[Placed], edges: &[Edge]) -> Pro
 }
 
 fn encoding(context: &Context, model: &Model) -> Encoding {
-    model.layout().encoding(1.0, &context.calibration, context.weights).unwrap()
+    model.layout().encoding(&UpdateLimits::uniform(1.0), &context.calibration, context.weights).unwrap()
 }

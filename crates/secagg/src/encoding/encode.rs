@@ -20,14 +20,12 @@ pub struct Encoded {
 /// only how many sites had any.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Clipped {
-    /// Some element exceeded the signed limit and was cut to it. The trainer or the study's limit is wrong.
-    pub to_limit: Vec<usize>,
     /// The norm exceeded the learned bound, and the tensor was scaled down. This is no reason to withdraw:
     /// if it happens to many sites, their uploads are what makes the study recalibrate.
     pub to_norm: Vec<usize>,
 }
 
-#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Debug, PartialEq, thiserror::Error)]
 pub enum EncodeError {
     #[error("the update has {found} values but the model has {expected}; submit every tensor, in its shape")]
     Length { expected: usize, found: usize },
@@ -39,6 +37,10 @@ pub enum EncodeError {
     Weight { weight: u32, heaviest: u32 },
     #[error("tensor {tensor} of the update holds NaN or infinity; check the records and the learning rate")]
     NotFinite { tensor: usize },
+    #[error(
+        "tensor {tensor} of the update moved by {largest}, beyond its limit; raise `max_abs_update` for it"
+    )]
+    BeyondLimit { tensor: usize, largest: f32 },
 }
 
 impl Encoding {
@@ -70,7 +72,7 @@ impl Encoding {
             let class = slot.class_of(survey.norm);
             let mut scale = grid.scale * self.cohort.share(weight.into());
             if survey.largest > slot.limit * LIMIT_TOLERANCE {
-                clipped.to_limit.push(tensor);
+                return Err(EncodeError::BeyondLimit { tensor, largest: survey.largest });
             }
             let bound = grid.norm_bound() * stretch;
             if class > grid.bound && survey.norm > bound {
@@ -100,7 +102,7 @@ impl Encoding {
 
 impl Clipped {
     pub fn any(&self) -> bool {
-        !self.to_limit.is_empty() || !self.to_norm.is_empty()
+        !self.to_norm.is_empty()
     }
 }
 
@@ -110,9 +112,9 @@ impl fmt::Debug for Encoded {
     }
 }
 
-/// A trainer that keeps to the limit can still pass it by the rounding of `new - old`. That is cut, but is
-/// not worth a report.
-const LIMIT_TOLERANCE: f32 = 1.0001;
+/// A trainer that keeps to the limit can still pass it by the rounding of `new - old`. A value up to this
+/// many times the limit is therefore encoded as the limit, which is well within the promised error.
+pub const LIMIT_TOLERANCE: f32 = 1.0001;
 
 /// Separate sums for each lane let the compiler use vector instructions without reordering anything.
 const LANES: usize = 8;

@@ -9,6 +9,7 @@
 
 mod calibration;
 mod census;
+mod clip_norm;
 mod decode;
 mod encode;
 mod grid;
@@ -18,8 +19,9 @@ mod review;
 use serde::{Deserialize, Serialize};
 
 pub use calibration::Calibration;
+pub use clip_norm::ClipNorm;
 pub use decode::Verdict;
-pub use encode::{Clipped, EncodeError, Encoded};
+pub use encode::{Clipped, EncodeError, Encoded, LIMIT_TOLERANCE};
 
 use crate::inquest::{Bounds, Shape};
 use census::Census;

@@ -59,7 +59,7 @@ fn noise_within_the_first_rounds_limits_is_not_saved() {
 }
 
 #[test]
-fn trainers_that_multiply_by_a_billion_are_clipped_and_reported_and_cost_one_round() {
+fn trainers_that_move_every_weight_to_the_limit_are_clipped_and_reported_and_cost_one_round() {
     let mut study = study(4);
     study.exaggerate = (3, 1e9);
     let versions: Vec<_> = (0..25).map(|_| study.save()).collect();

@@ -67,10 +67,18 @@ fn bad_input_is_refused() {
 }
 
 #[test]
-fn clipping_names_the_tensor_and_the_reason() {
+fn an_update_beyond_the_signed_limit_is_refused_and_not_cut() {
+    let encoding = Encoding::new(&PAIR, &Calibration::default(), Weights::of([1]), 0).unwrap();
+    let encode = |largest| encoding.encode(update([0.0; 3], largest), 1, &[], 0);
+    assert_eq!(encode(-1.001), Err(EncodeError::BeyondLimit { tensor: 1, largest: 1.001 }));
+    assert!(encode(1f32.next_up()).is_ok());
+}
+
+#[test]
+fn clipping_names_the_tensor() {
     let encoding = Encoding::new(&PAIR, &calibration(94, 94, 0), Weights::of([1]), 0).unwrap();
-    let encoded = encoding.encode(update([9.0, 0.0, 0.0], 0.9), 1, &[], 0).unwrap();
-    assert_eq!((encoded.clipped.to_limit, encoded.clipped.to_norm), (vec![0], vec![1]));
+    let encoded = encoding.encode(update([1.0, 0.0, 0.0], 0.9), 1, &[], 0).unwrap();
+    assert_eq!(encoded.clipped.to_norm, [1]);
     let sent = encoding.site_update(&encoded.words, 1).unwrap();
     assert!((sent[0] - 1.0).abs() < 1e-6 && (sent[3] - 0.5f64.sqrt()).abs() < 1e-6);
 }
@@ -112,6 +120,7 @@ proptest! {
     ) {
         let cohort = Weights::of(weights.clone());
         let encoding = Encoding::new(&PAIR, &calibration(narrowest, widest, fineness), cohort, 0).unwrap();
+        let value = value.clamp(-1.0, 1.0);
         let mut values = update([value; 3], if spike { 0.0 } else { value });
         values[3] = value;
         let mut sum = vec![0i64; encoding.words()];

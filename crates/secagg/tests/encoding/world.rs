@@ -34,7 +34,7 @@ pub struct Study {
     pub weights: Vec<u32>,
     pub invited: usize,
     pub counted: usize,
-    /// The first few counted sites of each round multiply their updates by a factor.
+    /// The first few counted sites of each round multiply their updates by a factor, as far as the limit allows.
     pub exaggerate: (usize, f32),
     /// How many sites the bounds ignore. By default, as many as may collude.
     pub outliers: Option<u32>,
@@ -146,7 +146,9 @@ impl Study {
         };
         let add = |mut round: Round, (place, &site): (usize, &usize)| {
             let factor = if place < self.exaggerate.0 { self.exaggerate.1 } else { 1.0 };
-            round.add(draws.update(site), factor, self.weights[site], place);
+            let (mut update, limit) = (draws.update(site), self.limit as f32);
+            update.iter_mut().for_each(|value| *value = (*value * factor).clamp(-limit, limit));
+            round.add(update, self.weights[site], place);
             round
         };
         let sites = cohort[..self.counted].par_iter().enumerate();
@@ -169,9 +171,8 @@ impl Round {
         self.encoding.decode(self.sum.clone(), self.counted, self.colluders)
     }
 
-    fn add(&mut self, mut update: Vec<f32>, factor: f32, weight: u32, place: usize) {
+    fn add(&mut self, update: Vec<f32>, weight: u32, place: usize) {
         let share = f64::from(weight) / self.counted.total as f64;
-        update.iter_mut().for_each(|value| *value *= factor);
         self.exact.iter_mut().zip(&update).for_each(|(exact, &value)| *exact += share * f64::from(value));
         let words = self.encoding.encode(update, weight, &[], place as u32).unwrap().words;
         self.heaviest_norm = self.heaviest_norm.max(norm(words.iter().map(|&word| f64::from(word as i32))));

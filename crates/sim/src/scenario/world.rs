@@ -1,6 +1,7 @@
 //! The tables of a scenario that hold for the whole run.
 
 use serde::Deserialize;
+use wardround_model::UpdateLimits;
 
 use super::Moment;
 use super::fields::{Fields, Parsed};
@@ -138,6 +139,11 @@ impl Study {
 }
 
 impl Declared {
+    /// The limits that the study's charter gets.
+    pub fn limits(&self) -> UpdateLimits {
+        UpdateLimits::uniform(self.max_abs_update)
+    }
+
     pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
         Ok(Self {
             median_training_s: table.amount("median_training_s")?.unwrap_or(1.0),

@@ -167,8 +167,5 @@ pub fn encoding(actor: &Actor, round: u64) -> Option<Encoding> {
 
 pub fn encoding_in(actor: &Actor, context: &Context) -> Option<Encoding> {
     let world = &actor.host.world;
-    world
-        .layout()
-        .encoding(world.scenario.declared.max_abs_update.into(), &context.calibration, context.weights)
-        .ok()
+    world.layout().encoding(&world.scenario.declared.limits(), &context.calibration, context.weights).ok()
 }

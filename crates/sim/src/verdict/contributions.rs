@@ -98,11 +98,11 @@ impl<'a> Contributions<'a> {
                 self.encoded.insert(*hash, (*factor, norm_bounds));
             }
             Fact::Boosted { hash, calibration, weights } => {
-                let limit = self.world.scenario.declared.max_abs_update.into();
+                let limits = self.world.scenario.declared.limits();
                 self.boosted.extend(
                     self.world
                         .layout()
-                        .encoding(limit, calibration, *weights)
+                        .encoding(&limits, calibration, *weights)
                         .map(|encoding| (*hash, encoding)),
                 );
             }

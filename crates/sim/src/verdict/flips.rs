@@ -30,7 +30,7 @@ impl Flip {
             return None;
         }
         let (layout, limit) = (world.layout(), world.scenario.declared.max_abs_update.into());
-        let encoding = layout.encoding(limit, calibration, cohort).ok()?;
+        let encoding = layout.encoding(&world.scenario.declared.limits(), calibration, cohort).ok()?;
         let mut words = vec![0; encoding.words()];
         *words.get_mut(index)? = TOP_BIT;
         let size = encoding.site_update(&words, 1)?.get(index)?.abs();
@@ -150,7 +150,10 @@ mod tests {
 
         /// By way of the real words, and their sum in the ring.
         fn step(&self, world: &World, cohort: Weights) -> Vec<f64> {
-            let encoding = world.layout().encoding(1.0, &self.calibration, cohort).unwrap();
+            let encoding = world
+                .layout()
+                .encoding(&world.scenario.declared.limits(), &self.calibration, cohort)
+                .unwrap();
             let update = Updates::new(world).of(world, 0, 1).changed(world, &[0]).whole(0);
             let words = encoding.encode(update, 100, &Evaluation::to_words(None), 0).unwrap().words;
             let mut sum: Vec<_> = words.iter().map(|word| word.wrapping_mul(SITES as u32)).collect();

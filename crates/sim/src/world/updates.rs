@@ -97,18 +97,19 @@ impl Update<'_> {
         self
     }
 
-    /// What an agent encodes if it is handed `factor` times this: cut to the limit, then scaled down to the bounds.
+    /// What an agent encodes if it is handed `factor` times this: each tensor scaled down to its bound.
     pub fn distorted(mut self, factor: f32, norm_bounds: &[f64]) -> Self {
         for (index, bound) in (0..self.tensors.len()).zip(norm_bounds) {
             let tensor = self.tensors[index].tensor;
             let mut given = vec![0.0; tensor.elements()];
             self.fill(index, 0, &mut given);
-            given.iter_mut().for_each(|value| *value = (*value * factor).clamp(-self.limit, self.limit));
+            given.iter_mut().for_each(|value| *value *= factor);
             let norm = given.iter().map(|value| f64::from(*value).powi(2)).sum::<f64>().sqrt();
             let factor = (bound / norm).min(1.0) as f32;
             self.tensors[index] = Values { tensor, source: Source::Given(given), factor };
         }
-        self
+        // An agent withdraws an update that is beyond the limit, so one that was cut to it must not pass.
+        Self { limit: f32::INFINITY, ..self }
     }
 
     /// These values instead, of all tensors one after another, whatever the limit.

@@ -71,7 +71,9 @@ impl Masked {
     pub(super) fn into_result(self) -> Result<(Digest, Bytes), WithdrawalCause> {
         match self.result {
             Ok(masked) => Ok((masked.hash, masked.bytes)),
-            Err(EncodeError::NotFinite { .. }) => Err(WithdrawalCause::NotFinite),
+            Err(EncodeError::NotFinite { .. } | EncodeError::BeyondLimit { .. }) => {
+                Err(WithdrawalCause::OutOfRange)
+            }
             Err(_) => Err(WithdrawalCause::WrongShape),
         }
     }

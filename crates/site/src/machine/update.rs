@@ -125,7 +125,7 @@ impl Round {
             return Ok(State::Trained(layout, trained));
         };
         let encoding = layout
-            .encoding(self.invited.charter().max_abs_update.into(), &context.calibration, context.weights)
+            .encoding(&self.invited.charter().limits, &context.calibration, context.weights)
             .map_err(|_| Misbehaviour::UnusableEncoding)?;
         let (round, weight) = (context.round, turn.pledges.weight);
         let rounding_seed = rounding_seed(&turn.me.name, self.invited.invitation().base.number);

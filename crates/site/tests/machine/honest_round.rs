@@ -1,4 +1,5 @@
 use wardround_identity::{Digest, codec};
+use wardround_model::UpdateLimits;
 use wardround_protocol::{Cursor, Notice, Stage, WithdrawalCause};
 use wardround_secagg::encoding::Weights;
 use wardround_secagg::{Dealer, unmask};
@@ -29,7 +30,11 @@ fn the_released_shares_unmask_the_sum_of_the_counted_sites() {
         .unwrap()
         .apply(0, &mut sum);
 
-    let encoding = play.model.layout().encoding(1.0, &context.calibration, context.weights).unwrap();
+    let encoding = play
+        .model
+        .layout()
+        .encoding(&UpdateLimits::uniform(1.0), &context.calibration, context.weights)
+        .unwrap();
     let total = encoding.site_update(&sum, Weights::of(counted.iter().map(|_| 10)).total as u32).unwrap();
     let mean = counted.iter().map(|&site| site as f64 / 100.0).sum::<f64>() / counted.len() as f64;
     assert!(total.iter().all(|value| (value - mean).abs() < 1e-4), "{} is not {mean}", total[0]);
@@ -106,11 +111,13 @@ fn a_site_that_hears_of_a_round_after_it_has_closed_does_no_work() {
 }
 
 #[test]
-fn an_update_that_is_not_finite_is_withdrawn() {
-    let mut play = Play::dealt();
-    play.tell(0, Stage::Upload, [Notice::Placement(play.placement(&play.form(), 0))]);
-    assert_eq!(withdrawal(&play.train(0, f32::NAN)), Some(WithdrawalCause::NotFinite));
-    assert!(play.sent.uploads.is_empty());
+fn an_update_that_is_not_finite_or_beyond_the_limit_is_withdrawn_in_the_same_words() {
+    for value in [f32::NAN, 1.01] {
+        let mut play = Play::dealt();
+        play.tell(0, Stage::Upload, [Notice::Placement(play.placement(&play.form(), 0))]);
+        assert_eq!(withdrawal(&play.train(0, value)), Some(WithdrawalCause::OutOfRange));
+        assert!(play.sent.uploads.is_empty());
+    }
 }
 
 #[test]

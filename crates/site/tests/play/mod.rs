@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wardround_identity::{Digest, Kit, NodeAddress, Role, Root, Signed, Terms, Time};
-use wardround_model::{DType, Model, Tensor};
+use wardround_model::{DType, Model, Tensor, UpdateLimits};
 use wardround_protocol::*;
 use wardround_secagg::{Delivery, Ring, parcel_tree};
 use wardround_site::machine::{Effect, Identity, Input, Memory, Outgoing, Site};
@@ -71,10 +71,9 @@ impl Play {
             least_quorum: QUORUM,
             colluders: COLLUDERS,
             max_weight: 100,
-            max_abs_update: 1.0,
+            limits: UpdateLimits::uniform(1.0),
             max_rounds: 100,
             least_training_ms: 0,
-            clip_outliers: true,
             // Wide enough that a test can tell sites different settings without leaving the charter.
             recipe: Recipe {
                 trainer_settings: r#"{"steps":20}"#.into(),

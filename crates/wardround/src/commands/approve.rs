@@ -6,7 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use wardround_identity::{Approvals, Kit, Name, Role, Signed};
+use wardround_model::UpdateLimits;
 use wardround_protocol::{Charter, Recipe};
+use wardround_secagg::encoding::ClipNorm;
 
 use crate::files;
 use crate::output::Output;
@@ -80,18 +82,19 @@ pub fn in_plain_words(charter: &Charter) -> String {
         least_quorum,
         colluders,
         max_weight,
-        max_abs_update,
+        limits: UpdateLimits { max_abs_update, by_name, clip_norm },
         max_rounds,
         least_training_ms,
-        clip_outliers,
         recipe: Recipe { optimizer, trainer_settings, amendable },
         answer_deadline_s,
     } = charter;
     let least_training = humantime::format_duration(Duration::from_millis(*least_training_ms));
     let answer_deadline = humantime::format_duration(Duration::from_secs(*answer_deadline_s));
-    let clipping = match clip_outliers {
-        true => "A few updates that are far larger than the rest may be scaled down.",
-        false => "Updates that are far larger than the rest are averaged as they are.",
+    let clipping = describe_clipping(*clip_norm, *colluders);
+    let by_name = by_name.iter().map(|(pattern, limit)| format!("{} by {limit}", pattern.escape_debug()));
+    let exceptions = match Vec::from_iter(by_name).join("; ") {
+        none if none.is_empty() => none,
+        limits => format!(" Tensors with these names, where * is any text, have their own limits: {limits}."),
     };
     let hyperparameters = optimizer.settings().into_iter().map(|(key, value)| format!("{key} = {}", value.0));
     let (optimizer, hyperparameters) = (optimizer.name(), Vec::from_iter(hyperparameters).join(", "));
@@ -118,9 +121,41 @@ pub fn in_plain_words(charter: &Charter) -> String {
          - The average update is applied with {optimizer} ({hyperparameters}).\n\
          - {changes}\n\
          - A trainer is given at least {least_training} in each round.\n\
-         - One hospital moves a weight by at most {max_abs_update} in one round. {clipping}",
+         \n\
+         How far one hospital may move the model\n\
+         - It may move a weight by at most {max_abs_update} in one round.{exceptions}\n\
+         - If its update moves further, it withdraws from that round. The coordinator sees that it withdrew, but not which weight moved. \
+         A coordinator that lies could craft a model so that this depends on one patient.\n\
+         - {clipping}",
         digest = charter.digest(),
     )
+}
+
+/// An update's size is its L2 norm.
+fn describe_clipping(clip_norm: ClipNorm, colluders: u32) -> String {
+    match clip_norm {
+        ClipNorm::Outliers => {
+            format!(
+                "Up to {colluders} update(s) that are far larger than the rest are scaled down before averaging."
+            )
+        }
+        ClipNorm::Median { floor, ceiling } => {
+            let floor =
+                if floor > 0.0 { format!(" That size is never below {floor}.") } else { String::new() };
+            let ceiling =
+                if ceiling < f32::MAX { format!(" It is never above {ceiling}.") } else { String::new() };
+            format!(
+                "An update that is larger than the median of recent updates is scaled down to that size (its L2 norm) \
+                 before averaging, so about half are.{floor}{ceiling}"
+            )
+        }
+        ClipNorm::Fixed(norm) => {
+            format!(
+                "An update whose size (its L2 norm) is above {norm} is scaled down to that size before averaging."
+            )
+        }
+        ClipNorm::None => "No update is scaled down, however much larger than the rest it is.".into(),
+    }
 }
 
 fn read_charter(path: &Path, kit: &Kit) -> Result<Charter> {

@@ -50,7 +50,7 @@ pub enum Command {
     ///
     /// You may change invite, inclusion, compact_steps, spot_check_rate, graph and [target]. Within the charter's limits
     /// you may change rounds, quorum, expected_training_s, and the numbers that it names under [amendable]. Any other
-    /// change to clip_outliers, [settings] or [optimizer] is refused, and the rest of the file is not read.
+    /// change to the limits, [settings] or [optimizer] is refused, and the rest of the file is not read.
     ///
     /// A study that has finished goes on if the file leaves it rounds to do; sites must then start their agents again.
     Amend {

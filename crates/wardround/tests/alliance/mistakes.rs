@@ -59,6 +59,7 @@ async fn a_study_that_strays_from_its_charter_is_not_sent() {
     for (signed, changed, saying) in [
         ("quorum = 4", "quorum = 3", "below the signed least quorum"),
         ("max_abs_update = 1.0", "max_abs_update = 2.0", "sign it again"),
+        ("max_abs_update = 1.0", "max_abs_update = 1.0\nclip_norm = 'none'", "sign it again"),
         ("quorum = 4", "quorum = 5", "coordinator is unavailable"),
     ] {
         office.write("changed.toml", office.read("study.toml").replace(signed, changed));

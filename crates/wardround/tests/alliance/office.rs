@@ -98,4 +98,5 @@ invite = 4
 quorum = 4
 expected_training_s = 1
 max_abs_update = 1.0
+max_samples = 20000
 "#;

@@ -25,7 +25,7 @@ async fn an_operator_cannot_choose_settings_that_isolate_a_site() {
         ("FedAvgM", "FedAvg", "optimizer.name"),
         ("batch = 128", "batch = 128\ncohort_filter = 'hiv_positive'", "settings.cohort_filter"),
         ("expected_training_s = 1", "expected_training_s = 0.001", "least training time"),
-        ("rounds = 4", "rounds = 4\nclip_outliers = false", "clip_outliers"),
+        ("rounds = 4", "rounds = 4\nclip_norm = 'none'", "clip_norm"),
         ("rounds = 4", "rounds = 3000", "max_rounds"),
     ] {
         cluster.office.write("changed.toml", study.replace(signed, wanted));

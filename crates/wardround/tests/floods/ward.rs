@@ -35,7 +35,7 @@ impl Ward {
         let nodes = alliance.replicas.iter().map(|replica| replica.spawn().unwrap()).collect();
         let study = format!(
             "name = 'flood'\nmodel = 'model'\nrounds = {rounds}\ninvite = {}\nquorum = {HONEST}\n\
-             expected_training_s = 1\nmax_abs_update = 1.0",
+             expected_training_s = 1\nmax_abs_update = 1.0\nmax_samples = 20000",
             HONEST + HOSTILE
         );
         alliance.start_study(define(&study, &zeros(parameters), Time::now())).await.unwrap();

@@ -7,7 +7,7 @@ mod trial;
 use std::fs;
 
 use wardround_fixtures::zeros;
-use wardround_model::Evaluation;
+use wardround_model::{Evaluation, UpdateLimits};
 use wardround_secagg::encoding::{Calibration, Weights};
 
 use crate::plants::{Found, RECORD, SITES};
@@ -56,8 +56,11 @@ async fn the_search_finds_what_is_leaked_on_purpose() {
 
 /// The words that a site would upload if it forgot to mask them.
 fn encoded(site: usize) -> Vec<u8> {
-    let encoding =
-        zeros(plants::PARAMETERS).layout().encoding(1.0, &Calibration::default(), Weights::of([7; SITES]));
+    let encoding = zeros(plants::PARAMETERS).layout().encoding(
+        &UpdateLimits::uniform(1.0),
+        &Calibration::default(),
+        Weights::of([7; SITES]),
+    );
     let encoded = encoding.unwrap().encode(plants::update(site), 7, &Evaluation::to_words(None), 0).unwrap();
     encoded.words.iter().flat_map(|word| word.to_le_bytes()).collect()
 }

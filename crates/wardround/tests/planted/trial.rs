@@ -55,7 +55,7 @@ impl Trial {
         let nodes = alliance.replicas.iter().map(|replica| replica.spawn().unwrap()).collect();
         let study = format!(
             "name = 'planted'\nmodel = 'model'\nrounds = {ROUNDS}\ninvite = {SITES}\nquorum = {}\n\
-             expected_training_s = 1\nmax_abs_update = 1.0",
+             expected_training_s = 1\nmax_abs_update = 1.0\nmax_samples = 20000",
             SITES - 1
         );
         alliance.start_study(define(&study, &zeros(PARAMETERS), Time::now())).await.unwrap();

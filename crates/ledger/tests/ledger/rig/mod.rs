@@ -8,7 +8,7 @@ pub use wardround_fixtures::{MEMBERSHIPS_END, START, admit, operator, root};
 use wardround_fixtures::{authority, founding};
 use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Time, codec};
 use wardround_ledger::{Authority, Command, Decision, Entry, Ledger, Life, Outcome};
-use wardround_model::{DType, Model, Optimizer, Tensor};
+use wardround_model::{DType, Model, Optimizer, Tensor, UpdateLimits};
 use wardround_protocol::{Charter, Event, Graph, Line, Operation, Recipe, Settings, SiteMessage, Target};
 
 pub use self::leader::Leader;
@@ -75,10 +75,9 @@ impl Rig {
             least_quorum: self.quorum as u32,
             colluders: 1,
             max_weight: 100,
-            max_abs_update: 1.0,
+            limits: UpdateLimits::uniform(1.0),
             max_rounds: VERSIONS + 5,
             least_training_ms: 250,
-            clip_outliers: true,
             recipe: Recipe::default(),
             answer_deadline_s: 86_400,
         });
@@ -89,7 +88,6 @@ impl Rig {
             expected_training_ms: 1_000,
             inclusion_hundredths: 0,
             compact_steps: true,
-            clip_outliers: true,
             spot_check_millionths: 0,
             graph: Graph::Ring,
             optimizer: Optimizer::default(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use wardround_identity::{Digest, Signed};
-use wardround_model::Evaluation;
+use wardround_model::{Evaluation, UpdateLimits};
 use wardround_protocol::{
     Committee, Confirmation, Cursor, Deal, Dealing, Holding, Keys, Notice, Placement, Release, SiteMessage,
     Upload, Withdrawal, WithdrawalCause, binding,
@@ -87,7 +87,8 @@ impl Rig {
 
     pub fn masked_update(&self, site: usize) -> Vec<u32> {
         let (Placement { context, own, neighbours }, layout) = (self.placement(site), self.model.layout());
-        let encoding = layout.encoding(1.0, &context.calibration, context.weights).unwrap();
+        let encoding =
+            layout.encoding(&UpdateLimits::uniform(1.0), &context.calibration, context.weights).unwrap();
         let update = vec![self.update; layout.parameters()];
         let mut words =
             encoding.encode(update, WEIGHT, &Evaluation::to_words(None), own.place).unwrap().words;

@@ -53,10 +53,19 @@ impl<T: Trainer> Bench<T> {
         let layout = model.layout().clone();
         let time_left =
             self.time_box.time_left(Duration::from_millis(expected_training_ms), invited.elapsed());
+        let limits = job.invitation().charter.body.limits.clone();
         let task = job.into_task(model, time_left);
-        Ok(match self.trainer.train(task).await {
-            Ok(trained) => Input::Trained { round, layout, trained },
-            Err(failure) => withdraw(round, cause_of(&failure), failure),
+        let trained = match self.trainer.train(task).await {
+            Ok(trained) => trained,
+            Err(failure) => return Ok(withdraw(round, cause_of(&failure), failure)),
+        };
+        // The encoding would refuse it too. Checked here, the withdrawal comes when that for a NaN would, and its time
+        // does not depend on which tensor it was.
+        Ok(match limits.check(&layout, &trained.update) {
+            Ok(()) => Input::Trained { round, layout, trained },
+            Err(beyond) => {
+                withdraw(round, WithdrawalCause::OutOfRange, format!("{beyond}. {}", beyond.advice()))
+            }
         })
     }
 }
@@ -67,18 +76,9 @@ pub fn report(masked: &Masked, layout: &Layout) {
         Ok(clipped) => clipped,
         Err(why) => return warn!("withdrawing from the round: {why}"),
     };
-    let names = |tensors: &[usize]| -> Vec<&str> {
-        tensors.iter().filter_map(|&index| layout.tensors().get(index)).map(|t| t.name.as_str()).collect()
-    };
-    if !clipped.to_limit.is_empty() {
-        let tensors = names(&clipped.to_limit);
-        warn!(
-            ?tensors,
-            "weights moved further than the study's max_abs_update and were cut; train more gently"
-        );
-    }
-    if !clipped.to_norm.is_empty() {
-        let tensors = names(&clipped.to_norm);
+    if clipped.any() {
+        let tensors = clipped.to_norm.iter().filter_map(|&index| layout.tensors().get(index));
+        let tensors: Vec<&str> = tensors.map(|tensor| tensor.name.as_str()).collect();
         info!(?tensors, "the update was larger than this round's bound, and was scaled down");
     }
 }
@@ -91,7 +91,7 @@ fn withdraw(round: u64, cause: WithdrawalCause, why: impl Display) -> Input {
 fn cause_of(failure: &Failure) -> WithdrawalCause {
     match failure {
         Failure::WrongShape(_) => WithdrawalCause::WrongShape,
-        Failure::NotFinite(_) => WithdrawalCause::NotFinite,
+        Failure::NotFinite(_) => WithdrawalCause::OutOfRange,
         Failure::Exception(_) | Failure::Crashed(_) | Failure::Skipped => WithdrawalCause::TrainerFailed,
     }
 }

@@ -12,7 +12,7 @@ pub struct Finding {
     pub level: Level,
     pub found: String,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub fix: Option<&'static str>,
+    pub fix: Option<String>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize)]
@@ -29,12 +29,12 @@ impl Finding {
         Self { code, level: Level::Ok, found: found.to_string(), fix: None }
     }
 
-    pub fn warning(code: &'static str, found: impl Display, fix: &'static str) -> Self {
+    pub fn warning(code: &'static str, found: impl Display, fix: impl Display) -> Self {
         Self { level: Level::Warning, ..Self::problem(code, found, fix) }
     }
 
-    pub fn problem(code: &'static str, found: impl Display, fix: &'static str) -> Self {
-        Self { code, level: Level::Problem, found: found.to_string(), fix: Some(fix) }
+    pub fn problem(code: &'static str, found: impl Display, fix: impl Display) -> Self {
+        Self { code, level: Level::Problem, found: found.to_string(), fix: Some(fix.to_string()) }
     }
 }
 

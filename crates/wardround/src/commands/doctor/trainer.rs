@@ -56,7 +56,7 @@ async fn train(
     Definition { charter, settings, first_model }: Definition,
 ) -> Finding {
     let time_left = Some(Duration::from_millis(settings.expected_training_ms)).filter(|time| !time.is_zero());
-    let began = Instant::now();
+    let (began, layout) = (Instant::now(), first_model.layout().clone());
     let task = Task {
         study: charter.name.to_string(),
         version: 0,
@@ -80,12 +80,9 @@ async fn train(
     let (took, largest) =
         (began.elapsed(), update.iter().fold(0.0, |largest, value| value.abs().max(largest)));
     let found = format!("it trains in {took:.1?}, and moves a weight by up to {largest:.3}");
-    if largest > charter.max_abs_update {
-        Finding::warning(
-            "trainer_steps_too_far",
-            found,
-            "That is cut to the study's max_abs_update. Lower the learning rate.",
-        )
+    if let Err(beyond) = charter.limits.check(&layout, &update) {
+        let found = format!("this site would withdraw from the round, because {beyond}");
+        Finding::problem("trainer_steps_too_far", found, beyond.advice())
     } else if time_left.is_some_and(|expected| took > 2 * expected) {
         Finding::warning(
             "trainer_slow",

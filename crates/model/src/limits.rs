@@ -1,0 +1,142 @@
+//! How far one site may move the model in one round, as the alliance's root signs it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use wardround_secagg::encoding::{ClipNorm, LIMIT_TOLERANCE};
+
+use crate::{DType, Layout, Tensor};
+
+/// The signed limits on one site's update. [`Layout::encoding`] turns them into a round's encoding.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UpdateLimits {
+    /// A site whose update moves any weight further than this withdraws from the round.
+    pub max_abs_update: f32,
+    /// Other values of `max_abs_update`, for the tensors whose names match a pattern. `*` matches any text. If several
+    /// patterns match, the longest applies, and of equally long ones the last in alphabetical order.
+    pub by_name: BTreeMap<String, f32>,
+    pub clip_norm: ClipNorm,
+}
+
+/// The tensors of an update that moved further than their limits, the worst first. It says something about the site's
+/// records, so it is for the site's own staff only.
+#[derive(Clone, Debug, PartialEq)]
+pub struct BeyondLimits {
+    tensors: Vec<Excess>,
+    default_limit: f32,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+struct Excess {
+    name: String,
+    largest: f32,
+    limit: f32,
+}
+
+/// Integer tensors are counters, such as `num_batches_tracked`, which a limit meant for weights would not let count.
+/// Beyond this, an update's `f32` could not count by ones.
+const COUNTER_LIMIT: f32 = (1 << f32::MANTISSA_DIGITS) as f32;
+
+/// A message names this many tensors, and counts the rest.
+const MOST_NAMED: usize = 5;
+
+impl UpdateLimits {
+    /// One limit for all tensors, and the default clipping.
+    pub fn uniform(max_abs_update: f32) -> Self {
+        Self { max_abs_update, by_name: BTreeMap::new(), clip_norm: ClipNorm::default() }
+    }
+
+    /// How far each element of this tensor may move.
+    pub fn of(&self, tensor: &Tensor) -> f32 {
+        let matching = self.by_name.iter().filter(|(pattern, _)| matches(pattern, &tensor.name));
+        let longest = matching.max_by_key(|(pattern, _)| pattern.len());
+        let limit = longest.map_or(self.max_abs_update, |(_, limit)| *limit);
+        match tensor.dtype {
+            DType::Bool => 1.0,
+            dtype if dtype.is_float() => limit,
+            _ => limit.max(COUNTER_LIMIT),
+        }
+    }
+
+    /// Whether every limit is in the range that the encoding can work with.
+    pub fn are_encodable(&self) -> bool {
+        let mut limits = self.by_name.values().chain([&self.max_abs_update]);
+        limits.all(|&limit| (1e-30..=1e30).contains(&f64::from(limit)))
+    }
+
+    /// A pattern that matches no tensor, which is most likely a misspelling.
+    pub fn unused_pattern(&self, layout: &Layout) -> Option<&str> {
+        let is_unused =
+            |pattern: &&str| !layout.tensors().iter().any(|tensor| matches(pattern, &tensor.name));
+        self.by_name.keys().map(String::as_str).find(is_unused)
+    }
+
+    /// Checks an update as the encoding will, but finds every tensor that moved too far. It passes over NaN.
+    pub fn check(&self, layout: &Layout, mut update: &[f32]) -> Result<(), BeyondLimits> {
+        let mut tensors = Vec::new();
+        for tensor in layout.tensors() {
+            let values = update.split_off(..tensor.elements()).unwrap_or_default();
+            let (largest, limit) = (largest_magnitude(values), self.of(tensor));
+            if largest > limit * LIMIT_TOLERANCE {
+                tensors.push(Excess { name: tensor.name.clone(), largest, limit });
+            }
+        }
+        tensors.sort_by(|a, b| (b.largest / b.limit).total_cmp(&(a.largest / a.limit)));
+        if tensors.is_empty() {
+            Ok(())
+        } else {
+            Err(BeyondLimits { tensors, default_limit: self.max_abs_update })
+        }
+    }
+}
+
+impl BeyondLimits {
+    /// What to set in `study.toml`, in full sentences.
+    pub fn advice(&self) -> String {
+        let entry = |Excess { name, largest, .. }: &Excess| format!(", {name:?} = {}", roomy_limit(*largest));
+        let entries: String = self.tensors.iter().take(MOST_NAMED).map(entry).collect();
+        format!(
+            "If such steps are normal, as they are for running statistics, the study needs a new charter with \
+             `max_abs_update = {{ default = {}{entries} }}`, where `*` in a name matches any text. \
+             Otherwise lower the learning rate.",
+            self.default_limit
+        )
+    }
+}
+
+impl fmt::Display for BeyondLimits {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let describe = |Excess { name, largest, limit }: &Excess| {
+            let rounded = format!("{largest:.4e}").parse().unwrap_or(*largest);
+            format!("`{name}` moved by {rounded} (limit {limit})")
+        };
+        let named: Vec<_> = self.tensors.iter().take(MOST_NAMED).map(describe).collect();
+        write!(f, "the update is beyond the study's max_abs_update: {}", named.join(", "))?;
+        match self.tensors.len() - named.len() {
+            0 => Ok(()),
+            more => write!(f, ", and {more} more"),
+        }
+    }
+}
+
+/// Whether `name` matches `pattern`, in which `*` stands for any text and all else for itself.
+fn matches(pattern: &str, name: &str) -> bool {
+    let Some((start, rest)) = pattern.split_once('*') else { return pattern == name };
+    let (middle, end) = rest.rsplit_once('*').unwrap_or(("", rest));
+    let Some(inner) = name.strip_prefix(start).and_then(|name| name.strip_suffix(end)) else { return false };
+    middle.split('*').try_fold(inner, |text, part| Some(text.split_once(part)?.1)).is_some()
+}
+
+fn largest_magnitude(values: &[f32]) -> f32 {
+    // Without their signs, floats order as integers do. Unlike floats, those are compared with vector instructions.
+    let magnitudes = values.iter().map(|value| value.to_bits().cast_signed() & i32::MAX);
+    f32::from_bits(magnitudes.fold(0, i32::max).cast_unsigned())
+}
+
+/// The first of ..., 0.3, 1, 3, 10, 30, ... that leaves room for twice the step, since sites and rounds differ.
+fn roomy_limit(largest: f32) -> f32 {
+    let round_numbers =
+        (-30..30).flat_map(|power| [1.0, 3.0].map(|digit| (digit * 10f64.powi(power)) as f32));
+    round_numbers.into_iter().find(|limit| *limit >= 2.0 * largest).unwrap_or(largest)
+}

@@ -1,0 +1,59 @@
+//! Each tensor has the limit that the charter gives it, and a site's staff are told what exceeded it.
+
+use wardround_model::{DType, Layout, Tensor, UpdateLimits};
+use wardround_secagg::encoding::{Calibration, EncodeError, Weights};
+
+fn limits(by_name: &[(&str, f32)]) -> UpdateLimits {
+    let by_name = by_name.iter().map(|&(pattern, limit)| (pattern.into(), limit)).collect();
+    UpdateLimits { by_name, ..UpdateLimits::uniform(1.0) }
+}
+
+fn scalars(names: &[&str]) -> Layout {
+    Layout::new(names.iter().map(|name| Tensor::new(*name, [1], DType::F32)).collect())
+}
+
+#[test]
+fn the_longest_matching_pattern_sets_a_tensors_limit() {
+    let limits =
+        limits(&[("*.running_*", 50.0), ("bn1.running_var", 7.0), ("head*.bias", 0.5), ("a*a", 2.0)]);
+    for (name, limit) in [
+        ("layer.3.running_mean", 50.0),
+        ("bn1.running_var", 7.0),
+        ("bn1.running_variance", 50.0),
+        ("head.bias", 0.5),
+        ("head.2.bias", 0.5),
+        ("head.bias.2", 1.0),
+        ("my.head.bias", 1.0),
+        ("aa", 2.0),
+        ("a", 1.0),
+    ] {
+        assert_eq!(limits.of(&Tensor::new(name, [1], DType::F32)), limit, "{name}");
+    }
+    assert_eq!(limits.of(&Tensor::new("num_batches_tracked", [1], DType::I64)), 16_777_216.0);
+}
+
+#[test]
+fn the_message_names_the_worst_tensors_and_limits_that_would_do() {
+    let layout = scalars(&["a", "b", "c", "d", "e", "f", "g", "h"]);
+    let beyond =
+        limits(&[("h", 0.01)]).check(&layout, &[2.0, -13.1, 1.0, 3.0, 4.0, 1.5, 1.2, 0.1]).unwrap_err();
+    let found = "`b` moved by 13.1 (limit 1), `h` moved by 0.1 (limit 0.01), `e` moved by 4 (limit 1), \
+                 `d` moved by 3 (limit 1), `a` moved by 2 (limit 1), and 2 more";
+    assert!(beyond.to_string().ends_with(found), "{beyond}");
+    let setting = r#"max_abs_update = { default = 1, "b" = 30, "h" = 0.3, "e" = 10, "d" = 10, "a" = 10 }"#;
+    assert!(beyond.advice().contains(setting), "{}", beyond.advice());
+}
+
+#[test]
+fn the_check_and_the_encoding_refuse_the_same_updates() {
+    let (layout, limits) = (scalars(&["variance", "weight"]), limits(&[("var*", 100.0)]));
+    let encoding = layout.encoding(&limits, &Calibration::default(), Weights::of([1])).unwrap();
+    let evaluation = wardround_model::Evaluation::to_words(None);
+    for (update, fits) in
+        [([100.0, -1.0], true), ([100.005, 1.00005], true), ([100.02, 0.0], false), ([0.0, -1.0002], false)]
+    {
+        assert_eq!(limits.check(&layout, &update).is_ok(), fits, "{update:?}");
+        let encoded = encoding.encode(update.into(), 1, &evaluation, 0);
+        assert_eq!(matches!(encoded, Err(EncodeError::BeyondLimit { .. })), !fits, "{update:?}");
+    }
+}

@@ -1,0 +1,38 @@
+//! The clipping that a study's charter asks for.
+
+use serde::{Deserialize, Serialize};
+
+/// Which updates are scaled down before they are averaged. The alliance's root signs this, because it changes the result.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClipNorm {
+    /// Only updates that are far larger than the rest, and at most as many as there may be colluders.
+    #[default]
+    Outliers,
+    /// Each whole update, to the median L2 norm of recent updates, which is kept from `floor` to `ceiling`.
+    Median { floor: f32, ceiling: f32 },
+    /// Each whole update, to this L2 norm.
+    Fixed(f32),
+    /// No update, so the step is the plain weighted mean.
+    None,
+}
+
+impl ClipNorm {
+    /// The median, with no floor and no ceiling.
+    pub const MEDIAN: Self = Self::Median { floor: 0.0, ceiling: f32::MAX };
+
+    /// Whether its numbers are finite, are in order, and leave a norm above zero.
+    pub fn is_valid(self) -> bool {
+        let is_norm = |norm: f32| norm.is_normal() && norm > 0.0;
+        match self {
+            Self::Median { floor, ceiling } => is_norm(ceiling) && (0.0..=ceiling).contains(&floor),
+            Self::Fixed(norm) => is_norm(norm),
+            Self::Outliers | Self::None => true,
+        }
+    }
+
+    /// How many sites may be far larger than the rest without moving the learned bounds.
+    pub fn outliers(self, colluders: u32) -> u32 {
+        if self == Self::None { 0 } else { colluders }
+    }
+}
