@@ -18,3 +18,4 @@ pub mod sim;
 pub mod site;
 pub mod status;
 pub mod study;
+mod weight_cap;

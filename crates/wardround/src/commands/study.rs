@@ -8,6 +8,7 @@ use wardround_identity::{Name, Root, Signed, Time};
 use wardround_protocol::{Charter, Definition, NewStudy, Operation, Restoration, RetryWaiver, StudyFile};
 
 use crate::commands::approve;
+use crate::commands::weight_cap::TypicalSite;
 use crate::files;
 use crate::output::{self, Output};
 use crate::session::Session;
@@ -24,6 +25,8 @@ pub enum Command {
         /// The signed terms, called the charter
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
+        #[command(flatten)]
+        typical_site: TypicalSite,
     },
     /// Start a signed study, or the next once one has finished
     Start {
@@ -112,7 +115,9 @@ pub struct WaiverArgs {
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
     let (session, operation, done) = match command {
-        Command::Sign { study, root, out } => return sign(&study, &root, &out, output),
+        Command::Sign { study, root, out, typical_site } => {
+            return sign(&study, &root, &out, typical_site, output);
+        }
         Command::Start { study, charter, session } => return start(&study, &charter, &session, output).await,
         Command::Pause { at_version, session } => {
             (session, Operation::Pause { at_version }, "The pause is set.")
@@ -140,12 +145,15 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     output.print(json!({ "done": true }), done)
 }
 
-fn sign(study: &Path, root: &Path, out: &Path, output: Output) -> Result<()> {
+fn sign(study: &Path, root: &Path, out: &Path, typical_site: TypicalSite, output: Output) -> Result<()> {
     let charter = Root::load(root)?.sign(StudyFile::load(study)?.define(Time::now())?.charter);
     files::write_json(out, &charter)?;
-    let (terms, out) = (approve::in_plain_words(&charter.body), out.display());
+    let heaviest = typical_site.beside_the_heaviest(charter.body.max_weight, charter.body.least_quorum);
+    heaviest.warn_if_it_carries_most();
+    let (terms, share, out) = (approve::in_plain_words(&charter.body), heaviest.describe(), out.display());
     let text = format!(
-        "{terms}\n\nGive {out} to the operator for `study start`, and to each hospital for `approve`."
+        "{terms}\n- One hospital has {share}.\n\n\
+         Give {out} to the operator for `study start`, and to each hospital for `approve`."
     );
     output.print(&charter.body, text)
 }

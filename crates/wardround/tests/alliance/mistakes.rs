@@ -66,3 +66,28 @@ async fn a_study_that_strays_from_its_charter_is_not_sent() {
         office.fails("study start changed.toml --charter charter --kit olga --patience 0s", saying).await;
     }
 }
+
+#[tokio::test]
+async fn signing_and_planning_warn_if_one_site_could_carry_most_of_a_round() {
+    let office = alliance().await;
+    let study = office.read("study.toml");
+    for (max_samples, options, warning) in [
+        (1_000_000, "", Some("up to 98.5%")),
+        (10_000, "", None),
+        (1_000_000, "--typical-samples 400000", None),
+        (301, "--typical-samples 100", Some("up to 50.1%")),
+        (300, "--typical-samples 100", None),
+    ] {
+        office.write("capped.toml", study.replace("= 20000", &format!("= {max_samples}")));
+        for command in [
+            "study sign capped.toml --root root --out charter".into(),
+            format!("plan --invite 4 --quorum 4 --max-samples {max_samples}"),
+        ] {
+            let output = office.command(&format!("{command} {options}")).output().await.unwrap();
+            let said = String::from_utf8(output.stderr).unwrap();
+            assert!(output.status.success(), "{command}: {said}");
+            assert_eq!(said.contains("could carry most of a round"), warning.is_some(), "{command}: {said}");
+            assert!(said.contains(warning.unwrap_or_default()), "{command}: {said}");
+        }
+    }
+}

@@ -5,9 +5,11 @@ mod forecast;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
+use serde::Serialize;
 use wardround_protocol::{MAX_COLLUDERS, MAX_INVITED, usual_colluders};
 
 use self::forecast::Forecast;
+use crate::commands::weight_cap::{HeaviestSite, TypicalSite};
 use crate::output::Output;
 
 #[derive(Clone, clap::Args)]
@@ -24,6 +26,11 @@ pub struct Args {
     /// Sites that may side with a lying coordinator [default: as in study.toml]
     #[arg(long)]
     colluders: Option<u32>,
+    /// The cap on a site's weight, as in study.toml
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    max_samples: Option<u32>,
+    #[command(flatten)]
+    typical_site: TypicalSite,
     /// The model's size
     #[arg(long, default_value_t = 20_000_000)]
     parameters: u64,
@@ -61,10 +68,20 @@ struct Link {
     rtt_ms: f64,
 }
 
+#[derive(Serialize)]
+struct Plan {
+    #[serde(flatten)]
+    forecast: Forecast,
+    #[serde(flatten)]
+    heaviest: Option<HeaviestSite>,
+}
+
 pub fn run(args: &Args, output: Output) -> Result<()> {
     args.check()?;
-    let forecast = Forecast::of(args);
-    output.print(&forecast, describe(&forecast))
+    let heaviest = args.max_samples.map(|cap| args.typical_site.beside_the_heaviest(cap, args.quorum));
+    heaviest.iter().for_each(HeaviestSite::warn_if_it_carries_most);
+    let plan = Plan { forecast: Forecast::of(args), heaviest };
+    output.print(&plan, describe(&plan))
 }
 
 impl Args {
@@ -115,7 +132,7 @@ impl FromStr for Link {
     }
 }
 
-fn describe(forecast: &Forecast) -> String {
+fn describe(Plan { forecast, heaviest }: &Plan) -> String {
     let Forecast { colluders, neighbours, holders, threshold, counted, round_s, versions_per_hour, .. } =
         forecast;
     let Forecast { site_up_mb, site_down_mb, coordinator_in_gb, coordinator_out_gb, abort_chance, .. } =
@@ -124,8 +141,10 @@ fn describe(forecast: &Forecast) -> String {
         0.0 => format!("none in {} trials", forecast::TRIALS),
         chance => format!("{:.1}% of rounds", 100.0 * chance),
     };
+    let share = heaviest.as_ref().map_or("unknown; give --max-samples".into(), HeaviestSite::describe);
     format!(
         "privacy      holds against the coordinator and any {colluders} site(s)\n\
+         one site     {share}\n\
          masks        {neighbours} neighbours for each site\n\
          shares       {holders} holders, of which {threshold} must answer\n\
          a round      {round_s:.1} s, with {counted:.0} sites counted\n\
