@@ -16,13 +16,17 @@ use crate::world::Draws;
 const FIRST_WIDE_SEED: u64 = 10_000;
 /// Seeds from this one on may also lose a disk while a majority is down.
 const FIRST_BLACKOUT_SEED: u64 = 20_000;
+/// Seeds from this one on may also declare a `clip_norm`.
+const FIRST_CLIP_NORM_SEED: u64 = 30_000;
 
 /// A small world and its events, drawn from the whole vocabulary. Its quorum may be tight, but can be reached.
 pub fn any_scenario(seed: u64) -> String {
     let draws = Draws::new(seed).of("any scenario");
     let outline = Outline::draw(&mut draws.of("outline").rng(), seed >= FIRST_WIDE_SEED);
     let events = Events::draw(draws.of("events").rng(), &outline, seed >= FIRST_BLACKOUT_SEED);
-    let world = outline.to_toml(&mut draws.of("world").rng(), events.absent);
+    let clip_norms = if seed >= FIRST_CLIP_NORM_SEED { &CLIP_NORMS[..] } else { &CLIP_NORMS[..1] };
+    let clip_norm = one_of(&mut draws.of("clip norm").rng(), clip_norms);
+    let world = outline.to_toml(&mut draws.of("world").rng(), events.absent, clip_norm);
     format!("name = \"any-{seed}\"\nseed = {}\n{world}{}", seed % (1 << 63), events.toml)
 }
 
@@ -34,6 +38,9 @@ struct Blow {
     may_lose_disk: bool,
 }
 
+/// The default comes first. Of the numbers, one clips nearly every update in nearly every world, and one only large ones.
+const CLIP_NORMS: [&str; 8] =
+    ["'outliers'", "'outliers'", "'outliers'", "'median'", "'median'", "'none'", "0.01", "5.0"];
 const SITE_MOMENTS: [&str; 4] = ["before_keys", "after_sharing_keys", "mid_upload", "after_upload"];
 const COORDINATOR_MOMENTS: [&str; 6] =
     ["invited", "keys_shared", "intake_closed", "unmasking", "before_saved", "saved"];
@@ -110,5 +117,15 @@ mod tests {
             kinds.extend(scenario.garbage_kinds());
         }
         assert_eq!(kinds.len(), 20);
+    }
+
+    #[test]
+    fn only_later_seeds_declare_every_kind_of_clip_norm() {
+        let declared = |first: u64| -> BTreeSet<String> {
+            let scenarios = (first..first + 100).map(|seed| Scenario::parse(&any_scenario(seed)).unwrap());
+            scenarios.map(|scenario| format!("{:?}", scenario.declared.clip_norm)).collect()
+        };
+        assert_eq!(declared(FIRST_BLACKOUT_SEED), ["Outliers".into()].into());
+        assert_eq!(declared(FIRST_CLIP_NORM_SEED).len(), 5);
     }
 }

@@ -72,12 +72,13 @@ impl Outline {
     }
 
     /// `absent` is how many of the spare sites the events took.
-    pub fn to_toml(&self, rng: &mut impl Rng, absent: u64) -> String {
+    pub fn to_toml(&self, rng: &mut impl Rng, absent: u64, clip_norm: &str) -> String {
         let training_s = one_of(rng, &[0.0, 0.02, 0.1, 0.3]);
         let mut file = self.study(rng, absent);
         let _ = write!(
             file,
-            "declared = {{ median_training_s = {training_s:?}, max_abs_update = {:?}, max_samples = {} }}\n\
+            "declared = {{ median_training_s = {training_s:?}, max_abs_update = {:?}, max_samples = {}, \
+             clip_norm = {clip_norm} }}\n\
              training = {{ median_s = {training_s:?}, p99_over_median = {}, persistent_share = {:.1}, \
              samples_correlation = {:.1}, interruptible = {} }}\n",
             one_of(rng, &[0.5, 1.0, 4.0, 10.0]),

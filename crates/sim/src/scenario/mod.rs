@@ -46,8 +46,8 @@ pub struct Scenario {
 #[derive(Clone, Debug)]
 pub struct Expect {
     pub saved_versions: Option<u64>,
-    pub max_rel_l2_error: Option<f64>,
-    pub max_abs_error_on_zero_tensors: Option<f64>,
+    pub max_rel_l2_error: f64,
+    pub max_abs_error_on_zero_tensors: f64,
     pub max_auroc_gap_to_plain_replay: Option<f64>,
     pub no_save_during_fault_in_rounds: Vec<u64>,
     pub give_up_after_s: f64,
@@ -60,6 +60,9 @@ pub enum BadScenario {
     #[error("{key}: {problem}")]
     Key { key: String, problem: String },
 }
+
+/// The relative L2 error of a saved tensor that the system promises not to exceed.
+const PROMISED_ERROR: f64 = 1e-3;
 
 impl Scenario {
     pub fn parse(text: &str) -> Result<Self, BadScenario> {
@@ -165,8 +168,8 @@ impl Expect {
         table.ignore("report");
         Ok(Self {
             saved_versions: table.optional("saved_versions")?,
-            max_rel_l2_error: table.amount("max_rel_l2_error")?,
-            max_abs_error_on_zero_tensors: table.amount("max_abs_error_on_zero_tensors")?,
+            max_rel_l2_error: table.amount("max_rel_l2_error")?.unwrap_or(PROMISED_ERROR),
+            max_abs_error_on_zero_tensors: table.amount("max_abs_error_on_zero_tensors")?.unwrap_or(0.0),
             max_auroc_gap_to_plain_replay: table.amount("max_auroc_gap_to_plain_replay")?,
             no_save_during_fault_in_rounds: table.or("no_save_during_fault_in_rounds", Vec::new())?,
             give_up_after_s: table.amount("give_up_after_s")?.unwrap_or(3600.0),
@@ -176,6 +179,8 @@ impl Expect {
 
 #[cfg(test)]
 pub(crate) mod tests {
+    use wardround_secagg::encoding::ClipNorm;
+
     use super::*;
 
     /// The smallest scenario, with `more` after it.
@@ -226,6 +231,15 @@ pub(crate) mod tests {
         assert_eq!(listed, ["readers.colour", "coordinator_fault[0].action", "weather"]);
         assert_eq!(scenario.coordinator_faults.len(), 1);
         assert_eq!(scenario.coordinator_faults[0].when.at, Moment::Uploads(7));
+    }
+
+    #[test]
+    fn clip_norm_is_declared_as_in_a_study_file() {
+        let declared =
+            |value| scenario(&format!("[declared]\nclip_norm = {value}")).declared.limits().clip_norm;
+        assert_eq!(["'median'", "2"].map(declared), [ClipNorm::MEDIAN, ClipNorm::Fixed(2.0)]);
+        let error = Scenario::parse(&format!("{SMALLEST}\n[declared]\nclip_norm = 'mean'")).unwrap_err();
+        assert!(error.to_string().starts_with("declared.clip_norm: "), "{error}");
     }
 
     #[test]

@@ -2,6 +2,8 @@
 
 use serde::Deserialize;
 use wardround_model::UpdateLimits;
+use wardround_protocol::read_clip_norm;
+use wardround_secagg::encoding::ClipNorm;
 
 use super::Moment;
 use super::fields::{Fields, Parsed};
@@ -24,6 +26,7 @@ pub struct Declared {
     pub median_training_s: f64,
     pub max_abs_update: f32,
     pub max_samples: u32,
+    pub clip_norm: ClipNorm,
 }
 
 #[derive(Clone, Debug)]
@@ -141,11 +144,15 @@ impl Study {
 impl Declared {
     /// The limits that the study's charter gets.
     pub fn limits(&self) -> UpdateLimits {
-        UpdateLimits::uniform(self.max_abs_update)
+        UpdateLimits { clip_norm: self.clip_norm, ..UpdateLimits::uniform(self.max_abs_update) }
     }
 
     pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
+        let clip_norm = table.optional("clip_norm")?.as_ref().map(read_clip_norm).transpose();
         Ok(Self {
+            clip_norm: clip_norm
+                .map_err(|error| table.bad("clip_norm", &error.to_string()))?
+                .unwrap_or_default(),
             median_training_s: table.amount("median_training_s")?.unwrap_or(1.0),
             max_abs_update: table.amount("max_abs_update")?.unwrap_or(1.0) as f32,
             max_samples: table.or("max_samples", 1_000_000)?,

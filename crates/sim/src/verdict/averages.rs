@@ -31,7 +31,7 @@ struct Gap {
 
 /// Small enough for a sum to stay in the cache while every site is added to it.
 const STRETCH: usize = 16 * 1024;
-/// With no limit given, an error this large still means that the step is noise.
+/// An error this large means that the step is noise.
 const NOISE: f64 = 0.5;
 /// A witness element that is off by this share of one site's mark is another site's, or another version's: the marks
 /// of two versions differ by at least a thirteenth.
@@ -87,11 +87,11 @@ impl Averages {
             return Some("the step is not finite".into());
         }
         if gap.mean_squared == 0.0 {
-            let (error, limit) = (gap.largest_error, expect.max_abs_error_on_zero_tensors?);
+            let (error, limit) = (gap.largest_error, expect.max_abs_error_on_zero_tensors);
             return (error > limit)
                 .then(|| format!("should not have moved, but did by {error:.3e} (limit {limit:e})"));
         }
-        let (error, limit) = (gap.relative_error(), expect.max_rel_l2_error.unwrap_or(NOISE));
+        let (error, limit) = (gap.relative_error(), expect.max_rel_l2_error);
         self.max_rel_l2_error = self.max_rel_l2_error.max(error);
         if tensor.dist == Dist::Witness && gap.largest_error > WITNESS_TOLERANCE * gap.largest_mean {
             return Some("the witness shows other sites, weights or versions than the audit log".into());
@@ -155,6 +155,7 @@ fn floats(bytes: &[u8]) -> impl Iterator<Item = f32> {
 #[cfg(test)]
 pub(super) mod tests {
     use super::*;
+    use crate::scenario::Scenario;
     use crate::scenario::tests::scenario;
     use crate::verdict::timeline::Timeline;
     use crate::world::{Updates, site_name};
@@ -194,6 +195,22 @@ pub(super) mod tests {
         let sites = (0..counted).map(site_name).collect();
         let saved = Saved { version: 1, hash: Digest::of(model.bytes()), sites, ..Saved::default() };
         check(world, &folder, contributions, &[saved]).violations
+    }
+
+    #[test]
+    fn with_no_expectation_a_step_must_be_within_a_thousandth_and_a_zero_tensor_must_not_move() {
+        let scenario = "study = { enrolled = 3, quorum = 3, rounds = 1 }
+            model.tensors = [{ name = 'a', shape = [9], dist = 'normal' }, { name = 'z', shape = [1], dist = 'zero' }]";
+        let world = World::new(Scenario::parse(scenario).unwrap());
+        let (timeline, update) = (Timeline::default(), Updates::new(&world).of(&world, 0, 1).whole(0));
+        let violations = |factor: f64, drift: f64| {
+            let step: Vec<_> =
+                update[..9].iter().map(|&value| factor * f64::from(value)).chain([drift]).collect();
+            violations_of(&world, &Contributions::new(&world, &[], &timeline), 1, &step).concat()
+        };
+        assert_eq!(violations(1.0009, 0.0), "");
+        assert!(violations(1.0011, 0.0).contains("tensor a: the relative L2 error"));
+        assert!(violations(1.0, 1e-12).contains("tensor z: should not have moved"));
     }
 
     #[test]

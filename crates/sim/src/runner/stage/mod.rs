@@ -10,6 +10,7 @@ use anyhow::Context;
 use wardround_identity::{Approvals, Kit, Membership, Name, NodeAddress, Role, Root, Signed, Terms, Time};
 use wardround_protocol::client::Client;
 use wardround_protocol::{Definition, NewStudy, Operation, StudyFile};
+use wardround_secagg::encoding::ClipNorm;
 
 use self::venue::Venue;
 use self::wiring::Wiring;
@@ -124,6 +125,12 @@ impl Stage {
 /// The smallest study file, through the ordinary defaults. It sees only `[study]`, `[declared]` and the tensors.
 fn study_file(world: &World, folder: &RunFolder, settings: toml::Table) -> anyhow::Result<StudyFile> {
     let (study, declared) = (&world.scenario.study, &world.scenario.declared);
+    let clip_norm: toml::Value = match declared.clip_norm {
+        ClipNorm::Outliers => "outliers".into(),
+        ClipNorm::Median { .. } => "median".into(),
+        ClipNorm::Fixed(norm) => norm.into(),
+        ClipNorm::None => "none".into(),
+    };
     let mut file = toml::toml! {
         name = "simulation"
         model = "models/0.safetensors"
@@ -133,6 +140,7 @@ fn study_file(world: &World, folder: &RunFolder, settings: toml::Table) -> anyho
         expected_training_s = (declared.median_training_s)
         max_abs_update = (declared.max_abs_update)
         max_samples = (declared.max_samples)
+        clip_norm = clip_norm
     };
     // A study always withstands one colluder, which covers a world with none.
     file.extend(study.colluders.map(|colluders| ("colluders".into(), colluders.max(1).into())));
