@@ -641,12 +641,13 @@ components:
         accepted: {$ref: "#/components/schemas/Names"}
         withdrawn: {$ref: "#/components/schemas/Names"}
     SiteStatus:
-      description: A suspended site is not invited until it answers an inquest.
+      description: A suspended site is not invited until it answers an inquest. An implicated one was in every sum that `--validate` held back, and sits out by turns.
       type: object
       properties:
         membership: {$ref: "#/components/schemas/Membership"}
         barred: {oneOf: [{$ref: "#/components/schemas/Refusal"}, {type: "null"}]}
         suspended: {type: boolean}
+        implicated: {type: boolean}
         online: {type: boolean}
         turnout: {$ref: "#/components/schemas/Turnout"}
     Membership:

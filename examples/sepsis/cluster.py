@@ -78,18 +78,18 @@ class Cluster:
         replica["pid"] = self._start(f"replica-{number}", replica["command"]).pid
 
     def steer(self, act: str) -> None:
-        self._ask("study", act)
+        self.ask("study", act)
 
     def status(self) -> dict:
-        return json.loads(self._ask("status", "--json"))
+        return json.loads(self.ask("status", "--json"))
 
     def audit(self, kind: str) -> list[dict]:
-        lines = map(json.loads, self._ask("audit", "export").splitlines())
+        lines = map(json.loads, self.ask("audit", "export").splitlines())
         return [line for line in lines if line["kind"] == kind]
 
     def fetch(self, version: int) -> Path:
         path = self.folder / f"version-{version}.safetensors"
-        self._ask("model", "get", "--version", str(version), "--out", str(path))
+        self.ask("model", "get", "--version", str(version), "--out", str(path))
         return path
 
     def model(self, version: int) -> wardround.Weights:
@@ -133,7 +133,7 @@ class Cluster:
         self._started.append(process)
         return process
 
-    def _ask(self, *words: str) -> str:
+    def ask(self, *words: str) -> str:
         command = [self._program, *words, "--kit", self._layout["operator_kit"]]
         run = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
         if run.returncode != 0:

@@ -82,7 +82,9 @@ def run_study(run: str, arguments: argparse.Namespace) -> tuple[wardround.Weight
 
 
 def choose_hostile(sites: int, seed: int) -> set[int]:
-    return set(np.random.default_rng(seed).choice(sites, round(HOSTILE_SHARE * sites), replace=False).tolist())
+    return set(
+        np.random.default_rng(seed).choice(sites, round(HOSTILE_SHARE * sites), replace=False).tolist()
+    )
 
 
 def write_study(folder: Path, run: str, arguments: argparse.Namespace) -> Path:

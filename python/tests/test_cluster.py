@@ -256,6 +256,34 @@ def test_a_validation_command_holds_a_version_back(model):
         assert [(line["round"], line["reason"]) for line in cluster.audit("aborted")] == [(1, "held_back")]
 
 
+def test_one_site_cannot_hold_back_version_after_version(model):
+    # All weigh the same. The last site flips its sign, and is the fastest, so it counts whenever invited.
+    body = """
+        for task in wardround.connect(samples=10):
+            time.sleep(0 if site == 11 else 0.2)
+            step = -1 / 16 if site == 11 else 1 / 16
+            task.submit({name: array + step for name, array in task.weights.items()})
+    """
+    check = """
+        import sys
+        expected = 1 + int(os.environ["WARDROUND_VERSION"]) / 16
+        sys.exit(int(abs(wardround.load_model(sys.argv[1])["w"] - expected).max() > 0.002))
+    """
+    options = ["--validate", shlex.join(script(check, 0))]
+    with running(model.parent, scripts(body, 12), options, rounds=20, invite=12, quorum=8) as cluster:
+        wait_for(lambda: cluster.status()["finished"] or len(cluster.audit("aborted")) > 8, "the study's end")
+        assert 1 <= len(cluster.audit("aborted")) <= 8
+        assert {line["reason"] for line in cluster.audit("aborted")} == {"held_back"}
+        np.testing.assert_allclose(finish(cluster)["w"], 1 + 20 / 16, rtol=1e-3)
+        assert "site-11" not in cluster.audit("invited")[-1]["sites"]
+        assert len(cluster.audit("invited")[-1]["sites"]) == 11
+        [named] = [line for line in cluster.ask("roster", "list").splitlines() if "held-back" in line]
+        assert "site-11" in named
+        # This also checks every opened sum against the retry rule.
+        model.with_name("audit.jsonl").write_text(cluster.ask("audit", "export"))
+        cluster.ask("audit", "verify", str(model.with_name("audit.jsonl")))
+
+
 def test_a_task_carries_the_studys_settings_and_time(model):
     body = """
         for task in wardround.connect(samples=10):

@@ -179,6 +179,9 @@ def test_it_names_the_tensor_that_moves_too_far_and_a_limit_that_would_do(health
     (healthy.folder / "far.py").write_text(
         f"import wardround\nfor task in wardround.connect(samples=1): {work}"
     )
+    (healthy.folder / "far.py").write_text(
+        f"import wardround\nfor task in wardround.connect(samples=1): {work}"
+    )
     options = f"--kit a --study-file study.toml -- {sys.executable} far.py"
     report = healthy.attempt(f"doctor {options}").stdout
     assert "`w` moved by 13.1 (limit 1)" in report and '"w" = 30' in report

@@ -7,6 +7,7 @@
 mod audit;
 mod command;
 mod conductor;
+mod held_back;
 mod inquest;
 mod ledger;
 mod news;

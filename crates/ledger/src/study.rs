@@ -10,6 +10,7 @@ use wardround_protocol::{AbortReason, Charter, Event, Invitation, Settings, Targ
 use wardround_secagg::encoding::Calibration;
 
 use crate::audit::Audit;
+use crate::held_back::HeldBack;
 use crate::inquest::Vigil;
 use crate::nodes::OnMajority;
 use crate::retry::OpenedSums;
@@ -42,6 +43,7 @@ pub struct Study {
     /// How long the last two saved rounds took. The shorter is the usual, since a fault may have stretched the other.
     pub(crate) recent_rounds_ms: [u64; 2],
     pub(crate) vigil: Vigil,
+    pub(crate) held_back: HeldBack,
 }
 
 /// The failed rounds on the newest version.
@@ -117,6 +119,7 @@ impl Study {
             opened_sums: OpenedSums::new(),
             recent_rounds_ms: [0; 2],
             vigil: Vigil::default(),
+            held_back: HeldBack::default(),
         }
     }
 
@@ -242,6 +245,11 @@ impl Study {
             _ => Vec::new(),
         };
         culprits.into_iter().for_each(|site| *self.attempts.letdowns.entry(site.clone()).or_default() += 1);
+        if reason == AbortReason::HeldBack
+            && let Some(sites) = ended.unmaskable_sites()
+        {
+            self.held_back.note(sites, self.newest().number);
+        }
         self.between_rounds(audit);
     }
 }

@@ -94,6 +94,8 @@ pub struct SiteStatus {
     pub barred: Option<Refusal>,
     /// It is not invited until it answers an inquest.
     pub suspended: bool,
+    /// It was in every sum that `--validate` held back, and takes turns with other such sites to sit out.
+    pub implicated: bool,
     pub online: bool,
     pub turnout: Turnout,
 }

@@ -2,10 +2,12 @@
 //!
 //! A node that is cut off still answers: what it knows may be stale, but is never withdrawn.
 
+use std::collections::BTreeSet;
+
 use axum::Json;
 use axum::response::Response;
 use wardround_identity::{Role, Time};
-use wardround_ledger::{Ledger, Round};
+use wardround_ledger::{Ledger, Round, Study};
 use wardround_protocol::{Health, ModelQuery, Progress, Refusal, SiteStatus, Status, Version, VersionQuery};
 
 use super::call::Call;
@@ -43,11 +45,13 @@ pub async fn sites(call: Call) -> Reply<Json<Vec<SiteStatus>>> {
     _ = call.node.replica.barrier().await;
     let (online, ledger, now) = (call.node.presence.online(), call.node.ledger(), Time::now());
     let suspended = ledger.suspended();
+    let implicated: BTreeSet<_> = ledger.study().into_iter().flat_map(Study::implicated).collect();
     let sites = ledger.roster().sites().map(|(name, site)| SiteStatus {
         membership: site.membership.body.clone(),
         barred: ledger.roster().standing(name, now).err(),
         online: online.get(site.number as usize) == Some(&true),
         suspended: suspended.contains(name),
+        implicated: implicated.contains(name),
         turnout: site.turnout,
     });
     Ok(Json(sites.collect()))

@@ -27,6 +27,7 @@ fn healthy() -> Look {
         membership: member(name),
         barred: None,
         suspended: false,
+        implicated: false,
         online: true,
         turnout: Default::default(),
     };

@@ -25,6 +25,7 @@ impl<'a> Scene<'a> {
             .map(|(name, site)| (name, (self.sight.online)(site.number)))
             .collect();
         self.keep_invitable(&mut sites);
+        let resting = self.rest_implicated(&mut sites, seed);
         let online = sites.iter().filter(|(_, online)| *online).count();
         let wanted = sites.len().min(self.study.settings.invite as usize);
         let gathering =
@@ -36,6 +37,9 @@ impl<'a> Scene<'a> {
         let online_of = |sites: &[(&'a Name, bool)]| -> Vec<&'a Name> {
             sites.iter().filter(|(_, online)| *online).map(|&(name, _)| name).collect()
         };
+        if let Some(set) = self.least_implicated_retry(online_of(&sites[..wanted]), resting) {
+            return Some(Decision::Invite(set.into_iter().cloned().collect()));
+        }
         let allowed = self.allowed_set(online_of(&sites[..wanted]));
         let Some(mut invited) = allowed.or_else(|| self.allowed_set_beyond_the_usual(online_of(&sites)))
         else {
@@ -63,10 +67,15 @@ impl<'a> Scene<'a> {
                 self.rule.protects(name),
                 letdowns,
                 // Otherwise it goes by turns, so that a slow site is asked as often as a fast one.
-                self.ledger.roster.get(name).map(|site| site.turnout.last_invited),
-                Digest::of_value("wardround invitation v1", &(seed, self.ledger.last_round, name)),
+                self.turn(name, seed),
             )
         });
+    }
+
+    /// Lower for a site that has waited longer for an invitation. Ties are drawn.
+    pub(super) fn turn(&self, name: &Name, seed: u64) -> (Option<u64>, Digest) {
+        let last_invited = self.ledger.roster.get(name).map(|site| site.turnout.last_invited);
+        (last_invited, Digest::of_value("wardround invitation v1", &(seed, self.ledger.last_round, name)))
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod closing;
 mod custody;
+mod held_back;
 mod invite;
 mod pace;
 mod retry;

@@ -30,7 +30,7 @@ impl Scene<'_> {
     }
 
     /// The quorum, and half of the sites that are usually invited beyond it.
-    fn half_margin(&self) -> usize {
+    pub(super) fn half_margin(&self) -> usize {
         (self.study.settings.quorum + self.study.settings.invite).div_ceil(2) as usize
     }
 

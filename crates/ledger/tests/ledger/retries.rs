@@ -295,7 +295,7 @@ fn opened_and_aborted(sites: Range<usize>) -> Rig {
 fn open_and_abort(rig: &mut Rig, sites: Range<usize>) {
     assert!(seals(rig, sites));
     rig.play_until(Stage::Unmask);
-    rig.order(Decision::Abort(AbortReason::HeldBack));
+    rig.order(Decision::Abort(AbortReason::TooFewShares));
 }
 
 fn seals(rig: &mut Rig, sites: Range<usize>) -> bool {

@@ -108,12 +108,14 @@ async fn list(session: &Session, output: Output) -> Result<()> {
         membership: Membership { name, key, region, not_after, .. },
         barred,
         suspended,
+        implicated,
         online,
         turnout,
     } in &sites
     {
         let standing = match barred {
             None if *suspended => "suspended by an inquest".into(),
+            None if *implicated => "in every held-back sum".into(),
             None => format!("until {not_after}"),
             Some(Refusal::MembershipEnded) => format!("ended {not_after}"),
             Some(reason) => serde_json::to_value(reason)?.as_str().unwrap_or_default().to_owned(),

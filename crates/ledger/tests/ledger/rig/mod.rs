@@ -76,7 +76,7 @@ impl Rig {
             colluders: 1,
             max_weight: 100,
             limits: UpdateLimits::uniform(1.0),
-            max_rounds: VERSIONS + 5,
+            max_rounds: 1_000,
             least_training_ms: 250,
             recipe: Recipe::default(),
             answer_deadline_s: 86_400,

@@ -99,7 +99,12 @@ impl Rig {
     }
 
     pub fn confirmation(&self, site: usize, edit: impl FnOnce(&mut Confirmation)) -> Signed<Confirmation> {
-        let (context, seal) = (heard!(self, 0, Notice::Holding).context, heard!(self, 0, Notice::Sealed));
+        // `site` may hold no shares, so what it signs is taken from one that does.
+        let holder = (0..=self.invited)
+            .find(|&site| self.notices(site).iter().any(|it| matches!(it, Notice::Holding(_))))
+            .unwrap();
+        let (context, seal) =
+            (heard!(self, holder, Notice::Holding).context, heard!(self, holder, Notice::Sealed));
         let mut confirmation =
             Confirmation { round: self.round(), context: context.digest(), seal: seal.digest() };
         edit(&mut confirmation);
