@@ -526,6 +526,8 @@ components:
         invited: {$ref: "#/components/schemas/Count"}
         accepted: {$ref: "#/components/schemas/Count"}
         quorum: {$ref: "#/components/schemas/Count"}
+        max_samples: {$ref: "#/components/schemas/MaybeCount"}
+        limits: {oneOf: [{$ref: "#/components/schemas/UpdateLimits"}, {type: "null"}]}
         finished: {type: boolean}
         paused: {type: boolean}
         retry_blocked: {type: boolean}
@@ -536,6 +538,17 @@ components:
         node: {$ref: "#/components/schemas/Count"}
         leader: {$ref: "#/components/schemas/MaybeCount"}
         in_touch: {type: boolean}
+    UpdateLimits:
+      description: The charter's limits on one site's update. `by_name` gives `max_abs_update` for tensors whose names match a pattern.
+      type: object
+      properties:
+        max_abs_update: {type: number}
+        by_name: {type: object, additionalProperties: {type: number}}
+        clip_norm:
+          oneOf:
+            - {enum: [outliers, none]}
+            - {type: object, properties: {fixed: {type: number}}}
+            - {type: object, properties: {median: {type: object, properties: {floor: {type: number}, ceiling: {type: number}}}}}
     RetryWait:
       description: Why the retry rule lets no round start. Only operators and auditors are told. The last three come only with `sites`.
       type: object

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Time};
-use wardround_model::Metrics;
+use wardround_model::{Metrics, UpdateLimits};
 
 use crate::{Refusal, RetryWait, Stage};
 
@@ -21,6 +21,9 @@ pub struct Status {
     pub invited: u32,
     pub accepted: u32,
     pub quorum: u32,
+    /// The charter's cap on a site's weight, and its limits on a site's update.
+    pub max_samples: Option<u32>,
+    pub limits: Option<UpdateLimits>,
     pub finished: bool,
     pub paused: bool,
     /// A quorum is online, but the retry rule lets no round start.

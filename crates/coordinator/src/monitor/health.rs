@@ -23,6 +23,8 @@ pub fn status(node: &Node) -> Status {
         invited: round.map_or(0, Round::invited) as u32,
         accepted: round.map_or(0, Round::accepted) as u32,
         quorum: study.map_or(0, |study| study.settings.quorum),
+        max_samples: study.map(|study| study.charter.body.max_weight),
+        limits: study.map(|study| study.charter.body.limits.clone()),
         finished: study.is_some_and(|study| study.finished),
         paused: study.is_some_and(|study| study.paused()),
         retry_blocked: retry_wait.is_some(),

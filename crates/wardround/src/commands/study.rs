@@ -53,7 +53,8 @@ pub enum Command {
     ///
     /// You may change invite, inclusion, compact_steps, spot_check_rate, graph and [target]. Within the charter's limits
     /// you may change rounds, quorum, expected_training_s, and the numbers that it names under [amendable]. Any other
-    /// change to the limits, [settings] or [optimizer] is refused, and the rest of the file is not read.
+    /// change to [settings] or [optimizer] is refused, and so is one to max_samples, max_abs_update or clip_norm. The
+    /// rest of the file is not read.
     ///
     /// A study that has finished goes on if the file leaves it rounds to do; sites must then start their agents again.
     Amend {
@@ -124,10 +125,7 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         }
         Command::Resume(session) => (session, Operation::Resume, "The study goes on."),
         Command::Stop(session) => (session, Operation::Stop, "The study has ended."),
-        Command::Amend { study, session } => {
-            let settings = StudyFile::load(&study)?.operator_settings()?;
-            (session, Operation::Amend(settings), "The next round has the new settings.")
-        }
+        Command::Amend { study, session } => return amend(&study, &session, output).await,
         Command::Restore { from_version, session } => return restore(from_version, &session, output).await,
         Command::AbortRound { round, session } => {
             (session, Operation::AbortRound { round }, "That round is over.")
@@ -194,6 +192,20 @@ async fn start(study: &Path, charter_path: &Path, session: &Session, output: Out
         json!({ "study": name }),
         format!("Started {name}. Follow it with `wardround status --watch`."),
     )
+}
+
+async fn amend(study: &Path, session: &Session, output: Output) -> Result<()> {
+    let file = StudyFile::load(study)?;
+    let (settings, limits) = (file.operator_settings()?, file.limits()?);
+    // An amendment does not carry the limits, so a change to them would be ignored without a word.
+    let signed = session.client()?.status().await?;
+    ensure!(
+        signed.limits.is_none() || (signed.limits, signed.max_samples) == (Some(limits), file.max_samples),
+        "max_samples, max_abs_update or clip_norm in {} is not as the root signed it; undo the change, or sign a new study",
+        study.display()
+    );
+    session.operate(Operation::Amend(settings)).await?;
+    output.print(json!({ "done": true }), "The next round has the new settings.")
 }
 
 async fn restore(from_version: u64, session: &Session, output: Output) -> Result<()> {
