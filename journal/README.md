@@ -13,6 +13,8 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [Only holders see the whole cohort](linear-cohort.md)
 - [The encoding: one word for each parameter, and no calibration round](encoding.md)
 - [Honest outliers](outliers.md)
+- [Limits on one site's update](limits.md)
+- [Versions that one site holds back](held-back.md)
 - [Deciding the retry rule](retry-rule.md)
 - [The inquest](inquest.md)
 - [What the root signs, and what a hospital approves](charter.md)
@@ -38,6 +40,7 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [Balancers, proxies and firewalls](hospital-networks.md)
 - [Fewer bytes for thin links](compact-steps.md)
 - [The sepsis example's model and settings](sepsis-model.md)
+- [Poison in the sepsis example](poison.md)
 
 ## Running a study
 

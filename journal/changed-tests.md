@@ -110,3 +110,20 @@ These have not had an independent check yet.
 | The checker's rule `receipts.same_bytes` | Two receipts for one upload may now differ in their signer and signature, if the signers are cluster keys of different generations. Line, proof and checkpoint must still be equal. A run without a rotation has one generation, so the rule is the same there. |
 | `only_nodes_in_good_standing_may_use_the_routes_between_nodes`, `a_revocation_holds_on_open_connections_at_every_node_and_after_a_failover`, `each_role_can_do_only_its_own_part`, `only_another_operator_can_revoke_one_and_its_acts_are_then_refused`, and the dashboard's test of a revoked kit | They name the role of the member that they revoke. The first also waits until all nodes are ready, since a revocation is now refused without a ready majority. What they expect is unchanged. |
 | The simulator's readers and operator | They renew a certificate that is refused as expired. Without that, `scenarios/key_rotation.toml` stalled on its first run. The scenario itself is as it was first written. |
+
+## Withdrawing instead of cutting, and resting implicated sites
+
+These changes have not had an independent check yet.
+
+| Test | Change |
+|---|---|
+| `secagg/tests/encoding`: `trainers_that_multiply_by_a_billion_…`, now `trainers_that_move_every_weight_to_the_limit_…`, and `no_calibration_makes_honest_sites_wrap_…` | The encoding now refuses a value beyond the limit, so these tests cut their values to it themselves. The same words are summed, and every assertion stays. A new test checks the refusal. |
+| `clipping_names_the_tensor_and_the_reason` | It is split into that new test and `clipping_names_the_tensor`. |
+| The simulator's `boosted_update` | For the same reason it cuts its stretched values itself. Its words are the same. |
+| The simulator's true mean | A counted hostile trainer is no longer taken to be cut to the limit, and the default limits on the error are 1e-3 and 0. All three are stricter. |
+| The cause `not_finite`, in three tests | It is now called `out_of_range`. |
+| `each_tensor_stays_accurate_through_jumps_of_scale_and_bad_trainers` | It failed, because it asked for a clipped site, and that was the trainer that multiplies by a billion. That one now withdraws. `values.toml` is unchanged, and the test asks for exactly two sites that withdraw and none that is clipped. `test_an_outlier_within_the_limit_…` is new, and checks clipping with real processes. |
+| `doctor`'s `trainer_steps_too_far` | It is now a problem and not a warning. |
+| `no_amendment_leaves_the_signed_terms` | Its case for `clip_outliers` is gone, because an amendment no longer has such a field. `an_operator_cannot_choose_settings_that_isolate_a_site` tries `clip_norm` in its place. |
+| `ledger/tests/ledger/retries.rs` | Its helper aborted an opened round as `held_back`, as a stand-in for any cause. The retry after that cause now invites other sites, and `a_retry_among_twelve_…` failed. The helper aborts as `too_few_shares` instead, and no case or expectation changed. |
+| `a_site_that_spoils_every_sum_is_found_and_rests_alone`, which is new | Its first form included 7 sites with a quorum of 4, and failed before it was committed: for one culprit the retry rule allows no sum without it. That size has its own test now, with the same assertions after one waiver. See [the journal](held-back.md). |
