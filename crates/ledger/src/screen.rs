@@ -44,7 +44,9 @@ impl Round {
         let seat =
             || self.seated().and_then(|seated| seated.committee.seat_of(sender)).ok_or(Refusal::Forbidden);
         let wanted_in = match (message, &self.phase) {
-            (SiteMessage::Withdraw(_), _) => return Ok(self.may_withdraw(sender)),
+            (SiteMessage::Withdraw(withdrawal), _) => {
+                return Ok(self.may_withdraw(sender) || self.reports_lost_secrets(sender, withdrawal.cause));
+            }
             (SiteMessage::Keys(keys), Phase::Keys | Phase::Deal(_)) => {
                 return Ok(self.answered.get(sender).is_none_or(|before| before.keys != *keys));
             }

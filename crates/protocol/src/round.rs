@@ -138,7 +138,8 @@ pub struct Release {
     pub shares: Vec<Option<Share>>,
 }
 
-/// A site's word that it will upload nothing more in this round. It goes on holding shares.
+/// A site's word that it will upload nothing more in this round. It goes on holding shares, unless the cause
+/// [erases its secrets](WithdrawalCause::erases_secrets).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Withdrawal {
     pub round: u64,
@@ -160,6 +161,13 @@ pub enum WithdrawalCause {
     KeysLost,
     /// The coordinator said something that the protocol forbids.
     CoordinatorMisbehaved,
+}
+
+impl WithdrawalCause {
+    /// Whether the site no longer has the round's secrets, and so cannot answer as a holder either.
+    pub fn erases_secrets(self) -> bool {
+        matches!(self, Self::KeysLost | Self::CoordinatorMisbehaved)
+    }
 }
 
 /// All that a site sends in a round, other than its upload. Sending one twice is harmless.

@@ -5,6 +5,7 @@
 
 mod closing;
 mod custody;
+mod giving_up;
 mod held_back;
 mod invite;
 mod pace;
@@ -75,7 +76,8 @@ impl Conductor {
     /// The next step to propose, if it is time for one. Unmasking is not among them: see [`Ledger::unmasking`].
     pub fn decide(&mut self, ledger: &Ledger, sight: &Sight) -> Option<Command> {
         let since_last_look = self.last_look.replace(sight.now).map(|last| sight.now.saturating_sub(last));
-        self.clock += since_last_look.unwrap_or_default().min(LONGEST_BLINK);
+        let since_last_look = since_last_look.unwrap_or_default().min(LONGEST_BLINK);
+        self.clock += since_last_look;
         self.pace.observe(
             self.clock,
             ledger.cursor(),
@@ -88,6 +90,7 @@ impl Conductor {
         let (round, decision) = match ledger.round() {
             None => (ledger.last_round + 1, scene.invite(self.seed)?),
             Some(round) => {
+                scene.wait_out_an_outage(round, since_last_look);
                 let lost = self.custody.lost_batch(round, sight, self.clock).map(Decision::Void);
                 (round.number(), lost.or_else(|| scene.conduct(round))?)
             }
@@ -98,6 +101,14 @@ impl Conductor {
 
 impl Scene<'_> {
     fn conduct(&mut self, round: &Round) -> Option<Decision> {
+        match self.next_step(round) {
+            // A round that lacks both sites and holders is aborted for the sites, so that its retry does without them.
+            Some(abort @ Decision::Abort(_)) => Some(abort),
+            step => self.lack_of_holders(round).map(Decision::Abort).or(step),
+        }
+    }
+
+    fn next_step(&mut self, round: &Round) -> Option<Decision> {
         let give_up = |reason, patience| (self.pace.quiet() > patience).then_some(Decision::Abort(reason));
         match &round.phase {
             _ if round.is_beyond_unmasking() => Some(Decision::Abort(AbortReason::BadShares)),

@@ -15,6 +15,8 @@ pub(super) struct Pace {
     last_arrival: Duration,
     last_held_back: Duration,
     short_since: Option<Duration>,
+    /// For how long the deadlines have stood still since the last arrival.
+    stood_still: Duration,
     most_online: (usize, Duration),
     /// The age at which the last round that this leader sealed was sealed.
     pub last_sealed_at_age: Duration,
@@ -34,7 +36,17 @@ impl Pace {
         }
         if (cursor, arrivals) != (self.cursor, self.arrivals) {
             (self.cursor, self.arrivals, self.last_arrival) = (cursor, arrivals, now);
+            self.stood_still = Duration::ZERO;
         }
+    }
+
+    /// Takes the `span` that has just passed out of the present phase's waits, up to `limit` between two arrivals.
+    pub fn stand_still(&mut self, span: Duration, limit: Duration) {
+        let span = span.min(self.quiet()).min(limit.saturating_sub(self.stood_still));
+        self.stood_still += span;
+        self.phase_began += span;
+        self.last_arrival += span;
+        self.short_since = self.short_since.map(|since| (since + span).min(self.now));
     }
 
     pub fn round_age(&self) -> Duration {

@@ -45,9 +45,18 @@ impl Scene<'_> {
         }
         let needed = round.quorum().saturating_sub(tally.accepted).max(1);
         let hopeless = owing.len() < needed
+            || shortfall == AbortReason::WindowRule && !self.may_meet_window_rule(round, intake)
             || self.pace.short_for(tally.awaited < needed).min(self.pace.quiet()) > self.patience()
             || self.pace.has_dried_up(self.wait_for_trainers());
         hopeless.then_some(Decision::Abort(shortfall))
+    }
+
+    /// Whether the window rule would hold if every site that can still upload did so.
+    fn may_meet_window_rule(&self, round: &Round, intake: &Intake) -> bool {
+        let may_count = |site| intake.accepted.contains_key(site) || self.presence(round, site).is_some();
+        let at_best: Vec<_> =
+            intake.dealt.cohort.members.iter().map(|member| may_count(member.site())).collect();
+        intake.dealt.context.ring.window_rule_holds(&at_best, round.colluders())
     }
 
     /// For sites that are online and send nothing. A study may understate its training time, so it is at least twice

@@ -3,6 +3,7 @@
 mod complaint;
 mod confirm;
 mod deal;
+mod holders;
 mod keys;
 mod parcels;
 mod progress;
@@ -35,6 +36,8 @@ pub struct Round {
     /// Keys that come too late for the committee still show that their site is alive.
     pub(crate) answered: BTreeMap<Name, Holder>,
     pub(crate) withdrawn: BTreeSet<Name>,
+    /// The sites that have said that they no longer have their secrets, and so cannot answer as holders.
+    without_secrets: BTreeSet<Name>,
     /// By place, the seats whose complaints were upheld.
     unreadable: BTreeMap<u32, BTreeSet<u32>>,
     pub(crate) phase: Phase,
@@ -108,6 +111,7 @@ impl Round {
             invited,
             answered: BTreeMap::new(),
             withdrawn: BTreeSet::new(),
+            without_secrets: BTreeSet::new(),
             unreadable: BTreeMap::new(),
             phase: Phase::Keys,
         }
@@ -211,8 +215,12 @@ impl Round {
 
     /// An accepted upload stays accepted: it is part of a sum by now.
     fn take_withdrawal(&mut self, site: &Name, cause: WithdrawalCause, audit: &mut Audit) -> Outcome {
+        let lost_secrets = self.reports_lost_secrets(site, cause);
+        if lost_secrets {
+            self.without_secrets.insert(site.clone());
+        }
         if !self.may_withdraw(site) {
-            return Outcome::Moot;
+            return if lost_secrets { Outcome::Done } else { Outcome::Moot };
         }
         match &mut self.phase {
             Phase::Upload(intake) if intake.accepted.contains_key(site) => {

@@ -3,6 +3,7 @@
 mod aborts;
 mod batches;
 mod fuzz;
+mod giving_up;
 mod held_back;
 mod keeping_up;
 mod operator;

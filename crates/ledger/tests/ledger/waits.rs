@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
-use wardround_ledger::Decision;
-use wardround_protocol::{AbortReason, Operation, Stage};
+use wardround_ledger::{Decision, Outcome};
+use wardround_protocol::{AbortReason, Operation, Settings, Stage};
 
 use crate::rig::*;
 
 /// For a study whose training takes a second. The wait ends on the first look after it.
 const PATIENCE: u128 = 15_000;
 const LOOK: u128 = 100;
+const STAGES: [Stage; 5] = [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Unmask];
 
 #[test]
 fn no_round_starts_without_a_quorum_online() {
@@ -83,9 +84,32 @@ fn when_many_sites_are_missing_they_get_time_to_leave_a_frozen_node() {
 
 #[test]
 fn each_stage_waits_with_patience_for_sites_that_are_gone_and_longest_once_the_sum_is_open() {
-    let stages = [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Unmask];
-    let waits = stages.map(|stage| Leader::new(0..0).next(&Rig::at(stage)).0 - LOOK);
+    let waits = STAGES.map(|stage| {
+        // The invited sites are gone, and as many others are online, so a new round could start.
+        let mut rig = Rig::new();
+        let others = (INVITED + 1..2 * INVITED).map(|site| membership(site, &key(site))).collect();
+        rig.operate(Operation::Enrol(others));
+        rig.play_until(stage);
+        Leader::new(INVITED..2 * INVITED).next(&rig).0 - LOOK
+    });
     assert_eq!(waits, [1, 1, 1, 1, 3].map(|times| times * PATIENCE));
+}
+
+#[test]
+fn an_outage_that_never_ends_adds_ninety_seconds_to_each_wait() {
+    let waits = STAGES.map(|stage| Leader::new(0..0).next(&Rig::at(stage)).0 - LOOK);
+    assert_eq!(waits, [1, 1, 1, 1, 3].map(|times| times * PATIENCE + 90_000));
+}
+
+#[test]
+fn a_round_of_ten_minutes_waits_out_an_outage_of_an_hour() {
+    let mut rig = Rig::new();
+    let settings = Settings { expected_training_ms: 600_000, ..rig.ledger.study().unwrap().settings.clone() };
+    assert_eq!(rig.operate(Operation::Amend(settings)), Outcome::Done);
+    rig.play_until(Stage::Confirm);
+    let mut leader = Leader::new(0..0);
+    assert_eq!(leader.within(Duration::from_secs(3_600), &rig), None);
+    assert_eq!(leader.next(&rig).0, 300_000 + LOOK);
 }
 
 #[test]

@@ -1,0 +1,48 @@
+//! When a round is given up for want of sites.
+//!
+//! An abort costs every site its training. So a round is given up at once if it can no longer finish, and otherwise
+//! only at a deadline. Deadlines stand still during an outage, because no new round could start then either.
+//! `journal/giving-up.md` has the alternatives.
+
+use std::time::Duration;
+
+use wardround_protocol::AbortReason;
+
+use super::Scene;
+use crate::Round;
+use crate::round::Phase;
+
+/// The longest that a deadline stands still, as a multiple of the training time that an abort would waste. There is a
+/// limit because the sites that are gone may never return, and a lower quorum takes effect only between rounds.
+const LONGEST_OUTAGE: u32 = 6;
+/// The same limit for short rounds: time for a router or a server to restart.
+const LONGEST_OUTAGE_AT_LEAST: Duration = Duration::from_secs(90);
+
+impl Scene<'_> {
+    /// The reason to abort at once, if the holders could never release enough shares to unmask the sum.
+    pub(super) fn lack_of_holders(&self, round: &Round) -> Option<AbortReason> {
+        let has_enough = round.may_get_enough_shares(&self.ledger.roster, self.sight.wall_clock);
+        (!has_enough).then_some(match round.phase {
+            Phase::Unmask(_) => AbortReason::TooFewShares,
+            _ => AbortReason::TooFewConfirmations,
+        })
+    }
+
+    /// Stops the deadlines for the time since the last look, if the round is waiting for sites in an outage.
+    pub(super) fn wait_out_an_outage(&mut self, round: &Round, since_last_look: Duration) {
+        let (arrived, needed) = round.count();
+        if arrived < needed && self.is_in_an_outage(round) {
+            let limit = (LONGEST_OUTAGE * self.expected_training()).max(LONGEST_OUTAGE_AT_LEAST);
+            self.pace.stand_still(since_last_look, limit);
+        }
+    }
+
+    /// Whether too few sites are online for a new round to start. Before the seal, at least half of all sites must be
+    /// gone too: with fewer, a small study's next round may be one site's return away, while this one may need several.
+    fn is_in_an_outage(&self, round: &Round) -> bool {
+        let sites = self.ledger.roster.in_good_standing(self.sight.wall_clock);
+        let (online, offline): (Vec<_>, Vec<_>) =
+            sites.partition(|(_, site)| (self.sight.online)(site.number));
+        online.len() < round.quorum() && (round.is_sealed() || offline.len() >= online.len())
+    }
+}
