@@ -53,6 +53,12 @@ pub enum Fact {
         attempt: u64,
         ideal_s: f64,
     },
+    /// The site's trainer has been given this base version.
+    BeganTraining {
+        site: Name,
+        round: u64,
+        version: u64,
+    },
     Trained {
         site: Name,
         round: u64,

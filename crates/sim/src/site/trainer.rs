@@ -26,6 +26,7 @@ impl Trainer for Sleeper {
     async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
         let allowed = task.time_allowed(Duration::ZERO);
         let Task { version, round, model, spare_words, .. } = task;
+        self.0.host.recorder.note(Fact::BeganTraining { site: self.0.name.clone(), round, version });
         let (actor, part) = (self.0.clone(), self.0.state.borrow().part.clone());
         let (training, base) = (seconds(part.training_s), actor.host.world.network_in(&model));
         let stop = allowed.filter(|_| actor.host.world.scenario.training.interruptible);

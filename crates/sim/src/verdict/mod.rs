@@ -8,6 +8,7 @@ mod flips;
 mod replay;
 mod report;
 mod timeline;
+mod waste;
 
 use std::path::Path;
 
@@ -46,6 +47,8 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
         notes: [outcome.notes, notes(folder, &timeline)].concat(),
         saved_versions: timeline.saved.len() as u64,
         aborted_rounds: timeline.aborted_rounds(),
+        trainings_repeated: waste::trainings_repeated(&record),
+        sums_discarded: waste::sums_discarded(&record, &timeline),
         max_rel_l2_error: averages.max_rel_l2_error,
         auroc,
         wall_s: versions.iter().map(|version| version.seconds).sum(),

@@ -16,6 +16,8 @@ pub struct Report {
     pub notes: Vec<String>,
     pub saved_versions: u64,
     pub aborted_rounds: usize,
+    pub trainings_repeated: usize,
+    pub sums_discarded: usize,
     pub max_rel_l2_error: f64,
     /// With a `[task]`.
     #[serde(skip_serializing_if = "Option::is_none")]
