@@ -87,6 +87,7 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
         }
         error = node.replica.failed() => error.into(),
         error = node.files.failed() => anyhow!(error),
+        error = intake::store::run(&node) => error.into(),
         Some(ended) = serving.join_next() => anyhow!("the server stopped, which is a bug: {ended:?}"),
         Some(ended) = tasks.join_next() => anyhow!("a part of the node stopped, which is a bug: {ended:?}"),
         () = upkeep::addresses::until_removed(&node) => {

@@ -11,7 +11,7 @@ use tracing::warn;
 use wardround_audit::{Damaged, Rewound, Store};
 use wardround_disk::Disk;
 use wardround_identity::{Kit, Rotation, Signed, codec};
-use wardround_ledger::{Applied, Authority, Entry, Ledger, Outcome};
+use wardround_ledger::{Applied, Authority, Entry, Ledger, Outcome, Round};
 use wardround_merkle::Frontier;
 use wardround_net::blocking;
 use wardround_protocol::{Cursor, Stage};
@@ -33,6 +33,7 @@ pub struct Machine {
     changes: watch::Sender<()>,
     cursor: watch::Sender<Cursor>,
     milestones: watch::Sender<(Cursor, u64)>,
+    closings: watch::Sender<bool>,
     peers: Peers,
 }
 
@@ -48,6 +49,7 @@ impl Machine {
             changes: watch::Sender::default(),
             cursor: watch::Sender::default(),
             milestones: watch::Sender::default(),
+            closings: watch::Sender::default(),
             peers,
         })
     }
@@ -70,6 +72,11 @@ impl Machine {
     /// Changes with the cursor and with new disputes. That is a few times a round, so thousands of long polls can wait on it.
     pub fn milestones(&self) -> watch::Receiver<(Cursor, u64)> {
         self.milestones.subscribe()
+    }
+
+    /// Changes when a round is closed, and when it opens again or ends.
+    pub fn closings(&self) -> watch::Receiver<bool> {
+        self.closings.subscribe()
     }
 
     pub fn cursor(&self) -> watch::Receiver<Cursor> {
@@ -150,7 +157,9 @@ impl Machine {
         let finished = ledger.study().is_some_and(|study| study.finished);
         // A revoked node must not get the entries that follow, so this cannot wait for the list of addresses.
         self.peers.forget(&ledger.lineup().removed);
+        let closed = ledger.round().is_some_and(Round::is_closed);
         drop(ledger);
+        self.closings.send_if_modified(|before| std::mem::replace(before, closed) != closed);
         self.cursor.send_if_modified(|cursor| std::mem::replace(cursor, now) != now);
         // A study that is stopped between rounds is news to every site, though the cursor stays.
         let now = (now, disputes);

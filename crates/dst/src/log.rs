@@ -3,7 +3,7 @@
 //! It applies each entry to a ledger of its own, which is never restored. Every node must agree with that one.
 
 use wardround_identity::codec;
-use wardround_ledger::{Applied, Command, Entry, Ledger, NodeId, Outcome};
+use wardround_ledger::{Applied, Command, Decision, Entry, Ledger, Life, NodeId, Outcome};
 use wardround_protocol::Line;
 
 use crate::Bug;
@@ -68,8 +68,16 @@ impl Env {
     pub fn commit(&mut self, proposal: Proposal) {
         let entry = proposal.decode();
         let is_stale = matches!(entry.command, Command::Decide { term, .. } if term < self.log.term);
+        let has_restarted = |keeper: &Life| self.log.ledger.life_of(keeper.node) != Some(*keeper);
+        let mut batches = self.log.ledger.round().into_iter().flat_map(|round| round.batches());
+        let outlasted_keepers = matches!(entry.command, Command::Decide { decision: Decision::Save(_), .. })
+            && batches.any(|(_, kept)| kept.keepers.iter().all(has_restarted));
+        drop(batches);
         let applied = self.log.ledger.apply(&self.cast.authority, entry);
         match &applied.outcome {
+            Outcome::Done if outlasted_keepers => {
+                self.coverage.reach("round: saved after every keeper of a sealed batch restarted");
+            }
             Outcome::NotKept => self.coverage.reach("log: a keeper had restarted"),
             Outcome::Done if is_stale => self.coverage.reach("log: deposed leader obeyed"),
             Outcome::Moot if is_stale => self.coverage.reach("log: deposed leader ignored"),

@@ -68,6 +68,8 @@ pub enum Bug {
     EarlyReceipt,
     /// A node promises to keep a batch, and does not.
     BatchNotKept,
+    /// A node tells the log that it has stored a batch, and has not written it.
+    BatchNotWritten,
     /// A node promises to keep a model, and does not write it.
     FileNotWritten,
     /// A saved version's line never reaches the audit log.

@@ -16,14 +16,15 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
     let summary = sweep(0..300, None, threads());
     assert!(summary.failures.is_empty(), "{summary}");
     let rare = [
-        "aborted: BatchLost",
         "aborted: Recalibrate",
         "aborted: RetryRule",
         "aborted: TooFewConfirmations",
         "log: deposed leader ignored",
         "node: snapshot installed",
+        "node: stored a batch for a slow keeper",
         "node: upload put in another batch",
         "round: batch voided",
+        "round: saved after every keeper of a sealed batch restarted",
         "round: sites left out",
         "round: sparse ring",
         "withdrew: KeysLost",
@@ -75,6 +76,11 @@ fn a_receipt_ahead_of_the_log_breaks_counting() {
 #[test]
 fn a_batch_that_is_not_kept_is_missed() {
     assert_caught(Bug::BatchNotKept, Promise::BatchesKept);
+}
+
+#[test]
+fn a_batch_that_is_not_written_before_the_seal_is_missed() {
+    assert_caught(Bug::BatchNotWritten, Promise::SealKept);
 }
 
 #[test]

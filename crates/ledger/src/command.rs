@@ -49,6 +49,11 @@ pub enum Command {
         message: SiteMessage,
     },
     Batch(Batch),
+    /// `keeper` has these batches of the open round on its disk.
+    Stored {
+        keeper: Life,
+        batches: Vec<Digest>,
+    },
     /// See [`Examination`](crate::Examination).
     Examined {
         round: u64,
@@ -126,7 +131,8 @@ pub enum Decision {
     LeaveOut(Vec<Name>),
     /// Between rounds: ends the retry rule's protection of the sites that have ignored an inquest for too long.
     ExemptSilentSites,
-    Seal,
+    /// Takes no more batches. The round is sealed as soon as those that it has are stored on enough disks.
+    Close,
     Save(NewVersion),
     /// Aborts, and has the next round use these scales.
     Recalibrate(Calibration),

@@ -52,7 +52,14 @@ pub struct Applied {
 
 impl Ledger {
     pub fn apply(&mut self, authority: &Authority, entry: Entry) -> Applied {
-        self.audited(entry.at, |ledger, audit| ledger.execute(entry.command, authority, audit))
+        self.audited(entry.at, |ledger, audit| {
+            let outcome = ledger.execute(entry.command, authority, audit);
+            // Usually a node's word that it has stored a batch is the last thing missing, but a change of nodes can be.
+            if let (Some(round), Some(study)) = (&mut ledger.round, &ledger.study) {
+                round.seal_if_stored(study, &ledger.roster, &ledger.nodes, audit);
+            }
+            outcome
+        })
     }
 
     pub fn roster(&self) -> &Roster {
@@ -165,6 +172,9 @@ impl Ledger {
                 self.refusals.recall(id).unwrap_or_else(|| self.hear(id, &sender, message, audit))
             }
             Command::Batch(batch) => self.take_batch(batch, audit),
+            Command::Stored { keeper, batches } => {
+                self.round.as_mut().map_or(Outcome::Moot, |round| round.note_stored(keeper, &batches))
+            }
             Command::Examined { round, finding } => self.take_finding(round, finding, audit),
             Command::Refuse { id, refusals } => {
                 self.refusals.recall(id).unwrap_or_else(|| self.record_refusals(id, refusals, audit))
@@ -240,7 +250,7 @@ impl Ledger {
             Decision::Void(batch) => round.void(&batch, &mut self.roster, audit),
             Decision::LeaveOut(_) if !study.retry_rule(&self.roster).applies() => Outcome::Moot,
             Decision::LeaveOut(sites) => round.leave_out(sites, &mut self.roster, audit),
-            Decision::Seal => round.seal(study, &self.roster, audit),
+            Decision::Close => round.close(study, &self.roster),
             Decision::Save(new) => self.save(new, authority, audit),
             Decision::Recalibrate(calibration) => {
                 study.recalibrate(calibration);

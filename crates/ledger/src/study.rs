@@ -51,7 +51,6 @@ pub struct Study {
 pub(crate) struct Attempts {
     pub aborts: u32,
     pub short_of_uploads: u32,
-    pub lost_a_batch: bool,
     pub last_abort: Option<AbortReason>,
     /// For each site, how many rounds failed for want of updates while it withheld its own.
     pub letdowns: BTreeMap<Name, u32>,
@@ -88,11 +87,6 @@ impl Study {
 
     pub fn aborts_in_a_row(&self) -> u32 {
         self.attempts.aborts
-    }
-
-    /// In an attempt at the version now being made.
-    pub fn has_lost_a_batch(&self) -> bool {
-        self.attempts.lost_a_batch
     }
 
     pub(crate) fn wants_round(&self) -> bool {
@@ -233,7 +227,6 @@ impl Study {
         audit.record(Event::Aborted { round, reason });
         self.attempts.aborts += 1;
         self.attempts.short_of_uploads += u32::from(reason == AbortReason::TooFewUploads);
-        self.attempts.lost_a_batch |= reason == AbortReason::BatchLost;
         self.attempts.last_abort = Some(reason);
         let culprits: Vec<_> = match reason {
             // Such a retry is given up at once, before the other sites have had their time.

@@ -71,7 +71,7 @@ pub enum AbortReason {
     TooFewShares,
     /// A dealer's shares did not recover its secret.
     BadShares,
-    /// A sealed batch was lost with all the nodes that kept it.
+    /// Every disk that held a sealed batch was lost. That takes more disks than the cluster is built to lose.
     BatchLost,
     /// The scales did not fit the updates. The next round uses better ones.
     Recalibrate,

@@ -78,8 +78,19 @@ fn the_leader_takes_over_the_ranges_of_nodes_that_fail_while_stripping_masks() {
 }
 
 #[test]
-fn a_study_survives_losing_its_majority_after_the_seal_of_every_attempt() {
-    pass("every_attempt.toml");
+fn losing_the_majority_after_the_seal_costs_no_round() {
+    let report = pass("every_attempt.toml");
+    for waste in ["aborted_rounds", "trainings_repeated", "sums_discarded"] {
+        assert_eq!(report[waste], 0, "{waste}");
+    }
+}
+
+#[test]
+fn a_power_cut_of_all_nodes_costs_no_round_at_any_moment_and_neither_does_an_outage_of_half_the_sites() {
+    let report = pass("power_cuts.toml");
+    for waste in ["aborted_rounds", "trainings_repeated", "sums_discarded"] {
+        assert_eq!(report[waste], 0, "{waste}");
+    }
 }
 
 #[test]

@@ -16,7 +16,6 @@ use super::cluster::archive_of;
 use super::download;
 use super::failure::{Failure, Reply};
 use crate::files;
-use crate::intake::fallback;
 use crate::intake::words::as_bytes;
 use crate::peers::{BatchLabel, FileLabel, Wanted, WantedWords, gossip, relay};
 use crate::strip::{self, Part};
@@ -104,7 +103,7 @@ pub async fn keep_batch(call: Call, body: Body) -> Reply<Vec<u8>> {
     if !rest.is_empty() {
         return Err(Failure::unavailable("the batch ended early"));
     }
-    fallback::keep(&call.node, &label, Arc::new(sum)).await;
+    call.node.intake.batches.keep_proposed(&label, Arc::new(sum));
     Ok(promise)
 }
 

@@ -296,7 +296,7 @@ fn check_in_pieces(disk: &Disk, hash: Digest) -> io::Result<u64> {
 }
 
 /// Such an error says nothing about the file, of which there may be no other copy.
-fn is_shortage(error: &io::Error) -> bool {
+pub fn is_shortage(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::OutOfMemory | io::ErrorKind::ResourceBusy)
 }
 

@@ -75,6 +75,11 @@ impl Rest {
 async fn welcome_uploads(node: &Node, rest_until: Instant) -> Vec<Whole> {
     loop {
         let whole = node.intake.staging.whole_uploads(rest_until).await;
+        // A closed round takes no batch, but may open again, so the uploads stay staged until the seal.
+        if node.ledger().round().is_some_and(Round::awaits_seal) {
+            tokio::time::sleep(RETRY_PAUSE / 4).await;
+            continue;
+        }
         let (ledger, now) = (node.ledger(), Time::now());
         let is_welcome = |(slot, _): &Whole| ledger.admit(&slot.upload, now) == Ok(Admission::Welcome);
         let (welcome, others): (Vec<_>, Vec<_>) = whole.into_iter().partition(is_welcome);
@@ -142,7 +147,7 @@ fn project(projector: &Projector, upload: &Room, words: usize) -> io::Result<Pro
 
 /// Copies go to the next nodes by id, so that each node carries about as many as it makes.
 async fn keep(node: &Node, label: BatchLabel, sum: Arc<Words>) -> Vec<Life> {
-    super::fallback::keep(node, &label, sum.clone()).await;
+    node.intake.batches.keep_proposed(&label, sum.clone());
     let mut peers: Vec<_> = node.peers.all().collect();
     peers.sort_by_key(|peer| (peer.id < node.life.node, peer.id));
     let copies = node.ledger().lineup().copies() - 1;

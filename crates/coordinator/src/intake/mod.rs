@@ -2,11 +2,11 @@
 
 pub mod batches;
 pub mod custody;
-pub mod fallback;
 pub mod fold;
 pub mod scratch;
 pub mod slot;
 pub mod staging;
+pub mod store;
 pub mod words;
 
 use std::io;
@@ -19,9 +19,9 @@ use wardround_model::Model;
 use wardround_secagg::inquest::Shape;
 
 use self::batches::Batches;
-use self::fallback::Fallback;
 use self::scratch::Scratch;
 use self::staging::Staging;
+use self::store::Store;
 use self::words::Pool;
 use crate::budget::Budget;
 use crate::node::Node;
@@ -30,7 +30,7 @@ use crate::throttle::Throttle;
 pub struct Intake {
     pub staging: Staging,
     pub batches: Batches,
-    pub fallback: Arc<Fallback>,
+    pub store: Arc<Store>,
     pub pool: Pool,
     /// For files that need not outlast the process.
     pub scratch: PathBuf,
@@ -41,10 +41,10 @@ pub struct Intake {
 impl Intake {
     pub fn open(disk: &Disk, budget: Budget, throttle: Arc<Throttle>) -> io::Result<Self> {
         let (pool, batches, spills) = (Pool::new(budget), Batches::default(), disk.sub("scratch")?);
-        let fallback = Arc::new(Fallback::open(disk.sub("batches")?, &pool, &batches)?);
+        let store = Arc::new(Store::open(disk.sub("batches")?, &pool, &batches)?);
         let scratch = spills.path().to_owned();
         let staging = Staging::new(pool.clone(), Scratch::new(spills), throttle);
-        Ok(Self { staging, batches, fallback, pool, scratch, format: Mutex::default() })
+        Ok(Self { staging, batches, store, pool, scratch, format: Mutex::default() })
     }
 }
 

@@ -11,8 +11,8 @@ use wardround_protocol::OFFER_HOLD_MS;
 
 /// Left for the log, beside room for [`SPARE_MODELS`].
 const SPARE_BYTES: u64 = 1 << 30;
-/// The next version and its optimizer's state, which may be twice as large, with one to spare.
-const SPARE_MODELS: u64 = 4;
+/// The next version, its optimizer's state, which may be twice as large, two batches for the seal, and one to spare.
+const SPARE_MODELS: u64 = 6;
 /// How many files one look at the links' speed can give out at first.
 const FIRST_WAVE: usize = 8;
 const WAVE: Duration = Duration::from_millis(OFFER_HOLD_MS);

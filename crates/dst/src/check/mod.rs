@@ -15,6 +15,7 @@ mod pool;
 mod privacy;
 mod progress;
 mod retry;
+mod seal;
 
 pub(crate) use self::retry::allows_no_set;
 use crate::env::Env;
@@ -32,6 +33,8 @@ pub enum Promise {
     Chain,
     /// An accepted upload outlasts any minority of nodes.
     BatchesKept,
+    /// A sealed round's batches are on a majority's disks, and it is not aborted for their loss while one of those is left.
+    SealKept,
     /// A saved version outlasts any minority of disks.
     FilesKept,
     /// The offline verifier accepts the audit log.
@@ -60,6 +63,7 @@ pub struct Violation {
 pub(crate) struct Watch {
     batches: batches::Watch,
     progress: progress::Watch,
+    seal: seal::Watch,
 }
 
 /// The error says what was seen.
@@ -85,6 +89,7 @@ impl Watch {
         violations([
             (Promise::Honesty, if has_suspects { honesty::check(&world.env) } else { Ok(()) }),
             (Promise::BatchesKept, self.batches.look(world)),
+            (Promise::SealKept, self.seal.look(world)),
             (Promise::FilesKept, files::look(world)),
             (Promise::Progress, self.progress.look(&world.env)),
         ])

@@ -1,6 +1,9 @@
 //! After the storm, the study must move on. Delay would break no promise, but failures should cost seconds.
 
-use wardround_protocol::Cursor;
+use std::collections::BTreeSet;
+
+use wardround_identity::Name;
+use wardround_protocol::{Cursor, Event, Stage};
 
 use super::{Finding, ensure};
 use crate::env::{Env, Ms};
@@ -18,6 +21,8 @@ pub struct Watch {
 const LONGEST_STALL: Ms = 90_000;
 /// The conductor's wait for a silent site, at its longest.
 const LONGEST_SILENCE: Ms = 9 * 300_000;
+/// A site whose batch was lost has its bytes at hand, so it needs no time to train.
+const LONGEST_RESEND: Ms = 15_000;
 const MOST_ATTEMPTS: u32 = 20;
 
 impl Watch {
@@ -34,7 +39,28 @@ impl Watch {
         let misjudged = env.history.rounds.get(&cursor.round).is_some_and(|round| round.misjudged);
         let limit = LONGEST_STALL + if misjudged { LONGEST_SILENCE } else { 0 };
         ensure!(env.now - self.moved_at <= limit, "nothing has moved for {} s at {cursor:?}", limit / 1_000);
+        if cursor.stage == Stage::Upload && !misjudged && env.now - self.moved_at > LONGEST_RESEND {
+            let silent = yet_to_send_again(env, cursor.round);
+            ensure!(silent.is_empty(), "{silent:?} never sent again in round {}", cursor.round);
+        }
         ensure!(self.attempts <= MOST_ATTEMPTS, "{MOST_ATTEMPTS} rounds on version {version} saved nothing");
         Ok(())
     }
+}
+
+/// The sites in good standing whose uploads were voided, and that have not been accepted again, withdrawn or been left out.
+fn yet_to_send_again(env: &Env, number: u64) -> BTreeSet<&Name> {
+    let (mut sites, mut left_out) = (BTreeSet::new(), BTreeSet::<&Name>::new());
+    for line in &env.history.lines {
+        match &line.event {
+            Event::Voided { round, sites: voided } if *round == number => sites.extend(voided),
+            Event::LeftOut { round, sites: unwanted } if *round == number => left_out.extend(unwanted),
+            Event::Accepted { site, .. } | Event::Withdrew { site, .. } => _ = sites.remove(site),
+            _ => {}
+        }
+    }
+    sites.retain(|site| {
+        !left_out.contains(site) && env.log.ledger.roster().standing(site, env.true_time()).is_ok()
+    });
+    sites
 }

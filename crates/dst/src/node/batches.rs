@@ -1,17 +1,20 @@
-//! The sums in a node's memory, and how they stay on enough nodes: `intake/batches.rs` and `intake/custody.rs`.
+//! The sums that a node keeps, how they stay on enough nodes, and how they reach its disk for the seal:
+//! `intake/batches.rs`, `intake/custody.rs` and `intake/store.rs`.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use rand::seq::IndexedRandom;
 use wardround_identity::Digest;
-use wardround_ledger::Life;
+use wardround_ledger::{Command, Life, Round};
 use wardround_protocol::Stage;
 
+use super::replica::Purpose;
 use super::{Node, PeerMessage};
+use crate::Bug;
 use crate::env::{Env, Ms};
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Batches(BTreeMap<Digest, Held>);
 
 #[derive(Clone)]
@@ -23,6 +26,7 @@ pub struct Held {
 }
 
 const CUSTODY_INTERVAL: Ms = 100;
+const STORING_IS_OVERDUE: Ms = 2_000;
 
 impl Batches {
     pub fn get(&self, id: &Digest) -> Option<&Held> {
@@ -47,6 +51,7 @@ impl Batches {
 
 impl Node {
     pub(super) fn mind_batches(&mut self, env: &mut Env) {
+        self.store_batches(env);
         if !self.every(CUSTODY_INTERVAL) {
             return;
         }
@@ -55,6 +60,11 @@ impl Node {
         self.batches
             .0
             .retain(|id, held| !is_over(held.round) && !round.is_some_and(|round| round.has_retired(id)));
+        self.disk.contents.batches.0.retain(|id, _| self.batches.get(id).is_some());
+        if !round.is_some_and(Round::awaits_seal) {
+            self.last_unclosed = self.uptime;
+        }
+        let storing_is_overdue = self.uptime - self.last_unclosed > STORING_IS_OVERDUE;
         let will_unmask = self.leading.is_some() && cursor.stage > Stage::Upload;
         let batches = round.into_iter().flat_map(|round| round.batches());
         for (id, kept) in batches.filter(|(id, _)| self.batches.get(id).is_none()) {
@@ -62,9 +72,33 @@ impl Node {
                 .partition(|peer| peer.batches.contains(id) || kept.keepers.contains(&peer.life));
             let ahead = others.iter().filter(|peer| peer.life.node < self.life.node).count();
             let is_short = holders.len() + ahead < env.plan.copies();
-            if let Some(source) = holders.choose(&mut env.rng).filter(|_| is_short || will_unmask) {
+            let must_step_in = storing_is_overdue && !self.ledger.is_stored(kept);
+            if let Some(source) =
+                holders.choose(&mut env.rng).filter(|_| is_short || must_step_in || will_unmask)
+            {
+                if must_step_in && !is_short {
+                    env.coverage.reach("node: stored a batch for a slow keeper");
+                }
                 self.tell(source.life.node, PeerMessage::WantBatch(*id), env);
             }
         }
+    }
+
+    fn store_batches(&mut self, env: &mut Env) {
+        let closed = self.ledger.round().filter(|round| round.is_closed() && !self.awaits(Purpose::Stored));
+        let untold = closed
+            .into_iter()
+            .flat_map(Round::batches)
+            .filter(|(_, kept)| !kept.stored_by.contains(&self.life));
+        let unstored: Vec<_> =
+            untold.filter_map(|(id, _)| Some((*id, self.batches.get(id)?.clone()))).collect();
+        if unstored.is_empty() {
+            return;
+        }
+        let batches = unstored.iter().map(|(id, _)| *id).collect();
+        if !env.planted(Bug::BatchNotWritten) {
+            unstored.into_iter().for_each(|(id, held)| self.disk.contents.batches.keep_accepted(id, held));
+        }
+        self.propose(Purpose::Stored, Command::Stored { keeper: self.life, batches }, env);
     }
 }

@@ -7,6 +7,7 @@ use wardround_identity::Digest;
 use wardround_ledger::{Command, NodeId};
 use wardround_protocol::Stage;
 
+use super::batches::Batches;
 use super::replica::Purpose;
 use super::{Node, PeerMessage};
 use crate::cast::Cast;
@@ -19,6 +20,8 @@ pub struct Disk {
     pub contents: Contents,
     /// From losing contents until it has them all again. The node itself cannot tell.
     pub is_damaged: bool,
+    /// How often it was wiped or rolled back.
+    pub losses: u32,
     /// What it held at the last two boots, the earlier first.
     backups: [Contents; 2],
     /// Files that the log may yet name, each with its round. A crash forgets these.
@@ -30,6 +33,7 @@ pub struct Contents {
     /// With the number of entries that it stands for.
     pub snapshot: Option<(usize, Bytes)>,
     pub files: Files,
+    pub batches: Batches,
 }
 
 pub(super) enum Recovery {
@@ -123,15 +127,17 @@ impl Disk {
 
     pub fn wipe(&mut self) {
         (self.contents, self.is_damaged) = (Contents::default(), true);
+        self.losses += 1;
     }
 
     pub fn roll_back(&mut self) {
         (self.contents, self.is_damaged) = (self.backups[0].clone(), true);
+        self.losses += 1;
     }
 
     pub(super) fn with_first_model(cast: &Cast) -> Self {
         let files = [(cast.charter.body.first_model, cast.first_model.bytes().clone())].into();
-        Self { contents: Contents { snapshot: None, files }, ..Self::default() }
+        Self { contents: Contents { files, ..Contents::default() }, ..Self::default() }
     }
 
     pub(super) fn boot(&mut self) {

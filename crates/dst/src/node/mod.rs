@@ -30,6 +30,8 @@ pub struct Node {
     pub batches: Batches,
     /// The time for which it has run. A frozen node does not notice what it missed.
     uptime: Ms,
+    /// The uptime at which it last saw no round that waits for its seal.
+    last_unclosed: Ms,
     ledger: Ledger,
     replica: Replica,
     recovery: Recovery,
@@ -68,9 +70,10 @@ impl Node {
     fn boot(node: NodeId, disk: Disk, env: &mut Env) -> Self {
         let mut booted = Self {
             life: Life { node, nonce: env.unique() },
+            batches: disk.contents.batches.clone(),
             disk,
-            batches: Batches::default(),
             uptime: 0,
+            last_unclosed: 0,
             ledger: Ledger::default(),
             replica: Replica::default(),
             recovery: Recovery::default(),

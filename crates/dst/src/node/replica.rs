@@ -25,6 +25,7 @@ pub(super) enum Purpose {
     /// The decision that ends this round's unmasking.
     Finish(u64),
     Batch(Digest),
+    Stored,
     Answer(Call),
 }
 
@@ -143,7 +144,7 @@ impl Node {
 
     fn settle(&mut self, purpose: Purpose, outcome: Outcome, env: &mut Env) {
         match purpose {
-            Purpose::Join | Purpose::Decision | Purpose::Finish(_) => {}
+            Purpose::Join | Purpose::Decision | Purpose::Finish(_) | Purpose::Stored => {}
             Purpose::Batch(id) => self.batch_was_judged(id, outcome, env),
             Purpose::Answer(call) => self.answer_with(call, outcome, env),
         }

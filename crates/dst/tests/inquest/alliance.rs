@@ -168,6 +168,9 @@ impl Alliance {
             Sight { now: self.clock, wall_clock: self.now, online, alive: &[NODE].into(), held: &held };
         let command = self.conductor.decide(&self.ledger, &sight);
         command.into_iter().for_each(|command| _ = self.apply(command));
+        if self.ledger.round().is_some_and(|round| round.awaits_seal()) {
+            self.apply(Command::Stored { keeper: NODE, batches: held.into_iter().collect() });
+        }
         let Some(unmasking) = self.ledger.unmasking() else { return };
         let decision = match unmasking.run(&[&self.sum.take().unwrap().1], &self.model, None) {
             Ok(unmasked) => {

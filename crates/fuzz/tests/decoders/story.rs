@@ -96,8 +96,10 @@ impl Story {
             projections: vec![Default::default(); story.uploads.len()],
             keepers: vec![LIFE],
         };
+        let batches = vec![batch.id()];
         story.apply(Command::Batch(batch));
-        story.decide(Decision::Seal);
+        story.decide(Decision::Close);
+        story.apply(Command::Stored { keeper: LIFE, batches });
         story.tell(&mut sites, &mut rng);
         story.tell(&mut sites, &mut rng);
         story.save();

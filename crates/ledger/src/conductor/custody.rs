@@ -19,20 +19,31 @@ pub(super) struct Custody {
 }
 
 impl Custody {
-    pub fn lost_batch(&mut self, round: &Round, sight: &Sight, now: Duration) -> Option<Digest> {
+    /// Before the seal, losing a batch only makes its sites send again. After it the round is lost too, so a node that
+    /// has the batch on disk gets the `patience` that a site would get to come back.
+    pub fn lost_batch(
+        &mut self,
+        round: &Round,
+        sight: &Sight,
+        now: Duration,
+        patience: Duration,
+    ) -> Option<Digest> {
         let unseen = || round.batches().filter(|(id, _)| !sight.held.contains(id));
         self.unseen_since =
             unseen().map(|(id, _)| (*id, self.unseen_since.get(id).copied().unwrap_or(now))).collect();
-        let wait = |kept| if has_live_keeper(kept, sight) { UNLISTED } else { GONE };
+        let wait = |kept| match kept {
+            _ if round.is_sealed() && is_on_a_silent_node(kept, sight) => patience.max(UNLISTED),
+            _ if has_live_keeper(kept, sight) => UNLISTED,
+            _ => GONE,
+        };
         unseen().find(|(id, kept)| now - self.unseen_since[id] >= wait(kept)).map(|(id, _)| *id)
     }
 }
 
-/// Sealing a lost batch would abort a round that its sites could still mend by sending again.
-pub(super) fn all_at_hand(round: &Round, sight: &Sight) -> bool {
-    round.batches().all(|(id, kept)| sight.held.contains(id) || has_live_keeper(kept, sight))
+fn is_on_a_silent_node(kept: &Kept, sight: &Sight) -> bool {
+    kept.stored_by.iter().any(|keeper| sight.alive.iter().all(|alive| alive.node != keeper.node))
 }
 
 fn has_live_keeper(kept: &Kept, sight: &Sight) -> bool {
-    kept.keepers.iter().any(|keeper| sight.alive.contains(keeper))
+    kept.keepers.iter().chain(&kept.stored_by).any(|keeper| sight.alive.contains(keeper))
 }

@@ -91,7 +91,8 @@ impl Conductor {
             None => (ledger.last_round + 1, scene.invite(self.seed)?),
             Some(round) => {
                 scene.wait_out_an_outage(round, since_last_look);
-                let lost = self.custody.lost_batch(round, sight, self.clock).map(Decision::Void);
+                let lost =
+                    self.custody.lost_batch(round, sight, self.clock, scene.patience()).map(Decision::Void);
                 (round.number(), lost.or_else(|| scene.conduct(round))?)
             }
         };
@@ -114,6 +115,7 @@ impl Scene<'_> {
             _ if round.is_beyond_unmasking() => Some(Decision::Abort(AbortReason::BadShares)),
             Phase::Keys => self.gather_keys(round),
             Phase::Deal(_) => self.gather_deals(round),
+            Phase::Upload(intake) if intake.closed => None,
             Phase::Upload(intake) => self.gather_uploads(round, intake),
             Phase::Confirm(_) => give_up(AbortReason::TooFewConfirmations, self.patience()),
             Phase::Unmask(_) if round.unmaskable().is_some() => None,

@@ -1,11 +1,11 @@
-//! When to seal, and when to give a round up.
+//! When to stop waiting for uploads, and when to give a round up for want of them.
 
 use std::time::Duration;
 
 use wardround_protocol::AbortReason;
 
+use super::Scene;
 use super::closing::Tally;
-use super::{Scene, custody};
 use crate::round::Intake;
 use crate::{Decision, Round};
 
@@ -32,8 +32,7 @@ impl Scene<'_> {
             let inclusion = f64::from(self.study.settings.inclusion_hundredths) / 100.0;
             let wants_more =
                 self.closing.is_worth_waiting(tally, inclusion) && self.allows_all_uploads(round, intake);
-            let waits = wants_more || !custody::all_at_hand(round, self.sight);
-            return (!waits).then_some(Decision::Seal);
+            return (!wants_more).then_some(Decision::Close);
         };
         if shortfall == AbortReason::RetryRule
             && let Some(decision) = self.leave_out_extra_sites(round, intake)
@@ -53,10 +52,9 @@ impl Scene<'_> {
 
     /// Whether the window rule would hold if every site that can still upload did so.
     fn may_meet_window_rule(&self, round: &Round, intake: &Intake) -> bool {
-        let may_count = |site| intake.accepted.contains_key(site) || self.presence(round, site).is_some();
-        let at_best: Vec<_> =
-            intake.dealt.cohort.members.iter().map(|member| may_count(member.site())).collect();
-        intake.dealt.context.ring.window_rule_holds(&at_best, round.colluders())
+        round.window_rule_holds(|site| {
+            intake.accepted.contains_key(site) || self.presence(round, site).is_some()
+        })
     }
 
     /// For sites that are online and send nothing. A study may understate its training time, so it is at least twice

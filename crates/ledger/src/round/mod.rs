@@ -96,6 +96,17 @@ impl Round {
         self.intake().is_some_and(|intake| intake.retired.contains(batch))
     }
 
+    /// Whether the round takes no more batches, and so wants those that it has on disk. It stays closed once it is
+    /// sealed. Before that, it opens again if it loses a batch.
+    pub fn is_closed(&self) -> bool {
+        self.intake().is_some_and(|intake| intake.closed)
+    }
+
+    /// Whether the round is closed, and waits for its batches to be stored.
+    pub fn awaits_seal(&self) -> bool {
+        self.is_closed() && !self.is_sealed()
+    }
+
     pub fn invited(&self) -> usize {
         self.invited.len()
     }
@@ -197,6 +208,16 @@ impl Round {
         match &self.phase {
             Phase::Upload(intake) => Some(intake),
             _ => self.sealed().map(|sealed| &sealed.intake),
+        }
+    }
+
+    fn intake_mut(&mut self) -> Option<&mut Intake> {
+        match &mut self.phase {
+            Phase::Keys | Phase::Deal(_) => None,
+            Phase::Upload(intake) => Some(intake),
+            Phase::Confirm(Confirming { sealed, .. }) | Phase::Unmask(Releasing { sealed, .. }) => {
+                Some(&mut sealed.intake)
+            }
         }
     }
 

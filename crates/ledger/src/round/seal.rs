@@ -1,15 +1,19 @@
 //! The counted set is fixed, once and for good.
+//!
+//! A holder confirms only one set in a round, so a sealed round cannot do without any of its batches. The leader
+//! therefore first closes the round, the nodes store its batches on disk, and only then is it sealed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::Name;
+use wardround_identity::{Digest, Name};
 use wardround_protocol::{AbortReason, Confirmation, Event, Seal};
 
 use super::{Confirming, Intake, Phase, Round};
 use crate::audit::Audit;
-use crate::{Outcome, Roster, Study};
+use crate::nodes::Nodes;
+use crate::{Life, Outcome, Roster, Study};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sealed {
@@ -41,11 +45,41 @@ impl Round {
         })
     }
 
-    pub(crate) fn seal(&mut self, study: &Study, roster: &Roster, audit: &mut Audit) -> Outcome {
-        if self.is_sealed() || self.may_seal(study, roster).is_err() {
+    pub(crate) fn close(&mut self, study: &Study, roster: &Roster) -> Outcome {
+        let may_seal = self.may_seal(study, roster).is_ok();
+        let Some(intake) = self.intake_mut().filter(|intake| may_seal && !intake.closed) else {
             return Outcome::Moot;
+        };
+        intake.closed = true;
+        Outcome::Done
+    }
+
+    pub(crate) fn note_stored(&mut self, keeper: Life, batches: &[Digest]) -> Outcome {
+        let mut outcome = Outcome::Moot;
+        for (id, kept) in self.intake_mut().into_iter().flat_map(|intake| &mut intake.batches) {
+            if batches.contains(id) && !kept.stored_by.contains(&keeper) {
+                kept.stored_by.push(keeper);
+                outcome = Outcome::Done;
+            }
         }
+        outcome
+    }
+
+    /// Seals a closed round once each batch is on more disks than may be lost. If a change of the roster has made its
+    /// set unfit meanwhile, it takes uploads again.
+    pub(crate) fn seal_if_stored(
+        &mut self,
+        study: &Study,
+        roster: &Roster,
+        nodes: &Nodes,
+        audit: &mut Audit,
+    ) {
+        if !self.awaits_seal() || !self.batches().all(|(_, kept)| nodes.outlast_minority(&kept.stored_by)) {
+            return;
+        }
+        let may_seal = self.may_seal(study, roster).is_ok();
         self.advance(|phase| match phase {
+            Phase::Upload(intake) if !may_seal => Phase::Upload(intake.reopened()),
             Phase::Upload(intake) => {
                 let sealed = Sealed::new(intake);
                 audit.record(Event::Sealed { round: sealed.confirmation.round, sites: sealed.sites() });
@@ -53,7 +87,6 @@ impl Round {
             }
             other => other,
         });
-        Outcome::Done
     }
 }
 

@@ -26,6 +26,8 @@ pub enum Admission {
 pub struct Kept {
     /// Who had it when it was accepted.
     pub keepers: Vec<Life>,
+    /// Who has said since that it is on their disk.
+    pub stored_by: Vec<Life>,
     /// Its own sites and those of all the batches that it superseded.
     pub sites: Vec<Name>,
 }
@@ -43,6 +45,8 @@ pub(crate) struct Intake {
     pub batches: BTreeMap<Digest, Kept>,
     pub retired: BTreeSet<Digest>,
     pub voidings: u32,
+    /// Whether the leader has stopped waiting for uploads. The nodes then store the batches for the seal.
+    pub closed: bool,
     /// The highest serial of each maker that has been judged, either way.
     judged: BTreeMap<Life, u64>,
 }
@@ -68,6 +72,11 @@ impl Ledger {
         Ok(Admission::Welcome)
     }
 
+    /// Whether the batch is on more disks than may be lost.
+    pub fn is_stored(&self, batch: &Kept) -> bool {
+        self.nodes.outlast_minority(&batch.stored_by)
+    }
+
     pub(crate) fn take_batch(&mut self, batch: Batch, audit: &mut Audit) -> Outcome {
         let judge = |upload: &Signed<Upload>| match self.admit(upload, audit.at) {
             Ok(Admission::Welcome) => Verdict::Again,
@@ -85,6 +94,7 @@ impl Ledger {
         if let Some(Phase::Upload(intake)) = round.map(|round| &mut round.phase)
             && intake.judge_once(&batch)
             && whole
+            && !intake.closed
             && batch.parent.is_none_or(|parent| intake.batches.contains_key(&parent))
         {
             return Outcome::Judged(intake.accept(batch, &mut self.roster, audit));
@@ -121,6 +131,7 @@ impl Round {
         }
         intake.retired.insert(*batch);
         intake.voidings += 1;
+        intake.closed = false;
         sites.sort();
         let leaving: Vec<_> = sites.iter().filter_map(|site| intake.leaving.remove_entry(site)).collect();
         audit.record(Event::Voided { round: self.invitation.round, sites });
@@ -140,8 +151,13 @@ impl Intake {
             batches: BTreeMap::new(),
             retired: BTreeSet::new(),
             voidings: 0,
+            closed: false,
             judged: BTreeMap::new(),
         }
+    }
+
+    pub(super) fn reopened(self) -> Self {
+        Self { closed: false, ..self }
     }
 
     /// Whether the batch is its maker's newest, and comes for the first time. Nodes drop a sum that was voided or
@@ -162,7 +178,7 @@ impl Intake {
         let own = batch.uploads.iter().map(|upload| upload.body.site.clone());
         sites.extend(own.clone());
         self.projections.extend(own.zip(batch.projections));
-        self.batches.insert(id, Kept { keepers: batch.keepers, sites });
+        self.batches.insert(id, Kept { keepers: batch.keepers, stored_by: Vec::new(), sites });
         batch.uploads.into_iter().map(|upload| self.accept_one(upload, roster, audit)).collect()
     }
 

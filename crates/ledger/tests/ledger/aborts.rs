@@ -23,7 +23,7 @@ fn too_few_deals_counts_none_from_a_site_that_withdrew() {
 fn too_few_uploads() {
     let mut rig = Rig::at(Stage::Upload);
     rig.accept(0..QUORUM - 1);
-    assert_eq!(rig.decide(Decision::Seal), Outcome::Moot);
+    assert_eq!(rig.decide(Decision::Close), Outcome::Moot);
     rig.is_given_up(AbortReason::TooFewUploads);
 }
 
@@ -34,7 +34,7 @@ fn window_rule_when_the_absent_sites_are_all_neighbours() {
     rig.play_until(Stage::Upload);
     let one_side: Vec<_> = (0..sites).filter(|&site| rig.placement(site).own.place < quorum as u32).collect();
     rig.accept(one_side);
-    assert_eq!(rig.decide(Decision::Seal), Outcome::Moot);
+    assert_eq!(rig.decide(Decision::Close), Outcome::Moot);
     rig.is_given_up(AbortReason::WindowRule);
 }
 
@@ -43,7 +43,7 @@ fn retry_rule_when_a_set_differs_by_one_site_from_one_that_was_opened() {
     let mut rig = opened_and_aborted();
     rig.play_until(Stage::Upload);
     rig.accept(0..QUORUM + 1);
-    assert_eq!(rig.decide(Decision::Seal), Outcome::Moot);
+    assert_eq!(rig.decide(Decision::Close), Outcome::Moot);
     rig.is_given_up(AbortReason::RetryRule);
 }
 
@@ -66,7 +66,7 @@ fn too_few_shares() {
 fn batch_lost_after_the_seal() {
     let mut rig = Rig::at(Stage::Upload);
     let batch = rig.accept(0..QUORUM);
-    rig.order(Decision::Seal);
+    rig.seal();
     rig.aborts_on(Decision::Void(batch), AbortReason::BatchLost);
 }
 

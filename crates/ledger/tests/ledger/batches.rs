@@ -96,7 +96,7 @@ fn an_accepted_upload_counts_though_its_site_withdraws_or_is_revoked() {
     let mut rig = Rig::at(Stage::Upload);
     rig.accept(0..QUORUM);
     rig.send_withdrawals(0..1).operate(Operation::Revoke(name(1)));
-    rig.order(Decision::Seal);
+    rig.seal();
     assert_eq!(*rig.last_event(), Event::Sealed { round: 1, sites: (0..QUORUM).map(name).collect() });
 }
 

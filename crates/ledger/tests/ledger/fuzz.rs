@@ -35,7 +35,7 @@ fn noise() -> impl Strategy<Value = Noise> {
         vec((0..12usize).prop_map(name), 0..12).prop_map(Decision::Invite),
         Just(Decision::FormCommittee),
         Just(Decision::FormCohort),
-        Just(Decision::Seal),
+        Just(Decision::Close),
         Just(Decision::Abort(AbortReason::RetryRule)),
     ];
     prop_oneof![

@@ -135,7 +135,7 @@ impl Study {
             if let Decision::LeaveOut(left_out) = &decision {
                 sites.retain(|&site| !left_out.contains(&name(site)));
             }
-            rig.order(decision);
+            if decision == Decision::Close { rig.seal() } else { rig.order(decision) }
         }
         holders.iter().for_each(|&site| _ = rig.send_confirmations(site..site + 1));
         holders.iter().for_each(|&site| _ = rig.send_releases(site..site + 1));

@@ -12,6 +12,7 @@ mod repeats;
 mod retries;
 mod rig;
 mod saving;
+mod sealing;
 mod shares;
 mod upkeep;
 mod waits;

@@ -101,7 +101,7 @@ fn a_retry_among_twelve_is_lost_only_if_no_allowed_set_has_uploaded() {
                 ending => break ending,
             }
         };
-        let expected = if is_saved { Decision::Seal } else { Decision::Abort(AbortReason::RetryRule) };
+        let expected = if is_saved { Decision::Close } else { Decision::Abort(AbortReason::RetryRule) };
         assert_eq!(ending, (0, expected), "{opened} opened, {dropouts:?} dropped out");
         rig.order(ending.1);
     }
@@ -120,7 +120,7 @@ fn leaving_a_site_out_voids_only_its_batch_and_refuses_its_upload() {
     assert_eq!(rig.ledger.admit(&rig.upload(11, |_| {}), rig.now), Err(Refusal::LeftOut));
     rig.accept(9..11);
     assert_eq!(rig.decide(decision), Outcome::Moot);
-    rig.order(Decision::Seal);
+    rig.seal();
 }
 
 #[test]
@@ -301,7 +301,9 @@ fn open_and_abort(rig: &mut Rig, sites: Range<usize>) {
 fn seals(rig: &mut Rig, sites: Range<usize>) -> bool {
     rig.play_until(Stage::Upload);
     rig.accept(sites);
-    rig.decide(Decision::Seal) == Outcome::Done
+    rig.decide(Decision::Close);
+    lives(&[0, 1]).into_iter().for_each(|keeper| _ = rig.store(keeper));
+    rig.ledger.cursor().stage == Stage::Confirm
 }
 
 /// From the first quorum.

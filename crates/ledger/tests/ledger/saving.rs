@@ -72,7 +72,7 @@ fn a_stale_join_does_not_bring_an_old_life_back() {
 fn a_stale_term_decides_nothing_once_a_later_leader_has() {
     let (mut rig, new) = ready();
     rig.term = 2;
-    rig.decide(Decision::Seal);
+    rig.decide(Decision::Close);
     rig.term = 1;
     let (before, batch) = (rig.snapshot(), *rig.ledger.round().unwrap().batches().next().unwrap().0);
     for decision in

@@ -135,7 +135,7 @@ fn trainers_that_are_online_get_thirty_times_their_training_and_twice_that_after
 fn a_quorum_is_sealed_without_the_stragglers() {
     let mut rig = Rig::at(Stage::Upload);
     rig.accept(0..QUORUM);
-    assert_eq!(Leader::new(0..INVITED).next(&rig), (0, Decision::Seal));
+    assert_eq!(Leader::new(0..INVITED).next(&rig), (0, Decision::Close));
 }
 
 #[test]
@@ -163,6 +163,8 @@ fn a_batch_whose_keepers_are_gone_is_voided_and_not_sealed() {
     let (mut rig, mut leader) = (Rig::at(Stage::Upload), Leader::new(0..INVITED));
     let batch = rig.accept(0..QUORUM);
     (leader.sees_batches, leader.alive) = (false, lives(&[2]).into_iter().collect());
+    rig.order(leader.next(&rig).1);
+    assert_eq!(rig.ledger.cursor().stage, Stage::Upload);
     assert_eq!(leader.next(&rig), (3_000, Decision::Void(batch)));
 }
 

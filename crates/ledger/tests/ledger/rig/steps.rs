@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use wardround_identity::{Digest, Signed};
-use wardround_ledger::{Batch, Command, Decision, NewVersion, Outcome, Unmasked, Verdict};
+use wardround_ledger::{Batch, Command, Decision, Life, NewVersion, Outcome, Unmasked, Verdict};
 use wardround_protocol::{SiteMessage, Stage, Upload};
 
 use super::{Rig, lives, name};
@@ -26,7 +26,7 @@ impl Rig {
                 Stage::Deal => self.send_deals(everyone.clone()).order(Decision::FormCohort),
                 Stage::Upload => {
                     self.accept(self.accepted()..self.quorum);
-                    self.order(Decision::Seal);
+                    self.seal();
                 }
                 Stage::Confirm => _ = self.send_confirmations(everyone.clone()),
                 Stage::Unmask => {
@@ -39,6 +39,22 @@ impl Rig {
 
     pub fn order(&mut self, decision: Decision) {
         assert_eq!(self.decide(decision), Outcome::Done);
+    }
+
+    /// Closes the round, and has nodes 0 and 1 store its batches.
+    #[track_caller]
+    pub fn seal(&mut self) {
+        self.order(Decision::Close);
+        for node in [0, 1] {
+            self.store(self.ledger.life_of(node).unwrap());
+        }
+        assert_eq!(self.ledger.cursor().stage, Stage::Confirm);
+    }
+
+    /// The node says that it has all of the round's batches on disk.
+    pub fn store(&mut self, keeper: Life) -> Outcome {
+        let batches = self.ledger.round().unwrap().batches().map(|(id, _)| *id).collect();
+        self.apply(Command::Stored { keeper, batches })
     }
 
     pub fn send_keys(&mut self, sites: Range<usize>) -> &mut Self {

@@ -1,0 +1,152 @@
+//! The batches of a closed round, on this node's disk.
+//!
+//! While uploads arrive, batches live only in memory, because each is soon superseded and sites can send again. Once
+//! the round is closed, each keeper writes its batches and tells the log, which seals the round when all are on enough
+//! disks. A node reads them back as it starts, so a sealed round outlasts a power cut of all nodes.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use tracing::warn;
+use wardround_disk::Disk;
+use wardround_identity::Digest;
+use wardround_ledger::Command;
+use wardround_net::blocking;
+
+use super::batches::Batches;
+use super::words::{Pool, Words};
+use crate::files;
+use crate::node::{Node, RETRY_PAUSE};
+
+/// How soon a copy that was fetched from another node is noticed.
+const TICK: Duration = Duration::from_millis(100);
+
+pub struct Store {
+    disk: Disk,
+    /// The files' names, by batch.
+    names: Mutex<BTreeMap<Digest, String>>,
+}
+
+/// A batch of a closed round that this node has, and that the log does not know to be on this node's disk.
+pub struct Unstored {
+    id: Digest,
+    round: u64,
+    sum: Arc<Words>,
+}
+
+/// Runs until the disk fails. The node must then stop, so that others take its batches over.
+pub async fn run(node: &Node) -> io::Error {
+    let mut closings = node.machine.closings();
+    loop {
+        closings.mark_unchanged();
+        match store_and_tell(node).await {
+            Ok(()) => {}
+            Err(error) if files::is_shortage(&error) => sleep(RETRY_PAUSE).await,
+            Err(error) => return error,
+        }
+        let unwanted = node.intake.store.forget_all_but(&node.intake.batches);
+        if !unwanted.is_empty() {
+            let store = node.intake.store.clone();
+            blocking(move || store.remove(&unwanted)).await;
+        }
+        _ = timeout(TICK, closings.changed()).await;
+    }
+}
+
+pub fn unstored(node: &Node) -> Vec<Unstored> {
+    let ledger = node.ledger();
+    let Some(round) = ledger.round().filter(|round| round.is_closed()) else { return Vec::new() };
+    let untold = round.batches().filter(|(_, kept)| !kept.stored_by.contains(&node.life));
+    let at_hand = |id| Some(Unstored { id, round: round.number(), sum: node.intake.batches.get(&id)? });
+    untold.filter_map(|(id, _)| at_hand(*id)).collect()
+}
+
+async fn store_and_tell(node: &Node) -> io::Result<()> {
+    let writes = unstored(node).into_iter().map(|Unstored { id, round, sum }| {
+        let store = node.intake.store.clone();
+        blocking(move || store.write(round, id, sum.bytes()).map(|()| id))
+    });
+    let batches = try_join_all(writes).await?;
+    if !batches.is_empty() {
+        // If this does not reach the log, the batches are still unstored at the next look.
+        _ = node.propose(Command::Stored { keeper: node.life, batches }).await;
+    }
+    Ok(())
+}
+
+impl Store {
+    /// Puts what an earlier life stored back among the `batches`.
+    pub fn open(disk: Disk, pool: &Pool, batches: &Batches) -> io::Result<Self> {
+        let mut names = BTreeMap::new();
+        for name in disk.list()? {
+            let Some((round, id, hash)) = parse(&name) else { continue };
+            let bytes = match disk.read(&name).and_then(|bytes| files::checked(hash, bytes)) {
+                Ok(bytes) => bytes,
+                Err(error) if files::is_shortage(&error) => return Err(error),
+                Err(error) => {
+                    warn!("batch {id} is damaged on disk, so it is dropped: {error}");
+                    disk.remove(&name)?;
+                    continue;
+                }
+            };
+            let mut sum = pool.take(bytes.len() / 4);
+            sum.bytes_mut().copy_from_slice(bytes.as_chunks::<4>().0.as_flattened());
+            batches.keep_accepted(id, round, Arc::new(sum));
+            names.insert(id, name);
+        }
+        // The earlier life may have been killed before it made a file's name durable.
+        disk.sync_dir()?;
+        Ok(Self { disk, names: Mutex::new(names) })
+    }
+
+    /// Makes the batch durable, unless it is so already. The file's name holds a hash of the sum, because a batch's id
+    /// says nothing of its bytes and a flipped low bit would pass for a sound mean.
+    fn write(&self, round: u64, id: Digest, sum: &[u8]) -> io::Result<()> {
+        if !self.names.lock().contains_key(&id) {
+            let name = format!("{round}-{id}-{}", Digest::of_large(sum));
+            self.disk.write_atomically(&name, sum)?;
+            self.names.lock().insert(id, name);
+        }
+        Ok(())
+    }
+
+    /// Returns the names of the files whose batches are no longer kept.
+    fn forget_all_but(&self, kept: &Batches) -> Vec<String> {
+        self.names.lock().extract_if(.., |id, _| kept.get(id).is_none()).map(|(_, name)| name).collect()
+    }
+
+    fn remove(&self, names: &[String]) {
+        for error in names.iter().filter_map(|name| self.disk.remove(name).err()) {
+            warn!("a batch that is no longer needed stays on disk until the next start: {error}");
+        }
+    }
+}
+
+fn parse(name: &str) -> Option<(u64, Digest, Digest)> {
+    let (round, digests) = name.split_once('-')?;
+    let (id, hash) = digests.split_once('-')?;
+    Some((round.parse().ok()?, id.parse().ok()?, hash.parse().ok()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_that_was_damaged_on_disk_is_not_kept() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = |batches| Store::open(Disk::open(folder.path()).unwrap(), &Pool::default(), batches);
+        let ([sound, damaged], [before, after]) = ([b"a", b"b"].map(|id| Digest::of(id)), Default::default());
+        let store = open(&before).unwrap();
+        [sound, damaged].into_iter().for_each(|id| store.write(1, id, &[0; 8]).unwrap());
+        std::fs::write(folder.path().join(&store.names.lock()[&damaged]), [1, 0, 0, 0, 0, 0, 0, 0]).unwrap();
+        drop(store);
+        open(&after).unwrap();
+        assert_eq!(after.ids(), [sound].into());
+    }
+}

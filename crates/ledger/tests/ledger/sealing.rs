@@ -1,0 +1,81 @@
+//! A round is sealed only once its batches are on disk, so that a sealed round can always finish.
+
+use wardround_ledger::{Command, Decision, Life, Outcome, Verdict};
+use wardround_protocol::{Cursor, Event, Notice, Stage};
+
+use crate::rig::*;
+
+#[test]
+fn no_site_hears_of_a_seal_before_every_batch_is_on_more_disks_than_may_be_lost() {
+    let mut rig = Rig::at(Stage::Upload);
+    let (first, second, heard) = (rig.accept(0..2), rig.accept(2..QUORUM), rig.ledger.cursor());
+    rig.order(Decision::Close);
+    for (node, batches) in [(0, vec![first, second]), (0, vec![second]), (1, vec![first]), (2, vec![second])]
+    {
+        assert_eq!(notices(&rig, heard), []);
+        rig.apply(Command::Stored { keeper: life(node), batches });
+    }
+    assert_eq!(*rig.last_event(), Event::Sealed { round: 1, sites: (0..QUORUM).map(name).collect() });
+    assert!(matches!(notices(&rig, heard)[..], [Notice::Closed, Notice::Sealed(_)]));
+}
+
+#[test]
+fn a_node_that_restarted_must_say_again_that_it_has_stored_a_batch() {
+    let mut rig = closed();
+    rig.store(life(0));
+    let reborn = rig.restart(0);
+    rig.store(life(1));
+    assert_eq!(rig.ledger.cursor().stage, Stage::Upload);
+    rig.store(reborn);
+    assert_eq!(rig.ledger.cursor().stage, Stage::Confirm);
+}
+
+#[test]
+fn a_closed_round_takes_no_batch_and_is_never_given_up_for_want_of_sites() {
+    let mut rig = closed();
+    let batch = rig.batch([QUORUM]);
+    assert_eq!(rig.judge(&batch), [Verdict::Again]);
+    assert!(Leader::new(0..0).never_decides(&rig));
+}
+
+#[test]
+fn a_round_that_loses_a_batch_before_the_seal_opens_again_and_can_do_without_a_site_that_is_gone() {
+    let mut rig = closed();
+    let lost = *rig.ledger.round().unwrap().batches().next().unwrap().0;
+    rig.order(Decision::Void(lost));
+    rig.accept(1..=QUORUM);
+    rig.seal();
+    assert_eq!(*rig.last_event(), Event::Sealed { round: 1, sites: (1..=QUORUM).map(name).collect() });
+}
+
+#[test]
+fn saying_twice_that_a_batch_is_stored_changes_nothing() {
+    let mut rig = closed();
+    assert_eq!([(); 2].map(|()| rig.store(life(0))), [Outcome::Done, Outcome::Moot]);
+    assert_eq!(rig.ledger.cursor().stage, Stage::Upload);
+}
+
+#[test]
+fn a_sealed_batch_is_waited_for_while_a_node_that_stored_it_may_yet_return() {
+    for (nodes, wait_ms) in [(&[1, 2][..], 30_000), (&[0, 1, 2], 3_000)] {
+        let (mut rig, mut leader) = (Rig::at(Stage::Unmask), Leader::new(0..INVITED));
+        let batch = *rig.send_releases(0..THRESHOLD).ledger.round().unwrap().batches().next().unwrap().0;
+        (leader.sees_batches, leader.alive) = (false, nodes.iter().map(|&node| rig.restart(node)).collect());
+        assert_eq!(leader.next(&rig), (wait_ms, Decision::Void(batch)));
+    }
+}
+
+fn closed() -> Rig {
+    let mut rig = Rig::at(Stage::Upload);
+    rig.accept(0..QUORUM);
+    rig.order(Decision::Close);
+    rig
+}
+
+fn life(node: u64) -> Life {
+    lives(&[node])[0]
+}
+
+fn notices(rig: &Rig, heard: Cursor) -> Vec<Notice> {
+    rig.ledger.news(&name(0), heard, Default::default()).map_or_else(Vec::new, |news| news.notices)
+}
