@@ -25,7 +25,9 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [The recovery gate](recovery-gate.md)
 - [A promise to keep bytes names the life in which it was made](lives.md)
 - [Keeping accepted uploads](keeping-uploads.md)
+- [Storing the batches before the seal](storing-before-the-seal.md)
 - [Deadlines live in the leader's memory](deadlines.md)
+- [When a round is given up](giving-up.md)
 - [What a frozen node costs](frozen-nodes.md)
 - [When a round closes](closing-rule.md)
 - [The audit log: whole through compaction, and checkable offline](audit-log.md)

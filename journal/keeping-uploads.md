@@ -51,3 +51,5 @@ keeps the members' bytes until it knows. If the batch is turned down, it adds th
 
 "One round" above assumed that the failure comes once. If both keepers fail after the seal in every attempt (`rounds = [a, b]` in a scenario, or a crash that unmasking itself sets off), no version is
 ever saved: `wardround sim --any 76` lost ten rounds running. So after a `batch_lost` abort, that version's retries also fsync their batches, and a node reads them back as it starts. Other rounds write nothing.
+
+This fallback has since been deleted: every round now [stores its last batches before the seal](storing-before-the-seal.md).

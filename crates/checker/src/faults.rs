@@ -11,6 +11,8 @@ pub struct Faults(Vec<Fault>);
 struct Fault {
     action: String,
     nodes: Vec<u64>,
+    /// Those of the nodes that came back with an empty or an old disk.
+    disks_lost: Vec<u64>,
     during_us: Range<u64>,
 }
 
@@ -19,9 +21,14 @@ impl Faults {
         let mut faults = BTreeMap::new();
         for Entry { at_us, fact } in record {
             match fact {
-                Fact::Fault { fault, action, nodes } => {
+                Fact::Fault { fault, action, nodes, disk, disk_lost } => {
+                    let disks_lost = match disk_lost {
+                        Some(node) => vec![*node],
+                        None if disk.is_null() || disk == "kept" => Vec::new(),
+                        None => nodes.clone(),
+                    };
                     let (action, nodes) = (action.clone(), nodes.clone());
-                    faults.insert(fault, Fault { action, nodes, during_us: *at_us..u64::MAX });
+                    faults.insert(fault, Fault { action, nodes, disks_lost, during_us: *at_us..u64::MAX });
                 }
                 Fact::Healed { fault } => {
                     faults.entry(fault).and_modify(|fault| fault.during_us.end = *at_us);
@@ -35,6 +42,12 @@ impl Faults {
     /// The nodes that suffered any fault at some time in the span.
     pub fn nodes_hit(&self, span_us: Range<u64>) -> BTreeSet<u64> {
         self.within(span_us).flat_map(|fault| fault.nodes.iter().copied()).collect()
+    }
+
+    /// The nodes that lost their disks in the span, and those that were still out of reach at its end.
+    pub fn disks_unavailable(&self, span_us: Range<u64>) -> BTreeSet<u64> {
+        let away = self.nodes_hit(span_us.end..span_us.end.saturating_add(1));
+        self.within(span_us).flat_map(|fault| fault.disks_lost.iter().copied()).chain(away).collect()
     }
 
     /// When the node was last let start again before this time. Its process began a moment later.

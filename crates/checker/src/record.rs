@@ -30,6 +30,11 @@ pub enum Fact {
         fault: u64,
         action: String,
         nodes: Vec<u64>,
+        /// `"kept"`, or how the disks came back.
+        #[serde(default)]
+        disk: Value,
+        /// The one node that `disk` is true of, if the others kept theirs.
+        disk_lost: Option<u64>,
     },
     Healed {
         fault: u64,

@@ -58,7 +58,10 @@ fn outsiders_lapsed_credentials_and_visible_garbage_are_refused_and_cost_no_roun
 
 #[test]
 fn each_tensor_stays_accurate_through_jumps_of_scale_and_bad_trainers() {
-    let (_, audit) = pass_with_audit("values.toml");
+    let (report, audit) = pass_with_audit("values.toml");
+    let count = |kind: &str| audit.iter().filter(|line| line["kind"] == kind).count();
+    assert_eq!(report["sums_discarded"], count("opened") - count("saved"));
+    assert!(report["trainings_repeated"].as_u64() > Some(0));
     assert!(audit.iter().any(|line| line["reason"] == "recalibrate" && line["round"] != 1));
     // One trainer sends NaN and one multiplies by a billion. Both withdraw, so no update is left to clip.
     let withdrawals =

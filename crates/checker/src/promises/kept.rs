@@ -1,4 +1,5 @@
 //! Accepted means kept: the failure of a minority of nodes voids nothing, and costs no site a second upload or training.
+//! Once a round is sealed, its updates outlast the crash of all nodes too.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,6 +12,7 @@ use crate::rounds::{self, Rounds};
 pub fn check(run: &Run, found: &mut Findings) {
     let rounds = rounds::of(&run.log);
     outlasts_a_minority(run, &rounds, found);
+    sealed_is_stored(run, &rounds, found);
     sent_once(run, &rounds, found);
     trained_once(run, found);
 }
@@ -44,6 +46,21 @@ fn outlasts_a_minority(run: &Run, rounds: &Rounds, found: &mut Findings) {
             failed.len() as u64 > run.alliance.replicas.saturating_sub(1) / 2,
             "round {round} lost accepted updates at line {}, though only nodes {failed:?} had failed",
             line.seq
+        );
+    }
+}
+
+/// A sealed round's batches are on a majority's disks, so no crash that leaves those disks can lose the round.
+fn sealed_is_stored(run: &Run, rounds: &Rounds, found: &mut Findings) {
+    for line in &run.log.lines {
+        let Event::Aborted { round, reason } = &line.event else { continue };
+        let formed = rounds[round].cohort.and_then(|(seq, _)| run.log.lines.get(seq)).unwrap_or(line);
+        let lost = run.faults.disks_unavailable(formed.proposed_us()..line.proposed_us());
+        require!(
+            found,
+            "kept.sealed_is_stored",
+            reason != "batch_lost" || lost.len() as u64 > run.alliance.replicas.saturating_sub(1) / 2,
+            "round {round} lost a sealed batch, though only the disks of nodes {lost:?} were lost"
         );
     }
 }

@@ -109,6 +109,26 @@ fn without_a_failure_a_batch_may_be_voided_only_to_leave_one_of_its_sites_out_of
 }
 
 #[test]
+fn a_sealed_batch_may_be_lost_only_with_more_than_a_minority_of_disks() {
+    let is_caught = |disk: &str, disk_lost: Value| {
+        let broken = broken_by(|story| {
+            story.line(json!({"kind": "aborted"}))["reason"] = json!("batch_lost");
+            let aborted_us = story.line(json!({"kind": "aborted"}))["at"].as_u64().unwrap() * 1000;
+            story.note(json!({
+                "fact": "fault", "fault": 9, "action": "kill", "nodes": [1, 2, 3], "disk": disk, "disk_lost": disk_lost
+            }));
+            story.entry(json!({"fact": "fault", "fault": 9}))["at_us"] = json!(aborted_us - 2);
+            story.note(json!({"fact": "healed", "fault": 9}));
+            story.entry(json!({"fact": "healed", "fault": 9}))["at_us"] = json!(aborted_us - 1);
+        });
+        broken.contains(&"kept.sealed_is_stored")
+    };
+    assert!(is_caught("kept", Value::Null));
+    assert!(is_caught("wiped", json!(1)));
+    assert!(!is_caught("wiped", Value::Null));
+}
+
+#[test]
 fn an_accepted_upload_that_is_sent_again_is_caught() {
     breaks("kept.sent_once", |story| {
         let request = story.entry(json!({"request": {"kind": "upload"}}))["request"].clone();
