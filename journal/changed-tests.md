@@ -127,3 +127,17 @@ These changes have not had an independent check yet.
 | `no_amendment_leaves_the_signed_terms` | Its case for `clip_outliers` is gone, because an amendment no longer has such a field. `an_operator_cannot_choose_settings_that_isolate_a_site` tries `clip_norm` in its place. |
 | `ledger/tests/ledger/retries.rs` | Its helper aborted an opened round as `held_back`, as a stand-in for any cause. The retry after that cause now invites other sites, and `a_retry_among_twelve_…` failed. The helper aborts as `too_few_shares` instead, and no case or expectation changed. |
 | `a_site_that_spoils_every_sum_is_found_and_rests_alone`, which is new | Its first form included 7 sites with a quorum of 4, and failed before it was committed: for one culprit the retry rule allows no sum without it. That size has its own test now, with the same assertions after one waiver. See [the journal](held-back.md). |
+
+## Stored batches, and when a round is given up
+
+These changed with [storing the batches before the seal](storing-before-the-seal.md) and [the rule for giving up](giving-up.md), and await an independent check.
+
+| Test | Change |
+|---|---|
+| `each_stage_waits_with_patience_for_sites_that_are_gone_and_longest_once_the_sum_is_open` | It had no site online, which is now an outage. It expects the same waits with other sites online. A new test keeps the old case, and expects exactly 90 s more. |
+| `a_batch_whose_keepers_are_gone_is_voided_and_not_sealed` | The leader may now close such a round first. The test applies that, checks that the round is not sealed, and expects the same voiding 3 s later. |
+| The ledger's tests that ordered a seal | They close the round and have two nodes store its batches. |
+| `a_study_survives_losing_its_majority_after_the_seal_of_every_attempt` | Renamed `losing_the_majority_after_the_seal_costs_no_round`. The scenario is the same, and it must now abort no round. |
+| The rare paths that the first 300 deterministic seeds must reach | `aborted: BatchLost` is off the list, since one seed in 4,000 now reaches it; `batch_lost_after_the_seal` still tests the abort. A round that is saved after all keepers of a batch restarted is on it instead, and so is a batch stored for a slow keeper. |
+| `a_site_that_does_not_send_again_stalls_the_study` | It failed, because none of its 1,000 seeds showed the planted bug any more. It had rested on luck: at `875819e` none of the first 600 showed it either. The test and its seeds are unchanged, and the progress check is stricter: after the storm, a voided site must send again or withdraw within 15 s. Eight of the first 100 seeds now catch the bug. |
+| The moment `intake_closed` | It is still the `sealed` line, which now comes after the batches are stored. So `power_cuts.toml` also cuts the power at the quorum's last upload, and the deterministic simulation at any moment. |
