@@ -141,3 +141,8 @@ These changed with [storing the batches before the seal](storing-before-the-seal
 | The rare paths that the first 300 deterministic seeds must reach | `aborted: BatchLost` is off the list, since one seed in 4,000 now reaches it; `batch_lost_after_the_seal` still tests the abort. A round that is saved after all keepers of a batch restarted is on it instead, and so is a batch stored for a slow keeper. |
 | `a_site_that_does_not_send_again_stalls_the_study` | It failed, because none of its 1,000 seeds showed the planted bug any more. It had rested on luck: at `875819e` none of the first 600 showed it either. The test and its seeds are unchanged, and the progress check is stricter: after the storm, a voided site must send again or withdraw within 15 s. Eight of the first 100 seeds now catch the bug. |
 | The moment `intake_closed` | It is still the `sealed` line, which now comes after the batches are stored. So `power_cuts.toml` also cuts the power at the quorum's last upload, and the deterministic simulation at any moment. |
+
+## A node that was found by its position
+
+`only_nodes_in_good_standing_may_use_the_routes_between_nodes` panicked in 24 of 60 runs. It took the leader by its position in a kit's list of nodes, and that list is shorter once a node is revoked.
+It now finds the leader by its id, and expects what it did before. This awaits an independent check.

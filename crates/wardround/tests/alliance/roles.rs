@@ -54,7 +54,8 @@ async fn only_nodes_in_good_standing_may_use_the_routes_between_nodes() {
     let follower = format!("node-{id}");
     let ask = async |member: &str| {
         let kit = cluster.office.kit(member);
-        let (node, http) = (Node::all(&kit).remove(leader as usize - 1), wardround_net::client(&kit, None));
+        let node = Node::all(&kit).into_iter().find(|node| node.id() == leader).unwrap();
+        let http = wardround_net::client(&kit, None);
         verdict(async || node.start(http.get(format!("{}/peer/audit", node.url()))).await.map(drop)).await
     };
     for member in ["site", "reader", "auditor", "operator"] {
