@@ -1,8 +1,8 @@
-//! The operator's acts.
+//! The operator's acts. Those that let two sums over one model be saved, a restore and a waiver, also need the root.
 
 use std::mem;
 
-use wardround_identity::{Membership, Name};
+use wardround_identity::{Membership, Name, Signed};
 use wardround_protocol::{AbortReason, Event, Operation, Restoration, Settings};
 
 use crate::audit::Audit;
@@ -148,26 +148,31 @@ impl Ledger {
 
     fn restore(
         &mut self,
-        Restoration { from_version, version }: Restoration,
+        signed: Signed<Restoration>,
         by: &Name,
         authority: &Authority,
         audit: &mut Audit,
     ) -> Result<(), Rejection> {
         let study = self.study_mut()?;
+        let is_for_this_study = |body: &&Restoration| body.study == study.charter.body.digest();
+        let &Restoration { from_version, version, .. } = (signed.verify(&authority.root).ok())
+            .filter(is_for_this_study)
+            .ok_or(Rejection::ForeignRestoration)?;
         let earlier = study.version(from_version).filter(|_| from_version >= study.first_version);
         let earlier = earlier.ok_or(Rejection::NoSuchVersion(from_version))?;
         if from_version < version && study.version(version).is_some_and(|made| made.hash == earlier.hash) {
             return Ok(());
         }
         if version != study.newest().number + 1 {
-            return Err(Rejection::Overtaken);
+            return Err(Rejection::Overtaken { newest: study.newest().number });
         }
         if study.is_archived(earlier) {
             return Err(Rejection::Archived(from_version));
         }
         self.abort(self.last_round, AbortReason::Operator, authority, audit);
         let study = self.study.as_mut().filter(|study| !study.finished).ok_or(Rejection::Finished)?;
-        audit.record(Event::Restored { version, from_version, hash: earlier.hash, by: by.clone() });
+        let (hash, signature) = (earlier.hash, signed.signature);
+        audit.record(Event::Restored { version, from_version, hash, signature, by: by.clone() });
         study.restore(earlier);
         study.between_rounds(audit);
         Ok(())

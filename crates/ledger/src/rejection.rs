@@ -29,8 +29,14 @@ pub enum Rejection {
     Finished,
     #[error("version {0} is not one of this study's; choose one that is")]
     NoSuchVersion(u64),
-    #[error("another version was saved meanwhile; pause the study, and try again")]
-    Overtaken,
+    #[error(
+        "this alliance's root did not sign the restore for this study; make it with `wardround study sign-restore`"
+    )]
+    ForeignRestoration,
+    #[error(
+        "the restore was not signed for version {newest}, which is the newest; pause the study, and have it signed again"
+    )]
+    Overtaken { newest: u64 },
     #[error("the waiver is not signed by this alliance's root; make it with `wardround study sign-waiver`")]
     ForeignWaiver,
     #[error(

@@ -68,11 +68,13 @@ pub enum Event {
         settings: Settings,
         by: Name,
     },
-    /// An earlier version's model, as a new version.
+    /// An earlier version's model, as a new version. `signature` is the root's, over the
+    /// [`Restoration`](crate::Restoration).
     Restored {
         version: u64,
         from_version: u64,
         hash: Digest,
+        signature: Signature,
         by: Name,
     },
     Stopped {

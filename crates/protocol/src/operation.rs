@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Membership, Name, Role, Rotation, Signed};
+use wardround_identity::{Digest, Membership, Name, Role, Rotation, Signed, Statement};
 
 use crate::{Charter, NodeChange, RetryWaiver, Settings};
 
@@ -27,7 +27,7 @@ pub enum Operation {
     /// For the rounds after the one under way, within the same charter.
     Amend(Settings),
     /// Make an earlier version's model the next version, aborting the round under way.
-    Restore(Restoration),
+    Restore(Signed<Restoration>),
     /// Invite this site again, whatever it was convicted of or owes to an inquest.
     Reinstate(Name),
     /// Hold an inquest on the next round that is saved.
@@ -52,12 +52,21 @@ pub enum Operation {
     RotateKey(Box<Signed<Rotation>>),
 }
 
-/// Nothing is withdrawn: the versions in between stay as they were.
+/// The root's permission to go on from an earlier version's model, once. The versions in between stay as they were.
+///
+/// It needs the root because two saved steps from one model can be subtracted. Whoever can shorten the time box or
+/// revoke sites between them can make the difference one site's update.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Restoration {
+    /// The digest of the study's charter.
+    pub study: Digest,
     pub from_version: u64,
-    /// The number that it is to have. If another version has taken that meanwhile, nothing happens.
+    /// The number that the restored model is to have. Once another version has taken it, the permission is void.
     pub version: u64,
+}
+
+impl Statement for Restoration {
+    const DOMAIN: &'static str = "wardround restoration v1";
 }
 
 /// It may follow a finished study. Version numbers then go on, and its first model takes the next.

@@ -96,6 +96,8 @@ pub enum Flaw {
     SecondStudy,
     #[error("the model {0} is restored, but is not that version of this study")]
     NeverSaved(Digest),
+    #[error("the root did not sign this restore for this study and these versions")]
+    ForgedRestoration,
     #[error("it names version {found} where version {expected} belongs")]
     WrongVersion { expected: u64, found: u64 },
     #[error("the version's parent is not the version before it")]

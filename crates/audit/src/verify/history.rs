@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use wardround_identity::{Digest, Membership, Name, PublicKey, Signed, Time};
-use wardround_protocol::{Charter, Conviction, Event, Line, RetryWaiver, Settings, Upload};
+use wardround_identity::{Digest, Membership, Name, PublicKey, Signature, Signed, Time};
+use wardround_protocol::{Charter, Conviction, Event, Line, Restoration, RetryWaiver, Settings, Upload};
 
 use super::flaw::{Flaw, ensure};
 use super::inquests::Inquests;
@@ -60,8 +60,8 @@ impl History {
                 self.start_study(&charter, &settings, root_key)?
             }
             Event::Amended { settings, .. } => self.amend(&settings)?,
-            Event::Restored { version, from_version, hash, .. } => {
-                self.restore(version, from_version, hash)?
+            Event::Restored { version, from_version, hash, signature, .. } => {
+                self.restore(version, from_version, hash, signature, root_key)?
             }
             Event::Invited { round, base_version, quorum, sites } => {
                 self.invite(round, base_version, quorum, sites)?
@@ -190,8 +190,18 @@ impl History {
         Ok(())
     }
 
-    fn restore(&mut self, version: u64, from_version: u64, hash: Digest) -> Result<(), Flaw> {
+    fn restore(
+        &mut self,
+        version: u64,
+        from_version: u64,
+        hash: Digest,
+        signature: Signature,
+        root_key: &PublicKey,
+    ) -> Result<(), Flaw> {
         self.between_rounds(version.wrapping_sub(1))?;
+        let study = self.charter.as_ref().ok_or(Flaw::NoStudy)?.digest();
+        let signed = Signed { body: Restoration { study, from_version, version }, signature };
+        signed.verify(root_key).or(Err(Flaw::ForgedRestoration))?;
         ensure(self.models.get(&from_version) == Some(&hash), Flaw::NeverSaved(hash))?;
         self.add_version(hash);
         self.retries.restore(version, from_version);

@@ -1,8 +1,8 @@
 //! A coordinator cannot break the retry rule, or exempt a site from it, and still have a log that verifies.
 
 use wardround_audit::Flaw;
-use wardround_identity::{SigningKey, Time};
-use wardround_protocol::{AbortReason, Charter, Event, InquestCause, RetryWaiver};
+use wardround_identity::{Signed, SigningKey, Time};
+use wardround_protocol::{AbortReason, Charter, Event, InquestCause, Restoration, RetryWaiver};
 
 use crate::story::*;
 
@@ -31,6 +31,30 @@ fn allowed(story: &Story, waiver: RetryWaiver) -> Event {
     Event::RetryAllowed { waiver: story.root.sign(waiver), by: name("operator") }
 }
 
+fn restoration() -> Restoration {
+    Restoration { study: charter().digest(), from_version: 0, version: 2 }
+}
+
+/// The line says that version 2 is the model of version 0, whatever was signed.
+fn restored(Signed { signature, .. }: Signed<Restoration>) -> Event {
+    Event::Restored { version: 2, from_version: 0, hash: model(0), signature, by: name("operator") }
+}
+
+#[test]
+fn a_restore_is_rejected_unless_the_root_signed_it_for_this_study_and_these_versions() {
+    let story = Story::new();
+    for signed in [
+        SigningKey::from_seed([1; 32]).sign(restoration()),
+        story.root.sign(Restoration { study: model(0), ..restoration() }),
+        story.root.sign(Restoration { from_version: 1, ..restoration() }),
+        story.root.sign(Restoration { version: 1, ..restoration() }),
+    ] {
+        let mut story = story.clone();
+        story.insert_before("3 invite", restored(signed));
+        assert_eq!(flaw(&story), Some(Flaw::ForgedRestoration));
+    }
+}
+
 #[test]
 fn a_retry_that_isolates_one_or_two_sites_is_rejected() {
     for opened in ["a b c", "a b c d e", "a b c d"] {
@@ -48,8 +72,7 @@ fn a_restore_leads_back_to_the_sum_that_was_saved_on_that_model() {
     *story.event("1 seal") = Event::Sealed { round: 1, sites: names("a b c") };
     *story.event("1 save") = saved(1, 1, "a b c");
     assert_eq!(flaw(&story), None);
-    let restored = Event::Restored { version: 2, from_version: 0, hash: model(0), by: name("operator") };
-    story.insert_before("3 invite", restored);
+    story.insert_before("3 invite", restored(story.root.sign(restoration())));
     *story.event("3 invite") = invited(3, 2, 3);
     assert_eq!(flaw(&story), Some(Flaw::UnsafeRetry(3)));
 }

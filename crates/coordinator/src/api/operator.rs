@@ -26,7 +26,7 @@ pub async fn operate(call: Call, body: Body) -> Reply<Vec<u8>> {
     let by = call.member(|role| role == Role::Operator).await?;
     let operation = call.read(body, MAX_OPERATION_BYTES).await?;
     match &operation {
-        Operation::Restore(restoration) => cluster::recall(&call, restoration.from_version).await?,
+        Operation::Restore(restoration) => cluster::recall(&call, restoration.body.from_version).await?,
         Operation::RevokeNode(id) => cluster::check_that_it_can_be_spared(&call.node, *id).await?,
         _ => {}
     }

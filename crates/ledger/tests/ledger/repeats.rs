@@ -5,7 +5,7 @@ use std::mem::discriminant;
 
 use wardround_identity::codec;
 use wardround_ledger::{Command, Decision, Entry, Ledger, Outcome, Refused, Verdict};
-use wardround_protocol::{AbortReason, Operation, Refusal, Restoration, Settings, Stage};
+use wardround_protocol::{AbortReason, Operation, Refusal, Settings, Stage};
 use wardround_secagg::encoding::Calibration;
 
 use crate::rig::*;
@@ -112,7 +112,7 @@ pub fn eventful_study() -> Rig {
     rig.play_until(Stage::Keys);
     rig.operate(Operation::AbortRound { round: rig.round() });
     let settings = Settings { rounds: VERSIONS + 5, ..rig.ledger.study().unwrap().settings.clone() };
-    let restoration = Restoration { from_version: 0, version: 2 };
+    let restoration = rig.restoration(0);
     for operation in [Operation::Amend(settings), Operation::Restore(restoration), Operation::Stop] {
         assert_eq!(rig.operate(operation), Outcome::Done);
     }

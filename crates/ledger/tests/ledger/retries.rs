@@ -184,6 +184,35 @@ fn a_newcomer_that_keeps_letting_retries_down_is_replaced_by_the_opened_set() {
 }
 
 #[test]
+fn a_restore_must_be_the_roots_and_for_this_study_and_these_versions() {
+    let mut rig = Rig::new();
+    save_a_version(&mut rig);
+    let signed = rig.restoration(0);
+    let body = signed.body.clone();
+    let cases = [
+        (key(0).sign(body.clone()), Rejection::ForeignRestoration),
+        (root().sign(Restoration { study: Digest::of(b"other"), ..body }), Rejection::ForeignRestoration),
+        (Signed { body: Restoration { from_version: 1, ..body }, ..signed }, Rejection::ForeignRestoration),
+        (root().sign(Restoration { version: 3, ..body }), Rejection::Overtaken { newest: 1 }),
+    ];
+    for (restoration, rejection) in cases {
+        assert_eq!(rig.operate(Operation::Restore(restoration)), Outcome::Rejected(rejection));
+    }
+    assert_eq!(rig.version(), 1);
+}
+
+#[test]
+fn the_roots_permission_restores_only_once() {
+    let mut rig = Rig::new();
+    save_a_version(&mut rig);
+    let restore = Operation::Restore(rig.restoration(0));
+    rig.operate(restore.clone());
+    save_a_version(&mut rig);
+    rig.operate(restore);
+    assert_eq!(rig.version(), 3);
+}
+
+#[test]
 fn a_restore_keeps_the_sums_that_were_opened_on_its_model_whether_they_were_saved_or_not() {
     let mut aborted = Rig::new();
     open_and_abort(&mut aborted, 0..QUORUM);
@@ -279,6 +308,11 @@ fn a_cluster_restored_from_a_backup_keeps_its_record_and_waits_for_the_roots_wai
 }
 
 impl Rig {
+    pub fn restoration(&self, from_version: u64) -> Signed<Restoration> {
+        let study = self.ledger.study().unwrap().charter.body.digest();
+        root().sign(Restoration { study, from_version, version: self.version() + 1 })
+    }
+
     pub fn waiver(&self, sites: &[usize]) -> Signed<RetryWaiver> {
         let study = self.ledger.study().unwrap().charter.body.digest();
         root().sign(RetryWaiver { study, version: self.version(), sites: names(sites), after_backup: false })
@@ -317,7 +351,7 @@ fn save_a_version(rig: &mut Rig) {
 }
 
 fn restore(rig: &mut Rig, from_version: u64) {
-    let restoration = Restoration { from_version, version: rig.version() + 1 };
+    let restoration = rig.restoration(from_version);
     assert_eq!(rig.operate(Operation::Restore(restoration)), Outcome::Done);
 }
 

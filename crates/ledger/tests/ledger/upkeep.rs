@@ -2,7 +2,7 @@
 
 use wardround_identity::{NodeAddress, codec};
 use wardround_ledger::{Backup, Command, Decision, NewVersion, Outcome, Rejection};
-use wardround_protocol::{NodeChange, Operation, Restoration, RetryWait, Stage};
+use wardround_protocol::{NodeChange, Operation, RetryWait, Stage};
 
 use crate::rig::*;
 
@@ -98,7 +98,7 @@ fn an_archived_version_is_restored_only_once_a_majority_has_it_again() {
     assert_eq!(rig.apply(archive(1)), Outcome::Done);
     assert_eq!(rig.ledger.study().unwrap().files().count(), 1);
 
-    let restore = Operation::Restore(Restoration { from_version: 0, version: 2 });
+    let restore = Operation::Restore(rig.restoration(0));
     let recall = |keepers, until_round| Command::Recall { version: 0, keepers: lives(keepers), until_round };
     assert_eq!(rig.apply(recall(&[0], 9)), Outcome::NotKept);
     assert_eq!(rig.apply(recall(&[0, 1], 1)), Outcome::NotKept);

@@ -62,10 +62,16 @@ pub enum Command {
         #[command(flatten)]
         session: Session,
     },
+    /// On the offline machine: sign the permission to go on from an earlier version, for `study restore`
+    ///
+    /// The study then takes a second step from the same model, and both steps are published. Their difference can be
+    /// one hospital's update, if the operator shortens the time box or revokes sites in between. Sign only if you know
+    /// why the restore is needed and trust the operator with that. Pause the study first.
+    SignRestore(RestoreArgs),
     /// Go on from an earlier version's model, which becomes a new version
     Restore {
-        #[arg(value_name = "VERSION")]
-        from_version: u64,
+        /// Made by `wardround study sign-restore`
+        restoration: PathBuf,
         #[command(flatten)]
         session: Session,
     },
@@ -91,6 +97,24 @@ pub enum Command {
     },
     /// Have the sites of the next saved round prove that they kept to their bounds
     SpotCheck(Session),
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// The study's charter, made by `wardround study sign`
+    charter: PathBuf,
+    /// The version whose model the study is to go on from
+    #[arg(long, value_name = "N")]
+    from_version: u64,
+    /// The study's newest version. The permission is void once there is a newer one
+    #[arg(long, value_name = "N")]
+    at_version: u64,
+    /// The folder made by `wardround alliance create`
+    #[arg(long, value_name = "DIR")]
+    root: PathBuf,
+    /// The signed permission
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
 }
 
 #[derive(clap::Args)]
@@ -126,7 +150,8 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Resume(session) => (session, Operation::Resume, "The study goes on."),
         Command::Stop(session) => (session, Operation::Stop, "The study has ended."),
         Command::Amend { study, session } => return amend(&study, &session, output).await,
-        Command::Restore { from_version, session } => return restore(from_version, &session, output).await,
+        Command::SignRestore(args) => return sign_restore(args, output),
+        Command::Restore { restoration, session } => return restore(&restoration, &session, output).await,
         Command::AbortRound { round, session } => {
             (session, Operation::AbortRound { round }, "That round is over.")
         }
@@ -154,6 +179,25 @@ fn sign(study: &Path, root: &Path, out: &Path, typical_site: TypicalSite, output
          Give {out} to the operator for `study start`, and to each hospital for `approve`."
     );
     output.print(&charter.body, text)
+}
+
+fn sign_restore(args: RestoreArgs, output: Output) -> Result<()> {
+    let RestoreArgs { charter, from_version, at_version, root, out } = args;
+    ensure!(from_version <= at_version, "--from-version must not be later than --at-version");
+    let charter: Signed<Charter> = files::read_json(&charter, "a charter from `wardround study sign`")?;
+    let (study, version) = (charter.body.digest(), at_version.saturating_add(1));
+    let restoration = Root::load(&root)?.sign(Restoration { study, from_version, version });
+    files::write_json(&out, &restoration)?;
+    let (name, out) = (&charter.body.name, out.display());
+    let text = format!(
+        "Signed one restore of {name}: version {version} is to be the model of version {from_version}.\n\n\
+         What you risk: the hospitals will train again on models that they have trained on before, and anyone who can \
+         read versions can subtract the two results. An operator who shortens the time box or revokes sites in between \
+         can make that difference one hospital's update, almost exactly. Afterwards, have the auditor look for \
+         `amended` and `revoked` lines on both sides of the restore.\n\n\
+         If you accept that, give {out} to the operator for `study restore`. If not, delete it."
+    );
+    output.print(&restoration.body, text)
 }
 
 fn sign_waiver(args: WaiverArgs, output: Output) -> Result<()> {
@@ -208,10 +252,11 @@ async fn amend(study: &Path, session: &Session, output: Output) -> Result<()> {
     output.print(json!({ "done": true }), "The next round has the new settings.")
 }
 
-async fn restore(from_version: u64, session: &Session, output: Output) -> Result<()> {
-    let client = session.client()?;
-    let version = client.status().await?.version + 1;
-    client.operate(&Operation::Restore(Restoration { from_version, version })).await?;
+async fn restore(path: &Path, session: &Session, output: Output) -> Result<()> {
+    let restoration: Signed<Restoration> =
+        files::read_json(path, "the root's permission from `wardround study sign-restore`")?;
+    let Restoration { from_version, version, .. } = restoration.body;
+    session.operate(Operation::Restore(restoration)).await?;
     let text =
         format!("Version {version} is the model of version {from_version}, and the study goes on from it.");
     output.print(json!({ "version": version, "from_version": from_version }), text)

@@ -114,6 +114,15 @@ impl Cluster {
         self.run(&format!("roster add {name}.admission --kit operator")).await;
     }
 
+    /// Has the root sign a restore, and applies it. The study must be paused.
+    pub async fn restore(&self, from_version: u64) {
+        let newest = self.status("").await.version;
+        let sign =
+            format!("study sign-restore charter.json --from-version {from_version} --at-version {newest}");
+        self.office.run(&format!("{sign} --root root --out restore.json")).await;
+        self.run("study restore restore.json --kit operator").await;
+    }
+
     pub async fn start_study(&self) {
         self.office.run("study sign study.toml --root root --out charter.json").await;
         self.run("study start study.toml --charter charter.json --kit operator").await;

@@ -25,7 +25,7 @@ async fn a_restored_study_waits_for_a_missing_site_and_needs_the_root_to_do_with
     sites_online(&cluster, 3).await;
     let _e = run_site(&cluster, "e");
     sites_online(&cluster, 4).await;
-    cluster.run("study restore 0 --kit operator").await;
+    cluster.restore(0).await;
     run_until(&cluster, 4).await;
     waits_for(&cluster, &["d"]).await;
     assert!(cluster.run("status --kit operator").await.contains("The study waits for d,"));

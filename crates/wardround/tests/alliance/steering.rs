@@ -28,7 +28,8 @@ async fn a_study_is_amended_restored_stopped_and_followed_by_another() {
     let lax = cluster.office.attempt("study amend lax.toml --kit operator").await;
     assert!(lax.unwrap_err().contains("below the signed least quorum"));
 
-    cluster.run("study restore 1 --kit operator").await;
+    an_operator_cannot_restore_without_the_root(&cluster).await;
+    cluster.restore(1).await;
     run_until(&cluster, 6).await;
     reach(&cluster, 6).await;
     for (version, steps) in [(3, 3.0), (4, 1.0), (6, 3.0)] {
@@ -51,6 +52,21 @@ async fn a_study_is_amended_restored_stopped_and_followed_by_another() {
     }
     cluster.office.write("audit.jsonl", &cluster.run("audit export --kit auditor").await);
     cluster.office.run("audit verify audit.jsonl --kit auditor").await;
+}
+
+/// With a restore, an independent review isolated one site by a shorter time box, and by revoking three sites.
+async fn an_operator_cannot_restore_without_the_root(cluster: &Cluster) {
+    let office = &cluster.office;
+    office.fails("study restore 1 --kit operator", "1").await;
+    let sign = "study sign-restore charter.json --from-version 1 --out restore.json";
+    office.fails(&format!("{sign} --at-version 3 --root operator"), "operator").await;
+    assert!(
+        office.run(&format!("{sign} --at-version 2 --root root")).await.contains("one hospital's update")
+    );
+    office.fails("study restore restore.json --kit operator", "not signed for version 3").await;
+    office.write("restore.json", office.read("restore.json").replace("\"version\": 3", "\"version\": 4"));
+    office.fails("study restore restore.json --kit operator", "root did not sign").await;
+    assert_eq!(cluster.status("").await.version, 3);
 }
 
 async fn run_until(cluster: &Cluster, version: u64) {

@@ -75,7 +75,7 @@ async fn archive_and_go_on(cluster: &mut Cluster, option: &str) {
     }
 
     let newest = pause(cluster).await;
-    cluster.run("study restore 1 --kit operator").await;
+    cluster.restore(1).await;
     assert!((1..=3).filter(|&id| files_on(cluster, id).contains(&archived[0])).count() >= 2);
     cluster.run("study resume --kit operator").await;
     goes_on(cluster).await;
