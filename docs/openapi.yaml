@@ -554,6 +554,7 @@ components:
       type: object
       properties:
         for: {enum: [sites, waiver_after_backup]}
+        restored_at: {$ref: "#/components/schemas/Count"}
         missing: {type: array, items: {$ref: "#/components/schemas/Name"}}
         answers_due: {$ref: "#/components/schemas/MaybeCount"}
         exposed: {type: array, items: {$ref: "#/components/schemas/Name"}}

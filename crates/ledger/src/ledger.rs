@@ -104,9 +104,11 @@ impl Ledger {
         self.audit.last_at
     }
 
-    /// For a new cluster, whose terms start afresh.
+    /// For a new cluster, whose terms start afresh. The nodes that were removed stay shut out.
     pub(crate) fn forget_the_nodes(&mut self) {
+        let removed = mem::take(&mut self.nodes.lineup.removed);
         (self.nodes, self.term) = Default::default();
+        self.nodes.lineup.removed = removed;
     }
 
     pub(crate) fn abort(
@@ -184,7 +186,7 @@ impl Ledger {
                 self.term = term;
                 self.decide(round, decision, authority, audit)
             }
-            Command::Found { replicas, aggregators } => self.found(replicas, aggregators),
+            Command::Found { replicas, aggregators } => self.found(replicas, aggregators, audit),
             Command::AdvanceChange { revision } => self.advance_change(revision, audit),
             Command::Archive { by, before, location } => self
                 .as_operator(&by, audit, |ledger, audit| ledger.archive(before, location, &by.name, audit)),

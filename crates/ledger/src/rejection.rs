@@ -43,6 +43,8 @@ pub enum Rejection {
         "the waiver is not for version {newest} of this study; see whether `wardround status` still needs one"
     )]
     StaleWaiver { newest: u64 },
+    #[error("the waiver is for another restore from a backup; `wardround status` says what to have signed")]
+    WaiverForAnotherRestore,
     #[error("an operator cannot revoke its own kit; use another operator's")]
     OwnKit,
     #[error("no site is called {0}; find its name with `wardround roster list`")]

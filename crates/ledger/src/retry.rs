@@ -21,8 +21,8 @@ pub(crate) struct OpenedSums {
     /// The generation of each of the study's versions, from its first model on.
     lineage: Vec<u32>,
     generations: Vec<Generation>,
-    /// Set in a cluster that was restored from a backup, until the root accepts that.
-    pub may_be_incomplete: bool,
+    /// When this cluster was restored from a backup, until the root accepts that the record may be incomplete.
+    pub restored_at: Option<Time>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -36,8 +36,8 @@ impl Ledger {
     pub fn retry_wait(&self, now: Time, online: impl Fn(u32) -> bool) -> Option<RetryWait> {
         let study =
             self.study.as_ref().filter(|study| self.round.is_none() && !study.finished && !study.paused())?;
-        if study.opened_sums.may_be_incomplete {
-            return Some(RetryWait::WaiverAfterBackup);
+        if let Some(restored_at) = study.opened_sums.restored_at {
+            return Some(RetryWait::WaiverAfterBackup { restored_at });
         }
         let (rule, suspects) = (study.retry_rule(&self.roster), self.suspects());
         let (mut ready, mut away) = (Vec::new(), Vec::new());
@@ -90,11 +90,14 @@ impl Ledger {
         if (waiver.study, waiver.version) != (study.charter.body.digest(), study.newest().number) {
             return Err(Rejection::StaleWaiver { newest: study.newest().number });
         }
+        if waiver.after_backup.zip(study.opened_sums.restored_at).is_some_and(|(signed, own)| signed != own) {
+            return Err(Rejection::WaiverForAnotherRestore);
+        }
         if let Some(site) = waiver.sites.iter().find(|site| self.roster.get(site).is_none()) {
             return Err(Rejection::UnknownSite(site.clone()));
         }
         study.opened_sums.exempt(&waiver.sites, &self.roster);
-        study.opened_sums.may_be_incomplete &= !waiver.after_backup;
+        study.opened_sums.restored_at.take_if(|restored_at| waiver.after_backup == Some(*restored_at));
         audit.record(Event::RetryAllowed { waiver: signed, by: by.clone() });
         Ok(())
     }
@@ -129,7 +132,7 @@ impl Study {
 
 impl OpenedSums {
     pub fn new() -> Self {
-        Self { lineage: vec![0], generations: vec![Generation::default()], may_be_incomplete: false }
+        Self { lineage: vec![0], generations: vec![Generation::default()], restored_at: None }
     }
 
     pub fn note_opened<'a>(&mut self, sites: impl IntoIterator<Item = &'a Name>, roster: &Roster) {

@@ -90,7 +90,7 @@ impl Study {
     }
 
     pub(crate) fn wants_round(&self) -> bool {
-        !(self.finished || self.paused() || self.opened_sums.may_be_incomplete)
+        !(self.finished || self.paused() || self.opened_sums.restored_at.is_some())
     }
 
     /// `bytes` is the size of the charter's first model.

@@ -231,6 +231,8 @@ pub enum Event {
     ClusterRestored {
         version: Option<u64>,
     },
+    /// The restored cluster has formed. The root's waiver must name the time of this line.
+    RestoredClusterFormed,
     /// The cluster key that `signer` names signs from here on. Only these nodes were given it.
     KeyRotated {
         signer: Signed<Membership>,

@@ -16,7 +16,8 @@ pub struct RetryWaiver {
     /// back to where the study had got before.
     pub sites: Vec<Name>,
     /// The cluster was restored from a backup, and may go on without knowing which sums were opened after that.
-    pub after_backup: bool,
+    /// The time at which the restored cluster formed names that restore, so the waiver is no good for another.
+    pub after_backup: Option<Time>,
 }
 
 /// Why no round starts, although a quorum is online.
@@ -34,7 +35,7 @@ pub enum RetryWait {
         exposed: Vec<Name>,
     },
     /// The cluster was restored from a backup, so its record of opened sums may be incomplete.
-    WaiverAfterBackup,
+    WaiverAfterBackup { restored_at: Time },
 }
 
 impl Statement for RetryWaiver {
@@ -43,11 +44,15 @@ impl Statement for RetryWaiver {
 
 impl fmt::Display for RetryWait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self::Sites { missing, answers_due, exposed } = self else {
-            return f.write_str(
-                "The cluster was restored from a backup, and cannot know which sums were opened since. \
-                 It needs a waiver from the root: see `wardround study sign-waiver --help`.",
-            );
+        let (missing, answers_due, exposed) = match self {
+            Self::Sites { missing, answers_due, exposed } => (missing, answers_due, exposed),
+            Self::WaiverAfterBackup { restored_at: Time(millis) } => {
+                return write!(
+                    f,
+                    "The cluster was restored from a backup, and cannot know which sums were opened since. \
+                     It needs a waiver from the root, by `wardround study sign-waiver --after-backup {millis}`."
+                );
+            }
         };
         let list = |sites: &[Name]| Vec::from_iter(sites.iter().map(Name::as_str)).join(", ");
         if missing.is_empty() {

@@ -110,8 +110,9 @@ impl History {
             // A backup leaves the open inquests out.
             Event::ClusterRestored { .. } => {
                 self.inquests = Inquests::default();
-                self.retries.awaits_waiver = true;
+                self.retries.restored_at = Some(line.at);
             }
+            Event::RestoredClusterFormed => self.retries.restored_at = Some(line.at),
             // These change neither who may be counted nor who was.
             Event::Paused { .. }
             | Event::Resumed { .. }
@@ -213,7 +214,7 @@ impl History {
         let waiver = waiver.verify(root_key).or(Err(Flaw::ForgedWaiver))?;
         ensure((waiver.study, waiver.version) == (charter.digest(), newest), Flaw::ForgedWaiver)?;
         self.retries.exempt(&waiver.sites);
-        self.retries.awaits_waiver &= !waiver.after_backup;
+        self.retries.restored_at.take_if(|restored_at| waiver.after_backup == Some(*restored_at));
         Ok(())
     }
 
@@ -241,7 +242,7 @@ impl History {
         let max_rounds = self.charter.as_ref().ok_or(Flaw::NoStudy)?.max_rounds;
         // The charter's first model is among the models, and does not count.
         ensure(self.models.len() as u64 <= max_rounds, Flaw::TooManyVersions(max_rounds))?;
-        ensure(!self.retries.awaits_waiver, Flaw::WaiverMissing)?;
+        ensure(self.retries.restored_at.is_none(), Flaw::WaiverMissing)?;
         // A number used twice would let the first round's signatures be replayed in the second.
         ensure(self.last_round < Some(round), Flaw::RoundReused(round))?;
         sites.iter().try_for_each(|site| self.roster.is_innocent(site))?;

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wardround_identity::Name;
+use wardround_identity::{Name, Time};
 use wardround_secagg::retry::{Rule, SiteSet};
 
 use super::flaw::{Flaw, ensure};
@@ -13,8 +13,8 @@ use super::flaw::{Flaw, ensure};
 /// The record of one study.
 #[derive(Default)]
 pub(super) struct Retries {
-    /// The cluster was restored from a backup, and the root has not yet let it go on.
-    pub awaits_waiver: bool,
+    /// When the cluster was restored from a backup, if the root has not yet let it go on.
+    pub restored_at: Option<Time>,
     /// The generation of the newest version, and those of all the study's versions by their numbers.
     generation: u64,
     lineage: BTreeMap<u64, u64>,

@@ -24,7 +24,7 @@ fn flaw(story: &Story) -> Option<Flaw> {
 }
 
 fn waiver(sites: &str) -> RetryWaiver {
-    RetryWaiver { study: charter().digest(), version: 1, sites: names(sites), after_backup: false }
+    RetryWaiver { study: charter().digest(), version: 1, sites: names(sites), after_backup: None }
 }
 
 fn allowed(story: &Story, waiver: RetryWaiver) -> Event {
@@ -91,10 +91,20 @@ fn a_waiver_excuses_only_its_sites_and_only_if_the_root_signed_it_for_this_versi
 
 #[test]
 fn a_restored_cluster_starts_no_round_without_a_waiver_for_that() {
-    for (after_backup, expected) in [(false, Some(Flaw::WaiverMissing)), (true, None)] {
+    let (formed, earlier) = (Time(START + 500), Time(START + 499));
+    let missing = Some(Flaw::WaiverMissing);
+    for (after_backup, expected) in [(None, missing.clone()), (Some(earlier), missing), (Some(formed), None)]
+    {
         let restored = Event::ClusterRestored { version: Some(1) };
         let waiver = RetryWaiver { after_backup, ..waiver("a") };
-        assert_eq!(flaw(&retry("a b c e", |story| vec![restored, allowed(story, waiver)])), expected);
+        let story =
+            retry("a b c e", |story| vec![restored, Event::RestoredClusterFormed, allowed(story, waiver)]);
+        let lines = story.lines_with(|line| {
+            if line.event == Event::RestoredClusterFormed {
+                line.at = formed;
+            }
+        });
+        assert_eq!(story.verify(&text(&lines)).err().map(|(_, flaw)| flaw), expected);
     }
 }
 

@@ -71,9 +71,12 @@ pub async fn restore(folder: &Path, kit: &Kit, disk: Disk) -> Result<Option<Vers
     let snapshot = read.with_context(|| format!("cannot use {}", path.display()))?;
     let is_ours = snapshot.backup.study().is_none_or(|study| study.charter.verify(&kit.root).is_ok());
     ensure!(is_ours, "the backup is another alliance's; use a kit from the same root");
-    let revoked = snapshot.backup.roster().revoked_nodes();
-    if let Some(node) = kit.nodes.iter().find(|node| revoked.contains(&node.id)) {
-        bail!("node {} was revoked; take it out of every kit's cluster.toml, and use a new id", node.id);
+    let removed = snapshot.backup.removed_nodes();
+    if let Some(node) = kit.nodes.iter().find(|node| removed.contains(&node.id)) {
+        bail!(
+            "node {} was revoked or removed; take it out of every kit's cluster.toml, and use a new id",
+            node.id
+        );
     }
     let raft = node::founding(kit, false)?;
     let authority = rotation::authority(kit, snapshot.backup.rotation())?;

@@ -84,7 +84,10 @@ fn each_trouble_raises_its_own_concern_which_the_runbook_explains() {
         (|look| look.status.in_touch = false, "NoLeader", Level::Warning),
         (|look| (look.status.in_touch, look.out_of_touch_for) = (false, MINUTE), "NoLeader", Level::Critical),
         (
-            |look| look.status.retry_wait = Some(wardround_protocol::RetryWait::WaiverAfterBackup),
+            |look| {
+                look.status.retry_wait =
+                    Some(wardround_protocol::RetryWait::WaiverAfterBackup { restored_at: Default::default() })
+            },
             "RetryBlocked",
             Level::Critical,
         ),

@@ -174,7 +174,7 @@ fn a_boost_that_makes_the_study_recalibrate_convicts_its_sender() {
         study,
         version: 1,
         sites,
-        after_backup: false,
+        after_backup: None,
     })));
     alliance.save(2);
     assert_eq!((alliance.convicted(), guarded_rounds(&alliance)), (vec![3], 0));

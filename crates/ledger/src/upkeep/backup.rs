@@ -1,11 +1,13 @@
 //! The ledger without its secrets, and a new cluster's ledger made from that.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Rotation, Signed};
 use wardround_merkle::Frontier;
 use wardround_protocol::{AbortReason, Event};
 
-use crate::{Applied, Authority, Ledger, Outcome, Roster, Study};
+use crate::{Applied, Authority, Ledger, NodeId, Outcome, Study};
 
 /// Sites that outlived the backup joined rounds that it does not know of, and a number is never used twice.
 const ROUNDS_SKIPPED: u64 = 1_000_000;
@@ -34,8 +36,9 @@ impl Backup {
         self.ledger.rotation()
     }
 
-    pub fn roster(&self) -> &Roster {
-        self.ledger.roster()
+    /// The nodes that were removed or revoked.
+    pub fn removed_nodes(&self) -> &BTreeSet<NodeId> {
+        &self.ledger.lineup().removed
     }
 
     pub fn audit_frontier(&self) -> &Frontier {
@@ -58,7 +61,7 @@ impl Backup {
                     audit.record(Event::Aborted { round, reason: AbortReason::Operator });
                     study.between_rounds(audit);
                 }
-                study.opened_sums.may_be_incomplete = true;
+                study.opened_sums.restored_at = Some(at);
             }
             ledger.last_round += ROUNDS_SKIPPED;
             audit.checkpoint(authority);

@@ -19,13 +19,23 @@ impl Ledger {
         &self.nodes.lineup
     }
 
-    pub(crate) fn found(&mut self, replicas: BTreeSet<NodeId>, aggregators: BTreeSet<NodeId>) -> Outcome {
+    pub(crate) fn found(
+        &mut self,
+        replicas: BTreeSet<NodeId>,
+        aggregators: BTreeSet<NodeId>,
+        audit: &mut Audit,
+    ) -> Outcome {
         if !self.lineup().replicas.is_empty() {
             return Outcome::Moot;
         }
-        // A cluster that was restored from a backup has revoked nodes from the start.
-        let removed = self.roster.revoked_nodes().clone();
-        self.nodes.lineup = Lineup { replicas, aggregators, removed, ..Lineup::default() };
+        (self.nodes.lineup.replicas, self.nodes.lineup.aggregators) = (replicas, aggregators);
+        // One backup can be restored twice, to the same state. This time tells the two apart for the root's waiver.
+        if let Some(restored_at) =
+            self.study.as_mut().and_then(|study| study.opened_sums.restored_at.as_mut())
+        {
+            *restored_at = audit.at;
+            audit.record(Event::RestoredClusterFormed);
+        }
         Outcome::Done
     }
 

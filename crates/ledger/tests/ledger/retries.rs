@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use wardround_identity::{Digest, Name, Signed};
-use wardround_ledger::{Backup, Decision, Outcome, Rejection};
+use wardround_ledger::{Backup, Command, Decision, Outcome, Rejection};
 use wardround_protocol::{
     AbortReason, Event, Operation, Refusal, Restoration, RetryWait, RetryWaiver, Settings, Stage,
 };
@@ -298,13 +298,29 @@ fn a_cluster_restored_from_a_backup_keeps_its_record_and_waits_for_the_roots_wai
     rig.ledger = Backup::of(&rig.ledger).restore(&rig.authority).0;
     rig.operate(Operation::AllowRetry(rig.waiver(&[])));
     restore(&mut rig, 0);
-    assert_eq!(wait(&rig, 0..12), Some(RetryWait::WaiverAfterBackup));
+    let waiver = waiver_after_backup(&rig);
     assert_eq!(rig.decide(Decision::Invite((0..12).map(name).collect())), Outcome::Moot);
 
-    let waiver = root().sign(RetryWaiver { after_backup: true, ..rig.waiver(&[]).body });
     assert_eq!(rig.operate(Operation::AllowRetry(waiver)), Outcome::Done);
     assert_eq!(wait(&rig, 0..11), waiting_for(&[11], &[11]));
     rig.order(Leader::new(0..12).next(&rig).1);
+}
+
+#[test]
+fn a_waiver_after_a_backup_is_no_good_when_that_backup_is_restored_again() {
+    let mut rig = opened_and_aborted(0..12);
+    let backup = Backup::of(&rig.ledger);
+    let restore = |rig: &mut Rig| {
+        rig.ledger = backup.clone().restore(&rig.authority).0;
+        rig.now = rig.now + Duration::from_secs(1);
+        rig.apply(Command::Found { replicas: [0, 1, 2].into(), aggregators: [].into() });
+    };
+    restore(&mut rig);
+    let allow = Operation::AllowRetry(waiver_after_backup(&rig));
+    assert_eq!(rig.operate(allow.clone()), Outcome::Done);
+    restore(&mut rig);
+    assert_eq!(rig.operate(allow), Outcome::Rejected(Rejection::WaiverForAnotherRestore));
+    assert!(Leader::new(0..12).never_decides(&rig));
 }
 
 impl Rig {
@@ -315,7 +331,7 @@ impl Rig {
 
     pub fn waiver(&self, sites: &[usize]) -> Signed<RetryWaiver> {
         let study = self.ledger.study().unwrap().charter.body.digest();
-        root().sign(RetryWaiver { study, version: self.version(), sites: names(sites), after_backup: false })
+        root().sign(RetryWaiver { study, version: self.version(), sites: names(sites), after_backup: None })
     }
 }
 
@@ -353,6 +369,13 @@ fn save_a_version(rig: &mut Rig) {
 fn restore(rig: &mut Rig, from_version: u64) {
     let restoration = rig.restoration(from_version);
     assert_eq!(rig.operate(Operation::Restore(restoration)), Outcome::Done);
+}
+
+fn waiver_after_backup(rig: &Rig) -> Signed<RetryWaiver> {
+    let Some(RetryWait::WaiverAfterBackup { restored_at }) = wait(rig, 0..12) else {
+        panic!("the study does not wait for a waiver")
+    };
+    root().sign(RetryWaiver { after_backup: Some(restored_at), ..rig.waiver(&[]).body })
 }
 
 fn wait(rig: &Rig, online: Range<u32>) -> Option<RetryWait> {

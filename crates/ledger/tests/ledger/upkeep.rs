@@ -121,9 +121,23 @@ fn a_restored_ledger_reuses_no_round_and_waits_for_a_waiver() {
     let rig = Rig::at(Stage::Upload);
     let (ledger, lines) = Backup::of(&rig.ledger).restore(&rig.authority);
     assert!(ledger.round().is_none() && ledger.cursor().round > 1_000_000);
-    assert_eq!(ledger.retry_wait(rig.now, |_| true), Some(RetryWait::WaiverAfterBackup));
+    assert!(matches!(ledger.retry_wait(rig.now, |_| true), Some(RetryWait::WaiverAfterBackup { .. })));
     assert!(ledger.lineup().replicas.is_empty());
     assert!(lines[0].contains("cluster_restored") && lines[1].contains("aborted"), "{lines:?}");
+}
+
+#[test]
+fn a_restored_cluster_still_shuts_out_a_node_that_was_removed_before_the_backup() {
+    let mut rig = Rig::new();
+    let add = NodeAddress { voter: false, ..address(3) };
+    for change in [NodeChange { add: Some(add), remove: None }, NodeChange { add: None, remove: Some(3) }] {
+        assert_eq!(rig.operate(Operation::ChangeNodes(change)), Outcome::Done);
+        (0..2).for_each(|_| _ = advance(&mut rig));
+    }
+    assert!(rig.ledger.lineup().removed.contains(&3));
+    rig.ledger = Backup::of(&rig.ledger).restore(&rig.authority).0;
+    rig.apply(Command::Found { replicas: [0, 1, 2].into(), aggregators: [].into() });
+    assert!(rig.ledger.lineup().removed.contains(&3), "{:?}", rig.ledger.lineup());
 }
 
 fn address(id: u64) -> NodeAddress {

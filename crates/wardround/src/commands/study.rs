@@ -127,9 +127,10 @@ pub struct WaiverArgs {
     /// A site whose update may be exposed; repeat it for each
     #[arg(long = "site", value_name = "NAME", required_unless_present = "after_backup")]
     sites: Vec<Name>,
-    /// Let a cluster that was restored from a backup go on, although it cannot know which sums were opened since
-    #[arg(long)]
-    after_backup: bool,
+    /// Let a cluster that was restored from a backup go on, although it cannot know which sums were opened since.
+    /// `wardround status` gives the number, which names that one restore
+    #[arg(long, value_name = "NUMBER")]
+    after_backup: Option<u64>,
     /// The folder made by `wardround alliance create`
     #[arg(long, value_name = "DIR")]
     root: PathBuf,
@@ -203,6 +204,7 @@ fn sign_restore(args: RestoreArgs, output: Output) -> Result<()> {
 fn sign_waiver(args: WaiverArgs, output: Output) -> Result<()> {
     let WaiverArgs { charter, at_version: version, sites, after_backup, root, out } = args;
     let charter: Signed<Charter> = files::read_json(&charter, "a charter from `wardround study sign`")?;
+    let after_backup = after_backup.map(Time);
     let waiver =
         Root::load(&root)?.sign(RetryWaiver { study: charter.body.digest(), version, sites, after_backup });
     files::write_json(&out, &waiver)?;

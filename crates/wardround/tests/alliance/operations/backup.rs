@@ -34,8 +34,10 @@ async fn a_backup_is_restored_and_sites_that_saw_more_stop_until_their_hospitals
     assert!(status.version == version && status.retry_blocked, "{status:?}");
     assert_eq!(weight(&cluster, "--replica 1").await, at_the_backup);
 
-    assert!(cluster.run("status --kit operator").await.contains("restored from a backup"));
-    let sign = format!("study sign-waiver charter.json --at-version {version} --after-backup");
+    let told = cluster.run("status --kit operator").await;
+    assert!(told.contains("restored from a backup"));
+    let command = told.split('`').find_map(|part| part.strip_prefix("wardround study sign-waiver")).unwrap();
+    let sign = format!("study sign-waiver charter.json --at-version {version} {command}");
     cluster.office.run(&format!("{sign} --root root --out waiver.json")).await;
     cluster.run("study allow-retry waiver.json --kit operator").await;
     for (name, agent) in SITES.into_iter().zip(agents) {
