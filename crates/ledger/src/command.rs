@@ -81,6 +81,11 @@ pub enum Command {
     AdvanceChange {
         revision: u64,
     },
+    /// The leader has found the node at the address to which it was ordered to move.
+    FinishMove {
+        node: NodeId,
+        url: String,
+    },
     /// All versions before this one were read back from the archive.
     Archive {
         by: Membership,

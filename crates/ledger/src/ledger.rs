@@ -188,6 +188,7 @@ impl Ledger {
             }
             Command::Found { replicas, aggregators } => self.found(replicas, aggregators, audit),
             Command::AdvanceChange { revision } => self.advance_change(revision, audit),
+            Command::FinishMove { node, url } => self.finish_move(node, url, audit),
             Command::Archive { by, before, location } => self
                 .as_operator(&by, audit, |ledger, audit| ledger.archive(before, location, &by.name, audit)),
             Command::Recall { version, keepers, until_round } => self.recall(version, &keepers, until_round),

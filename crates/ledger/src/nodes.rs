@@ -46,6 +46,7 @@ impl Nodes {
         self.lives.remove(&node);
         self.lineup.aggregators.remove(&node);
         self.lineup.addresses.remove(&node);
+        self.lineup.moves.remove(&node);
         self.lineup.removed.insert(node);
     }
 

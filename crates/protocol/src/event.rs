@@ -212,10 +212,15 @@ pub enum Event {
         replicas: BTreeSet<u64>,
         aggregators: BTreeSet<u64>,
     },
-    NodeMoved {
+    NodeMoveOrdered {
         node: u64,
         url: String,
         by: Name,
+    },
+    /// The address is in use from here on.
+    NodeMoved {
+        node: u64,
+        url: String,
     },
     /// The versions from `from` up to `before` were read back from `location`, and the nodes may drop them.
     Archived {

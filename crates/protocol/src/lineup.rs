@@ -15,6 +15,8 @@ pub struct Lineup {
     pub aggregators: BTreeSet<u64>,
     /// Only those that an operator gave. Each party reaches the founders as its own kit says.
     pub addresses: BTreeMap<u64, String>,
+    /// The addresses to which nodes are about to move. Nobody uses one until its node has been found there.
+    pub moves: BTreeMap<u64, String>,
     /// An id is never used again, so that a removed node's kit and disk count for nothing. A revoked replica is listed
     /// here at once, and among the replicas too until the others have voted it out.
     pub removed: BTreeSet<u64>,

@@ -35,6 +35,7 @@ pub enum Operation {
     /// The leader carries it out, once the newcomer runs and has caught up.
     ChangeNodes(NodeChange),
     CancelChange(NodeChange),
+    /// The old address stays in use until the node answers at the new one instead.
     MoveNode {
         node: u64,
         url: String,

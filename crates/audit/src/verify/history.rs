@@ -126,6 +126,7 @@ impl History {
             | Event::NodeChangeOrdered { .. }
             | Event::NodeChangeCancelled { .. }
             | Event::NodesChanged { .. }
+            | Event::NodeMoveOrdered { .. }
             | Event::NodeMoved { .. }
             | Event::Archived { .. }
             | Event::KeyRotated { .. }

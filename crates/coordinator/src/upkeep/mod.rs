@@ -7,6 +7,7 @@ pub mod archive;
 pub mod backup;
 pub mod format;
 pub mod leave;
+mod moves;
 pub mod readiness;
 pub mod rotation;
 pub mod space;

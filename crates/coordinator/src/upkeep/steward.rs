@@ -14,12 +14,16 @@ use wardround_ledger::{Command, NodeId};
 use wardround_protocol::Lineup;
 use wardround_replica::Unavailable;
 
-use super::{leave, readiness, statuses};
+use super::{leave, moves, readiness, statuses};
 use crate::node::Node;
 
 const TICK: Duration = Duration::from_millis(200);
 
 pub async fn run(node: &Node, term: u64) {
+    tokio::join!(change_nodes(node, term), moves::run(node));
+}
+
+async fn change_nodes(node: &Node, term: u64) {
     loop {
         let lineup = node.ledger().lineup().clone();
         tokio::select! {

@@ -116,17 +116,30 @@ impl Ledger {
             return Err(Rejection::UnknownNode(node));
         }
         NodeAddress::check_url(node, &url).map_err(Rejection::BadAddress)?;
-        let newcomer =
-            lineup.change.as_mut().and_then(|change| change.add.as_mut()).filter(|new| new.id == node);
-        let known = match newcomer {
-            Some(newcomer) => &mut newcomer.url,
-            None => lineup.addresses.entry(node).or_default(),
-        };
-        if std::mem::replace(known, url.clone()) != url {
+        if lineup.moves.insert(node, url.clone()).as_ref() != Some(&url) {
             lineup.revision += 1;
-            audit.record(Event::NodeMoved { node, url, by: by.clone() });
+            audit.record(Event::NodeMoveOrdered { node, url: url.clone(), by: by.clone() });
+        }
+        // Nothing depends on a newcomer until the change is committed, so a wrong address for it does no harm.
+        if !lineup.committed && lineup.newcomer().is_some_and(|new| new.id == node) {
+            self.finish_move(node, url, audit);
         }
         Ok(())
+    }
+
+    pub(crate) fn finish_move(&mut self, node: NodeId, url: String, audit: &mut Audit) -> Outcome {
+        let lineup = &mut self.nodes.lineup;
+        if lineup.moves.get(&node) != Some(&url) {
+            return Outcome::Moot;
+        }
+        lineup.moves.remove(&node);
+        match lineup.change.as_mut().and_then(|change| change.add.as_mut()).filter(|new| new.id == node) {
+            Some(newcomer) => newcomer.url = url.clone(),
+            None => _ = lineup.addresses.insert(node, url.clone()),
+        }
+        lineup.revision += 1;
+        audit.record(Event::NodeMoved { node, url });
+        Outcome::Done
     }
 
     pub(crate) fn advance_change(&mut self, revision: u64, audit: &mut Audit) -> Outcome {

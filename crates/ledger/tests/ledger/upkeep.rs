@@ -90,6 +90,17 @@ fn a_revoked_newcomer_never_joins() {
 }
 
 #[test]
+fn a_new_address_is_used_only_once_the_leader_has_found_the_node_there() {
+    let (mut rig, known) = (Rig::new(), [address(1)]);
+    let finish = |id| Command::FinishMove { node: 1, url: address(id).url };
+    assert_eq!(rig.operate(Operation::MoveNode { node: 1, url: address(7).url }), Outcome::Done);
+    assert_eq!(rig.apply(finish(8)), Outcome::Moot);
+    assert_eq!(rig.ledger.lineup().update(&known), known);
+    assert_eq!([(); 2].map(|()| rig.apply(finish(7))), [Outcome::Done, Outcome::Moot]);
+    assert_eq!(rig.ledger.lineup().update(&known)[0].url, address(7).url);
+}
+
+#[test]
 fn an_archived_version_is_restored_only_once_a_majority_has_it_again() {
     let mut rig = Rig::at(Stage::Unmask);
     rig.play_until(Stage::Ended);

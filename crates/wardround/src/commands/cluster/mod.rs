@@ -54,7 +54,10 @@ pub enum Command {
     },
     /// Give up a change that is still waiting for its new node
     Cancel(Session),
-    /// Tell the nodes and the sites that a node has a new address
+    /// Announce a node's new address, before you move it
+    ///
+    /// The nodes and the sites change over once the node answers at the new address and no longer at the old one. Move
+    /// one node at a time. To call a move off, announce the old address.
     Move {
         id: u64,
         url: String,
@@ -281,7 +284,16 @@ fn describe(status: &ClusterStatus) -> String {
     let no_leader = status.leader.is_none().then(|| "no leader is heard, so this may be out of date".into());
     let archived = (status.archived_before > 0)
         .then(|| format!("the versions before {} are archived", status.archived_before));
-    let lines =
-        lineup.nodes().into_iter().map(row).chain(what_is_changing(status)).chain(archived).chain(no_leader);
+    let moves = (lineup.moves.iter()).map(|(id, url)| {
+        format!("node {id} moves to {url} once it answers there, and not at its old address")
+    });
+    let lines = lineup
+        .nodes()
+        .into_iter()
+        .map(row)
+        .chain(what_is_changing(status))
+        .chain(moves)
+        .chain(archived)
+        .chain(no_leader);
     lines.collect::<Vec<_>>().join("\n")
 }
