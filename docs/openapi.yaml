@@ -616,6 +616,7 @@ components:
         voters: {$ref: "#/components/schemas/NodeIds"}
         aggregators: {$ref: "#/components/schemas/NodeIds"}
         addresses: {type: object, additionalProperties: {type: string}, description: By id.}
+        moves: {type: object, additionalProperties: {type: string}, description: "The addresses that were announced and are not in use yet, by id."}
         removed: {$ref: "#/components/schemas/NodeIds"}
         change: {oneOf: [{$ref: "#/components/schemas/NodeChange"}, {type: "null"}]}
         committed: {type: boolean, description: The change can no longer be cancelled.}

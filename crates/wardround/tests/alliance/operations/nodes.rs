@@ -1,7 +1,12 @@
 use std::fs;
+use std::time::Duration;
 
 use rustix::process::Signal;
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::process::Child;
+use tokio::time::sleep;
+use wardround_local::free_ports;
 
 use super::{
     SITES, files_on, goes_on, has_taken_steps, log_verifies, lost_no_round, nodes, running_study,
@@ -161,6 +166,56 @@ async fn a_wrong_address_is_corrected_and_a_node_that_never_comes_is_cancelled()
     assert!(command.wait().await.unwrap().success());
     assert_eq!(nodes(&cluster).await.lineup.replicas, [1, 2, 3, 5].into());
     lost_no_round(&cluster).await;
+}
+
+/// An independent review stopped a cluster for good in this way.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_operator_cannot_end_the_cluster_by_moving_its_nodes() {
+    let mut cluster = Cluster::start("1h").await;
+    cluster.office.run("alliance issue operator thief --root root --out thief").await;
+    let addresses = cluster.office.read("thief/cluster.toml");
+    cluster.office.write("thief/cluster.toml", addresses.replace("pinned = false", "pinned = true"));
+    let leader = cluster.leader().await;
+    for id in [leader % 3 + 1, leader, (leader + 1) % 3 + 1] {
+        let order = format!("cluster move {id} https://127.0.0.1:{id} --kit thief --patience 5s");
+        _ = cluster.office.attempt(&order).await;
+    }
+    sleep(Duration::from_secs(3)).await;
+    let revoke = "roster revoke thief --role operator --kit operator";
+    cluster.run(revoke).await;
+    for id in 1..=3 {
+        cluster.kill(id).await;
+    }
+    (1..=3).for_each(|id| cluster.start_node(id));
+    cluster.run(revoke).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_address_is_used_only_once_the_node_has_left_its_old_one() {
+    let (mut cluster, _agents) = running_study().await;
+    let id = cluster.leader().await;
+    let old = cluster.office.kit("operator").nodes.iter().find(|node| node.id == id).unwrap().url.clone();
+    let relay = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    cluster.run(&format!("cluster move {id} https://{} --kit operator", relay.local_addr().unwrap())).await;
+    // The leader reaches the node through the relay twice, so it has decided on its first answer.
+    for _ in 0..2 {
+        let (mut caller, _) = relay.accept().await.unwrap();
+        let mut node = TcpStream::connect(old.trim_start_matches("https://")).await.unwrap();
+        tokio::spawn(async move { copy_bidirectional(&mut caller, &mut node).await });
+    }
+    drop(relay);
+    assert_eq!(nodes(&cluster).await.lineup.addresses, [].into());
+
+    let new = format!("127.0.0.1:{}", free_ports(1).unwrap()[0]);
+    cluster.run(&format!("cluster move {id} https://{new} --kit operator")).await;
+    cluster.stop(id).await;
+    cluster.node_options = format!("--listen {new}");
+    cluster.start_node(id);
+    cluster.run("cluster wait --kit operator").await;
+    assert_eq!(nodes(&cluster).await.lineup.addresses, [(id, format!("https://{new}"))].into());
+    cluster.kill(id % 3 + 1).await;
+    goes_on(&cluster).await;
+    log_verifies(&cluster).await;
 }
 
 async fn replace(cluster: &mut Cluster, old: u64, new: u64) {
