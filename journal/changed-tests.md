@@ -146,3 +146,12 @@ These changed with [storing the batches before the seal](storing-before-the-seal
 
 `only_nodes_in_good_standing_may_use_the_routes_between_nodes` panicked in 24 of 60 runs. It took the leader by its position in a kit's list of nodes, and that list is shorter once a node is revoked.
 It now finds the leader by its id, and expects what it did before. This awaits an independent check.
+
+## Signed restores, and restores from a backup
+
+| Test | Change |
+|---|---|
+| Every test that restores a version | The root signs the restore first. Nothing else changed. The operator's guide no longer has `study restore` among the commands that its test types. |
+| The tests of the waiver after a backup, in `ledger`, `audit` and `operations/backup.rs` | The waiver names the restore. The audit test has one more case, a waiver for another restore. |
+| An independent review's three attacks with `study restore` | They restored with an operator's kit and required a low cosine. That restore is now refused, which `steering.rs` checks. With the root's signature the cosines would be as before, and [the threat model](../docs/threat-model.md#what-an-operator-can-learn) gives them. |
+| The same review's three moves | Ported from Python to `operations/nodes.rs`. The revocations have that suite's patience of 180 s instead of 15 s. The fault was permanent. |

@@ -43,3 +43,15 @@ all three founders within seconds. Now every poll's answer carries the lineup's 
 ## Not done
 
 The deterministic simulation and the scenario runner do not change nodes, so changes have scripted tests only, and none at full size.
+
+## Moving a node
+
+An independent review stopped a cluster for good with three `cluster move` commands to dead addresses. The replicas could then commit nothing, not even the correction.
+
+| Option | Verdict |
+|---|---|
+| Refuse a move unless the node answers at the new address | A node that has yet to move could not be announced. The operator could also name a relay to the node, and switch it off later. |
+| Every party keeps both addresses and tries each | Sites, commands and peers would all need it, and two moves would push the true address out. |
+| **The leader puts the address into use once the node answers there and no longer at the old one** | Chosen. It is one loop on the leader. |
+
+The price is that nodes must move one at a time, while the others can elect a leader.

@@ -19,7 +19,7 @@ For each setting we asked whether it gives an operator a way to isolate a site t
 |---|---|---|
 | `[settings]` | signed, with ranges | They decide what an update reveals. |
 | `[optimizer]` | signed, with ranges | A tiny learning rate holds the model still, so that sites repeat their updates. |
-| `expected_training_s` | at least the signed `least_training_s` | A short time box silences the trainers that obey it. A longer one only lets slow sites finish the signed work. |
+| `expected_training_s` | at least the signed `least_training_s` | A short time box silences the trainers that obey it. The floor limits that, and does not end it: see below. A longer one only lets slow sites finish the signed work. |
 | `rounds` | at most the signed `max_rounds` | Every further sum is one more equation about each site. A charter also starts only one study, or the limit would mean nothing. |
 | `clip_outliers` | signed | Two sums that differ in how one site was clipped reveal that site. |
 | `quorum` | at least the signed one, as before | |
@@ -41,7 +41,18 @@ The table gives the cosine of the estimate with the victim's update, as the medi
 | 10 | 0.87, 0.98 | 0.31, 0.66 | 0.21, 0.56 |
 | 30 | 0.81, 0.98 | 0.26, 0.75 | 0.17, 0.72 |
 
-So with these settings, revoking a site shows little more than one sum does. That depends on the recipe: a study that signs large batches and small steps is open to the attack from the start.
+We concluded that with these settings, revoking a site shows little more than one sum does. **That was wrong, because the replay left out `study restore`.** A second independent review used it on real processes.
+A restore and then a shorter time box gave the slowest site's update with a cosine of 0.999999. Repeated restores, with the victim and the two lightest sites revoked to satisfy the retry rule, gave 0.92 on the sepsis example.
+
+| Remedy | Verdict |
+|---|---|
+| Have the retry rule compare time boxes and weights as well as sets | It would close two levers, and leave the next one open. |
+| Remove `study restore` | A study needs a way back from a poisoned version. |
+| **The root signs each restore**, for one study, one source version and one newest version | Chosen. An operator alone can no longer get two steps from one model. |
+
+We then ran both attacks without a restore, on consecutive versions, once each. With the review's logistic trainer, whose model barely moves in a step, they still gave 0.9997 (time box) and 0.9999 (revoking the victim alone), against 0.82 from one sum.
+On the sepsis example, revoking gave 0.43, and 0.47 from seven steps on each side, against 0.24. The script was the review's with the restore taken out, and was not kept.
+So the signature takes away the operator's way to hold a model still, but a recipe that moves the model slowly is open to the attack anyway. Only noise at the sites would bound that. The [threat model](../docs/threat-model.md#what-an-operator-can-learn) says so.
 
 Only numbers can be amendable. A list of allowed strings would be easy to add, but no study has needed one. The check compares the text of the settings, not parsed values, because JSON parsers disagree about repeated keys.
 
