@@ -54,6 +54,8 @@ Each was noticed on rereading the design, written as a test, and seen to fail be
 
 The simulator's first run with a rotation stalled too. Its sites had renewed, but its own readers and its lookout had never needed to, and did not. They do now.
 
+A second review then showed that a rotation could be moved to another place in the log. The root now [signs a checkpoint into it](second-review.md#a-rotation-could-be-moved).
+
 ## What it costs
 
 We ran `scenarios/steady_load.toml` with 400 sites, 300 invited, a quorum of 200, 90,400 parameters and 2 s of training, on a debug build and a very busy machine. It had four rotations in twelve rounds, and the leader was killed during the last.

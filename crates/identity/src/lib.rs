@@ -32,6 +32,6 @@ pub use kit::Kit;
 pub use membership::{Membership, Role};
 pub use name::{BadName, Name};
 pub use root::{Root, Terms};
-pub use rotation::{EncryptedKeys, FIRST_GENERATION, Keyring, Rotation};
+pub use rotation::{Anchor, EncryptedKeys, FIRST_GENERATION, Keyring, Rotation};
 pub use signing::{BadSignature, PublicKey, Signature, Signed, SigningKey, Statement};
 pub use time::Time;

@@ -3,8 +3,8 @@ use std::time::Duration;
 
 use crate::files::Folder;
 use crate::{
-    Certificate, ClusterKey, EncryptedKeys, FIRST_GENERATION, Keyring, Kit, KitError, Membership, Name,
-    NodeAddress, PublicKey, Role, Rotation, Signed, SigningKey, Statement, Time,
+    Anchor, Certificate, ClusterKey, EncryptedKeys, FIRST_GENERATION, Keyring, Kit, KitError, Membership,
+    Name, NodeAddress, PublicKey, Role, Rotation, Signed, SigningKey, Statement, Time,
 };
 
 /// The alliance's offline key, with what it hands out in kits. No coordinator ever holds it.
@@ -98,11 +98,11 @@ impl Root {
     }
 
     /// Makes the next cluster key, for these nodes alone. Save the root afterwards, so that later kits have it.
-    pub fn rotate(&mut self, nodes: impl IntoIterator<Item = u64>) -> Signed<Rotation> {
+    pub fn rotate(&mut self, nodes: impl IntoIterator<Item = u64>, anchor: Anchor) -> Signed<Rotation> {
         let generation = self.generation() + 1;
         let membership = self.sign(cluster_membership(generation, &self.later_key(generation)));
         self.newest_key = Some(membership.clone());
-        self.rotation(membership, nodes)
+        self.rotation(membership, Some(anchor), nodes)
     }
 
     /// A whole kit, private key included. A real hospital makes its own key instead: see [`crate::EnrolmentRequest`].
@@ -114,7 +114,9 @@ impl Root {
         if let Role::Node { id } = role {
             let keyring = Keyring::new(id, self.cluster.clone(), self.rotation_key(id));
             if let Some(newest) = self.newest_key.clone() {
-                keyring.open(&self.rotation(newest, [id]), &self.public()).expect("this root signed it");
+                keyring
+                    .open(&self.rotation(newest, None, [id]), &self.public())
+                    .expect("this root signed it");
             }
             kit.cluster = Some(keyring);
         }
@@ -133,13 +135,14 @@ impl Root {
     fn rotation(
         &self,
         membership: Signed<Membership>,
+        anchor: Option<Anchor>,
         nodes: impl IntoIterator<Item = u64>,
     ) -> Signed<Rotation> {
         let keys: Vec<_> =
             (FIRST_GENERATION + 1..=self.generation()).map(|later| self.later_key(later)).collect();
         let copy = |id| EncryptedKeys::new(id, &keys, &membership.body, &self.rotation_key(id));
         let copies = nodes.into_iter().map(copy).collect();
-        self.sign(Rotation { membership, copies })
+        self.sign(Rotation { membership, anchor, copies })
     }
 
     fn later_key(&self, generation: u32) -> SigningKey {

@@ -11,6 +11,7 @@ use aes_gcm::aead::Aead;
 use aes_gcm::{Aes256Gcm, KeyInit};
 use parking_lot::RwLock;
 use serde::{Deserialize, Serialize};
+use wardround_merkle::Hash;
 use zeroize::Zeroizing;
 
 use crate::files::Folder;
@@ -24,8 +25,21 @@ pub const FIRST_GENERATION: u32 = 1;
 pub struct Rotation {
     /// Certifies the new key, and gives its generation.
     pub membership: Signed<Membership>,
+    /// The log in which the key may change. A new node's kit gets its keys in a rotation that has none, and that no
+    /// log accepts.
+    pub anchor: Option<Anchor>,
     /// Each copy also holds the keys since the first, since a node may have to replay the log from there.
     pub copies: Vec<EncryptedKeys>,
+}
+
+/// A recent checkpoint of the audit log: the Merkle root over its first `size` lines.
+///
+/// The log must hold that checkpoint above the rotation. Otherwise a coordinator could move the rotation to the first
+/// line, and call all that it had signed before the work of a retired key.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Anchor {
+    pub size: u64,
+    pub root: Hash,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,12 +82,7 @@ impl Rotation {
 
 impl EncryptedKeys {
     /// `keys` are all from the second generation up to the one that `membership` certifies.
-    pub(crate) fn new(
-        node: u64,
-        keys: &[SigningKey],
-        membership: &Membership,
-        rotation_key: &SigningKey,
-    ) -> Self {
+    pub fn new(node: u64, keys: &[SigningKey], membership: &Membership, rotation_key: &SigningKey) -> Self {
         let seeds =
             Zeroizing::new(keys.iter().map(SigningKey::seed).flat_map(|seed| *seed).collect::<Vec<_>>());
         let ciphertext = cipher(membership, rotation_key).encrypt(&NONCE.into(), &seeds[..]);
@@ -113,7 +122,7 @@ impl Keyring {
 
     /// Takes this node's keys from the rotation. Returns false if it has none for this node, or is old news.
     pub(crate) fn open(&self, rotation: &Signed<Rotation>, root: &PublicKey) -> Result<bool, BadSignature> {
-        let Rotation { membership, copies } = rotation.verify(root)?;
+        let Rotation { membership, copies, .. } = rotation.verify(root)?;
         let mut later = self.later.write();
         let is_known = |known: &Opened| {
             known.rotation == *rotation || known.rotation.body.generation() > rotation.body.generation()

@@ -3,9 +3,12 @@ use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use tempfile::{TempDir, tempdir};
-use wardround_identity::{Admission, EnrolmentRequest, Kit, KitError, NodeAddress, Role, Root, Terms, Time};
+use wardround_identity::{
+    Admission, Anchor, EnrolmentRequest, Kit, KitError, NodeAddress, Role, Root, Terms, Time,
+};
 
 const HOUR: Duration = Duration::from_secs(3600);
+const ANCHOR: Anchor = Anchor { size: 1, root: wardround_merkle::Hash([1; 32]) };
 
 fn root() -> Root {
     Root::generate(vec![NodeAddress { id: 1, url: "https://one.example.org:443".into(), voter: true }])
@@ -118,7 +121,7 @@ fn an_admission_completes_only_the_kit_that_asked_for_it() {
 fn a_copy_of_a_new_cluster_key_opens_only_for_the_node_that_it_was_made_for() {
     let mut root = root();
     let [kept, stolen] = [1, 2].map(|id| root.node_kit(id, &Terms::default()));
-    let rotation = root.rotate([1]);
+    let rotation = root.rotate([1], ANCHOR);
     // Even with the root's signature on the swap, the other node's copy is of no use.
     let mut swapped = rotation.body.clone();
     swapped.copies[0].node = 2;
@@ -136,7 +139,7 @@ fn a_kit_never_goes_back_to_an_older_cluster_key() {
     let mut root = root();
     let dir = saved(&site(&root));
     let [one, another] = [(); 2].map(|()| Kit::load(&dir).unwrap());
-    let (second, third) = (root.rotate([1]), root.rotate([1]));
+    let (second, third) = (root.rotate([1], ANCHOR), root.rotate([1], ANCHOR));
     one.accept_rotation(&third).unwrap();
     for kit in [&one, &another] {
         kit.accept_rotation(&second).unwrap();

@@ -86,4 +86,9 @@ pub enum Rejection {
         "the rotation leaves out node {0}; revoke or remove that node first, or make a rotation that includes it"
     )]
     RotationLeavesOut(u64),
+    #[error(
+        "the rotation names no checkpoint that this cluster's audit log holds; export the log again, and make a \
+         rotation from that. If the export was this cluster's, give it to the auditor, since the log has been rewritten"
+    )]
+    RotationForAnotherLog,
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Membership, Name, PublicKey, Role, Signature, Signed, Time};
+use wardround_identity::{Digest, Membership, Name, PublicKey, Role, Rotation, Signature, Signed, Time};
 use wardround_model::Metrics;
 
 use crate::{
@@ -238,10 +238,9 @@ pub enum Event {
     },
     /// The restored cluster has formed. The root's waiver must name the time of this line.
     RestoredClusterFormed,
-    /// The cluster key that `signer` names signs from here on. Only these nodes were given it.
+    /// The cluster key that `rotation` certifies signs from here on. Its anchor is a checkpoint above this line.
     KeyRotated {
-        signer: Signed<Membership>,
-        nodes: BTreeSet<u64>,
+        rotation: Box<Signed<Rotation>>,
         by: Name,
     },
     /// The cluster's signature over all the lines before this one.

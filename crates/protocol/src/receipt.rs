@@ -1,7 +1,7 @@
 //! A site's proof that the audit log holds its acceptance.
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Membership, PublicKey, Signed, Statement};
+use wardround_identity::{Anchor, Membership, PublicKey, Signed, Statement};
 use wardround_merkle::Hash;
 
 use crate::{Event, Line, Upload};
@@ -45,6 +45,12 @@ impl Checkpoint {
     ) -> Result<&'a Self, BadReceipt> {
         let signer = signer.verify(root_key).ok().filter(|signer| signer.role.generation().is_some());
         signer.and_then(|signer| signed.verify(&signer.key).ok()).ok_or(BadReceipt::Signature)
+    }
+}
+
+impl From<Checkpoint> for Anchor {
+    fn from(Checkpoint { size, root }: Checkpoint) -> Self {
+        Self { size, root }
     }
 }
 

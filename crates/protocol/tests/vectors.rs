@@ -6,7 +6,9 @@ use std::collections::BTreeMap;
 use std::{env, fs};
 
 use serde::Serialize;
-use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Time, codec};
+use wardround_identity::{
+    Anchor, Digest, EncryptedKeys, Membership, Name, Role, Rotation, Signed, SigningKey, Time, codec,
+};
 use wardround_model::UpdateLimits;
 use wardround_protocol::*;
 use wardround_secagg::{Ring, Secret, Secrets};
@@ -85,6 +87,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         first.key.sign(Confirmation { round: ROUND, context: context.digest(), seal: seal.digest() });
     BTreeMap::from([
         ("membership", hex(&first.membership)),
+        ("rotation", hex(&rotation(&root))),
         ("charter", hex(&charter)),
         ("invitation", hex(&invitation)),
         ("keys", hex(&committee.holders[0].keys)),
@@ -97,6 +100,16 @@ fn vectors() -> BTreeMap<&'static str, String> {
         ("complaint", hex(&first.complaint(&context, &cohort.members[1].dealing.body))),
         ("release", hex(&first.release(&context, by_place().map(|index| &deals[index])))),
     ])
+}
+
+/// The new cluster key has the seed `[101; 32]`, and node 1's rotation key has `[102; 32]`.
+fn rotation(root: &SigningKey) -> Signed<Rotation> {
+    let key = SigningKey::from_seed([101; 32]);
+    let (name, role) = ("cluster".parse().unwrap(), Role::Cluster { generation: 2 });
+    let membership = Membership { name, role, key: key.public(), region: None, not_after: Time(2_000) };
+    let copies = vec![EncryptedKeys::new(1, &[key], &membership, &SigningKey::from_seed([102; 32]))];
+    let anchor = Some(Anchor { size: 1, root: wardround_merkle::Hash::of_leaf(b"line") });
+    root.sign(Rotation { membership: root.sign(membership), anchor, copies })
 }
 
 impl Site {

@@ -17,6 +17,15 @@ pub struct Evidence {
     /// Signed roots, by the size of their tree and the generation of the cluster key that signed them.
     roots: BTreeMap<(u64, u32), Hash>,
     newest_generation: u32,
+    waives_retired_keys: bool,
+}
+
+/// The cluster key that signs at some line of the log.
+#[derive(Clone, Copy)]
+pub(super) struct Signer {
+    pub generation: u32,
+    /// How many lines the root vouched for when it made this key.
+    pub anchored: u64,
 }
 
 /// The fields that receipts and `checkpoint` lines share, and those that receipts add.
@@ -33,6 +42,14 @@ impl Evidence {
     /// For someone who has heard of this generation of the cluster key. An export must then be signed by it or a later.
     pub fn since_generation(newest_generation: u32) -> Self {
         Self { newest_generation, ..Self::default() }
+    }
+
+    /// Sets aside what a cluster key signed for lines after its replacement, as the work of a thief.
+    ///
+    /// This is the auditor's decision, because a coordinator that drops the last lines before a rotation leaves the
+    /// same evidence. It never reaches the lines that the root vouched for, since those come before the rotation.
+    pub fn waive_retired_keys(&mut self) {
+        self.waives_retired_keys = true;
     }
 
     /// Adds the checkpoints in a file of JSON lines: a site's receipts, an earlier export, or `checkpoint` lines
@@ -56,20 +73,29 @@ impl Evidence {
         if count == 0 { Err(VerifyError::NoEvidence) } else { Ok(count) }
     }
 
-    /// Checks the roots for the log so far, whose cluster key is of `generation`. Returns how many do not count,
-    /// because a key signed them that had been replaced by then.
-    pub(super) fn check_prefix(&self, frontier: &Frontier, generation: u32) -> Result<u64, Flaw> {
-        let size = frontier.size();
-        let mut counting = self.roots.range((size, generation)..=(size, u32::MAX));
-        ensure(counting.all(|(_, root)| *root == frontier.root()), Flaw::Forked { size })?;
-        Ok(self.roots.range((size, 0)..(size, generation)).count() as u64)
+    /// Checks the roots for the log so far. Returns how many do not count, because a key signed them that had been
+    /// replaced by then.
+    pub(super) fn check_prefix(&self, frontier: &Frontier, signer: Signer) -> Result<u64, Flaw> {
+        let (size, Signer { generation, anchored }) = (frontier.size(), signer);
+        let agrees = |(_, root): (_, &Hash)| *root == frontier.root();
+        ensure(self.roots.range((size, generation)..=(size, u32::MAX)).all(agrees), Flaw::Forked { size })?;
+        let retired = self.roots.range((size, 0)..(size, generation));
+        ensure(
+            self.waives_retired_keys || retired.clone().all(agrees),
+            Flaw::RetiredKeyDisagrees { size, anchored },
+        )?;
+        Ok(retired.count() as u64)
     }
 
     /// Like [`Self::check_prefix`], for what lies beyond the export's last line.
-    pub(super) fn check_end(&self, lines: u64, generation: u32) -> Result<u64, Flaw> {
+    pub(super) fn check_end(&self, lines: u64, signer: Signer) -> Result<u64, Flaw> {
+        let Signer { generation, anchored } = signer;
         let beyond = || self.roots.range((lines + 1, 0)..).map(|(key, _)| *key);
         if let Some((size, _)) = beyond().rfind(|&(_, signer)| signer >= generation) {
             return Err(Flaw::Truncated { size });
+        }
+        if let Some((size, _)) = beyond().next().filter(|_| !self.waives_retired_keys) {
+            return Err(Flaw::RetiredKeyDisagrees { size, anchored });
         }
         let newest = self.newest_generation;
         ensure(generation >= newest, Flaw::RetiredKey { found: generation, newest })?;

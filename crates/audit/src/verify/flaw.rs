@@ -47,8 +47,13 @@ pub enum Flaw {
         "the checkpoint is signed by the cluster key of generation {found}, where that of {current} belongs"
     )]
     WrongGeneration { current: u32, found: u32 },
-    #[error("the root did not sign this cluster key, or it is no newer than the one before")]
+    #[error("the root did not sign this rotation, or its key is no newer than the one before")]
     ForgedRotation,
+    #[error(
+        "the root signed this rotation for a log with a checkpoint that is not above it: the rotation was moved, or \
+         the log was rewritten"
+    )]
+    MovedRotation,
     #[error(
         "the export ends under the cluster key of generation {found}, which generation {newest} has replaced, so the \
          holder of a retired node's kit could have made it; export again, and give this one with --against"
@@ -64,6 +69,12 @@ pub enum Flaw {
     Forked { size: u64 },
     #[error("the export ends here, but the coordinator has signed for {size} lines: it is older, or was cut")]
     Truncated { size: u64 },
+    #[error(
+        "a cluster key that this log shows as replaced signed for another log of {size} lines. Either the coordinator \
+         has dropped lines from after the root's checkpoint of {anchored} lines, or someone used a retired node's kit. \
+         Only if you know the second to be true, pass --waive-retired-keys"
+    )]
+    RetiredKeyDisagrees { size: u64, anchored: u64 },
 
     // The roster.
     #[error("the root did not sign this membership for the site {0}")]

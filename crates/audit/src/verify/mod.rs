@@ -1,6 +1,6 @@
 //! Checking an export offline, trusting nothing but the alliance's root key.
 //!
-//! One pass does it, remembering only the tree's right edge, the roster, the opened sets and the open round.
+//! One pass does it, remembering only the tree's right edge, its checkpoints, the roster, the opened sets and the open round.
 //! The signatures show that the coordinator wrote these lines; the rules show that what it wrote keeps its promises.
 
 mod evidence;
@@ -14,11 +14,12 @@ mod round;
 use std::fmt;
 use std::io::BufRead;
 
-use wardround_identity::{FIRST_GENERATION, Membership, PublicKey, Signed, Time};
+use wardround_identity::{Anchor, FIRST_GENERATION, Membership, PublicKey, Rotation, Signed, Time};
 use wardround_merkle::Frontier;
 use wardround_protocol::{Checkpoint, Event, Line};
 
 pub use self::evidence::Evidence;
+use self::evidence::Signer;
 use self::flaw::ensure;
 pub use self::flaw::{Flaw, VerifyError};
 use self::history::History;
@@ -39,8 +40,8 @@ pub fn verify(
         evidence,
         frontier: Frontier::default(),
         at: Time::default(),
-        signed: None,
-        generation: FIRST_GENERATION,
+        checkpoints: Vec::new(),
+        signer: Signer { generation: FIRST_GENERATION, anchored: 0 },
         by_retired_keys: 0,
         history: History::default(),
     };
@@ -58,8 +59,8 @@ pub struct Report {
     pub until: Time,
     /// Of the cluster key that signed the last line.
     pub generation: u32,
-    /// Checkpoints in the evidence that a cluster key signed for lines after its replacement. They do not count, but
-    /// show that someone used a retired node's kit.
+    /// Checkpoints in the evidence that a cluster key signed for lines after its replacement. They do not count.
+    /// One that disagrees with the log fails the check, unless [`Evidence::waive_retired_keys`] was called.
     pub by_retired_keys: u64,
     pub tally: Tally,
 }
@@ -69,9 +70,9 @@ struct Verifier<'a> {
     evidence: &'a Evidence,
     frontier: Frontier,
     at: Time,
-    signed: Option<Checkpoint>,
-    /// Of the cluster key that signs at this line.
-    generation: u32,
+    /// All so far, since a rotation may name any of them.
+    checkpoints: Vec<Checkpoint>,
+    signer: Signer,
     by_retired_keys: u64,
     history: History,
 }
@@ -88,14 +89,13 @@ impl Verifier<'_> {
             // Nothing signs an export's last line, so none of its fields may be free.
             ensure(line.at == self.at, Flaw::CheckpointTime)?;
         }
-        if let Event::KeyRotated { signer, .. } = &line.event {
-            let generation = signer.verify(self.root_key).ok().and_then(|signer| signer.role.generation());
-            self.generation = generation.filter(|&new| new > self.generation).ok_or(Flaw::ForgedRotation)?;
+        if let Event::KeyRotated { rotation, .. } = &line.event {
+            self.check_rotation(rotation)?;
         }
         self.at = line.at;
         self.history.record(line, self.root_key)?;
         self.frontier.push(text);
-        self.by_retired_keys += self.evidence.check_prefix(&self.frontier, self.generation)?;
+        self.by_retired_keys += self.evidence.check_prefix(&self.frontier, self.signer)?;
         Ok(())
     }
 
@@ -106,24 +106,37 @@ impl Verifier<'_> {
     ) -> Result<(), Flaw> {
         let checkpoint =
             *Checkpoint::verify(signed, signer, self.root_key).or(Err(Flaw::CheckpointSignature))?;
-        let (current, found) = (self.generation, signer.body.role.generation().unwrap_or_default());
+        let (current, found) = (self.signer.generation, signer.body.role.generation().unwrap_or_default());
         ensure(found == current, Flaw::WrongGeneration { current, found })?;
         let truth = Checkpoint { size: self.frontier.size(), root: self.frontier.root() };
-        let from_line = self.signed.map_or(0, |signed| signed.size) + 1;
+        let from_line = self.checkpoints.last().map_or(0, |signed| signed.size) + 1;
         ensure(checkpoint == truth, Flaw::CheckpointRoot { from_line })?;
-        self.signed = Some(checkpoint);
+        self.checkpoints.push(checkpoint);
+        Ok(())
+    }
+
+    fn check_rotation(&mut self, signed: &Signed<Rotation>) -> Result<(), Flaw> {
+        let rotation = signed.verify(self.root_key).or(Err(Flaw::ForgedRotation))?;
+        let generation = rotation.generation();
+        ensure(generation > self.signer.generation, Flaw::ForgedRotation)?;
+        let is_above = |anchor: &Anchor| self.checkpoints.iter().rev().any(|&known| *anchor == known.into());
+        let anchor = rotation.anchor.filter(is_above).ok_or(Flaw::MovedRotation)?;
+        self.signer = Signer { generation, anchored: anchor.size };
         Ok(())
     }
 
     fn finish(self) -> Result<Report, Flaw> {
         let lines = self.frontier.size();
-        let checkpoint =
-            self.signed.filter(|signed| signed.size + 1 == lines).ok_or(Flaw::NoFinalCheckpoint)?;
-        let by_retired_keys = self.by_retired_keys + self.evidence.check_end(lines, self.generation)?;
+        let checkpoint = *self
+            .checkpoints
+            .last()
+            .filter(|signed| signed.size + 1 == lines)
+            .ok_or(Flaw::NoFinalCheckpoint)?;
+        let by_retired_keys = self.by_retired_keys + self.evidence.check_end(lines, self.signer)?;
         Ok(Report {
             checkpoint,
             until: self.at,
-            generation: self.generation,
+            generation: self.signer.generation,
             by_retired_keys,
             tally: self.history.into_tally(),
         })

@@ -7,10 +7,11 @@ use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures::stream;
-use wardround_identity::Role;
-use wardround_ledger::Command;
+use wardround_audit::Store;
+use wardround_identity::{Role, Rotation, Signed};
+use wardround_ledger::{Command, Rejection};
 use wardround_merkle::Hash;
-use wardround_protocol::{AuditQuery, ConsistencyQuery};
+use wardround_protocol::{AuditQuery, ConsistencyQuery, Event, Line};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
@@ -49,6 +50,25 @@ pub async fn consistency(call: Call) -> Reply<Json<Vec<Hash>>> {
         )));
     }
     Ok(Json(call.node.machine.read_audit(move |store| store.prove_consistency(old_size, new_size)).await?))
+}
+
+/// Refuses a rotation unless the log holds its anchor as a `checkpoint` line, which is what `audit verify` will ask.
+/// The log only grows, so this still holds when the rotation is applied.
+pub async fn check_anchor(node: &Node, rotation: &Signed<Rotation>) -> Reply<()> {
+    let rejected = |rejection: Rejection| Failure::Rejected(rejection.to_string());
+    let rotation =
+        rotation.verify(&node.config.kit.root).map_err(|_| rejected(Rejection::ForeignRotation))?;
+    node.barrier().await?;
+    if let Some(anchor) = rotation.anchor.filter(|anchor| anchor.size < size(node)) {
+        let read = move |store: &Store| store.lines(anchor.size, anchor.size + 1, PAGE_BYTES);
+        let line = serde_json::from_slice(&node.machine.read_audit(read).await?);
+        if let Ok(Line { event: Event::Checkpoint { checkpoint, .. }, .. }) = line
+            && anchor == checkpoint.body.into()
+        {
+            return Ok(());
+        }
+    }
+    Err(rejected(Rejection::RotationForAnotherLog))
 }
 
 fn size(node: &Node) -> u64 {

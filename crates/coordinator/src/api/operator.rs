@@ -12,8 +12,8 @@ use wardround_net::blocking;
 use wardround_protocol::{MAX_MODEL_BYTES, NewStudy, OperateQuery, Operation, Refusal};
 
 use super::call::Call;
-use super::cluster;
 use super::failure::{Failure, Reply};
+use super::{audit, cluster};
 use crate::files;
 use crate::peers::FileLabel;
 use crate::peers::majority::keep_on_majority;
@@ -28,6 +28,7 @@ pub async fn operate(call: Call, body: Body) -> Reply<Vec<u8>> {
     match &operation {
         Operation::Restore(restoration) => cluster::recall(&call, restoration.body.from_version).await?,
         Operation::RevokeNode(id) => cluster::check_that_it_can_be_spared(&call.node, *id).await?,
+        Operation::RotateKey(rotation) => audit::check_anchor(&call.node, rotation).await?,
         _ => {}
     }
     let revokes = matches!(

@@ -38,7 +38,11 @@ impl Ledger {
         if let Some(&left_out) = (&lineup.nodes() - &lineup.removed).difference(&nodes).next() {
             return Err(Rejection::RotationLeavesOut(left_out));
         }
-        audit.record(Event::KeyRotated { signer: rotation.membership.clone(), nodes, by: by.clone() });
+        // The ledger keeps no earlier roots, so the node that proposes the entry compares the anchor's with its store.
+        if rotation.anchor.is_none_or(|anchor| anchor.size >= audit.next_seq()) {
+            return Err(Rejection::RotationForAnotherLog);
+        }
+        audit.record(Event::KeyRotated { rotation: Box::new(signed.clone()), by: by.clone() });
         self.rotation = Some(signed);
         Ok(())
     }

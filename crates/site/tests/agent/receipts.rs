@@ -1,11 +1,11 @@
 use std::fs;
 
 use tokio::time::sleep;
-use wardround_identity::Digest;
+use wardround_identity::{Anchor, Digest, Terms};
 use wardround_protocol::{Notice, Stage};
 use wardround_site::Stopped;
 
-use crate::fake::Request;
+use crate::fake::{Cluster, Request};
 use crate::rig::*;
 
 #[tokio::test(start_paused = true)]
@@ -45,6 +45,23 @@ async fn a_rewritten_log_stops_the_site_for_good_even_across_a_reboot() {
     rig.boot();
     assert!(matches!(rig.exit().await, Err(Stopped::HistoryRewritten { .. })));
     assert_eq!(rig.state().requests.len(), requests);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_cluster_key_does_not_excuse_a_log_that_drops_an_earlier_receipt() {
+    let (mut rig, _) = Rig::running().await;
+    rig.upload().await;
+    rig.next_round();
+    rig.cut_power().await;
+    let root = &mut rig.play.root;
+    let rotation = root.rotate([1], Anchor { size: 0, root: Default::default() });
+    let key =
+        root.node_kit(1, &Terms::default()).cluster.unwrap().key_for(&rotation.body.membership).unwrap();
+    rig.cluster = Cluster::new(key, rig.play.kits[0].clone(), rig.play.model.bytes().clone());
+    rig.state().audit = vec!["the rotation".into()];
+    rig.boot();
+    rig.upload().await;
+    assert!(matches!(rig.exit().await, Err(Stopped::HistoryRewritten { .. })));
 }
 
 #[tokio::test(start_paused = true)]

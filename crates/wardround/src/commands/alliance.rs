@@ -1,13 +1,16 @@
 //! What the root key does. None of it needs a network.
 
+use std::fs::File;
+use std::io::{BufRead, BufReader};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
 use wardround_identity::{
     Admission, EnrolmentRequest, Kit, Name, NodeAddress, PublicKey, Role, Root, Rotation, Signed, Terms, Time,
 };
+use wardround_protocol::{Checkpoint, Event, Line};
 
 use crate::files;
 use crate::output::Output;
@@ -69,6 +72,9 @@ pub enum Command {
         /// The ids of all the nodes that stay in the cluster, such as 1,2,4; no other can read the new key
         #[arg(long, value_name = "IDS", value_delimiter = ',', required = true)]
         nodes: Vec<u64>,
+        /// A fresh `wardround audit export`, or only its last line. The root vouches for the log up to there
+        #[arg(long, value_name = "FILE")]
+        checkpoint: PathBuf,
         /// The rotation; it holds no secret
         #[arg(long, value_name = "FILE")]
         out: PathBuf,
@@ -116,7 +122,9 @@ pub fn run(command: Command, output: Output) -> Result<()> {
             );
             output.print(json!({ "membership": kit.membership().body }), text)
         }
-        Command::RotateKey { root, nodes, out } => rotate_key(&root, nodes, &out, output),
+        Command::RotateKey { root, nodes, checkpoint, out } => {
+            rotate_key(&root, nodes, &checkpoint, &out, output)
+        }
         Command::Admit { request, expect_key, region, grant, out } => {
             let request: Signed<EnrolmentRequest> =
                 files::read_json(&request, "a request from `wardround enrol request`")?;
@@ -189,18 +197,34 @@ fn issue(role: Staff, name: Name, url: Option<String>, grant: &Grant) -> Result<
 }
 
 /// The root is saved first, so that it never makes two rotations of one generation for different nodes.
-fn rotate_key(dir: &Path, nodes: Vec<u64>, out: &Path, output: Output) -> Result<()> {
+fn rotate_key(dir: &Path, nodes: Vec<u64>, export: &Path, out: &Path, output: Output) -> Result<()> {
     let mut root = Root::load(dir)?;
-    let rotation = root.rotate(nodes.clone());
+    let (checkpoint, at) = last_checkpoint(export, &root.public())?;
+    let rotation = root.rotate(nodes.clone(), checkpoint.into());
     root.save(dir)?;
     files::write_json(out, &rotation)?;
     let (generation, out) = (rotation.body.generation(), out.display());
     let text = format!(
         "Made the cluster key of generation {generation}, for the nodes {nodes:?}.\n\
+         It can only follow the audit log's first {} lines, which end at {at}. If that is not recent, destroy {out} \
+         and ask for a fresh export.\n\
          Give {out} to the operator for `cluster rotate-key`, and copy {} to its second place again.",
+        checkpoint.size,
         dir.display()
     );
-    output.print(json!({ "generation": generation, "nodes": nodes }), text)
+    output.print(json!({ "generation": generation, "nodes": nodes, "checkpoint": checkpoint }), text)
+}
+
+/// The checkpoint on which an export ends, and the time on that line.
+fn last_checkpoint(export: &Path, root: &PublicKey) -> Result<(Checkpoint, Time)> {
+    let read = |file| BufReader::new(file).lines().try_fold(String::new(), |_, line| line);
+    let last =
+        File::open(export).and_then(read).with_context(|| format!("cannot read {}", export.display()))?;
+    let Ok(Line { at, event: Event::Checkpoint { checkpoint, signer }, .. }) = serde_json::from_str(&last)
+    else {
+        bail!("{} does not end with a checkpoint; make it with `wardround audit export`", export.display());
+    };
+    Ok((*Checkpoint::verify(&checkpoint, &signer, root)?, at))
 }
 
 fn admit(

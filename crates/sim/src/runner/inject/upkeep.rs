@@ -1,5 +1,6 @@
 //! The operator's work on the cluster. The study and its faults go on meanwhile.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use wardround_coordinator::backup::Snapshot;
 use wardround_identity::Root;
-use wardround_protocol::{NodeChange, Operation};
+use wardround_protocol::{AuditQuery, Checkpoint, Event, Line, NodeChange, Operation};
 
 use crate::record::Fact;
 use crate::runner::processes::cluster::Cluster;
@@ -89,10 +90,23 @@ async fn rotate_key(stage: &Stage, root: &mut Root) -> anyhow::Result<()> {
     let removed = stage.operator.cluster().await?.lineup.removed;
     let nodes =
         stage.wiring.with_newcomers().into_iter().map(|node| node.id).filter(|id| !removed.contains(id));
-    stage.operate(Operation::RotateKey(Box::new(root.rotate(nodes)))).await?;
+    let anchor = last_checkpoint(stage).await?.into();
+    stage.operate(Operation::RotateKey(Box::new(root.rotate(nodes, anchor)))).await?;
     // Any request through the client renews the operator's certificate, which the lookout uses without renewing it.
     stage.operator.cluster().await?;
     Ok(())
+}
+
+async fn last_checkpoint(stage: &Stage) -> anyhow::Result<Checkpoint> {
+    let mut last = None;
+    let visit = |line: &[u8]| {
+        if let Ok(Line { event: Event::Checkpoint { checkpoint, .. }, .. }) = serde_json::from_slice(line) {
+            last = Some(checkpoint.body);
+        }
+        ControlFlow::<()>::Continue(())
+    };
+    _ = stage.operator.each_audit_line(AuditQuery { from: 0, unsigned: false }, visit).await?;
+    last.context("the audit log has no checkpoint")
 }
 
 async fn archive(stage: &Stage, before: u64) -> anyhow::Result<()> {

@@ -24,9 +24,12 @@ pub struct Args {
     /// A site's receipts.jsonl, an earlier export or its last line, which FILE must bear out; may be repeated
     #[arg(long, value_name = "EVIDENCE")]
     against: Vec<PathBuf>,
+    /// Set aside evidence that a cluster key signed for lines after its replacement; only if you know it came from a thief
+    #[arg(long, requires = "against")]
+    waive_retired_keys: bool,
 }
 
-pub fn run(Args { file, kit, root, against }: Args, output: Output) -> Result<()> {
+pub fn run(Args { file, kit, root, against, waive_retired_keys }: Args, output: Output) -> Result<()> {
     let (root, mut evidence) = match root {
         Some(root) => (root, Evidence::default()),
         None => {
@@ -34,6 +37,9 @@ pub fn run(Args { file, kit, root, against }: Args, output: Output) -> Result<()
             (kit.root, Evidence::since_generation(kit.generation()))
         }
     };
+    if waive_retired_keys {
+        evidence.waive_retired_keys();
+    }
     let mut checkpoints = 0;
     for path in &against {
         let added = evidence.add(open(path)?, &root);
@@ -45,7 +51,8 @@ pub fn run(Args { file, kit, root, against }: Args, output: Output) -> Result<()
     if report.by_retired_keys > 0 {
         eprintln!(
             "{} checkpoint(s) in the evidence do not count, since a cluster key signed them after it was replaced. \
-             Whoever gave them out has a retired node's kit. Tell the alliance's operator.",
+             Either whoever gave them out has a retired node's kit, or the coordinator dropped the last lines before \
+             the rotation. Tell the alliance.",
             report.by_retired_keys
         );
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::routing::post;
 use tokio::task::JoinHandle;
-use wardround_identity::{Kit, Rotation, Signed, Time, codec};
+use wardround_identity::{Anchor, Kit, Root, Rotation, Signed, Time, codec};
 use wardround_protocol::client::{Error, Node};
 use wardround_protocol::{Checkpoint, Event, Line, News, Poll, Refusal, route};
 
@@ -122,13 +122,21 @@ async fn a_retired_kit_gets_neither_the_new_key_nor_a_certificate_and_its_signat
     let Event::Checkpoint { checkpoint, signer } = &mut last.event else {
         panic!("it ends with a checkpoint")
     };
-    (*checkpoint, *signer) = (old_key.key.sign::<Checkpoint>(checkpoint.body), old_key.membership);
+    (*checkpoint, *signer) = (old_key.key.sign::<Checkpoint>(checkpoint.body), old_key.membership.clone());
     let office = &cluster.office;
     office.write("forged.jsonl", format!("{above}\n{}\n", last.to_json()));
     office.fails("audit verify forged.jsonl --kit auditor", "generation 1, where that of 2 belongs").await;
     office.fails("audit verify before.jsonl --kit auditor", "retired node's kit").await;
     office.write("whole.jsonl", &export);
     office.run("audit verify whole.jsonl --kit auditor --against before.jsonl").await;
+
+    // The thief's word for lines after the rotation is set aside only when the auditor says so.
+    let checkpoint = old_key.key.sign(Checkpoint { size: last.seq, root: Default::default() });
+    last.event = Event::Checkpoint { checkpoint, signer: old_key.membership };
+    office.write("thiefs.jsonl", last.to_json() + "\n");
+    let check = "audit verify whole.jsonl --kit auditor --against thiefs.jsonl";
+    office.fails(check, "--waive-retired-keys").await;
+    office.run(&format!("{check} --waive-retired-keys")).await;
     lost_no_round(&cluster).await;
 }
 
@@ -200,8 +208,13 @@ async fn a_node_that_missed_two_rotations_and_a_new_node_draw_the_same_challenge
 async fn a_rotation_must_be_the_roots_the_newest_and_for_exactly_the_nodes_that_stay() {
     let cluster = Cluster::start("1h").await;
     let (office, apply) = (&cluster.office, "cluster rotate-key rotation.json --kit operator");
+    cluster.enrol("mercy").await;
     office.run("alliance create --root own --node https://127.0.0.1:1").await;
-    office.run("alliance rotate-key --root own --nodes 1,2,3 --out rotation.json").await;
+    let anchor = make(&cluster, "1,2,3").await.body.anchor.unwrap();
+    let foreign = "alliance rotate-key --root own --nodes 1,2,3 --checkpoint log.jsonl --out rotation.json";
+    office.fails(foreign, "not signed by this alliance's cluster key").await;
+    let foreign = Root::load(office.path("own")).unwrap().rotate([1, 2, 3], anchor);
+    office.write("rotation.json", serde_json::to_string(&foreign).unwrap());
     office.fails(apply, "not signed by this alliance's root").await;
     office
         .fails("enrol accept-rotation rotation.json --kit reader", "not signed by this alliance's root")
@@ -216,14 +229,43 @@ async fn a_rotation_must_be_the_roots_the_newest_and_for_exactly_the_nodes_that_
     office.fails(apply, "node 3, which was removed").await;
     rotate(&cluster, "1,2").await;
     cluster.run(apply).await;
-    office.fails("cluster rotate-key earlier.json --kit operator", "already of generation 4").await;
+    office.fails("cluster rotate-key earlier.json --kit operator", "already of generation 5").await;
     office.fails("cluster rotate-key rotation.json --kit auditor", "role may not").await;
     assert_eq!(cluster.audit("--kind key_rotated").await.len(), 1);
 }
 
 #[tokio::test]
+async fn a_rotation_must_name_a_checkpoint_of_this_clusters_log() {
+    let cluster = Cluster::start("1h").await;
+    let (office, apply) = (&cluster.office, "cluster rotate-key rotation.json --kit operator");
+    cluster.enrol("mercy").await;
+    let rotation = make(&cluster, "1,2,3").await.body;
+    let Anchor { size, root: hash } = rotation.anchor.unwrap();
+    let log = office.read("log.jsonl");
+    // These lines are the log's own, but no checkpoint follows them, so `audit verify` would not find the anchor.
+    let root_of_all = wardround_merkle::Tree::new(log.lines()).root();
+    cluster.enrol("grace").await;
+    let others = [(size, Default::default()), (size + 1, root_of_all), (u64::MAX, hash)];
+    for anchor in others.map(|(size, root)| Some(Anchor { size, root })).into_iter().chain([None]) {
+        let other = Root::load(office.path("root")).unwrap().sign(Rotation { anchor, ..rotation.clone() });
+        office.write("rotation.json", serde_json::to_string(&other).unwrap());
+        office.fails(apply, "names no checkpoint that this cluster's audit log holds").await;
+    }
+
+    let make = "alliance rotate-key --root root --nodes 1,2,3 --checkpoint line.jsonl --out rotation.json";
+    office.write("line.jsonl", log.lines().next().unwrap());
+    office.fails(make, "does not end with a checkpoint").await;
+    office.write("line.jsonl", log.lines().last().unwrap());
+    office.run(make).await;
+    cluster.run(apply).await;
+    office.write("audit.jsonl", &cluster.run("audit export --kit auditor").await);
+    office.run("audit verify audit.jsonl --kit auditor --against log.jsonl").await;
+}
+
+#[tokio::test]
 async fn a_thief_who_says_that_the_rotation_is_done_is_not_believed() {
     let mut cluster = Cluster::start("1h").await;
+    cluster.enrol("mercy").await;
     cluster.kill(3).await;
     let _thief = impersonate(&cluster.office.kit("node-3"));
     make(&cluster, "1,2").await;
@@ -238,7 +280,7 @@ async fn a_backup_from_before_a_rotation_is_restored_under_the_new_key() {
     cluster.start_study().await;
     cluster.run("cluster backup backup --kit operator").await;
     rotate(&cluster, "1,2,3").await;
-    make(&cluster, "1,2,3").await;
+    make_after(&cluster, "1,2,3", "backup/audit.jsonl").await;
     for id in 1..=3 {
         cluster.kill(id).await;
         let office = &cluster.office;
@@ -257,7 +299,13 @@ async fn a_backup_from_before_a_rotation_is_restored_under_the_new_key() {
 
 /// Writes `rotation.json`.
 async fn make(cluster: &Cluster, nodes: &str) -> Signed<Rotation> {
-    cluster.office.run(&format!("alliance rotate-key --root root --nodes {nodes} --out rotation.json")).await;
+    cluster.office.write("log.jsonl", &cluster.run("audit export --kit operator").await);
+    make_after(cluster, nodes, "log.jsonl").await
+}
+
+async fn make_after(cluster: &Cluster, nodes: &str, export: &str) -> Signed<Rotation> {
+    let options = format!("--root root --nodes {nodes} --checkpoint {export} --out rotation.json");
+    cluster.office.run(&format!("alliance rotate-key {options}")).await;
     serde_json::from_str(&cluster.office.read("rotation.json")).unwrap()
 }
 
