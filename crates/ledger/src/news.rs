@@ -1,7 +1,7 @@
 //! What each site is told. It is read from the ledger, so no site hears of a step before the log has it.
 
-use wardround_identity::{Digest, Name};
-use wardround_protocol::{Cursor, Holding, KeepUp, News, Notice, Placement, Stage};
+use wardround_identity::Name;
+use wardround_protocol::{Cursor, Holding, KeepUp, News, Notice, Placement, Poll, Stage};
 
 use crate::round::{Dealt, Phase};
 use crate::{Ledger, Round};
@@ -16,9 +16,10 @@ impl Ledger {
         Cursor { round: self.last_round, stage, voidings }
     }
 
-    /// What `site` has yet to hear, or `None` if nothing since `after` and the docket `heard` concerns it.
-    pub fn news(&self, site: &Name, after: Cursor, heard: Digest) -> Option<News> {
-        let (cursor, finished) = (self.cursor(), self.study.as_ref().is_some_and(|study| study.finished));
+    /// What `site` has yet to hear, or `None` if nothing since the poll's cursor and docket concerns it.
+    pub fn news(&self, site: &Name, Poll { study: own, after, docket: heard, .. }: Poll) -> Option<News> {
+        let cursor = self.cursor();
+        let finished = self.study().is_some_and(|study| study.finished && study.charter.body.digest() == own);
         let docket = self.inquests.docket(site, heard);
         let is_summoned =
             docket.digest != heard && (cursor.round, cursor.stage) >= (after.round, after.stage);

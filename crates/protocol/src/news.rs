@@ -33,8 +33,10 @@ pub enum Stage {
 }
 
 /// A long poll. It also tells the coordinator that the site is online.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Poll {
+    /// The digest of the charter that the site works for.
+    pub study: Digest,
     pub after: Cursor,
     /// The node answers by then even if nothing happened, so that silence means trouble.
     pub hold_ms: u32,
@@ -49,7 +51,7 @@ pub struct News {
     /// About `cursor.round`, in order. A site that is not invited gets none but [`Notice::KeepUp`].
     #[serde(deserialize_with = "crate::bounded::notices")]
     pub notices: Vec<Notice>,
-    /// The study has saved its last version.
+    /// The study that the poll names has saved its last version.
     pub finished: bool,
     /// `None` if there is no news, and `cursor` may be only the poll's own.
     pub docket: Option<Docket>,

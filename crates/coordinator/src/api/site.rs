@@ -55,18 +55,18 @@ async fn hold(node: &Node, poll: Poll) -> bool {
     node.is_in_touch_within(REST_OF_AN_ELECTION).await
 }
 
-async fn next_news(node: &Node, site: &Name, Poll { after, docket, .. }: Poll) -> News {
+async fn next_news(node: &Node, site: &Name, poll: Poll) -> News {
     let mut milestones = node.machine.milestones();
     loop {
-        if let Some(news) = node.ledger().news(site, after, docket) {
+        if let Some(news) = node.ledger().news(site, poll) {
             return news;
         }
         _ = milestones.changed().await;
     }
 }
 
-fn latest(node: &Node, site: &Name, Poll { after, docket, .. }: Poll) -> News {
+fn latest(node: &Node, site: &Name, poll: Poll) -> News {
     let ledger = node.ledger();
-    let nothing = || News::nothing(after.max(ledger.cursor()));
-    ledger.news(site, after, docket).unwrap_or_else(nothing)
+    let nothing = || News::nothing(poll.after.max(ledger.cursor()));
+    ledger.news(site, poll).unwrap_or_else(nothing)
 }

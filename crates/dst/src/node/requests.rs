@@ -5,7 +5,7 @@ use std::mem;
 use bytes::Bytes;
 use wardround_identity::{Digest, Name, Signed};
 use wardround_ledger::{Admission, Command, Examination, Ledger, Outcome, Refused};
-use wardround_protocol::{Cursor, News, Refusal, SiteMessage, Upload};
+use wardround_protocol::{Cursor, News, Poll, Refusal, SiteMessage, Upload};
 
 use super::Node;
 use super::fold::Staged;
@@ -44,10 +44,12 @@ impl Node {
     }
 
     pub(super) fn answer_polls(&mut self, env: &mut Env) {
+        let study = env.cast.charter.body.digest();
         for (call, after, docket, deadline) in mem::take(&mut self.requests.polls) {
             self.gossip.note_poll(call.site, self.uptime);
             let nothing = News::nothing(after.max(self.ledger.cursor()));
-            match self.ledger.news(&env.cast.hospitals[call.site].identity.name, after, docket) {
+            let poll = Poll { study, after, docket, hold_ms: 0 };
+            match self.ledger.news(&env.cast.hospitals[call.site].identity.name, poll) {
                 Some(news) => self.reply(call, Reply::News(news), env),
                 None if !self.in_touch() => self.reply(call, Reply::Unavailable, env),
                 None if self.uptime >= deadline => self.reply(call, Reply::News(nothing), env),

@@ -67,7 +67,7 @@ impl Hospital {
     }
 
     pub fn news(&self, ledger: &Ledger) -> Option<News> {
-        ledger.news(&self.me.name, self.machine.cursor(), self.machine.docket())
+        ledger.news(&self.me.name, self.machine.poll())
     }
 
     /// Polls once, and returns all that follows from it.

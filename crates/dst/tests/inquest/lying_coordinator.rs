@@ -18,7 +18,7 @@ type Reaction = Result<Vec<Testimony>, Silence>;
 /// What the site makes of its summons, once `tamper` has been at it.
 fn summon(alliance: &mut Alliance, site: usize, tamper: impl FnOnce(&mut Summons)) -> Reaction {
     let hospital = &mut alliance.hospitals[site];
-    let mut news = alliance.ledger.news(&hospital.me.name, Default::default(), Digest::default()).unwrap();
+    let mut news = alliance.ledger.news(&hospital.me.name, Default::default()).unwrap();
     tamper(&mut news.docket.as_mut().unwrap().summonses[0]);
     let react = |effect| match effect {
         Effect::Testify(job) => Some(job.run(&mut rand::rng())),

@@ -133,12 +133,9 @@ impl Story {
         for (index, (site, stored)) in sites.iter_mut().enumerate() {
             let sender = format!("site-{index}").parse().unwrap();
             if index == 0 {
-                self.news.push((
-                    stored.clone(),
-                    ledger.news(&sender, Cursor::default(), Default::default()).unwrap(),
-                ));
+                self.news.push((stored.clone(), ledger.news(&sender, Poll::default()).unwrap()));
             }
-            let news = ledger.news(&sender, site.cursor(), site.docket()).unwrap();
+            let news = ledger.news(&sender, site.poll()).unwrap();
             for effect in step(site, Input::News(news), rng) {
                 match effect {
                     Effect::Persist(memory) => *stored = memory,

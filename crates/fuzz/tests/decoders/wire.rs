@@ -29,13 +29,9 @@ fn no_message_from_a_site_upsets_a_node_at_any_stage() {
             STORY.ledgers.iter().rev().step_by(4).any(|ledger| ledger.admit(&upload, NOW).is_ok());
         assert!(!is_welcome || uploads.contains(&upload));
     });
-    fuzz_value(
-        "poll",
-        &[Poll { after: Cursor::default(), hold_ms: 1000, docket: Default::default() }],
-        |poll| {
-            STORY.ledgers.iter().for_each(|ledger| _ = ledger.news(&sender, poll.after, poll.docket));
-        },
-    );
+    fuzz_value("poll", &[Poll { hold_ms: 1000, ..Poll::default() }], |poll| {
+        STORY.ledgers.iter().for_each(|ledger| _ = ledger.news(&sender, poll));
+    });
 }
 
 #[test]

@@ -11,7 +11,7 @@ use proptest::prelude::*;
 use proptest::sample::Index;
 use wardround_identity::{Name, Signed, SigningKey, Statement, Time, codec};
 use wardround_ledger::{Command, Decision, Entry, Ledger};
-use wardround_protocol::{AbortReason, Cursor, SiteMessage};
+use wardround_protocol::{AbortReason, Poll, SiteMessage};
 
 use crate::repeats::eventful_study;
 use crate::rig::*;
@@ -120,7 +120,7 @@ fn screen(ledger: &Ledger, entry: &Entry) {
 
 fn read_everything(ledger: &Ledger) {
     codec::decode::<Ledger>(&codec::encode(ledger)).expect("a snapshot restores");
-    (0..INVITED).for_each(|site| _ = ledger.news(&name(site), Cursor::default(), Default::default()));
+    (0..INVITED).for_each(|site| _ = ledger.news(&name(site), Poll::default()));
     _ = ledger.round().map(|round| round.progress());
     if let Some(unmasking) = ledger.unmasking() {
         _ = unmasking.run(&[&vec![0; STUDY.model.layout().upload_words()]], &STUDY.model, None);

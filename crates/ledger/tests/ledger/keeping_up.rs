@@ -2,7 +2,7 @@
 
 use wardround_identity::Digest;
 use wardround_ledger::{Decision, NewVersion};
-use wardround_protocol::{Cursor, KeepUp, Notice, Operation, Stage};
+use wardround_protocol::{Cursor, KeepUp, Notice, Operation, Poll, Stage};
 
 use crate::rig::*;
 
@@ -16,7 +16,7 @@ fn second_round(compact_step: Option<Digest>) -> Rig {
 }
 
 fn advice(rig: &Rig, site: usize, after: Cursor) -> Option<KeepUp> {
-    let news = rig.ledger.news(&name(site), after, Digest::of(b""))?;
+    let news = rig.ledger.news(&name(site), Poll { after, docket: Digest::of(b""), ..Poll::default() })?;
     news.notices.into_iter().find_map(|notice| match notice {
         Notice::KeepUp(advice) => Some(advice),
         _ => None,

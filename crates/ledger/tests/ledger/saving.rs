@@ -2,7 +2,7 @@
 
 use wardround_ledger::{Command, Decision, NewVersion, Outcome};
 use wardround_model::{DType, Model};
-use wardround_protocol::{AbortReason, Event, Stage};
+use wardround_protocol::{AbortReason, Event, Poll, Stage};
 
 use crate::rig::*;
 
@@ -104,7 +104,11 @@ fn no_round_follows_the_last_version() {
     }
     assert_eq!(*rig.last_event(), Event::StudyFinished { version: VERSIONS });
     assert_eq!(rig.decide(Decision::Invite((0..INVITED).map(name).collect())), Outcome::Moot);
-    assert!(rig.ledger.news(&name(INVITED), rig.ledger.cursor(), Default::default()).unwrap().finished);
+    let (study, after) = (rig.ledger.study().unwrap().charter.body.digest(), rig.ledger.cursor());
+    let news = rig.ledger.news(&name(INVITED), Poll { study, after, ..Poll::default() }).unwrap();
+    assert!(news.finished);
+    let for_the_next_study = Poll { after, docket: news.docket.unwrap().digest, ..Poll::default() };
+    assert_eq!(rig.ledger.news(&name(INVITED), for_the_next_study), None);
 }
 
 fn ready() -> (Rig, NewVersion) {

@@ -1,7 +1,7 @@
 //! A round is sealed only once its batches are on disk, so that a sealed round can always finish.
 
 use wardround_ledger::{Command, Decision, Life, Outcome, Verdict};
-use wardround_protocol::{Cursor, Event, Notice, Stage};
+use wardround_protocol::{Cursor, Event, Notice, Poll, Stage};
 
 use crate::rig::*;
 
@@ -77,5 +77,7 @@ fn life(node: u64) -> Life {
 }
 
 fn notices(rig: &Rig, heard: Cursor) -> Vec<Notice> {
-    rig.ledger.news(&name(0), heard, Default::default()).map_or_else(Vec::new, |news| news.notices)
+    rig.ledger
+        .news(&name(0), Poll { after: heard, ..Poll::default() })
+        .map_or_else(Vec::new, |news| news.notices)
 }

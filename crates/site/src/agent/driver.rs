@@ -177,9 +177,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     }
 
     fn poll(&mut self, site: &Site) {
-        let (after, docket) = (site.cursor(), site.docket());
-        let (nodes, hold) = (self.nodes.clone(), self.hold);
-        self.spawn(async move { Ok(Some(Input::News(nodes.news(after, docket, hold).await?))) });
+        let (nodes, poll, hold) = (self.nodes.clone(), site.poll(), self.hold);
+        self.spawn(async move { Ok(Some(Input::News(nodes.news(poll, hold).await?))) });
     }
 
     fn send(&mut self, message: SiteMessage) {

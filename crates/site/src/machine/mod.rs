@@ -32,7 +32,7 @@ mod update;
 use rand::CryptoRng;
 use wardround_identity::{Digest, Membership, Name, PublicKey, SigningKey, Time};
 use wardround_protocol::{
-    Cursor, Invitation, News, Notice, Refusal, SiteMessage, Stage, Withdrawal, WithdrawalCause,
+    Cursor, Invitation, News, Notice, Poll, Refusal, SiteMessage, Stage, Withdrawal, WithdrawalCause,
 };
 
 pub use io::{Effect, Input, Outgoing};
@@ -99,6 +99,11 @@ impl Site {
     /// What to poll after.
     pub fn cursor(&self) -> Cursor {
         self.cursor
+    }
+
+    /// What to ask a node next. How long the node may hold it is for the shell to say.
+    pub fn poll(&self) -> Poll {
+        Poll { study: self.approved, after: self.cursor, docket: self.witness.heard, hold_ms: 0 }
     }
 
     /// The digest of the last docket heard, for the poll.

@@ -36,10 +36,7 @@ async fn each_role_can_do_only_its_own_part() {
     }
     for member in everyone {
         let node = &Node::all(&cluster.office.kit(member))[0];
-        let poll = verdict(async || {
-            node.poll(&Poll { after: Default::default(), hold_ms: 0, docket: Default::default() }).await
-        })
-        .await;
+        let poll = verdict(async || node.poll(&Poll::default()).await).await;
         assert_eq!(poll.err(), (member != "site").then_some(Refusal::Forbidden), "{member}");
     }
     assert!(!cluster.audit("--site reader --reason forbidden").await.is_empty());

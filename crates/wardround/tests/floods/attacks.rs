@@ -133,7 +133,7 @@ impl Caller {
             }
             LongPoll => {
                 let after = Cursor { round: u64::MAX, ..Cursor::default() };
-                node.poll(&Poll { after, hold_ms: u32::MAX, docket: Default::default() }).await.map(drop)
+                node.poll(&Poll { after, hold_ms: u32::MAX, ..Poll::default() }).await.map(drop)
             }
             UnreadDownload => {
                 let _unread = node.model(ModelQuery { version: 0, offset: 0, compact: false }).await?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use wardround_identity::{Digest, Signed};
 use wardround_model::{Evaluation, UpdateLimits};
 use wardround_protocol::{
-    Committee, Confirmation, Cursor, Deal, Dealing, Holding, Keys, Notice, Placement, Release, SiteMessage,
+    Committee, Confirmation, Deal, Dealing, Holding, Keys, Notice, Placement, Poll, Release, SiteMessage,
     Upload, Withdrawal, WithdrawalCause, binding,
 };
 use wardround_secagg::{Secret, Secrets};
@@ -25,9 +25,7 @@ const WEIGHT: u32 = 10;
 
 impl Rig {
     pub fn notices(&self, site: usize) -> Vec<Notice> {
-        self.ledger
-            .news(&name(site), Cursor::default(), Default::default())
-            .map_or_else(Vec::new, |news| news.notices)
+        self.ledger.news(&name(site), Poll::default()).map_or_else(Vec::new, |news| news.notices)
     }
 
     pub fn placement(&self, site: usize) -> Placement {

@@ -7,9 +7,9 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info, warn};
-use wardround_identity::{Digest, Kit};
+use wardround_identity::Kit;
 use wardround_protocol::client::Error;
-use wardround_protocol::{Cursor, News, Poll, Refusal};
+use wardround_protocol::{News, Poll, Refusal};
 
 use super::addresses::Addresses;
 use super::pace::{Backoff, Slack, jittered};
@@ -40,8 +40,8 @@ pub enum Setback {
 struct Learned {
     silence: Silence,
     slack: Slack,
-    /// How far the site has heard, and its last docket.
-    heard: (Cursor, Digest),
+    /// Says how far the site has heard.
+    last_poll: Poll,
     /// The poll last moved because its home node was back, and not because anything failed.
     went_home: bool,
 }
@@ -68,7 +68,7 @@ impl<L: Link> Nodes<L> {
             learned: Mutex::new(Learned {
                 silence: Silence::new(longest_hold),
                 slack: Slack::default(),
-                heard: Default::default(),
+                last_poll: Poll::default(),
                 went_home: false,
             }),
             longest_hold,
@@ -77,12 +77,12 @@ impl<L: Link> Nodes<L> {
     }
 
     /// Polls until some node answers.
-    pub async fn news(&self, after: Cursor, docket: Digest, hold: Duration) -> Result<News, Stopped> {
-        self.learned().heard = (after, docket);
+    pub async fn news(&self, poll: Poll, hold: Duration) -> Result<News, Stopped> {
+        self.learned().last_poll = poll;
         let (mut backoff, mut outage) = (Backoff::default(), Outage::default());
         loop {
             let (node, hold, began) = (self.polled(), self.learned().silence.hold(hold), Instant::now());
-            let error = match self.poll(node, after, docket, hold).await {
+            let error = match self.poll(node, poll, hold).await {
                 Ok(news) => {
                     outage.end();
                     self.lineup_revision.send_replace(news.lineup_revision);
@@ -174,8 +174,7 @@ impl<L: Link> Nodes<L> {
     }
 
     pub async fn is_alive(&self, node: usize) -> bool {
-        let (after, docket) = self.learned().heard;
-        let poll = Poll { after, docket, hold_ms: 0 };
+        let poll = Poll { hold_ms: 0, ..self.learned().last_poll };
         let answer = timeout(self.slack(), self.link(node).poll(&poll)).await;
         matches!(answer, Ok(Ok(_) | Err(Error::Refused { .. })))
     }
@@ -205,8 +204,8 @@ impl<L: Link> Nodes<L> {
         self.learned().slack.get()
     }
 
-    async fn poll(&self, node: usize, after: Cursor, docket: Digest, hold: Duration) -> Result<News, Error> {
-        let poll = Poll { after, docket, hold_ms: hold.as_millis().try_into().unwrap_or(u32::MAX) };
+    async fn poll(&self, node: usize, poll: Poll, hold: Duration) -> Result<News, Error> {
+        let poll = Poll { hold_ms: hold.as_millis().try_into().unwrap_or(u32::MAX), ..poll };
         let (began, limit) = (Instant::now(), hold + self.slack().max(hold / 4));
         let Ok(answer) = timeout(limit, self.link(node).poll(&poll)).await else {
             self.learned().slack.missed();
@@ -215,8 +214,8 @@ impl<L: Link> Nodes<L> {
         let news = answer?;
         self.learned().slack.answered(began.elapsed().saturating_sub(hold));
         // A node that keeps answering at once, with nothing new, must not make the site spin.
-        let is_summoned = news.docket.as_ref().is_some_and(|new| new.digest != docket);
-        if news.cursor <= after && !news.finished && !is_summoned && began.elapsed() < hold / 10 {
+        let is_summoned = news.docket.as_ref().is_some_and(|new| new.digest != poll.docket);
+        if news.cursor <= poll.after && !news.finished && !is_summoned && began.elapsed() < hold / 10 {
             sleep(hold / 10).await;
         }
         Ok(news)

@@ -2,6 +2,7 @@
 
 mod archive;
 mod backup;
+mod next_study;
 mod nodes;
 mod revocation;
 mod rotation;
