@@ -53,6 +53,9 @@ pub struct News {
     pub notices: Vec<Notice>,
     /// The study that the poll names has saved its last version.
     pub finished: bool,
+    /// The poll was after a round that the cluster has not begun, and `cursor` is where the cluster really is. A node
+    /// says so only once a majority has confirmed that it is up to date.
+    pub behind: bool,
     /// `None` if there is no news, and `cursor` may be only the poll's own.
     pub docket: Option<Docket>,
     /// When it grows, the nodes have changed, and the site should ask for the [`Lineup`](crate::Lineup).
@@ -62,7 +65,7 @@ pub struct News {
 impl News {
     /// For a poll that has been held for long enough.
     pub fn nothing(cursor: Cursor) -> Self {
-        Self { cursor, notices: Vec::new(), finished: false, docket: None, lineup_revision: 0 }
+        Self { cursor, notices: Vec::new(), finished: false, behind: false, docket: None, lineup_revision: 0 }
     }
 }
 

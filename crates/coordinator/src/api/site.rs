@@ -32,6 +32,7 @@ pub async fn poll(call: Call, body: Body) -> Reply<Vec<u8>> {
         () = node.upkeep.until_leaving() => return Err(Failure::leaving()),
         in_touch = hold(node, poll) => in_touch.then(|| latest(node, &site, poll)).ok_or_else(Failure::cut_off)?,
     };
+    let news = unless_behind(node, poll, news).await?;
     // It may have been revoked while it waited.
     call.member_even_if_expired().await?;
     let lineup_revision = node.upkeep.lineup.borrow().revision;
@@ -69,4 +70,14 @@ fn latest(node: &Node, site: &Name, poll: Poll) -> News {
     let ledger = node.ledger();
     let nothing = || News::nothing(poll.after.max(ledger.cursor()));
     ledger.news(site, poll).unwrap_or_else(nothing)
+}
+
+/// A site that has heard of a later round than the cluster's has it from a false node, and would wait here for ever.
+async fn unless_behind(node: &Node, poll: Poll, news: News) -> Reply<News> {
+    if news.finished || poll.after.round <= node.ledger().cursor().round {
+        return Ok(news);
+    }
+    node.barrier().await?;
+    let cursor = node.ledger().cursor();
+    Ok(if cursor.round < poll.after.round { News { behind: true, ..News::nothing(cursor) } } else { news })
 }

@@ -35,6 +35,7 @@ const HARMLESS: &[&str] = &[
     ".cursor.stage",
     ".cursor.voidings",
     ".finished",
+    ".behind",
     // A notice that is left out, repeated, moved or turned into `Closed` can only keep the site from a step.
     ".notices",
     ".notices[]",

@@ -16,7 +16,7 @@ pub(super) struct Evidence(Disk);
 const FILE: &str = "evidence.json";
 
 /// The hospital's word that the history which its site saw is gone for a good reason: the coordinator was restored from
-/// a backup. The site forgets that history. Its evidence and receipts stay for the auditor, and their paths are returned.
+/// a backup, or that history came from a stolen node. The site forgets that history. Its evidence and receipts stay for the auditor, and their paths are returned.
 pub fn accept_restore(disk: &Disk) -> io::Result<[PathBuf; 2]> {
     if !disk.list()?.iter().any(|name| name == FILE) {
         return Err(io::Error::other(

@@ -37,7 +37,7 @@ pub enum Stopped {
     #[error(
         "THE COORDINATOR REWROTE HISTORY: {what}. Give {} to the alliance's auditor; \
          the site will not run again until that file is moved away. If the alliance confirms that it restored a backup, \
-         use `wardround enrol accept-restore`",
+         or that a stolen node has been shut out, use `wardround enrol accept-restore`",
         evidence.display()
     )]
     HistoryRewritten { what: String, evidence: PathBuf },

@@ -111,6 +111,11 @@ impl Memory {
         Ok(())
     }
 
+    /// The newest round that the site has joined.
+    pub(super) fn last_round(&self) -> Option<u64> {
+        self.joined.map(|joined| joined.round)
+    }
+
     pub(super) fn open_round(&self) -> Option<u64> {
         self.joined.filter(|_| self.pledges.is_some()).map(|joined| joined.round)
     }

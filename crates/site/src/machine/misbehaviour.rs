@@ -32,6 +32,8 @@ pub enum Misbehaviour {
     VersionWentBack { seen: Version, told: Version },
     #[error("version {} had the hash {}, and now has {}", seen.number, seen.hash, told.hash)]
     VersionChanged { seen: Version, told: Version },
+    #[error("it invited this site to round {joined}, and now says that its newest round is {newest}")]
+    RoundWentBack { joined: u64, newest: u64 },
 
     #[error("it sent a notice before the one that it builds on")]
     OutOfOrder,
@@ -116,9 +118,12 @@ pub enum Misbehaviour {
 }
 
 impl Misbehaviour {
-    /// Whether it takes back a saved version. Sitting out one round does not mend that, so the agent stops.
+    /// Whether it takes back a saved version or a round. Sitting out one round does not mend that, so the agent stops.
     pub fn rewrites_history(&self) -> bool {
-        matches!(self, Self::VersionWentBack { .. } | Self::VersionChanged { .. })
+        matches!(
+            self,
+            Self::VersionWentBack { .. } | Self::VersionChanged { .. } | Self::RoundWentBack { .. }
+        )
     }
 }
 

@@ -118,6 +118,7 @@ impl Site {
         self.peers.set_time(now);
         match input {
             Input::Samples(samples) => self.samples = samples,
+            Input::News(news) if news.behind => self.go_back_to(news.cursor.round, &mut effects),
             Input::News(news) => self.hear(news, rng, &mut effects),
             Input::Trained { round, layout, trained } => {
                 self.act(round, &mut effects, |round, turn| round.trained(turn, layout, trained));
@@ -181,6 +182,20 @@ impl Site {
             self.leave_round();
             self.memory.cases.clear();
             effects.push(Effect::Finished);
+        }
+    }
+
+    /// The cluster has not begun the round that this site has heard of, so a node has lied or the cluster has lost rounds.
+    ///
+    /// A site never joins a round below one that it has joined, or it could be made to sign twice for one round. So if
+    /// it joined that round, only its hospital can let it go on. If not, it takes up where a reboot would.
+    fn go_back_to(&mut self, newest: u64, effects: &mut Vec<Effect>) {
+        if let Some(joined) = self.memory.last_round().filter(|&joined| joined > newest) {
+            effects
+                .push(Effect::Caught { round: joined, lie: Misbehaviour::RoundWentBack { joined, newest } });
+        } else if self.cursor.round > newest {
+            self.cursor = self.memory.cursor_at_boot();
+            effects.push(Effect::RoundOver);
         }
     }
 

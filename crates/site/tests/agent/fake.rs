@@ -163,6 +163,7 @@ impl Link for FakeNode {
             cursor: state.cursor,
             notices,
             finished: state.finished,
+            behind: false,
             docket: Some(Default::default()),
             lineup_revision: 0,
         })

@@ -1,6 +1,6 @@
 use wardround_identity::{Digest, Time};
-use wardround_protocol::{Charter, Cursor, Invitation, Stage, Version};
-use wardround_site::machine::{Effect, Misbehaviour};
+use wardround_protocol::{Charter, Cursor, Invitation, News, Stage, Version};
+use wardround_site::machine::{Effect, Input, Misbehaviour};
 
 use crate::play::*;
 use crate::{assert_caught, kinds};
@@ -123,6 +123,36 @@ fn a_round_that_was_sat_out_cannot_be_joined_again() {
     let mut play = Play::invited();
     invite(&mut play, |invitation| invitation.quorum += 1);
     assert_eq!(kinds(&invite(&mut play, |invitation| invitation.quorum -= 1)), ["caught"]);
+}
+
+/// What a true node answers when the site polls after a later round than [`ROUND`].
+fn cluster_is_behind() -> Input {
+    Input::News(News {
+        behind: true,
+        ..News::nothing(Cursor { round: ROUND, stage: Stage::Keys, voidings: 0 })
+    })
+}
+
+/// The thief of a node's kit sends one invitation with a huge round number. No true round is ever later.
+#[test]
+fn a_site_that_joined_a_round_far_ahead_stops_with_evidence_at_a_true_node() {
+    let mut play = Play::new();
+    invite(&mut play, |invitation| invitation.round = u64::MAX - 1);
+    play.tell(0, Stage::Ended, []);
+    play.reboot(0);
+    let effects = play.step(0, cluster_is_behind());
+    let [Effect::Caught { lie, .. }] = &effects[..] else { panic!("{effects:?}") };
+    assert_eq!(*lie, Misbehaviour::RoundWentBack { joined: u64::MAX - 1, newest: ROUND });
+    assert!(lie.rewrites_history());
+}
+
+#[test]
+fn a_site_that_only_heard_of_a_round_far_ahead_goes_on_at_a_true_node_and_joins_no_round_twice() {
+    let mut play = Play::invited();
+    play.tell_at(0, Cursor { round: u64::MAX, ..Cursor::default() }, []);
+    play.step(0, cluster_is_behind());
+    assert_eq!(kinds(&invite(&mut play, |_| {})), ["caught"]);
+    assert!(kinds(&invite(&mut play, |invitation| invitation.round += 1)).contains(&"keys"));
 }
 
 #[test]

@@ -187,6 +187,7 @@ impl Play {
                 cursor,
                 notices: notices.into(),
                 finished: false,
+                behind: false,
                 docket: Some(Docket::default()),
                 lineup_revision: 0,
             }),

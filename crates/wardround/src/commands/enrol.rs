@@ -38,6 +38,7 @@ pub enum Command {
     },
     /// Let a site that stopped over a changed history go on with a coordinator that was restored from a backup
     ///
+    /// It is also for a site that a stolen node has misled, once the cluster key has been rotated.
     /// A coordinator that lies looks just the same to the site. So first have the alliance's auditor confirm the
     /// restore, by another route than the coordinator's operator.
     AcceptRestore {

@@ -7,16 +7,18 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::routing::post;
+use tokio::sync::Notify;
 use tokio::task::JoinHandle;
+use tokio::time::timeout;
 use wardround_identity::{Anchor, Kit, Root, Rotation, Signed, Time, codec};
 use wardround_protocol::client::{Error, Node};
-use wardround_protocol::{Checkpoint, Event, Line, News, Poll, Refusal, route};
+use wardround_protocol::{Checkpoint, Cursor, Event, Line, News, Notice, Poll, Refusal, Stage, route};
 
 use super::revocation::revoke_node;
 use super::{SITES, goes_on, log_verifies, lost_no_round, nodes, pause, running_study};
 use crate::cluster::Cluster;
 use crate::credentials::verdict;
-use crate::office::eventually;
+use crate::office::{GIVE_UP, eventually};
 use crate::sites::{agent, run_site};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -80,6 +82,50 @@ async fn sites_that_the_thief_keeps_waiting_find_the_new_key_by_themselves() {
 
     cluster.run(&revoke_node(3)).await;
     rotate(&cluster, "1,2").await;
+    goes_on(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_invitation_from_a_stolen_node_does_not_end_a_sites_part_in_the_study() {
+    let (mut cluster, [victim, ..]) = running_study().await;
+    cluster.run("cluster wait --kit operator").await;
+    victim.abort();
+    _ = victim.await;
+    // The thief takes a true invitation, and gives it a round number that the cluster will never reach.
+    let node = &Node::all(&cluster.office.kit("a"))[0];
+    let mut invitation = eventually("the site is invited", async || {
+        let notices = node.poll(&Poll { hold_ms: 1_000, ..Poll::default() }).await.ok()?.notices;
+        notices.into_iter().find_map(|notice| match notice {
+            Notice::Invited(invitation) => Some(invitation),
+            _ => None,
+        })
+    })
+    .await;
+    invitation.round = u64::MAX - 1;
+    let cursor = Cursor { round: invitation.round, stage: Stage::Keys, voidings: 0 };
+    let news = codec::encode(&News { notices: vec![Notice::Invited(invitation)], ..News::nothing(cursor) });
+    cluster.kill(3).await;
+    let (stolen, joined) = (cluster.office.kit("node-3"), Arc::new(Notify::new()));
+    let on_keys = joined.clone();
+    let router = Router::new()
+        .route(route::POLL, post(async move || news))
+        .route(route::MESSAGE, post(async move || on_keys.notify_one()));
+    let thief = serve_as(&stolen, router);
+    let only_the_thief = |node: Node| node.beside(address_of(&stolen).clone());
+    let misled = tokio::spawn(agent(&cluster, "a").map_links(only_the_thief).run());
+    timeout(GIVE_UP, joined.notified()).await.unwrap();
+    misled.abort();
+    _ = misled.await;
+    thief.abort();
+
+    cluster.run(&revoke_node(3)).await;
+    rotate(&cluster, "1,2").await;
+    let stopped = timeout(GIVE_UP, run_site(&cluster, "a")).await.expect("the site says nothing");
+    let message = stopped.unwrap().unwrap_err().to_string();
+    assert!(message.contains(&format!("round {}", cursor.round)) && message.contains("accept-restore"));
+    assert!(cluster.office.read("a.state/evidence.json").contains("round_went_back"));
+    cluster.office.run("enrol accept-restore --state a.state").await;
+    let _returned = run_site(&cluster, "a");
     goes_on(&cluster).await;
 }
 
@@ -154,7 +200,7 @@ async fn rotations_outlive_a_leader_that_is_killed_midway() {
             Some(delay_ms) => tokio::time::sleep(Duration::from_millis(delay_ms)).await,
             None => {
                 let has_changed = || cluster.office.kit(&format!("node-{leader}")).generation() == generation;
-                tokio::time::timeout(crate::office::GIVE_UP, async {
+                timeout(GIVE_UP, async {
                     while !has_changed() {
                         tokio::time::sleep(Duration::from_millis(1)).await;
                     }
