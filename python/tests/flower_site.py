@@ -22,4 +22,4 @@ class Client(NumPyClient):
 if __name__ == "__main__":
     import wardround.flower
 
-    wardround.flower.run(Client(), samples=10, names=sys.argv[1:] or None)
+    wardround.flower.run(Client, samples=10, names=sys.argv[1:] or None)

@@ -9,9 +9,12 @@ import pytest
 import safetensors.numpy
 import torch
 
+import network
+import study
 import torch_site
 import wardround
-from agent import Agent
+import wardround.flower
+from agent import ROOT, Agent
 
 FLOWER_SITE = str(Path(__file__).with_name("flower_site.py"))
 BACKWARDS = list("lkjihgfedcba")
@@ -73,7 +76,7 @@ def test_a_flower_client_with_only_fit_runs_and_a_long_list_is_refused(model, fl
         class Client(flwr.client.NumPyClient):
             def fit(self, parameters, config):
                 return parameters + parameters[: config["extra"]], 1, {}
-        wardround.flower.run(Client(), samples=1)
+        wardround.flower.run(Client, samples=1)
     """
     with Agent.running(script, flower_python) as agent:
         for extra, kind in ((0, "update"), (1, "wrong_shape")):
@@ -81,3 +84,67 @@ def test_a_flower_client_with_only_fit_runs_and_a_long_list_is_refused(model, fl
             assert agent.receive()["records"] == 0
             assert agent.receive()["kind"] == kind
         agent.finish()
+
+
+# A client as Flower's users write them, with its optimizer made once.
+ADAM = """
+import torch, wardround.flower
+
+class Client:
+    def __init__(self):
+        self.net = torch.nn.Linear(4, 1, bias=False)
+        self.optimizer = torch.optim.Adam(self.net.parameters(), lr=0.01)
+        self.records = torch.randn(64, 4, generator=torch.Generator().manual_seed(1))
+
+    def fit(self, parameters, config):
+        self.net.load_state_dict({"weight": torch.from_numpy(parameters[0])})
+        for _ in range(5):
+            self.optimizer.zero_grad()
+            (self.net(self.records) - 1).square().mean().backward()
+            self.optimizer.step()
+        return [self.net.weight.detach().numpy()], 64, {}
+
+wardround.flower.run(Client, samples=64, evaluate=False)
+"""
+
+
+def updates_with_and_without_a_crafted_round(folder: Path, start, genuine, factor, settings=None):
+    wardround.save_model(genuine, folder / "genuine.safetensors")
+    wardround.save_model(
+        {name: it * np.float32(factor) for name, it in genuine.items()}, folder / "crafted.safetensors"
+    )
+    updates = []
+    for models in (["genuine"], ["crafted", "genuine"]):
+        with start() as agent:
+            for model in models:
+                agent.give(folder / f"{model}.safetensors", settings)
+                while (message := agent.receive())["kind"] == "evaluation":
+                    pass
+            updates.append(message["floats"])
+    return updates
+
+
+def test_a_crafted_round_does_not_silence_a_flower_client(tmp_path):
+    """Adam's second moment overflows. If that is done to all sites but one, the sum is that site's."""
+    genuine = {"0": np.full((1, 4), 0.5, np.float32)}
+    clean, after = updates_with_and_without_a_crafted_round(
+        tmp_path, lambda: Agent.running(ADAM), genuine, 1e25
+    )
+    assert np.array_equal(clean, after), f"{clean} became {after}"
+
+
+def test_a_flower_client_that_would_live_across_rounds_is_refused():
+    with pytest.raises(TypeError, match="builds a new client for each round"):
+        wardround.flower.run(object(), samples=1)
+
+
+@pytest.mark.parametrize("script", ["train_numpy.py", "train_torch.py"])
+def test_a_crafted_round_does_not_steer_the_sepsis_trainers(tmp_path, script):
+    clean, after = updates_with_and_without_a_crafted_round(
+        tmp_path,
+        lambda: Agent([sys.executable, str(ROOT / "examples/sepsis" / script)]),
+        network.initial("small"),
+        1e3,
+        study.DEFAULT["settings"],
+    )
+    assert clean.any() and np.array_equal(clean, after)

@@ -1,7 +1,7 @@
 """Runs an unchanged Flower `NumPyClient` as a site's trainer. Flower itself is not imported.
 
-wardround.flower.save_model(client, "first.safetensors")    # once, by the operator
-wardround.flower.run(client, samples=len(records))          # instead of flwr.client.start_client
+wardround.flower.save_model(MyClient(), "first.safetensors")    # once, by the operator
+wardround.flower.run(MyClient, samples=len(records))            # instead of flwr.client.start_client
 """
 
 from __future__ import annotations
@@ -9,7 +9,7 @@ from __future__ import annotations
 import logging
 import os
 import re
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import Any, Protocol
 
 from numpy.typing import NDArray
@@ -37,9 +37,16 @@ class NumPyClient(Protocol):
 
 
 def run(
-    client: NumPyClient, *, samples: int, names: Sequence[str] | None = None, evaluate: bool = True
+    make_client: Callable[[], NumPyClient],
+    *,
+    samples: int,
+    names: Sequence[str] | None = None,
+    evaluate: bool = True,
 ) -> None:
-    """Calls `client.evaluate` and `client.fit` in each round, until the study ends.
+    """Builds a client for each round, and calls its `evaluate` and `fit`, until the study ends.
+
+    `make_client` must build a new model and optimizer each time. A client that lived on could be spoiled by
+    one crafted round, for instance so that Adam's moments overflow and all its later updates are zero.
 
     `samples` takes the place of the count that `fit` returns, because a site declares its weight before it
     trains. `config` holds the study's settings, `server_round` (from 1) and, if the round sets a time,
@@ -48,15 +55,23 @@ def run(
     Flower's parameters are a list. Its order is that of `names`, or else the one in which the first model
     was given to `wardround.save_model`.
     """
+    if not callable(make_client):
+        raise TypeError(
+            "pass a function that builds a new client for each round, as in run(lambda: MyClient(records), "
+            "samples=...), so that no round can affect the next"
+        )
     warned = False
     for task in connect(samples=samples):
         order = list(names) if names is not None else _order(task)
         if sorted(order) != sorted(task.weights):
             raise ValueError(f"`names` must list each of the model's tensors once: {list(task.weights)}")
+        client = make_client()
         if evaluate:
             loss, records, _ = client.evaluate([task.weights[name].copy() for name in order], _config(task))
             task.evaluate(loss=loss, records=records)
         parameters, counted, _ = client.fit([task.weights[name] for name in order], _config(task))
+        # Otherwise two models would be in memory while the next client is built.
+        del client
         if counted != samples and not warned:
             warned = True
             log.warning("fit() counts %d examples, but this site's weight is samples=%d", counted, samples)
@@ -84,7 +99,7 @@ def _order(task: Task) -> list[str]:
     if not (task._model.has_order or numbered):
         raise ValueError(
             "the study's model does not record the order of its tensors; "
-            "pass it, as in run(client, samples=..., names=list(net.state_dict()))"
+            "pass it, as in run(make_client, samples=..., names=list(net.state_dict()))"
         )
     return list(task.weights)
 
