@@ -103,6 +103,13 @@ def test_nothing_that_can_be_watched_tells_of_one_sites_update(cluster):
     address, token = cluster.start_dashboard().split("#")
     session = {"Authorization": f"Bearer {fetch(f'{address}api/sign-in', token.encode())[1]}"}
     wait_for(lambda: '"version":2' in fetch(f"{address}api/audit?words=saved", **session)[1], "the dashboard")
+
+    def has_drawn_both_versions() -> bool:
+        """The dashboard fills its view in the background, and says "Connecting" until then."""
+        view = json.loads(fetch(f"{address}api/view", **session)[1])["cluster"]
+        return bool(view) and any(attempt["version"] == 2 for attempt in view["history"]["rounds"])
+
+    wait_for(has_drawn_both_versions, "the dashboard's view")
     seen = {path: fetch(address + path, **session)[1] for path in ("api/view", "api/audit?words=saved")}
     for path in ("status", "health", "round", "sites", "audit"):
         seen[path] = ask(cluster, "operator", "GET", f"/v1/{path}").body.decode()
