@@ -93,6 +93,17 @@ def test_every_node_counts_and_logs_what_the_audit_log_holds(cluster):
         assert aborts == [(line["round"], line["reason"]) for line in aborted]
 
 
+def test_a_site_warns_when_it_uploads_again_for_one_version(cluster):
+    """Site 0 uploaded in the aborted round, and again in the next. Site 2 withdrew from the first."""
+
+    def warnings(site: int) -> list[tuple[str, int, int]]:
+        lines = [json.loads(line) for line in cluster.log(f"site-{site}").splitlines() if "again for" in line]
+        return [(line["level"], line["version"], line["uploads"]) for line in lines]
+
+    assert warnings(0) == [("WARN", 0, 2)]
+    assert warnings(2) == []
+
+
 def test_the_alerts_and_grafana_ask_only_for_metrics_that_exist(cluster):
     served = {name.split()[0] for name in samples(cluster, 1)}
     asked = set(re.findall(r"wardround_(\w+)", " ".join(QUERIES + [rule["expr"] for rule in RULES])))

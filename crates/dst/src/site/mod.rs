@@ -119,7 +119,7 @@ impl Agent {
                     job.run(&mut env.rng).expect("an honest site has an answer for an honest coordinator");
                 self.perform(Effect::Send(SiteMessage::Testify(testimony)), env);
             }
-            Effect::KeepUp(_) | Effect::CannotTestify { .. } => {}
+            Effect::KeepUp(_) | Effect::CannotTestify { .. } | Effect::UploadedAgain { .. } => {}
             Effect::StopWork => self.stop_work(),
             Effect::RoundOver => {
                 self.stop_work();

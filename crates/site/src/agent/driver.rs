@@ -160,6 +160,14 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             Effect::KeepUp(advice) => self.keep_up(advice),
             Effect::Mask(job) => self.mask(job),
             Effect::Upload(outgoing) => self.upload(outgoing),
+            Effect::UploadedAgain { round, version, uploads } => warn!(
+                round,
+                version,
+                uploads,
+                "uploading again for the same model, {uploads} times so far. That is normal after an aborted round, but \
+                 a coordinator that lies could use two such sums to work out this site's update. If it keeps \
+                 happening, ask the alliance's auditor why"
+            ),
             Effect::Testify(job) => self.testify(*job),
             Effect::CannotTestify { round } => warn!(
                 round,

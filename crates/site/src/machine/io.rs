@@ -41,6 +41,9 @@ pub enum Effect {
     Mask(MaskJob),
     /// Offer this until it is accepted or refused, in place of any offer under way.
     Upload(Outgoing),
+    /// Warn the hospital that this is upload number `uploads` on one model. Honest retries cause that too, but two
+    /// sums on one model can expose an update, and a site cannot see which sums were opened.
+    UploadedAgain { round: u64, version: u64, uploads: u32 },
     /// Run this job, which takes a while, and send what it makes until that is answered, whatever rounds end meanwhile.
     Testify(Box<TestimonyJob>),
     /// An inquest asks about a round of which the site has kept nothing. Only an operator can excuse it.

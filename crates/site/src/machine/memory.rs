@@ -22,6 +22,8 @@ pub struct Memory {
     signer: Option<PublicKey>,
     /// The last time that it sat a round out. The coordinator would wait for it until it hears this.
     sat_out: Option<Withdrawal>,
+    /// The hash of the model on which it last made an upload, and how many it has made on that model in a row.
+    uploads: Option<(Digest, u32)>,
     /// The rounds for which it may yet have to answer.
     pub(super) cases: Cases,
 }
@@ -109,6 +111,17 @@ impl Memory {
             confirmation: None,
         });
         Ok(())
+    }
+
+    /// Counts an upload in the open round. Returns its base version, and how many uploads that model has now had.
+    ///
+    /// It goes by the model's hash, since the same model can come back under the next number.
+    pub(super) fn count_upload(&mut self) -> (u64, u32) {
+        let base = self.joined.expect("a site uploads only in a round that it has joined").base;
+        let before = self.uploads.filter(|&(hash, _)| hash == base.hash).map_or(0, |(_, count)| count);
+        let count = before.saturating_add(1);
+        self.uploads = Some((base.hash, count));
+        (base.number, count)
     }
 
     /// The newest round that the site has joined.

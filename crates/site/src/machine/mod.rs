@@ -149,6 +149,9 @@ impl Site {
         });
         if let Some((case, bytes)) = signed {
             self.witness.keep(&mut self.memory.cases, number, case, bytes);
+            if let (version, uploads @ 2..) = self.memory.count_upload() {
+                effects.push(Effect::UploadedAgain { round: number, version, uploads });
+            }
         }
     }
 

@@ -8,6 +8,7 @@ mod inquest;
 mod old_key;
 #[path = "../play/mod.rs"]
 mod play;
+mod repeats;
 mod sums;
 mod terms;
 

@@ -1,11 +1,11 @@
 //! What a sum looks like to a coordinator that is given every self seed.
 
-use crate::play::{Formed, PARAMETERS, Play, SITES};
+use crate::play::{Formed, PARAMETERS, Play};
 
 /// The sum of all uploads, each less its self mask in the context that its site was `shown`.
 pub fn less_self_masks<'a>(play: &Play, shown: impl Fn(usize) -> &'a Formed) -> Vec<u32> {
     let mut sum = vec![0u32; PARAMETERS];
-    for site in 0..SITES {
+    for &site in play.sent.uploads.keys() {
         let words = play.sent.uploads[&site].bytes.as_ref().unwrap().as_chunks().0;
         sum.iter_mut().zip(words).for_each(|(sum, word)| *sum = sum.wrapping_add(u32::from_le_bytes(*word)));
         let (context, place) = (shown(site).context.digest(), play.place_of(shown(site), site) as u32);

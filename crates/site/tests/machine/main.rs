@@ -50,6 +50,7 @@ fn kinds(effects: &[Effect]) -> Vec<&'static str> {
         Effect::KeepUp(_) => "keep up",
         Effect::Mask(_) => "mask",
         Effect::Upload(_) => "upload",
+        Effect::UploadedAgain { .. } => "again",
         Effect::StopWork => "stop",
         Effect::RoundOver => "over",
         Effect::Caught { .. } => "caught",

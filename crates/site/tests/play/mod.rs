@@ -39,6 +39,8 @@ pub struct Play {
 /// The latest of each thing that the sites sent, by site.
 #[derive(Default)]
 pub struct Sent {
+    /// For each site that warned its hospital of a repeated upload, the count that it gave.
+    pub warnings: BTreeMap<usize, u32>,
     pub keys: BTreeMap<usize, Signed<Keys>>,
     pub deals: BTreeMap<usize, Deal>,
     pub uploads: BTreeMap<usize, Outgoing>,
@@ -169,6 +171,7 @@ impl Play {
             match effect {
                 Effect::Persist(memory) => self.stored[site] = memory.clone(),
                 Effect::Send(message) => self.sent.record(site, message.clone()),
+                &Effect::UploadedAgain { uploads, .. } => drop(self.sent.warnings.insert(site, uploads)),
                 Effect::Upload(outgoing) => drop(self.sent.uploads.insert(site, outgoing.clone())),
                 _ => {}
             }

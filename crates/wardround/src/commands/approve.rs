@@ -108,9 +108,14 @@ pub fn in_plain_words(charter: &Charter) -> String {
          Its charter has the digest {digest}.\n\
          \n\
          Privacy\n\
-         - A hospital's update is masked, and is only ever opened in a sum over at least {least_quorum} hospitals (the least quorum).\n\
-         - That holds even if the coordinator lies and {colluders} hospital(s) collude with it.\n\
-         - The study saves at most {max_rounds} versions of the model. Many sums together reveal more about a hospital than one does.\n\
+         - A hospital's update is masked. Within one round, it is only ever opened in a sum over at least {least_quorum} hospitals (the least quorum).\n\
+         - Within that round, this holds even if the coordinator lies and {colluders} hospital(s) collude with it. Those know their own part of the sum.\n\
+         - It does not hold across rounds. A coordinator that lies can run two rounds on one model, with and without one hospital, and subtract the sums. \
+         That can give it the hospital's exact update, and an update can reveal patients' records. \
+         The agent cannot prevent this. It warns in its log whenever it uploads again for the same model.\n\
+         - A coordinator that lies can also send out a model that is crafted to reveal records. The agent cannot tell such a model from a true one.\n\
+         - Even if nobody lies, the sums of many rounds together reveal much about each hospital's updates. No noise is added to limit that.\n\
+         - The study saves at most {max_rounds} versions of the model. That does not limit how many sums a coordinator that lies can open.\n\
          - If a round is spoiled, every hospital's agent must prove that it was not the cause. If one has not answered after {answer_deadline}, \
          the round may be repeated without it, which can expose its update for that round. The root can also allow such a repeat.\n\
          - The coordinator sees how many samples each hospital has, up to {max_weight}. None weighs more than that in the average.\n\
