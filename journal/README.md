@@ -69,5 +69,6 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [Where `make test` spends its time](test-time.md)
 - [Following the guides](following-the-guides.md)
 - [The final check](final-check.md)
+- [The second review](second-review.md)
 - [Fault tests that were changed](changed-tests.md)
 - [Bugs](bugs.md)

@@ -155,3 +155,17 @@ It now finds the leader by its id, and expects what it did before. This awaits a
 | The tests of the waiver after a backup, in `ledger`, `audit` and `operations/backup.rs` | The waiver names the restore. The audit test has one more case, a waiver for another restore. |
 | An independent review's three attacks with `study restore` | They restored with an operator's kit and required a low cosine. That restore is now refused, which `steering.rs` checks. With the root's signature the cosines would be as before, and [the threat model](../docs/threat-model.md#what-an-operator-can-learn) gives them. |
 | The same review's three moves | Ported from Python to `operations/nodes.rs`. The revocations have that suite's patience of 180 s instead of 15 s. The fault was permanent. |
+
+## Anchored rotations, and other findings of the second review
+
+These changes have not had an independent check yet. [The second review](second-review.md) has the reasons.
+
+| Test | Change |
+|---|---|
+| The review's `two_rounds_on_one_version_do_not_give_a_sites_update` | **Its expectation is reversed**, since only noise at the sites could meet it. As `two_rounds_on_one_version_give_a_liar_…` it asserts that the attack succeeds, and that every site warns. |
+| The review's `one_invitation_from_a_stolen_node_…` | **It expected the site to rejoin by itself**, which would be unsafe. It now runs against real nodes, and expects a stop with evidence, and that the site takes part again after `accept-restore`. |
+| The review's `a_rotation_does_not_let_the_coordinator_deny_earlier_checkpoints` | The rotation has an anchor. The test names the flaw, and also tries the waiver, no evidence, and the rotation from a node's kit. |
+| The review's `a_crafted_round_does_not_silence_a_flower_client` | It passes the client's class, since the adapter now refuses an instance. |
+| `the_old_key_is_evidence_only_about_the_lines_before_its_rotation`, now `what_the_old_key_signs_for_later_lines_…` | What passed before must now fail without the waiver, and pass with it. |
+| `alliance/operations/rotation.rs`, and the simulator's `rotate_key` | They export a checkpoint for each rotation. Two tests enrol a site first, so that the log has a line. One makes a further rotation, and so expects generation 5 in place of 4. The rotation for a restore is anchored in the backup's log. |
+| `test_nothing_that_can_be_watched_tells_of_one_sites_update` | It failed once under load, and the test was wrong. The dashboard reads the audit log and the cluster's status separately, and rightly shows "Connecting" until it has the status. The test waited only for the log. It now also waits until the view shows version 2. Its assertions are unchanged. |
