@@ -81,6 +81,11 @@ impl Ledger {
 }
 
 impl Unmasking {
+    /// The round's encoding, given the model that was trained on.
+    pub fn encoding(&self, base: &Model) -> Result<Encoding, Decision> {
+        self.context.encoding(base.layout(), &self.charter).map_err(|_| Decision::Abort(AbortReason::Garbage))
+    }
+
     /// What to apply to the total of [`Self::batches`]. If the round must fail instead, the error is the decision to
     /// propose.
     pub fn masks(&self) -> Result<Masks, Decision> {
@@ -92,11 +97,11 @@ impl Unmasking {
     /// All the work in one place, from the sum of each of [`Self::batches`].
     ///
     /// # Panics
-    /// If a sum is not as long as an upload for `base`.
+    /// If a sum is not as long as the round's uploads.
     pub fn run(&self, sums: &[&[u32]], base: &Model, state: Option<&[u8]>) -> Result<Unmasked, Decision> {
-        let mut total = vec![0u32; base.layout().upload_words()];
+        let mut total = vec![0u32; self.encoding(base)?.words()];
         for sum in sums {
-            assert_eq!(sum.len(), total.len(), "nodes take only uploads of the model's length");
+            assert_eq!(sum.len(), total.len(), "nodes take only uploads of the round's length");
             total.iter_mut().zip(*sum).for_each(|(word, part)| *word = word.wrapping_add(*part));
         }
         self.masks()?.apply(0, &mut total);
@@ -106,11 +111,8 @@ impl Unmasking {
     /// Takes the total with [`Self::masks`] applied, the base model and its optimizer's state.
     pub fn finish(&self, sum: Vec<u32>, base: &Model, state: Option<&[u8]>) -> Result<Unmasked, Decision> {
         let garbage = Decision::Abort(AbortReason::Garbage);
-        let Context { calibration, weights, .. } = &self.context;
-        let encoding = base.layout().encoding(&self.charter.limits, calibration, *weights);
-        let encoding = encoding.map_err(|_| garbage.clone())?;
-        let outliers = self.charter.limits.clip_norm.outliers(self.charter.colluders);
-        match encoding.decode(sum, self.counted, outliers) {
+        let encoding = self.encoding(base)?;
+        match encoding.decode(sum, self.counted, self.outliers()) {
             Verdict::Good { mean, extra, next, clipped_sites, repaired } if !repaired || self.may_repair => {
                 let files = self.optimizer.step(base, state, &mean).map_err(|_| garbage)?;
                 let mut unmasked = self.describe(base, files, next, clipped_sites, Metrics::from_sum(&extra));
@@ -149,6 +151,11 @@ impl Unmasking {
             (place, Claim { residue, bounds: encoding.bounds(weight) })
         });
         Ok(Inquiry { cause, shape, claims: claims.collect() })
+    }
+
+    /// How many sites may be clipped without the bounds giving way to them.
+    fn outliers(&self) -> u32 {
+        self.charter.limits.clip_norm.outliers(self.charter.colluders)
     }
 
     fn describe(

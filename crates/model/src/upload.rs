@@ -1,7 +1,6 @@
 //! The one place that says how a model's update and evaluation become an upload's words.
 
 use wardround_secagg::encoding::{Calibration, Encoding, EncodingError, Extent, Weights};
-use wardround_secagg::inquest::Shape;
 
 use crate::{Evaluation, Layout, UpdateLimits};
 
@@ -16,14 +15,10 @@ impl Layout {
         Encoding::new(&self.extents(limits), calibration, cohort, Evaluation::WORDS)
     }
 
-    /// The length of every upload of a study, in words.
-    pub fn upload_words(&self) -> usize {
-        // Limits have no bearing on the length.
-        Encoding::words_for(&self.extents(&UpdateLimits::uniform(1.0)), Evaluation::WORDS)
-    }
-
-    pub fn upload_shape(&self) -> Shape {
-        Encoding::shape_for(&self.extents(&UpdateLimits::uniform(1.0)))
+    /// A length in words that no round's uploads exceed. The true length is that of the round's encoding.
+    pub fn most_upload_words(&self) -> usize {
+        // Limits have no bearing on it.
+        Encoding::most_words(&self.extents(&UpdateLimits::uniform(1.0)), Evaluation::WORDS)
     }
 
     fn extents(&self, limits: &UpdateLimits) -> Vec<Extent> {

@@ -129,7 +129,7 @@ fn a_round_gives_the_weighted_mean_though_counters_move_far_beyond_the_limit() {
     let encoding =
         base.layout().encoding(&UpdateLimits::uniform(1.0), &Calibration::default(), cohort).unwrap();
     let evaluation = Evaluation::to_words(Some(&Evaluation::new(10, Some(5.0)).unwrap()));
-    let mut sum = vec![0u32; base.layout().upload_words()];
+    let mut sum = vec![0u32; encoding.words()];
     for (place, (weight, trained)) in (0..).zip(&sites) {
         let mut update = vec![0.0; 3];
         for (((tensor, new), (_, old)), update) in

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Signature, Signed, Statement};
-use wardround_secagg::encoding::{Calibration, Weights};
+use wardround_model::Layout;
+use wardround_secagg::encoding::{Calibration, Encoding, EncodingError, Weights};
 use wardround_secagg::{DealTerms, KeyProof, MaskKey, Parcel, Ring, Share, ShareKey};
 
 use crate::{Charter, Complaint, Testimony, Version};
@@ -244,6 +245,11 @@ pub fn binding(study: &Digest, round: u64, committee: &Digest, dealer: &Name, si
 impl Context {
     pub fn digest(&self) -> Digest {
         Digest::of_value("wardround context v1", self)
+    }
+
+    /// How this round's updates become words, which also gives the length of its uploads.
+    pub fn encoding(&self, layout: &Layout, charter: &Charter) -> Result<Encoding, EncodingError> {
+        layout.encoding(&charter.limits, &self.calibration, self.weights)
     }
 }
 

@@ -48,7 +48,7 @@ pub struct Task {
     pub time_left: Option<Duration>,
     /// The charter's least training time, counted from the moment at which the trainer starts on the task.
     pub least_time: Duration,
-    /// Capacity to leave after the update, so that control words can be appended without copying it.
+    /// Capacity to leave after the update, so that it can be encoded without being copied.
     pub spare_words: usize,
 }
 

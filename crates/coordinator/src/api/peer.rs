@@ -94,7 +94,8 @@ pub async fn keep_batch(call: Call, body: Body) -> Reply<Vec<u8>> {
         return Err(Failure::leaving());
     }
     let label: BatchLabel = call.query().await?;
-    let mut sum = call.node.intake.pool.take(label.words.min(MAX_MODEL_BYTES));
+    // A parameter takes at least a byte in a model, and at most two words in an upload.
+    let mut sum = call.node.intake.pool.take(label.words.min(2 * MAX_MODEL_BYTES));
     let mut rest = sum.bytes_mut();
     let mut body = PacedBody::new(body, rest.len(), Pace::default());
     while let Some(piece) = body.next().await.map_err(Failure::unavailable)? {

@@ -12,7 +12,7 @@ use wardround_protocol::{Checkpoint, Offer, Receipt, Refusal, Upload, UploadQuer
 use super::call::Call;
 use super::failure::{Failure, Reply};
 use crate::intake::slot::{Interrupted, Slot};
-use crate::intake::upload_words;
+use crate::intake::upload_shape;
 use crate::node::{Node, RETRY_PAUSE};
 
 const MAX_OFFER_BYTES: usize = 512;
@@ -68,7 +68,7 @@ async fn admit(call: &Call, upload: &Signed<Upload>) -> Reply<Admission> {
 
 async fn make_room(call: &Call, upload: &Signed<Upload>) -> Reply<Offer> {
     let (node, staging) = (&call.node, &call.node.intake.staging);
-    let words = upload_words(node).await?;
+    let words = upload_shape(node, upload.body.round).await?.words();
     let Some(slot) = unless_cut_off(node, staging.open(upload, words)).await?? else {
         return Ok(Offer::Wait);
     };

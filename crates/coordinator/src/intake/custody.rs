@@ -13,7 +13,7 @@ use wardround_identity::Digest;
 use wardround_ledger::{Kept, Life, NodeId, Round};
 use wardround_protocol::Stage;
 
-use super::{store, upload_words};
+use super::{store, upload_shape};
 use crate::node::{Node, RETRY_PAUSE};
 use crate::upkeep::readiness;
 
@@ -99,7 +99,7 @@ fn lacking(node: &Node, storing_is_overdue: bool) -> Vec<Lacking> {
 
 async fn fetch(node: &Node, Lacking { id, round, source }: Lacking) -> Digest {
     let copy = async {
-        let mut sum = node.intake.pool.take(upload_words(node).await?);
+        let mut sum = node.intake.pool.take(upload_shape(node, round).await?.words());
         let peer = node.peers.get(source).ok_or(io::ErrorKind::NotFound)?;
         peer.batch(id, 0, &mut sum).await?;
         node.intake.batches.keep_accepted(id, round, Arc::new(sum));

@@ -17,7 +17,7 @@ use wardround_protocol::Stage;
 use wardround_secagg::inquest::{BLOCK_WORDS, Projection, Projector};
 
 use super::slot::{Room, Slot};
-use super::upload_format;
+use super::upload_shape;
 use super::words::Words;
 use crate::node::{Node, RETRY_PAUSE};
 use crate::peers::BatchLabel;
@@ -107,7 +107,8 @@ async fn commit(
     let challenge =
         node.ledger().round().filter(|round| round.number() == batch.round).and_then(Round::challenge);
     let Some(challenge) = challenge else { return Ok(vec![Verdict::Again; uploads.len()]) };
-    let (projector, whole) = (Projector::new(&challenge, upload_format(node).await?.1), rooms.clone());
+    let (projector, whole) =
+        (Projector::new(&challenge, upload_shape(node, batch.round).await?), rooms.clone());
     let projecting = blocking(move || {
         whole.par_iter().map(|upload| project(&projector, upload, words)).collect::<io::Result<_>>()
     });

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use wardround_disk::Disk;
-use wardround_model::Model;
+use wardround_model::{Layout, Model};
 use wardround_secagg::inquest::Shape;
 
 use self::batches::Batches;
@@ -34,8 +34,10 @@ pub struct Intake {
     pub pool: Pool,
     /// For files that need not outlast the process.
     pub scratch: PathBuf,
-    /// Every upload's length in words and its shape, with the first version of the study that they were measured for.
-    format: Mutex<Option<(u64, (usize, Shape))>>,
+    /// The layout of a study's model, with the number of that study's first version.
+    layout: Mutex<Option<(u64, Layout)>>,
+    /// The shape of a round's uploads, with that round's number.
+    shape: Mutex<Option<(u64, Shape)>>,
 }
 
 impl Intake {
@@ -44,26 +46,32 @@ impl Intake {
         let store = Arc::new(Store::open(disk.sub("batches")?, &pool, &batches)?);
         let scratch = spills.path().to_owned();
         let staging = Staging::new(pool.clone(), Scratch::new(spills), throttle);
-        Ok(Self { staging, batches, store, pool, scratch, format: Mutex::default() })
+        Ok(Self { staging, batches, store, pool, scratch, layout: Mutex::default(), shape: Mutex::default() })
     }
 }
 
-/// The length of every upload and every sum of the study.
-pub async fn upload_words(node: &Node) -> io::Result<usize> {
-    Ok(upload_format(node).await?.0)
+/// The shape of every upload and every sum of this round, which gives their length. It is an error if the round is not
+/// under way or has no cohort yet.
+pub async fn upload_shape(node: &Node, round: u64) -> io::Result<Shape> {
+    if let Some((_, shape)) = node.intake.shape.lock().filter(|&(known, _)| known == round) {
+        return Ok(shape);
+    }
+    let layout = layout(node).await?;
+    let encoding =
+        node.ledger().round().filter(|open| open.number() == round).and_then(|it| it.encoding(&layout));
+    let shape = encoding.ok_or_else(|| io::Error::other(format!("round {round} takes no uploads")))?.shape();
+    *node.intake.shape.lock() = Some((round, shape));
+    Ok(shape)
 }
 
-async fn upload_format(node: &Node) -> io::Result<(usize, Shape)> {
+/// The layout of the study's model. All its versions have the same, so a node reads a model for it only once.
+async fn layout(node: &Node) -> io::Result<Layout> {
     let versions = node.ledger().study().map(|study| (study.first_version, study.newest()));
     let (study, newest) = versions.ok_or_else(|| io::Error::other("no study has started"))?;
-    if let Some((_, format)) = node.intake.format.lock().filter(|&(measured, _)| measured == study) {
-        return Ok(format);
+    if let Some((_, layout)) = node.intake.layout.lock().as_ref().filter(|(known, _)| *known == study) {
+        return Ok(layout.clone());
     }
     let model = Model::parse(node.files.load(newest.hash).await?).map_err(io::Error::other)?;
-    Ok(node
-        .intake
-        .format
-        .lock()
-        .insert((study, (model.layout().upload_words(), model.layout().upload_shape())))
-        .1)
+    *node.intake.layout.lock() = Some((study, model.layout().clone()));
+    Ok(model.layout().clone())
 }

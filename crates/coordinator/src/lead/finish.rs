@@ -72,12 +72,15 @@ async fn unmask(node: &Node, unmasking: Unmasking) -> io::Result<Result<Unmasked
         Some(hash) => Some(node.files.load(hash).await?),
         None => None,
     };
+    let words = match unmasking.encoding(&base) {
+        Ok(encoding) => 0..encoding.words(),
+        Err(failure) => return Ok(Err(failure)),
+    };
     let (masks, unmasking) = match blocking(move || (unmasking.masks(), unmasking)).await {
         (Ok(masks), unmasking) => (masks, unmasking),
         (Err(failure), _) => return Ok(Err(failure)),
     };
-    let (round, batches, words) =
-        (unmasking.round, unmasking.batches.clone(), 0..base.layout().upload_words());
+    let (round, batches) = (unmasking.round, unmasking.batches.clone());
     let sum = strip::share_out(node, Part { round, batches, masks, words }).await;
     Ok(blocking(move || unmasking.finish(sum, &base, state.as_deref())).await)
 }

@@ -98,8 +98,9 @@ impl Node {
         for staged in self.fold.staged.values().chain(env.planted(Bug::AddedTwice).then_some(first)) {
             sum.iter_mut().zip(staged.words()).for_each(|(total, word)| *total = total.wrapping_add(word));
         }
-        let projector =
-            Projector::new(&self.ledger.round()?.challenge()?, env.cast.first_model.layout().upload_shape());
+        let round = self.ledger.round()?;
+        let shape = round.encoding(env.cast.first_model.layout())?.shape();
+        let projector = Projector::new(&round.challenge()?, shape);
         let batch = Batch {
             projections: self.fold.staged.values().map(|staged| projector.project(&staged.words())).collect(),
             round: first.upload.body.round,

@@ -214,7 +214,8 @@ impl Alliance {
         uploads.shuffle(&mut self.rng);
         uploads.sort_by_key(|(site, ..)| !self.plot.includes(*site));
         uploads.truncate(round.invitation().quorum as usize * 21 / 20);
-        let projector = Projector::new(&round.challenge().unwrap(), self.model.layout().upload_shape());
+        let shape = round.encoding(self.model.layout()).unwrap().shape();
+        let projector = Projector::new(&round.challenge().unwrap(), shape);
         let mut batch = Batch {
             round: round.number(),
             maker: NODE,

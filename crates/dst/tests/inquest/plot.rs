@@ -97,6 +97,7 @@ impl Plot {
     }
 
     pub fn tamper(&self, site: usize, words: &mut [u32], context: &Context, model: &Model, rng: &mut StdRng) {
+        let votes = encoding(context, model).vote_words().start;
         let mut add = |index: usize, amount: i32| words[index] = words[index].wrapping_add_signed(amount);
         match if self.attacks(site, context.round) { self.garbage } else { Garbage::None } {
             Garbage::None => {}
@@ -108,9 +109,9 @@ impl Plot {
                 (0..ELEMENTS)
                     .for_each(|index| add(index, [9, -11][index % 2] * at_bound.words[index] as i32));
             }
-            Garbage::ExtraVote => add(ELEMENTS + 1, 1),
+            Garbage::ExtraVote => add(votes + 1, 1),
             Garbage::NegativeVotes => {
-                [(1, -1), (2, 1)].into_iter().for_each(|(class, by)| add(ELEMENTS + class, by))
+                [(1, -1), (2, 1)].into_iter().for_each(|(class, by)| add(votes + class, by))
             }
         }
     }

@@ -16,7 +16,9 @@ use std::mem;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Signed, Time};
+use wardround_model::Layout;
 use wardround_protocol::{Context, Event, Holder, Invitation, Refusal, SiteMessage, Stage, WithdrawalCause};
+use wardround_secagg::encoding::Encoding;
 use wardround_secagg::inquest::Challenge;
 
 pub(crate) use self::confirm::Confirming;
@@ -79,6 +81,11 @@ impl Round {
     /// Known once the cohort is formed.
     pub fn context(&self) -> Option<&Context> {
         self.intake().map(|intake| &intake.dealt.context)
+    }
+
+    /// How the round's updates to a model of this layout become words. Known once the cohort is formed.
+    pub fn encoding(&self, layout: &Layout) -> Option<Encoding> {
+        self.context()?.encoding(layout, &self.invitation.charter.body).ok()
     }
 
     /// Selects the projections of uploads. No site may learn it before the round has ended.

@@ -123,6 +123,7 @@ fn read_everything(ledger: &Ledger) {
     (0..INVITED).for_each(|site| _ = ledger.news(&name(site), Poll::default()));
     _ = ledger.round().map(|round| round.progress());
     if let Some(unmasking) = ledger.unmasking() {
-        _ = unmasking.run(&[&vec![0; STUDY.model.layout().upload_words()]], &STUDY.model, None);
+        let words = unmasking.encoding(&STUDY.model).map_or(0, |encoding| encoding.words());
+        _ = unmasking.run(&[&vec![0; words]], &STUDY.model, None);
     }
 }

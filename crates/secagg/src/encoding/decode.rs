@@ -68,7 +68,7 @@ impl Encoding {
                 repair(grid, &mut sum, counted.sites, largest, norm);
             }
         }
-        let extra = sum[sum.len() - self.extra_words..].to_vec();
+        let extra = sum[self.value_words()..self.vote_words().start].to_vec();
         let next = Calibration { tensors, truce: truce.saturating_sub(1), streak: 0, guard: None };
         let clipped_sites = clipped_sites.unwrap_or(counted.sites);
         Verdict::Good { mean: self.mean(sum, counted), extra, next, clipped_sites, repaired }
@@ -81,7 +81,7 @@ impl Encoding {
         counted: Weights,
         outliers: u32,
     ) -> (Vec<Result<Review, Limits>>, Option<u32>) {
-        let census = Census::read(&sum[self.value_words()..sum.len() - self.extra_words], counted.sites);
+        let census = Census::read(&sum[self.vote_words()], counted.sites);
         let tensors = self.grids.par_iter().zip(census.tensors).enumerate();
         let reviews = tensors.map(|(index, (grid, sizes))| {
             let limits = Limits::new(grid, sizes, counted, self.cohort);

@@ -60,6 +60,7 @@ impl Encoding {
         let mut words: Vec<u32> = bytemuck::cast_vec(update);
         words.reserve_exact(self.words() - words.len());
         words.resize(self.value_words(), 0);
+        words.extend(extra);
         let surveys: Vec<_> =
             self.grids.iter().map(|grid| survey(&words[grid.slot.high.clone()], grid.slot.limit)).collect();
         let (mut clipped, dither) = (Clipped::default(), dither(seed, &surveys));
@@ -83,7 +84,6 @@ impl Encoding {
             words.extend(Census::entry(class, survey.nonzero, slot.len()));
         }
         words.push(clipped.any().into());
-        words.extend(extra);
         Ok(Encoded { words, clipped })
     }
 

@@ -16,6 +16,8 @@ mod grid;
 mod repair;
 mod review;
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 pub use calibration::Calibration;
@@ -65,7 +67,7 @@ impl Encoding {
     /// Each site adds at most 2^15 to a control word or a low limb, so this many cannot wrap one.
     pub const MAX_SITES: u32 = 65_535;
 
-    /// `extra_words` follow the control words and are summed as they are. Any `calibration` is safe to pass.
+    /// `extra_words` come before the control words, and are summed as they are. Any `calibration` is safe to pass.
     pub fn new(
         tensors: &[Extent],
         calibration: &Calibration,
@@ -85,19 +87,20 @@ impl Encoding {
         Ok(Self { grids, calibration: calibration.clone(), cohort, extra_words })
     }
 
-    /// The length of an upload, which is the same for every cohort and calibration.
-    pub fn words_for(tensors: &[Extent], extra_words: usize) -> usize {
-        let value_words: usize = grid::slots(tensors).iter().map(grid::Slot::words).sum();
-        value_words + Census::words(tensors.len()) + extra_words
+    /// A length that no round's uploads exceed. It is for reserving room before the round's encoding is known.
+    pub fn most_words(tensors: &[Extent], extra_words: usize) -> usize {
+        let parameters: usize = tensors.iter().map(|tensor| tensor.len).sum();
+        2 * parameters + extra_words + Census::words(tensors.len())
     }
 
-    /// What an inquest needs to know of an upload, which is as fixed as its length.
-    pub fn shape_for(tensors: &[Extent]) -> Shape {
-        shape_of(&grid::slots(tensors))
-    }
-
+    /// What an inquest needs to know of this round's uploads.
     pub fn shape(&self) -> Shape {
-        shape_of(self.grids.iter().map(|grid| &grid.slot))
+        Shape {
+            elements: self.parameters() as u32,
+            limbs: (self.value_words() - self.parameters()) as u32,
+            extra: self.extra_words as u32,
+            tensors: self.grids.len() as u32,
+        }
     }
 
     /// What a site of this weight must prove of its words in an inquest.
@@ -108,9 +111,14 @@ impl Encoding {
         Bounds::for_norms(norm, f64::from(1 << 15) * (limbs + tensors).sqrt(), (tensors + 1.0).sqrt())
     }
 
-    /// The length of an upload.
+    /// The length of an upload in this round.
     pub fn words(&self) -> usize {
-        self.value_words() + Census::words(self.grids.len()) + self.extra_words
+        self.vote_words().end
+    }
+
+    /// Where the votes lie, which say how large a site's update is. They are the last words of an upload.
+    pub fn vote_words(&self) -> Range<usize> {
+        self.shape().vote_words()
     }
 
     /// The length of an update. The first words of an upload stand for its elements, one for one.
@@ -144,14 +152,6 @@ impl Encoding {
     fn value_words(&self) -> usize {
         self.grids.iter().map(|grid| grid.slot.words()).sum()
     }
-}
-
-fn shape_of<'a>(slots: impl IntoIterator<Item = &'a grid::Slot>) -> Shape {
-    slots.into_iter().fold(Shape { elements: 0, limbs: 0, tensors: 0 }, |shape, slot| Shape {
-        elements: shape.elements + slot.len() as u32,
-        limbs: shape.limbs + (slot.words() - slot.len()) as u32,
-        tensors: shape.tensors + 1,
-    })
 }
 
 impl Weights {

@@ -23,11 +23,14 @@ pub(super) const EXACT_ROWS: Range<usize> = 62..ROWS;
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Challenge(pub [u8; 32]);
 
-/// Where an upload's kinds of words lie. The evaluation's words follow these, and are not projected.
+/// Where an upload's kinds of words lie, in their order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
     pub elements: u32,
     pub limbs: u32,
+    /// The evaluation's words, which are not projected.
+    pub extra: u32,
+    /// How many tensors the votes are about.
     pub tensors: u32,
 }
 
@@ -64,9 +67,14 @@ pub(super) enum Coins {
 }
 
 impl Shape {
-    /// How many words are projected.
+    /// The length of an upload.
     pub fn words(&self) -> usize {
         self.elements as usize + self.tail_words()
+    }
+
+    /// Where the votes lie. They are the last words of an upload.
+    pub fn vote_words(&self) -> Range<usize> {
+        self.elements as usize + self.limbs as usize + self.extra as usize..self.words()
     }
 
     /// Projecting a shape from elsewhere that is not could take all the memory.
@@ -75,7 +83,7 @@ impl Shape {
     }
 
     pub(super) fn tail_words(&self) -> usize {
-        self.limbs as usize + self.tensors as usize * TENSOR_WORDS + 1
+        self.limbs as usize + self.extra as usize + self.tensors as usize * TENSOR_WORDS + 1
     }
 }
 
@@ -112,10 +120,13 @@ impl Projection {
 
 impl Projector {
     pub fn new(challenge: &Challenge, shape: Shape) -> Self {
-        let Shape { elements, limbs, tensors } = shape;
-        let parts: [&[u8]; 4] =
-            [&challenge.0, &elements.to_le_bytes(), &limbs.to_le_bytes(), &tensors.to_le_bytes()];
-        Self { key: Label::Projection.bytes(&parts), shape, block: BLOCK_WORDS }
+        let Shape { elements, limbs, extra, tensors } = shape;
+        let sizes = [elements, limbs, extra, tensors].map(u32::to_le_bytes);
+        Self {
+            key: Label::Projection.bytes(&[&challenge.0, sizes.as_flattened()]),
+            shape,
+            block: BLOCK_WORDS,
+        }
     }
 
     /// For words that come a block at a time.

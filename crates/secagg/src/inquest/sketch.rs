@@ -47,8 +47,8 @@ impl Sketch {
     pub fn finish(mut self) -> Projection {
         let shape = self.projector.shape;
         self.tail.resize(shape.tail_words(), 0);
-        let (limbs, census) = self.tail.split_at(shape.limbs as usize);
-        let (tensors, clipping) = census.as_chunks::<TENSOR_WORDS>();
+        let (limbs, rest) = self.tail.split_at(shape.limbs as usize);
+        let (tensors, clipping) = rest[shape.extra as usize..].as_chunks::<TENSOR_WORDS>();
         let densities = tensors.iter().map(|[.., density]| *density);
         let classes = || tensors.iter().map(|[classes @ .., _]| classes);
         let limbs: Vec<_> = limbs.iter().copied().chain(densities).collect();

@@ -7,7 +7,7 @@ use super::*;
 use crate::{End, Masks, Secrets};
 
 const CONTEXT: [u8; 32] = [9; 32];
-const SHAPE: Shape = Shape { elements: 1000, limbs: 10, tensors: 2 };
+const SHAPE: Shape = Shape { elements: 1000, limbs: 10, extra: 0, tensors: 2 };
 const CLASS_WORD: usize = 1010;
 const TOP_BIT: u32 = 1 << 31;
 

@@ -86,7 +86,7 @@ fn clipping_names_the_tensor() {
 #[test]
 fn an_update_is_encoded_in_its_own_buffer() {
     let encoding = Encoding::new(&PAIR, &Calibration::default(), Weights::of([1]), 9).unwrap();
-    let mut buffer = Vec::with_capacity(Encoding::words_for(&PAIR, 9));
+    let mut buffer = Vec::with_capacity(Encoding::most_words(&PAIR, 9));
     buffer.extend(update([0.1; 3], 0.1));
     let address = buffer.as_ptr().addr();
     let words = encoding.encode(buffer, 1, &[0; 9], 0).unwrap().words;
@@ -97,7 +97,8 @@ fn an_update_is_encoded_in_its_own_buffer() {
 fn a_model_of_a_thousand_tensors_uploads_under_one_percent_more() {
     let sizes = [[39_000; 500], [1000; 500]].concat();
     let tensors: Vec<_> = sizes.into_iter().map(|len| Extent { len, limit: 1.0 }).collect();
-    assert!(Encoding::words_for(&tensors, 1032) < 20_200_000);
+    let encoding = Encoding::new(&tensors, &Calibration::default(), Weights::of([1]), 1032).unwrap();
+    assert!(encoding.words() < 20_200_000);
 }
 
 #[test]

@@ -34,6 +34,8 @@ pub struct State {
     pub caught: Option<u64>,
     /// By round, since an agent may still be asking for one round's receipt while it uploads for the next.
     pub offered: BTreeMap<u64, Signed<Upload>>,
+    /// By round, the length of its uploads.
+    pub upload_bytes: BTreeMap<u64, u64>,
     /// The running agent's, whose certificate it shares.
     pub kit: Option<Kit>,
     pub old_certificate: Option<Certificate>,

@@ -37,7 +37,9 @@ impl Link for Watched {
                 shares::note_committee(&self.actor, committee);
             }
             if let Notice::Placement(placement) = notice {
+                let words = mischief::encoding_in(&self.actor, &placement.context).map_or(0, |it| it.words());
                 self.actor.state.send_modify(|state| {
+                    state.upload_bytes.insert(placement.context.round, 4 * words as u64);
                     state.newest.context = Some(placement.context.clone());
                     state.newest.neighbour =
                         placement.neighbours.first().map(|placed| placed.member.site().clone());

@@ -97,11 +97,6 @@ impl World {
         link_s(bytes, self.region(site).and_then(|region| region.up_mbit))
     }
 
-    /// The size of a masked update.
-    pub fn upload_bytes(&self) -> u64 {
-        4 * self.layout().upload_words() as u64
-    }
-
     /// The time that the site's link needs to fetch the model and to send an update of the same size.
     pub fn transfers_s(&self, site: usize) -> f64 {
         let bytes = 4 * self.scenario.parameters() as u64;

@@ -237,8 +237,9 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     }
 
     fn upload(&mut self, outgoing: Outgoing) {
+        let stopwatch = self.time_box.time_upload(outgoing.size);
         let uploader = Uploader::new(self.nodes.clone(), self.receipts.clone(), outgoing);
-        let task = self.spawn(uploader.run(self.round.work_stopped.clone(), self.time_box.time_upload()));
+        let task = self.spawn(uploader.run(self.round.work_stopped.clone(), stopwatch));
         if let Some(replaced) = self.round.upload.replace(task) {
             replaced.abort();
         }

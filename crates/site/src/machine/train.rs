@@ -32,7 +32,8 @@ impl TrainJob {
             settings_json: invitation.trainer_settings,
             time_left,
             least_time: Duration::from_millis(invitation.charter.body.least_training_ms),
-            spare_words: layout.upload_words() - layout.parameters(),
+            // The round's encoding is not known yet. Room that is never written takes no memory.
+            spare_words: layout.most_upload_words() - layout.parameters(),
             model,
         }
     }

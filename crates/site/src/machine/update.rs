@@ -124,9 +124,8 @@ impl Round {
         let (Some(context), Some(masks)) = (&self.context, self.update.masks.take()) else {
             return Ok(State::Trained(layout, trained));
         };
-        let encoding = layout
-            .encoding(&self.invited.charter().limits, &context.calibration, context.weights)
-            .map_err(|_| Misbehaviour::UnusableEncoding)?;
+        let encoding =
+            context.encoding(&layout, self.invited.charter()).map_err(|_| Misbehaviour::UnusableEncoding)?;
         let (round, weight) = (context.round, turn.pledges.weight);
         let rounding_seed = rounding_seed(&turn.me.name, self.invited.invitation().base.number);
         turn.effects.push(Effect::Mask(MaskJob { round, encoding, masks, weight, rounding_seed, trained }));

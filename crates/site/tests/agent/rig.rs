@@ -181,7 +181,7 @@ impl Rig {
     }
 
     pub fn upload_bytes(&self) -> usize {
-        4 * self.play.model.layout().upload_words()
+        4 * self.play.encoding(&self.play.form()).words()
     }
 
     pub fn is_training(&self) -> bool {

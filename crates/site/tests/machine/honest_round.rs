@@ -1,5 +1,4 @@
 use wardround_identity::{Digest, codec};
-use wardround_model::UpdateLimits;
 use wardround_protocol::{Cursor, Notice, Stage, WithdrawalCause};
 use wardround_secagg::encoding::Weights;
 use wardround_secagg::{Dealer, unmask};
@@ -16,7 +15,8 @@ fn the_released_shares_unmask_the_sum_of_the_counted_sites() {
     let counted: Vec<_> =
         (0..SITES).filter(|p| !absent.contains(p)).map(|p| play.site_at(&formed, p)).collect();
 
-    let mut sum = vec![0u32; play.model.layout().upload_words()];
+    let encoding = play.encoding(&formed);
+    let mut sum = vec![0u32; encoding.words()];
     for site in &counted {
         let outgoing = &play.sent.uploads[site];
         let bytes = outgoing.bytes.as_ref().unwrap();
@@ -30,11 +30,6 @@ fn the_released_shares_unmask_the_sum_of_the_counted_sites() {
         .unwrap()
         .apply(0, &mut sum);
 
-    let encoding = play
-        .model
-        .layout()
-        .encoding(&UpdateLimits::uniform(1.0), &context.calibration, context.weights)
-        .unwrap();
     let total = encoding.site_update(&sum, Weights::of(counted.iter().map(|_| 10)).total as u32).unwrap();
     let mean = counted.iter().map(|&site| site as f64 / 100.0).sum::<f64>() / counted.len() as f64;
     assert!(total.iter().all(|value| (value - mean).abs() < 1e-4), "{} is not {mean}", total[0]);

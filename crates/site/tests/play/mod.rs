@@ -10,6 +10,7 @@ use std::sync::Arc;
 use wardround_identity::{Digest, Kit, NodeAddress, Role, Root, Signed, Terms, Time};
 use wardround_model::{DType, Model, Tensor, UpdateLimits};
 use wardround_protocol::*;
+use wardround_secagg::encoding::Encoding;
 use wardround_secagg::{Delivery, Ring, parcel_tree};
 use wardround_site::machine::{Effect, Identity, Input, Memory, Outgoing, Site};
 use wardround_trainer::Trained;
@@ -271,6 +272,10 @@ impl Play {
             calibration: Default::default(),
         };
         Formed { cohort, context }
+    }
+
+    pub fn encoding(&self, formed: &Formed) -> Encoding {
+        formed.context.encoding(self.model.layout(), &self.invitation.charter.body).unwrap()
     }
 
     pub fn place_of(&self, formed: &Formed, site: usize) -> usize {
