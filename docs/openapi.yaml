@@ -471,7 +471,7 @@ components:
     Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
     Name: {type: string, maxLength: 64}
     Names: {type: array, items: {$ref: "#/components/schemas/Name"}}
-    Stage: {enum: [keys, deal, upload, confirm, unmask, ended]}
+    Stage: {enum: [keys, deal, upload, confirm, votes, unmask, ended]}
     Refusal:
       enum:
         - unknown_credential

@@ -66,6 +66,9 @@ pub enum Event {
         round: u64,
         sites: Vec<String>,
     },
+    Confirmed {
+        round: u64,
+    },
     Opened {
         round: u64,
     },

@@ -89,14 +89,18 @@ pub enum Request {
         round: u64,
         weight: u64,
     },
+    /// `places` has a `1` for each place of which it gives a share, here of the vote seed.
     Confirm {
         round: u64,
         context: String,
         seal: String,
+        places: String,
     },
     Release {
         round: u64,
         context: String,
+        secret: Secret,
+        places: String,
         shares: String,
     },
     Offer(Upload),
@@ -117,6 +121,14 @@ pub enum Request {
     },
     #[serde(other)]
     Other,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Secret {
+    SelfSeed,
+    MaskKey,
+    VoteSeed,
 }
 
 #[derive(Deserialize)]

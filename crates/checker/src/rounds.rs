@@ -15,6 +15,7 @@ pub struct Round<'a> {
     pub voided: Vec<(usize, &'a str)>,
     pub withdrawn: BTreeMap<&'a str, usize>,
     pub seals: Vec<(usize, &'a [String])>,
+    pub confirmed: Option<usize>,
     pub opened: Option<usize>,
     /// Its `saved` and `aborted` lines.
     pub ends: Vec<usize>,
@@ -61,6 +62,7 @@ impl<'a> Round<'a> {
             Event::Voided { sites, .. } => self.voided.extend(sites.iter().map(|site| (seq, site.as_str()))),
             Event::Withdrew { site, .. } => _ = self.withdrawn.entry(site).or_insert(seq),
             Event::Sealed { sites, .. } => self.seals.push((seq, sites)),
+            Event::Confirmed { .. } => self.confirmed = Some(seq),
             Event::Opened { .. } => self.opened = Some(seq),
             Event::Saved(_) | Event::Aborted { .. } => self.ends.push(seq),
             _ => {}
@@ -75,6 +77,7 @@ fn round_of(event: &Event) -> Option<u64> {
         | Event::Withdrew { round, .. }
         | Event::Voided { round, .. }
         | Event::Sealed { round, .. }
+        | Event::Confirmed { round }
         | Event::Opened { round }
         | Event::Aborted { round, .. } => Some(*round),
         Event::CohortFormed(cohort) => Some(cohort.round),

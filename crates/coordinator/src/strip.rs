@@ -40,6 +40,9 @@ pub struct Part {
 
 /// The leader's share. It does a peer's part itself if that peer fails, goes quiet or is late.
 pub async fn share_out(node: &Node, whole: Part) -> Vec<u32> {
+    if whole.words.is_empty() {
+        return Vec::new();
+    }
     let mut peers: Vec<_> = node.live_peers().collect();
     peers.truncate(whole.words.len() * whole.masks.len() / LEAST_WORK_WORDS);
     let (began, patience, parts) = (Instant::now(), SetOnce::new(), peers.len() + 1);
@@ -56,13 +59,7 @@ pub async fn share_out(node: &Node, whole: Part) -> Vec<u32> {
 
 /// Waits for as long as any batch is out of reach, so drop it when its round is over.
 pub async fn strip(node: &Node, Part { batches, masks, words, .. }: Part) -> Vec<u32> {
-    let (first, len) = (words.start, words.len());
-    let unmasking = blocking(move || {
-        let mut total = vec![0; len];
-        let pieces = total.par_chunks_mut(PIECE_WORDS).enumerate();
-        pieces.for_each(|(index, piece)| masks.apply(first + index * PIECE_WORDS, piece));
-        total
-    });
+    let unmasking = apply(masks, words.start, vec![0; words.len()]);
     let sums = join_all(batches.into_iter().map(|id| range_of(node, id, words.clone())));
     let (mut total, sums) = tokio::join!(unmasking, sums);
     blocking(move || {
@@ -73,6 +70,16 @@ pub async fn strip(node: &Node, Part { batches, masks, words, .. }: Part) -> Vec
             }
         });
         total
+    })
+    .await
+}
+
+/// Applies the masks to `words`, which begin at index `first` of an upload, on all cores.
+pub async fn apply(masks: Masks, first: usize, mut words: Vec<u32>) -> Vec<u32> {
+    blocking(move || {
+        let pieces = words.par_chunks_mut(PIECE_WORDS).enumerate();
+        pieces.for_each(|(index, piece)| masks.apply(first + index * PIECE_WORDS, piece));
+        words
     })
     .await
 }

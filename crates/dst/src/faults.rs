@@ -3,6 +3,7 @@
 use rand::RngExt;
 use wardround_ledger::NodeId;
 use wardround_protocol::Operation;
+use wardround_protocol::Stage;
 
 use crate::env::{Ailments, Ms};
 use crate::network::Party;
@@ -70,7 +71,10 @@ impl World {
     pub(crate) fn rage(&mut self) {
         let storm = &self.env.plan.storm;
         // While nothing can be logged, the hot stage would never end.
-        let is_hot = self.env.log.ledger.cursor().stage == storm.hot_stage && self.env.log.leader.is_some();
+        let stage = self.env.log.ledger.cursor().stage;
+        let is_in_hot_stage =
+            stage == storm.hot_stage || (stage, storm.hot_stage) == (Stage::Votes, Stage::Unmask);
+        let is_hot = is_in_hot_stage && self.env.log.leader.is_some();
         for (fault, chance) in storm.faults.clone() {
             if self.env.chance(chance * if is_hot { HOT } else { 1.0 } / fault.rarity()) && self.strike(fault)
             {

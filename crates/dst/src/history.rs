@@ -73,7 +73,10 @@ impl History {
         let round = self.round(message.round());
         match message {
             SiteMessage::Deal(deal) => round.deals.push(deal.clone()),
-            SiteMessage::Confirm(signed) => round.confirmations.push((site.clone(), signed.body.clone())),
+            SiteMessage::Confirm(confirm) => {
+                round.confirmations.push((site.clone(), confirm.confirmation.body.clone()));
+                round.releases.push((site.clone(), confirm.vote_seeds.body.clone()));
+            }
             SiteMessage::Release(signed) => round.releases.push((site.clone(), signed.body.clone())),
             SiteMessage::Complain(_) | SiteMessage::Testify(Testimony::Opening(_)) => {
                 round.disclosers.push(site.clone())
@@ -92,6 +95,7 @@ impl History {
             | Notice::Closed
             | Notice::Sealed(_)
             | Notice::Endorsed(_)
+            | Notice::Opened(_)
             | Notice::KeepUp(_) => {}
         }
     }

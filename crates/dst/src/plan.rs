@@ -78,6 +78,10 @@ pub enum Bug {
     UnsyncedPledge,
     /// Holders also release the share that they should keep back.
     BothShares,
+    /// Holders release the vote seeds of absent sites too.
+    AllVoteSeeds,
+    /// Holders release the self seeds without waiting for the second pass.
+    EarlySelfSeeds,
     /// A site draws the same secrets for every round.
     StaleSecrets,
     /// A site does not send its upload again after its batch was lost.

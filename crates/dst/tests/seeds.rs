@@ -24,6 +24,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "node: stored a batch for a slow keeper",
         "node: upload put in another batch",
         "round: batch voided",
+        "round: ended by its votes",
         "round: saved after every keeper of a sealed batch restarted",
         "round: sites left out",
         "round: sparse ring",
@@ -103,6 +104,17 @@ fn a_pledge_that_is_not_stored_masks_two_updates_alike() {
 fn giving_both_shares_breaks_a_pledge_and_bares_a_site() {
     assert_caught(Bug::BothShares, Promise::Pledges);
     assert_caught(Bug::BothShares, Promise::Privacy);
+}
+
+#[test]
+fn giving_an_absent_sites_vote_seed_breaks_a_pledge_and_bares_its_votes() {
+    assert_caught(Bug::AllVoteSeeds, Promise::Pledges);
+    assert_caught(Bug::AllVoteSeeds, Promise::Privacy);
+}
+
+#[test]
+fn self_seeds_that_come_before_the_log_has_opened_the_sum_break_privacy() {
+    assert_caught(Bug::EarlySelfSeeds, Promise::Privacy);
 }
 
 #[test]

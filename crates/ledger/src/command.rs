@@ -138,6 +138,8 @@ pub enum Decision {
     ExemptSilentSites,
     /// Takes no more batches. The round is sealed as soon as those that it has are stored on enough disks.
     Close,
+    /// The votes let the round go on, so the holders are asked for the shares that open the sum of the updates.
+    Open,
     Save(NewVersion),
     /// Aborts, and has the next round use these scales.
     Recalibrate(Calibration),

@@ -202,14 +202,15 @@ impl Ledger {
     /// A message that merely comes too late is moot: the site learns that from its next news.
     fn hear(&mut self, id: u64, sender: &Name, message: SiteMessage, audit: &mut Audit) -> Outcome {
         let number = message.round();
-        let heard = self.roster.standing(sender, audit.at).map(|site| site.membership.clone()).and_then(
-            |site| match (&mut self.round, &mut self.study) {
-                (Some(round), Some(study)) if round.number() == number => {
-                    round.hear(&site, message, study, &mut self.roster, audit)
+        let heard =
+            self.roster.standing(sender, audit.at).map(|site| site.membership.clone()).and_then(|site| {
+                match &mut self.round {
+                    Some(round) if round.number() == number => {
+                        round.hear(&site, message, &mut self.roster, audit)
+                    }
+                    _ => Ok(Outcome::Moot),
                 }
-                _ => Ok(Outcome::Moot),
-            },
-        );
+            });
         heard.unwrap_or_else(|reason| self.refusals.remember(id, audit.refuse(number, sender, reason)))
     }
 
@@ -254,12 +255,13 @@ impl Ledger {
             Decision::LeaveOut(_) if !study.retry_rule(&self.roster).applies() => Outcome::Moot,
             Decision::LeaveOut(sites) => round.leave_out(sites, &mut self.roster, audit),
             Decision::Close => round.close(study, &self.roster),
+            Decision::Open => round.open(study, &self.roster, audit),
             Decision::Save(new) => self.save(new, authority, audit),
             Decision::Recalibrate(calibration) => {
                 study.recalibrate(calibration);
                 self.abort(number, AbortReason::Recalibrate, authority, audit)
             }
-            Decision::Investigate(..) if round.unmaskable().is_none() => Outcome::Moot,
+            Decision::Investigate(..) if round.completed_pass().is_none() => Outcome::Moot,
             Decision::Investigate(inquiry, calibration) => {
                 let reason =
                     if calibration.is_some() { AbortReason::Recalibrate } else { AbortReason::Garbage };

@@ -2,6 +2,7 @@
 
 use wardround_identity::Name;
 use wardround_protocol::{Cursor, Holding, KeepUp, News, Notice, Placement, Poll, Stage};
+use wardround_secagg::{Pass, Secret};
 
 use crate::round::{Dealt, Phase};
 use crate::{Ledger, Round};
@@ -77,10 +78,16 @@ impl Round {
             notices.extend(self.has_dealt(site).then_some(Notice::Closed));
             notices.extend(seat.map(|_| Notice::Sealed(sealed.seal.clone())));
         }
-        if let Phase::Unmask(releasing) = &self.phase
-            && is_new(Stage::Unmask)
+        if let (Phase::Unmask(releasing), Some(_)) = (&self.phase, seat)
+            && is_new(self.stage())
         {
-            notices.extend(seat.map(|_| Notice::Endorsed(releasing.endorsement.clone())));
+            let endorsement = releasing.endorsement.clone();
+            match releasing.pass {
+                // With no site absent there is nothing to ask, and the holder's poll stays held for the second pass.
+                Pass::Votes if releasing.sealed.has_enough(Secret::MaskKey) => {}
+                Pass::Votes => notices.push(Notice::Endorsed(endorsement)),
+                Pass::Updates => notices.push(Notice::Opened(endorsement)),
+            }
         }
         notices
     }

@@ -3,9 +3,10 @@
 use std::cmp::Ordering;
 
 use wardround_identity::Name;
-use wardround_protocol::{Refusal, SiteMessage, Stage};
+use wardround_protocol::{Refusal, Release, SiteMessage, Stage};
+use wardround_secagg::Pass;
 
-use crate::round::Phase;
+use crate::round::{Phase, Sealed};
 use crate::{Ledger, Round};
 
 impl Ledger {
@@ -54,12 +55,17 @@ impl Round {
                 of_length(&deal.parcels, taking.seated.committee.holders.len())?;
                 return Ok(taking.deals.get(sender).is_none_or(|(before, _)| before.dealing != deal.dealing));
             }
-            (SiteMessage::Confirm(_), Phase::Confirm(confirming)) => {
+            (SiteMessage::Confirm(confirm), Phase::Confirm(confirming)) => {
+                of_length(&confirm.vote_seeds.body.shares, confirming.sealed.seal.uploads.len())?;
                 return Ok(!confirming.signatures.contains_key(&seat()?));
             }
-            (SiteMessage::Release(release), Phase::Unmask(releasing)) => {
-                of_length(&release.body.shares, releasing.openings.len())?;
-                return Ok(!releasing.released.contains(&seat()?) && self.unmaskable().is_none());
+            (SiteMessage::Confirm(confirm), Phase::Unmask(releasing)) if releasing.pass == Pass::Votes => {
+                return wants(&releasing.sealed, seat()?, &confirm.vote_seeds.body);
+            }
+            (SiteMessage::Release(release), Phase::Unmask(releasing))
+                if release.body.secret.pass() == releasing.pass =>
+            {
+                return wants(&releasing.sealed, seat()?, &release.body);
             }
             (SiteMessage::Testify(_), _) => Stage::Ended,
             (SiteMessage::Complain(complaint), Phase::Upload(_) | Phase::Confirm(_) | Phase::Unmask(_)) => {
@@ -69,10 +75,16 @@ impl Round {
             (SiteMessage::Keys(_), _) => Stage::Keys,
             (SiteMessage::Deal(_), _) => Stage::Deal,
             (SiteMessage::Confirm(_), _) => Stage::Confirm,
+            (SiteMessage::Release(release), _) if release.body.secret.pass() == Pass::Votes => Stage::Votes,
             (SiteMessage::Release(_), _) => Stage::Unmask,
         };
         if wanted_in < self.stage() { Ok(false) } else { Err(Refusal::WrongRound) }
     }
+}
+
+fn wants(sealed: &Sealed, seat: u32, release: &Release) -> Result<bool, Refusal> {
+    of_length(&release.shares, sealed.seal.uploads.len())?;
+    Ok(sealed.wants(seat, release.secret))
 }
 
 /// So that no entry in the log is larger than an honest site's.

@@ -1,8 +1,11 @@
 //! From the sealed batches to the next model.
 //!
-//! This is the one step that uses floats and takes seconds, so it is done outside the log. The leader rebuilds the
-//! masks, has the nodes strip them from the batches, and finishes from their total. It is deterministic, so any leader
+//! This is the one step that uses floats and takes seconds, so it is done outside the log. After the first pass of
+//! shares, the leader strips the masks from the votes and reviews them. After the second, it has the nodes strip the
+//! masks from the rest, and finishes from their total. Both steps are deterministic, so any leader decides alike and
 //! makes the same bytes.
+
+use std::ops::Range;
 
 use rayon::prelude::*;
 use wardround_identity::{Digest, Name};
@@ -10,11 +13,11 @@ use wardround_model::{Metrics, Model, Next, Optimizer};
 use wardround_protocol::{AbortReason, Charter, Context, InquestCause, Version, weights_of};
 use wardround_secagg::encoding::{Calibration, Encoding, Verdict, Weights};
 use wardround_secagg::inquest::{Challenge, Claim, Projection, Projector};
-use wardround_secagg::{Dealer, Masks};
+use wardround_secagg::{Dealer, Masks, Pass, Unmasker};
 
 use crate::{Decision, Inquiry, Ledger, NewVersion};
 
-/// All that the ledger knows of a round that has enough shares.
+/// All that the ledger knows of a round that has enough shares for a pass.
 pub struct Unmasking {
     pub round: u64,
     pub base: Version,
@@ -25,7 +28,8 @@ pub struct Unmasking {
     compact_steps: bool,
     context: Context,
     threshold: u32,
-    dealers: Vec<Dealer>,
+    /// Indexed by [`Pass`].
+    dealers: [Vec<Dealer>; 2],
     counted: Weights,
     challenge: Challenge,
     /// By counted place: the site's weight, and its upload's projection.
@@ -44,18 +48,27 @@ pub struct Unmasked {
 }
 
 impl Ledger {
-    /// Whether [`Self::unmasking`] has work, without the cost of copying its shares.
-    pub fn can_unmask(&self) -> bool {
-        self.round.as_ref().is_some_and(|round| round.unmaskable().is_some())
+    /// Whether the round waits for the leader to review its votes.
+    pub fn can_review_votes(&self) -> bool {
+        self.round.as_ref().is_some_and(|round| round.completed_pass() == Some(Pass::Votes))
     }
 
+    /// Whether [`Self::unmasking`] has work, without the cost of copying its shares.
+    pub fn can_unmask(&self) -> bool {
+        self.round.as_ref().is_some_and(|round| round.completed_pass() == Some(Pass::Updates))
+    }
+
+    /// The round, once it has the shares of both passes.
     pub fn unmasking(&self) -> Option<Unmasking> {
+        self.unmasking_after(Pass::Updates)
+    }
+
+    /// The round, once it has the shares of this pass and those before it.
+    pub fn unmasking_after(&self, pass: Pass) -> Option<Unmasking> {
         let (study, round) = (self.study.as_ref()?, self.round.as_ref()?);
-        let releasing = round.unmaskable()?;
-        let dealt = &releasing.sealed.intake.dealt;
-        let places = || dealt.cohort.members.iter().zip(&releasing.openings);
+        let sealed = round.with_shares_of(pass)?;
+        let (intake, dealt) = (&sealed.intake, &sealed.intake.dealt);
         let upload = |(site, &place): (&Name, &u32)| {
-            let intake = &releasing.sealed.intake;
             let weight = dealt.cohort.members[place as usize].dealing.body.weight;
             intake.accepted.contains_key(site).then(|| (place, weight, intake.projections[site]))
         };
@@ -74,8 +87,10 @@ impl Ledger {
             compact_steps: study.settings.compact_steps,
             context: dealt.context.clone(),
             threshold: dealt.seated.threshold,
-            dealers: releasing.dealers(),
-            counted: weights_of(places().filter(|(_, opening)| opening.counted).map(|(member, _)| member)),
+            dealers: [Pass::Votes, Pass::Updates].map(|pass| sealed.dealers(pass)),
+            counted: weights_of(
+                dealt.cohort.members.iter().filter(|member| intake.accepted.contains_key(member.site())),
+            ),
         })
     }
 }
@@ -86,29 +101,48 @@ impl Unmasking {
         self.context.encoding(base.layout(), &self.charter).map_err(|_| Decision::Abort(AbortReason::Garbage))
     }
 
-    /// What to apply to the total of [`Self::batches`]. If the round must fail instead, the error is the decision to
-    /// propose.
-    pub fn masks(&self) -> Result<Masks, Decision> {
-        let context = self.context.digest();
-        wardround_secagg::unmask(context.as_bytes(), self.context.ring, self.threshold, &self.dealers)
-            .map_err(|_| Decision::Abort(AbortReason::BadShares))
+    /// What one pass takes off the total of [`Self::batches`]. If the round must fail instead, the error is the decision
+    /// to propose.
+    pub fn masks(&self, pass: Pass, encoding: &Encoding) -> Result<Masks, Decision> {
+        Ok(self.masks_by_place(pass, encoding)?.into_iter().fold(Masks::default(), Masks::and))
     }
 
-    /// All the work in one place, from the sum of each of [`Self::batches`].
+    /// The first pass's work in one place, from the sum of each of [`Self::batches`].
+    ///
+    /// # Panics
+    /// If a sum is not as long as the round's uploads.
+    pub fn run_votes(&self, sums: &[&[u32]], base: &Model) -> Decision {
+        let review = || {
+            let encoding = self.encoding(base)?;
+            let mut votes = add_up(sums, encoding.vote_words(), &encoding);
+            self.masks(Pass::Votes, &encoding)?.apply(encoding.vote_words().start, &mut votes);
+            Ok(self.review_votes(&votes, &encoding))
+        };
+        review().unwrap_or_else(|failure| failure)
+    }
+
+    /// The second pass's work in one place, from the sum of each of [`Self::batches`].
     ///
     /// # Panics
     /// If a sum is not as long as the round's uploads.
     pub fn run(&self, sums: &[&[u32]], base: &Model, state: Option<&[u8]>) -> Result<Unmasked, Decision> {
-        let mut total = vec![0u32; self.encoding(base)?.words()];
-        for sum in sums {
-            assert_eq!(sum.len(), total.len(), "nodes take only uploads of the round's length");
-            total.iter_mut().zip(*sum).for_each(|(word, part)| *word = word.wrapping_add(*part));
-        }
-        self.masks()?.apply(0, &mut total);
+        let encoding = self.encoding(base)?;
+        let mut total = add_up(sums, 0..encoding.words(), &encoding);
+        self.masks(Pass::Votes, &encoding)?.and(self.masks(Pass::Updates, &encoding)?).apply(0, &mut total);
         self.finish(total, base, state)
     }
 
-    /// Takes the total with [`Self::masks`] applied, the base model and its optimizer's state.
+    /// Decides from the unmasked sum of the votes whether to [open](Decision::Open) the updates, or to end the round
+    /// without opening any.
+    pub fn review_votes(&self, votes: &[u32], encoding: &Encoding) -> Decision {
+        match encoding.review_votes(votes, self.counted, self.outliers()) {
+            // A doubted repeat brings an inquest, and its proofs are about whole uploads.
+            Some(next) if !self.doubts_recalibrations => Decision::Recalibrate(next),
+            _ => Decision::Open,
+        }
+    }
+
+    /// Takes the total with the [masks](Self::masks) of both passes applied, the base model and its optimizer's state.
     pub fn finish(&self, sum: Vec<u32>, base: &Model, state: Option<&[u8]>) -> Result<Unmasked, Decision> {
         let garbage = Decision::Abort(AbortReason::Garbage);
         let encoding = self.encoding(base)?;
@@ -137,14 +171,12 @@ impl Unmasking {
 
     /// It expands the open masks again, site by site, and so costs as much as stripping them did.
     fn inquiry(&self, cause: InquestCause, encoding: &Encoding) -> Result<Inquiry, Decision> {
-        let (context, shape) = (self.context.digest(), encoding.shape());
-        let masks = wardround_secagg::unmask_each(
-            context.as_bytes(),
-            self.context.ring,
-            self.threshold,
-            &self.dealers,
-        )
-        .map_err(|_| Decision::Abort(AbortReason::BadShares))?;
+        let shape = encoding.shape();
+        let passes = std::iter::zip(
+            self.masks_by_place(Pass::Votes, encoding)?,
+            self.masks_by_place(Pass::Updates, encoding)?,
+        );
+        let masks: Vec<_> = passes.map(|(first, second)| first.and(second)).collect();
         let projector = Projector::new(&self.challenge, shape);
         let claims = self.uploads.par_iter().map(|&(place, weight, upload)| {
             let residue = projector.residue(upload, &masks[place as usize]);
@@ -156,6 +188,19 @@ impl Unmasking {
     /// How many sites may be clipped without the bounds giving way to them.
     fn outliers(&self) -> u32 {
         self.charter.limits.clip_norm.outliers(self.charter.colluders)
+    }
+
+    /// What one pass takes off each place's upload.
+    fn masks_by_place(&self, pass: Pass, encoding: &Encoding) -> Result<Vec<Masks>, Decision> {
+        let unmasker = Unmasker {
+            context: *self.context.digest().as_bytes(),
+            ring: self.context.ring,
+            threshold: self.threshold,
+            first_vote: encoding.vote_words().start,
+        };
+        unmasker
+            .unmask_each(pass, &self.dealers[pass as usize])
+            .map_err(|_| Decision::Abort(AbortReason::BadShares))
     }
 
     fn describe(
@@ -187,4 +232,14 @@ impl Unmasking {
             },
         }
     }
+}
+
+/// The total of these words of the batches' sums.
+fn add_up(sums: &[&[u32]], words: Range<usize>, encoding: &Encoding) -> Vec<u32> {
+    let mut total = vec![0u32; words.len()];
+    for sum in sums {
+        assert_eq!(sum.len(), encoding.words(), "nodes take only uploads of the round's length");
+        total.iter_mut().zip(&sum[words.clone()]).for_each(|(word, part)| *word = word.wrapping_add(*part));
+    }
+    total
 }

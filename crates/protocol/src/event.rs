@@ -148,7 +148,11 @@ pub enum Event {
         round: u64,
         sites: Vec<Name>,
     },
-    /// Enough holders confirmed the seal, so from here on its sum counts as revealed.
+    /// Enough holders confirmed the seal. From here on the sum of its votes counts as revealed, but no update does.
+    Confirmed {
+        round: u64,
+    },
+    /// The holders are asked for the self seeds, so from here on the sum of the updates counts as revealed.
     Opened {
         round: u64,
     },

@@ -26,7 +26,11 @@ pub enum Stage {
     Keys,
     Deal,
     Upload,
+    /// The holders' confirmations of the seal.
     Confirm,
+    /// The shares that open the sum of the votes, and then the leader's review of it.
+    Votes,
+    /// The shares that open the sum of the updates, and then the new version.
     Unmask,
     #[default]
     Ended,
@@ -80,10 +84,12 @@ pub enum Notice {
     Holding(Holding),
     /// No upload from this site can be accepted any more, so it should stop training and sending.
     Closed,
-    /// For a holder: confirm this set.
+    /// For a holder: confirm this set, and release the shares of its vote seeds.
     Sealed(Arc<Seal>),
-    /// For a holder: release the shares.
+    /// For a holder: release the shares of the absent sites' mask keys.
     Endorsed(Arc<Endorsement>),
+    /// For a holder: the votes let the round go on, so release the shares of the self seeds.
+    Opened(Arc<Endorsement>),
     /// For a site that is not invited, and whose turn comes soon.
     KeepUp(KeepUp),
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Signature, Signed, Statement};
 use wardround_model::Layout;
 use wardround_secagg::encoding::{Calibration, Encoding, EncodingError, Weights};
-use wardround_secagg::{DealTerms, KeyProof, MaskKey, Parcel, Ring, Share, ShareKey};
+use wardround_secagg::{DealTerms, KeyProof, MaskKey, Parcel, Ring, Secret, Share, ShareKey};
 
 use crate::{Charter, Complaint, Testimony, Version};
 
@@ -121,20 +121,31 @@ pub struct Confirmation {
     pub seal: Digest,
 }
 
+/// A holder's answer to the seal.
+///
+/// The shares of the vote seeds need no endorsement. A holder confirms one seal only, so any `t` shares of a site's
+/// vote seed come from holders that will never release its mask key, and too few others are left to open that.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Confirm {
+    pub confirmation: Signed<Confirmation>,
+    pub vote_seeds: Signed<Release>,
+}
+
 /// A threshold of holders' signatures, by ascending seat, over one [`Confirmation`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Endorsement {
     pub signatures: Vec<(u32, Signature)>,
 }
 
-/// A holder's shares by place: of the self seed if that site is counted, and of the mask key if not.
+/// A holder's shares of one kind of secret: a seed of each counted site, or the mask key of each absent one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Release {
     pub round: u64,
     pub context: Digest,
     /// Says which of each dealer's parcels the holder answers for.
     pub seat: u32,
-    /// `None` where the dealer's parcel did not open.
+    pub secret: Secret,
+    /// By place. `None` where the seal does not open this secret, or the dealer's parcel did not open.
     #[serde(deserialize_with = "crate::bounded::by_place")]
     pub shares: Vec<Option<Share>>,
 }
@@ -176,7 +187,7 @@ impl WithdrawalCause {
 pub enum SiteMessage {
     Keys(Signed<Keys>),
     Deal(Deal),
-    Confirm(Signed<Confirmation>),
+    Confirm(Confirm),
     Release(Signed<Release>),
     Withdraw(Withdrawal),
     /// The only kind that belongs to a round that has ended.
@@ -279,7 +290,7 @@ impl SiteMessage {
         match self {
             Self::Keys(keys) => keys.body.round,
             Self::Deal(deal) => deal.dealing.body.round,
-            Self::Confirm(confirmation) => confirmation.body.round,
+            Self::Confirm(confirm) => confirm.confirmation.body.round,
             Self::Release(release) => release.body.round,
             Self::Complain(complaint) => complaint.body.round,
             Self::Withdraw(withdrawal) => withdrawal.round,

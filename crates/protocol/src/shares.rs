@@ -71,16 +71,12 @@ impl Exhibit {
 }
 
 impl WrongShare {
-    /// A release does not say which of a dealer's two secrets it was asked for, so a share of either will do.
     pub(crate) fn convicts(&self, holder: &Membership) -> bool {
         let (Ok(release), exhibit) = (self.release.verify(&holder.key), &self.exhibit) else { return false };
         let Some(Some(share)) = release.shares.get(exhibit.dealer.place as usize) else { return false };
         let binding = exhibit.dealing().body.binding();
-        let is_of =
-            |secret| exhibit.delivery.parcel.commits_to(binding.as_bytes(), release.seat, secret, share);
         exhibit.is_traced(release.context, release.seat)
-            && !is_of(Secret::SelfSeed)
-            && !is_of(Secret::MaskKey)
+            && !exhibit.delivery.parcel.commits_to(binding.as_bytes(), release.seat, release.secret, share)
     }
 }
 
@@ -112,8 +108,9 @@ impl WrongSecret {
                 && delivery.parcel.commits_to(&binding, *seat, self.secret, share)
         };
         let shares = self.shares.iter().map(|dealt| (dealt.seat, dealt.share.clone())).collect();
-        let dealer = Dealer { mask_key, terms, binding, counted: self.secret == Secret::SelfSeed, shares };
-        self.shares.iter().all(was_dealt) && !wrong_dealers(terms.threshold(), &[dealer]).is_empty()
+        let dealer = Dealer { mask_key, terms, binding, counted: self.secret != Secret::MaskKey, shares };
+        self.shares.iter().all(was_dealt)
+            && !wrong_dealers(terms.threshold(), self.secret.pass(), &[dealer]).is_empty()
     }
 }
 

@@ -174,6 +174,7 @@ impl Site {
             round: ROUND,
             context: context.digest(),
             seat: 0,
+            secret: Secret::SelfSeed,
             shares: deals.map(open).collect(),
         })
     }

@@ -9,8 +9,8 @@ use std::time::Instant;
 use rand::prelude::*;
 use rayon::prelude::*;
 use wardround_secagg::{
-    DealTerms, Dealer, Delivery, MAX_HOLDERS, Parcel, Ring, Secret, Secrets, default_colluders, parcel_tree,
-    retry, threshold, unmask,
+    DealTerms, Dealer, Delivery, MAX_HOLDERS, Masks, Parcel, Pass, Ring, Secret, Secrets, Unmasker,
+    default_colluders, parcel_tree, retry, threshold,
 };
 
 const CONTEXT: [u8; 32] = [1; 32];
@@ -39,7 +39,7 @@ fn main() {
 /// Returns the seconds that one mask of a full-size update takes.
 fn masking() -> f64 {
     let neighbours: Vec<_> = (1..=48).map(|place| (place, site(place).mask_key())).collect();
-    let masks = site(0).masks(&CONTEXT, 0, &neighbours).expect("the keys are honest");
+    let masks = site(0).pairwise_masks(&CONTEXT, 0, &neighbours).expect("the keys are honest");
     let mut update = vec![1; UPDATE_WORDS];
     let mask_s = best_s(|| masks.apply(0, black_box(&mut update))) / masks.len() as f64;
     println!(
@@ -77,10 +77,14 @@ fn round_trip(parcels: &[Parcel], bytes: &[u8]) {
 fn recovery(cohort: &Cohort, absent: u32, mask_s: f64) {
     let size = cohort.deals.len() as u32;
     let ring = Ring::for_cohort(size, size - size / 3, default_colluders(size));
-    let dealers = cohort.release(absent);
+    let passes = [Pass::Votes, Pass::Updates].map(|pass| (pass, cohort.release(pass, absent)));
+    let unmasker = Unmasker { context: CONTEXT, ring, threshold: cohort.threshold, first_vote: UPDATE_WORDS };
     let one_core = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread starts");
-    let rebuild = || one_core.install(|| unmask(&CONTEXT, ring, cohort.threshold, &dealers));
-    let masks = rebuild().expect("the dealers are honest");
+    let unmask = |(pass, dealers): &(Pass, Vec<Dealer>)| {
+        unmasker.unmask(*pass, dealers).expect("the dealers are honest")
+    };
+    let rebuild = || one_core.install(|| passes.iter().map(unmask).fold(Masks::default(), Masks::and));
+    let masks = rebuild().within(0..UPDATE_WORDS);
     let mut sum = vec![1; UPDATE_WORDS];
     let began = Instant::now();
     sum.par_chunks_mut(PIECE_WORDS)
@@ -110,19 +114,23 @@ impl Cohort {
         Self { threshold, deals: (0..size).into_par_iter().map(deal).collect() }
     }
 
-    fn release(&self, absent: u32) -> Vec<Dealer> {
+    fn release(&self, pass: Pass, absent: u32) -> Vec<Dealer> {
         let mut counted: Vec<_> = (0..self.deals.len() as u32).map(|place| place >= absent).collect();
         counted.shuffle(&mut StdRng::seed_from_u64(1));
-        counted.into_par_iter().enumerate().map(|(place, counted)| self.dealer(place, counted)).collect()
+        counted
+            .into_par_iter()
+            .enumerate()
+            .map(|(place, counted)| self.dealer(pass, place, counted))
+            .collect()
     }
 
-    fn dealer(&self, place: usize, counted: bool) -> Dealer {
+    fn dealer(&self, pass: Pass, place: usize, counted: bool) -> Dealer {
         let (terms, parcels) = &self.deals[place];
         let open = |(seat, parcel)| {
-            let share = site(seat).open(&BINDING, terms, seat, parcel, Secret::to_release(counted));
-            (seat, share.expect("the dealer is honest"))
+            let share = site(seat).open(&BINDING, terms, seat, parcel, pass.secret(counted)?);
+            Some((seat, share.expect("the dealer is honest")))
         };
-        let shares = (0..self.threshold).zip(parcels).map(open).collect();
+        let shares = (0..self.threshold).zip(parcels).filter_map(open).collect();
         Dealer { mask_key: site(place as u32).mask_key(), terms: *terms, binding: BINDING, counted, shares }
     }
 }

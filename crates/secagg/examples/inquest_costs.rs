@@ -18,13 +18,17 @@ fn main() {
     let secrets = |place: u32| Secrets::from_seed([place as u8; 32]);
     let keys: Vec<_> = (1..=48).map(|place| (place, secrets(place).mask_key())).collect();
     let (own, (counted, absent)) = (secrets(0), keys.split_at(32));
-    let masks = own.masks(&CONTEXT, 0, &keys).unwrap();
+    let masks_with = |neighbours| {
+        let pairwise = own.pairwise_masks(&CONTEXT, 0, neighbours).unwrap();
+        pairwise.and(own.own_masks(&CONTEXT, 0, encoding.vote_words().start))
+    };
+    let masks = masks_with(&keys);
     timed("site, every round: mask the update", || masks.apply(0, black_box(&mut words.clone())));
     masks.apply(0, &mut words);
 
     let projector = Projector::new(&Challenge([2; 32]), encoding.shape());
     let upload = timed("node, every round: project an upload", || projector.project(&words));
-    let cancel = own.masks(&CONTEXT, 0, absent).unwrap().negated();
+    let cancel = masks_with(absent).negated();
     let residue = timed("leader and site: one residue", || projector.residue(upload, &cancel));
     let edge = |&(place, key)| own.edge(&CONTEXT, &projector, 0, End { place, key }).unwrap();
     let edges: Vec<_> = timed("site: project its edges", || counted.iter().map(edge).collect());

@@ -1,4 +1,4 @@
-//! A deal: a site's two secrets, split among the holders.
+//! A deal: a site's three secrets, split among the holders.
 
 use curve25519_dalek::Scalar;
 use zeroize::Zeroizing;
@@ -49,32 +49,23 @@ impl<'a> Dealing<'a> {
         Ok(Self { binding, holders, threshold, randomness: Zeroizing::new(randomness) })
     }
 
-    pub(crate) fn deal(
-        &self,
-        self_seed: &Scalar,
-        mask_secret: &Scalar,
-    ) -> Result<(DealTerms, Vec<Parcel>), DealError> {
+    /// `secrets` is indexed by [`Secret`].
+    pub(crate) fn deal(&self, secrets: [&Scalar; 3]) -> Result<(DealTerms, Vec<Parcel>), DealError> {
         let ephemeral = Label::EphemeralKey.scalar(&[&*self.randomness]);
-        let parcels = self.parcels(&ephemeral, self_seed, mask_secret)?;
+        let parcels = self.parcels(&ephemeral, secrets)?;
         let tree = parcel_tree(self.holders, &parcels);
-        Ok((DealTerms::new(self.binding, &tree, self.threshold, self_seed, &ephemeral), parcels))
+        Ok((DealTerms::new(self.binding, &tree, self.threshold, secrets, &ephemeral), parcels))
     }
 
-    fn parcels(
-        &self,
-        ephemeral: &Scalar,
-        self_seed: &Scalar,
-        mask_secret: &Scalar,
-    ) -> Result<Vec<Parcel>, DealError> {
-        let shares =
-            std::iter::zip(self.split(Secret::SelfSeed, self_seed), self.split(Secret::MaskKey, mask_secret));
+    fn parcels(&self, ephemeral: &Scalar, secrets: [&Scalar; 3]) -> Result<Vec<Parcel>, DealError> {
+        let by_secret = Secret::ALL.map(|which| self.split(which, secrets[which as usize]));
         (0..)
             .zip(self.holders)
-            .zip(shares)
-            .map(|((seat, holder), shares)| {
+            .map(|(seat, holder)| {
+                let shares = by_secret.each_ref().map(|by_seat| by_seat[seat as usize].clone());
                 let holder = holder.point().ok_or(DealError::InvalidShareKey { seat })?;
                 let agreed = Zeroizing::new((holder * ephemeral).compress());
-                Ok(Parcel::pack(self.binding, seat, &agreed, &shares.into()))
+                Ok(Parcel::pack(self.binding, seat, &agreed, &shares))
             })
             .collect()
     }

@@ -1,9 +1,10 @@
 //! The mathematics of dropout-tolerant secure aggregation, with no I/O, clock or source of randomness.
 //!
 //! Each site derives its [`Secrets`] for one round, deals shares of them to a committee of holders, and adds
-//! [`Masks`] to its update: one of its own, and one for each neighbour on the [`Ring`]. Masks between counted
-//! sites cancel in the sum. From the shares that the holders release, [`unmask`] rebuilds those that do not.
-//! `docs/protocol.md` specifies every derivation.
+//! [`Masks`] to its upload: one of its own, and one for each neighbour on the [`Ring`]. Masks between counted
+//! sites cancel in the sum. From the shares that the holders release, an [`Unmasker`] rebuilds those that do not.
+//! It works in two [passes](Pass), so that the sites' votes on the scales can be read while their updates are still
+//! masked. `docs/protocol.md` specifies every derivation.
 //!
 //! The masks follow Bonawitz et al. (CCS 2017), and the ring Bell et al. (CCS 2020).
 
@@ -34,7 +35,7 @@ pub use masks::{End, InvalidMaskKey, Masks};
 pub use parcel::{OpenError, Parcel};
 pub use proof::{Disclosure, KeyProof};
 pub use ring::Ring;
-pub use secrets::{Secret, Secrets};
+pub use secrets::{Pass, Secret, Secrets};
 pub use shamir::Share;
 pub use terms::{Culprit, DealTerms, Delivery, parcel_tree};
-pub use unmask::{Dealer, UnmaskError, unmask, unmask_each, wrong_dealers};
+pub use unmask::{Dealer, UnmaskError, Unmasker, wrong_dealers};

@@ -1,6 +1,8 @@
 //! Masks: where their seeds come from, and which way each is applied.
 
+use std::collections::BTreeSet;
 use std::fmt;
+use std::ops::Range;
 
 use curve25519_dalek::Scalar;
 use curve25519_dalek::ristretto::CompressedRistretto;
@@ -11,7 +13,7 @@ use crate::MaskKey;
 use crate::expand::{Sign, expand};
 use crate::kdf::Label;
 
-/// A list of masks, each to be added or subtracted.
+/// A list of masks, each to be added to a range of words or subtracted from it.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Masks(pub(crate) Vec<Mask>);
 
@@ -28,7 +30,29 @@ impl Masks {
     ///
     /// Disjoint ranges are independent, so callers may split a vector over threads or machines at any offsets.
     pub fn apply(&self, first_word: usize, words: &mut [u32]) {
-        expand(self.0.iter().map(|mask| (&mask.seed, mask.sign)), first_word, words);
+        let at_hand = first_word..first_word + words.len();
+        let ranges: BTreeSet<_> = self.0.iter().map(|mask| (mask.words.start, mask.words.end)).collect();
+        for range in ranges.into_iter().map(|(start, end)| start..end) {
+            let covered = overlap(&range, &at_hand);
+            if !covered.is_empty() {
+                let seeds =
+                    self.0.iter().filter(|mask| mask.words == range).map(|mask| (&mask.seed, mask.sign));
+                expand(seeds, covered.start, &mut words[covered.start - first_word..][..covered.len()]);
+            }
+        }
+    }
+
+    /// These masks and `others`.
+    pub fn and(mut self, others: Self) -> Self {
+        self.0.extend(others.0);
+        self
+    }
+
+    /// The masks that do what these do to `words`, and leave all other words alone.
+    pub fn within(mut self, words: Range<usize>) -> Self {
+        self.0.iter_mut().for_each(|mask| mask.words = overlap(&mask.words, &words));
+        self.0.retain(|mask| !mask.words.is_empty());
+        self
     }
 
     /// The masks that cancel these.
@@ -36,7 +60,7 @@ impl Masks {
         Self(self.0.into_iter().map(Mask::negated).collect())
     }
 
-    /// How many masks [`Self::apply`] expands, which is what it costs.
+    /// How many masks there are. [`Self::apply`] expands each that covers its words.
     pub fn len(&self) -> usize {
         self.0.len()
     }
@@ -58,7 +82,12 @@ pub(crate) struct Mask {
     seed: [u8; 16],
     #[zeroize(skip)]
     sign: Sign,
+    /// The words that it covers. Word `k` of an upload always gets word `k` of the seed's stream.
+    #[zeroize(skip)]
+    words: Range<usize>,
 }
+
+const ALL_WORDS: Range<usize> = 0..usize::MAX;
 
 /// One end of an edge of the ring.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -68,17 +97,25 @@ pub struct End {
 }
 
 impl Mask {
-    /// The self mask of the site at `place`.
-    pub(crate) fn own(context: &[u8; 32], place: u32, self_seed: &Scalar) -> Self {
-        Self {
-            seed: Label::SelfMask.bytes(&[context, &place.to_le_bytes(), self_seed.as_bytes()]),
-            sign: Sign::Plus,
-        }
+    /// The self mask of the site at `place`, which covers all words but the votes.
+    pub(crate) fn own(context: &[u8; 32], place: u32, self_seed: &Scalar, first_vote: usize) -> Self {
+        let seed = Label::SelfMask.bytes(&[context, &place.to_le_bytes(), self_seed.as_bytes()]);
+        Self { seed, sign: Sign::Plus, words: 0..first_vote }
+    }
+
+    /// The vote mask of the site at `place`, which covers the votes.
+    pub(crate) fn vote(context: &[u8; 32], place: u32, vote_seed: &Scalar, first_vote: usize) -> Self {
+        let seed = Label::VoteMask.bytes(&[context, &place.to_le_bytes(), vote_seed.as_bytes()]);
+        Self { seed, sign: Sign::Plus, words: first_vote..ALL_WORDS.end }
     }
 
     /// The offsets with which a site rounds its update. They hide nothing, and are never added to an upload.
     pub(crate) fn dither(seed: u32, squares: &[u8]) -> Self {
-        Self { seed: Label::Dither.bytes(&[&seed.to_le_bytes(), squares]), sign: Sign::Plus }
+        Self {
+            seed: Label::Dither.bytes(&[&seed.to_le_bytes(), squares]),
+            sign: Sign::Plus,
+            words: ALL_WORDS,
+        }
     }
 
     /// The mask of an edge as `own` applies it. The lower place adds it and the higher subtracts it.
@@ -104,7 +141,7 @@ impl Mask {
             high.key.as_bytes(),
             agreed.as_bytes(),
         ]);
-        Self { seed, sign }
+        Self { seed, sign, words: ALL_WORDS }
     }
 
     pub(crate) fn seed(&self) -> &[u8; 16] {
@@ -122,4 +159,8 @@ impl Mask {
         };
         self
     }
+}
+
+fn overlap(one: &Range<usize>, other: &Range<usize>) -> Range<usize> {
+    one.start.max(other.start)..one.end.min(other.end)
 }

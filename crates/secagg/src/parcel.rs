@@ -1,4 +1,4 @@
-//! What one dealer sends one holder: two encrypted shares, and a public commitment to each.
+//! What one dealer sends one holder: three encrypted shares, and a public commitment to each.
 
 use std::fmt;
 
@@ -11,9 +11,9 @@ use zeroize::Zeroizing;
 use crate::kdf::Label;
 use crate::{Secret, Share};
 
-/// One holder's two shares of one dealer's secrets, which only that holder can open.
+/// One holder's three shares of one dealer's secrets, which only that holder can open.
 ///
-/// Two commitments, then the AES-GCM ciphertext of two shares. It is one byte string, which serializes as a single
+/// Three commitments, then the AES-GCM ciphertext of three shares. It is one byte string, which serializes as a single
 /// copy: a large round logs hundreds of thousands.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Parcel(#[serde(with = "serde_bytes")] [u8; Parcel::BYTES]);
@@ -31,14 +31,14 @@ pub enum OpenError {
 
 /// Framing an honest dealer takes a second preimage. A collision only lets a dealer get itself named.
 const COMMITMENT_BYTES: usize = 16;
-const HEADER_BYTES: usize = 2 * COMMITMENT_BYTES;
+const HEADER_BYTES: usize = 3 * COMMITMENT_BYTES;
 const TAG_BYTES: usize = 16;
 /// Each key encrypts one plaintext.
 const NONCE: [u8; 12] = [0; 12];
 
 impl Parcel {
     /// The size of every parcel.
-    pub const BYTES: usize = HEADER_BYTES + 2 * Share::BYTES + TAG_BYTES;
+    pub const BYTES: usize = HEADER_BYTES + 3 * Share::BYTES + TAG_BYTES;
 
     /// Wraps bytes without checking them.
     pub fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {
@@ -60,14 +60,13 @@ impl Parcel {
         binding: &[u8; 32],
         seat: u32,
         agreed: &CompressedRistretto,
-        shares: &[Share; 2],
+        shares: &[Share; 3],
     ) -> Self {
-        let header = [Secret::SelfSeed, Secret::MaskKey]
-            .map(|which| commitment(binding, seat, which, &shares[which as usize]));
+        let header = Secret::ALL.map(|which| commitment(binding, seat, which, &shares[which as usize]));
         let plaintext = Zeroizing::new(shares.each_ref().map(|share| *share.as_bytes()));
         let payload = Payload { msg: plaintext.as_flattened(), aad: header.as_flattened() };
         let ciphertext =
-            cipher(binding, seat, agreed).encrypt(&NONCE.into(), payload).expect("two shares are short");
+            cipher(binding, seat, agreed).encrypt(&NONCE.into(), payload).expect("three shares are short");
         let mut bytes = [0; Self::BYTES];
         bytes[..HEADER_BYTES].copy_from_slice(header.as_flattened());
         bytes[HEADER_BYTES..].copy_from_slice(&ciphertext);
@@ -79,7 +78,7 @@ impl Parcel {
         binding: &[u8; 32],
         seat: u32,
         agreed: &CompressedRistretto,
-    ) -> Result<[Share; 2], OpenError> {
+    ) -> Result<[Share; 3], OpenError> {
         let (aad, msg) = self.0.split_at(HEADER_BYTES);
         let plaintext = cipher(binding, seat, agreed).decrypt(&NONCE.into(), Payload { msg, aad });
         let plaintext = Zeroizing::new(plaintext.map_err(|_| OpenError::Unreadable)?);
@@ -87,7 +86,7 @@ impl Parcel {
             let share = Share::from_bytes(plaintext.as_chunks().0[which as usize]);
             self.commits_to(binding, seat, which, &share).then_some(share).ok_or(OpenError::BrokenCommitment)
         };
-        Ok([share(Secret::SelfSeed)?, share(Secret::MaskKey)?])
+        Ok([share(Secret::SelfSeed)?, share(Secret::MaskKey)?, share(Secret::VoteSeed)?])
     }
 }
 

@@ -22,19 +22,52 @@ pub struct Secrets {
     seed: [u8; 32],
 }
 
-/// The two secrets that a site deals. Opening both would bare its update, so a holder releases only one.
+/// The three secrets that a site deals. The mask key and a seed together would bare a part of its upload, so a holder
+/// releases either the mask key or the seeds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Secret {
-    /// The seed of the self mask, opened when the site is counted.
+    /// The seed of the mask that covers all words but the votes, opened when the site is counted.
     SelfSeed = 0,
     /// The secret half of the mask key, opened when the site is absent.
     MaskKey = 1,
+    /// The seed of the mask that covers the votes, opened when the site is counted.
+    VoteSeed = 2,
+}
+
+/// A sum is opened in two passes, so that a round whose votes ask for other scales can end with no update opened.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Pass {
+    /// Opens the vote seeds and the mask keys, which gives the sum of the votes.
+    Votes = 0,
+    /// Opens the self seeds, which gives the rest of the sum.
+    Updates = 1,
 }
 
 impl Secret {
-    /// The secret that may be opened for a site, given whether the seal counts it.
-    pub fn to_release(counted: bool) -> Self {
-        if counted { Self::SelfSeed } else { Self::MaskKey }
+    /// In the order of their indices.
+    pub const ALL: [Self; 3] = [Self::SelfSeed, Self::MaskKey, Self::VoteSeed];
+
+    /// Whether this secret of a site may be opened, given whether the seal counts that site.
+    pub fn may_open(self, counted: bool) -> bool {
+        counted == (self != Self::MaskKey)
+    }
+
+    /// The pass that opens this secret.
+    pub fn pass(self) -> Pass {
+        if self == Self::SelfSeed { Pass::Updates } else { Pass::Votes }
+    }
+}
+
+impl Pass {
+    /// The secrets that this pass opens.
+    pub fn secrets(self) -> impl Iterator<Item = Secret> + Clone {
+        Secret::ALL.into_iter().filter(move |secret| secret.pass() == self)
+    }
+
+    /// The secret of a site that this pass opens, given whether the seal counts that site.
+    pub fn secret(self, counted: bool) -> Option<Secret> {
+        self.secrets().find(|secret| secret.may_open(counted))
     }
 }
 
@@ -64,7 +97,7 @@ impl Secrets {
         ShareKey::of(&self.share_secret())
     }
 
-    /// Shares both secrets among `holders`, and returns a parcel for each seat. The same arguments give the same
+    /// Shares all three secrets among `holders`, and returns a parcel for each seat. The same arguments give the same
     /// bytes.
     ///
     /// `binding` must name the study, round, committee and dealer. Deal to one committee only: two committees
@@ -75,10 +108,14 @@ impl Secrets {
         holders: &[ShareKey],
         threshold: u32,
     ) -> Result<(DealTerms, Vec<Parcel>), DealError> {
-        Dealing::new(&self.seed, binding, holders, threshold)?.deal(&self.self_seed(), &self.mask_secret())
+        Dealing::new(&self.seed, binding, holders, threshold)?.deal([
+            &self.self_seed(),
+            &self.mask_secret(),
+            &self.vote_seed(),
+        ])
     }
 
-    /// As the holder in `seat`, takes the shares out of a dealer's parcel. Both match their commitments, and are
+    /// As the holder in `seat`, takes the shares out of a dealer's parcel. All match their commitments, and are
     /// indexed by [`Secret`].
     pub fn unpack(
         &self,
@@ -86,7 +123,7 @@ impl Secrets {
         terms: &DealTerms,
         seat: u32,
         parcel: &Parcel,
-    ) -> Result<[Share; 2], OpenError> {
+    ) -> Result<[Share; 3], OpenError> {
         let ephemeral = terms.ephemeral_key.point().ok_or(OpenError::Unreadable)?;
         parcel.open(binding, seat, &Zeroizing::new((ephemeral * *self.share_secret()).compress()))
     }
@@ -113,11 +150,11 @@ impl Secrets {
         Some(Disclosure::new(purpose, &self.share_secret(), terms.owned_key(binding)?))
     }
 
-    /// The masks that the site at `place` adds to its update: its own, and one for each neighbour.
+    /// The masks that the site at `place` shares with its neighbours. They cover its whole upload.
     ///
     /// `context` must name all that sites have to agree on. Those shown different contexts sum to noise. One set
     /// of masks covers one update: two updates masked alike reveal their difference.
-    pub fn masks(
+    pub fn pairwise_masks(
         &self,
         context: &[u8; 32],
         place: u32,
@@ -126,10 +163,16 @@ impl Secrets {
         let (secret, own) = (self.mask_secret(), End { place, key: self.mask_key() });
         let pairwise =
             neighbours.iter().map(|&(place, key)| Mask::pairwise(context, &secret, own, End { place, key }));
-        std::iter::once(Ok(Mask::own(context, place, &self.self_seed())))
-            .chain(pairwise)
-            .collect::<Result<_, _>>()
-            .map(Masks)
+        pairwise.collect::<Result<_, _>>().map(Masks)
+    }
+
+    /// The masks that the site adds beside the [pairwise](Self::pairwise_masks) ones: the self mask on the words before
+    /// `first_vote`, and the vote mask on the rest.
+    pub fn own_masks(&self, context: &[u8; 32], place: u32, first_vote: usize) -> Masks {
+        Masks(vec![
+            Mask::own(context, place, &self.self_seed(), first_vote),
+            Mask::vote(context, place, &self.vote_seed(), first_vote),
+        ])
     }
 
     /// What the site at `place` knows of its mask with `other`, in an inquest.
@@ -154,6 +197,10 @@ impl Secrets {
 
     fn self_seed(&self) -> Zeroizing<Scalar> {
         Label::SelfSeed.scalar(&[&self.seed])
+    }
+
+    fn vote_seed(&self) -> Zeroizing<Scalar> {
+        Label::VoteSeed.scalar(&[&self.seed])
     }
 }
 

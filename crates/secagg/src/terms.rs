@@ -6,7 +6,7 @@ use wardround_merkle::{Hash, Tree, verify_inclusion};
 
 use crate::kdf::Label;
 use crate::proof::Purpose;
-use crate::{Disclosure, KeyProof, Parcel, ShareKey};
+use crate::{Disclosure, KeyProof, Parcel, Secret, ShareKey};
 
 /// The small public part of a deal, which the dealer signs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,6 +14,7 @@ pub struct DealTerms {
     holders: u8,
     threshold: u8,
     self_seed_commitment: [u8; 32],
+    vote_seed_commitment: [u8; 32],
     /// Of [`parcel_tree`].
     parcel_root: Hash,
     pub(crate) ephemeral_key: ShareKey,
@@ -82,21 +83,30 @@ impl DealTerms {
         binding: &[u8; 32],
         parcels: &Tree,
         threshold: u32,
-        self_seed: &Scalar,
+        secrets: [&Scalar; 3],
         ephemeral: &Scalar,
     ) -> Self {
+        let commit = |which: Secret| seed_commitment(binding, which, secrets[which as usize]);
         Self {
             holders: parcels.size() as u8,
             threshold: threshold as u8,
-            self_seed_commitment: self_seed_commitment(binding, self_seed),
+            self_seed_commitment: commit(Secret::SelfSeed),
+            vote_seed_commitment: commit(Secret::VoteSeed),
             parcel_root: parcels.root(),
             ephemeral_key: ShareKey::of(ephemeral),
             ownership: KeyProof::new(Purpose(Label::Ownership, binding), ephemeral, &[]),
         }
     }
 
-    pub(crate) fn commits_to(&self, binding: &[u8; 32], self_seed: &Scalar) -> bool {
-        self.self_seed_commitment == self_seed_commitment(binding, self_seed)
+    /// Whether this is the dealer's self seed or vote seed, as `which` says. The terms hold no commitment to the mask
+    /// key's secret, because the public key is one.
+    pub(crate) fn commits_to(&self, binding: &[u8; 32], which: Secret, seed: &Scalar) -> bool {
+        let commitment = seed_commitment(binding, which, seed);
+        match which {
+            Secret::SelfSeed => self.self_seed_commitment == commitment,
+            Secret::VoteSeed => self.vote_seed_commitment == commitment,
+            Secret::MaskKey => false,
+        }
     }
 
     /// The ephemeral key, if the dealer has shown it to be its own. Only a complaint needs that, so a clean round
@@ -107,8 +117,8 @@ impl DealTerms {
     }
 }
 
-fn self_seed_commitment(binding: &[u8; 32], self_seed: &Scalar) -> [u8; 32] {
-    Label::SelfSeedCommitment.bytes(&[binding, self_seed.as_bytes()])
+fn seed_commitment(binding: &[u8; 32], which: Secret, seed: &Scalar) -> [u8; 32] {
+    Label::SeedCommitment.bytes(&[binding, &[which as u8], seed.as_bytes()])
 }
 
 fn leaf(holder: &ShareKey, parcel: &Parcel) -> Vec<u8> {

@@ -7,9 +7,20 @@ use rayon::prelude::*;
 
 use crate::masks::{End, Mask};
 use crate::shamir::Weights;
-use crate::{DealTerms, InvalidMaskKey, MaskKey, Masks, Ring, Share};
+use crate::{DealTerms, InvalidMaskKey, MaskKey, Masks, Pass, Ring, Secret, Share};
 
-/// What is known about one site of the cohort once the holders have answered.
+/// What unmasking needs to know of a round, besides the shares.
+#[derive(Clone, Copy, Debug)]
+pub struct Unmasker {
+    /// The digest to which the round's masks are bound.
+    pub context: [u8; 32],
+    pub ring: Ring,
+    pub threshold: u32,
+    /// The index of the first word of the votes, which are the last words of an upload.
+    pub first_vote: usize,
+}
+
+/// What is known about one site of the cohort once the holders have answered a pass.
 #[derive(Clone, Debug)]
 pub struct Dealer {
     /// The key that it announced.
@@ -20,7 +31,7 @@ pub struct Dealer {
     pub binding: [u8; 32],
     /// Whether its upload is in the sum.
     pub counted: bool,
-    /// Shares by seat, in any order: of its self seed if it is counted, and of its mask key if not.
+    /// Shares by seat, in any order, of the secret that the [pass opens](Pass::secret).
     ///
     /// Pass only those that [`Parcel::commits_to`](crate::Parcel::commits_to) accepts, or a holder's lie is
     /// blamed on the dealer.
@@ -46,67 +57,64 @@ pub enum UnmaskError {
     InvalidMaskKey(#[from] InvalidMaskKey),
 }
 
-/// The masks whose [`Masks::apply`] turns the sum of the counted uploads into the sum of their updates.
-///
-/// `dealers` lists the whole cohort by place. An absent site with no counted neighbour left nothing in the sum,
-/// and needs no shares.
-pub fn unmask(
-    context: &[u8; 32],
-    ring: Ring,
-    threshold: u32,
-    dealers: &[Dealer],
-) -> Result<Masks, UnmaskError> {
-    let by_place = unmask_each(context, ring, threshold, dealers)?;
-    Ok(Masks(by_place.into_iter().flat_map(|masks| masks.0).collect()))
-}
+impl Unmasker {
+    /// The masks that one pass takes off the sum of the counted uploads. Those of the first pass bare the sum of the
+    /// votes, and those of both bare the whole sum.
+    ///
+    /// `dealers` lists the whole cohort by place. An absent site with no counted neighbour left nothing in the sum,
+    /// and needs no shares.
+    pub fn unmask(&self, pass: Pass, dealers: &[Dealer]) -> Result<Masks, UnmaskError> {
+        Ok(self.unmask_each(pass, dealers)?.into_iter().fold(Masks::default(), Masks::and))
+    }
 
-/// The same masks, by the place whose upload holds what they cancel.
-pub fn unmask_each(
-    context: &[u8; 32],
-    ring: Ring,
-    threshold: u32,
-    dealers: &[Dealer],
-) -> Result<Vec<Masks>, UnmaskError> {
-    if dealers.len() != ring.size() as usize {
-        return Err(UnmaskError::WrongCohortSize { dealers: dealers.len(), places: ring.size() });
+    /// The same masks, by the place whose upload holds what they cancel. The first pass cancels masks with absent sites
+    /// on all words, so use [`Masks::within`] to have the votes alone.
+    pub fn unmask_each(&self, pass: Pass, dealers: &[Dealer]) -> Result<Vec<Masks>, UnmaskError> {
+        if dealers.len() != self.ring.size() as usize {
+            return Err(UnmaskError::WrongCohortSize { dealers: dealers.len(), places: self.ring.size() });
+        }
+        let cohort = Cohort { round: self, dealers };
+        let quorums: Vec<_> = (0..self.ring.size())
+            .filter(|&place| cohort.left_masks(place))
+            .filter_map(|place| Some((place, pass.secret(cohort.dealer(place).counted)?)))
+            .map(|(place, which)| Ok((which, Quorum::choose(place, cohort.dealer(place), self.threshold)?)))
+            .collect::<Result<_, UnmaskError>>()?;
+        let seats: BTreeSet<_> = quorums.iter().map(|(_, quorum)| &quorum.seats).collect();
+        let weights: BTreeMap<_, _> =
+            seats.into_par_iter().map(|seats| (seats, Weights::of(seats))).collect();
+        let masks: Vec<_> = quorums
+            .par_iter()
+            .map(|(which, quorum)| {
+                let secret = weights[&quorum.seats].combine(quorum.shares.iter().copied());
+                cohort.cancel(quorum.place, *which, &secret)
+            })
+            .collect();
+        let mut by_place = vec![Masks::default(); dealers.len()];
+        for cancelling in masks {
+            cancelling?.into_iter().for_each(|(place, mask)| by_place[place as usize].0.push(mask));
+        }
+        Ok(by_place)
     }
-    let cohort = Cohort { context, ring, dealers };
-    let quorums: Vec<_> = (0..ring.size())
-        .filter(|&place| cohort.left_masks(place))
-        .map(|place| Quorum::choose(place, cohort.dealer(place), threshold))
-        .collect::<Result<_, _>>()?;
-    let seats: BTreeSet<_> = quorums.iter().map(|quorum| &quorum.seats).collect();
-    let weights: BTreeMap<_, _> = seats.into_par_iter().map(|seats| (seats, Weights::of(seats))).collect();
-    let masks: Vec<_> = quorums
-        .par_iter()
-        .map(|quorum| {
-            cohort.cancel(quorum.place, &weights[&quorum.seats].combine(quorum.shares.iter().copied()))
-        })
-        .collect();
-    let mut by_place = vec![Masks::default(); dealers.len()];
-    for cancelling in masks {
-        cancelling?.into_iter().for_each(|(place, mask)| by_place[place as usize].0.push(mask));
-    }
-    Ok(by_place)
 }
 
 /// The index of each dealer whose `threshold` lowest seats give another secret than the one that it committed to.
-pub fn wrong_dealers(threshold: u32, dealers: &[Dealer]) -> Vec<u32> {
+pub fn wrong_dealers(threshold: u32, pass: Pass, dealers: &[Dealer]) -> Vec<u32> {
     let mut weights = BTreeMap::new();
     let mut is_wrong = |place, dealer: &Dealer| {
+        let Some(which) = pass.secret(dealer.counted) else { return false };
         Quorum::choose(place, dealer, threshold).is_ok_and(|Quorum { seats, shares, .. }| {
             let weights = weights.entry(seats).or_insert_with_key(|seats| Weights::of(seats));
-            !dealer.committed_to(&weights.combine(shares.into_iter()))
+            !dealer.committed_to(which, &weights.combine(shares.into_iter()))
         })
     };
     (0..).zip(dealers).filter(|(place, dealer)| is_wrong(*place, dealer)).map(|(place, _)| place).collect()
 }
 
 impl Dealer {
-    fn committed_to(&self, secret: &Scalar) -> bool {
-        match self.counted {
-            true => self.terms.commits_to(&self.binding, secret),
-            false => MaskKey::of(secret) == self.mask_key,
+    fn committed_to(&self, which: Secret, secret: &Scalar) -> bool {
+        match which {
+            Secret::MaskKey => MaskKey::of(secret) == self.mask_key,
+            Secret::SelfSeed | Secret::VoteSeed => self.terms.commits_to(&self.binding, which, secret),
         }
     }
 }
@@ -131,8 +139,7 @@ impl<'a> Quorum<'a> {
 }
 
 struct Cohort<'a> {
-    context: &'a [u8; 32],
-    ring: Ring,
+    round: &'a Unmasker,
     dealers: &'a [Dealer],
 }
 
@@ -142,24 +149,27 @@ impl Cohort<'_> {
     }
 
     /// Checks a rebuilt secret, and returns the masks that cancel what it left in each counted upload.
-    fn cancel(&self, place: u32, secret: &Scalar) -> Result<Vec<(u32, Mask)>, UnmaskError> {
-        let dealer = self.dealer(place);
-        if !dealer.committed_to(secret) {
-            Err(UnmaskError::WrongSecret { place })
-        } else if dealer.counted {
-            Ok(vec![(place, Mask::own(self.context, place, secret).negated())])
-        } else {
-            // Each counted neighbour's mask is cancelled by the one that the absent site would have added.
-            let edge = |other| {
-                Mask::pairwise(self.context, secret, self.end(place), self.end(other))
-                    .map(|mask| (other, mask))
-            };
-            Ok(self.counted_neighbours(place).map(edge).collect::<Result<_, _>>()?)
+    fn cancel(&self, place: u32, which: Secret, secret: &Scalar) -> Result<Vec<(u32, Mask)>, UnmaskError> {
+        let Unmasker { ref context, first_vote, .. } = *self.round;
+        if !self.dealer(place).committed_to(which, secret) {
+            return Err(UnmaskError::WrongSecret { place });
+        }
+        match which {
+            Secret::SelfSeed => Ok(vec![(place, Mask::own(context, place, secret, first_vote).negated())]),
+            Secret::VoteSeed => Ok(vec![(place, Mask::vote(context, place, secret, first_vote).negated())]),
+            Secret::MaskKey => {
+                // Each counted neighbour's mask is cancelled by the one that the absent site would have added.
+                let edge = |other| {
+                    Mask::pairwise(context, secret, self.end(place), self.end(other))
+                        .map(|mask| (other, mask))
+                };
+                Ok(self.counted_neighbours(place).map(edge).collect::<Result<_, _>>()?)
+            }
         }
     }
 
     fn counted_neighbours(&self, place: u32) -> impl Iterator<Item = u32> {
-        self.ring.neighbours(place).filter(|&other| self.dealer(other).counted)
+        self.round.ring.neighbours(place).filter(|&other| self.dealer(other).counted)
     }
 
     fn end(&self, place: u32) -> End {

@@ -123,8 +123,11 @@ pub enum Point {
     Accepted,
     /// The site has heard that the set is sealed.
     Closed,
+    BeforeMaskKeys,
+    /// The log has the site's shares of the absent sites' mask keys.
+    MaskKeysReleased,
     BeforeRelease,
-    /// The log has the site's shares.
+    /// The log has the site's shares of the self seeds.
     Released,
     /// The site has heard that the round is over.
     Ended,

@@ -151,7 +151,7 @@ pub enum Flaw {
     NotSilent(Name),
 
     // Inquests.
-    #[error("round {0} has not just ended with its sum opened, so there can be no inquest on it")]
+    #[error("round {0} has not just ended with its seal confirmed, so there can be no inquest on it")]
     GroundlessInquest(u64),
     #[error("no inquest on round {0} is open")]
     InquestNotOpen(u64),

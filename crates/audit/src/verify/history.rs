@@ -79,6 +79,7 @@ impl History {
                 self.round(round)?.seal(&sites)?;
                 self.retries.seal(round, &sites, &self.roster.convicted)?;
             }
+            Event::Confirmed { round } => self.round(round)?.confirm()?,
             Event::Opened { round } => {
                 self.round(round)?.open()?;
                 self.retries.open();

@@ -21,8 +21,13 @@ pub(super) struct Round {
 #[derive(Clone, Copy, PartialEq)]
 enum Phase {
     Forming,
-    Uploading { context: Digest },
+    Uploading {
+        context: Digest,
+    },
     Sealed,
+    /// The votes may be opened.
+    Confirmed,
+    /// The updates may be opened.
     Opened,
 }
 
@@ -47,9 +52,10 @@ impl Round {
         self.excused.extend(self.standing.get(site).cloned());
     }
 
-    /// The round's number and counted sites, if its sum was opened.
+    /// The round's number and counted sites, if its votes or its whole sum were opened.
     pub fn into_witnesses(self) -> Option<(u64, BTreeSet<Name>)> {
-        (self.phase == Phase::Opened).then(|| (self.number, &self.standing - &self.excused))
+        matches!(self.phase, Phase::Confirmed | Phase::Opened)
+            .then(|| (self.number, &self.standing - &self.excused))
     }
 
     pub fn form(&mut self, context: Digest) -> Result<(), Flaw> {
@@ -75,8 +81,14 @@ impl Round {
         self.check_counted(sites)
     }
 
-    pub fn open(&mut self) -> Result<(), Flaw> {
+    pub fn confirm(&mut self) -> Result<(), Flaw> {
         self.require(Phase::Sealed)?;
+        self.phase = Phase::Confirmed;
+        Ok(())
+    }
+
+    pub fn open(&mut self) -> Result<(), Flaw> {
+        self.require(Phase::Confirmed)?;
         self.phase = Phase::Opened;
         Ok(())
     }
@@ -118,6 +130,7 @@ impl Round {
             Phase::Forming => "forming its cohort",
             Phase::Uploading { .. } => "taking uploads",
             Phase::Sealed => "sealed",
+            Phase::Confirmed => "confirmed",
             Phase::Opened => "opened",
         })
     }

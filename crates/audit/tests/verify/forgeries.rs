@@ -86,7 +86,8 @@ fn nothing_is_accepted_outside_its_own_rounds_uploads() {
     rejected("new", Flaw::OutOfPhase("forming its cohort"), |story| {
         story.insert_before("1 cohort", accepted(1, "e"))
     });
-    rejected("new", Flaw::OutOfPhase("sealed"), |story| story.insert_before("1 open", accepted(1, "e")));
+    rejected("new", Flaw::OutOfPhase("sealed"), |story| story.insert_before("1 confirm", accepted(1, "e")));
+    rejected("new", Flaw::OutOfPhase("confirmed"), |story| story.insert_before("1 open", accepted(1, "e")));
     rejected("new", Flaw::OutOfPhase("opened"), |story| story.insert_before("1 save", accepted(1, "e")));
     rejected("new", Flaw::RoundNotOpen(1), |story| story.insert_before("2 invite", accepted(1, "e")));
     rejected("new", Flaw::RoundNotOpen(2), |story| story.insert_before("3 seal", accepted(2, "d")));
@@ -122,7 +123,8 @@ fn no_accepted_update_is_dropped_silently() {
 fn only_a_standing_acceptance_is_voided_and_only_before_the_seal() {
     let void = |site| Event::Voided { round: 3, sites: names(site) };
     rejected("new", Flaw::NotAccepted(name("d")), |story| story.insert_before("3 seal", void("d")));
-    rejected("new", Flaw::OutOfPhase("sealed"), |story| story.insert_before("3 open", void("e")));
+    rejected("new", Flaw::OutOfPhase("sealed"), |story| story.insert_before("3 confirm", void("e")));
+    rejected("new", Flaw::OutOfPhase("confirmed"), |story| story.insert_before("3 open", void("e")));
 }
 
 #[test]
@@ -202,8 +204,9 @@ fn versions_form_one_chain_from_the_charters_model() {
 #[test]
 fn a_round_runs_once_through_its_phases_and_ends_once() {
     rejected("3 invite", Flaw::RoundReused(2), |story| *story.event("3 invite") = invited(2, 1, 3));
-    rejected("1 save", Flaw::OutOfPhase("sealed"), |story| story.remove("1 open"));
-    rejected("1 open", Flaw::OutOfPhase("taking uploads"), |story| story.remove("1 seal"));
+    rejected("1 save", Flaw::OutOfPhase("confirmed"), |story| story.remove("1 open"));
+    rejected("1 open", Flaw::OutOfPhase("sealed"), |story| story.remove("1 confirm"));
+    rejected("1 confirm", Flaw::OutOfPhase("taking uploads"), |story| story.remove("1 seal"));
     for (label, before, phase) in [("1 cohort", "1 seal", "taking uploads"), ("1 seal", "1 save", "opened")] {
         rejected("new", Flaw::OutOfPhase(phase), |story| {
             let again = story.event(label).clone();

@@ -10,7 +10,11 @@ use crate::story::*;
 fn retry(opened: &str, between: impl FnOnce(&Story) -> Vec<Event>) -> Story {
     let mut story = Story::new();
     ["2 accept a", "2 accept e"].into_iter().for_each(|label| story.remove(label));
-    let opening = [Event::Sealed { round: 2, sites: names(opened) }, Event::Opened { round: 2 }];
+    let opening = [
+        Event::Sealed { round: 2, sites: names(opened) },
+        Event::Confirmed { round: 2 },
+        Event::Opened { round: 2 },
+    ];
     for event in opened.split(' ').map(|site| accepted(2, site)).chain(opening) {
         story.insert_before("2 abort", event);
     }
@@ -63,6 +67,15 @@ fn a_retry_that_isolates_one_or_two_sites_is_rejected() {
     for opened in ["a b c e", "a b d"] {
         assert_eq!(flaw(&retry(opened, |_| vec![])), None, "{opened}");
     }
+}
+
+#[test]
+fn a_round_that_opened_only_its_votes_binds_no_retry_but_may_be_followed_by_an_inquest() {
+    let mut story =
+        retry("a b c", |_| vec![Event::InquestOpened { round: 2, cause: InquestCause::SpotCheck }]);
+    assert_eq!(flaw(&story), Some(Flaw::UnsafeRetry(3)));
+    story.events.retain(|(_, step)| !matches!(step, Step::Record(it) if **it == Event::Opened { round: 2 }));
+    assert_eq!(flaw(&story), None);
 }
 
 #[test]

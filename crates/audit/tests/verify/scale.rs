@@ -70,6 +70,7 @@ fn round_events(round: u64, sites: &[String]) -> Vec<Event> {
     events.extend(sites.iter().map(|site| accepted(round, site)));
     events.extend([
         Event::Sealed { round, sites: names(&all) },
+        Event::Confirmed { round },
         Event::Opened { round },
         saved(round, round, &all),
     ]);

@@ -1,12 +1,13 @@
 //! Holders help to unmask one set per round, and only a safe one that a threshold of them confirmed.
 //!
-//! With shares for two sets, a coordinator would hold both secrets of a site that is in just one of them.
+//! With shares for two sets, a coordinator would hold the mask key and a seed of a site that is in just one of them.
+//! Holders give the shares that open the updates only in a round that the log has opened.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Run;
 use crate::findings::{Findings, require};
-use crate::record::{Counted, Reply, Request};
+use crate::record::{Counted, Reply, Request, Secret};
 use crate::rounds::{self, Round, Rounds};
 
 pub fn check(run: &Run, found: &mut Findings) {
@@ -14,6 +15,7 @@ pub fn check(run: &Run, found: &mut Findings) {
     thresholds(run, &rounds, found);
     confirmed_sets(run, &rounds, found);
     releases(run, &rounds, found);
+    opened_secrets(run, found);
 }
 
 fn thresholds(run: &Run, rounds: &Rounds, found: &mut Findings) {
@@ -39,7 +41,7 @@ fn confirmed_sets(run: &Run, rounds: &Rounds, found: &mut Findings) {
     });
     let (shown, mut first): (BTreeMap<_, _>, _) = (shown.collect(), BTreeMap::new());
     for (_, party, request) in run.sent() {
-        let Request::Confirm { round: number, context, seal } = request else { continue };
+        let Request::Confirm { round: number, context, seal, .. } = request else { continue };
         if let Some(earlier) = first.insert(number, (context, seal)) {
             let same = earlier == (context, seal);
             require!(found, "holders.one_set", same, "{party} confirmed a second set in round {number}");
@@ -89,26 +91,59 @@ fn releases(run: &Run, rounds: &Rounds, found: &mut Findings) {
             Request::Confirm { round, context, .. } => {
                 confirmers.entry((round, context)).or_default().insert(party);
             }
-            Request::Release { round, context, shares } => {
+            Request::Release { round, context, secret, shares, .. } => {
                 let confirmed = confirmers.get(&(round, context)).map_or(0, BTreeSet::len);
-                let opened = rounds.get(round).filter(|round| round.opened.is_some());
+                let logged = rounds.get(round);
                 require!(
                     found,
                     "holders.confirmed_first",
-                    opened
+                    logged
+                        .filter(|round| round.confirmed.is_some())
                         .and_then(|round| round.cohort)
                         .is_some_and(|(_, cohort)| confirmed >= cohort.threshold),
-                    "{party} released shares in round {round}, which {confirmed} confirmations had not opened"
+                    "{party} released shares in round {round}, which {confirmed} confirmations had not endorsed"
                 );
-                let same = *released.entry((party, round)).or_insert(shares) == shares;
+                require!(
+                    found,
+                    "holders.opened_first",
+                    *secret != Secret::SelfSeed || logged.is_some_and(|round| round.opened.is_some()),
+                    "{party} released shares of self seeds in round {round}, which the log never opened"
+                );
+                let same = *released.entry((party, round, secret)).or_insert(shares) == shares;
                 require!(
                     found,
                     "holders.one_release",
                     same,
-                    "{party} released two sets of shares in round {round}"
+                    "{party} released two sets of shares of {secret:?} in round {round}"
                 );
             }
             _ => {}
         }
+    }
+}
+
+/// Seeds are for the sites that the round's seal counts, and mask keys for the others.
+fn opened_secrets(run: &Run, found: &mut Findings) {
+    let shown = run.exchanges().filter_map(|(_, exchange)| match &exchange.reply {
+        Reply::News { cursor, counted: Some(set), .. } => Some((cursor.round, set)),
+        _ => None,
+    });
+    let sealed: BTreeMap<_, _> = shown.collect();
+    for (_, party, request) in run.sent() {
+        let (round, secret, places) = match request {
+            Request::Confirm { round, places, .. } => (round, Secret::VoteSeed, places),
+            Request::Release { round, secret, places, .. } => (round, *secret, places),
+            _ => continue,
+        };
+        let due = if secret == Secret::MaskKey { b'0' } else { b'1' };
+        let counted = |place| sealed.get(round)?.places.as_bytes().get(place).copied();
+        let wrong =
+            places.match_indices('1').map(|(place, _)| place).find(|&place| counted(place) != Some(due));
+        require!(
+            found,
+            "holders.one_kind_of_secret",
+            wrong.is_none(),
+            "{party} released a share of the {secret:?} at place {wrong:?}, which round {round}'s seal does not open"
+        );
     }
 }

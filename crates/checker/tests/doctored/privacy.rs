@@ -99,8 +99,23 @@ fn a_release_without_enough_confirmations_is_caught() {
             .for_each(|site| story.forget(json!({"party": site, "request": {"kind": "confirm"}})));
     });
     breaks("holders.confirmed_first", |story| {
-        story.line(json!({"kind": "opened"}))["kind"] = json!("resumed")
+        story.line(json!({"kind": "confirmed"}))["kind"] = json!("resumed")
     });
+}
+
+#[test]
+fn a_self_seed_that_is_released_in_a_round_that_the_log_never_opened_is_caught() {
+    breaks("holders.opened_first", |story| story.line(json!({"kind": "opened"}))["kind"] = json!("resumed"));
+}
+
+#[test]
+fn a_seed_of_an_absent_site_or_the_mask_key_of_a_counted_one_is_caught() {
+    for request in [json!({"kind": "confirm"}), json!({"secret": "mask_key"}), json!({"secret": "self_seed"})]
+    {
+        breaks("holders.one_kind_of_secret", |story| {
+            story.entry(json!({"fact": "sent", "request": request}))["request"]["places"] = json!("11111111");
+        });
+    }
 }
 
 #[test]

@@ -116,11 +116,17 @@ impl Story {
         COUNTED.into_iter().for_each(|site| self.accept(round, site));
         self.append(json!({"kind": "sealed", "round": round, "sites": COUNTED}));
         self.confirm(round);
-        self.append(json!({"kind": "opened", "round": round}));
-        for holder in COUNTED {
-            let release =
-                json!({"kind": "release", "round": round, "context": context(round), "shares": holder});
-            self.exchange(holder, 1, release, json!({"kind": "done"}));
+        for (line, secret, places) in
+            [("confirmed", "mask_key", "00100101"), ("opened", "self_seed", "11011010")]
+        {
+            self.append(json!({"kind": line, "round": round}));
+            for holder in COUNTED {
+                let release = json!({
+                    "kind": "release", "round": round, "context": context(round),
+                    "secret": secret, "places": places, "shares": format!("{holder} {secret}"),
+                });
+                self.exchange(holder, 1, release, json!({"kind": "done"}));
+            }
         }
     }
 
@@ -156,8 +162,9 @@ impl Story {
             let news =
                 json!({"kind": "news", "cursor": {"round": round}, "sealed": "seal", "counted": counted});
             self.exchange(holder, 1, json!({"kind": "poll"}), news);
-            let confirm =
-                json!({"kind": "confirm", "round": round, "context": context(round), "seal": "seal"});
+            let confirm = json!({
+                "kind": "confirm", "round": round, "context": context(round), "seal": "seal", "places": "11011010",
+            });
             self.exchange(holder, 1, confirm, json!({"kind": "done"}));
         }
     }

@@ -23,7 +23,7 @@ use crate::upkeep;
 
 /// A snapshot in the middle of the largest round is the longest.
 const MAX_RAFT_BYTES: usize = 1 << 30;
-/// Its masks take 17 bytes each.
+/// Its masks take about 22 bytes each.
 const MAX_PART_BYTES: usize = 256 << 20;
 
 pub async fn raft(call: Call, body: Body) -> Reply<Vec<u8>> {

@@ -1,44 +1,36 @@
-//! From the released shares to a saved version: unmask, validate, keep on a majority, and tell the log.
+//! From the seal to a saved version: unmask, validate, keep on a majority, and tell the log.
 
 use std::io;
 
 use bytes::Bytes;
 use tokio::time::sleep;
 use tracing::warn;
-use wardround_ledger::{Command, Decision, NodeId, Outcome, Unmasked, Unmasking};
-use wardround_model::Model;
-use wardround_net::blocking;
-use wardround_protocol::{AbortReason, Stage};
+use wardround_ledger::{Command, Decision, NodeId, Outcome, Unmasked};
+use wardround_protocol::{AbortReason, Cursor, Stage};
 
-use super::validate;
+use super::{unmask, validate};
 use crate::node::{Node, RETRY_PAUSE};
 use crate::peers::majority::keep_on_majority;
 use crate::peers::{FileLabel, relay};
-use crate::strip::{self, Part};
 
 pub async fn run(node: &Node, term: u64) {
-    let mut changes = node.machine.changes();
-    loop {
-        changes.mark_unchanged();
-        let Some(unmasking) = node.ledger().unmasking() else {
-            _ = changes.changed().await;
-            continue;
-        };
-        let round = unmasking.round;
+    let mut cursors = node.machine.cursor();
+    let is_sealed = |cursor: &Cursor| (Stage::Confirm..Stage::Ended).contains(&cursor.stage);
+    while let Ok(round) = cursors.wait_for(is_sealed).await.map(|cursor| cursor.round) {
         tokio::select! {
-            finished = finish(node, term, unmasking) => if let Err(error) = finished {
+            biased;
+            () = node.machine.past(round, Stage::Unmask) => {}
+            finished = finish(node, term, round) => if let Err(error) = finished {
                 warn!("cannot finish round {round} yet: {error}");
                 sleep(10 * RETRY_PAUSE).await;
             },
-            () = node.machine.past(round, Stage::Unmask) => {}
         }
     }
 }
 
-async fn finish(node: &Node, term: u64, unmasking: Unmasking) -> io::Result<()> {
-    let round = unmasking.round;
+async fn finish(node: &Node, term: u64, round: u64) -> io::Result<()> {
     let decide = |decision| node.insist(Command::Decide { term, round, decision });
-    let outcome = match unmask(node, unmasking).await? {
+    let outcome = match unmask::run(node, term, round).await? {
         Ok(Unmasked { files, compact_step, mut new }) => {
             if let Some((hash, step)) = new.compact_step.zip(compact_step.map(Bytes::from)) {
                 node.files.cache().insert(hash, step.clone());
@@ -64,25 +56,6 @@ async fn finish(node: &Node, term: u64, unmasking: Unmasking) -> io::Result<()> 
     } else {
         Err(io::Error::other(format!("the log answered {outcome:?}")))
     }
-}
-
-async fn unmask(node: &Node, unmasking: Unmasking) -> io::Result<Result<Unmasked, Decision>> {
-    let base = Model::parse(node.files.load(unmasking.base.hash).await?).map_err(io::Error::other)?;
-    let state = match unmasking.optimizer_state {
-        Some(hash) => Some(node.files.load(hash).await?),
-        None => None,
-    };
-    let words = match unmasking.encoding(&base) {
-        Ok(encoding) => 0..encoding.words(),
-        Err(failure) => return Ok(Err(failure)),
-    };
-    let (masks, unmasking) = match blocking(move || (unmasking.masks(), unmasking)).await {
-        (Ok(masks), unmasking) => (masks, unmasking),
-        (Err(failure), _) => return Ok(Err(failure)),
-    };
-    let (round, batches) = (unmasking.round, unmasking.batches.clone());
-    let sum = strip::share_out(node, Part { round, batches, masks, words }).await;
-    Ok(blocking(move || unmasking.finish(sum, &base, state.as_deref())).await)
 }
 
 /// The peers that seem alive, less the first `keepers` replicas, which [`keep_on_majority`] will send to itself.

@@ -3,6 +3,7 @@
 //! None of it is state that a successor would miss. All that matters is in the log or in other nodes' batches.
 
 mod finish;
+mod unmask;
 mod validate;
 
 use std::sync::Arc;

@@ -39,9 +39,10 @@ pub enum Promise {
     FilesKept,
     /// The offline verifier accepts the audit log.
     Audit,
-    /// All nodes together with any `c` sites learn no sum of fewer than `Q - c` other sites.
+    /// All nodes together with any `c` sites learn no sum of fewer than `Q - c` other sites, and no sum of updates
+    /// that the log has not opened.
     Privacy,
-    /// A site masks one update, confirms one set, and gives one of each dealer's two shares.
+    /// A site masks one update, confirms one set, and never gives a dealer's mask key together with a seed.
     Pledges,
     /// No combination of the sums opened on one model isolates one or two sites.
     RetryRule,

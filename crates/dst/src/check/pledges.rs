@@ -23,8 +23,12 @@ pub fn check(env: &Env) -> Finding {
         }
         let pool = Pool::of(round);
         for place in 0..env.plan.sites as u32 {
-            let both = &pool.seats(place, Secret::SelfSeed) & &pool.seats(place, Secret::MaskKey);
-            ensure!(both.is_empty(), "seats {both:?} gave both shares of place {place} in round {number}");
+            let seeds = &pool.seats(place, Secret::SelfSeed) | &pool.seats(place, Secret::VoteSeed);
+            let both = &seeds & &pool.seats(place, Secret::MaskKey);
+            ensure!(
+                both.is_empty(),
+                "seats {both:?} gave a seed and the mask key of place {place} in round {number}"
+            );
         }
     }
     Ok(())

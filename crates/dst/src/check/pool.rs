@@ -25,12 +25,17 @@ impl Pool {
                 let is_of = |&secret: &Secret| {
                     deal.parcels[seat as usize].commits_to(binding.as_bytes(), seat, secret, share)
                 };
-                for secret in [Secret::SelfSeed, Secret::MaskKey].into_iter().filter(is_of) {
+                for secret in Secret::ALL.into_iter().filter(is_of) {
                     pool.0.entry((place, secret)).or_default().insert(seat);
                 }
             }
         }
         pool
+    }
+
+    /// Whether any holder gave a share of any self seed.
+    pub fn has_self_seeds(&self) -> bool {
+        self.0.keys().any(|&(_, secret)| secret == Secret::SelfSeed)
     }
 
     pub fn seats(&self, place: u32, secret: Secret) -> BTreeSet<u32> {

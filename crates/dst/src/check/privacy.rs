@@ -2,11 +2,12 @@
 //!
 //! An honest site's upload is tied to each neighbour's by a mask, unless the mask key of either is known. The sum
 //! over a group with no ties to the outside is bare once all its self seeds are known. A group of one is one site's
-//! update, and the protocol allows none smaller than the quorum less the colluders.
+//! update, and the protocol allows none smaller than the quorum less the colluders. The same holds for the votes, with
+//! vote seeds in place of self seeds.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wardround_protocol::{Committee, Dealing, Holding};
+use wardround_protocol::{Committee, Dealing, Event, Holding};
 use wardround_secagg::Secret;
 
 use super::pool::Pool;
@@ -17,7 +18,7 @@ use crate::env::Env;
 struct Adversary<'a> {
     pool: &'a Pool,
     holding: &'a Holding,
-    /// The colluders hold these, and can open both shares in each of their parcels.
+    /// The colluders hold these, and can open all shares in each of their parcels.
     seats: BTreeSet<u32>,
     places: BTreeSet<u32>,
     threshold: usize,
@@ -29,13 +30,22 @@ pub fn check(env: &Env) -> Finding {
     for (number, round) in &env.history.rounds {
         let (Some(committee), Some(holding)) = (&round.committee, &round.holding) else { continue };
         let pool = Pool::of(round);
+        let is_opened = env.history.events().any(|event| *event == Event::Opened { round: *number });
+        ensure!(
+            is_opened || !pool.has_self_seeds(),
+            "self seeds were released in round {number}, which the log never opened"
+        );
         for colluders in (0..everyone).filter(|set| set.count_ones() == env.plan.colluders) {
             let adversary = Adversary::new(colluders, &pool, committee, holding, env);
-            for group in (0..holding.context.ring.size()).filter_map(|place| adversary.bare_group(place)) {
-                ensure!(
-                    group.len() >= least,
-                    "in round {number}, the sum of places {group:?} can be unmasked"
-                );
+            for seed in [Secret::SelfSeed, Secret::VoteSeed] {
+                for group in
+                    (0..holding.context.ring.size()).filter_map(|place| adversary.bare_group(place, seed))
+                {
+                    ensure!(
+                        group.len() >= least,
+                        "in round {number}, what lies under the {seed:?} of places {group:?} can be summed"
+                    );
+                }
             }
         }
     }
@@ -78,11 +88,11 @@ impl<'a> Adversary<'a> {
             || self.pool.seats(place, secret).union(&self.seats).count() >= self.threshold
     }
 
-    /// The honest sites that are tied to this one, if every mask can be taken off their sum.
-    fn bare_group(&self, first: u32) -> Option<BTreeSet<u32>> {
+    /// The honest sites that are tied to this one, if every mask can be taken off their sum where `seed` masks it.
+    fn bare_group(&self, first: u32, seed: Secret) -> Option<BTreeSet<u32>> {
         let (mut group, mut unvisited) = (BTreeSet::from([first]), vec![first]);
         while let Some(place) = unvisited.pop() {
-            if self.places.contains(&place) || !self.knows(place, Secret::SelfSeed) {
+            if self.places.contains(&place) || !self.knows(place, seed) {
                 return None;
             }
             let is_tied =

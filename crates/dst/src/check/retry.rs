@@ -1,9 +1,10 @@
-//! The retry rule, over every set that was opened, or for which any holder released anything.
+//! The retry rule, over every set that was opened, or for which any holder released a share of a self seed.
 //!
 //! Some combination of the sets weighs only two sites exactly if hiding those two lowers the sets' rank.
 
 use wardround_protocol::Event;
 
+use super::pool::Pool;
 use super::{Finding, ensure};
 use crate::env::Env;
 
@@ -33,7 +34,7 @@ pub fn allows_no_set(env: &Env) -> bool {
 fn opened_on_newest_model(env: &Env) -> Result<Vec<Vec<i64>>, String> {
     let mut opened: Vec<Vec<i64>> = Vec::new();
     let is_open = |round: &u64| {
-        !env.history.rounds[round].releases.is_empty()
+        Pool::of(&env.history.rounds[round]).has_self_seeds()
             || env.history.events().any(|event| *event == Event::Opened { round: *round })
     };
     for event in env.history.events() {

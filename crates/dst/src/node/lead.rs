@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use wardround_ledger::{Command, Conductor, Decision, NewVersion, Sight, Unmasked};
+use wardround_ledger::{Command, Conductor, Decision, NewVersion, Sight, Unmasked, Unmasking};
 use wardround_model::Model;
+use wardround_secagg::Pass;
 
 use super::files::Files;
 use super::peers::Spread;
@@ -75,8 +76,11 @@ impl Node {
         }
     }
 
-    /// The decision that ends the round, once it can be made.
+    /// The decision that follows a pass of shares, once it can be made.
     fn finish(&mut self, saving: &mut Option<Saving>, env: &mut Env) -> Option<Decision> {
+        if self.ledger.can_review_votes() {
+            return self.review_votes(env);
+        }
         if saving.is_none() {
             match self.unmask(env)? {
                 Ok(unmasked) => *saving = Some(self.begin_saving(unmasked, env)),
@@ -85,6 +89,18 @@ impl Node {
         }
         let keepers = saving.as_mut()?.spread.drive(&self.gossip, env)?;
         Some(Decision::Save(NewVersion { keepers, ..saving.take()?.new }))
+    }
+
+    /// `None` while sums or files are missing.
+    fn review_votes(&self, env: &mut Env) -> Option<Decision> {
+        let unmasking = self.ledger.unmasking_after(Pass::Votes)?;
+        let base = self.disk.contents.files.get(&unmasking.base.hash)?.clone();
+        let base = Model::parse(base).expect("a saved version is a model");
+        let decision = unmasking.run_votes(&self.sums(&unmasking)?, &base);
+        if decision != Decision::Open {
+            env.coverage.reach("round: ended by its votes");
+        }
+        Some(decision)
     }
 
     /// `None` while shares, sums or files are missing.
@@ -97,9 +113,11 @@ impl Node {
             Some(hash) => Some(&files.get(&hash)?[..]),
             None => None,
         };
-        let sums: Option<Vec<_>> =
-            unmasking.batches.iter().map(|id| Some(&self.batches.get(id)?.sum[..])).collect();
-        Some(unmasking.run(&sums?, &base, state))
+        Some(unmasking.run(&self.sums(&unmasking)?, &base, state))
+    }
+
+    fn sums(&self, unmasking: &Unmasking) -> Option<Vec<&[u32]>> {
+        unmasking.batches.iter().map(|id| Some(&self.batches.get(id)?.sum[..])).collect()
     }
 
     fn begin_saving(&mut self, Unmasked { files, new, .. }: Unmasked, env: &mut Env) -> Saving {

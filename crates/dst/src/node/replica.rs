@@ -22,7 +22,7 @@ pub(super) struct Replica {
 pub(super) enum Purpose {
     Join,
     Decision,
-    /// The decision that ends this round's unmasking.
+    /// The decision that follows one of this round's two passes of shares.
     Finish(u64),
     Batch(Digest),
     Stored,

@@ -9,8 +9,8 @@ use std::collections::VecDeque;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use wardround_identity::{Name, codec};
-use wardround_protocol::{Release, SiteMessage};
-use wardround_secagg::Secret;
+use wardround_protocol::{Confirm, Release, SiteMessage};
+use wardround_secagg::{Secret, Share};
 use wardround_site::machine::{Effect, Input, Memory, Outgoing, Site};
 
 use self::line::Line;
@@ -102,9 +102,18 @@ impl Agent {
         match effect {
             Effect::Persist(memory) => self.stored = memory,
             Effect::Send(message) => {
-                if let (SiteMessage::Release(release), true) = (&message, env.planted(Bug::BothShares)) {
-                    self.leak_other_shares(&release.body, env);
-                }
+                match &message {
+                    SiteMessage::Release(release) if env.planted(Bug::BothShares) => {
+                        self.leak(Secret::MaskKey, &release.body, |_| true, env)
+                    }
+                    SiteMessage::Confirm(Confirm { vote_seeds, .. }) if env.planted(Bug::AllVoteSeeds) => {
+                        self.leak(Secret::VoteSeed, &vote_seeds.body, |_| true, env)
+                    }
+                    SiteMessage::Confirm(Confirm { vote_seeds, .. }) if env.planted(Bug::EarlySelfSeeds) => {
+                        self.leak(Secret::SelfSeed, &vote_seeds.body, Option::is_some, env)
+                    }
+                    _ => None,
+                };
                 env.history.sent(&self.name, &message);
                 self.outbox.push_back(message);
             }
@@ -145,17 +154,27 @@ impl Agent {
         }
     }
 
-    fn leak_other_shares(&self, release: &Release, env: &mut Env) -> Option<()> {
+    /// Gives away the shares of `secret` for each place whose entry in an honest release `is_leaked`.
+    fn leak(
+        &self,
+        secret: Secret,
+        release: &Release,
+        is_leaked: fn(&Option<Share>) -> bool,
+        env: &mut Env,
+    ) -> Option<()> {
         let round = env.history.round(release.round);
         let (secrets, seat) = (self.stored.secrets()?, round.committee.as_ref()?.seat_of(&self.name)?);
         let members = &round.holding.as_ref()?.cohort.members;
         let deals =
             members.iter().map(|member| round.deals.iter().find(|deal| deal.dealing == member.dealing));
-        let shares = deals.map(|deal| {
+        let shares = deals.zip(&release.shares).map(|(deal, honest)| {
             let (dealing, parcel) = (&deal?.dealing.body, &deal?.parcels[seat as usize]);
-            secrets.open(dealing.binding().as_bytes(), &dealing.terms, seat, parcel, Secret::MaskKey).ok()
+            secrets
+                .open(dealing.binding().as_bytes(), &dealing.terms, seat, parcel, secret)
+                .ok()
+                .filter(|_| is_leaked(honest))
         });
-        let leak = Release { shares: shares.collect(), ..release.clone() };
+        let leak = Release { secret, shares: shares.collect(), ..release.clone() };
         round.releases.push((self.name.clone(), leak));
         Some(())
     }

@@ -48,6 +48,7 @@ const HARMLESS: &[&str] = &[
     ".notices[].KeepUp.base.number",
     // Any list will do that holds a threshold of true signatures by distinct holders.
     ".notices[].Endorsed.signatures",
+    ".notices[].Opened.signatures",
     ".docket.summonses[].endorsement.signatures",
     // These say which secrets of earlier rounds to keep, and which checked questions to answer now.
     ".docket",
@@ -143,8 +144,9 @@ fn with_other_invitation(news: &[News], truth: &News, lie: &News) -> Vec<News> {
 
 /// Leaves out what a site hears as a holder, which would show it the true context.
 fn without_holding(mut news: Vec<News>) -> Vec<News> {
-    let is_for_holder =
-        |it: &Notice| matches!(it, Notice::Holding(_) | Notice::Sealed(_) | Notice::Endorsed(_));
+    let is_for_holder = |it: &Notice| {
+        matches!(it, Notice::Holding(_) | Notice::Sealed(_) | Notice::Endorsed(_) | Notice::Opened(_))
+    };
     news.iter_mut().for_each(|news| news.notices.retain(|notice| !is_for_holder(notice)));
     news
 }

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use wardround_fixtures::zeros;
 use wardround_identity::Digest;
+use wardround_model::UpdateLimits;
 use wardround_protocol::{KeepUp, News, Notice, Stage};
+use wardround_secagg::encoding::Weights;
 use wardround_site::machine::{Effect, Input, TrainJob};
 
 use crate::alliance::{Alliance, ELEMENTS};
@@ -36,7 +38,7 @@ pub struct Recording {
 #[derive(Default)]
 struct Run {
     jobs: Vec<TrainJob>,
-    /// By round. Each is less its self mask, which the coordinator learns for every counted site.
+    /// By round. Each is less its self mask and vote mask, which the coordinator learns for every counted site.
     uploads: BTreeMap<u64, Vec<u32>>,
     has_caught_a_lie: bool,
 }
@@ -108,6 +110,13 @@ impl Recording {
 fn run(number: usize, approved: Digest, story: Vec<Input>, trains_on: impl Fn(&TrainJob) -> bool) -> Run {
     let (mut site, model, mut run) = (Hospital::new(number, approved), zeros(ELEMENTS), Run::default());
     let (mut inputs, mut places) = (VecDeque::from(story), BTreeMap::new());
+    // The number of votes depends only on the model.
+    let votes = model
+        .layout()
+        .encoding(&UpdateLimits::uniform(1.0), &Default::default(), Weights::of([1]))
+        .unwrap()
+        .vote_words()
+        .len();
     while let Some(input) = inputs.pop_front() {
         places.extend(places_in(&input));
         for effect in site.step(input) {
@@ -128,9 +137,12 @@ fn run(number: usize, approved: Digest, story: Vec<Input>, trains_on: impl Fn(&T
                     let mut words: Vec<_> =
                         bytes.as_chunks().0.iter().map(|&it| u32::from_le_bytes(it)).collect();
                     let secrets = site.stored.secrets().unwrap();
-                    let self_mask =
-                        secrets.masks(upload.context.as_bytes(), places[&upload.round], &[]).unwrap();
-                    self_mask.negated().apply(0, &mut words);
+                    let own = secrets.own_masks(
+                        upload.context.as_bytes(),
+                        places[&upload.round],
+                        words.len() - votes,
+                    );
+                    own.negated().apply(0, &mut words);
                     run.uploads.insert(upload.round, words);
                 }
                 Effect::Caught { .. } | Effect::CannotTestify { .. } => run.has_caught_a_lie = true,

@@ -12,6 +12,7 @@ use wardround_ledger::{
 };
 use wardround_model::Model;
 use wardround_protocol::{Event, Line, Operation, SiteMessage, Upload};
+use wardround_secagg::Pass;
 use wardround_secagg::inquest::Projector;
 
 use crate::hospital::{Hospital, Sent};
@@ -170,6 +171,11 @@ impl Alliance {
         command.into_iter().for_each(|command| _ = self.apply(command));
         if self.ledger.round().is_some_and(|round| round.awaits_seal()) {
             self.apply(Command::Stored { keeper: NODE, batches: held.into_iter().collect() });
+        }
+        if self.ledger.can_review_votes() {
+            let unmasking = self.ledger.unmasking_after(Pass::Votes).unwrap();
+            let decision = unmasking.run_votes(&[&self.sum.as_ref().unwrap().1], &self.model);
+            assert_eq!(self.apply(Command::Decide { term: 1, round, decision }), Outcome::Done);
         }
         let Some(unmasking) = self.ledger.unmasking() else { return };
         let decision = match unmasking.run(&[&self.sum.take().unwrap().1], &self.model, None) {

@@ -97,7 +97,7 @@ fn a_megabyte_of_one_byte_entries_is_refused() {
     let news = [codec::encode(&Cursor::default()), list(codec::encode(&Notice::Closed)), vec![0]].concat();
     assert!(codec::decode::<News>(&news).is_err());
     assert!(codec::decode::<Seal>(&list(vec![0])).is_err());
-    assert!(codec::decode::<Release>(&[vec![0; 33], list(vec![0])].concat()).is_err());
+    assert!(codec::decode::<Release>(&[vec![0; 35], list(vec![0])].concat()).is_err());
 }
 
 fn commands<T>(pick: impl Fn(&Command) -> Option<T>) -> Vec<T> {

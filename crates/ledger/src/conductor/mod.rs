@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use wardround_identity::{Digest, Name, Time};
-use wardround_protocol::AbortReason;
+use wardround_protocol::{AbortReason, Stage};
 use wardround_secagg::retry::Rule;
 
 use self::closing::Closing;
@@ -118,7 +118,10 @@ impl Scene<'_> {
             Phase::Upload(intake) if intake.closed => None,
             Phase::Upload(intake) => self.gather_uploads(round, intake),
             Phase::Confirm(_) => give_up(AbortReason::TooFewConfirmations, self.patience()),
-            Phase::Unmask(_) if round.unmaskable().is_some() => None,
+            Phase::Unmask(_) if round.completed_pass().is_some() => None,
+            Phase::Unmask(_) if round.stage() == Stage::Votes => {
+                give_up(AbortReason::TooFewShares, self.patience())
+            }
             // The sum counts as revealed by now, which constrains every retry, so finishing is worth a longer wait.
             Phase::Unmask(_) => give_up(AbortReason::TooFewShares, 3 * self.patience()),
         }

@@ -1,15 +1,18 @@
 //! Holders sign the seal. A threshold of signatures shows each of them that no other set can be unmasked.
+//!
+//! Each confirmation comes with the shares of the vote seeds.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Signature, Signed};
-use wardround_protocol::{Confirmation, Endorsement, Event, Refusal};
+use wardround_protocol::{Confirm, Endorsement, Event, Refusal};
+use wardround_secagg::{Pass, Secret};
 
 use super::{Phase, Releasing, Round, Sealed, Seated, require};
 use crate::audit::Audit;
-use crate::{Outcome, Roster, Study};
+use crate::{Outcome, Roster};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Confirming {
@@ -21,27 +24,30 @@ pub(crate) struct Confirming {
 impl Round {
     pub(super) fn take_confirmation(
         &mut self,
-        sender: &Membership,
-        confirmation: Signed<Confirmation>,
-        study: &mut Study,
-        roster: &Roster,
+        sender: &Signed<Membership>,
+        Confirm { confirmation, vote_seeds }: Confirm,
+        roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
+        require(vote_seeds.body.secret == Secret::VoteSeed, Refusal::Malformed)?;
         let Phase::Confirm(Confirming { sealed, signatures }) = &mut self.phase else {
-            return Ok(Outcome::Moot);
+            // The seal needs no more signatures, but some of the shares that came with them may have been bad.
+            return self.take_release(sender, vote_seeds, roster, audit);
         };
-        let seated = &sealed.intake.dealt.seated;
-        let seat = seated.seat_of(sender)?;
+        let seat = sealed.intake.dealt.seated.seat_of(&sender.body)?;
         require(confirmation.body == sealed.confirmation, Refusal::WrongContext)?;
-        confirmation.verify(&sender.key).map_err(|_| Refusal::BadSignature)?;
-        signatures.entry(seat).or_insert(confirmation.signature);
-        if signatures.len() >= seated.threshold as usize {
-            study.opened_sums.note_opened(sealed.intake.accepted.keys(), roster);
-            audit.record(Event::Opened { round: self.number() });
+        confirmation.verify(&sender.body.key).map_err(|_| Refusal::BadSignature)?;
+        if signatures.contains_key(&seat) {
+            return Ok(Outcome::Done);
+        }
+        sealed.take_shares(sender, seat, vote_seeds, roster, audit)?;
+        signatures.insert(seat, confirmation.signature);
+        if signatures.len() >= sealed.intake.dealt.seated.threshold as usize {
+            audit.record(Event::Confirmed { round: self.number() });
             self.advance(|phase| match phase {
                 Phase::Confirm(Confirming { sealed, signatures }) => {
-                    let endorsement = Endorsement { signatures: signatures.into_iter().collect() };
-                    Phase::Unmask(Releasing::new(sealed, Arc::new(endorsement)))
+                    let endorsement = Arc::new(Endorsement { signatures: signatures.into_iter().collect() });
+                    Phase::Unmask(Releasing { sealed, endorsement, pass: Pass::Votes })
                 }
                 other => other,
             });

@@ -1,9 +1,12 @@
 //! Which holders can still release their shares.
 
+use std::collections::BTreeSet;
+
 use wardround_identity::{Name, Time};
 use wardround_protocol::{Holder, WithdrawalCause};
+use wardround_secagg::Secret;
 
-use super::{Phase, Round};
+use super::Round;
 use crate::Roster;
 
 impl Round {
@@ -12,15 +15,14 @@ impl Round {
     pub(crate) fn may_get_enough_shares(&self, roster: &Roster, now: Time) -> bool {
         let Some(seated) = self.seated() else { return true };
         let seats = (0..).zip(&seated.committee.holders);
-        let able = seats.filter(|(_, holder)| self.can_answer(holder, roster, now)).map(|(seat, _)| seat);
-        let most_shares = match &self.phase {
-            Phase::Unmask(releasing) => {
-                let fewest_so_far = releasing.openings.iter().map(|opening| opening.shares.len()).min();
-                fewest_so_far.unwrap_or(0) + able.filter(|seat| !releasing.released.contains(seat)).count()
-            }
-            _ => able.count(),
-        };
-        most_shares >= seated.threshold as usize
+        let able: BTreeSet<u32> =
+            seats.filter(|(_, holder)| self.can_answer(holder, roster, now)).map(|(seat, _)| seat).collect();
+        let threshold = seated.threshold as usize;
+        let Some(sealed) = self.sealed() else { return able.len() >= threshold };
+        Secret::ALL.into_iter().map(|secret| sealed.shares.of(secret)).all(|opening| {
+            let to_come = able.difference(&opening.released).count();
+            opening.fewest_shares().is_none_or(|so_far| so_far + to_come >= threshold)
+        })
     }
 
     /// Whether this withdrawal is the first word that the site has lost its secrets.

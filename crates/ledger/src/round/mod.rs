@@ -9,6 +9,7 @@ mod parcels;
 mod progress;
 mod release;
 mod seal;
+mod shares;
 mod upload;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Signed, Time};
 use wardround_model::Layout;
 use wardround_protocol::{Context, Event, Holder, Invitation, Refusal, SiteMessage, Stage, WithdrawalCause};
+use wardround_secagg::Pass;
 use wardround_secagg::encoding::Encoding;
 use wardround_secagg::inquest::Challenge;
 
@@ -28,7 +30,7 @@ pub(crate) use self::seal::Sealed;
 pub(crate) use self::upload::Intake;
 pub use self::upload::{Admission, Kept};
 use crate::audit::Audit;
-use crate::{Outcome, Roster, Study};
+use crate::{Outcome, Roster};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Round {
@@ -69,11 +71,12 @@ impl Round {
     }
 
     pub fn stage(&self) -> Stage {
-        match self.phase {
+        match &self.phase {
             Phase::Keys => Stage::Keys,
             Phase::Deal(_) => Stage::Deal,
             Phase::Upload(_) => Stage::Upload,
             Phase::Confirm(_) => Stage::Confirm,
+            Phase::Unmask(releasing) if releasing.pass == Pass::Votes => Stage::Votes,
             Phase::Unmask(_) => Stage::Unmask,
         }
     }
@@ -139,7 +142,6 @@ impl Round {
         &mut self,
         sender: &Signed<Membership>,
         message: SiteMessage,
-        study: &mut Study,
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
@@ -150,9 +152,7 @@ impl Round {
             SiteMessage::Testify(_) => Err(Refusal::WrongRound),
             SiteMessage::Keys(keys) => self.take_keys(sender, keys),
             SiteMessage::Deal(deal) => self.take_deal(sender, deal, roster, audit),
-            SiteMessage::Confirm(confirmation) => {
-                self.take_confirmation(&sender.body, confirmation, study, roster, audit)
-            }
+            SiteMessage::Confirm(confirm) => self.take_confirmation(sender, confirm, roster, audit),
             SiteMessage::Release(release) => self.take_release(sender, release, roster, audit),
             SiteMessage::Complain(complaint) => self.take_complaint(sender, complaint, roster, audit),
             SiteMessage::Withdraw(withdrawal) => {

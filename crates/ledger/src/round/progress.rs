@@ -33,7 +33,9 @@ impl Round {
             Phase::Deal(taking) => (taking.deals.len(), self.quorum()),
             Phase::Upload(intake) => (intake.accepted.len(), self.quorum()),
             Phase::Confirm(confirming) => (confirming.signatures.len(), threshold),
-            Phase::Unmask(releasing) => (releasing.released.len(), threshold),
+            Phase::Unmask(releasing) => {
+                (self.holders().filter(|&(seat, _)| releasing.has_answered(seat)).count(), threshold)
+            }
         }
     }
 
@@ -50,7 +52,7 @@ impl Round {
                 sites(&|site| self.has_dealt(site) && !intake.accepted.contains_key(site))
             }
             Phase::Confirm(confirming) => holders(&|seat| confirming.signatures.contains_key(&seat)),
-            Phase::Unmask(releasing) => holders(&|seat| releasing.released.contains(&seat)),
+            Phase::Unmask(releasing) => holders(&|seat| releasing.has_answered(seat)),
         }
     }
 

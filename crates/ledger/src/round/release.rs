@@ -1,35 +1,25 @@
-//! Holders release one share for each place, until every place has a threshold of good ones.
+//! Holders release their shares in two passes, each until every secret that it opens has a threshold of good ones.
+//!
+//! The first pass opens the sum of the votes. The leader reviews it, and only its decision to go on starts the second,
+//! which opens the sum of the updates. So a round that is repeated for its votes leaves nothing for the retry rule.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Membership, Name, Signed};
-use wardround_protocol::{
-    Conviction, DealtShare, Endorsement, Offence, Refusal, Release, WrongSecret, WrongShare,
-};
-use wardround_secagg::{Dealer, Secret, Share, wrong_dealers};
+use wardround_identity::{Membership, Name, Signed};
+use wardround_protocol::{Conviction, Endorsement, Event, Offence, Refusal, Release};
+use wardround_secagg::{Pass, wrong_dealers};
 
-use super::{Phase, Round, Sealed, require};
+use super::{Phase, Round, Sealed};
 use crate::audit::Audit;
-use crate::{Outcome, Roster};
+use crate::{Outcome, Roster, Study};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Releasing {
     pub sealed: Sealed,
     pub endorsement: Arc<Endorsement>,
-    /// The seats that have answered.
-    pub released: BTreeSet<u32>,
-    /// By place.
-    pub openings: Vec<Opening>,
-}
-
-/// The shares of one dealer's secret that match its commitments, each with its seat.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Opening {
-    pub binding: Digest,
-    pub counted: bool,
-    pub shares: Vec<(u32, Share)>,
+    /// The pass under way.
+    pub pass: Pass,
 }
 
 impl Round {
@@ -40,107 +30,68 @@ impl Round {
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
-        let Phase::Unmask(releasing) = &mut self.phase else { return Ok(Outcome::Moot) };
-        let dealt = &releasing.sealed.intake.dealt;
-        let seat = dealt.seated.seat_of(&sender.body)?;
-        if releasing.released.contains(&seat) || releasing.is_complete() {
+        let Phase::Unmask(Releasing { sealed, pass, .. }) = &mut self.phase else { return Ok(Outcome::Moot) };
+        let (seat, secret) = (sealed.intake.dealt.seated.seat_of(&sender.body)?, release.body.secret);
+        if secret.pass() != *pass || !sealed.wants(seat, secret) {
             return Ok(Outcome::Moot);
         }
-        let body = release.verify(&sender.body.key).map_err(|_| Refusal::BadSignature)?;
-        require((body.context, body.seat) == (dealt.context_digest, seat), Refusal::WrongContext)?;
-        require(body.shares.len() == releasing.openings.len(), Refusal::Malformed)?;
-        if let Some(place) = releasing.add(seat, &body.shares) {
-            let (round, exhibit) = (body.round, releasing.sealed.intake.dealt.exhibit(place, seat));
-            let offence = Offence::WrongShare(WrongShare { release, exhibit }.into());
-            roster.convict(Conviction { round, membership: sender.clone(), offence }, audit);
-        }
+        sealed.take_shares(sender, seat, release, roster, audit)?;
         Ok(Outcome::Done)
+    }
+
+    /// Starts the second pass. From this entry on, the sum counts as opened.
+    pub(crate) fn open(&mut self, study: &mut Study, roster: &Roster, audit: &mut Audit) -> Outcome {
+        let round = self.number();
+        let Phase::Unmask(releasing) = &mut self.phase else { return Outcome::Moot };
+        if releasing.pass != Pass::Votes || !releasing.is_complete() {
+            return Outcome::Moot;
+        }
+        releasing.pass = Pass::Updates;
+        study.opened_sums.note_opened(releasing.sealed.intake.accepted.keys(), roster);
+        audit.record(Event::Opened { round });
+        Outcome::Done
     }
 
     /// The leader says only that unmasking failed. Who made it fail is exact arithmetic, so each node works it out.
     pub(crate) fn convict_wrong_dealers(&self, roster: &mut Roster, audit: &mut Audit) {
-        let Phase::Unmask(releasing) = &self.phase else { return };
-        let dealt = &releasing.sealed.intake.dealt;
-        for place in wrong_dealers(dealt.seated.threshold, &releasing.dealers()) {
+        let Phase::Unmask(Releasing { sealed, pass, .. }) = &self.phase else { return };
+        let dealt = &sealed.intake.dealt;
+        for place in wrong_dealers(dealt.seated.threshold, *pass, &sealed.dealers(*pass)) {
+            let Some(evidence) = sealed.wrong_secret(place, *pass) else { continue };
             let membership = dealt.cohort.members[place as usize].membership.clone();
-            let offence = Offence::WrongSecret(releasing.wrong_secret(place).into());
+            let offence = Offence::WrongSecret(evidence.into());
             roster.convict(Conviction { round: self.number(), membership, offence }, audit);
         }
     }
 
     /// The counted sites, once there are enough shares to strip all masks from their sum.
     pub(crate) fn unmaskable_sites(&self) -> Option<Vec<Name>> {
-        self.unmaskable().map(|releasing| releasing.sealed.sites())
+        self.with_shares_of(Pass::Updates).map(Sealed::sites)
     }
 
-    pub(crate) fn unmaskable(&self) -> Option<&Releasing> {
+    /// The sealed round, if this pass has had enough shares.
+    pub(crate) fn with_shares_of(&self, pass: Pass) -> Option<&Sealed> {
+        let Phase::Unmask(releasing) = &self.phase else { return None };
+        let is_done = pass < releasing.pass || pass == releasing.pass && releasing.is_complete();
+        is_done.then_some(&releasing.sealed)
+    }
+
+    /// The pass under way, if it has enough shares, so that the next step is the leader's.
+    pub(crate) fn completed_pass(&self) -> Option<Pass> {
         match &self.phase {
-            Phase::Unmask(releasing) if releasing.is_complete() => Some(releasing),
+            Phase::Unmask(releasing) if releasing.is_complete() => Some(releasing.pass),
             _ => None,
         }
     }
 }
 
 impl Releasing {
-    pub(super) fn new(sealed: Sealed, endorsement: Arc<Endorsement>) -> Self {
-        let dealers = sealed.intake.dealt.cohort.members.iter().zip(sealed.seal.counted());
-        let openings = dealers
-            .map(|(member, counted)| Opening {
-                binding: member.dealing.body.binding(),
-                counted,
-                shares: Vec::new(),
-            })
-            .collect();
-        Self { sealed, endorsement, released: BTreeSet::new(), openings }
-    }
-
-    /// By place.
-    pub fn dealers(&self) -> Vec<Dealer> {
-        let places = self.sealed.intake.dealt.cohort.members.iter().zip(&self.openings);
-        let dealers = places.map(|(member, opening)| Dealer {
-            mask_key: member.dealing.body.mask_key,
-            terms: member.dealing.body.terms,
-            binding: *opening.binding.as_bytes(),
-            counted: opening.counted,
-            shares: opening.shares.clone(),
-        });
-        dealers.collect()
+    /// Whether the holder in `seat` has released all that the pass under way asks of it.
+    pub fn has_answered(&self, seat: u32) -> bool {
+        self.sealed.has_answered(seat, self.pass)
     }
 
     fn is_complete(&self) -> bool {
-        let threshold = self.sealed.intake.dealt.seated.threshold as usize;
-        self.openings.iter().all(|opening| opening.shares.len() >= threshold)
-    }
-
-    /// Keeps the good shares, and returns the first place whose share was never dealt.
-    fn add(&mut self, seat: u32, shares: &[Option<Share>]) -> Option<u32> {
-        self.released.insert(seat);
-        let dealt = self.openings.iter_mut().zip(&self.sealed.intake.dealt.parcels);
-        let mut forged = None;
-        for ((place, (opening, parcels)), share) in (0..).zip(dealt).zip(shares) {
-            let Some(share) = share else { continue };
-            let is_of = |secret| parcels.of(seat).commits_to(opening.binding.as_bytes(), seat, secret, share);
-            if is_of(Secret::to_release(opening.counted)) {
-                opening.shares.push((seat, share.clone()));
-            } else if !is_of(Secret::to_release(!opening.counted)) {
-                forged.get_or_insert(place);
-            }
-        }
-        forged
-    }
-
-    fn wrong_secret(&self, place: u32) -> WrongSecret {
-        let (dealt, opening) = (&self.sealed.intake.dealt, &self.openings[place as usize]);
-        let traced = |(seat, share): (u32, Share)| DealtShare {
-            seat,
-            share,
-            holder: dealt.seated.committee.share_key(seat),
-            delivery: dealt.delivery(place, seat),
-        };
-        WrongSecret {
-            dealing: dealt.cohort.members[place as usize].dealing.clone(),
-            secret: Secret::to_release(opening.counted),
-            shares: opening.shares.iter().cloned().map(traced).collect(),
-        }
+        self.pass.secrets().all(|secret| self.sealed.has_enough(secret))
     }
 }

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name};
 use wardround_protocol::{AbortReason, Confirmation, Event, Seal};
 
+use super::shares::Shares;
 use super::{Confirming, Intake, Phase, Round};
 use crate::audit::Audit;
 use crate::nodes::Nodes;
@@ -21,6 +22,7 @@ pub(crate) struct Sealed {
     pub seal: Arc<Seal>,
     /// What every holder must sign.
     pub confirmation: Confirmation,
+    pub shares: Shares,
 }
 
 impl Round {
@@ -102,6 +104,7 @@ impl Sealed {
         };
         let confirmation =
             Confirmation { round: dealt.context.round, context: dealt.context_digest, seal: seal.digest() };
-        Self { intake, seal: Arc::new(seal), confirmation }
+        let shares = Shares::new(dealt, &seal.counted());
+        Self { intake, seal: Arc::new(seal), confirmation, shares }
     }
 }

@@ -12,6 +12,7 @@ use proptest::sample::Index;
 use wardround_identity::{Name, Signed, SigningKey, Statement, Time, codec};
 use wardround_ledger::{Command, Decision, Entry, Ledger};
 use wardround_protocol::{AbortReason, Poll, SiteMessage};
+use wardround_secagg::Pass;
 
 use crate::repeats::eventful_study;
 use crate::rig::*;
@@ -102,7 +103,10 @@ fn signed_again(mut command: Command) -> Command {
             SiteMessage::Testify(_) => {}
             SiteMessage::Keys(keys) => sign(keys, &key_of(sender)),
             SiteMessage::Deal(deal) => sign(&mut deal.dealing, &key_of(sender)),
-            SiteMessage::Confirm(confirmation) => sign(confirmation, &key_of(sender)),
+            SiteMessage::Confirm(confirm) => {
+                sign(&mut confirm.confirmation, &key_of(sender));
+                sign(&mut confirm.vote_seeds, &key_of(sender));
+            }
             SiteMessage::Release(release) => sign(release, &key_of(sender)),
             SiteMessage::Complain(complaint) => sign(complaint, &key_of(sender)),
             SiteMessage::Withdraw(_) => {}
@@ -122,8 +126,9 @@ fn read_everything(ledger: &Ledger) {
     codec::decode::<Ledger>(&codec::encode(ledger)).expect("a snapshot restores");
     (0..INVITED).for_each(|site| _ = ledger.news(&name(site), Poll::default()));
     _ = ledger.round().map(|round| round.progress());
-    if let Some(unmasking) = ledger.unmasking() {
+    if let Some(unmasking) = ledger.unmasking_after(Pass::Votes) {
         let words = unmasking.encoding(&STUDY.model).map_or(0, |encoding| encoding.words());
+        _ = unmasking.run_votes(&[&vec![0; words]], &STUDY.model);
         _ = unmasking.run(&[&vec![0; words]], &STUDY.model, None);
     }
 }

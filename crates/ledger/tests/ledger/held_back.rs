@@ -138,6 +138,8 @@ impl Study {
             if decision == Decision::Close { rig.seal() } else { rig.order(decision) }
         }
         holders.iter().for_each(|&site| _ = rig.send_confirmations(site..site + 1));
+        holders.iter().for_each(|&site| _ = rig.send_mask_keys(site..site + 1));
+        rig.order(Decision::Open);
         holders.iter().for_each(|&site| _ = rig.send_releases(site..site + 1));
         sites
     }

@@ -15,4 +15,5 @@ mod saving;
 mod sealing;
 mod shares;
 mod upkeep;
+mod votes;
 mod waits;

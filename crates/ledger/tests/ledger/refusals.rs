@@ -3,7 +3,7 @@
 
 use wardround_identity::{Digest, Signed, Time, codec};
 use wardround_ledger::{Command, Decision, Outcome, Refused, Verdict};
-use wardround_protocol::{Event, Operation, Refusal, SiteMessage, Stage, Upload};
+use wardround_protocol::{Confirm, Event, Operation, Refusal, SiteMessage, Stage, Upload};
 use wardround_secagg::{MaskKey, ShareKey};
 
 use crate::rig::*;
@@ -53,8 +53,12 @@ fn forbidden_is_a_confirmation_from_a_site_without_a_seat() {
 fn forbidden_is_a_confirmation_from_a_holder_with_a_new_key() {
     let mut rig = Rig::at(Stage::Confirm);
     rig.operate(Operation::Enrol(vec![membership(1, &key(100))]));
-    let confirmation = key(100).sign(rig.confirmation(1, |_| {}).body);
-    rig.refuses(1, SiteMessage::Confirm(confirmation), Refusal::Forbidden);
+    let Confirm { confirmation, vote_seeds } = rig.confirmation(1, |_| {});
+    let confirm = Confirm {
+        confirmation: key(100).sign(confirmation.body),
+        vote_seeds: key(100).sign(vote_seeds.body),
+    };
+    rig.refuses(1, SiteMessage::Confirm(confirm), Refusal::Forbidden);
 }
 
 #[test]

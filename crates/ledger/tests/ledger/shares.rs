@@ -3,8 +3,8 @@
 use wardround_identity::{Signed, codec};
 use wardround_ledger::{Decision, Outcome};
 use wardround_protocol::{
-    AbortReason, Complaint, Conviction, Deal, DealtShare, Event, Exhibit, Grievance, Offence, Refusal,
-    SiteMessage, Stage, WrongSecret, WrongShare,
+    AbortReason, Complaint, Confirm, Conviction, Deal, DealtShare, Event, Exhibit, Grievance, Offence,
+    Refusal, SiteMessage, Stage, WrongSecret, WrongShare,
 };
 use wardround_secagg::{Delivery, Parcel, Secret, Share, parcel_tree};
 
@@ -17,7 +17,8 @@ const SPARE_HOLDERS: usize = INVITED - THRESHOLD;
 #[test]
 fn a_wrong_share_convicts_its_holder_and_the_others_suffice() {
     let mut rig = Rig::at(Stage::Unmask);
-    let lie = rig.release(0, |release| release.shares[3] = Some(Share::from_bytes([1; 32])));
+    let counted = rig.placement(1).own.place as usize;
+    let lie = rig.release(0, |release| release.shares[counted] = Some(Share::from_bytes([1; 32])));
     rig.send(0, SiteMessage::Release(lie));
     assert!(matches!(rig.only_conviction(0), Offence::WrongShare(_)));
     assert!(!rig.send_releases(1..THRESHOLD).ledger.can_unmask());
@@ -40,20 +41,60 @@ fn a_holder_cannot_answer_for_another_seat() {
 }
 
 #[test]
-fn shares_of_a_wrong_secret_convict_their_dealer_whether_or_not_it_is_counted() {
-    for liar in [0, LIAR] {
+fn a_wrong_share_of_a_mask_key_convicts_its_holder_and_the_others_suffice() {
+    let mut rig = Rig::at(Stage::Votes);
+    let absent = rig.placement(LIAR).own.place as usize;
+    let lie = rig.release_of(Secret::MaskKey, 0, |it| it.shares[absent] = Some(Share::from_bytes([1; 32])));
+    rig.send(0, SiteMessage::Release(lie));
+    assert!(matches!(rig.only_conviction(0), Offence::WrongShare(_)));
+    assert!(!rig.send_mask_keys(1..THRESHOLD).ledger.can_review_votes());
+    assert_eq!(rig.send_mask_keys(THRESHOLD..INVITED).review_votes(), Decision::Open);
+}
+
+#[test]
+fn a_wrong_share_of_a_vote_seed_convicts_its_holder_and_a_later_confirmation_makes_up_for_it() {
+    let mut rig = Rig::at(Stage::Confirm);
+    let counted = rig.placement(1).own.place as usize;
+    // The share of another secret of the same site.
+    let other = rig.release(0, |_| {}).body.shares[counted].clone();
+    let vote_seeds = rig.release_of(Secret::VoteSeed, 0, |release| release.shares[counted] = other);
+    rig.send(0, SiteMessage::Confirm(Confirm { vote_seeds, ..rig.confirmation(0, |_| {}) }));
+    assert!(matches!(rig.only_conviction(0), Offence::WrongShare(_)));
+    assert!(!rig.send_confirmations(1..THRESHOLD).send_mask_keys(1..INVITED).ledger.can_review_votes());
+    let is_wanted = |rig: &Rig, site| {
+        rig.ledger.screen(&name(site), &SiteMessage::Confirm(rig.confirmation(site, |_| {})))
+    };
+    assert_eq!(is_wanted(&rig, THRESHOLD), Ok(true));
+    assert_eq!(rig.send_confirmations(THRESHOLD..THRESHOLD + 1).review_votes(), Decision::Open);
+    assert_eq!(is_wanted(&rig, THRESHOLD + 1), Ok(false));
+}
+
+#[test]
+fn shares_of_a_wrong_secret_convict_their_dealer_whichever_secret_it_is() {
+    for (liar, wrong) in [(0, Secret::SelfSeed), (0, Secret::VoteSeed), (LIAR, Secret::MaskKey)] {
         let mut rig = Rig::at(Stage::Deal);
         let mut deal = rig.deal(liar, |dealing| {
-            dealing.mask_key = rig.secrets(99).mask_key();
-            dealing.possession = rig.secrets(99).prove_mask_key(dealing.binding().as_bytes());
+            if wrong == Secret::MaskKey {
+                dealing.mask_key = rig.secrets(99).mask_key();
+                dealing.possession = rig.secrets(99).prove_mask_key(dealing.binding().as_bytes());
+            }
         });
-        // The commitment to the self seed.
-        edit_terms(liar, &mut deal, |terms| terms[2] ^= 1);
-        rig.form_cohort_with(liar, deal).play_until(Stage::Unmask);
-        let sum = rig.send_releases(0..THRESHOLD).masked_sum();
-        rig.order(rig.unmask(&sum).err().unwrap());
+        // The commitments to the two seeds.
+        edit_terms(liar, &mut deal, |terms| match wrong {
+            Secret::SelfSeed => terms[2] ^= 1,
+            Secret::VoteSeed => terms[34] ^= 1,
+            Secret::MaskKey => {}
+        });
+        rig.form_cohort_with(liar, deal).play_until(Stage::Votes);
+        let decision = rig.send_mask_keys(0..THRESHOLD).review_votes();
+        assert_eq!(decision == Decision::Open, wrong == Secret::SelfSeed);
+        rig.order(decision);
+        if wrong == Secret::SelfSeed {
+            let sum = rig.send_releases(0..THRESHOLD).masked_sum();
+            rig.order(rig.unmask(&sum).err().unwrap());
+        }
         assert!(matches!(rig.last_event(), Event::Aborted { reason: AbortReason::BadShares, .. }));
-        assert!(matches!(rig.only_conviction(liar), Offence::WrongSecret(_)));
+        assert!(matches!(rig.only_conviction(liar), Offence::WrongSecret(it) if it.0.secret == wrong));
     }
 }
 
@@ -95,9 +136,12 @@ fn a_false_complaint_convicts_the_holder_whatever_it_discloses() {
 #[test]
 fn no_exhibit_makes_an_honest_release_look_wrong() {
     let rig = Rig::at(Stage::Unmask);
-    let release = rig.release(0, |_| {});
-    for exhibit in rig.exhibits_true_and_doctored() {
-        assert!(!rig.proves(0, Offence::WrongShare(WrongShare { release: release.clone(), exhibit }.into())));
+    for release in Secret::ALL.map(|secret| rig.release_of(secret, 0, |_| {})) {
+        for exhibit in rig.exhibits_true_and_doctored() {
+            assert!(
+                !rig.proves(0, Offence::WrongShare(WrongShare { release: release.clone(), exhibit }.into()))
+            );
+        }
     }
 }
 
@@ -140,7 +184,7 @@ fn no_choice_of_shares_makes_an_honest_dealers_secret_look_wrong() {
         but_first(DealtShare { seat: 0, ..dealt(THRESHOLD) }),
         but_first(DealtShare { share: dealt(1).share, ..dealt(0) }),
     ];
-    for (shares, secret) in choices.iter().flat_map(|it| [(it, Secret::SelfSeed), (it, Secret::MaskKey)]) {
+    for (shares, secret) in choices.iter().flat_map(|it| Secret::ALL.map(|secret| (it, secret))) {
         let wrong =
             WrongSecret { dealing: rig.exhibit(0, 0).dealing().clone(), secret, shares: shares.clone() };
         assert!(!rig.proves(0, Offence::WrongSecret(wrong.into())));
@@ -155,7 +199,7 @@ impl Rig {
         let mut deal = rig.deal(LIAR, |_| {});
         deal.parcels[..seats].fill(Parcel::from_bytes([0; Parcel::BYTES]));
         let root = codec::encode(&parcel_tree(&rig.committee().share_keys(), &deal.parcels).root());
-        edit_terms(LIAR, &mut deal, |terms| terms[34..66].copy_from_slice(&root));
+        edit_terms(LIAR, &mut deal, |terms| terms[66..98].copy_from_slice(&root));
         rig.form_cohort_with(LIAR, deal);
         for site in 0..seats {
             assert_eq!(rig.send(site, SiteMessage::Complain(rig.complaint(site, LIAR))), Outcome::Done);

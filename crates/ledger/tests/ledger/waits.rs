@@ -10,7 +10,8 @@ use crate::rig::*;
 /// For a study whose training takes a second. The wait ends on the first look after it.
 const PATIENCE: u128 = 15_000;
 const LOOK: u128 = 100;
-const STAGES: [Stage; 5] = [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Unmask];
+const STAGES: [Stage; 6] =
+    [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Votes, Stage::Unmask];
 
 #[test]
 fn no_round_starts_without_a_quorum_online() {
@@ -92,13 +93,13 @@ fn each_stage_waits_with_patience_for_sites_that_are_gone_and_longest_once_the_s
         rig.play_until(stage);
         Leader::new(INVITED..2 * INVITED).next(&rig).0 - LOOK
     });
-    assert_eq!(waits, [1, 1, 1, 1, 3].map(|times| times * PATIENCE));
+    assert_eq!(waits, [1, 1, 1, 1, 1, 3].map(|times| times * PATIENCE));
 }
 
 #[test]
 fn an_outage_that_never_ends_adds_ninety_seconds_to_each_wait() {
     let waits = STAGES.map(|stage| Leader::new(0..0).next(&Rig::at(stage)).0 - LOOK);
-    assert_eq!(waits, [1, 1, 1, 1, 3].map(|times| times * PATIENCE + 90_000));
+    assert_eq!(waits, [1, 1, 1, 1, 1, 3].map(|times| times * PATIENCE + 90_000));
 }
 
 #[test]
@@ -155,6 +156,7 @@ fn time_in_which_the_leader_was_frozen_counts_against_nobody() {
 
 #[test]
 fn a_round_with_enough_shares_is_never_given_up() {
+    assert!(Leader::new(0..0).never_decides(Rig::at(Stage::Votes).send_mask_keys(0..THRESHOLD)));
     assert!(Leader::new(0..0).never_decides(Rig::at(Stage::Unmask).send_releases(0..THRESHOLD)));
 }
 

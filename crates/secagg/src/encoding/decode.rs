@@ -38,6 +38,31 @@ pub enum Verdict {
 }
 
 impl Encoding {
+    /// Judges the sum of the `counted` sites' [votes](Self::vote_words), while their updates are still masked. Returns
+    /// the calibration with which to repeat the round, if more than `outliers` sites were clipped needlessly.
+    ///
+    /// Votes that honest sites cannot have made are left for [`Self::decode`] to find.
+    pub fn review_votes(&self, votes: &[u32], counted: Weights, outliers: u32) -> Option<Calibration> {
+        let census = Census::read(votes, counted.sites);
+        census.clipped_sites?;
+        let review = |(index, (grid, sizes)): (usize, (_, Option<_>))| {
+            // The sum's norm is not known. An infinite one makes the review assume updates with nothing in common,
+            // and find no fault with the precision.
+            let tally =
+                Tally { grid, sizes: sizes?, norm: f64::INFINITY, counted, cohort: self.cohort, outliers };
+            Some(tally.review(self.calibration.tensor(index)))
+        };
+        let reviews: Vec<_> =
+            self.grids.iter().zip(census.tensors).enumerate().map(review).collect::<Option<_>>()?;
+        let is_of_many = reviews.iter().any(|review| review.complaint == Some(Complaint::OfMany));
+        (is_of_many && self.hears_complaints()).then(|| Calibration {
+            tensors: reviews.iter().map(|review| review.learned).collect(),
+            truce: self.calibration.truce,
+            streak: self.calibration.streak + 1,
+            guard: None,
+        })
+    }
+
     /// Judges `sum`, the unmasked sum of the `counted` sites' words. Up to `outliers` of them may lie about
     /// their sizes, or be far larger than the rest, without moving the bounds. The verdict does not depend on the number of threads.
     pub fn decode(&self, mut sum: Vec<u32>, counted: Weights, outliers: u32) -> Verdict {
@@ -93,13 +118,17 @@ impl Encoding {
         (reviews.collect(), census.clipped_sites)
     }
 
-    /// The complaint that has the round run again, if any. Class words can be forged, so a guarded round hears none
-    /// once the study has its first calibration.
+    /// The complaint that has the round run again, if any.
     fn heard(&self, reviews: &[Result<Review, Limits>]) -> Option<Complaint> {
-        let Calibration { ref tensors, truce, streak, guard } = self.calibration;
-        let listens = streak < LONGEST_STREAK && (guard.is_none() || tensors.is_empty());
         let complaint = reviews.iter().flatten().filter_map(|review| review.complaint).max();
-        complaint.filter(|&complaint| listens && (complaint == Complaint::OfMany || truce == 0))
+        let is_heard = |&complaint: &Complaint| complaint == Complaint::OfMany || self.calibration.truce == 0;
+        complaint.filter(is_heard).filter(|_| self.hears_complaints())
+    }
+
+    /// Class words can be forged, so a guarded round hears no complaint once the study has its first calibration.
+    fn hears_complaints(&self) -> bool {
+        let Calibration { ref tensors, streak, guard, .. } = self.calibration;
+        streak < LONGEST_STREAK && (guard.is_none() || tensors.is_empty())
     }
 
     /// Whether the elements are so large that whoever made them will fail an inquest, however they share it out.

@@ -63,8 +63,10 @@ fn end(place: u32) -> End {
 impl Witness {
     fn new(projector: &Projector, mut words: Vec<u32>) -> Self {
         let (own, neighbours) = (secrets(1), [end(0), end(2)]);
-        own.masks(&CONTEXT, 1, &neighbours.map(|end| (end.place, end.key))).unwrap().apply(0, &mut words);
-        let cancel = own.masks(&CONTEXT, 1, &[]).unwrap().negated();
+        let pairwise = own.pairwise_masks(&CONTEXT, 1, &neighbours.map(|end| (end.place, end.key))).unwrap();
+        let open = own.own_masks(&CONTEXT, 1, SHAPE.vote_words().start);
+        pairwise.and(open.clone()).apply(0, &mut words);
+        let cancel = open.negated();
         let claim =
             Claim { residue: projector.residue(projector.project(&words), &cancel), bounds: bounds() };
         Self { claim, edges: neighbours.map(|other| own.edge(&CONTEXT, projector, 1, other).unwrap()).into() }

@@ -85,7 +85,7 @@ fn a_dealer_that_borrows_anothers_ephemeral_key_gets_nothing_disclosed_and_is_na
     let round = Round::small();
     let (thief, victim) = (round.site(8), round.site(9));
     let [own, stolen] = [thief, victim].map(|site| postcard::to_stdvec(&site.terms).unwrap());
-    let terms: DealTerms = postcard::from_bytes(&[&own[..66], &stolen[66..]].concat()).unwrap();
+    let terms: DealTerms = postcard::from_bytes(&[&own[..98], &stolen[98..]].concat()).unwrap();
     assert_eq!(terms.ephemeral_key, victim.terms.ephemeral_key);
     assert_eq!(round.site(2).secrets.complain(&thief.binding, &terms), None);
     assert_eq!(terms.judge(&thief.binding, 2, &committee(7)[2], &thief.parcels[2], None), Culprit::Dealer);
@@ -98,6 +98,7 @@ fn a_wrong_share_names_its_holder() {
     let accepts = |share| parcels[2].commits_to(binding, 2, Secret::MaskKey, &share);
     assert!(accepts(round.share(8, 2, Secret::MaskKey)));
     assert!(!accepts(round.share(8, 2, Secret::SelfSeed)));
+    assert!(!accepts(round.share(8, 2, Secret::VoteSeed)));
     assert!(!accepts(round.share(8, 3, Secret::MaskKey)));
     assert!(!accepts(round.share(9, 2, Secret::MaskKey)));
 }

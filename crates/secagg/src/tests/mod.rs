@@ -6,16 +6,19 @@ mod privacy;
 mod sums;
 mod vectors;
 
-use crate::{DealTerms, Dealer, Masks, Parcel, Ring, Secret, Secrets, Share, UnmaskError, unmask};
+use crate::{DealTerms, Dealer, Masks, Parcel, Pass, Ring, Secret, Secrets, Share, UnmaskError, Unmasker};
 
 const CONTEXT: [u8; 32] = [0xc0; 32];
-const WORDS: usize = 1001;
+const WORDS: usize = 2004;
+/// It lies inside an AES block.
+const FIRST_VOTE: usize = 1001;
 
 /// A cohort that has dealt. Its first places are also the committee's seats.
 struct Round {
     ring: Ring,
     holders: u32,
     threshold: u32,
+    first_vote: usize,
     sites: Vec<Site>,
 }
 
@@ -35,7 +38,7 @@ impl Round {
             let (terms, parcels) = secrets(place).deal(&binding, &committee, threshold).unwrap();
             Site { secrets: secrets(place), binding, terms, parcels }
         };
-        Self { ring, holders, threshold, sites: (0..ring.size()).map(site).collect() }
+        Self { ring, holders, threshold, first_vote: FIRST_VOTE, sites: (0..ring.size()).map(site).collect() }
     }
 
     fn small() -> Self {
@@ -49,7 +52,9 @@ impl Round {
     fn upload(&self, context: &[u8; 32], place: u32) -> Vec<u32> {
         let neighbours: Vec<_> =
             self.ring.neighbours(place).map(|other| (other, self.site(other).secrets.mask_key())).collect();
-        applied(&self.site(place).secrets.masks(context, place, &neighbours).unwrap(), update(place))
+        let secrets = &self.site(place).secrets;
+        let own = secrets.own_masks(context, place, self.first_vote);
+        applied(&own.and(secrets.pairwise_masks(context, place, &neighbours).unwrap()), update(place))
     }
 
     fn share(&self, place: u32, seat: u32, which: Secret) -> Share {
@@ -57,12 +62,12 @@ impl Round {
         self.site(seat).secrets.open(binding, terms, seat, &parcels[seat as usize], which).unwrap()
     }
 
-    /// What the coordinator holds once every holder has answered a seal of `counted`.
-    fn release(&self, counted: &[u32]) -> Vec<Dealer> {
+    /// What the coordinator gets in one pass, if every holder answers a seal of `counted`.
+    fn release(&self, pass: Pass, counted: &[u32]) -> Vec<Dealer> {
         let dealer = |(place, site): (u32, &Site)| {
             let counted = counted.contains(&place);
-            let share = |seat| (seat, self.share(place, seat, Secret::to_release(counted)));
-            let shares = (0..self.holders).map(share).collect();
+            let share = |seat| Some((seat, self.share(place, seat, pass.secret(counted)?)));
+            let shares = (0..self.holders).filter_map(share).collect();
             Dealer {
                 mask_key: site.secrets.mask_key(),
                 terms: site.terms,
@@ -74,8 +79,22 @@ impl Round {
         (0..).zip(&self.sites).map(dealer).collect()
     }
 
-    fn unmask(&self, dealers: &[Dealer]) -> Result<Masks, UnmaskError> {
-        unmask(&CONTEXT, self.ring, self.threshold, dealers)
+    fn unmasker(&self) -> Unmasker {
+        Unmasker { context: CONTEXT, ring: self.ring, threshold: self.threshold, first_vote: self.first_vote }
+    }
+
+    fn unmask(&self, pass: Pass, dealers: &[Dealer]) -> Result<Masks, UnmaskError> {
+        self.unmasker().unmask(pass, dealers)
+    }
+
+    /// The masks of both passes for a seal of `counted`, once `edit` has changed each pass's shares.
+    fn unmask_all(&self, counted: &[u32], mut edit: impl FnMut(&mut [Dealer])) -> Masks {
+        let [first, second] = [Pass::Votes, Pass::Updates].map(|pass| {
+            let mut dealers = self.release(pass, counted);
+            edit(&mut dealers);
+            self.unmask(pass, &dealers).unwrap()
+        });
+        first.and(second)
     }
 
     fn masked_sum(&self, counted: &[u32]) -> Vec<u32> {
@@ -108,6 +127,7 @@ fn assert_noise(seen: &[u32], truth: &[u32]) {
     for bit in 0..32 {
         let set =
             seen.iter().zip(truth).filter(|(seen, truth)| seen.wrapping_sub(**truth) >> bit & 1 == 1).count();
-        assert!(set.abs_diff(WORDS / 2) < 3 * WORDS.isqrt(), "bit {bit} is set in {set} of {WORDS} words");
+        let words = seen.len();
+        assert!(set.abs_diff(words / 2) < 3 * words.isqrt(), "bit {bit} is set in {set} of {words} words");
     }
 }

@@ -3,10 +3,10 @@
 use curve25519_dalek::Scalar;
 use vsss_rs::{PrimeFieldShare, ReadableShareSet};
 
-use super::{CONTEXT, Round, applied, assert_noise, plain_sum, sum, update};
+use super::{CONTEXT, FIRST_VOTE, Round, applied, assert_noise, plain_sum, sum, update};
 use crate::masks::{End, Mask};
 use crate::shamir::Weights;
-use crate::{Masks, Ring, Secret, Share};
+use crate::{Masks, Pass, Ring, Secret, Share};
 
 const VICTIM: u32 = 4;
 
@@ -32,15 +32,22 @@ fn without_pairwise_masks(round: &Round, upload: Vec<u32>) -> Vec<u32> {
     applied(&Masks(round.ring.neighbours(VICTIM).map(edge).collect()), upload)
 }
 
-fn without_self_mask(round: &Round, upload: Vec<u32>) -> Vec<u32> {
-    applied(&Masks(vec![Mask::own(&CONTEXT, VICTIM, &secret(round, Secret::SelfSeed)).negated()]), upload)
+fn own_masks(round: &Round, context: &[u8; 32]) -> Masks {
+    Masks(vec![
+        Mask::own(context, VICTIM, &secret(round, Secret::SelfSeed), FIRST_VOTE),
+        Mask::vote(context, VICTIM, &secret(round, Secret::VoteSeed), FIRST_VOTE),
+    ])
+}
+
+fn without_own_masks(round: &Round, upload: Vec<u32>) -> Vec<u32> {
+    applied(&own_masks(round, &CONTEXT).negated(), upload)
 }
 
 #[test]
 fn one_share_short_of_the_threshold_recovers_nothing() {
     let round = Round::new(Ring::complete(12), 12, 7);
     let all_seats: Vec<_> = (0..7).collect();
-    for which in [Secret::SelfSeed, Secret::MaskKey] {
+    for which in Secret::ALL {
         let truth = secret(&round, which);
         for first in 0..=6 {
             let known = points(&round, which, first..first + 6);
@@ -58,10 +65,13 @@ fn one_share_short_of_the_threshold_recovers_nothing() {
 }
 
 #[test]
-fn opening_one_secret_does_not_help_to_open_the_other() {
+fn opening_one_secret_does_not_help_to_open_another() {
     let round = Round::small();
-    let [seed, key] = [Secret::SelfSeed, Secret::MaskKey].map(|which| points(&round, which, 0..2));
-    assert_ne!(seed[0].1 - key[0].1, seed[1].1 - key[1].1, "the two polynomials share their coefficients");
+    let [seed, key, vote] = Secret::ALL.map(|which| points(&round, which, 0..2));
+    for (one, other) in [(&seed, &key), (&key, &vote), (&vote, &seed)] {
+        assert_ne!(one[0].1 - other[0].1, one[1].1 - other[1].1, "two polynomials share their coefficients");
+    }
+    assert_ne!(secret(&round, Secret::SelfSeed), secret(&round, Secret::VoteSeed));
 }
 
 #[test]
@@ -69,13 +79,22 @@ fn an_upload_that_arrives_after_its_mask_key_was_opened_stays_masked() {
     let round = Round::small();
     let stripped = without_pairwise_masks(&round, round.upload(&CONTEXT, VICTIM));
     assert_noise(&stripped, &update(VICTIM));
-    assert_eq!(without_self_mask(&round, stripped), update(VICTIM), "the attack works given both secrets");
+    assert_eq!(without_own_masks(&round, stripped), update(VICTIM), "the attack works given all secrets");
 }
 
 #[test]
-fn a_counted_upload_stays_masked_once_its_self_seed_is_opened() {
+fn a_counted_upload_stays_masked_once_its_seeds_are_opened() {
     let round = Round::small();
-    assert_noise(&without_self_mask(&round, round.upload(&CONTEXT, VICTIM)), &update(VICTIM));
+    assert_noise(&without_own_masks(&round, round.upload(&CONTEXT, VICTIM)), &update(VICTIM));
+}
+
+#[test]
+fn the_first_pass_opens_the_sum_of_the_votes_and_nothing_of_the_updates() {
+    let (round, counted) = (Round::small(), [0, 2, 3, 6, 7, 9]);
+    let masks = round.unmask(Pass::Votes, &round.release(Pass::Votes, &counted)).unwrap();
+    let (seen, truth) = (applied(&masks, round.masked_sum(&counted)), plain_sum(&counted));
+    assert_eq!(seen[FIRST_VOTE..], truth[FIRST_VOTE..]);
+    assert_noise(&seen[..FIRST_VOTE], &truth[..FIRST_VOTE]);
 }
 
 #[test]
@@ -85,24 +104,21 @@ fn the_window_rule_refuses_a_seal_that_would_bare_a_site() {
     assert!(!round.ring.window_rule_holds(&flags, 0));
 
     // The shares for that seal include all that unmasking the victim alone needs.
-    let mut dealers = round.release(&counted);
-    for place in [0, 1, 7, 8, 9] {
-        dealers[place].counted = false;
-    }
-    assert_eq!(applied(&round.unmask(&dealers).unwrap(), round.upload(&CONTEXT, VICTIM)), update(VICTIM));
+    let masks = round.unmask_all(&counted, |dealers| {
+        [0, 1, 7, 8, 9].into_iter().for_each(|place| dealers[place].counted = false);
+    });
+    assert_eq!(applied(&masks, round.upload(&CONTEXT, VICTIM)), update(VICTIM));
 }
 
 #[test]
 fn a_site_shown_another_context_turns_the_sum_into_noise() {
     let (round, counted) = (Round::small(), [2, 3, VICTIM, 5]);
     let masked = sum([round.masked_sum(&[2, 3, 5]), round.upload(&[0xc1; 32], VICTIM)]);
-    let stripped = applied(&round.unmask(&round.release(&counted)).unwrap(), masked);
+    let stripped = applied(&round.unmask_all(&counted, |_| ()), masked);
     assert_noise(&stripped, &plain_sum(&counted));
 
-    // The coordinator knows which context it showed, so it can correct the self mask, but not the pairwise ones.
-    let seed = secret(&round, Secret::SelfSeed);
-    let correction =
-        Masks(vec![Mask::own(&CONTEXT, VICTIM, &seed), Mask::own(&[0xc1; 32], VICTIM, &seed).negated()]);
+    // The coordinator knows which context it showed, so it can correct the own masks, but not the pairwise ones.
+    let correction = own_masks(&round, &CONTEXT).and(own_masks(&round, &[0xc1; 32]).negated());
     assert_noise(&applied(&correction, stripped), &plain_sum(&counted));
 }
 
@@ -110,7 +126,7 @@ fn a_site_shown_another_context_turns_the_sum_into_noise() {
 fn secrets_print_redacted() {
     let round = Round::small();
     let secrets = &round.site(0).secrets;
-    let masks = secrets.masks(&CONTEXT, 0, &[]).unwrap();
+    let masks = secrets.own_masks(&CONTEXT, 0, FIRST_VOTE);
     let printed = format!("{secrets:?} {:?} {masks:?}", round.share(0, 0, Secret::SelfSeed));
-    assert_eq!(printed, "Secrets(redacted) Share(redacted) Masks(1 redacted)");
+    assert_eq!(printed, "Secrets(redacted) Share(redacted) Masks(2 redacted)");
 }

@@ -4,11 +4,12 @@ use serde::Serialize;
 use serde_json::{Value, json};
 
 use super::{CONTEXT, Round, applied, update};
-use crate::{Ring, Secret};
+use crate::{Pass, Ring, Secret};
 
 const PUBLISHED: &str = include_str!("../../../../docs/vectors/secagg.json");
 /// Enough to end inside a third AES block.
 const WORDS_SHOWN: usize = 9;
+const FIRST_VOTE_SHOWN: usize = 6;
 
 #[test]
 fn the_published_vectors_are_what_the_code_computes() {
@@ -18,17 +19,21 @@ fn the_published_vectors_are_what_the_code_computes() {
 }
 
 fn round() -> Value {
-    let (round, counted) = (Round::new(Ring::with_reach(6, 2), 4, 3), [0, 1, 3, 4]);
+    let round = Round { first_vote: FIRST_VOTE_SHOWN, ..Round::new(Ring::with_reach(6, 2), 4, 3) };
+    let counted = [0, 1, 3, 4];
     let masked_sum = round.masked_sum(&counted);
-    let masks = round.unmask(&round.release(&counted)).unwrap();
+    let masks = round.unmask_all(&counted, |_| ());
+    let first_pass = round.unmask(Pass::Votes, &round.release(Pass::Votes, &counted)).unwrap();
     json!({
         "context": hex::encode(CONTEXT),
         "reach": round.ring.degree() / 2,
         "holders": round.holders,
         "threshold": round.threshold,
+        "first_vote": round.first_vote,
         "sites": (0..round.ring.size()).map(|place| site(&round, place)).collect::<Value>(),
         "counted": counted,
         "masked_sum": words(&masked_sum),
+        "sum_after_first_pass": words(&applied(&first_pass, masked_sum.clone())),
         "sum": words(&applied(&masks, masked_sum)),
     })
 }
@@ -46,6 +51,7 @@ fn site(round: &Round, place: u32) -> Value {
         "parcels": site.parcels.iter().map(wire).collect::<Value>(),
         "self_seed_shares": shares(Secret::SelfSeed),
         "mask_key_shares": shares(Secret::MaskKey),
+        "vote_seed_shares": shares(Secret::VoteSeed),
         "update": words(&update(place)),
         "upload": words(&round.upload(&CONTEXT, place)),
     })

@@ -4,9 +4,10 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name};
 use wardround_protocol::client::Error;
 use wardround_protocol::{
-    Cursor, News, Notice, Offer, Operation, Receipt, Refusal, Seal, SiteMessage, Upload, Version,
-    WithdrawalCause,
+    Confirmation, Cursor, News, Notice, Offer, Operation, Receipt, Refusal, Release, Seal, SiteMessage,
+    Upload, Version, WithdrawalCause,
 };
+use wardround_secagg::Secret;
 
 use super::{Fact, Recorder, now_us};
 
@@ -42,15 +43,19 @@ pub enum Request {
         round: u64,
         weight: u32,
     },
+    /// `places` has a `1` for each place of whose vote seed it gives a share, and a `0` for each other.
     Confirm {
         round: u64,
         context: Digest,
         seal: Digest,
+        places: String,
     },
     /// `shares` names the shares without showing them, so that two different releases can be told apart.
     Release {
         round: u64,
         context: Digest,
+        secret: Secret,
+        places: String,
         shares: Digest,
     },
     /// An answer to an inquest, or the opening of an edge.
@@ -209,12 +214,14 @@ impl From<&SiteMessage> for Request {
         match message {
             SiteMessage::Keys(_) => Self::Keys { round },
             SiteMessage::Deal(deal) => Self::Deal { round, weight: deal.dealing.body.weight },
-            SiteMessage::Confirm(signed) => {
-                Self::Confirm { round, context: signed.body.context, seal: signed.body.seal }
+            SiteMessage::Confirm(confirm) => {
+                let Confirmation { context, seal, .. } = confirm.confirmation.body;
+                Self::Confirm { round, context, seal, places: places_of(&confirm.vote_seeds.body.shares) }
             }
             SiteMessage::Release(signed) => {
                 let shares = Digest::of_value("wardround sim release", &signed.body.shares);
-                Self::Release { round, context: signed.body.context, shares }
+                let Release { context, secret, .. } = signed.body;
+                Self::Release { round, context, secret, places: places_of(&signed.body.shares), shares }
             }
             SiteMessage::Testify(_) => Self::Testify { round },
             SiteMessage::Complain(signed) => Self::Complain { round, place: signed.body.place },
@@ -255,7 +262,10 @@ impl Counted {
         let mut sites: Vec<_> =
             seal.uploads.iter().flatten().map(|upload| upload.body.site.as_str()).collect();
         sites.sort_unstable();
-        let places = seal.uploads.iter().map(|upload| if upload.is_some() { '1' } else { '0' }).collect();
-        Self { places, sites: Digest::of(sites.join("\n").as_bytes()) }
+        Self { places: places_of(&seal.uploads), sites: Digest::of(sites.join("\n").as_bytes()) }
     }
+}
+
+fn places_of<T>(by_place: &[Option<T>]) -> String {
+    by_place.iter().map(|entry| if entry.is_some() { '1' } else { '0' }).collect()
 }

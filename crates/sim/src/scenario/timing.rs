@@ -35,6 +35,7 @@ pub enum Moment {
     AfterUpload,
     Uploads(usize),
     IntakeClosed,
+    OpeningVotes,
     Unmasking,
     BeforeSaved,
     Saved,
@@ -88,10 +89,11 @@ impl Moment {
         ("after_upload", Self::AfterUpload),
     ];
 
-    const OF_THE_COORDINATOR: [(&str, Self); 6] = [
+    const OF_THE_COORDINATOR: [(&str, Self); 7] = [
         ("invited", Self::Invited),
         ("keys_shared", Self::KeysShared),
         ("intake_closed", Self::IntakeClosed),
+        ("opening_votes", Self::OpeningVotes),
         ("unmasking", Self::Unmasking),
         ("before_saved", Self::BeforeSaved),
         ("saved", Self::Saved),

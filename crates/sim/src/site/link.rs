@@ -11,6 +11,7 @@ use wardround_protocol::{
     ConsistencyQuery, Lineup, ModelQuery, News, Notice, Offer, Poll, Receipt, SiteMessage, Stage, Upload,
     UploadQuery,
 };
+use wardround_secagg::Secret;
 use wardround_site::{Link, ModelPieces, UploadPieces};
 
 use super::actor::Actor;
@@ -58,6 +59,9 @@ impl Link for Watched {
         let (before, after) = match message {
             SiteMessage::Keys(_) => (Some(Point::BeforeKeys), None),
             SiteMessage::Deal(_) => (None, Some(Point::Dealt)),
+            SiteMessage::Release(release) if release.body.secret == Secret::MaskKey => {
+                (Some(Point::BeforeMaskKeys), Some(Point::MaskKeysReleased))
+            }
             SiteMessage::Release(_) => (Some(Point::BeforeRelease), Some(Point::Released)),
             _ => (None, None),
         };
@@ -163,7 +167,7 @@ impl Watched {
 fn points_in(news: &News) -> impl Iterator<Item = Point> + use<> {
     let invited = news.notices.iter().any(|notice| matches!(notice, Notice::Invited(_)));
     let stage = match news.cursor.stage {
-        Stage::Confirm | Stage::Unmask => Some(Point::Closed),
+        Stage::Confirm | Stage::Votes | Stage::Unmask => Some(Point::Closed),
         Stage::Ended => Some(Point::Ended),
         Stage::Keys | Stage::Deal | Stage::Upload => None,
     };

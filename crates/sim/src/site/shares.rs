@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use wardround_protocol::{Committee, Deal, Dealing, Release, SiteMessage};
-use wardround_secagg::{Secrets, Share};
+use wardround_protocol::{Committee, Confirm, Deal, Dealing, Release, SiteMessage};
+use wardround_secagg::{Secret, Secrets, Share};
 
 use super::actor::{Actor, State};
 use crate::scenario::GarbageKind;
@@ -29,11 +29,23 @@ pub fn spoil(state: &State, message: &SiteMessage) -> Option<SiteMessage> {
                 Secrets::from_seed(binding).deal(&binding, &holders, honest.terms.threshold()).ok()?;
             Some(SiteMessage::Deal(Deal { dealing: key.sign(Dealing { terms, ..honest.clone() }), parcels }))
         }
+        (GarbageKind::WrongUnmaskingHelp, SiteMessage::Confirm(confirm)) => {
+            let vote_seeds = key.sign(wrong_release(&confirm.vote_seeds.body)?);
+            Some(SiteMessage::Confirm(Confirm { vote_seeds, ..confirm.clone() }))
+        }
         (GarbageKind::WrongUnmaskingHelp, SiteMessage::Release(release)) => {
-            let wrong = |share: &Share| Share::from_bytes(share.as_bytes().map(|byte| !byte));
-            let shares = release.body.shares.iter().map(|share| share.as_ref().map(wrong)).collect();
-            Some(SiteMessage::Release(key.sign(Release { shares, ..release.body.clone() })))
+            Some(SiteMessage::Release(key.sign(wrong_release(&release.body)?)))
         }
         _ => None,
     }
+}
+
+/// The release with every share wrong. A holder's first lie convicts it, so its seat chooses the secret at which it
+/// begins to lie, and each of the three gets tried.
+fn wrong_release(honest: &Release) -> Option<Release> {
+    let in_order = [Secret::VoteSeed, Secret::MaskKey, Secret::SelfSeed];
+    let lies = in_order[honest.seat as usize % in_order.len()..].contains(&honest.secret);
+    let wrong = |share: &Share| Share::from_bytes(share.as_bytes().map(|byte| !byte));
+    let shares = honest.shares.iter().map(|share| share.as_ref().map(wrong)).collect();
+    lies.then(|| Release { shares, ..honest.clone() })
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_protocol::Event;
+use wardround_secagg::Secret;
 
 use super::timeline::Timeline;
 use crate::record::{Entry, Fact, Request};
@@ -23,12 +24,15 @@ pub fn trainings_repeated(record: &[Entry]) -> usize {
     repeated
 }
 
-/// The rounds that were not saved, although a threshold of holders had sent their shares. A release counts once it has
-/// left its site, whether or not the log took it.
+/// The rounds that were not saved, although a threshold of holders had sent their shares of the self seeds. A release
+/// counts once it has left its site, whether or not the log took it.
 pub fn sums_discarded(record: &[Entry], timeline: &Timeline) -> usize {
     let mut releasers = BTreeMap::<u64, BTreeSet<_>>::new();
     for entry in record {
-        if let Fact::Sent { party, request: Request::Release { round, .. }, .. } = &entry.fact {
+        if let Fact::Sent {
+            party, request: Request::Release { round, secret: Secret::SelfSeed, .. }, ..
+        } = &entry.fact
+        {
             releasers.entry(*round).or_default().insert(party);
         }
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wardround_protocol::{Cohort, Complaint, Context, Holding, Member, SiteMessage};
+use wardround_protocol::{Cohort, Complaint, Confirmation, Context, Holding, Member, Release, SiteMessage};
 use wardround_secagg::{Delivery, Secret, Share};
 
 use super::context::check_member;
@@ -10,6 +10,7 @@ use super::misbehaviour::require;
 use super::peers::distinct;
 use super::release::Endorsed;
 use super::round::{Round, SitOut, Turn};
+use super::seal::CheckedSeal;
 use super::{Effect, Misbehaviour};
 
 /// A cohort of distinct, real sites that all dealt to this committee, with what they dealt to this seat.
@@ -18,7 +19,7 @@ pub(super) struct CheckedCohort {
     cohort: Arc<Cohort>,
     seat: u32,
     /// By place. `None` where the parcel did not open.
-    shares: Vec<Option<[Share; 2]>>,
+    shares: Vec<Option<[Share; 3]>>,
 }
 
 impl Round {
@@ -45,26 +46,33 @@ impl CheckedCohort {
         &self.context
     }
 
-    pub fn seat(&self) -> u32 {
-        self.seat
-    }
-
     /// By place.
     pub fn members(&self) -> &[Member] {
         &self.cohort.members
     }
 
-    /// By place: the share of the self seed where a site is counted, and of the mask key where it is not.
-    pub fn shares_for(&self, endorsed: &Endorsed) -> Vec<Option<Share>> {
-        let pick = |(shares, &counted): (&Option<[Share; 2]>, _)| {
-            Some(shares.as_ref()?[Secret::to_release(counted) as usize].clone())
+    /// The shares of the counted sites' vote seeds. These are the only ones that need no endorsement.
+    pub fn vote_seeds(&self, seal: &CheckedSeal) -> Release {
+        self.release(seal, Secret::VoteSeed)
+    }
+
+    /// The shares of `secret` for the sites of which the endorsed seal opens it.
+    pub fn shares_for(&self, endorsed: &Endorsed, secret: Secret) -> Release {
+        self.release(endorsed.seal(), secret)
+    }
+
+    fn release(&self, seal: &CheckedSeal, secret: Secret) -> Release {
+        let pick = |(shares, &counted): (&Option<[Share; 3]>, _)| {
+            shares.as_ref().filter(|_| secret.may_open(counted)).map(|shares| shares[secret as usize].clone())
         };
-        self.shares.iter().zip(endorsed.counted()).map(pick).collect()
+        let Confirmation { round, context, .. } = *seal.confirmation();
+        let shares = self.shares.iter().zip(seal.counted()).map(pick).collect();
+        Release { round, context, seat: self.seat, secret, shares }
     }
 }
 
 /// Opens every parcel now, while others train: the release is then quick, and a bad dealer is named early.
-fn unpack(turn: &mut Turn, holding: &Holding, seat: u32) -> Result<Vec<Option<[Share; 2]>>, Misbehaviour> {
+fn unpack(turn: &mut Turn, holding: &Holding, seat: u32) -> Result<Vec<Option<[Share; 3]>>, Misbehaviour> {
     let dealt = || holding.cohort.members.iter().zip(&holding.parcels);
     let (secrets, round, context) = (&turn.pledges.secrets, holding.context.round, holding.context.digest());
     // A share from any other parcel could be shown as a wrong one, and a complaint of it would open the true one.

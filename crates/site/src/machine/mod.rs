@@ -34,6 +34,7 @@ use wardround_identity::{Digest, Membership, Name, PublicKey, SigningKey, Time};
 use wardround_protocol::{
     Cursor, Invitation, News, Notice, Poll, Refusal, SiteMessage, Stage, Withdrawal, WithdrawalCause,
 };
+use wardround_secagg::Secret;
 
 pub use io::{Effect, Input, Outgoing};
 pub use mask::{MaskJob, Masked};
@@ -214,7 +215,10 @@ impl Site {
             }),
             Notice::Sealed(seal) => self.act(round, effects, |r, turn| r.sealed(turn, &seal)),
             Notice::Endorsed(endorsement) => {
-                self.act(round, effects, |r, turn| r.endorsed(turn, &endorsement))
+                self.act(round, effects, |r, turn| r.release(turn, endorsement, Secret::MaskKey))
+            }
+            Notice::Opened(endorsement) => {
+                self.act(round, effects, |r, turn| r.release(turn, endorsement, Secret::SelfSeed))
             }
             Notice::KeepUp(advice) => effects.push(Effect::KeepUp(advice)),
         }

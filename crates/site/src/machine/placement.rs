@@ -1,7 +1,8 @@
 //! Phase 3, for a member of the cohort: check its place and its neighbours, and agree on masks with them.
 
-use wardround_protocol::{Placed, Placement};
-use wardround_secagg::Masks;
+use wardround_protocol::{Context, Placed, Placement};
+use wardround_secagg::encoding::Encoding;
+use wardround_secagg::{Masks, Secrets};
 
 use super::Misbehaviour;
 use super::context::check_member;
@@ -9,7 +10,13 @@ use super::misbehaviour::require;
 use super::peers::distinct;
 use super::round::{Round, SitOut, Turn};
 
-/// Masks that were agreed with real neighbours. Nothing else may cover an update.
+/// A site's place, with the masks that it has agreed with its real neighbours.
+pub(super) struct CheckedPlace {
+    place: u32,
+    pairwise: Masks,
+}
+
+/// All the masks of a site with a [`CheckedPlace`]. Nothing else may cover an update.
 pub(super) struct CheckedMasks(Masks);
 
 impl Round {
@@ -39,11 +46,19 @@ impl Round {
 
         let key = |placed: &Placed| (placed.place, placed.member.dealing.body.mask_key);
         let keys: Vec<_> = neighbours.iter().map(key).collect();
-        let masks = secrets
-            .masks(context.digest().as_bytes(), own.place, &keys)
+        let pairwise = secrets
+            .pairwise_masks(context.digest().as_bytes(), own.place, &keys)
             .map_err(|invalid| Misbehaviour::InvalidMaskKey { place: invalid.place })?;
-        self.placed(CheckedMasks(masks));
+        self.placed(CheckedPlace { place: own.place, pairwise });
         Ok(())
+    }
+}
+
+impl CheckedPlace {
+    /// Adds the site's own masks. Where one ends and the other begins is known only with the round's encoding.
+    pub fn masks(self, secrets: &Secrets, context: &Context, encoding: &Encoding) -> CheckedMasks {
+        let own = secrets.own_masks(context.digest().as_bytes(), self.place, encoding.vote_words().start);
+        CheckedMasks(self.pairwise.and(own))
     }
 }
 

@@ -1,11 +1,14 @@
-//! Phase 6, for a holder: release one share of each site, once a threshold of holders has confirmed the same set.
+//! Phase 6, for a holder: release shares, once a threshold of holders has confirmed the same set.
 //!
-//! Two such thresholds overlap in an honest holder, so no other set can ever be endorsed in this round.
+//! Two such thresholds overlap in an honest holder, so no other set can ever be endorsed in this round. The coordinator
+//! asks first for the absent sites' mask keys, and for the counted sites' self seeds only if the votes let it go on.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use wardround_identity::Signed;
-use wardround_protocol::{Confirmation, Endorsement, Release, SiteMessage};
+use wardround_protocol::{Endorsement, SiteMessage};
+use wardround_secagg::Secret;
 
 use super::Misbehaviour;
 use super::committee::CheckedCommittee;
@@ -13,26 +16,32 @@ use super::misbehaviour::require;
 use super::round::{Round, SitOut, Turn};
 use super::seal::CheckedSeal;
 
-/// The only set that any honest holder will help to unmask. Shares are handed out for it alone.
+/// The only set that any honest holder will help to unmask. Mask keys and self seeds are released for it alone.
 pub(super) struct Endorsed<'a>(&'a CheckedSeal);
 
 impl Round {
-    pub fn endorsed(&mut self, turn: &mut Turn, endorsement: &Endorsement) -> Result<(), SitOut> {
+    pub fn release(
+        &mut self,
+        turn: &mut Turn,
+        endorsement: Arc<Endorsement>,
+        secret: Secret,
+    ) -> Result<(), SitOut> {
         let (Some(cohort), Some(seal)) = (&self.cohort, &self.seal) else {
             return Err(Misbehaviour::OutOfOrder.into());
         };
-        let endorsed = Endorsed::check(seal, endorsement, self.checked_committee()?)?;
-        let Confirmation { round, context, .. } = *seal.confirmation();
-        let release = Release { round, context, seat: cohort.seat(), shares: cohort.shares_for(&endorsed) };
-        turn.send(SiteMessage::Release(turn.me.key.sign(release)));
+        let endorsed = match &self.endorsement {
+            Some(checked) if *checked == endorsement => Endorsed(seal),
+            _ => Endorsed::check(seal, &endorsement, self.checked_committee()?)?,
+        };
+        turn.send(SiteMessage::Release(turn.me.key.sign(cohort.shares_for(&endorsed, secret))));
+        self.endorsement = Some(endorsement);
         Ok(())
     }
 }
 
 impl<'a> Endorsed<'a> {
-    /// By place.
-    pub fn counted(&self) -> &[bool] {
-        self.0.counted()
+    pub fn seal(&self) -> &CheckedSeal {
+        self.0
     }
 
     fn check(

@@ -1,6 +1,8 @@
 //! What a site knows of the open round. All of it can be heard again after a reboot, except the update.
 
-use wardround_protocol::{Context, SiteMessage, Stage};
+use std::sync::Arc;
+
+use wardround_protocol::{Context, Endorsement, SiteMessage, Stage};
 
 use super::committee::CheckedCommittee;
 use super::holding::CheckedCohort;
@@ -20,6 +22,8 @@ pub(super) struct Round {
     pub update: Update,
     pub cohort: Option<CheckedCohort>,
     pub seal: Option<CheckedSeal>,
+    /// An endorsement of that seal whose signatures were checked, so that the second pass need not check them again.
+    pub endorsement: Option<Arc<Endorsement>>,
 }
 
 /// What a phase may use besides the round.
@@ -41,7 +45,15 @@ pub(super) enum SitOut {
 
 impl Round {
     pub fn new(invited: Invited) -> Self {
-        Self { invited, committee: None, context: None, update: Update::default(), cohort: None, seal: None }
+        Self {
+            invited,
+            committee: None,
+            context: None,
+            update: Update::default(),
+            cohort: None,
+            seal: None,
+            endorsement: None,
+        }
     }
 
     pub fn number(&self) -> u64 {

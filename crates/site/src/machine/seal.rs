@@ -1,6 +1,8 @@
 //! Phase 5, for a holder: check the counted set, and confirm it. A holder confirms one set in a round, for good.
+//!
+//! The shares of the vote seeds go with the confirmation, which saves a round trip when no site is absent.
 
-use wardround_protocol::{Confirmation, Seal, SiteMessage, Upload};
+use wardround_protocol::{Confirm, Confirmation, Seal, SiteMessage, Upload};
 
 use super::Misbehaviour;
 use super::holding::CheckedCohort;
@@ -23,8 +25,10 @@ impl Round {
         let counted = seal.counted();
         check_set(&counted, cohort, self.invited.charter().colluders)?;
         check_uploads(seal, cohort, &confirmation)?;
-        turn.send(SiteMessage::Confirm(turn.me.key.sign(confirmation.clone())));
-        self.seal = Some(CheckedSeal { confirmation, counted });
+        let seal = self.seal.insert(CheckedSeal { confirmation: confirmation.clone(), counted });
+        let (confirmation, vote_seeds) =
+            (turn.me.key.sign(confirmation), turn.me.key.sign(cohort.vote_seeds(seal)));
+        turn.send(SiteMessage::Confirm(Confirm { confirmation, vote_seeds }));
         Ok(())
     }
 }

@@ -145,9 +145,11 @@ fn residue_of(
     absent: &[&Placed],
 ) -> Result<Projection, Misbehaviour> {
     let absent: Vec<_> = absent.iter().map(|other| (other.place, other.end().key)).collect();
+    let context = question.context.as_bytes();
     let opened = secrets
-        .masks(question.context.as_bytes(), place, &absent)
-        .map_err(|invalid| Misbehaviour::InvalidMaskKey { place: invalid.place })?;
+        .pairwise_masks(context, place, &absent)
+        .map_err(|invalid| Misbehaviour::InvalidMaskKey { place: invalid.place })?
+        .and(secrets.own_masks(context, place, question.shape.vote_words().start));
     let projector = question.projector();
     Ok(projector.residue(projector.project(bytemuck::cast_slice(upload)), &opened.negated()))
 }

@@ -12,7 +12,7 @@ use wardround_trainer::Trained;
 
 use super::mask::rounding_seed;
 use super::memory::Contribution;
-use super::placement::CheckedMasks;
+use super::placement::CheckedPlace;
 use super::round::{Round, SitOut, Turn};
 use super::summons::Case;
 use super::{Effect, MaskJob, Masked, Misbehaviour, Outgoing, TrainJob};
@@ -21,7 +21,7 @@ use super::{Effect, MaskJob, Masked, Misbehaviour, Outgoing, TrainJob};
 #[derive(Default)]
 pub(super) struct Update {
     state: State,
-    masks: Option<CheckedMasks>,
+    place: Option<CheckedPlace>,
 }
 
 #[derive(Default)]
@@ -49,8 +49,8 @@ impl Round {
         Ok(())
     }
 
-    pub fn placed(&mut self, masks: CheckedMasks) {
-        self.update.masks = Some(masks);
+    pub fn placed(&mut self, place: CheckedPlace) {
+        self.update.place = Some(place);
     }
 
     pub fn trained(&mut self, turn: &mut Turn, layout: Layout, trained: Trained) -> Result<(), SitOut> {
@@ -100,7 +100,7 @@ impl Round {
     }
 
     fn stop(&mut self, turn: &mut Turn) {
-        self.update = Update { state: State::Done, masks: None };
+        self.update = Update { state: State::Done, place: None };
         turn.effects.push(Effect::StopWork);
     }
 
@@ -121,11 +121,12 @@ impl Round {
     }
 
     fn mask(&mut self, turn: &mut Turn, layout: Layout, trained: Trained) -> Result<State, Misbehaviour> {
-        let (Some(context), Some(masks)) = (&self.context, self.update.masks.take()) else {
+        let (Some(context), Some(place)) = (&self.context, self.update.place.take()) else {
             return Ok(State::Trained(layout, trained));
         };
         let encoding =
             context.encoding(&layout, self.invited.charter()).map_err(|_| Misbehaviour::UnusableEncoding)?;
+        let masks = place.masks(&turn.pledges.secrets, context, &encoding);
         let (round, weight) = (context.round, turn.pledges.weight);
         let rounding_seed = rounding_seed(&turn.me.name, self.invited.invitation().base.number);
         turn.effects.push(Effect::Mask(MaskJob { round, encoding, masks, weight, rounding_seed, trained }));

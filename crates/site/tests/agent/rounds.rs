@@ -3,6 +3,7 @@ use std::fs;
 use tokio::time::sleep;
 use wardround_identity::codec;
 use wardround_protocol::{Notice, SiteMessage, Stage, WithdrawalCause};
+use wardround_secagg::Secret;
 use wardround_site::Stopped;
 use wardround_trainer::Failure;
 
@@ -67,8 +68,11 @@ async fn a_site_whose_trainer_crashes_withdraws_and_still_releases_its_shares() 
     rig.until(|state| withdrew(state, WithdrawalCause::TrainerFailed)).await;
     let absent = [rig.play.place_of(&formed, 0)];
     confirm(&mut rig, &formed, &absent).await;
-    rig.ask(Stage::Unmask, Notice::Endorsed(rig.play.endorsement().into())).await;
-    assert!(rig.play.sent.releases[&0].body.shares.iter().all(Option::is_some));
+    rig.ask(Stage::Votes, Notice::Endorsed(rig.play.endorsement().into())).await;
+    rig.ask(Stage::Unmask, Notice::Opened(rig.play.endorsement().into())).await;
+    let released =
+        Secret::ALL.map(|secret| rig.play.sent.releases[&(0, secret)].body.shares.iter().flatten().count());
+    assert_eq!(released, [SITES - 1, 1, SITES - 1]);
 }
 
 #[tokio::test(start_paused = true)]

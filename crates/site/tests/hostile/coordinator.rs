@@ -64,7 +64,10 @@ impl Coordinator {
             for effect in self.play.tell(site, stage, [notice(&self.play, site)]) {
                 match effect {
                     Effect::Caught { lie, .. } => drop(refusals.insert(site, lie)),
-                    Effect::Send(SiteMessage::Confirm(signed)) => self.confirmations.push((site, signed)),
+                    Effect::Send(SiteMessage::Confirm(confirm)) => {
+                        self.confirmations.push((site, confirm.confirmation));
+                        self.releases.push((site, confirm.vote_seeds.body));
+                    }
                     Effect::Send(SiteMessage::Release(signed)) => self.releases.push((site, signed.body)),
                     _ => {}
                 }
@@ -91,12 +94,17 @@ impl Coordinator {
         self.tell(holders, Stage::Confirm, |_, _| Notice::Sealed(seal.clone().into()))
     }
 
+    /// Asks each holder for the mask keys and then for the self seeds.
     pub fn endorse(
         &mut self,
         holders: impl IntoIterator<Item = usize>,
         endorsement: &Endorsement,
     ) -> Refusals {
-        self.tell(holders, Stage::Unmask, |_, _| Notice::Endorsed(endorsement.clone().into()))
+        let holders: Vec<_> = holders.into_iter().collect();
+        let mut refusals =
+            self.tell(holders.clone(), Stage::Votes, |_, _| Notice::Endorsed(endorsement.clone().into()));
+        refusals.extend(self.tell(holders, Stage::Unmask, |_, _| Notice::Opened(endorsement.clone().into())));
+        refusals
     }
 
     /// Has every honest holder confirm this seal and release its shares.
@@ -126,21 +134,25 @@ impl Coordinator {
         Endorsement { signatures: [colluders].into_iter().chain(given).collect() }
     }
 
-    /// Whether it can rebuild the victim's self seed, and its mask key.
+    /// Whether it can rebuild either of the victim's seeds, and its mask key.
     pub fn secrets_of_victim(&self, formed: &Formed) -> (bool, bool) {
-        (self.knows(formed, VICTIM, Secret::SelfSeed), self.knows(formed, VICTIM, Secret::MaskKey))
+        (self.knows_a_seed(formed, VICTIM), self.knows(formed, VICTIM, Secret::MaskKey))
     }
 
-    /// The honest sites whose masks can all be removed.
+    /// The honest sites from whose update or votes all masks can be removed.
     pub fn bare_sites(&self, formed: &Formed) -> Vec<usize> {
         let is_bare = |&site: &usize| {
             let mut neighbours = formed.context.ring.neighbours(self.play.place_of(formed, site) as u32);
             let has_key = |site| self.knows(formed, site, Secret::MaskKey);
-            self.knows(formed, site, Secret::SelfSeed)
+            self.knows_a_seed(formed, site)
                 && (has_key(site)
                     || neighbours.all(|place| has_key(self.play.site_at(formed, place as usize))))
         };
         (0..SITES).filter(|&site| site != COLLUDER).filter(is_bare).collect()
+    }
+
+    fn knows_a_seed(&self, formed: &Formed, site: usize) -> bool {
+        self.knows(formed, site, Secret::SelfSeed) || self.knows(formed, site, Secret::VoteSeed)
     }
 
     /// Tells a share's secret by its dealer's commitment, and not by what the holder was asked for.

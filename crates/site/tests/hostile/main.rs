@@ -55,6 +55,23 @@ fn it_tells_holders_different_sets() {
     assert!(liar.bare_sites(&formed).is_empty());
 }
 
+/// Shares of vote seeds need no endorsement. But the holders that gave them can no longer endorse another set.
+#[test]
+fn it_collects_a_victims_vote_seed_and_then_declares_it_absent() {
+    let (mut liar, formed) = Coordinator::after_uploads();
+    let threshold = liar.play.committee().threshold(COLLUDERS);
+    let (first, second) = (1..threshold as usize, threshold as usize..HOLDERS);
+    let (without, with) = (liar.seal_without_victim(&formed), liar.play.seal(&formed, &[]));
+    assert!(liar.seal(first.clone(), &with).is_empty() && liar.seal(second.clone(), &without).is_empty());
+    assert_eq!(liar.secrets_of_victim(&formed), (true, false));
+
+    assert_eq!(liar.seal(first.clone(), &without), all(first, SecondSeal));
+    let too_few = TooFewConfirmations { signed: threshold as usize - 1, threshold };
+    assert_eq!(liar.endorse(second.clone(), &liar.endorsement(&without)), all(second, too_few));
+    assert_eq!(liar.secrets_of_victim(&formed), (true, false));
+    assert!(liar.bare_sites(&formed).is_empty());
+}
+
 /// A second committee could release the secret that the first keeps back.
 #[test]
 fn it_names_different_committees() {

@@ -1,7 +1,7 @@
 use wardround_identity::{Digest, codec};
 use wardround_protocol::{Cursor, Notice, Stage, WithdrawalCause};
 use wardround_secagg::encoding::Weights;
-use wardround_secagg::{Dealer, unmask};
+use wardround_secagg::{Dealer, Pass, Secret, Unmasker};
 use wardround_site::machine::Input;
 
 use crate::play::*;
@@ -11,7 +11,9 @@ use crate::{NOTHING, kinds, withdrawal};
 fn the_released_shares_unmask_the_sum_of_the_counted_sites() {
     let absent = [0, 7, 8, 30];
     let (mut play, formed) = Play::confirmed(&absent);
-    play.tell_each(0..HOLDERS, Stage::Unmask, |play, _| Notice::Endorsed(play.endorsement().into()));
+    play.tell_each(0..HOLDERS, Stage::Votes, |play, _| Notice::Endorsed(play.endorsement().into()));
+    assert!(play.sent.releases.keys().all(|(_, secret)| *secret != Secret::SelfSeed));
+    play.tell_each(0..HOLDERS, Stage::Unmask, |play, _| Notice::Opened(play.endorsement().into()));
     let counted: Vec<_> =
         (0..SITES).filter(|p| !absent.contains(p)).map(|p| play.site_at(&formed, p)).collect();
 
@@ -26,9 +28,13 @@ fn the_released_shares_unmask_the_sum_of_the_counted_sites() {
     }
     let (context, threshold) = (&formed.context, play.committee().threshold(COLLUDERS));
     assert!(!context.ring.is_complete());
-    unmask(context.digest().as_bytes(), context.ring, threshold, &dealers(&play, &formed, &absent))
-        .unwrap()
-        .apply(0, &mut sum);
+    let first_vote = encoding.vote_words().start;
+    let unmasker =
+        Unmasker { context: *context.digest().as_bytes(), ring: context.ring, threshold, first_vote };
+    let masks = |pass| unmasker.unmask(pass, &dealers(&play, &formed, &absent, pass)).unwrap();
+    masks(Pass::Votes).apply(0, &mut sum);
+    assert!(sum[first_vote..].iter().all(|&votes| votes <= (counted.len() as u32) << 15));
+    masks(Pass::Updates).apply(0, &mut sum);
 
     let total = encoding.site_update(&sum, Weights::of(counted.iter().map(|_| 10)).total as u32).unwrap();
     let mean = counted.iter().map(|&site| site as f64 / 100.0).sum::<f64>() / counted.len() as f64;
@@ -85,8 +91,9 @@ fn a_site_goes_on_holding_after_it_withdraws_or_the_round_closes_on_it() {
     let absent = [play.place_of(&formed, 0), play.place_of(&formed, 1)];
     play.tell(1, Stage::Confirm, [Notice::Closed]);
     play.tell_each(0..HOLDERS, Stage::Confirm, |play, _| Notice::Sealed(play.seal(&formed, &absent).into()));
-    play.tell_each(0..2, Stage::Unmask, |play, _| Notice::Endorsed(play.endorsement().into()));
-    assert_eq!(play.sent.releases.len(), 2);
+    play.tell_each(0..2, Stage::Votes, |play, _| Notice::Endorsed(play.endorsement().into()));
+    play.tell_each(0..2, Stage::Unmask, |play, _| Notice::Opened(play.endorsement().into()));
+    assert_eq!(play.sent.releases.keys().filter(|(site, _)| *site < 2).count(), 2 * Secret::ALL.len());
 }
 
 #[test]
@@ -146,17 +153,19 @@ fn a_lagging_node_does_not_end_the_round() {
     assert_eq!(kinds(&play.tell_at(1, lagging, [])), NOTHING);
 }
 
-fn dealers(play: &Play, formed: &Formed, absent: &[usize]) -> Vec<Dealer> {
+fn dealers(play: &Play, formed: &Formed, absent: &[usize], pass: Pass) -> Vec<Dealer> {
     let dealer = |(place, member): (usize, &wardround_protocol::Member)| {
-        let releases = play.sent.releases.iter();
+        let counted = !absent.contains(&place);
+        let releases =
+            play.sent.releases.iter().filter(|((_, secret), _)| Some(*secret) == pass.secret(counted));
         let shares =
-            releases.map(|(&seat, release)| (seat as u32, release.body.shares[place].clone().unwrap()));
+            releases.map(|(&(seat, _), release)| (seat as u32, release.body.shares[place].clone().unwrap()));
         let dealing = &member.dealing.body;
         Dealer {
             mask_key: dealing.mask_key,
             terms: dealing.terms,
             binding: *dealing.binding().as_bytes(),
-            counted: !absent.contains(&place),
+            counted,
             shares: shares.collect(),
         }
     };

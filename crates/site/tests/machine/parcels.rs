@@ -2,7 +2,7 @@
 
 use wardround_identity::codec;
 use wardround_protocol::{Notice, Stage};
-use wardround_secagg::{Culprit, Parcel, parcel_tree};
+use wardround_secagg::{Culprit, Parcel, Secret, parcel_tree};
 use wardround_site::machine::Misbehaviour;
 
 use crate::play::{HOLDERS, Play, SITES};
@@ -19,7 +19,7 @@ fn an_unreadable_parcel_brings_a_complaint_that_names_its_dealer_and_costs_only_
     assert_eq!(kinds(&told), ["complain"]);
     play.upload_all(&formed);
     play.tell_each(0..HOLDERS, Stage::Confirm, |play, _| Notice::Sealed(play.seal(&formed, &[]).into()));
-    play.tell(0, Stage::Unmask, [Notice::Endorsed(play.endorsement().into())]);
+    play.tell(0, Stage::Unmask, [Notice::Opened(play.endorsement().into())]);
 
     let (deal, place) = (&play.sent.deals[&DEALER], play.place_of(&formed, DEALER));
     let (dealing, complaint) = (&deal.dealing.body, &play.sent.complaints[0].body);
@@ -28,8 +28,10 @@ fn an_unreadable_parcel_brings_a_complaint_that_names_its_dealer_and_costs_only_
     let culprit =
         dealing.terms.judge(binding.as_bytes(), 0, &key, &deal.parcels[0], complaint.disclosure.as_ref());
     assert_eq!(culprit, Culprit::Dealer);
-    let shares = &play.sent.releases[&0].body.shares;
-    assert!(shares.iter().enumerate().all(|(other, share)| share.is_some() == (other != place)));
+    for secret in [Secret::VoteSeed, Secret::SelfSeed] {
+        let shares = &play.sent.releases[&(0, secret)].body.shares;
+        assert!(shares.iter().enumerate().all(|(other, share)| share.is_some() == (other != place)));
+    }
 }
 
 #[test]
@@ -61,7 +63,7 @@ fn spoil_first_parcel(play: &mut Play) {
     deal.parcels[0] = Parcel::from_bytes([0; Parcel::BYTES]);
     let mut dealing = deal.dealing.body.clone();
     let mut terms = codec::encode(&dealing.terms);
-    terms[34..66].copy_from_slice(&codec::encode(&parcel_tree(&keys, &deal.parcels).root()));
+    terms[66..98].copy_from_slice(&codec::encode(&parcel_tree(&keys, &deal.parcels).root()));
     dealing.terms = codec::decode(&terms).unwrap();
     deal.dealing = play.kits[DEALER].key.sign(dealing);
 }

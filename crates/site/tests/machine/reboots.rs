@@ -67,13 +67,14 @@ fn a_site_that_reboots_after_masking_refuses_another_context() {
 fn a_holder_that_reboots_after_releasing_sends_the_same_again_and_asks_for_its_receipt() {
     let (mut play, formed) = Play::confirmed(&[9]);
     let endorsed = Notice::Endorsed(play.endorsement().into());
-    play.tell(0, Stage::Unmask, [endorsed.clone()]);
-    let before = (play.sent.confirmations[&0].clone(), play.sent.releases[&0].clone());
+    let opened = Notice::Opened(play.endorsement().into());
+    play.tell(0, Stage::Unmask, [endorsed.clone(), opened.clone()]);
+    let before = (play.sent.confirmations[&0].clone(), play.sent.releases.clone());
     play.reboot(0);
     let mut story = play.story(&formed, 0);
-    story.extend([Notice::Closed, Notice::Sealed(play.seal(&formed, &[9]).into()), endorsed]);
-    assert_eq!(kinds(&play.tell(0, Stage::Unmask, story)), ["confirm", "release", "upload"]);
-    assert_eq!((play.sent.confirmations[&0].clone(), play.sent.releases[&0].clone()), before);
+    story.extend([Notice::Closed, Notice::Sealed(play.seal(&formed, &[9]).into()), endorsed, opened]);
+    assert_eq!(kinds(&play.tell(0, Stage::Unmask, story)), ["confirm", "release", "release", "upload"]);
+    assert_eq!((play.sent.confirmations[&0].clone(), play.sent.releases.clone()), before);
 }
 
 #[test]

@@ -11,24 +11,29 @@ fn seal(play: &mut Play, holder: usize, seal: Seal) -> Vec<Effect> {
 }
 
 fn endorse(play: &mut Play, holder: usize, endorsement: Endorsement) -> Vec<Effect> {
-    play.tell(holder, Stage::Unmask, [Notice::Endorsed(endorsement.into())])
+    play.tell(holder, Stage::Votes, [Notice::Endorsed(endorsement.into())])
+}
+
+fn open(play: &mut Play, holder: usize, endorsement: Endorsement) -> Vec<Effect> {
+    play.tell(holder, Stage::Unmask, [Notice::Opened(endorsement.into())])
 }
 
 #[test]
-fn no_holder_gives_both_shares_of_a_site() {
+fn no_holder_gives_a_sites_mask_key_together_with_one_of_its_seeds() {
     let (mut play, formed) = Play::confirmed(&[9]);
     let endorsement = play.endorsement();
     for holder in 0..HOLDERS {
         endorse(&mut play, holder, endorsement.clone());
-        for (place, share) in play.sent.releases[&holder].body.shares.iter().enumerate() {
-            let deal = &play.sent.deals[&play.site_at(&formed, place)];
-            let (binding, which) = (deal.dealing.body.binding(), Secret::to_release(place != 9));
-            assert!(deal.parcels[holder].commits_to(
-                binding.as_bytes(),
-                holder as u32,
-                which,
-                share.as_ref().unwrap()
-            ));
+        open(&mut play, holder, endorsement.clone());
+        for secret in Secret::ALL {
+            for (place, share) in play.sent.releases[&(holder, secret)].body.shares.iter().enumerate() {
+                let deal = &play.sent.deals[&play.site_at(&formed, place)];
+                let binding = deal.dealing.body.binding();
+                let is_of_secret =
+                    |it| deal.parcels[holder].commits_to(binding.as_bytes(), holder as u32, secret, it);
+                let is_due = (place == 9) == (secret == Secret::MaskKey);
+                assert_eq!(share.as_ref().map(is_of_secret), is_due.then_some(true));
+            }
         }
         if holder % 2 == 0 {
             play.reboot(holder);
@@ -38,11 +43,12 @@ fn no_holder_gives_both_shares_of_a_site() {
         let with_the_late_site = play.seal(&formed, &[]);
         assert_caught(&seal(&mut play, holder, with_the_late_site), Misbehaviour::SecondSeal);
         assert_eq!(kinds(&endorse(&mut play, holder, endorsement.clone())), NOTHING);
+        assert_eq!(kinds(&open(&mut play, holder, endorsement.clone())), NOTHING);
     }
 }
 
 #[test]
-fn holders_that_were_told_different_sets_release_nothing() {
+fn holders_that_were_told_different_sets_release_no_mask_key_or_self_seed() {
     let (mut play, formed) = Play::uploaded();
     for holder in 0..HOLDERS {
         let set = play.seal(&formed, if holder < HOLDERS / 2 { &[] } else { &[9] });
@@ -50,6 +56,7 @@ fn holders_that_were_told_different_sets_release_nothing() {
     }
     let (mixed, half) = (play.endorsement(), HOLDERS as u32 / 2);
     assert_caught(&endorse(&mut play, 0, mixed.clone()), Misbehaviour::ForgedConfirmation { seat: half });
+    assert_caught(&open(&mut play, 1, mixed.clone()), Misbehaviour::ForgedConfirmation { seat: half });
     assert_caught(&endorse(&mut play, HOLDERS - 1, mixed), Misbehaviour::ForgedConfirmation { seat: 0 });
 }
 
@@ -130,4 +137,17 @@ fn a_holder_releases_nothing_for_a_set_that_it_has_not_checked() {
     play.tell_each(1..HOLDERS, Stage::Confirm, |play, _| Notice::Sealed(play.seal(&formed, &[]).into()));
     let endorsement = play.endorsement();
     assert_caught(&endorse(&mut play, 0, endorsement), Misbehaviour::OutOfOrder);
+}
+
+#[test]
+fn the_second_pass_needs_an_endorsement_of_its_own() {
+    let (mut play, _) = Play::confirmed(&[9]);
+    let mut endorsement = play.endorsement();
+    let threshold = endorsement.signatures.len();
+    endorse(&mut play, 0, endorsement.clone());
+    endorsement.signatures.pop();
+    let lie = Misbehaviour::TooFewConfirmations { signed: threshold - 1, threshold: threshold as u32 };
+    for holder in [0, 1] {
+        assert_caught(&open(&mut play, holder, endorsement.clone()), lie.clone());
+    }
 }

@@ -11,7 +11,7 @@ use wardround_identity::{Digest, Kit, NodeAddress, Role, Root, Signed, Terms, Ti
 use wardround_model::{DType, Model, Tensor, UpdateLimits};
 use wardround_protocol::*;
 use wardround_secagg::encoding::Encoding;
-use wardround_secagg::{Delivery, Ring, parcel_tree};
+use wardround_secagg::{Delivery, Ring, Secret, parcel_tree};
 use wardround_site::machine::{Effect, Identity, Input, Memory, Outgoing, Site};
 use wardround_trainer::Trained;
 
@@ -46,7 +46,8 @@ pub struct Sent {
     pub deals: BTreeMap<usize, Deal>,
     pub uploads: BTreeMap<usize, Outgoing>,
     pub confirmations: BTreeMap<usize, Signed<Confirmation>>,
-    pub releases: BTreeMap<usize, Signed<Release>>,
+    /// By site and secret.
+    pub releases: BTreeMap<(usize, Secret), Signed<Release>>,
     pub complaints: Vec<Signed<Complaint>>,
 }
 
@@ -337,8 +338,11 @@ impl Sent {
         match message {
             SiteMessage::Keys(keys) => drop(self.keys.insert(site, keys)),
             SiteMessage::Deal(deal) => drop(self.deals.insert(site, deal)),
-            SiteMessage::Confirm(confirmation) => drop(self.confirmations.insert(site, confirmation)),
-            SiteMessage::Release(release) => drop(self.releases.insert(site, release)),
+            SiteMessage::Confirm(Confirm { confirmation, vote_seeds }) => {
+                self.confirmations.insert(site, confirmation);
+                self.record(site, SiteMessage::Release(vote_seeds));
+            }
+            SiteMessage::Release(release) => drop(self.releases.insert((site, release.body.secret), release)),
             SiteMessage::Withdraw(_) | SiteMessage::Testify(_) => {}
             SiteMessage::Complain(complaint) => self.complaints.push(complaint),
         }

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use wardround_identity::{Digest, Signed};
-use wardround_model::{Evaluation, UpdateLimits};
+use wardround_model::Evaluation;
 use wardround_protocol::{
-    Committee, Confirmation, Deal, Dealing, Holding, Keys, Notice, Placement, Poll, Release, SiteMessage,
-    Upload, Withdrawal, WithdrawalCause, binding,
+    Committee, Confirm, Confirmation, Deal, Dealing, Holding, Keys, Notice, Placement, Poll, Release,
+    SiteMessage, Upload, Withdrawal, WithdrawalCause, binding,
 };
 use wardround_secagg::{Secret, Secrets};
 
@@ -85,18 +85,21 @@ impl Rig {
 
     pub fn masked_update(&self, site: usize) -> Vec<u32> {
         let (Placement { context, own, neighbours }, layout) = (self.placement(site), self.model.layout());
-        let encoding =
-            layout.encoding(&UpdateLimits::uniform(1.0), &context.calibration, context.weights).unwrap();
+        let encoding = self.ledger.round().unwrap().encoding(layout).unwrap();
         let update = vec![self.update; layout.parameters()];
         let mut words =
             encoding.encode(update, WEIGHT, &Evaluation::to_words(None), own.place).unwrap().words;
         let keys: Vec<_> =
             neighbours.iter().map(|other| (other.place, other.member.dealing.body.mask_key)).collect();
-        self.secrets(site).masks(context.digest().as_bytes(), own.place, &keys).unwrap().apply(0, &mut words);
+        let (secrets, context) = (self.secrets(site), context.digest());
+        let pairwise = secrets.pairwise_masks(context.as_bytes(), own.place, &keys).unwrap();
+        pairwise
+            .and(secrets.own_masks(context.as_bytes(), own.place, encoding.vote_words().start))
+            .apply(0, &mut words);
         words
     }
 
-    pub fn confirmation(&self, site: usize, edit: impl FnOnce(&mut Confirmation)) -> Signed<Confirmation> {
+    pub fn confirmation(&self, site: usize, edit: impl FnOnce(&mut Confirmation)) -> Confirm {
         // `site` may hold no shares, so what it signs is taken from one that does.
         let holder = (0..=self.invited)
             .find(|&site| self.notices(site).iter().any(|it| matches!(it, Notice::Holding(_))))
@@ -106,23 +109,42 @@ impl Rig {
         let mut confirmation =
             Confirmation { round: self.round(), context: context.digest(), seal: seal.digest() };
         edit(&mut confirmation);
-        key(site).sign(confirmation)
+        // A site without a seat has no shares of its own, and sends that holder's.
+        let holder = if heard!(self, holder, Notice::Committee).seat_of(&name(site)).is_some() {
+            site
+        } else {
+            holder
+        };
+        let vote_seeds = key(site).sign(self.release_of(Secret::VoteSeed, holder, |_| {}).body);
+        Confirm { confirmation: key(site).sign(confirmation), vote_seeds }
     }
 
+    /// Of the self seeds.
     pub fn release(&self, site: usize, edit: impl FnOnce(&mut Release)) -> Signed<Release> {
+        self.release_of(Secret::SelfSeed, site, edit)
+    }
+
+    pub fn release_of(
+        &self,
+        secret: Secret,
+        site: usize,
+        edit: impl FnOnce(&mut Release),
+    ) -> Signed<Release> {
         let (holding, seal) = (heard!(self, site, Notice::Holding), heard!(self, site, Notice::Sealed));
         let seat = heard!(self, site, Notice::Committee).seat_of(&name(site)).unwrap();
         let dealt = holding.cohort.members.iter().zip(&holding.parcels).zip(seal.counted());
         let shares = dealt.map(|((member, delivery), counted)| {
-            let (dealing, which) = (&member.dealing.body, Secret::to_release(counted));
+            let dealing = &member.dealing.body;
             self.secrets(site)
-                .open(dealing.binding().as_bytes(), &dealing.terms, seat, &delivery.parcel, which)
+                .open(dealing.binding().as_bytes(), &dealing.terms, seat, &delivery.parcel, secret)
                 .ok()
+                .filter(|_| secret.may_open(counted))
         });
         let mut release = Release {
             round: self.round(),
             context: holding.context.digest(),
             seat,
+            secret,
             shares: shares.collect(),
         };
         edit(&mut release);

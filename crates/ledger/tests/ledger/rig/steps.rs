@@ -5,6 +5,7 @@ use std::ops::Range;
 use wardround_identity::{Digest, Signed};
 use wardround_ledger::{Batch, Command, Decision, Life, NewVersion, Outcome, Unmasked, Verdict};
 use wardround_protocol::{SiteMessage, Stage, Upload};
+use wardround_secagg::{Pass, Secret};
 
 use super::{Rig, lives, name};
 
@@ -29,6 +30,7 @@ impl Rig {
                     self.seal();
                 }
                 Stage::Confirm => _ = self.send_confirmations(everyone.clone()),
+                Stage::Votes => self.send_mask_keys(everyone.clone()).order(Decision::Open),
                 Stage::Unmask => {
                     let new = self.send_releases(everyone.clone()).new_version(&[0, 1]);
                     self.order(Decision::Save(new));
@@ -69,6 +71,10 @@ impl Rig {
         self.send_each(sites, |rig, site| SiteMessage::Confirm(rig.confirmation(site, |_| {})))
     }
 
+    pub fn send_mask_keys(&mut self, sites: Range<usize>) -> &mut Self {
+        self.send_each(sites, |rig, site| SiteMessage::Release(rig.release_of(Secret::MaskKey, site, |_| {})))
+    }
+
     pub fn send_releases(&mut self, sites: Range<usize>) -> &mut Self {
         self.send_each(sites, |rig, site| SiteMessage::Release(rig.release(site, |_| {})))
     }
@@ -107,6 +113,11 @@ impl Rig {
         let add =
             |sum: Vec<u32>, words: Vec<u32>| sum.iter().zip(words).map(|(a, b)| a.wrapping_add(b)).collect();
         (0..self.quorum).map(|site| self.masked_update(site)).reduce(add).unwrap()
+    }
+
+    /// What the leader decides from the votes of the first quorum.
+    pub fn review_votes(&self) -> Decision {
+        self.ledger.unmasking_after(Pass::Votes).unwrap().run_votes(&[&self.masked_sum()], &self.model)
     }
 
     pub fn unmask(&self, sum: &[u32]) -> Result<Unmasked, Decision> {

@@ -17,6 +17,8 @@ pub struct Attempt<Act> {
     dealt: BTreeSet<usize>,
     finishing: BTreeSet<usize>,
     pub accepted: BTreeSet<usize>,
+    /// The first site that was let through with its shares of mask keys.
+    first_with_mask_keys: Option<usize>,
     releasing: BTreeSet<usize>,
     released: BTreeSet<usize>,
 }
@@ -30,9 +32,21 @@ struct Cue<Act> {
 
 impl<Act> Attempt<Act> {
     pub fn new(invited: usize, quorum: usize) -> Self {
-        let (dealt, finishing, accepted, releasing, released) = Default::default();
+        let (dealt, finishing, accepted, first_with_mask_keys, releasing, released) = Default::default();
         let (cues, latest, threshold) = (Vec::new(), Moment::Invited, usize::MAX);
-        Self { invited, quorum, threshold, cues, latest, dealt, finishing, accepted, releasing, released }
+        Self {
+            invited,
+            quorum,
+            threshold,
+            cues,
+            latest,
+            dealt,
+            finishing,
+            accepted,
+            first_with_mask_keys,
+            releasing,
+            released,
+        }
     }
 
     pub fn cue(&mut self, at: Moment, site: Option<usize>, act: Act) {
@@ -47,6 +61,9 @@ impl<Act> Attempt<Act> {
                 Moment::Uploads(count) => self.finishing.len() < count.max(self.quorum - 1),
                 _ => true,
             }),
+            Point::BeforeMaskKeys if self.first_with_mask_keys.is_some_and(|first| first != site) => {
+                awaited.all(|at| at != Moment::OpeningVotes)
+            }
             Point::BeforeRelease if !self.releasing.contains(&site) => awaited.all(|at| match at {
                 Moment::Unmasking => self.releasing.is_empty(),
                 Moment::BeforeSaved => self.releasing.len() < self.threshold,
@@ -81,6 +98,7 @@ impl<Act> Attempt<Act> {
     /// For when sites have waited too long, because one that was let through has failed: counts those as done.
     pub fn stop_waiting(&mut self, point: Point) -> Vec<Act> {
         let moment = match point {
+            Point::BeforeMaskKeys => Moment::OpeningVotes,
             Point::BeforeRelease => self.release_moment(self.releasing.len()),
             _ => Moment::Uploads(self.finishing.len()),
         };
@@ -98,10 +116,6 @@ impl<Act> Attempt<Act> {
         self.latest >= Moment::IntakeClosed
     }
 
-    pub fn is_unmasking(&self) -> bool {
-        !self.releasing.is_empty()
-    }
-
     pub fn into_unfired(self) -> impl Iterator<Item = Act> {
         self.cues.into_iter().map(|cue| cue.act)
     }
@@ -112,6 +126,8 @@ impl<Act> Attempt<Act> {
             Point::Accepted => return Moment::Uploads(self.accepted.len()),
             Point::Closed => return Moment::IntakeClosed,
             Point::BeforeLastByte => _ = self.finishing.insert(site),
+            Point::BeforeMaskKeys => _ = self.first_with_mask_keys.get_or_insert(site),
+            Point::MaskKeysReleased => return Moment::OpeningVotes,
             Point::BeforeRelease => _ = self.releasing.insert(site),
             Point::Released if self.released.insert(site) => return self.release_moment(self.released.len()),
             _ => {}
@@ -164,6 +180,14 @@ mod tests {
         let mut attempt = attempt(Moment::BeforeSaved);
         assert_eq!(admit(&mut attempt, Point::BeforeRelease), 3);
         assert_eq!([0, 1, 2].map(|site| attempt.reach(site, Point::Released).len()), [0, 0, 1]);
+    }
+
+    #[test]
+    fn opening_votes_comes_with_the_first_shares_of_mask_keys_while_the_others_are_held() {
+        let mut attempt = attempt(Moment::OpeningVotes);
+        assert_eq!(admit(&mut attempt, Point::BeforeMaskKeys), 1);
+        assert_eq!(attempt.reach(0, Point::MaskKeysReleased), ["fault"]);
+        assert_eq!(admit(&mut attempt, Point::BeforeMaskKeys), 10);
     }
 
     #[test]

@@ -214,7 +214,7 @@ impl Director {
             if let (Point::Invited, Some(part)) = (ask.point, cast.parts.get(&ask.site)) {
                 self.sites.order(ask.site, SiteOrder::Play { part: part.clone() });
             }
-            if ask.point == Point::BeforeRelease && !attempt.is_unmasking() {
+            if ask.point == Point::Closed {
                 self.meter.unmasking_begins().await;
             }
             due = attempt.reach(ask.site, ask.point);

@@ -10,9 +10,9 @@ use crate::runner::processes::cluster::Cluster;
 
 pub struct Meter {
     cluster: Arc<Cluster>,
-    /// All the nodes' CPU time from each round's first share to its end.
+    /// All the nodes' CPU time from when the first site hears of a round's seal to that round's end.
     pub unmask_cpu_s: f64,
-    cpu_s_at_first_share: Option<f64>,
+    cpu_s_at_seal: Option<f64>,
     peak_scratch_mb: watch::Receiver<f64>,
     _sampling: JoinSet<()>,
 }
@@ -24,15 +24,17 @@ impl Meter {
     pub fn start(cluster: Arc<Cluster>) -> Self {
         let ((peak, peak_scratch_mb), mut sampling) = (watch::channel(0.0), JoinSet::new());
         sampling.spawn(sample_scratch(cluster.clone(), peak));
-        Self { cluster, unmask_cpu_s: 0.0, cpu_s_at_first_share: None, peak_scratch_mb, _sampling: sampling }
+        Self { cluster, unmask_cpu_s: 0.0, cpu_s_at_seal: None, peak_scratch_mb, _sampling: sampling }
     }
 
     pub async fn unmasking_begins(&mut self) {
-        self.cpu_s_at_first_share = Some(self.cluster.usage().await.cpu_s);
+        if self.cpu_s_at_seal.is_none() {
+            self.cpu_s_at_seal = Some(self.cluster.usage().await.cpu_s);
+        }
     }
 
     pub async fn unmasking_ends(&mut self) {
-        if let Some(before) = self.cpu_s_at_first_share.take() {
+        if let Some(before) = self.cpu_s_at_seal.take() {
             self.unmask_cpu_s += self.cluster.usage().await.cpu_s - before;
         }
     }

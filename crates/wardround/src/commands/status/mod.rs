@@ -167,7 +167,9 @@ fn activity(status: &Status) -> String {
         _ if status.finished => "finished".into(),
         Stage::Keys | Stage::Deal => format!("round {round}: {invited} sites are exchanging keys"),
         Stage::Upload => format!("round {round}: {accepted} updates from {invited} sites, {quorum} needed"),
-        Stage::Confirm | Stage::Unmask => format!("round {round}: unmasking the sum of {accepted} updates"),
+        Stage::Confirm | Stage::Votes | Stage::Unmask => {
+            format!("round {round}: unmasking the sum of {accepted} updates")
+        }
         Stage::Ended if status.retry_blocked => match &status.retry_wait {
             Some(wait) => format!("held by the retry rule. {wait}"),
             None => "held by the retry rule, since a retry could expose a site; an operator can see for whom"

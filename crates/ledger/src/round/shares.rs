@@ -1,0 +1,143 @@
+//! The shares that the holders have released for a sealed round.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Membership, Signed};
+use wardround_protocol::{Conviction, DealtShare, Offence, Refusal, Release, WrongSecret, WrongShare};
+use wardround_secagg::{Dealer, Pass, Secret, Share};
+
+use super::{Dealt, Sealed, require};
+use crate::Roster;
+use crate::audit::Audit;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Shares {
+    /// By place, what the dealer's parcels are bound to.
+    bindings: Vec<Digest>,
+    /// Indexed by [`Secret`].
+    openings: [Opening; 3],
+}
+
+/// What has been released of one kind of secret.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Opening {
+    /// The seats that have answered.
+    pub released: BTreeSet<u32>,
+    /// For each place of which the seal opens this secret: the shares that match the dealer's commitments, with their seats.
+    by_place: BTreeMap<u32, Vec<(u32, Share)>>,
+}
+
+impl Shares {
+    /// `counted` is by place.
+    pub fn new(dealt: &Dealt, counted: &[bool]) -> Self {
+        let opening = |secret: Secret| {
+            let places = (0..).zip(counted).filter(|&(_, &counted)| secret.may_open(counted));
+            Opening {
+                released: BTreeSet::new(),
+                by_place: places.map(|(place, _)| (place, Vec::new())).collect(),
+            }
+        };
+        let bindings = dealt.cohort.members.iter().map(|member| member.dealing.body.binding()).collect();
+        Self { bindings, openings: Secret::ALL.map(opening) }
+    }
+
+    pub fn of(&self, secret: Secret) -> &Opening {
+        &self.openings[secret as usize]
+    }
+}
+
+impl Opening {
+    /// The fewest good shares that any place has. `None` if the seal opens this secret of no site.
+    pub fn fewest_shares(&self) -> Option<usize> {
+        self.by_place.values().map(Vec::len).min()
+    }
+}
+
+impl Sealed {
+    /// Whether every place has a threshold of good shares of this secret, where the seal opens it.
+    pub fn has_enough(&self, secret: Secret) -> bool {
+        let threshold = self.intake.dealt.seated.threshold as usize;
+        self.shares.of(secret).by_place.values().all(|shares| shares.len() >= threshold)
+    }
+
+    /// Whether this holder's shares of this secret could still make a difference.
+    pub fn wants(&self, seat: u32, secret: Secret) -> bool {
+        !self.shares.of(secret).released.contains(&seat) && !self.has_enough(secret)
+    }
+
+    /// Whether this holder has released all that the pass asks of it.
+    pub fn has_answered(&self, seat: u32, pass: Pass) -> bool {
+        let mut openings = pass.secrets().map(|secret| self.shares.of(secret));
+        openings.all(|opening| opening.by_place.is_empty() || opening.released.contains(&seat))
+    }
+
+    /// Keeps the good shares of a release, and convicts the holder in `seat` if any was never dealt to it.
+    pub(super) fn take_shares(
+        &mut self,
+        holder: &Signed<Membership>,
+        seat: u32,
+        release: Signed<Release>,
+        roster: &mut Roster,
+        audit: &mut Audit,
+    ) -> Result<(), Refusal> {
+        let dealt = &self.intake.dealt;
+        let body = release.verify(&holder.body.key).map_err(|_| Refusal::BadSignature)?;
+        require((body.context, body.seat) == (dealt.context_digest, seat), Refusal::WrongContext)?;
+        require(body.shares.len() == dealt.parcels.len(), Refusal::Malformed)?;
+        let opening = &mut self.shares.openings[body.secret as usize];
+        opening.released.insert(seat);
+        let mut forged = None;
+        for (&place, good) in &mut opening.by_place {
+            let Some(share) = &body.shares[place as usize] else { continue };
+            let (parcel, binding) =
+                (dealt.parcels[place as usize].of(seat), self.shares.bindings[place as usize]);
+            if parcel.commits_to(binding.as_bytes(), seat, body.secret, share) {
+                good.push((seat, share.clone()));
+            } else {
+                forged.get_or_insert(place);
+            }
+        }
+        if let Some(place) = forged {
+            let offence =
+                Offence::WrongShare(WrongShare { release, exhibit: dealt.exhibit(place, seat) }.into());
+            roster.convict(
+                Conviction { round: dealt.context.round, membership: holder.clone(), offence },
+                audit,
+            );
+        }
+        Ok(())
+    }
+
+    /// The cohort by place, with the shares of one pass.
+    pub fn dealers(&self, pass: Pass) -> Vec<Dealer> {
+        let places = (0..).zip(&self.intake.dealt.cohort.members).zip(self.seal.counted());
+        let dealers = places.map(|((place, member), counted)| Dealer {
+            mask_key: member.dealing.body.mask_key,
+            terms: member.dealing.body.terms,
+            binding: *self.shares.bindings[place as usize].as_bytes(),
+            counted,
+            shares: pass
+                .secret(counted)
+                .map_or_else(Vec::new, |it| self.shares.of(it).by_place[&place].clone()),
+        });
+        dealers.collect()
+    }
+
+    /// The evidence against a dealer whose shares in this pass do not give its secret.
+    pub(super) fn wrong_secret(&self, place: u32, pass: Pass) -> Option<WrongSecret> {
+        let dealt = &self.intake.dealt;
+        let secret = pass.secret(self.seal.uploads[place as usize].is_some())?;
+        let traced = |(seat, share): (u32, Share)| DealtShare {
+            seat,
+            share,
+            holder: dealt.seated.committee.share_key(seat),
+            delivery: dealt.delivery(place, seat),
+        };
+        Some(WrongSecret {
+            dealing: dealt.cohort.members[place as usize].dealing.clone(),
+            secret,
+            shares: self.shares.of(secret).by_place[&place].iter().cloned().map(traced).collect(),
+        })
+    }
+}

@@ -1,0 +1,88 @@
+//! The votes are opened first, and the updates only if the leader then decides so.
+
+use wardround_ledger::{Decision, Outcome};
+use wardround_protocol::{AbortReason, Confirm, Event, Notice, Refusal, SiteMessage, Stage};
+use wardround_secagg::Secret;
+
+use crate::rig::*;
+
+#[test]
+fn a_round_whose_updates_outgrew_their_bounds_is_repeated_with_no_update_opened() {
+    let mut rig = Rig::new();
+    rig.update = 1e-4;
+    rig.play_until(Stage::Keys);
+    rig.play_until(Stage::Ended);
+    rig.update = 0.5;
+    rig.play_until(Stage::Votes);
+    let decision = rig.send_mask_keys(0..THRESHOLD).review_votes();
+    assert!(matches!(decision, Decision::Recalibrate(_)), "{decision:?}");
+    assert_eq!(rig.requests_for_shares(), [Secret::VoteSeed]);
+    rig.order(decision);
+    assert_eq!(*rig.last_event(), Event::Aborted { round: 2, reason: AbortReason::Recalibrate });
+    assert!(!rig.events.contains(&Event::Opened { round: 2 }));
+
+    rig.play_until(Stage::Votes);
+    assert_eq!(rig.send_mask_keys(0..THRESHOLD).review_votes(), Decision::Open);
+    rig.play_until(Stage::Ended);
+    assert_eq!(rig.version(), 2);
+}
+
+#[test]
+fn the_retry_rule_counts_a_sum_as_opened_only_from_the_second_pass() {
+    for (stage, closing) in [(Stage::Votes, Outcome::Done), (Stage::Unmask, Outcome::Moot)] {
+        let mut rig = Rig::at(stage);
+        rig.send_mask_keys(0..THRESHOLD).order(Decision::Recalibrate(Default::default()));
+        rig.play_until(Stage::Upload);
+        rig.accept(0..QUORUM + 1);
+        assert_eq!(rig.decide(Decision::Close), closing, "{stage:?}");
+    }
+}
+
+#[test]
+fn the_second_pass_begins_only_after_the_first_and_only_once() {
+    let mut rig = Rig::at(Stage::Confirm);
+    assert_eq!(rig.decide(Decision::Open), Outcome::Moot);
+    rig.send_confirmations(0..THRESHOLD).send_mask_keys(0..THRESHOLD - 1);
+    assert_eq!(*rig.last_event(), Event::Confirmed { round: 1 });
+    assert_eq!(rig.requests_for_shares(), [Secret::VoteSeed, Secret::MaskKey]);
+    assert_eq!(rig.decide(Decision::Open), Outcome::Moot);
+    rig.send_mask_keys(0..THRESHOLD).order(Decision::Open);
+    assert_eq!(*rig.last_event(), Event::Opened { round: 1 });
+    assert_eq!(rig.requests_for_shares(), [Secret::VoteSeed, Secret::SelfSeed]);
+    assert_eq!(rig.decide(Decision::Open), Outcome::Moot);
+}
+
+#[test]
+fn with_no_site_absent_the_confirmations_are_the_whole_first_pass() {
+    let mut rig = Rig::at(Stage::Upload);
+    rig.accept(0..INVITED);
+    rig.seal();
+    let heard = rig.ledger.cursor();
+    assert!(rig.send_confirmations(0..THRESHOLD).ledger.can_review_votes());
+    assert_eq!(rig.ledger.news(&name(0), heard, Default::default()), None);
+}
+
+#[test]
+fn self_seeds_that_nobody_asked_for_are_kept_out_of_the_log_and_the_ledger() {
+    let mut rig = Rig::at(Stage::Confirm);
+    let smuggled = Confirm { vote_seeds: rig.release(0, |_| {}), ..rig.confirmation(0, |_| {}) };
+    let outcome = rig.send(0, SiteMessage::Confirm(smuggled));
+    assert!(matches!(outcome, Outcome::Refused { reason: Refusal::Malformed, .. }));
+    rig.play_until(Stage::Votes);
+    let early = SiteMessage::Release(rig.release(0, |_| {}));
+    assert_eq!(rig.ledger.screen(&name(0), &early), Err(Refusal::WrongRound));
+    assert_eq!(rig.send(0, early), Outcome::Moot);
+}
+
+impl Rig {
+    /// The secrets for which a holder that has heard nothing yet would be asked.
+    fn requests_for_shares(&self) -> Vec<Secret> {
+        let asks_for = |notice| match notice {
+            Notice::Sealed(_) => Some(Secret::VoteSeed),
+            Notice::Endorsed(_) => Some(Secret::MaskKey),
+            Notice::Opened(_) => Some(Secret::SelfSeed),
+            _ => None,
+        };
+        self.notices(0).into_iter().filter_map(asks_for).collect()
+    }
+}
