@@ -95,6 +95,28 @@ impl<T: Statement> Signed<T> {
         signer.verify_bytes(&message(&self.body), &self.signature)?;
         Ok(&self.body)
     }
+
+    /// The index of the first statement that its signer did not sign, if any. Checking many at once takes about half
+    /// the time of [`Self::verify`].
+    ///
+    /// It passes all that `verify` does, and no forgery. But a signer can craft a signature that only this passes, so
+    /// it is not for deciding what goes into the log, or what counts as evidence.
+    pub fn first_forged(statements: &[(&Self, &PublicKey)]) -> Option<usize> {
+        let usable = |key: &PublicKey| {
+            ed25519_dalek::VerifyingKey::from_bytes(&key.0).ok().filter(|key| !key.is_weak())
+        };
+        let keys: Option<Vec<_>> = statements.iter().map(|(_, key)| usable(key)).collect();
+        let messages: Vec<_> = statements.iter().map(|(signed, _)| message(&signed.body)).collect();
+        let messages: Vec<_> = messages.iter().map(Vec::as_slice).collect();
+        let signatures: Vec<_> = statements
+            .iter()
+            .map(|(signed, _)| ed25519_dalek::Signature::from_bytes(&signed.signature.0))
+            .collect();
+        if keys.is_some_and(|keys| ed25519_dalek::verify_batch(&messages, &signatures, &keys).is_ok()) {
+            return None;
+        }
+        statements.iter().position(|(signed, key)| signed.verify(key).is_err())
+    }
 }
 
 impl fmt::Debug for SigningKey {
@@ -144,7 +166,20 @@ mod tests {
     fn the_neutral_key_that_would_verify_everything_verifies_nothing() {
         let neutral_point = std::array::from_fn(|index| u8::from(index == 0));
         let signature = Signature(std::array::from_fn(|index| u8::from(index == 0)));
-        assert_eq!(Signed { body: Yes(1), signature }.verify(&PublicKey(neutral_point)), Err(BadSignature));
+        let (signed, key) = (Signed { body: Yes(1), signature }, PublicKey(neutral_point));
+        assert_eq!(signed.verify(&key), Err(BadSignature));
+        assert_eq!(Signed::first_forged(&[(&signed, &key)]), Some(0));
+    }
+
+    #[test]
+    fn a_forgery_among_many_signatures_is_found_wherever_it_is() {
+        let signers: Vec<_> = (0..5).map(|index| SigningKey::from_seed([index; 32])).collect();
+        let keys: Vec<_> = signers.iter().map(SigningKey::public).collect();
+        for forged in (0..5).map(Some).chain([None]) {
+            let mut signed: Vec<_> = signers.iter().map(|signer| signer.sign(Yes(1))).collect();
+            forged.into_iter().for_each(|index| signed[index].body = Yes(2));
+            assert_eq!(Signed::first_forged(&signed.iter().zip(&keys).collect::<Vec<_>>()), forged);
+        }
     }
 
     #[test]

@@ -52,11 +52,15 @@ impl<'a> Endorsed<'a> {
         let by_seat: BTreeMap<_, _> = endorsement.signatures.iter().copied().collect();
         let (signed, threshold) = (by_seat.len(), committee.threshold());
         require(signed >= threshold as usize, Misbehaviour::TooFewConfirmations { signed, threshold })?;
+        let mut confirmations = Vec::new();
         for (seat, signature) in by_seat {
-            let confirmation = Signed { body: seal.confirmation().clone(), signature };
-            let is_genuine = committee.signer(seat).is_some_and(|key| confirmation.verify(key).is_ok());
-            require(is_genuine, Misbehaviour::ForgedConfirmation { seat })?;
+            let key = committee.signer(seat).ok_or(Misbehaviour::ForgedConfirmation { seat })?;
+            confirmations.push((seat, Signed { body: seal.confirmation().clone(), signature }, key));
         }
-        Ok(Self(seal))
+        let with_keys: Vec<_> = confirmations.iter().map(|(_, signed, key)| (signed, *key)).collect();
+        match Signed::first_forged(&with_keys) {
+            Some(index) => Err(Misbehaviour::ForgedConfirmation { seat: confirmations[index].0 }),
+            None => Ok(Self(seal)),
+        }
     }
 }

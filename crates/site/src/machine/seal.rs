@@ -2,7 +2,8 @@
 //!
 //! The shares of the vote seeds go with the confirmation, which saves a round trip when no site is absent.
 
-use wardround_protocol::{Confirm, Confirmation, Seal, SiteMessage, Upload};
+use wardround_identity::Signed;
+use wardround_protocol::{Confirm, Confirmation, Member, Seal, SiteMessage, Upload};
 
 use super::Misbehaviour;
 use super::holding::CheckedCohort;
@@ -54,13 +55,16 @@ fn check_set(set: &[bool], cohort: &CheckedCohort, colluders: u32) -> Result<(),
 
 /// A site that is counted without having uploaded would pad the set, and leave fewer than a quorum in the sum.
 fn check_uploads(seal: &Seal, cohort: &CheckedCohort, of: &Confirmation) -> Result<(), Misbehaviour> {
-    std::iter::zip(&seal.uploads, cohort.members()).try_for_each(|(upload, member)| {
-        let is_here = |upload: &Upload| {
-            (upload.round, upload.context, &upload.site) == (of.round, of.context, member.site())
-        };
-        let is_genuine = upload
-            .as_ref()
-            .is_none_or(|upload| upload.verify(&member.membership.body.key).is_ok_and(is_here));
-        require(is_genuine, Misbehaviour::ForgedUpload { site: member.site().clone() })
-    })
+    let counted: Vec<_> = std::iter::zip(&seal.uploads, cohort.members())
+        .filter_map(|(upload, member)| Some((upload.as_ref()?, member)))
+        .collect();
+    let is_misplaced = |(Signed { body: upload, .. }, member): &(&Signed<Upload>, &Member)| {
+        (upload.round, upload.context, &upload.site) != (of.round, of.context, member.site())
+    };
+    let with_keys: Vec<_> =
+        counted.iter().map(|(upload, member)| (*upload, &member.membership.body.key)).collect();
+    match counted.iter().position(is_misplaced).or_else(|| Signed::first_forged(&with_keys)) {
+        Some(index) => Err(Misbehaviour::ForgedUpload { site: counted[index].1.site().clone() }),
+        None => Ok(()),
+    }
 }
