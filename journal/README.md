@@ -16,6 +16,7 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [Limits on one site's update](limits.md)
 - [Versions that one site holds back](held-back.md)
 - [Deciding the retry rule](retry-rule.md)
+- [Opening the votes before the updates](votes-first.md)
 - [The inquest](inquest.md)
 - [What the root signs, and what a hospital approves](charter.md)
 

@@ -169,3 +169,18 @@ These changes have not had an independent check yet. [The second review](second-
 | `the_old_key_is_evidence_only_about_the_lines_before_its_rotation`, now `what_the_old_key_signs_for_later_lines_…` | What passed before must now fail without the waiver, and pass with it. |
 | `alliance/operations/rotation.rs`, and the simulator's `rotate_key` | They export a checkpoint for each rotation. Two tests enrol a site first, so that the log has a line. One makes a further rotation, and so expects generation 5 in place of 4. The rotation for a restore is anchored in the backup's log. |
 | `test_nothing_that_can_be_watched_tells_of_one_sites_update` | It failed once under load, and the test was wrong. The dashboard reads the audit log and the cluster's status separately, and rightly shows "Connecting" until it has the status. The test waited only for the log. It now also waits until the view shows version 2. Its assertions are unchanged. |
+## Two passes of shares
+
+These changed when [the votes got a pass of their own](votes-first.md). No limit, seed or workload changed. They have yet to be checked by someone else.
+
+| Change | Why |
+|---|---|
+| The simulator's moments `unmasking` and `before_saved` follow the shares of the self seeds. | That is the pass in which the sum counts as opened, as it did at these moments before. The first pass has a new moment, `opening_votes`, which `two_passes.toml` uses. |
+| `wrong_unmasking_help` begins to lie at the vote seeds, the mask keys or the self seeds, by its seat. | A holder's first lie convicts it, so one that always began at once would never test the later releases. |
+| `unmask_cpu_s` counts from when the first site hears of the seal. | The leader now begins its work then. The figure includes more than before. |
+| In the deterministic simulation, a storm that is aimed at the stage `Unmask` is aimed at `Votes` too. | The old stage became these two. Each seed draws the same plan as before. |
+| Its check of the retry rule counts a set as opened by a share of a self seed, and no longer by any share. | Other shares open no update. A new check fails any share of a self seed in a round that the log did not open. |
+| `shares_of_a_wrong_secret_convict_their_dealer_whichever_secret_it_is` spoils one secret at a time. | It spoiled two at once, and now covers each of the three. |
+| `a_wrong_share_convicts_its_holder_and_the_others_suffice` spoils a counted site's share, and not that of place 3. | The second pass has no share of an absent site. Two new tests cover the first pass. |
+| The site's tests of lying coordinators ask for both passes, and count a site as exposed by either seed. | They asked for the only pass. |
+| The checker's `holders.confirmed_first` asks for a `confirmed` line, and `holders.one_release` allows one release for each secret. | The new rules `holders.opened_first` and `holders.one_kind_of_secret` ask for the `opened` line, and for the right secret of each place. |
