@@ -12,6 +12,7 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [Binding all that a site is told](binding.md)
 - [Only holders see the whole cohort](linear-cohort.md)
 - [The encoding: one word for each parameter, and no calibration round](encoding.md)
+- [One promise for the saved step](one-promise.md)
 - [Honest outliers](outliers.md)
 - [Limits on one site's update](limits.md)
 - [Versions that one site holds back](held-back.md)

@@ -184,3 +184,19 @@ These changed when [the votes got a pass of their own](votes-first.md). No limit
 | `a_wrong_share_convicts_its_holder_and_the_others_suffice` spoils a counted site's share, and not that of place 3. | The second pass has no share of an absent site. Two new tests cover the first pass. |
 | The site's tests of lying coordinators ask for both passes, and count a site as exposed by either seed. | They asked for the only pass. |
 | The checker's `holders.confirmed_first` asks for a `confirmed` line, and `holders.one_release` allows one release for each secret. | The new rules `holders.opened_first` and `holders.one_kind_of_secret` ask for the `opened` line, and for the right secret of each place. |
+
+## With the new encoding
+
+These changed with the behaviour that they test. [one-promise.md](one-promise.md) has the reasons.
+
+| Test | Change |
+|---|---|
+| The simulator's true mean | It no longer takes a flipped bit, so `verdict/flips.rs` and its tests are gone. It takes the clipping that the charter asks for, and checks that there was no more. |
+| `boosted_update` in the simulator, and `Noise` and `Boost` in `dst/tests/inquest` | They make their check words fit, as a careful attacker would. |
+| `secagg/tests/encoding/hostile.rs` | Rewritten. The tests of the truce, of the stop after three repeats, and of guarded rounds that hear no votes are gone with those mechanisms. A trainer at the signed limit now costs no round, and is clipped from round 2. |
+| `a_lie_too_small_to_prove…`, `the_round_after_a_repaired_one…`, `a_site_that_is_silent_about_a_repaired_sum…` | Their lie was a negative vote, which now convicts. They use an understated size instead, and expect the same. |
+| `a_boost_that_the_sum_hides…` | The booster now votes as an outlier, because the sum no longer hides one that votes low. |
+| The two tests of a swamping boost | The inquest's cause is `garbage`. The rounds lost and the conviction are the same. |
+| `a_corrupted_word_before_any_bound_is_learned…` | It expects no guarded round, where it expected one. |
+| `recalibrate_when_updates_are_too_fine…` | Updates of 1e-12 need no repeat any more, so it uses 1e-14, and the repeat comes from the votes. |
+| The field-by-field test | It also records a study that clips to the median, so that the calibration's median is heard. |

@@ -10,7 +10,7 @@ use wardround_model::Metrics;
 use wardround_protocol::{AbortReason, Charter, Operation, Refusal, Settings, SiteMessage, Upload, Version};
 use wardround_secagg::encoding::Calibration;
 
-use wardround_secagg::inquest::Projection;
+use wardround_secagg::inquest::Projections;
 
 use crate::{Finding, Inquiry, Life, NodeId, Rejection};
 
@@ -112,7 +112,7 @@ pub struct Batch {
     pub parent: Option<Digest>,
     pub uploads: Vec<Signed<Upload>>,
     /// Of each upload, by [`Round::challenge`](crate::Round::challenge), in case of an inquest.
-    pub projections: Vec<Projection>,
+    pub projections: Vec<Projections>,
     pub keepers: Vec<Life>,
 }
 
@@ -139,13 +139,14 @@ pub enum Decision {
     /// Takes no more batches. The round is sealed as soon as those that it has are stored on enough disks.
     Close,
     /// The votes let the round go on, so the holders are asked for the shares that open the sum of the updates.
-    Open,
+    /// The calibration is for any later attempt at this version.
+    Open(Calibration),
     Save(NewVersion),
-    /// Aborts, and has the next round use these scales.
-    Recalibrate(Calibration),
+    /// Aborts, has the next round use this calibration, and opens an inquest on the votes that called for it.
+    Recalibrate(Calibration, Inquiry),
     Abort(AbortReason),
-    /// Aborts, and opens an inquest. With a calibration the round is recalibrated, and without, it is garbage.
-    Investigate(Inquiry, Option<Calibration>),
+    /// Aborts because the sum is garbage, and opens an inquest.
+    Investigate(Inquiry),
 }
 
 /// What a round has made, once `keepers` have it on disk.
@@ -157,6 +158,7 @@ pub struct NewVersion {
     pub compact_step: Option<Digest>,
     pub calibration: Calibration,
     pub clipped_sites: u32,
+    pub clip_norm: Option<f32>,
     pub metrics: Option<Metrics>,
     pub inquiry: Option<Inquiry>,
     pub keepers: Vec<Life>,

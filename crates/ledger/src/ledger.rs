@@ -255,18 +255,19 @@ impl Ledger {
             Decision::LeaveOut(_) if !study.retry_rule(&self.roster).applies() => Outcome::Moot,
             Decision::LeaveOut(sites) => round.leave_out(sites, &mut self.roster, audit),
             Decision::Close => round.close(study, &self.roster),
-            Decision::Open => round.open(study, &self.roster, audit),
+            Decision::Open(held) => round.open(study, held, &self.roster, audit),
             Decision::Save(new) => self.save(new, authority, audit),
-            Decision::Recalibrate(calibration) => {
-                study.recalibrate(calibration);
-                self.abort(number, AbortReason::Recalibrate, authority, audit)
+            Decision::Recalibrate(_, inquiry) | Decision::Investigate(inquiry)
+                if round.completed_pass() != Some(inquiry.after) =>
+            {
+                Outcome::Moot
             }
-            Decision::Investigate(..) if round.completed_pass().is_none() => Outcome::Moot,
-            Decision::Investigate(inquiry, calibration) => {
-                let reason =
-                    if calibration.is_some() { AbortReason::Recalibrate } else { AbortReason::Garbage };
-                calibration.into_iter().for_each(|calibration| study.recalibrate(calibration));
-                self.abort_with(number, reason, Some(inquiry), authority, audit)
+            Decision::Recalibrate(calibration, inquiry) => {
+                study.calibration = calibration;
+                self.abort_with(number, AbortReason::Recalibrate, Some(inquiry), authority, audit)
+            }
+            Decision::Investigate(inquiry) => {
+                self.abort_with(number, AbortReason::Garbage, Some(inquiry), authority, audit)
             }
             Decision::Abort(AbortReason::BadShares) => {
                 round.convict_wrong_dealers(&mut self.roster, audit);

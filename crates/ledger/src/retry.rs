@@ -10,6 +10,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, Signed, Time};
 use wardround_protocol::{Event, RetryWait, RetryWaiver};
+use wardround_secagg::encoding::{Calibration, Clipping};
 use wardround_secagg::retry::{Rule, SiteSet};
 
 use crate::audit::Audit;
@@ -29,6 +30,8 @@ pub(crate) struct OpenedSums {
 struct Generation {
     opened: Vec<SiteSet>,
     exempt: SiteSet,
+    /// How the last of those sums was clipped. A set may be opened twice only because the two sums are the same.
+    clipping: Clipping,
 }
 
 impl Ledger {
@@ -106,7 +109,7 @@ impl Ledger {
 impl Study {
     /// The rule for the newest version. Convicted sites are exempt, or shutting one out would block the retry.
     pub(crate) fn retry_rule<'a>(&self, roster: &'a Roster) -> Rule<&'a Name> {
-        let Generation { opened, exempt } = &self.opened_sums.generations[self.opened_sums.newest()];
+        let Generation { opened, exempt, .. } = &self.opened_sums.generations[self.opened_sums.newest()];
         if opened.is_empty() {
             return Rule::new([], BTreeSet::new());
         }
@@ -135,8 +138,14 @@ impl OpenedSums {
         Self { lineage: vec![0], generations: vec![Generation::default()], restored_at: None }
     }
 
-    pub fn note_opened<'a>(&mut self, sites: impl IntoIterator<Item = &'a Name>, roster: &Roster) {
+    pub fn note_opened<'a>(
+        &mut self,
+        sites: impl IntoIterator<Item = &'a Name>,
+        clipping: Clipping,
+        roster: &Roster,
+    ) {
         let newest = self.newest();
+        self.generations[newest].clipping = clipping;
         self.generations[newest].opened.push(numbers(sites, roster).collect());
     }
 
@@ -148,9 +157,10 @@ impl OpenedSums {
         }
     }
 
-    /// `version` counts from the study's first model.
-    pub fn note_restored(&mut self, version: u64) {
+    /// `version` counts from the study's first model. Returns the calibration with which to go on from it.
+    pub fn note_restored(&mut self, version: u64) -> Calibration {
         self.lineage.push(self.lineage[version as usize]);
+        self.generations[self.newest()].clipping.calibration()
     }
 
     /// Later generations have opened sums only after a restore. A site that is gone would block each of them in turn.

@@ -153,7 +153,14 @@ impl Study {
         audit: &mut Audit,
     ) {
         let NewVersion {
-            version, optimizer_state, compact_step, calibration, clipped_sites, metrics, ..
+            version,
+            optimizer_state,
+            compact_step,
+            calibration,
+            clipped_sites,
+            clip_norm,
+            metrics,
+            ..
         } = new;
         let (parent, hash) = (self.newest().hash, version.hash);
         audit.record(Event::Saved {
@@ -163,6 +170,7 @@ impl Study {
             parent,
             sites,
             clipped_sites,
+            clip_norm,
             metrics,
         });
         self.versions.push(version);
@@ -180,10 +188,10 @@ impl Study {
 
     /// The optimizer starts from rest, and the scales are learned anew.
     pub(crate) fn restore(&mut self, earlier: Version) {
-        self.opened_sums.note_restored(earlier.number - self.first_version);
+        self.calibration = self.opened_sums.note_restored(earlier.number - self.first_version);
         self.versions.push(Version { number: self.newest().number + 1, ..earlier });
         self.recalled = None;
-        (self.optimizer_state, self.compact_step, self.metrics, self.calibration) = Default::default();
+        (self.optimizer_state, self.compact_step, self.metrics) = Default::default();
         self.attempts = Attempts::default();
     }
 
@@ -209,11 +217,6 @@ impl Study {
         if !std::mem::replace(&mut self.finished, true) {
             audit.record(Event::StudyFinished { version: self.newest().number });
         }
-    }
-
-    pub(crate) fn recalibrate(&mut self, calibration: Calibration) {
-        self.calibration = calibration;
-        self.vigil.note_recalibration();
     }
 
     /// For a round that forms its cohort now.

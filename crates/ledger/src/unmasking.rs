@@ -11,8 +11,8 @@ use rayon::prelude::*;
 use wardround_identity::{Digest, Name};
 use wardround_model::{Metrics, Model, Next, Optimizer};
 use wardround_protocol::{AbortReason, Charter, Context, InquestCause, Version, weights_of};
-use wardround_secagg::encoding::{Calibration, Encoding, Verdict, Weights};
-use wardround_secagg::inquest::{Challenge, Claim, Projection, Projector};
+use wardround_secagg::encoding::{Encoding, Mean, Repeat, Review, Verdict, Weights};
+use wardround_secagg::inquest::{Challenge, Claim, Projections, Projector, Scope};
 use wardround_secagg::{Dealer, Masks, Pass, Unmasker};
 
 use crate::{Decision, Inquiry, Ledger, NewVersion};
@@ -33,10 +33,8 @@ pub struct Unmasking {
     counted: Weights,
     challenge: Challenge,
     /// By counted place: the site's weight, and its upload's projection.
-    uploads: Vec<(u32, u32, Projection)>,
+    uploads: Vec<(u32, u32, Projections)>,
     spot_check: bool,
-    doubts_recalibrations: bool,
-    may_repair: bool,
 }
 
 /// A model that is not saved yet, and that nobody may see.
@@ -70,14 +68,12 @@ impl Ledger {
         let (intake, dealt) = (&sealed.intake, &sealed.intake.dealt);
         let upload = |(site, &place): (&Name, &u32)| {
             let weight = dealt.cohort.members[place as usize].dealing.body.weight;
-            intake.accepted.contains_key(site).then(|| (place, weight, intake.projections[site]))
+            intake.accepted.contains_key(site).then(|| (place, weight, intake.projections[site].clone()))
         };
         Some(Unmasking {
             challenge: dealt.challenge,
             uploads: dealt.places.iter().filter_map(upload).collect(),
             spot_check: study.wants_spot_check(&dealt.challenge),
-            doubts_recalibrations: study.vigil.doubts_recalibrations(),
-            may_repair: study.may_repair(),
             round: round.number(),
             base: study.newest(),
             optimizer_state: study.optimizer_state,
@@ -135,59 +131,74 @@ impl Unmasking {
     /// Decides from the unmasked sum of the votes whether to [open](Decision::Open) the updates, or to end the round
     /// without opening any.
     pub fn review_votes(&self, votes: &[u32], encoding: &Encoding) -> Decision {
-        match encoding.review_votes(votes, self.counted, self.outliers()) {
-            // A doubted repeat brings an inquest, and its proofs are about whole uploads.
-            Some(next) if !self.doubts_recalibrations => Decision::Recalibrate(next),
-            _ => Decision::Open,
+        match encoding.review_votes(votes, self.counted, self.charter.colluders) {
+            Review::Open(held) => Decision::Open(held),
+            Review::Repeat(repeat) => self.repeat(repeat, Pass::Votes, encoding),
+            Review::Malformed(ballots) => {
+                self.investigate(Scope { ballots, update: false }, Pass::Votes, encoding)
+            }
         }
     }
 
     /// Takes the total with the [masks](Self::masks) of both passes applied, the base model and its optimizer's state.
     pub fn finish(&self, sum: Vec<u32>, base: &Model, state: Option<&[u8]>) -> Result<Unmasked, Decision> {
-        let garbage = Decision::Abort(AbortReason::Garbage);
         let encoding = self.encoding(base)?;
-        match encoding.decode(sum, self.counted, self.outliers()) {
-            Verdict::Good { mean, extra, next, clipped_sites, repaired } if !repaired || self.may_repair => {
-                let files = self.optimizer.step(base, state, &mean).map_err(|_| garbage)?;
-                let mut unmasked = self.describe(base, files, next, clipped_sites, Metrics::from_sum(&extra));
-                if repaired || self.spot_check {
-                    let cause = if repaired { InquestCause::Repaired } else { InquestCause::SpotCheck };
-                    unmasked.new.inquiry = Some(self.inquiry(cause, &encoding)?);
-                }
-                Ok(unmasked)
-            }
-            Verdict::Recalibrate { next, .. } if self.doubts_recalibrations => {
-                Err(Decision::Investigate(self.inquiry(InquestCause::Recalibrations, &encoding)?, Some(next)))
-            }
-            Verdict::Recalibrate { next, swamped: true } => {
-                Err(Decision::Investigate(self.inquiry(InquestCause::Swamped, &encoding)?, Some(next)))
-            }
-            Verdict::Recalibrate { next, .. } => Err(Decision::Recalibrate(next)),
-            Verdict::Garbage | Verdict::Good { .. } => {
-                Err(Decision::Investigate(self.inquiry(InquestCause::Garbage, &encoding)?, None))
+        match encoding.decode(sum, self.counted, self.charter.colluders) {
+            Verdict::Good(mean) => self.next_version(mean, &encoding, base, state),
+            Verdict::Repeat(repeat) => Err(self.repeat(repeat, Pass::Updates, &encoding)),
+            Verdict::Garbage(ballots) => {
+                Err(self.investigate(Scope { ballots, update: true }, Pass::Updates, &encoding))
             }
         }
     }
 
-    /// It expands the open masks again, site by site, and so costs as much as stripping them did.
-    fn inquiry(&self, cause: InquestCause, encoding: &Encoding) -> Result<Inquiry, Decision> {
-        let shape = encoding.shape();
-        let passes = std::iter::zip(
-            self.masks_by_place(Pass::Votes, encoding)?,
-            self.masks_by_place(Pass::Updates, encoding)?,
-        );
-        let masks: Vec<_> = passes.map(|(first, second)| first.and(second)).collect();
-        let projector = Projector::new(&self.challenge, shape);
-        let claims = self.uploads.par_iter().map(|&(place, weight, upload)| {
-            let residue = projector.residue(upload, &masks[place as usize]);
-            (place, Claim { residue, bounds: encoding.bounds(weight) })
-        });
-        Ok(Inquiry { cause, shape, claims: claims.collect() })
+    fn repeat(&self, Repeat { next, ballots }: Repeat, after: Pass, encoding: &Encoding) -> Decision {
+        match self.inquiry(InquestCause::SizeChange, Scope { ballots, update: false }, after, encoding) {
+            Ok(inquiry) => Decision::Recalibrate(next, inquiry),
+            Err(failure) => failure,
+        }
     }
 
-    /// How many sites may be clipped without the bounds giving way to them.
-    fn outliers(&self) -> u32 {
-        self.charter.limits.clip_norm.outliers(self.charter.colluders)
+    fn investigate(&self, scope: Scope, after: Pass, encoding: &Encoding) -> Decision {
+        match self.inquiry(InquestCause::Garbage, scope, after, encoding) {
+            Ok(inquiry) => Decision::Investigate(inquiry),
+            Err(failure) => failure,
+        }
+    }
+
+    /// The inquest that must follow a saved round, if any.
+    fn inquiry_into(&self, mean: &Mean, encoding: &Encoding) -> Result<Option<Inquiry>, Decision> {
+        let cause = match mean {
+            Mean { is_repaired: true, .. } => InquestCause::Repaired,
+            Mean { has_large_change: true, .. } => InquestCause::SizeChange,
+            _ if self.spot_check => InquestCause::SpotCheck,
+            _ => return Ok(None),
+        };
+        let scope = Scope { ballots: mean.ballots, update: mean.is_repaired || self.spot_check };
+        self.inquiry(cause, scope, Pass::Updates, encoding).map(Some)
+    }
+
+    /// If the scope has the update in it, this expands the open masks again, site by site. That costs as much as
+    /// stripping them did.
+    fn inquiry(
+        &self,
+        cause: InquestCause,
+        scope: Scope,
+        after: Pass,
+        encoding: &Encoding,
+    ) -> Result<Inquiry, Decision> {
+        let mut masks = self.masks_by_place(Pass::Votes, encoding)?;
+        if scope.update {
+            let both = masks.into_iter().zip(self.masks_by_place(Pass::Updates, encoding)?);
+            masks = both.map(|(first, second)| first.and(second)).collect();
+        }
+        let shape = encoding.shape();
+        let probe = Projector::new(&self.challenge, shape).probe(scope);
+        let claims = self.uploads.par_iter().map(|(place, weight, upload)| {
+            let residue = probe.residue(upload, &masks[*place as usize]);
+            (*place, Claim { residue, bounds: scope.update.then(|| encoding.bounds(*weight)) })
+        });
+        Ok(Inquiry { cause, after, shape, scope, claims: claims.collect() })
     }
 
     /// What one pass takes off each place's upload.
@@ -203,34 +214,29 @@ impl Unmasking {
             .map_err(|_| Decision::Abort(AbortReason::BadShares))
     }
 
-    fn describe(
+    fn next_version(
         &self,
+        mean: Mean,
+        encoding: &Encoding,
         base: &Model,
-        mut files: Next,
-        calibration: Calibration,
-        clipped_sites: u32,
-        metrics: Option<Metrics>,
-    ) -> Unmasked {
-        let step = self.compact_steps.then(|| base.compact_step_to(&mut files.model)).flatten();
-        let compact_step = step.as_deref().map(Digest::of_large);
+        state: Option<&[u8]>,
+    ) -> Result<Unmasked, Decision> {
+        let stepped = self.optimizer.step(base, state, &mean.values);
+        let mut files = stepped.map_err(|_| Decision::Abort(AbortReason::Garbage))?;
+        let compact_step = self.compact_steps.then(|| base.compact_step_to(&mut files.model)).flatten();
         let (number, bytes) = (self.base.number + 1, files.model.len() as u64);
-        let version = Version { number, hash: Digest::of_large(&files.model), bytes };
-        let optimizer_state = files.state.as_deref().map(Digest::of_large);
-        let keepers = Vec::new();
-        Unmasked {
-            files,
-            compact_step: step,
-            new: NewVersion {
-                version,
-                optimizer_state,
-                compact_step,
-                calibration,
-                clipped_sites,
-                metrics,
-                inquiry: None,
-                keepers,
-            },
-        }
+        let new = NewVersion {
+            version: Version { number, hash: Digest::of_large(&files.model), bytes },
+            optimizer_state: files.state.as_deref().map(Digest::of_large),
+            compact_step: compact_step.as_deref().map(Digest::of_large),
+            inquiry: self.inquiry_into(&mean, encoding)?,
+            calibration: mean.next,
+            clipped_sites: mean.clipped_sites,
+            clip_norm: encoding.clip().map(|norm| norm as f32),
+            metrics: Metrics::from_sum(&mean.extra),
+            keepers: Vec::new(),
+        };
+        Ok(Unmasked { files, compact_step, new })
     }
 }
 

@@ -2,7 +2,7 @@
 
 use wardround_secagg::encoding::{Calibration, Encoding, EncodingError, Extent, Weights};
 
-use crate::{Evaluation, Layout, UpdateLimits};
+use crate::{Evaluation, Layout, Tensor, UpdateLimits};
 
 impl Layout {
     /// A round's encoding under the charter's `limits`, whose extra words are [`Evaluation::to_words`].
@@ -12,7 +12,7 @@ impl Layout {
         calibration: &Calibration,
         cohort: Weights,
     ) -> Result<Encoding, EncodingError> {
-        Encoding::new(&self.extents(limits), calibration, cohort, Evaluation::WORDS)
+        Encoding::new(&self.extents(limits), limits.clip_norm, calibration, cohort, Evaluation::WORDS)
     }
 
     /// A length in words that no round's uploads exceed. The true length is that of the round's encoding.
@@ -22,6 +22,11 @@ impl Layout {
     }
 
     fn extents(&self, limits: &UpdateLimits) -> Vec<Extent> {
-        self.tensors().iter().map(|t| Extent { len: t.elements(), limit: limits.of(t).into() }).collect()
+        let extent = |tensor: &Tensor| Extent {
+            len: tensor.elements(),
+            limit: limits.of(tensor).into(),
+            is_real: tensor.dtype.is_float(),
+        };
+        self.tensors().iter().map(extent).collect()
     }
 }

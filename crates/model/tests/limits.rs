@@ -1,7 +1,7 @@
 //! Each tensor has the limit that the charter gives it, and a site's staff are told what exceeded it.
 
 use wardround_model::{DType, Layout, Tensor, UpdateLimits};
-use wardround_secagg::encoding::{Calibration, EncodeError, Weights};
+use wardround_secagg::encoding::{Calibration, EncodeError, Rounding, Weights};
 
 fn limits(by_name: &[(&str, f32)]) -> UpdateLimits {
     let by_name = by_name.iter().map(|&(pattern, limit)| (pattern.into(), limit)).collect();
@@ -53,7 +53,8 @@ fn the_check_and_the_encoding_refuse_the_same_updates() {
         [([100.0, -1.0], true), ([100.005, 1.00005], true), ([100.02, 0.0], false), ([0.0, -1.0002], false)]
     {
         assert_eq!(limits.check(&layout, &update).is_ok(), fits, "{update:?}");
-        let encoded = encoding.encode(update.into(), 1, &evaluation, 0);
+        let encoded =
+            encoding.encode(update.into(), 1, &evaluation, &Rounding { seed: 0, split_key: [0; 32].into() });
         assert_eq!(matches!(encoded, Err(EncodeError::BeyondLimit { .. })), !fits, "{update:?}");
     }
 }

@@ -4,7 +4,7 @@ use half::f16;
 use wardround_model::{
     DType, Evaluation, Metrics, Model, Optimizer, OptimizerSettings, StepError, Tensor, UpdateLimits,
 };
-use wardround_secagg::encoding::{Calibration, Verdict, Weights};
+use wardround_secagg::encoding::{Calibration, Mean, Rounding, Verdict, Weights};
 
 const NAMES: [&str; 4] = ["FedAvg", "FedAvgM", "FedAdam", "FedYogi"];
 
@@ -137,10 +137,14 @@ fn a_round_gives_the_weighted_mean_though_counters_move_far_beyond_the_limit() {
         {
             tensor.dtype.difference(new, old, update);
         }
-        let words = encoding.encode(update, *weight, &evaluation, place).unwrap().words;
+        let words = encoding
+            .encode(update, *weight, &evaluation, &Rounding { seed: place, split_key: [0; 32].into() })
+            .unwrap()
+            .words;
         sum.iter_mut().zip(words).for_each(|(sum, word)| *sum = sum.wrapping_add(word));
     }
-    let Verdict::Good { mean, extra, clipped_sites: 0, .. } = encoding.decode(sum, cohort, 1) else {
+    let Verdict::Good(Mean { values: mean, extra, clipped_sites: 0, .. }) = encoding.decode(sum, cohort, 1)
+    else {
         panic!("the round was not saved");
     };
     assert_eq!(values(&train(Optimizer::default(), base, &[&mean])), [1550.0, 1.5, -0.125]);

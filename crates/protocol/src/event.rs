@@ -164,6 +164,8 @@ pub enum Event {
         parent: Digest,
         sites: Vec<Name>,
         clipped_sites: u32,
+        /// The L2 norm to which each whole update was clipped, if the charter asks for that.
+        clip_norm: Option<f32>,
         metrics: Option<Metrics>,
     },
     Aborted {

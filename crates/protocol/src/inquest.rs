@@ -5,7 +5,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, PublicKey, Signature, Signed, Statement};
 use wardround_secagg::inquest::{
-    Challenge, Claim, Commitments, Edge, Projection, Projector, Shape, Smallness,
+    Challenge, Claim, Commitments, Edge, Probe, Projection, Projector, Scope, Shape, Smallness,
 };
 use wardround_secagg::{Disclosure, End};
 
@@ -17,10 +17,8 @@ use crate::{Committee, Endorsement, Placement, SealSummary};
 pub enum InquestCause {
     /// The round aborted on a sum that honest sites cannot make.
     Garbage,
-    /// The round aborted to recalibrate, as more have than an honest study needs.
-    Recalibrations,
-    /// The round aborted to recalibrate, because a few sites outweighed the rest. Honest ones can.
-    Swamped,
+    /// The votes moved a bound far, or had the round repeated. Honest updates can do that, and so can forged votes.
+    SizeChange,
     /// The round was saved, with such a sum cut down to size.
     Repaired,
     /// The round was saved, and drawn by lot or asked for by an operator.
@@ -47,6 +45,7 @@ pub struct Summons {
     pub seal: Arc<SealSummary>,
     pub endorsement: Arc<Endorsement>,
     pub challenge: Challenge,
+    pub scope: Scope,
     pub residue: Projection,
     /// False once the log has the site's answer.
     pub wants_answer: bool,
@@ -62,6 +61,7 @@ pub struct Question {
     pub context: Digest,
     pub challenge: Challenge,
     pub shape: Shape,
+    pub scope: Scope,
 }
 
 /// A site's word on the projection of the mask that it shares with one neighbour.
@@ -87,7 +87,7 @@ pub enum Testimony {
     Opening(EdgeOpening),
 }
 
-/// A site's word that its upload hid nothing large. It can be checked without anything else.
+/// A site's word that its upload hid nothing large and no forged vote. It can be checked without anything else.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Answer {
     pub question: Question,
@@ -126,12 +126,7 @@ pub struct FalseEdge {
 impl InquestCause {
     /// Whether honest sites alone can have brought the inquest about.
     pub fn may_be_harmless(self) -> bool {
-        matches!(self, Self::Swamped | Self::SpotCheck)
-    }
-
-    /// Whether a round was lost that honest sites would not have lost.
-    pub fn is_sabotage(self) -> bool {
-        matches!(self, Self::Garbage | Self::Recalibrations)
+        matches!(self, Self::SizeChange | Self::SpotCheck)
     }
 }
 
@@ -145,8 +140,8 @@ impl Testimony {
 }
 
 impl Question {
-    pub fn projector(&self) -> Projector {
-        Projector::new(&self.challenge, self.shape)
+    pub fn probe(&self) -> Probe {
+        Projector::new(&self.challenge, self.shape).probe(self.scope)
     }
 
     /// What one site's [`Smallness`] proof is bound to.
@@ -160,7 +155,7 @@ impl Question {
 
     /// What both ends should have signed, if `ends.0` has truly opened their edge.
     pub fn true_edge(&self, ends: (End, End), disclosure: &Disclosure) -> Option<Digest> {
-        let edge = Edge::opened(self.context.as_bytes(), &self.projector(), ends, disclosure)?;
+        let edge = Edge::opened(self.context.as_bytes(), &self.probe(), ends, disclosure)?;
         Some(digest_of(&edge.commitments()))
     }
 }

@@ -5,16 +5,21 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use wardround_secagg::encoding::{Calibration, Encoding, Extent, Weights};
-use wardround_secagg::inquest::{Challenge, Claim, Edge, Projector, Smallness};
+use wardround_secagg::encoding::{Calibration, ClipNorm, Encoding, Extent, Rounding, Weights};
+use wardround_secagg::inquest::{Ballots, Challenge, Claim, Edge, Projector, Scope, Smallness};
 use wardround_secagg::{End, Secrets};
 
 const CONTEXT: [u8; 32] = [1; 32];
 
 fn main() {
-    let tensors = [Extent { len: 200_000, limit: 1.0 }; 100];
-    let encoding = Encoding::new(&tensors, &Calibration::default(), Weights::of([1; 300]), 0).unwrap();
-    let mut words = encoding.encode(vec![1e-6; 20_000_000], 1, &[], 0).unwrap().words;
+    let tensors = [Extent { len: 200_000, limit: 1.0, is_real: true }; 100];
+    let encoding =
+        Encoding::new(&tensors, ClipNorm::Outliers, &Calibration::default(), Weights::of([1; 300]), 0)
+            .unwrap();
+    let mut words = encoding
+        .encode(vec![1e-6; 20_000_000], 1, &[], &Rounding { seed: 0, split_key: [0; 32].into() })
+        .unwrap()
+        .words;
     let secrets = |place: u32| Secrets::from_seed([place as u8; 32]);
     let keys: Vec<_> = (1..=48).map(|place| (place, secrets(place).mask_key())).collect();
     let (own, (counted, absent)) = (secrets(0), keys.split_at(32));
@@ -29,19 +34,24 @@ fn main() {
     let projector = Projector::new(&Challenge([2; 32]), encoding.shape());
     let upload = timed("node, every round: project an upload", || projector.project(&words));
     let cancel = masks_with(absent).negated();
-    let residue = timed("leader and site: one residue", || projector.residue(upload, &cancel));
-    let edge = |&(place, key)| own.edge(&CONTEXT, &projector, 0, End { place, key }).unwrap();
-    let edges: Vec<_> = timed("site: project its edges", || counted.iter().map(edge).collect());
-    let commitments: Vec<_> = timed("site: commit to them", || edges.iter().map(Edge::commitments).collect());
-    let claim = Claim { residue, bounds: encoding.bounds(1) };
-    let proof =
-        timed("site: prove", || Smallness::prove(&CONTEXT, &claim, &edges, &mut rand::rng()).unwrap());
-    assert!(timed("node: verify", || proof.holds(
-        &CONTEXT,
-        &claim,
-        commitments.iter().map(|edge| (edge, true))
-    )));
-    println!("the answer has about {} bytes", postcard::to_stdvec(&(proof, commitments)).unwrap().len());
+    for update in [true, false] {
+        println!("an inquest on {}:", if update { "votes and updates" } else { "votes alone" });
+        let probe = projector.probe(Scope { ballots: Ballots([0, 1]), update });
+        let residue = timed("leader and site: one residue", || probe.residue(&upload, &cancel));
+        let edge = |&(place, key)| own.edge(&CONTEXT, &probe, 0, End { place, key }).unwrap();
+        let edges: Vec<_> = timed("site: project its edges", || counted.iter().map(edge).collect());
+        let commitments: Vec<_> =
+            timed("site: commit to them", || edges.iter().map(Edge::commitments).collect());
+        let claim = Claim { residue, bounds: update.then(|| encoding.bounds(1)) };
+        let proof =
+            timed("site: prove", || Smallness::prove(&CONTEXT, &claim, &edges, &mut rand::rng()).unwrap());
+        assert!(timed("node: verify", || proof.holds(
+            &CONTEXT,
+            &claim,
+            commitments.iter().map(|edge| (edge, true))
+        )));
+        println!("the answer has about {} bytes", postcard::to_stdvec(&(proof, commitments)).unwrap().len());
+    }
 }
 
 /// Prints the best of three times, by the thread's own CPU time where Linux tells it.

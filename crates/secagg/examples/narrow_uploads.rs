@@ -6,7 +6,7 @@
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::StandardNormal;
-use wardround_secagg::encoding::{Calibration, Encoding, Extent, Verdict, Weights};
+use wardround_secagg::encoding::{Calibration, ClipNorm, Encoding, Extent, Mean, Rounding, Verdict, Weights};
 
 const PARAMETERS: usize = 2_000_000;
 const SITES: u32 = 200;
@@ -15,12 +15,20 @@ const WEIGHT: u32 = 1_000;
 fn main() {
     let weights = Weights::of([WEIGHT; SITES as usize]);
     let encoding = |calibration| {
-        Encoding::new(&[Extent { len: PARAMETERS, limit: 4.0 }], calibration, weights, 0).unwrap()
+        Encoding::new(
+            &[Extent { len: PARAMETERS, limit: 4.0, is_real: true }],
+            ClipNorm::Outliers,
+            calibration,
+            weights,
+            0,
+        )
+        .unwrap()
     };
     let (wide, mut rng) = (Calibration::default(), StdRng::seed_from_u64(0));
     let shared: Vec<f32> = (0..PARAMETERS).map(|_| rng.sample(StandardNormal)).collect();
     let first = encoding(&wide);
-    let Verdict::Good { next, .. } = first.decode(sum(&uploads(&first, &shared), 0), weights, 15) else {
+    let Verdict::Good(Mean { next, .. }) = first.decode(sum(&uploads(&first, &shared), 0), weights, 15)
+    else {
         panic!("the first round needs no calibration at this scale");
     };
     let uploads = uploads(&encoding(&next), &shared);
@@ -38,9 +46,14 @@ fn main() {
 fn uploads(encoding: &Encoding, shared: &[f32]) -> Vec<Vec<u32>> {
     let upload = |site: u32| {
         let mut rng = StdRng::seed_from_u64(u64::from(site) + 1);
-        let update =
-            shared.iter().map(|shared| 1e-3 * (0.6 * shared + 0.8 * rng.sample::<f32, _>(StandardNormal)));
-        encoding.encode(update.collect(), WEIGHT, &[], site).unwrap().words
+        let update: Vec<_> = shared
+            .iter()
+            .map(|shared| 1e-3 * (0.6 * shared + 0.8 * rng.sample::<f32, _>(StandardNormal)))
+            .collect();
+        encoding
+            .encode(update, WEIGHT, &[], &Rounding { seed: site, split_key: rng.random::<[u8; 32]>().into() })
+            .unwrap()
+            .words
     };
     (0..SITES).map(upload).collect()
 }

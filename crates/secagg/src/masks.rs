@@ -118,6 +118,11 @@ impl Mask {
         }
     }
 
+    /// The random words with which a site splits its values into two words. They are never added to an upload either.
+    pub(crate) fn split(key: &[u8; 32]) -> Self {
+        Self { seed: Label::Split.bytes(&[key]), sign: Sign::Plus, words: ALL_WORDS }
+    }
+
     /// The mask of an edge as `own` applies it. The lower place adds it and the higher subtracts it.
     pub(crate) fn pairwise(
         context: &[u8; 32],

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, ZeroizeOnDrop, Zeroizing};
 
 use crate::deal::Dealing;
-use crate::inquest::{Edge, Projector};
+use crate::inquest::{Edge, Probe};
 use crate::kdf::Label;
 use crate::masks::{End, Mask};
 use crate::proof::Purpose;
@@ -179,12 +179,17 @@ impl Secrets {
     pub fn edge(
         &self,
         context: &[u8; 32],
-        projector: &Projector,
+        probe: &Probe,
         place: u32,
         other: End,
     ) -> Result<Edge, InvalidMaskKey> {
         let mask = Mask::pairwise(context, &self.mask_secret(), End { place, key: self.mask_key() }, other)?;
-        Ok(Edge::of(mask, projector))
+        Ok(Edge::of(mask, probe))
+    }
+
+    /// The secret with which the site splits its values into high words and low limbs in this round.
+    pub fn split_key(&self) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(Label::SplitKey.bytes(&[&self.seed]))
     }
 
     fn mask_secret(&self) -> Zeroizing<Scalar> {

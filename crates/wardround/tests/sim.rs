@@ -82,6 +82,14 @@ fn a_round_that_is_repeated_for_its_votes_opens_no_update_though_nodes_fail_in_t
 }
 
 #[test]
+fn a_learning_rate_schedule_with_tenfold_steps_costs_no_round_and_the_median_only_its_first_attempt() {
+    assert_eq!(pass("schedule.toml")["aborted_rounds"], 0);
+    let (report, audit) = pass_with_audit("median.toml");
+    assert_eq!((&report["aborted_rounds"], &report["sums_discarded"]), (&1.into(), &0.into()));
+    assert!(audit.iter().filter(|line| line["kind"] == "saved").all(|line| line["clip_norm"].is_f64()));
+}
+
+#[test]
 fn real_training_learns_as_much_as_a_plain_replay() {
     assert!(pass("task.toml")["auroc"]["saved"].as_f64() > Some(0.85));
 }

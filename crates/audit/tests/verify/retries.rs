@@ -128,7 +128,7 @@ fn a_site_is_exempted_as_silent_only_if_it_owes_an_inquest_into_sabotage_past_th
         (InquestCause::Garbage, false, 2_000, None),
         (InquestCause::Garbage, false, 1_000, not_silent.clone()),
         (InquestCause::Garbage, true, 2_000, not_silent.clone()),
-        (InquestCause::Swamped, false, 2_000, not_silent.clone()),
+        (InquestCause::SizeChange, false, 2_000, not_silent.clone()),
     ] {
         let answer = has_answered.then(|| Event::Answered { round: 2, site: name("d") });
         let exempted = Event::SilentSitesExempted { sites: names("d") };

@@ -225,5 +225,14 @@ pub fn accepted_with(round: u64, site: &str, context: Digest, key: &SigningKey) 
 
 pub fn saved(round: u64, version: u64, sites: &str) -> Event {
     let (hash, parent) = (model(version), model(version - 1));
-    Event::Saved { round, version, hash, parent, sites: names(sites), clipped_sites: 0, metrics: None }
+    Event::Saved {
+        round,
+        version,
+        hash,
+        parent,
+        sites: names(sites),
+        clipped_sites: 0,
+        clip_norm: None,
+        metrics: None,
+    }
 }

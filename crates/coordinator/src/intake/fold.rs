@@ -14,7 +14,7 @@ use wardround_identity::{Digest, Time};
 use wardround_ledger::{Admission, Batch, Command, Life, Outcome, Round, Verdict};
 use wardround_net::blocking;
 use wardround_protocol::Stage;
-use wardround_secagg::inquest::{BLOCK_WORDS, Projection, Projector};
+use wardround_secagg::inquest::{BLOCK_WORDS, Projections, Projector};
 
 use super::slot::{Room, Slot};
 use super::upload_shape;
@@ -138,7 +138,7 @@ fn add_up(mut sum: Words, parent: Option<&Words>, uploads: &[Arc<Room>]) -> io::
 }
 
 /// Taken now, because an upload is gone once it is part of a sum.
-fn project(projector: &Projector, upload: &Room, words: usize) -> io::Result<Projection> {
+fn project(projector: &Projector, upload: &Room, words: usize) -> io::Result<Projections> {
     let mut sketch = projector.sketch();
     for first in (0..words).step_by(BLOCK_WORDS) {
         sketch.absorb(&upload.read(first, BLOCK_WORDS.min(words - first))?);

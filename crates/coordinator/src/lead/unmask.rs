@@ -67,14 +67,15 @@ async fn open(node: &Node, term: u64, round: u64, base: Arc<Base>) -> Result<Unm
         tokio::try_join!(adding_up, masks_of(node, round, Pass::Votes, &base))?;
     // A new leader may find that its predecessor has reviewed the votes already.
     let needs_review = node.ledger().can_review_votes();
-    if needs_review {
-        review(unmasking, &first_pass, last[votes.start - split..].to_vec(), &base).await?;
-    }
+    let opening = match needs_review {
+        true => Some(review(unmasking, &first_pass, last[votes.start - split..].to_vec(), &base).await?),
+        false => None,
+    };
 
     let second_pass = async {
-        if needs_review {
+        if let Some(decision) = opening {
             // The ledger takes this unless a later leader has spoken, and this task is then about to be dropped.
-            node.insist(Command::Decide { term, round, decision: Decision::Open }).await;
+            node.insist(Command::Decide { term, round, decision }).await;
         }
         masks_of(node, round, Pass::Updates, &base).await
     };
@@ -101,20 +102,20 @@ async fn masks_of(
     blocking(move || unmasking.masks(pass, &base.encoding).map(|masks| (unmasking, masks))).await
 }
 
-/// Strips the first pass's masks from the sum of the votes, and succeeds if the round may go on.
+/// Strips the first pass's masks from the sum of the votes, and returns the decision to go on, if it may.
 async fn review(
     unmasking: Unmasking,
     masks: &Masks,
     mut votes: Vec<u32>,
     base: &Arc<Base>,
-) -> Result<(), Decision> {
+) -> Result<Decision, Decision> {
     let (masks, base) = (masks.clone(), base.clone());
     let decision = blocking(move || {
         masks.apply(base.encoding.vote_words().start, &mut votes);
         unmasking.review_votes(&votes, &base.encoding)
     });
     match decision.await {
-        Decision::Open => Ok(()),
+        opening @ Decision::Open(_) => Ok(opening),
         ending => Err(ending),
     }
 }

@@ -53,7 +53,9 @@ fn weighted_mean(updates: &[&Update], clipping: Option<&Encoding>, env: &Env) ->
         mean.resize(tensor.end, 0.0);
         for update in updates {
             let values = || update.values[tensor.clone()].iter().map(|&value| f64::from(value));
-            let bound = clipping.map_or(f64::INFINITY, |it| it.norm_bounds(weight(update) as u32)[index]);
+            // The tensors are too short for their largest element to matter.
+            let bound =
+                clipping.map_or(f64::INFINITY, |it| it.outlier_bounds(weight(update) as u32)[index].norm);
             let clip = (bound / values().map(|value| value * value).sum::<f64>().sqrt()).min(1.0);
             largest = values().map(|value| clip * value.abs()).fold(largest, f64::max);
             let share = clip * weight(update) / total;

@@ -97,7 +97,7 @@ impl Node {
         let base = self.disk.contents.files.get(&unmasking.base.hash)?.clone();
         let base = Model::parse(base).expect("a saved version is a model");
         let decision = unmasking.run_votes(&self.sums(&unmasking)?, &base);
-        if decision != Decision::Open {
+        if !matches!(decision, Decision::Open(_)) {
             env.coverage.reach("round: ended by its votes");
         }
         Some(decision)

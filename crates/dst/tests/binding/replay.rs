@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use wardround_fixtures::zeros;
 use wardround_identity::Digest;
 use wardround_model::UpdateLimits;
-use wardround_protocol::{KeepUp, News, Notice, Stage};
+use wardround_protocol::{KeepUp, News, Notice, Operation, Stage};
 use wardround_secagg::encoding::Weights;
 use wardround_site::machine::{Effect, Input, TrainJob};
 
@@ -49,7 +49,8 @@ impl Recording {
     /// A study in which sites hear every kind of notice. One site spoils a round and lies in the inquest, so that
     /// there are summonses and disputes too. Later rounds give whatever a site heard a chance to change an upload.
     pub fn of_honest_sites() -> Vec<Self> {
-        let mut alliance = Alliance::new(7, "invite = 5\nquorum = 4\ncolluders = 1\nspot_check_rate = 0");
+        const STUDY: &str = "invite = 5\nquorum = 4\ncolluders = 1\nspot_check_rate = 0\n";
+        let mut alliance = Alliance::new(7, STUDY);
         alliance.save(1);
         alliance.plot = Plot::new([HOSTILE], Garbage::Noise, Defence::FalseEdge);
         // A proof would draw on the site's random numbers, and a replay makes none.
@@ -57,6 +58,15 @@ impl Recording {
         alliance.run_until(|alliance| !alliance.convicted().is_empty());
         alliance.save(2);
 
+        // Only a study that clips to the median tells its sites one.
+        let mut with_median = Alliance::new(5, &format!("{STUDY}clip_norm = 'median'"));
+        with_median.plot.trusts_honest_proofs = true;
+        with_median.operate(Operation::SpotCheck);
+        with_median.save(2);
+        [alliance, with_median].into_iter().flat_map(Self::of).collect()
+    }
+
+    fn of(alliance: Alliance) -> Vec<Self> {
         // The ledger gives this advice only for a larger model.
         let advice = KeepUp { base: alliance.ledger.study().unwrap().newest(), after_ms: 250 };
         let approved = alliance.ledger.study().unwrap().charter.body.digest();

@@ -24,8 +24,8 @@ fn guarded_rounds(alliance: &Alliance) -> usize {
 }
 
 #[test]
-fn noise_a_corrupted_word_or_a_false_control_word_costs_one_round_and_convicts_its_sender() {
-    for garbage in [Garbage::Noise, Garbage::OneWord, Garbage::ExtraVote] {
+fn noise_a_corrupted_word_or_a_false_vote_costs_one_round_and_convicts_its_sender() {
+    for garbage in [Garbage::Noise, Garbage::OneWord, Garbage::ExtraVote, Garbage::NegativeVotes] {
         let mut alliance = small([3], garbage, Defence::Bluff);
         alliance.save(2);
         assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![3]), "{garbage:?}");
@@ -42,7 +42,7 @@ fn a_corrupted_word_before_any_bound_is_learned_is_never_saved() {
     alliance.plot = Plot::new([3], Garbage::OneWord, Defence::Bluff);
     alliance.plot.trusts_honest_proofs = true;
     alliance.save(2);
-    assert_eq!((alliance.convicted(), guarded_rounds(&alliance)), (vec![3], 1));
+    assert_eq!((alliance.convicted(), guarded_rounds(&alliance)), (vec![3], 0));
     assert_eq!(
         alliance.count(|event| matches!(event, Event::InquestOpened { cause: InquestCause::Repaired, .. })),
         0
@@ -52,7 +52,7 @@ fn a_corrupted_word_before_any_bound_is_learned_is_never_saved() {
 
 #[test]
 fn the_round_after_a_repaired_one_has_all_its_sites_while_they_owe_their_answers() {
-    let mut alliance = small([3], Garbage::NegativeVotes, Defence::Bluff);
+    let mut alliance = small([3], Garbage::Understated, Defence::Bluff);
     alliance.plot.ignored_round = Some(3);
     alliance.save(2);
     assert!(alliance.events.contains(&Event::InquestOpened { round: 3, cause: InquestCause::Repaired }));
@@ -115,7 +115,7 @@ fn neighbours_who_pool_their_bounds_get_away_once_and_then_cost_a_round_each() {
 
 #[test]
 fn a_lie_too_small_to_prove_costs_one_round_and_is_repaired_from_then_on() {
-    let mut alliance = small([3], Garbage::NegativeVotes, Defence::Bluff);
+    let mut alliance = small([3], Garbage::Understated, Defence::Bluff);
     alliance.save(3);
     assert_eq!((alliance.rounds_lost(), alliance.convicted(), guarded_rounds(&alliance)), (1, vec![], 3));
     assert_eq!(
@@ -125,13 +125,37 @@ fn a_lie_too_small_to_prove_costs_one_round_and_is_repaired_from_then_on() {
     assert_clean(&mut alliance);
 }
 
+/// The review's attack F5.
+#[test]
+fn a_site_that_forges_votes_to_lift_a_bound_is_shut_out_before_the_next_round_and_costs_none() {
+    for (defence, convicted, suspended) in
+        [(Defence::Bluff, vec![3], vec![]), (Defence::Silence, vec![], vec![3])]
+    {
+        let mut alliance = small([3], Garbage::LiftedVotes, defence);
+        alliance.save(3);
+        assert!(
+            alliance.events.contains(&Event::InquestOpened { round: 2, cause: InquestCause::SizeChange })
+        );
+        assert_eq!(
+            (alliance.rounds_lost(), alliance.convicted(), alliance.suspended()),
+            (0, convicted, suspended)
+        );
+        let forger = &alliance.hospitals[3].me.name;
+        assert_eq!(
+            alliance.count(|event| matches!(event, Event::Invited { sites, .. } if sites.contains(forger))),
+            2
+        );
+        assert_clean(&mut alliance);
+    }
+}
+
 #[test]
 fn a_boost_that_the_sum_hides_is_caught_by_a_spot_check_and_costs_no_round() {
     let mut alliance = Alliance::new(20, "invite = 20\nquorum = 19\nspot_check_rate = 0");
     // The sum has room for a giant at its bound, and so for a small site at ten times that.
     alliance.hospitals[..2].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(5000)));
     alliance.save(1);
-    alliance.plot = Plot::new([3], Garbage::Boost, Defence::Bluff);
+    alliance.plot = Plot::new([3], Garbage::AdmittedBoost, Defence::Bluff);
     alliance.operate(Operation::SpotCheck);
     alliance.save(2);
     assert_eq!((alliance.rounds_lost(), alliance.convicted()), (0, vec![3]));
@@ -149,19 +173,19 @@ fn a_study_with_sites_to_spare_gets_over_a_swamping_boost_with_no_operator() {
     alliance.save(1);
     alliance.plot = Plot::new([3], Garbage::Boost, Defence::Bluff);
     alliance.save(3);
-    assert!(alliance.events.contains(&Event::InquestOpened { round: 2, cause: InquestCause::Swamped }));
+    assert!(alliance.events.contains(&Event::InquestOpened { round: 2, cause: InquestCause::Garbage }));
     assert_eq!((alliance.rounds_lost(), alliance.convicted(), guarded_rounds(&alliance)), (1, vec![3], 0));
     assert_clean(&mut alliance);
 }
 
 #[test]
-fn a_boost_that_makes_the_study_recalibrate_convicts_its_sender() {
+fn a_boost_that_costs_a_round_convicts_its_sender() {
     let mut alliance = Alliance::new(20, "invite = 20\nquorum = 19\nspot_check_rate = 0");
     alliance.hospitals[..2].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(200)));
     alliance.save(1);
     alliance.plot = Plot::new([3], Garbage::Boost, Defence::Bluff);
     alliance.run_until(|alliance| !alliance.convicted().is_empty() && alliance.ledger.round().is_none());
-    assert!(alliance.events.contains(&Event::InquestOpened { round: 2, cause: InquestCause::Swamped }));
+    assert!(alliance.events.contains(&Event::InquestOpened { round: 2, cause: InquestCause::Garbage }));
     assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![3]));
     // The next quorum is every honest site, which is one more than the opened sum had.
     let Some(RetryWait::Sites { exposed: sites, .. }) = alliance.ledger.retry_wait(alliance.now, |_| true)

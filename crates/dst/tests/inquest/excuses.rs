@@ -32,7 +32,7 @@ fn an_excused_liar_is_still_convicted_when_the_neighbour_that_it_hid_behind_retu
 
 #[test]
 fn a_site_that_is_silent_about_a_repaired_sum_is_not_excused() {
-    let mut alliance = small([SILENT], Garbage::NegativeVotes, Defence::Bluff);
+    let mut alliance = small([SILENT], Garbage::Understated, Defence::Bluff);
     alliance.run_until(|alliance| alliance.count(|event| matches!(event, Event::InquestClosed { .. })) == 1);
     alliance.plot.defence = Defence::Silence;
     make_it_needed(&mut alliance);

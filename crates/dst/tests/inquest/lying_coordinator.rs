@@ -13,6 +13,8 @@ use crate::alliance::Alliance;
 use crate::hospital::Hospital;
 use crate::troubles::spot_checked;
 
+const FIRST_ELEMENT_ROW: usize = 16;
+
 type Reaction = Result<Vec<Testimony>, Silence>;
 
 /// What the site makes of its summons, once `tamper` has been at it.
@@ -36,7 +38,8 @@ fn answer(reaction: Reaction) -> Answer {
 }
 
 fn nudge(summons: &mut Summons, by: u32) {
-    summons.residue = summons.residue + Projection::from_fn(|row| if row == 0 { by } else { 0 });
+    summons.residue =
+        summons.residue + Projection::from_fn(|row| if row == FIRST_ELEMENT_ROW { by } else { 0 });
 }
 
 /// A counted site next to the one that gave this answer. Places on the ring follow from hashes, so it must be looked up.
@@ -149,7 +152,7 @@ fn answers_to_different_challenges_cannot_be_set_against_each_other() {
     let end = own.edges.iter().map(|edge| edge.other).find(|end| end.key == secrets.mask_key()).unwrap();
     let mut question = own.question;
     question.challenge.0[0] ^= 1;
-    let edge = secrets.edge(question.context.as_bytes(), &question.projector(), end.place, own.own).unwrap();
+    let edge = secrets.edge(question.context.as_bytes(), &question.probe(), end.place, own.own).unwrap();
     let signed = key.sign(question.edge_claim(end, own.own, &edge.commitments()));
     let attestation = Attestation { commitments: signed.body.commitments, signature: signed.signature };
     let reaction =

@@ -1,31 +1,39 @@
 //! Hostile sites: what they hide in their uploads, and how they try to get away with it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use rand::prelude::*;
 use wardround_ledger::{Command, Finding, Ledger};
 use wardround_model::{Model, UpdateLimits};
 use wardround_protocol::{Answer, AnsweredEdge, Attestation, Context, Placed, Question, Summons, Testimony};
 use wardround_secagg::End;
-use wardround_secagg::encoding::Encoding;
-use wardround_secagg::inquest::{Claim, Edge, Projection, ROWS, Smallness};
+use wardround_secagg::encoding::{Encoding, Rounding};
+use wardround_secagg::inquest::{Claim, Edge, Projection, Smallness};
 
 use crate::alliance::{ELEMENTS, NOW};
-use crate::hospital::Hospital;
+use crate::hospital::{Hospital, STEP};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Garbage {
     #[default]
     None,
-    /// In the elements alone, so that the control words stay true.
+    /// In the elements alone, with true votes and check words that fit.
     Noise,
+    /// A flipped top bit, with the check words left as they were.
     OneWord,
-    /// Ten times the norm bound.
+    /// Ten times the norm bound, with the votes of an honest update.
     Boost,
+    /// The same, with the votes of an outlier.
+    AdmittedBoost,
+    /// Half the norm bound, with the votes of an honest update. That spoils the sum, and no inquest can tell.
+    Understated,
     /// A vote in a second class.
     ExtraVote,
-    /// Moves a vote out of a class that has none. That spoils the census, and is too little for an inquest to tell.
+    /// Moves a vote out of a class that has none.
     NegativeVotes,
+    /// Moves five votes up by nine classes, so that more sites than may collude seem to have grown.
+    LiftedVotes,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -97,23 +105,40 @@ impl Plot {
     }
 
     pub fn tamper(&self, site: usize, words: &mut [u32], context: &Context, model: &Model, rng: &mut StdRng) {
-        let votes = encoding(context, model).vote_words().start;
-        let mut add = |index: usize, amount: i32| words[index] = words[index].wrapping_add_signed(amount);
-        match if self.attacks(site, context.round) { self.garbage } else { Garbage::None } {
+        let encoding = encoding(context, model);
+        let words_of = |value: f32| {
+            let rounding = Rounding { seed: 0, split_key: [0; 32].into() };
+            encoding.encode(vec![value; ELEMENTS], 10, &[0; 1032], &rounding).unwrap().words
+        };
+        let (honest, at_bound, votes) = (words_of(1.04 * STEP), words_of(1.0), encoding.vote_words());
+        let own_vote = votes.start + honest[votes.clone()].iter().position(|&word| word == 1).unwrap();
+        let garbage = if self.attacks(site, context.round) { self.garbage } else { Garbage::None };
+
+        let mut change = vec![0u32; words.len()];
+        let mut add = |index: usize, amount: i32| change[index] = change[index].wrapping_add_signed(amount);
+        match garbage {
             Garbage::None => {}
             Garbage::Noise => (0..ELEMENTS).for_each(|index| add(index, rng.random())),
             Garbage::OneWord => add(rng.random_range(0..ELEMENTS), i32::MIN),
-            Garbage::Boost => {
-                let at_bound =
-                    encoding(context, model).encode(vec![1.0; ELEMENTS], 10, &[0; 1032], 0).unwrap();
-                (0..ELEMENTS)
-                    .for_each(|index| add(index, [9, -11][index % 2] * at_bound.words[index] as i32));
+            Garbage::Boost | Garbage::AdmittedBoost => {
+                (0..ELEMENTS).for_each(|index| add(index, [9, -11][index % 2] * at_bound[index] as i32));
             }
-            Garbage::ExtraVote => add(votes + 1, 1),
+            Garbage::Understated => {
+                (0..ELEMENTS).for_each(|index| add(index, at_bound[index] as i32 / 2));
+            }
+            Garbage::ExtraVote => add(votes.start + 1, 1),
             Garbage::NegativeVotes => {
-                [(1, -1), (2, 1)].into_iter().for_each(|(class, by)| add(votes + class, by))
+                [(1, -1), (2, 1)].into_iter().for_each(|(class, by)| add(votes.start + class, by))
             }
+            Garbage::LiftedVotes => [(0, -5), (9, 5)].into_iter().for_each(|(up, by)| add(own_vote + up, by)),
         }
+        if garbage == Garbage::AdmittedBoost {
+            votes.for_each(|index| add(index, at_bound[index] as i32 - honest[index] as i32));
+        }
+        if garbage != Garbage::OneWord {
+            encoding.write_check_words(&mut change);
+        }
+        words.iter_mut().zip(change).for_each(|(word, by)| *word = word.wrapping_add(by));
     }
 
     /// Hostile sites never open an edge.
@@ -158,7 +183,10 @@ impl Plot {
         let number = |placed: &Placed| {
             hospitals.iter().position(|site| site.me.name == *placed.member.site()).unwrap()
         };
-        let excess = hidden(*own, claim, neighbours, edges);
+        // A vote row that is in range must stay as it is, since zero is not in the range of all.
+        let (rows, ranges) = (hidden(*own, claim, neighbours, edges), claim.ranges());
+        let is_sound_vote = |row: usize| row < 16 && ranges[row].contains(&rows.rows()[row].cast_signed());
+        let excess = Projection::from_fn(|row| if is_sound_vote(row) { 0 } else { rows.rows()[row] });
         let towards = |other: &Placed, share| {
             if own.place < other.place { share } else { Projection::default() - share }
         };
@@ -174,10 +202,11 @@ impl Plot {
                 let pool: Vec<_> = neighbours.iter().filter(|other| self.includes(number(other))).collect();
                 let share =
                     Projection::from_fn(|row| (excess.rows()[row] as i32 / (pool.len() as i32 + 1)) as u32);
-                let fits = |(row, &part): (usize, &u32)| {
-                    (part as i32).unsigned_abs() <= claim.bounds.of_row(row) / 10 * 9
+                let fits = |(part, range): (&u32, RangeInclusive<i32>)| {
+                    (*part as i32).unsigned_abs() <= range.end().unsigned_abs() / 10 * 9
                 };
-                for other in pool.into_iter().filter(|_| share.rows().iter().enumerate().all(fits)) {
+                let can_share = share.rows().iter().zip(claim.ranges()).all(fits);
+                for other in pool.into_iter().filter(|_| can_share) {
                     for (from, to) in [(own.place, other.place), (other.place, own.place)] {
                         self.shifts.insert((*round, from, to), towards(other, share));
                     }
@@ -192,7 +221,7 @@ impl Plot {
 pub fn vouch(hospital: &Hospital, summons: &Summons, model: &Model) -> Command {
     let Case { question, own, claim, neighbours, edges } = Case::new(hospital, summons, model);
     let rows = hidden(own, &claim, &neighbours, &edges);
-    assert!((0..ROWS).all(|row| rows.rows()[row].cast_signed().unsigned_abs() <= claim.bounds.of_row(row)));
+    assert!(rows.rows().iter().zip(claim.ranges()).all(|(row, range)| range.contains(&row.cast_signed())));
     let attest = |(other, edge): (&Placed, Edge)| {
         let signed = hospital.me.key.sign(question.edge_claim(own, other.end(), &edge.commitments()));
         (other.place, Attestation { commitments: signed.body.commitments, signature: signed.signature })
@@ -222,13 +251,15 @@ impl Case {
             context: context.digest(),
             challenge: summons.challenge,
             shape: encoding.shape(),
+            scope: summons.scope,
         };
         let mut neighbours = summons.placement.neighbours.clone();
         neighbours.retain(|other| summons.seal.counted[other.place as usize]);
         let edge = |other: &Placed| {
-            secrets.edge(question.context.as_bytes(), &question.projector(), own.place, other.end()).unwrap()
+            secrets.edge(question.context.as_bytes(), &question.probe(), own.place, other.end()).unwrap()
         };
-        let claim = Claim { residue: summons.residue, bounds: encoding.bounds(10) };
+        let claim =
+            Claim { residue: summons.residue, bounds: summons.scope.update.then(|| encoding.bounds(10)) };
         Self { question, own, claim, edges: neighbours.iter().map(edge).collect(), neighbours }
     }
 }

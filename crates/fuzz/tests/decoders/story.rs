@@ -101,7 +101,7 @@ impl Story {
         story.decide(Decision::Close);
         story.apply(Command::Stored { keeper: LIFE, batches });
         story.tell(&mut sites, &mut rng);
-        story.decide(Decision::Open);
+        story.decide(Decision::Open(Default::default()));
         story.tell(&mut sites, &mut rng);
         story.save();
         story

@@ -65,6 +65,7 @@ impl Duty<'_> {
             seal: record.seal.clone(),
             endorsement: record.endorsement.clone(),
             challenge: record.question.challenge,
+            scope: record.question.scope,
             residue: record.witnesses[&place].claim.residue,
             wants_answer,
             disputes: disputes.iter().map(|&other| (other, record.unmatched[&(other, place)])).collect(),

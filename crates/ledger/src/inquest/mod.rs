@@ -10,7 +10,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, Time};
 use wardround_protocol::{Attestation, Conviction, Event, InquestCause};
-use wardround_secagg::inquest::{Claim, Shape};
+use wardround_secagg::Pass;
+use wardround_secagg::inquest::{Claim, Scope, Shape};
 
 pub use self::examine::Examination;
 use self::record::Record;
@@ -22,7 +23,10 @@ use crate::{Ledger, Outcome, Round};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Inquiry {
     pub cause: InquestCause,
+    /// The last pass of shares that the leader had. It must still be the last when the log takes this.
+    pub after: Pass,
     pub shape: Shape,
+    pub scope: Scope,
     /// For each counted place.
     pub claims: BTreeMap<u32, Claim>,
 }
@@ -48,7 +52,8 @@ pub(crate) struct Inquests {
     disputes: u64,
 }
 
-/// Without sabotage, sites have this many further rounds to answer, so that clean rounds need not wait.
+/// Sites have this many further rounds to answer for a saved round, so that the study need not wait. After a change of
+/// size they have none, or a forger could use the bound that it has lifted.
 const ROUNDS_OF_GRACE: u64 = 2;
 
 impl Ledger {
@@ -73,14 +78,12 @@ impl Ledger {
         else {
             return;
         };
-        let number = round.number();
+        let (number, asks_about_update) = (round.number(), inquiry.scope.update);
         let Some(record) = Record::new(round, inquiry, audit.at) else { return };
-        if cause.is_sabotage() && study.has_no_bounds() {
-            study.vigil.note_blind_failure();
-        } else if cause.is_sabotage() {
+        if cause == InquestCause::Garbage {
             let version = study.newest().number;
             study.vigil.note_failure(number, version);
-        } else if cause != InquestCause::Swamped {
+        } else if asks_about_update {
             study.vigil.spot_check_requested = false;
         }
         audit.record(Event::InquestOpened { round: number, cause });

@@ -44,13 +44,23 @@ pub(super) struct Witness {
 
 impl Record {
     /// `None` unless the round's seal was endorsed, and the inquiry is of the sites that it counts.
-    pub fn new(round: Round, Inquiry { cause, shape, claims }: Inquiry, opened_at: Time) -> Option<Self> {
+    pub fn new(
+        round: Round,
+        Inquiry { cause, shape, scope, claims, .. }: Inquiry,
+        opened_at: Time,
+    ) -> Option<Self> {
         let Phase::Unmask(Releasing { sealed, endorsement, .. }) = round.phase else { return None };
         let (mut dealt, seal) = (sealed.intake.dealt, sealed.seal.summary());
         dealt.parcels = Vec::new();
         let (context, challenge) = (dealt.context_digest, dealt.challenge);
-        let question =
-            Question { study: dealt.context.study, round: dealt.context.round, context, challenge, shape };
+        let question = Question {
+            study: dealt.context.study,
+            round: dealt.context.round,
+            context,
+            challenge,
+            shape,
+            scope,
+        };
         let counted = (0..).zip(&seal.counted).filter(|&(_, &counted)| counted).map(|(place, _)| place);
         let witness =
             |(place, claim)| (place, Witness { claim, has_answered: false, owes: true, is_suspended: false });
@@ -99,7 +109,11 @@ impl Record {
 
     /// The last round to which its debtors may be invited.
     pub fn due_after(&self) -> u64 {
-        self.question.round + if self.cause.is_sabotage() { 0 } else { ROUNDS_OF_GRACE }
+        self.question.round
+            + match self.cause {
+                InquestCause::SpotCheck | InquestCause::Repaired => ROUNDS_OF_GRACE,
+                InquestCause::Garbage | InquestCause::SizeChange => 0,
+            }
     }
 
     pub fn debtors(&self) -> impl Iterator<Item = &Name> {

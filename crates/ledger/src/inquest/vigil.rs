@@ -1,14 +1,13 @@
 //! How far a study still trusts its sites.
 //!
 //! Every check that can fail a round must name a site or repair the result, or it is a way to stall the study.
-//! An inquest names most culprits. A lost round that no conviction explains makes the next ones *guarded*: they take
-//! coarser steps, in which no few sites can pass an inquest with garbage, and repair whatever is less than that.
+//! An inquest names most culprits. A lost round that no conviction explains makes the next ones *guarded*: their words
+//! are so small that no few sites can pass an inquest with garbage, and they repair whatever is less than that.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::Digest;
-use wardround_secagg::encoding::Calibration;
 use wardround_secagg::inquest::Challenge;
 
 use crate::Study;
@@ -17,38 +16,17 @@ use crate::Study;
 pub(crate) struct Vigil {
     /// Lost rounds that no conviction explains, each with the version at which its guard ends.
     unexplained: BTreeMap<u64, u64>,
-    /// A round was lost before any bound was learned, when an inquest can convict hardly anyone. The next is guarded,
-    /// so that one can.
-    lost_blind: bool,
     /// How many guards have run to their end.
     lapsed: u32,
-    /// Grows with each recalibration and shrinks with each version, both in versions.
-    strain: u32,
     pub spot_check_requested: bool,
 }
 
 /// It doubles each time, so sites that cannot be named cost a number of rounds that is logarithmic in the study's.
 const FIRST_GUARD_VERSIONS: u64 = 16;
 
-/// No inquest can tell class words that are forged with care from true ones. So the evidence of that is a study which
-/// recalibrates more than once in this many versions...
-const VERSIONS_PER_RECALIBRATION: u32 = 8;
-/// ...beyond this many times.
-const SPARE_RECALIBRATIONS: u32 = 12;
-
 impl Study {
     pub(crate) fn is_guarded(&self) -> bool {
-        self.vigil.lost_blind || self.may_repair()
-    }
-
-    /// A repaired step may be noise, so none is saved until an inquest has had a fair chance and named nobody.
-    pub(crate) fn may_repair(&self) -> bool {
         !self.vigil.unexplained.is_empty()
-    }
-
-    /// Whether a round now has only the signed limit, within which a corrupted word passes an inquest.
-    pub(crate) fn has_no_bounds(&self) -> bool {
-        self.calibration == Calibration::default() && !self.is_guarded()
     }
 
     /// For the round with this challenge, of which its sites know nothing. After the last, they are gone.
@@ -69,31 +47,15 @@ impl Vigil {
         self.unexplained.insert(round, version + (FIRST_GUARD_VERSIONS << self.lapsed.min(32)));
     }
 
-    pub fn note_blind_failure(&mut self) {
-        self.lost_blind = true;
-    }
-
-    /// A site has paid for this round.
+    /// Records that a site was convicted for this round.
     pub fn explain(&mut self, round: u64) {
-        self.lost_blind = false;
         self.unexplained.remove(&round);
     }
 
-    pub fn note_recalibration(&mut self) {
-        self.lost_blind = false;
-        self.strain = self.strain.saturating_add(VERSIONS_PER_RECALIBRATION);
-    }
-
     pub fn note_version(&mut self, version: u64) {
-        self.lost_blind = false;
         let was_guarded = !self.unexplained.is_empty();
         self.unexplained.retain(|_, until| version < *until);
         self.lapsed += u32::from(was_guarded && self.unexplained.is_empty());
-        self.strain = self.strain.saturating_sub(1);
-    }
-
-    pub fn doubts_recalibrations(&self) -> bool {
-        self.strain >= SPARE_RECALIBRATIONS * VERSIONS_PER_RECALIBRATION
     }
 }
 
@@ -114,18 +76,5 @@ mod tests {
         vigil.note_failure(1, 0);
         vigil.explain(1);
         assert_eq!([1, 100, 200].map(|first| guarded_versions(&mut vigil, first)), [16, 32, 64]);
-    }
-
-    #[test]
-    fn recalibrating_is_doubted_only_when_it_is_frequent_for_long() {
-        for (versions_between, doubted_after) in [(0, Some(12)), (1, Some(14)), (8, None)] {
-            let mut vigil = Vigil::default();
-            let doubted = (1..1000).find(|_| {
-                vigil.note_recalibration();
-                (0..versions_between).for_each(|version| vigil.note_version(version));
-                vigil.doubts_recalibrations()
-            });
-            assert_eq!(doubted, doubted_after);
-        }
     }
 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, Signed};
 use wardround_protocol::{Conviction, Endorsement, Event, Offence, Refusal, Release};
+use wardround_secagg::encoding::Calibration;
 use wardround_secagg::{Pass, wrong_dealers};
 
 use super::{Phase, Round, Sealed};
@@ -40,14 +41,21 @@ impl Round {
     }
 
     /// Starts the second pass. From this entry on, the sum counts as opened.
-    pub(crate) fn open(&mut self, study: &mut Study, roster: &Roster, audit: &mut Audit) -> Outcome {
+    pub(crate) fn open(
+        &mut self,
+        study: &mut Study,
+        held: Calibration,
+        roster: &Roster,
+        audit: &mut Audit,
+    ) -> Outcome {
         let round = self.number();
         let Phase::Unmask(releasing) = &mut self.phase else { return Outcome::Moot };
         if releasing.pass != Pass::Votes || !releasing.is_complete() {
             return Outcome::Moot;
         }
         releasing.pass = Pass::Updates;
-        study.opened_sums.note_opened(releasing.sealed.intake.accepted.keys(), roster);
+        study.opened_sums.note_opened(releasing.sealed.intake.accepted.keys(), held.clipping(), roster);
+        study.calibration = held;
         audit.record(Event::Opened { round });
         Outcome::Done
     }

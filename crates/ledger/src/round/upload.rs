@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signed, Time};
 use wardround_protocol::{Event, Refusal, Upload, WithdrawalCause};
-use wardround_secagg::inquest::Projection;
+use wardround_secagg::inquest::Projections;
 
 use super::{Dealt, Phase, Round, require};
 use crate::audit::Audit;
@@ -37,7 +37,7 @@ pub(crate) struct Intake {
     pub dealt: Dealt,
     pub accepted: BTreeMap<Name, Signed<Upload>>,
     /// Of each site's upload that was last accepted.
-    pub projections: BTreeMap<Name, Projection>,
+    pub projections: BTreeMap<Name, Projections>,
     /// Accepted sites that could not send again. They withdraw if their batch is lost.
     pub leaving: BTreeMap<Name, WithdrawalCause>,
     /// The sites that the round does without, for the retry rule's sake. They stay holders.

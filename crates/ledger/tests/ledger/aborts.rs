@@ -72,10 +72,12 @@ fn batch_lost_after_the_seal() {
 
 #[test]
 fn recalibrate_when_updates_are_too_fine_and_the_next_round_succeeds() {
-    let mut rig = Rig::at(Stage::Unmask);
-    rig.update = 1e-12;
-    let sum = rig.send_releases(0..THRESHOLD).masked_sum();
-    rig.aborts_on(rig.unmask(&sum).err().unwrap(), AbortReason::Recalibrate);
+    let mut rig = Rig::new();
+    rig.update = 1e-14;
+    rig.play_until(Stage::Votes);
+    let decision = rig.send_mask_keys(0..THRESHOLD).review_votes();
+    rig.order(decision);
+    assert!(rig.events.contains(&Event::Aborted { round: 1, reason: AbortReason::Recalibrate }));
     rig.play_until(Stage::Unmask);
     rig.play_until(Stage::Ended);
     assert_eq!(rig.version(), 1);

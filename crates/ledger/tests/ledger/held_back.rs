@@ -139,7 +139,7 @@ impl Study {
         }
         holders.iter().for_each(|&site| _ = rig.send_confirmations(site..site + 1));
         holders.iter().for_each(|&site| _ = rig.send_mask_keys(site..site + 1));
-        rig.order(Decision::Open);
+        rig.order(opening());
         holders.iter().for_each(|&site| _ = rig.send_releases(site..site + 1));
         sites
     }
@@ -153,6 +153,7 @@ impl Study {
             compact_step: None,
             calibration: Default::default(),
             clipped_sites: 0,
+            clip_norm: None,
             metrics: None,
             inquiry: None,
             keepers: lives(&[0, 1]),

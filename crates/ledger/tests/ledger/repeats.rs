@@ -6,7 +6,7 @@ use std::mem::discriminant;
 use wardround_identity::codec;
 use wardround_ledger::{Command, Decision, Entry, Ledger, Outcome, Refused, Verdict};
 use wardround_protocol::{AbortReason, Operation, Refusal, Settings, Stage};
-use wardround_secagg::encoding::Calibration;
+use wardround_secagg::Pass;
 
 use crate::rig::*;
 
@@ -103,8 +103,11 @@ pub fn eventful_study() -> Rig {
     });
     rig.apply(Command::Checkpoint);
     rig.term += 1;
-    let endings = std::iter::repeat_n(Decision::Abort(AbortReason::RetryRule), 8);
-    for ending in [Decision::Recalibrate(Calibration::default())].into_iter().chain(endings) {
+    rig.play_until(Stage::Keys);
+    rig.play_until(Stage::Votes);
+    let repeat = rig.send_mask_keys(0..THRESHOLD).repeat_after(Pass::Votes);
+    rig.order(repeat);
+    for ending in std::iter::repeat_n(Decision::Abort(AbortReason::RetryRule), 8) {
         rig.play_until(Stage::Keys);
         rig.order(ending);
     }

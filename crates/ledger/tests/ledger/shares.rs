@@ -48,7 +48,7 @@ fn a_wrong_share_of_a_mask_key_convicts_its_holder_and_the_others_suffice() {
     rig.send(0, SiteMessage::Release(lie));
     assert!(matches!(rig.only_conviction(0), Offence::WrongShare(_)));
     assert!(!rig.send_mask_keys(1..THRESHOLD).ledger.can_review_votes());
-    assert_eq!(rig.send_mask_keys(THRESHOLD..INVITED).review_votes(), Decision::Open);
+    assert!(matches!(rig.send_mask_keys(THRESHOLD..INVITED).review_votes(), Decision::Open(_)));
 }
 
 #[test]
@@ -65,7 +65,7 @@ fn a_wrong_share_of_a_vote_seed_convicts_its_holder_and_a_later_confirmation_mak
         rig.ledger.screen(&name(site), &SiteMessage::Confirm(rig.confirmation(site, |_| {})))
     };
     assert_eq!(is_wanted(&rig, THRESHOLD), Ok(true));
-    assert_eq!(rig.send_confirmations(THRESHOLD..THRESHOLD + 1).review_votes(), Decision::Open);
+    assert!(matches!(rig.send_confirmations(THRESHOLD..THRESHOLD + 1).review_votes(), Decision::Open(_)));
     assert_eq!(is_wanted(&rig, THRESHOLD + 1), Ok(false));
 }
 
@@ -87,7 +87,7 @@ fn shares_of_a_wrong_secret_convict_their_dealer_whichever_secret_it_is() {
         });
         rig.form_cohort_with(liar, deal).play_until(Stage::Votes);
         let decision = rig.send_mask_keys(0..THRESHOLD).review_votes();
-        assert_eq!(decision == Decision::Open, wrong == Secret::SelfSeed);
+        assert_eq!(matches!(decision, Decision::Open(_)), wrong == Secret::SelfSeed);
         rig.order(decision);
         if wrong == Secret::SelfSeed {
             let sum = rig.send_releases(0..THRESHOLD).masked_sum();

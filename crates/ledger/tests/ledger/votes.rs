@@ -1,8 +1,10 @@
 //! The votes are opened first, and the updates only if the leader then decides so.
 
 use wardround_ledger::{Decision, Outcome};
-use wardround_protocol::{AbortReason, Confirm, Event, Notice, Refusal, SiteMessage, Stage};
-use wardround_secagg::Secret;
+use wardround_protocol::{
+    AbortReason, Confirm, Event, InquestCause, Notice, Poll, Refusal, SiteMessage, Stage,
+};
+use wardround_secagg::{Pass, Secret};
 
 use crate::rig::*;
 
@@ -15,14 +17,15 @@ fn a_round_whose_updates_outgrew_their_bounds_is_repeated_with_no_update_opened(
     rig.update = 0.5;
     rig.play_until(Stage::Votes);
     let decision = rig.send_mask_keys(0..THRESHOLD).review_votes();
-    assert!(matches!(decision, Decision::Recalibrate(_)), "{decision:?}");
+    assert!(matches!(decision, Decision::Recalibrate(..)), "{decision:?}");
     assert_eq!(rig.requests_for_shares(), [Secret::VoteSeed]);
     rig.order(decision);
-    assert_eq!(*rig.last_event(), Event::Aborted { round: 2, reason: AbortReason::Recalibrate });
+    assert!(rig.events.contains(&Event::Aborted { round: 2, reason: AbortReason::Recalibrate }));
+    assert!(rig.events.contains(&Event::InquestOpened { round: 2, cause: InquestCause::SizeChange }));
     assert!(!rig.events.contains(&Event::Opened { round: 2 }));
 
     rig.play_until(Stage::Votes);
-    assert_eq!(rig.send_mask_keys(0..THRESHOLD).review_votes(), Decision::Open);
+    assert!(matches!(rig.send_mask_keys(0..THRESHOLD).review_votes(), Decision::Open(_)));
     rig.play_until(Stage::Ended);
     assert_eq!(rig.version(), 2);
 }
@@ -31,7 +34,7 @@ fn a_round_whose_updates_outgrew_their_bounds_is_repeated_with_no_update_opened(
 fn the_retry_rule_counts_a_sum_as_opened_only_from_the_second_pass() {
     for (stage, closing) in [(Stage::Votes, Outcome::Done), (Stage::Unmask, Outcome::Moot)] {
         let mut rig = Rig::at(stage);
-        rig.send_mask_keys(0..THRESHOLD).order(Decision::Recalibrate(Default::default()));
+        rig.send_mask_keys(0..THRESHOLD).order(Decision::Abort(AbortReason::TooFewShares));
         rig.play_until(Stage::Upload);
         rig.accept(0..QUORUM + 1);
         assert_eq!(rig.decide(Decision::Close), closing, "{stage:?}");
@@ -39,17 +42,25 @@ fn the_retry_rule_counts_a_sum_as_opened_only_from_the_second_pass() {
 }
 
 #[test]
+fn a_repeat_that_was_decided_from_the_votes_is_void_once_the_updates_are_being_opened() {
+    let mut rig = Rig::at(Stage::Unmask);
+    assert_eq!(rig.decide(rig.repeat_after(Pass::Votes)), Outcome::Moot);
+    rig.send_releases(0..THRESHOLD);
+    assert_eq!(rig.decide(rig.repeat_after(Pass::Votes)), Outcome::Moot);
+}
+
+#[test]
 fn the_second_pass_begins_only_after_the_first_and_only_once() {
     let mut rig = Rig::at(Stage::Confirm);
-    assert_eq!(rig.decide(Decision::Open), Outcome::Moot);
+    assert_eq!(rig.decide(opening()), Outcome::Moot);
     rig.send_confirmations(0..THRESHOLD).send_mask_keys(0..THRESHOLD - 1);
     assert_eq!(*rig.last_event(), Event::Confirmed { round: 1 });
     assert_eq!(rig.requests_for_shares(), [Secret::VoteSeed, Secret::MaskKey]);
-    assert_eq!(rig.decide(Decision::Open), Outcome::Moot);
-    rig.send_mask_keys(0..THRESHOLD).order(Decision::Open);
+    assert_eq!(rig.decide(opening()), Outcome::Moot);
+    rig.send_mask_keys(0..THRESHOLD).order(opening());
     assert_eq!(*rig.last_event(), Event::Opened { round: 1 });
     assert_eq!(rig.requests_for_shares(), [Secret::VoteSeed, Secret::SelfSeed]);
-    assert_eq!(rig.decide(Decision::Open), Outcome::Moot);
+    assert_eq!(rig.decide(opening()), Outcome::Moot);
 }
 
 #[test]
@@ -59,7 +70,7 @@ fn with_no_site_absent_the_confirmations_are_the_whole_first_pass() {
     rig.seal();
     let heard = rig.ledger.cursor();
     assert!(rig.send_confirmations(0..THRESHOLD).ledger.can_review_votes());
-    assert_eq!(rig.ledger.news(&name(0), heard, Default::default()), None);
+    assert_eq!(rig.ledger.news(&name(0), Poll { after: heard, ..Poll::default() }), None);
 }
 
 #[test]

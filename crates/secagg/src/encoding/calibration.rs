@@ -1,63 +1,149 @@
-//! What a study has learned about the size of its updates.
+//! The calibration: what a study has learned from the sites' votes about the size of their updates.
 
 use std::f64::consts::SQRT_2;
 
 use serde::{Deserialize, Serialize};
 
-/// What earlier rounds showed about each tensor. The default has learned nothing.
+/// What earlier rounds showed about the updates. The default has learned nothing.
 ///
-/// It is part of the replicated state, so it holds only integers. Sites take it from a coordinator that they
-/// do not trust, so every value is valid, and none allows more than the signed limit.
+/// It is part of the replicated state, so it holds only integers. Sites take it from a coordinator that they do not
+/// trust, so every value is valid, and none allows more than the charter does.
+///
+/// It alone decides how an update is clipped. The cohort has no part in that, so two attempts with one calibration
+/// clip the same update alike.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Calibration {
     pub(super) tensors: Vec<Learned>,
-    /// Versions to save before a few sites may cause a recalibration again.
-    pub(super) truce: u8,
-    /// Recalibrations since the last saved version.
-    pub(super) streak: u8,
+    /// Known only in a study that clips to the median, and only after its first votes.
+    pub(super) median: Option<Median>,
+    /// A site that weighs less than this gets wider bounds in proportion. A bound limits a site's pull on the mean,
+    /// which is its weight times its size, so a very light site is not clipped for an update that harms nobody.
+    pub(super) featherweight: u32,
     /// Set for a guarded round: how many times the budget for a site's norm is halved.
     pub(super) guard: Option<u8>,
 }
 
-/// One tensor's calibration. It gives a range for the bound, not the bound, because the precision to spare
-/// depends on the next cohort's weights.
+/// One tensor's calibration.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Learned {
-    /// The least bound that leaves honest sites room to drift.
-    pub narrowest: Class,
-    /// The greatest bound that honest sites could have a use for.
-    pub widest: Class,
-    /// An accurate mean needs `half_octaves(fineness)` steps between zero and the signed limit.
-    pub fineness: u8,
+    /// A site whose tensor is in a higher class is an outlier, and is clipped.
+    pub bound: Class,
+    /// An accurate mean needs `half_octaves(fineness)` steps between zero and the signed limit. `None` until the
+    /// tensor's size has been seen.
+    pub fineness: Option<u8>,
+    /// The size class that the study takes on trust. Votes for a far different one open an inquest.
+    pub trusted: Class,
+    pub hold: Hold,
 }
 
-/// A size class. Class 0 holds tensors that are all zero. The others are half an octave wide, and the top
-/// one ends where every element is at the signed limit.
+/// How a tensor's bound may change before the next version is saved.
+///
+/// Two sums of the same updates that differ in how one site was clipped would reveal that site's update. So once a
+/// sum has been opened, no later attempt at the same version may clip its sites differently.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum Hold {
+    Free,
+    /// It may only widen: it was widened for this version already, or a sum was opened in which it clipped nobody.
+    NoNarrower,
+    /// It must stay, because it clipped some site in a sum that was opened.
+    Fixed,
+}
+
+/// The part of a calibration that decided how an opened sum was clipped. It is small enough to keep for every version,
+/// so that a study which goes back to that version can clip alike.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clipping {
+    tensors: usize,
+    /// The index and the bound of each tensor in which some site was clipped.
+    fixed: Vec<(usize, Class)>,
+    median: Option<Median>,
+    featherweight: u32,
+}
+
+/// The median norm of the sites' whole updates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Median {
+    pub class: Class,
+    /// How far the median lies from that class's lower edge to its upper one, in 255ths.
+    pub position: u8,
+    /// As [`Learned::trusted`].
+    pub trusted: Class,
+}
+
+/// A size class, which is a bucket of a histogram. Class 0 holds what is all zero. The others are half an octave
+/// wide, and the top one ends where every element is at the signed limit.
 pub(super) type Class = u8;
 
 pub(super) const TOP_CLASS: Class = 95;
 
+/// The size classes of one tensor, or of the whole update.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Classes {
+    /// The upper edge of the top class.
+    pub top: f64,
+}
+
 impl Calibration {
-    /// For one round, after a failure that no conviction explained.
+    /// The calibration for a guarded round, which follows a failure that no conviction explained.
     ///
-    /// Neighbours who collude can pool their bounds in an inquest, so the budget shrinks until `colluders` of them
-    /// cannot cover the ring, and accuracy yields to it. Only what no site could pass an inquest with aborts such a
-    /// round. The rest is repaired.
+    /// Neighbours who collude can pool their bounds in an inquest. So the words get smaller, until the bounds of
+    /// `colluders` sites together cannot cover the integers modulo 2^32. Low limbs make up for the lost precision.
     pub fn guarded(self, colluders: u32) -> Self {
         Self { guard: Some(colluders.next_power_of_two().ilog2().saturating_sub(1) as u8), ..self }
     }
 
-    pub(super) fn tensor(&self, index: usize) -> Option<Learned> {
-        self.tensors.get(index).copied()
+    /// For the calibration that [`Review::Open`](super::Review::Open) gives.
+    pub fn clipping(&self) -> Clipping {
+        let fixed = self.tensors.iter().enumerate().filter(|(_, learned)| learned.hold == Hold::Fixed);
+        Clipping {
+            tensors: self.tensors.len(),
+            fixed: fixed.map(|(index, learned)| (index, learned.bound)).collect(),
+            median: self.median,
+            featherweight: self.featherweight,
+        }
+    }
+
+    pub(super) fn tensor(&self, index: usize) -> Learned {
+        let learned = self.tensors.get(index).copied().unwrap_or(Learned::UNKNOWN);
+        Learned { bound: learned.bound.clamp(1, TOP_CLASS), ..learned }
+    }
+}
+
+impl Clipping {
+    /// A calibration that clips the same updates alike, and knows nothing else.
+    pub fn calibration(&self) -> Calibration {
+        let mut tensors = vec![Learned { hold: Hold::NoNarrower, ..Learned::UNKNOWN }; self.tensors];
+        for &(index, bound) in &self.fixed {
+            tensors[index] = Learned { bound, hold: Hold::Fixed, ..Learned::UNKNOWN };
+        }
+        Calibration { tensors, median: self.median, featherweight: self.featherweight, guard: None }
     }
 }
 
 impl Learned {
-    /// For a tensor that has been zero at every site so far: no bound is known, and no precision needed.
-    pub const IDLE: Self = Self { narrowest: TOP_CLASS, widest: TOP_CLASS, fineness: 0 };
+    const UNKNOWN: Self = Self { bound: TOP_CLASS, fineness: None, trusted: TOP_CLASS, hold: Hold::Free };
 }
 
-/// `2^(count / 2)`, built from bits because `powf` differs between platforms.
+impl Median {
+    pub fn norm(self, classes: Classes) -> f64 {
+        let class = self.class.clamp(1, TOP_CLASS);
+        let (lower, upper) = (classes.edge(class - 1), classes.edge(class));
+        lower + (upper - lower) * f64::from(self.position.max(1)) / 255.0
+    }
+}
+
+impl Classes {
+    /// The largest size in `class`.
+    pub fn edge(self, class: Class) -> f64 {
+        if class == 0 { 0.0 } else { self.top * half_octaves(i16::from(class) - i16::from(TOP_CLASS)) }
+    }
+
+    pub fn of(self, size: f64) -> Class {
+        (0..TOP_CLASS).find(|&class| size <= self.edge(class)).unwrap_or(TOP_CLASS)
+    }
+}
+
+/// `2^(count / 2)`. It is built from bits, because `powf` differs between platforms.
 pub(super) fn half_octaves(count: i16) -> f64 {
     let octaves = f64::from_bits(((1023 + count.div_euclid(2)) as u64) << 52);
     if count % 2 == 0 { octaves } else { octaves * SQRT_2 }

@@ -9,7 +9,7 @@ pub enum ClipNorm {
     /// Only updates that are far larger than the rest, and at most as many as there may be colluders.
     #[default]
     Outliers,
-    /// Each whole update, to the median L2 norm of recent updates, which is kept from `floor` to `ceiling`.
+    /// Each whole update, to the median L2 norm of those that the last version counted, which is kept from `floor` to `ceiling`.
     Median { floor: f32, ceiling: f32 },
     /// Each whole update, to this L2 norm.
     Fixed(f32),

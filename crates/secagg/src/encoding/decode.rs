@@ -1,254 +1,185 @@
-//! The coordinator's side: judge the unmasked sum, and turn it into the mean in place.
+//! The coordinator's second step: check the unmasked sum, and turn it into the mean in place.
 
 use std::fmt;
+use std::ops::Range;
 
 use rayon::prelude::*;
 
-use super::calibration::Learned;
-use super::census::{Census, Sizes};
+use super::checks::{CHECK_WORDS, check_words};
+use super::encode::LIMIT_TOLERANCE;
 use super::grid::{Grid, LOW_BITS, signed};
+use super::learn::Evidence;
 use super::repair::repair;
-use super::review::{Complaint, Review};
-use super::{Calibration, Encoding, Weights};
-use crate::inquest::Bounds;
+use super::review::Count;
+use super::{Calibration, Encoding, Repeat, Weights};
+use crate::inquest::{Ballots, Bounds};
 
 /// What the sum of a round's uploads amounts to.
-#[derive(Clone, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Verdict {
-    /// Save the version, and `next` with it.
-    Good {
-        /// The weighted mean of the counted sites' updates, after clipping.
-        mean: Vec<f32>,
-        /// The sum of their extra words.
-        extra: Vec<u32>,
-        next: Calibration,
-        /// How many sites had any tensor clipped.
-        clipped_sites: u32,
-        /// Honest sites cannot have made the sum, and it was cut down to one that they could. Hold an inquest.
-        repaired: bool,
-    },
-    /// The scales did not suit the updates. Abort the round, and run the next with `next`.
-    Recalibrate {
-        next: Calibration,
-        /// A few sites outweighed the rest. They may only have been clipped, or they may have ignored their bounds.
-        swamped: bool,
-    },
+    Good(Mean),
+    /// The sites' updates cancelled so far that rounding spoils their mean, which the votes could not show. The next
+    /// attempt is finer, and clips as this one did.
+    Repeat(Repeat),
     /// Sites that follow the protocol cannot have made this sum. Abort the round, and hold an inquest.
-    Garbage,
+    Garbage(Ballots),
 }
 
-impl Encoding {
-    /// Judges the sum of the `counted` sites' [votes](Self::vote_words), while their updates are still masked. Returns
-    /// the calibration with which to repeat the round, if more than `outliers` sites were clipped needlessly.
-    ///
-    /// Votes that honest sites cannot have made are left for [`Self::decode`] to find.
-    pub fn review_votes(&self, votes: &[u32], counted: Weights, outliers: u32) -> Option<Calibration> {
-        let census = Census::read(votes, counted.sites);
-        census.clipped_sites?;
-        let review = |(index, (grid, sizes)): (usize, (_, Option<_>))| {
-            // The sum's norm is not known. An infinite one makes the review assume updates with nothing in common,
-            // and find no fault with the precision.
-            let tally =
-                Tally { grid, sizes: sizes?, norm: f64::INFINITY, counted, cohort: self.cohort, outliers };
-            Some(tally.review(self.calibration.tensor(index)))
-        };
-        let reviews: Vec<_> =
-            self.grids.iter().zip(census.tensors).enumerate().map(review).collect::<Option<_>>()?;
-        let is_of_many = reviews.iter().any(|review| review.complaint == Some(Complaint::OfMany));
-        (is_of_many && self.hears_complaints()).then(|| Calibration {
-            tensors: reviews.iter().map(|review| review.learned).collect(),
-            truce: self.calibration.truce,
-            streak: self.calibration.streak + 1,
-            guard: None,
-        })
-    }
-
-    /// Judges `sum`, the unmasked sum of the `counted` sites' words. Up to `outliers` of them may lie about
-    /// their sizes, or be far larger than the rest, without moving the bounds. The verdict does not depend on the number of threads.
-    pub fn decode(&self, mut sum: Vec<u32>, counted: Weights, outliers: u32) -> Verdict {
-        let in_cohort = counted.sites <= self.cohort.sites && counted.total <= self.cohort.total;
-        if sum.len() != self.words() || !counted.is_possible() || !in_cohort {
-            return Verdict::Garbage;
-        }
-        let (reviews, clipped_sites) = self.review(&sum, counted, outliers);
-        let repaired = clipped_sites.is_none() || reviews.iter().any(Result::is_err);
-        if repaired && (self.calibration.guard.is_none() || self.is_beyond_repair(&sum, counted)) {
-            return Verdict::Garbage;
-        }
-        let Calibration { truce, streak, .. } = self.calibration;
-        let learned = |(index, review): (usize, &Result<Review, _>)| match review {
-            Ok(review) => review.learned,
-            Err(_) => self.calibration.tensor(index).unwrap_or(Learned::IDLE),
-        };
-        let tensors = reviews.iter().enumerate().map(learned).collect();
-        if let Some(complaint) = self.heard(&reviews).filter(|_| !repaired) {
-            let truce = if complaint == Complaint::OfMany { truce } else { TRUCE_VERSIONS };
-            return Verdict::Recalibrate {
-                next: Calibration { tensors, truce, streak: streak + 1, guard: None },
-                swamped: complaint == Complaint::Swamped,
-            };
-        }
-        for (grid, review) in self.grids.iter().zip(&reviews) {
-            if let Err(Limits { largest, norm }) = *review {
-                repair(grid, &mut sum, counted.sites, largest, norm);
-            }
-        }
-        let extra = sum[self.value_words()..self.vote_words().start].to_vec();
-        let next = Calibration { tensors, truce: truce.saturating_sub(1), streak: 0, guard: None };
-        let clipped_sites = clipped_sites.unwrap_or(counted.sites);
-        Verdict::Good { mean: self.mean(sum, counted), extra, next, clipped_sites, repaired }
-    }
-
-    /// Each tensor's review, or the limits that it should have kept; and the number of clipped sites, if it can be.
-    fn review(
-        &self,
-        sum: &[u32],
-        counted: Weights,
-        outliers: u32,
-    ) -> (Vec<Result<Review, Limits>>, Option<u32>) {
-        let census = Census::read(&sum[self.vote_words()], counted.sites);
-        let tensors = self.grids.par_iter().zip(census.tensors).enumerate();
-        let reviews = tensors.map(|(index, (grid, sizes))| {
-            let limits = Limits::new(grid, sizes, counted, self.cohort);
-            let (sizes, (norm, largest)) = sizes.zip(measure(grid, sum, counted.sites)).ok_or(limits)?;
-            let tally = Tally { grid, sizes, norm, counted, cohort: self.cohort, outliers };
-            let is_possible = largest <= limits.largest && norm <= limits.norm;
-            is_possible.then(|| tally.review(self.calibration.tensor(index))).ok_or(limits)
-        });
-        (reviews.collect(), census.clipped_sites)
-    }
-
-    /// The complaint that has the round run again, if any.
-    fn heard(&self, reviews: &[Result<Review, Limits>]) -> Option<Complaint> {
-        let complaint = reviews.iter().flatten().filter_map(|review| review.complaint).max();
-        let is_heard = |&complaint: &Complaint| complaint == Complaint::OfMany || self.calibration.truce == 0;
-        complaint.filter(is_heard).filter(|_| self.hears_complaints())
-    }
-
-    /// Class words can be forged, so a guarded round hears no complaint once the study has its first calibration.
-    fn hears_complaints(&self) -> bool {
-        let Calibration { ref tensors, streak, guard, .. } = self.calibration;
-        streak < LONGEST_STREAK && (guard.is_none() || tensors.is_empty())
-    }
-
-    /// Whether the elements are so large that whoever made them will fail an inquest, however they share it out.
-    fn is_beyond_repair(&self, sum: &[u32], counted: Weights) -> bool {
-        measure_words(&sum[..self.parameters()]).0.sqrt() > 1.5 * Bounds::SLACK * self.element_norm(counted)
-    }
-
-    fn mean(&self, mut sum: Vec<u32>, counted: Weights) -> Vec<f32> {
-        for grid in &self.grids {
-            let step = 1.0 / (grid.scale * self.cohort.share(counted.total));
-            let float = |steps: f64| ((steps * step) as f32).to_bits();
-            if grid.slot.low.is_some() {
-                let mean: Vec<u32> = grid.slot.steps(&sum).map(|steps| float(steps as f64)).collect();
-                sum[grid.slot.high.clone()].copy_from_slice(&mean);
-            } else {
-                sum[grid.slot.high.clone()].par_chunks_mut(CHUNK).for_each(|chunk| {
-                    chunk.iter_mut().for_each(|word| *word = float(word.cast_signed().into()));
-                });
-            }
-        }
-        sum.truncate(self.parameters());
-        bytemuck::cast_vec(sum)
-    }
+/// A step that can be saved.
+#[derive(Clone, PartialEq)]
+pub struct Mean {
+    /// The weighted mean of the counted sites' updates, after clipping.
+    pub values: Vec<f32>,
+    /// The sum of their extra words.
+    pub extra: Vec<u32>,
+    /// The calibration to save with the version.
+    pub next: Calibration,
+    /// How many sites were clipped as outliers.
+    pub clipped_sites: u32,
+    /// The round was guarded, and its sum was cut down to one that honest sites could have made. Hold an inquest.
+    pub is_repaired: bool,
+    /// The votes moved a bound far. Hold an inquest on them.
+    pub has_large_change: bool,
+    /// The ballots that any inquest on this round should examine.
+    pub ballots: Ballots,
 }
-
-impl fmt::Debug for Verdict {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Good { clipped_sites, .. } => write!(f, "Good({clipped_sites} sites clipped)"),
-            Self::Recalibrate { next, .. } => write!(f, "Recalibrate({next:?})"),
-            Self::Garbage => f.write_str("Garbage"),
-        }
-    }
-}
-
-/// A few sites can cost the study one round in this many, at most.
-const TRUCE_VERSIONS: u8 = 16;
-
-/// After this many recalibrations in a row a version is saved regardless, so that they can never stall a study.
-const LONGEST_STREAK: u8 = 3;
 
 /// Words that one thread takes at a time. It is fixed, so that sums of floats keep their order.
 const CHUNK: usize = 1 << 16;
 
-/// All that a round showed about one tensor.
-pub(super) struct Tally<'a> {
-    pub grid: &'a Grid,
-    pub sizes: Sizes<'a>,
-    /// Of the sum, in steps.
+/// The norm and the largest magnitude of one tensor's sum, in steps.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Magnitude {
     pub norm: f64,
-    pub counted: Weights,
-    pub cohort: Weights,
-    pub outliers: u32,
+    pub largest: f64,
 }
 
-impl Tally<'_> {
-    /// Steps of the sum for each unit of the counted sites' mean.
-    pub fn scale(&self) -> f64 {
-        self.grid.scale * self.cohort.share(self.counted.total)
+impl Encoding {
+    /// Judges `sum`, the unmasked sum of the `counted` sites' words, after [`Self::review_votes`] has let it be opened.
+    /// The verdict does not depend on the number of threads.
+    ///
+    /// # Panics
+    /// If there are too few or too many words, or `counted` is empty.
+    pub fn decode(&self, mut sum: Vec<u32>, counted: Weights, colluders: u32) -> Verdict {
+        let votes = sum.split_off(self.vote_words().start);
+        let count = match self.count(&votes, counted, colluders) {
+            Ok(count) => count,
+            Err(ballots) => return Verdict::Garbage(ballots),
+        };
+        let ballots = count.doubtful_ballots(&[]);
+        let mean_norms: Vec<_> =
+            count.tensors.par_iter().map(|tensor| sound_mean_norm(tensor, &sum)).collect();
+        let is_repaired = mean_norms.contains(&None);
+        if !self.check_words_hold(&sum) || is_repaired && !self.can_repair(&sum, counted) {
+            return Verdict::Garbage(ballots);
+        }
+        if let Some(repeat) = finer_repeat(&count, &mean_norms).filter(|_| !is_repaired) {
+            return Verdict::Repeat(repeat);
+        }
+        for (tensor, _) in count.tensors.iter().zip(&mean_norms).filter(|(_, norm)| norm.is_none()) {
+            repair(tensor.grid, &mut sum, counted.sites, greatest_honest(tensor));
+        }
+        Verdict::Good(Mean {
+            extra: sum[self.extra_range()].to_vec(),
+            next: count.after_saving(&mean_norms),
+            clipped_sites: count.votes.outliers,
+            is_repaired,
+            has_large_change: count.has_large_change(),
+            ballots,
+            values: self.mean(sum, counted),
+        })
+    }
+
+    fn check_words_hold(&self, sum: &[u32]) -> bool {
+        let (values, rest) = sum.split_at(self.value_words());
+        check_words(values) == rest[..CHECK_WORDS]
+    }
+
+    /// Only a guarded round is repaired, and only if its elements are so small that their senders might pass an inquest.
+    fn can_repair(&self, sum: &[u32], counted: Weights) -> bool {
+        let high_words = measure(self.parameters(), |part| sum[part].iter().map(|&word| signed(word)));
+        self.setting.guard.is_some() && high_words.norm <= 1.5 * Bounds::SLACK * self.element_norm(counted)
+    }
+
+    fn mean(&self, mut sum: Vec<u32>, counted: Weights) -> Vec<f32> {
+        let parameters = self.parameters();
+        let (high, rest) = sum.split_at_mut(parameters);
+        for grid in &self.grids {
+            let step = 1.0 / (grid.scale * self.setting.cohort.share(counted.total));
+            let float = |steps: f64| ((steps * step) as f32).to_bits();
+            let words = high[grid.slot.high.clone()].par_iter_mut().with_min_len(CHUNK);
+            match &grid.low {
+                None => words.for_each(|word| *word = float(word.cast_signed().into())),
+                Some(low) => words.zip(&rest[low.start - parameters..low.end - parameters]).for_each(
+                    |(word, &limb)| *word = float(((signed(*word) << LOW_BITS) + signed(limb)) as f64),
+                ),
+            }
+        }
+        sum.truncate(parameters);
+        bytemuck::cast_vec(sum)
     }
 }
 
-/// What the sites' limits and classes allow of one tensor's sum, in steps.
-#[derive(Clone, Copy)]
-struct Limits {
-    largest: f64,
-    norm: f64,
+impl fmt::Debug for Mean {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Mean(redacted, {} sites clipped)", self.clipped_sites)
+    }
 }
 
-impl Limits {
-    /// Each site's rounding moves an element by less than a step.
-    fn new(grid: &Grid, sizes: Option<Sizes>, counted: Weights, cohort: Weights) -> Self {
-        let steps = |sites: Weights| grid.scale * cohort.share(sites.total) * (1.0 + 1e-6);
-        let (raised, sites) = (cohort.raise(counted), f64::from(counted.sites));
-        let mean_norm = sizes.map_or(grid.norm_bound(), |sizes| greatest_mean_norm(grid, sizes, raised));
-        let at_limit = f64::from(grid.slot.limit) * steps(counted);
-        Self {
-            largest: at_limit.min(grid.norm_bound() * steps(raised)) + sites,
-            norm: mean_norm * steps(raised) + sites * grid.slot.root(),
+/// The attempt that must follow, if rounding has spoiled some tensor's mean.
+fn finer_repeat(count: &Count, mean_norms: &[Option<f64>]) -> Option<Repeat> {
+    let (mut next, mut causes) = (count.after_opening(), Vec::new());
+    for (index, (tensor, learned)) in count.tensors.iter().zip(&mut next.tensors).enumerate() {
+        let norm = mean_norms[index]?;
+        let mut finer = *learned;
+        finer.fineness = tensor.suitable(Some(norm)).fineness;
+        if tensor.is_too_coarse(norm, finer) {
+            *learned = finer;
+            causes.push(index);
         }
     }
+    (!causes.is_empty()).then(|| Repeat { next, ballots: count.doubtful_ballots(&causes) })
 }
 
-/// The mean's norm if all updates point one way, the heaviest sites have the largest, and one more site is at the
-/// bound without saying so.
-fn greatest_mean_norm(grid: &Grid, sizes: Sizes, counted: Weights) -> f64 {
-    let (mut weight_left, mut norm) = (counted.total, 0.0);
-    for class in std::iter::once(grid.bound).chain(sizes.descending()) {
-        let weight = weight_left.min(counted.heaviest.into());
-        norm += counted.share(weight) * grid.slot.edge(class.min(grid.bound));
+/// A low estimate of the norm that a tensor's mean would have without rounding. `None` if honest sites cannot have
+/// made its sum.
+fn sound_mean_norm(tensor: &Evidence, sum: &[u32]) -> Option<f64> {
+    let Grid { slot, low, .. } = tensor.grid;
+    let most_in_a_limb = i64::from(tensor.counted.sites) << LOW_BITS;
+    let limbs_fit =
+        sum[low.clone().unwrap_or_default()].iter().all(|&limb| signed(limb).abs() <= most_in_a_limb);
+    let (found, most) = (measure(slot.len(), |part| tensor.grid.steps(sum, part)), greatest_honest(tensor));
+    let is_sound = limbs_fit && found.largest <= most.largest && found.norm <= most.norm;
+    is_sound.then(|| (found.norm / tensor.steps_per_unit() - tensor.noise()).max(0.0))
+}
+
+/// The most that the sites' bounds and votes allow of one tensor's sum.
+///
+/// All updates may point one way, and the heaviest sites may have the largest. Each site's rounding moves an
+/// element by less than a step.
+fn greatest_honest(&Evidence { grid, sizes, counted, setting, .. }: &Evidence) -> Magnitude {
+    let tolerance = f64::from(LIMIT_TOLERANCE * LIMIT_TOLERANCE);
+    let steps = |weight: u64| grid.scale * setting.cohort.share(weight) * tolerance;
+    let raised = counted.raised_to(setting.featherweight);
+    let (mut weight_left, mut norm) = (raised.total, 0.0);
+    for class in sizes.descending() {
+        let weight = weight_left.min(raised.heaviest.into());
+        norm += steps(weight) * grid.slot.classes().edge(class).min(grid.norm_bound);
         weight_left -= weight;
     }
-    norm
+    let largest = (grid.slot.limit * steps(counted.total)).min(grid.element_bound * steps(raised.total));
+    let rounding = f64::from(counted.sites);
+    Magnitude { norm: norm + rounding * grid.slot.root(), largest: largest + rounding }
 }
 
-/// The norm and the largest magnitude of a tensor's sum, in steps. `None` if its low limbs are too large.
-fn measure(grid: &Grid, sum: &[u32], sites: u32) -> Option<(f64, f64)> {
-    let (squares, largest) = if let Some(low) = grid.slot.low.clone() {
-        let most = i64::from(sites) << (LOW_BITS - 1);
-        if sum[low].iter().any(|&limb| signed(limb).abs() > most) {
-            return None;
-        }
-        magnitudes(grid.slot.steps(sum).map(|steps| steps as f64))
-    } else {
-        measure_words(&sum[grid.slot.high.clone()])
+/// Measures `len` values, of which `part` gives any range.
+fn measure<I: Iterator<Item = i64>>(len: usize, part: impl Fn(Range<usize>) -> I + Sync) -> Magnitude {
+    let merge = |a: (f64, f64), b: (f64, f64)| (a.0 + b.0, if a.1 > b.1 { a.1 } else { b.1 });
+    let of_chunk = |first: usize| {
+        let values = part(first..len.min(first + CHUNK)).map(|steps| steps as f64);
+        values.map(|value| (value * value, value.abs())).fold((0.0, 0.0), merge)
     };
-    Some((squares.sqrt(), largest))
-}
-
-fn measure_words(words: &[u32]) -> (f64, f64) {
-    let part = |chunk: &[u32]| magnitudes(chunk.iter().map(|word| word.cast_signed().into()));
-    let parts: Vec<_> = words.par_chunks(CHUNK).map(part).collect();
-    parts.into_iter().fold((0.0, 0.0), merge)
-}
-
-/// The sum of squares and the largest magnitude.
-fn magnitudes(values: impl Iterator<Item = f64>) -> (f64, f64) {
-    values.map(|value| (value * value, value.abs())).fold((0.0, 0.0), merge)
-}
-
-fn merge(a: (f64, f64), b: (f64, f64)) -> (f64, f64) {
-    (a.0 + b.0, if a.1 > b.1 { a.1 } else { b.1 })
+    let chunks: Vec<_> = (0..len).into_par_iter().step_by(CHUNK).map(of_chunk).collect();
+    let (squares, largest) = chunks.into_iter().fold((0.0, 0.0), merge);
+    Magnitude { norm: squares.sqrt(), largest }
 }

@@ -1,12 +1,13 @@
-//! A site's side: clip, scale and round an update in place.
+//! A site's side: clip, scale and round an update in place, and vote on its size.
 
 use std::fmt;
 
 use multiversion::multiversion;
+use zeroize::Zeroizing;
 
 use super::Encoding;
-use super::census::Census;
 use super::grid::{Grid, LOW_BITS};
+use super::votes::Vote;
 use crate::masks::{Mask, Masks};
 
 /// An update as words, ready to be masked.
@@ -16,13 +17,25 @@ pub struct Encoded {
     pub clipped: Clipped,
 }
 
-/// The tensors, by index, that did not fit. The site should tell its own operator; the coordinator learns
-/// only how many sites had any.
+/// How an update was clipped. The site should tell its own staff, since the coordinator learns only totals.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Clipped {
-    /// The norm exceeded the learned bound, and the tensor was scaled down. This is no reason to withdraw:
-    /// if it happens to many sites, their uploads are what makes the study recalibrate.
-    pub to_norm: Vec<usize>,
+    /// The whole update was scaled down to the charter's `clip_norm`.
+    pub as_a_whole: bool,
+    /// The tensors, by index, that were scaled down to their learned bounds. This is no reason to withdraw: if it
+    /// happens to many sites, their votes have the round repeated with wider bounds.
+    pub outliers: Vec<usize>,
+}
+
+/// The randomness with which a site turns its values into words.
+#[derive(Clone)]
+pub struct Rounding {
+    /// It need not be secret, but it must differ between the sites of a round, or the rounding errors of equal
+    /// updates would add up instead of cancelling. The same update and seed always give the same mean.
+    pub seed: u32,
+    /// Secret, and new in each round. It decides how a value is split into a high word and a low limb, which has no
+    /// effect on the mean.
+    pub split_key: Zeroizing<[u8; 32]>,
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]
@@ -37,72 +50,85 @@ pub enum EncodeError {
     Weight { weight: u32, heaviest: u32 },
     #[error("tensor {tensor} of the update holds NaN or infinity; check the records and the learning rate")]
     NotFinite { tensor: usize },
-    #[error(
-        "tensor {tensor} of the update moved by {largest}, beyond its limit; raise `max_abs_update` for it"
-    )]
+    #[error("an element of tensor {tensor} moved by {largest}, which is more than `max_abs_update` allows")]
     BeyondLimit { tensor: usize, largest: f32 },
 }
 
 impl Encoding {
     /// Turns `update` into words in the same buffer, which need not move if its capacity is
     /// [`words`](Self::words). The same arguments always give the same words.
-    ///
-    /// `seed` goes into the rounding's key. It need not be secret, but it must differ between the sites of a
-    /// round, or the rounding errors of equal updates would add up instead of cancelling.
     pub fn encode(
         &self,
         update: Vec<f32>,
         weight: u32,
         extra: &[u32],
-        seed: u32,
+        rounding: &Rounding,
     ) -> Result<Encoded, EncodeError> {
         self.check(update.len(), weight, extra.len())?;
         let mut words: Vec<u32> = bytemuck::cast_vec(update);
+        let surveys = self.survey(&words)?;
+        let (factors, vote, clipped) = self.clip_and_vote(&surveys, weight);
+
         words.reserve_exact(self.words() - words.len());
-        words.resize(self.value_words(), 0);
-        words.extend(extra);
-        let surveys: Vec<_> =
-            self.grids.iter().map(|grid| survey(&words[grid.slot.high.clone()], grid.slot.limit)).collect();
-        let (mut clipped, dither) = (Clipped::default(), dither(seed, &surveys));
-        let stretch = self.cohort.stretch(weight);
-        for (tensor, (grid, survey)) in self.grids.iter().zip(surveys).enumerate() {
-            let slot = &grid.slot;
-            if !survey.largest.is_finite() {
-                return Err(EncodeError::NotFinite { tensor });
-            }
-            let class = slot.class_of(survey.norm);
-            let mut scale = grid.scale * self.cohort.share(weight.into());
-            if survey.largest > slot.limit * LIMIT_TOLERANCE {
-                return Err(EncodeError::BeyondLimit { tensor, largest: survey.largest });
-            }
-            let bound = grid.norm_bound() * stretch;
-            if class > grid.bound && survey.norm > bound {
-                clipped.to_norm.push(tensor);
-                scale *= bound / survey.norm;
-            }
-            round(grid, scale, &mut words, &dither);
-            words.extend(Census::entry(class, survey.nonzero, slot.len()));
+        words.resize(self.extra_range().start, 0);
+        let (dither, split) =
+            (dither(rounding.seed, &surveys), Masks(vec![Mask::split(&rounding.split_key)]));
+        for (grid, factor) in self.grids.iter().zip(factors) {
+            let scale = grid.scale * self.setting.cohort.share(weight.into()) * factor;
+            round(grid, scale, &mut words, &dither, &split);
         }
-        words.push(clipped.any().into());
+        self.write_check_words(&mut words);
+        words.extend(extra);
+        vote.append_to(&mut words);
         Ok(Encoded { words, clipped })
     }
 
     fn check(&self, parameters: usize, weight: u32, extra_words: usize) -> Result<(), EncodeError> {
+        let heaviest = self.setting.cohort.heaviest;
         if parameters != self.parameters() {
             Err(EncodeError::Length { expected: self.parameters(), found: parameters })
         } else if extra_words != self.extra_words {
             Err(EncodeError::ExtraWords { expected: self.extra_words, found: extra_words })
-        } else if weight > self.cohort.heaviest {
-            Err(EncodeError::Weight { weight, heaviest: self.cohort.heaviest })
+        } else if weight > heaviest {
+            Err(EncodeError::Weight { weight, heaviest })
         } else {
             Ok(())
         }
     }
-}
 
-impl Clipped {
-    pub fn any(&self) -> bool {
-        !self.to_norm.is_empty()
+    fn survey(&self, floats: &[u32]) -> Result<Vec<Survey>, EncodeError> {
+        let checked = |(tensor, grid): (usize, &Grid)| match survey(&floats[grid.slot.high.clone()]) {
+            Survey { largest, .. } if !largest.is_finite() => Err(EncodeError::NotFinite { tensor }),
+            Survey { largest, .. } if largest > grid.slot.limit as f32 * LIMIT_TOLERANCE => {
+                Err(EncodeError::BeyondLimit { tensor, largest })
+            }
+            survey => Ok(survey),
+        };
+        self.grids.iter().enumerate().map(checked).collect()
+    }
+
+    /// Returns what each tensor is multiplied by. The whole update is clipped first, and then each outlying tensor.
+    fn clip_and_vote(&self, surveys: &[Survey], weight: u32) -> (Vec<f64>, Vote, Clipped) {
+        let tensors = || self.grids.iter().zip(surveys);
+        let real = tensors().filter(|(grid, _)| grid.slot.is_real);
+        let whole_norm = real.map(|(_, survey)| survey.norm * survey.norm).sum::<f64>().sqrt();
+        let whole_factor = self.clip().filter(|&clip| whole_norm > clip).map(|clip| clip / whole_norm);
+
+        let mut clipped = Clipped { as_a_whole: whole_factor.is_some(), outliers: Vec::new() };
+        let (mut factors, mut classes) = (Vec::new(), Vec::new());
+        for (tensor, (Grid { slot, learned, .. }, survey)) in tensors().enumerate() {
+            let mut factor = whole_factor.filter(|_| slot.is_real).unwrap_or(1.0);
+            let size = factor * slot.size(survey.norm, survey.largest.into()) / self.stretch(weight);
+            let class = slot.classes().of(size);
+            if class > learned.bound {
+                clipped.outliers.push(tensor);
+                factor *= slot.classes().edge(learned.bound) / size;
+            }
+            factors.push(factor);
+            classes.push((class, survey.nonzero as f64 / slot.len().max(1) as f64));
+        }
+        let is_outlier = !clipped.outliers.is_empty();
+        (factors, Vote { tensors: classes, whole: self.whole.of(whole_norm), is_outlier }, clipped)
     }
 }
 
@@ -112,28 +138,26 @@ impl fmt::Debug for Encoded {
     }
 }
 
-/// A trainer that keeps to the limit can still pass it by the rounding of `new - old`. A value up to this
-/// many times the limit is therefore encoded as the limit, which is well within the promised error.
+/// A trainer that keeps to the limit can still pass it by the rounding of `new - old`, so this much is allowed.
 pub const LIMIT_TOLERANCE: f32 = 1.0001;
 
 /// Separate sums for each lane let the compiler use vector instructions without reordering anything.
 const LANES: usize = 8;
 
-/// Offsets are made for this many elements at a time, which stay in the cache.
-const DITHER_WORDS: usize = 1 << 14;
+/// Random words are made for this many elements at a time, which stay in the cache.
+const PIECE_WORDS: usize = 1 << 14;
 
-/// A first pass over a tensor whose words still hold floats.
+/// What a first pass finds in a tensor whose words still hold floats.
 struct Survey {
-    /// After cutting each element to the limit.
     norm: f64,
-    /// The largest magnitude before cutting; not finite if any element is not.
+    /// The largest magnitude. It is not finite if any element is not.
     largest: f32,
     nonzero: usize,
     squares: [f64; LANES],
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn survey(floats: &[u32], limit: f32) -> Survey {
+fn survey(floats: &[u32]) -> Survey {
     let (mut squares, mut largest, mut nonzero) = ([0.0; LANES], 0, 0);
     for block in floats.chunks(512 * LANES) {
         // Without their signs, floats order as integers do, with NaN above infinity.
@@ -141,7 +165,7 @@ fn survey(floats: &[u32], limit: f32) -> Survey {
         largest = magnitudes.clone().fold(largest, i32::max);
         nonzero += magnitudes.map(|magnitude| u32::from(magnitude != 0)).sum::<u32>() as usize;
         let mut add = |row: &[u32]| {
-            squares.iter_mut().zip(row).for_each(|(sum, &bits)| *sum += cut(bits, limit) * cut(bits, limit))
+            squares.iter_mut().zip(row).for_each(|(sum, &bits)| *sum += value(bits) * value(bits))
         };
         let (rows, rest) = block.as_chunks::<LANES>();
         rows.iter().for_each(|row| add(row));
@@ -164,25 +188,32 @@ fn dither(seed: u32, surveys: &[Survey]) -> Masks {
 }
 
 /// Replaces a tensor's floats by whole numbers of steps.
+///
+/// The high words and the low limbs are summed separately. If a value were split by plain rounding, only the heaviest
+/// site might have high words that are not zero, and their sum would be its update. So the split rounds at random.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn round(grid: &Grid, scale: f64, words: &mut [u32], dither: &Masks) {
-    let (slot, mut offsets) = (&grid.slot, Vec::new());
-    let steps = |bits: u32, offset: u32| nearest(cut(bits, slot.limit) * scale, offset);
-    for first in slot.high.clone().step_by(DITHER_WORDS) {
+fn round(grid: &Grid, scale: f64, words: &mut [u32], dither: &Masks, split: &Masks) {
+    let (before, after) = words.split_at_mut(grid.slot.high.end);
+    let high = before[grid.slot.high.start..].chunks_mut(PIECE_WORDS);
+    let limbs =
+        grid.low.as_ref().map_or(0..0, |low| low.start - grid.slot.high.end..low.end - grid.slot.high.end);
+    let mut low = after[limbs].chunks_mut(PIECE_WORDS);
+    let mut offsets = Vec::new();
+    for (first, high) in grid.slot.high.clone().step_by(PIECE_WORDS).zip(high) {
         offsets.clear();
-        offsets.resize(DITHER_WORDS.min(slot.high.end - first), 0);
+        offsets.resize(high.len(), 0);
         dither.apply(first, &mut offsets);
-        let Some(low) = &slot.low else {
-            words[first..]
-                .iter_mut()
-                .zip(&offsets)
-                .for_each(|(word, &offset)| *word = steps(*word, offset) as u32);
+        let elements = high.iter_mut().zip(&offsets);
+        let Some(low) = low.next() else {
+            elements.for_each(|(word, &offset)| *word = nearest(value(*word) * scale, offset) as u32);
             continue;
         };
-        for (high, &offset) in (first..).zip(&offsets) {
-            let (steps, low) = (steps(words[high], offset), low.start + high - slot.high.start);
-            let carried = (steps + (1 << (LOW_BITS - 1))) >> LOW_BITS;
-            (words[high], words[low]) = (carried as u32, (steps - (carried << LOW_BITS)) as u32);
+        // The limbs are still zero, so they can hold the split's random words meanwhile.
+        split.apply(first, low);
+        for ((word, &offset), limb) in elements.zip(low) {
+            let steps = nearest(value(*word) * scale, offset);
+            let carried = (steps + i64::from(*limb >> (32 - LOW_BITS))) >> LOW_BITS;
+            (*word, *limb) = (carried as u32, (steps - (carried << LOW_BITS)) as u32);
         }
     }
 }
@@ -196,8 +227,6 @@ fn nearest(value: f64, offset: u32) -> i64 {
     (value + offset + SHIFTER).to_bits().wrapping_sub(SHIFTER.to_bits()).cast_signed()
 }
 
-fn cut(bits: u32, limit: f32) -> f64 {
-    let value = f32::from_bits(bits);
-    let value = if value < limit { value } else { limit };
-    f64::from(if value > -limit { value } else { -limit })
+fn value(bits: u32) -> f64 {
+    f32::from_bits(bits).into()
 }

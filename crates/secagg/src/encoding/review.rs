@@ -1,111 +1,199 @@
-//! Learning from a round: a tensor's next calibration, and whether this round must be run again with it.
+//! The coordinator's first step: decide from the votes alone whether the updates may be opened.
+//!
+//! A round is repeated only if the votes of many sites call for it. The number of repeats needs no limit of its own.
+//! Each opens an inquest on the votes that caused it, which shuts out a site that forged them. And within one version
+//! a bound that has widened never narrows again, so honest sites cannot make the calibration swing.
 
-use super::calibration::{Class, Learned, TOP_CLASS, half_octaves};
-use super::decode::Tally;
-use super::grid::Grid;
+use std::cmp::Reverse;
 
-pub(super) struct Review {
-    pub learned: Learned,
-    pub complaint: Option<Complaint>,
+use super::calibration::{Class, Hold, Learned, Median, TOP_CLASS};
+use super::learn::{Evidence, follow_down, large_change_of_median};
+use super::votes::{self, Votes};
+use super::{Calibration, ClipNorm, Encoding, Weights};
+use crate::inquest::Ballots;
+
+/// What the sum of a round's votes amounts to.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Review {
+    /// Unmask the updates. If the round is then not saved, the next attempt must use this calibration.
+    Open(Calibration),
+    Repeat(Repeat),
+    /// Honest sites cannot have cast these ballots. Abort the round, and hold an inquest on them.
+    Malformed(Ballots),
 }
 
-/// A reason to run the round again, by who could have caused it.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Complaint {
-    /// No more sites than may be colluding.
-    OfFew,
-    /// As few, whose updates outweigh all the others'.
-    Swamped,
-    /// More than that, so some of them are honest.
-    OfMany,
+/// The calibration did not suit the updates. Abort the round, and hold an inquest on the ballots that say so.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Repeat {
+    /// For the next attempt.
+    pub next: Calibration,
+    pub ballots: Ballots,
 }
 
-/// The relative error of a saved tensor is at most 1e-3. This is the most that its estimate may be.
-const TOLERATED_ERROR: f64 = 9.5e-4;
+/// A round's votes, with what they show about each tensor.
+pub(super) struct Count<'a> {
+    encoding: &'a Encoding,
+    pub votes: Votes<'a>,
+    pub tensors: Vec<Evidence<'a>>,
+    counted: Weights,
+    tolerated: u32,
+}
 
-/// The estimate to aim for, which leaves room for updates to shrink threefold in a round.
-const TARGET_ERROR: f64 = 3e-4;
+impl Encoding {
+    /// Judges `votes`, the unmasked sum of the `counted` sites' [`vote_words`](Self::vote_words).
+    ///
+    /// # Panics
+    /// If there are too few or too many words, or `counted` is empty.
+    pub fn review_votes(&self, votes: &[u32], counted: Weights, colluders: u32) -> Review {
+        match self.count(votes, counted, colluders) {
+            Ok(count) => count.review(),
+            Err(ballots) => Review::Malformed(ballots),
+        }
+    }
 
-/// Classes between the sites' size and the narrowest bound: room for updates to double in a round.
-const LEAST_SLACK: Class = 2;
-
-impl Tally<'_> {
-    pub fn review(&self, previous: Option<Learned>) -> Review {
-        let Some(size) = self.sizes.largest_without(self.outliers) else {
-            return Review { learned: previous.unwrap_or(Learned::IDLE), complaint: None };
+    pub(super) fn count<'a>(
+        &'a self,
+        words: &'a [u32],
+        counted: Weights,
+        colluders: u32,
+    ) -> Result<Count<'a>, Ballots> {
+        assert!(words.len() == votes::words(self.grids.len()) && counted.sites > 0);
+        let votes = Votes::read(words, self.grids.len(), counted.sites).map_err(Ballots::first_of)?;
+        let tolerated = self.clip_norm.outliers(colluders);
+        let whole_norm =
+            Some(self.whole.edge(votes.whole.largest_without(tolerated))).filter(|&norm| norm > 0.0);
+        let evidence = |(index, grid)| Evidence {
+            grid,
+            sizes: votes.tensors[index],
+            sites_per_element: votes.sites_per_element(index),
+            whole_norm,
+            counted,
+            setting: self.setting,
+            clip_norm: self.clip_norm,
+            tolerated,
         };
-        let widest = (size + greatest_slack(self.grid.slot.len())).min(TOP_CLASS);
-        // Outliers raise the bound only as far as `widest`, on which they have no influence.
-        let narrowest = (size + LEAST_SLACK).max(self.sizes.largest_up_to(widest) + 1).min(widest);
-        let learned = Learned { narrowest, widest, fineness: self.fineness(size) };
-        Review {
-            learned,
-            complaint: self.complaint(&self.grid.slot.clone().grid(
-                Some(learned),
-                self.cohort,
-                self.grid.guard,
-            )),
-        }
-    }
-
-    /// What went wrong in this round that `next` would put right.
-    fn complaint(&self, next: &Grid) -> Option<Complaint> {
-        let by = |sites: u32| if sites > self.outliers { Complaint::OfMany } else { Complaint::OfFew };
-        let clipped = self.sizes.above(self.grid.bound);
-        let clipped_needlessly = self.sizes.above(next.bound) < clipped;
-        let is_coarse = self.noise() > TOLERATED_ERROR * self.signal() && next.scale > 1.1 * self.grid.scale;
-        // Sites that `next` would clip, or that lie, outweigh the rest: the bound was far too loose.
-        let inliers = self.grid.slot.edge(self.sizes.largest_up_to(next.bound));
-        let is_swamped = self.signal() > 2.0 * inliers * self.scale() && next.bound + 4 <= self.grid.bound;
-        let complaints = [
-            clipped_needlessly.then(|| by(clipped)),
-            is_coarse.then(|| by(self.sizes.above(0))),
-            is_swamped.then_some(Complaint::Swamped),
-        ];
-        complaints.into_iter().flatten().max()
-    }
-
-    /// The least fineness at which a round like this one would meet [`TARGET_ERROR`].
-    fn fineness(&self, size: Class) -> u8 {
-        // The next grid allows for its own cohort's giants, so leave out what this one's would explain.
-        let share = (self.cohort.share(self.counted.total) / self.cohort.dependable_share()).min(1.0);
-        let scale = self.noise() / (TARGET_ERROR * share * self.honest_mean_norm(size));
-        let steps = scale * f64::from(self.grid.slot.limit);
-        (0..u8::MAX).find(|&fineness| half_octaves(fineness.into()) >= steps).unwrap_or(u8::MAX)
-    }
-
-    /// A low estimate of the mean's norm, had nothing been clipped or rounded.
-    fn honest_mean_norm(&self, size: Class) -> f64 {
-        let slot = &self.grid.slot;
-        let median = self.sizes.largest_without(u32::MAX).unwrap_or(size);
-        let seen = self.signal() / self.scale();
-        if self.signal() > self.noise() && seen <= slot.edge(size) {
-            return seen * (slot.edge(median - 1) / self.grid.norm_bound()).max(1.0);
-        }
-        // Rounding or outliers hide the mean. Assume the worst likely case: updates with nothing in common.
-        let unrelated = slot.edge(median) / f64::from(self.counted.sites).sqrt();
-        unrelated.min(self.norm.max(self.noise()) / self.scale())
-    }
-
-    /// A high estimate of the norm of the rounding errors, in steps. Unbiased rounding has a variance of at
-    /// most 1/4, and few elements may stray several deviations from their expectation.
-    fn noise(&self) -> f64 {
-        (self.sizes.sites_per_element() / 4.0).sqrt() * (self.grid.slot.root() + 3.0)
-    }
-
-    /// A low estimate of the norm of the sum without rounding, in steps.
-    fn signal(&self) -> f64 {
-        (self.norm - self.noise()).max(0.0)
+        let tensors = self.grids.iter().enumerate().map(evidence).collect();
+        Ok(Count { encoding: self, votes, tensors, counted, tolerated })
     }
 }
 
-/// Classes between the sites' size and the widest bound. Norms of few elements have heavy tails, while those
-/// of many hardly differ between sites.
-fn greatest_slack(len: usize) -> Class {
-    match len {
-        0..8 => 16,
-        8..8192 => 12,
-        8192..1_000_000 => 9,
-        _ => 6,
+impl Count<'_> {
+    /// The calibration for the next version. `mean_norms` are those of the opened sum's tensors, where they are sound.
+    pub fn after_saving(&self, mean_norms: &[Option<f64>]) -> Calibration {
+        let learned = |(tensor, norm): (&Evidence, &Option<f64>)| tensor.suitable(*norm);
+        Calibration {
+            tensors: self.tensors.iter().zip(mean_norms).map(learned).collect(),
+            median: self.median(),
+            featherweight: self.counted.featherweight(),
+            guard: None,
+        }
     }
+
+    /// The calibration for any attempt that follows the opening of this round's sum. It clips as this one did.
+    pub fn after_opening(&self) -> Calibration {
+        let held = |tensor: &Evidence| {
+            let hold = if tensor.clipped() > 0 { Hold::Fixed } else { Hold::NoNarrower };
+            Learned { hold: hold.max(tensor.grid.learned.hold), ..tensor.grid.learned }
+        };
+        let tensors = self.tensors.iter().map(held).collect();
+        Calibration { tensors, guard: None, ..self.encoding.calibration.clone() }
+    }
+
+    /// Whether the votes move a bound so far that the sites must prove them.
+    pub fn has_large_change(&self) -> bool {
+        self.change_of_median().is_some() || self.tensors.iter().any(|tensor| tensor.large_change().is_some())
+    }
+
+    /// The ballots that an inquest should examine: those in `causes` first, then those that changed most, and then those
+    /// in which the largest sites stand furthest above the median one, as forged votes do.
+    pub fn doubtful_ballots(&self, causes: &[usize]) -> Ballots {
+        let of_tensor = |tensor: &Evidence| {
+            (tensor.large_change(), tensor.rest().saturating_sub(tensor.sizes.median_of_movers()))
+        };
+        // The median sets every site's bound, so it comes before any tensor that has not changed much.
+        let of_whole = (self.change_of_median(), if self.median().is_some() { TOP_CLASS } else { 0 });
+        let doubts: Vec<_> = self.tensors.iter().map(of_tensor).chain([of_whole, (None, 0)]).collect();
+        let mut ballots: Vec<usize> = (0..doubts.len()).collect();
+        ballots.sort_by_key(|ballot| Reverse((causes.contains(ballot), doubts[*ballot])));
+        Ballots::first_of(ballots)
+    }
+
+    fn review(&self) -> Review {
+        let calibration = &self.encoding.calibration;
+        let mut causes = Vec::new();
+        let mut tensors = Vec::new();
+        for (index, tensor) in self.tensors.iter().enumerate() {
+            let next = for_another_attempt(tensor);
+            if tensor.is_too_tight() || tensor.is_too_coarse(tensor.greatest_likely_mean_norm(), next) {
+                causes.push(index);
+            }
+            tensors.push(next);
+        }
+        if causes.is_empty() && self.votes.outliers > self.tolerated {
+            self.make_room_for_some_outliers(&mut tensors);
+            causes.push(self.votes.outlier_ballot());
+        }
+        let median = calibration.median.or(self.median());
+        if median != calibration.median {
+            causes.push(self.votes.whole_ballot());
+        }
+        if causes.is_empty() {
+            return Review::Open(self.after_opening());
+        }
+        let is_first = calibration.tensors.is_empty();
+        let featherweight = if is_first { self.counted.featherweight() } else { calibration.featherweight };
+        let next = Calibration { tensors, median, featherweight, guard: None };
+        Review::Repeat(Repeat { next, ballots: self.doubtful_ballots(&causes) })
+    }
+
+    /// Different sites can be outliers in different tensors, and so be more than the charter lets us clip. This widens
+    /// the bounds that were exceeded least, one for each site too many.
+    fn make_room_for_some_outliers(&self, next: &mut [Learned]) {
+        let largest = |tensor: &Evidence| tensor.sizes.largest_without(0);
+        let can_widen = |tensor: &Evidence| tensor.clipped() > 0 && tensor.grid.learned.hold != Hold::Fixed;
+        let mut clipping: Vec<_> =
+            self.tensors.iter().zip(next).filter(|(tensor, _)| can_widen(tensor)).collect();
+        clipping.sort_by_key(|(tensor, _)| largest(tensor) - tensor.grid.learned.bound);
+        for (tensor, next) in clipping.into_iter().take((self.votes.outliers - self.tolerated) as usize) {
+            next.bound = next.bound.max(largest(tensor) + 2).min(TOP_CLASS);
+            next.hold = Hold::NoNarrower;
+        }
+    }
+
+    /// The median of this round's whole updates, if the study clips to it.
+    fn median(&self) -> Option<Median> {
+        let (class, position) = self.votes.whole.median();
+        let trusted = match self.encoding.calibration.median {
+            Some(previous) if self.change_of_median().is_none() => follow_down(previous.trusted, class),
+            _ => class,
+        };
+        matches!(self.encoding.clip_norm, ClipNorm::Median { .. }).then_some(Median {
+            class,
+            position,
+            trusted,
+        })
+    }
+
+    fn change_of_median(&self) -> Option<Class> {
+        large_change_of_median(self.encoding.calibration.median?.trusted, self.votes.whole.median().0)
+    }
+}
+
+/// What suits a tensor's votes, as far as its [`Hold`] allows.
+fn for_another_attempt(tensor: &Evidence) -> Learned {
+    let (previous, suitable) = (tensor.grid.learned, tensor.suitable(None));
+    // If most sites now exceed a fixed bound, they are no longer sending the updates that were opened.
+    let has_changed = tensor.sizes.median().0 > previous.bound;
+    let (bound, hold) = match previous.hold {
+        Hold::Fixed if !has_changed => (previous.bound, Hold::Fixed),
+        Hold::Free if !tensor.is_too_tight() => (suitable.bound, Hold::Free),
+        _ => (suitable.bound.max(previous.bound), Hold::NoNarrower),
+    };
+    // What an opened sum showed of the mean says more than the votes do.
+    let fineness = if previous.hold == Hold::Free {
+        suitable.fineness
+    } else {
+        suitable.fineness.max(previous.fineness)
+    };
+    Learned { bound, hold, fineness, ..suitable }
 }

@@ -13,7 +13,7 @@ use tari_bulletproofs_plus::generators::pedersen_gens::ExtensionDegree;
 use tari_bulletproofs_plus::ristretto::create_pedersen_gens_with_extension_degree;
 use zeroize::Zeroizing;
 
-use super::{Projection, Projector, ROWS};
+use super::{Probe, Projection, ROWS};
 use crate::kdf::Label;
 use crate::masks::Mask;
 use crate::proof::Purpose;
@@ -40,13 +40,13 @@ impl Edge {
     /// The true edge, if `opener` has truly opened it.
     pub fn opened(
         context: &[u8; 32],
-        projector: &Projector,
+        probe: &Probe,
         (opener, other): (End, End),
         opening: &Disclosure,
     ) -> Option<Self> {
         let agreed =
             opening.agreed(Purpose(Label::EdgeOpening, context), opener.key.point()?, other.key.point()?)?;
-        Some(Self::of(Mask::agreed(context, &agreed, opener, other), projector))
+        Some(Self::of(Mask::agreed(context, &agreed, opener, other), probe))
     }
 
     pub fn projection(&self) -> Projection {
@@ -58,11 +58,14 @@ impl Edge {
         Commitments::of(rows.map(|(row, &value)| commit(&value.into(), &self.blinding(row))))
     }
 
-    pub(crate) fn of(mask: Mask, projector: &Projector) -> Self {
-        let (blinding_key, adds) =
-            (Label::EdgeBlindings.bytes(&[mask.seed(), &projector.key]), mask.is_added());
+    pub(crate) fn of(mask: Mask, probe: &Probe) -> Self {
+        // Commitments to two projections of one mask must not share blindings, or their difference would show.
+        let ballots = probe.scope.ballots.0.map(u32::to_le_bytes);
+        let question: [&[u8]; 4] =
+            [mask.seed(), &probe.projector.key, ballots.as_flattened(), &[probe.scope.update.into()]];
+        let (blinding_key, adds) = (Label::EdgeBlindings.bytes(&question), mask.is_added());
         let added = if adds { mask } else { mask.negated() };
-        Self::new(projector.project_masks(&Masks(vec![added])), blinding_key, adds)
+        Self::new(probe.project_masks(&Masks(vec![added])), blinding_key, adds)
     }
 
     pub(super) fn blinding(&self, row: usize) -> Zeroizing<Scalar> {
@@ -75,9 +78,9 @@ impl Commitments {
         Self(points.map(|point| point.compress().0).collect())
     }
 
-    pub(super) fn points(&self) -> Option<Vec<RistrettoPoint>> {
-        let points = self.0.iter().map(|&point| CompressedRistretto(point).decompress());
-        (self.0.len() == ROWS).then(|| points.collect())?
+    pub(super) fn points(&self, rows: usize) -> Option<Vec<RistrettoPoint>> {
+        let points = self.0.iter().take(rows).map(|&point| CompressedRistretto(point).decompress());
+        (rows..=ROWS).contains(&self.0.len()).then(|| points.collect())?
     }
 }
 

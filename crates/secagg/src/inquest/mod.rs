@@ -1,4 +1,5 @@
-//! Finding the site that spoiled a sum, without seeing any honest site's update.
+//! The inquest, which is a blame protocol: it finds the site that spoiled a sum or forged votes, without showing any
+//! honest site's update.
 //!
 //! A [`Challenge`] that sites did not know when they uploaded selects a random [`Projection`] of each upload. The
 //! masks that unmasking opened are subtracted from it. For every other mask, both ends of its [`Edge`] commit to its
@@ -6,6 +7,7 @@
 //! [`Smallness`] proof shows that it is within [`Bounds`]. `docs/inquest.md` is the specification.
 
 mod edge;
+mod probe;
 mod projection;
 mod sketch;
 mod smallness;
@@ -13,6 +15,7 @@ mod smallness;
 mod tests;
 
 pub use edge::{Commitments, Edge};
-pub use projection::{Bounds, Challenge, Projection, Projector, ROWS, Shape};
+pub use probe::{Ballots, Probe, Scope};
+pub use projection::{Bounds, Challenge, Projection, Projections, Projector, ROWS, Shape};
 pub use sketch::{BLOCK_WORDS, Sketch};
 pub use smallness::{Claim, Smallness};

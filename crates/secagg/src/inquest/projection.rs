@@ -1,52 +1,61 @@
 //! What is projected, onto how many rows, and how large each row may be.
 
 use std::fmt;
-use std::ops::{Add, Range, Sub};
+use std::ops::{Add, Range, RangeInclusive, Sub};
 
 use serde::{Deserialize, Serialize};
 
 use super::{BLOCK_WORDS, Sketch};
-use crate::Masks;
-use crate::encoding::TENSOR_WORDS;
+use crate::encoding::{BALLOT_WORDS, CHECK_WORDS, Lanes, votes};
 use crate::expand::{Sign, expand};
 use crate::kdf::Label;
 
 pub const ROWS: usize = 64;
 
 /// Each kind of word has rows of its own, or the slack that large ones need would hide a lie in small ones.
-pub(super) const ELEMENT_ROWS: Range<usize> = 0..30;
-pub(super) const LIMB_ROWS: Range<usize> = 30..46;
-pub(super) const CONTROL_ROWS: Range<usize> = 46..62;
-pub(super) const EXACT_ROWS: Range<usize> = 62..ROWS;
+pub(super) const VOTE_ROWS: Range<usize> = 0..2 * ROWS_PER_BALLOT;
+pub(super) const ELEMENT_ROWS: Range<usize> = 16..42;
+pub(super) const LIMB_ROWS: Range<usize> = 42..52;
+pub(super) const CHECK_ROWS: Range<usize> = 52..ROWS;
+
+/// A ballot's first row adds up all its words, and each other row a random half of them.
+pub(super) const ROWS_PER_BALLOT: usize = 8;
 
 /// Selects the rows. A site that knew it before uploading could hide anything, so it prints redacted.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Challenge(pub [u8; 32]);
 
-/// Where an upload's kinds of words lie, in their order.
+/// Where an upload's kinds of words lie. Its extra words and its densities are not projected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
     pub elements: u32,
     pub limbs: u32,
-    /// The evaluation's words, which are not projected.
-    pub extra: u32,
+    pub extra_words: u32,
     /// How many tensors the votes are about.
     pub tensors: u32,
 }
 
-/// The most that one site's words may project to, in each group of rows.
+/// The most that one site's elements and low limbs may project to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bounds {
     elements: u32,
     limbs: u32,
-    control: u32,
 }
 
 /// One word for each row, modulo 2^32. It is in halves because serde stops at arrays of 32.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Projection([[u32; ROWS / 2]; 2]);
 
-/// The linear map that a challenge selects.
+/// All that a node keeps of an upload in case of an inquest.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Projections {
+    /// Its vote rows are zero.
+    pub(super) update: Projection,
+    /// The rows of every ballot, since nobody knows yet which will be in doubt.
+    pub(super) ballots: Vec<[u32; ROWS_PER_BALLOT]>,
+}
+
+/// The linear maps that a challenge selects.
 #[derive(Clone, Copy)]
 pub struct Projector {
     pub(super) key: [u8; 32],
@@ -62,28 +71,34 @@ pub(super) enum Coins {
     Scatter,
     Elements,
     Limbs,
-    Control,
-    Exact,
+    Ballots,
+    Checks,
 }
 
 impl Shape {
     /// The length of an upload.
     pub fn words(&self) -> usize {
-        self.elements as usize + self.tail_words()
+        self.vote_words().end
     }
 
-    /// Where the votes lie. They are the last words of an upload.
+    /// Where the votes lie. They are the last words of an upload, and begin with the ballots.
     pub fn vote_words(&self) -> Range<usize> {
-        self.elements as usize + self.limbs as usize + self.extra as usize..self.words()
+        let first = self.update_words() + self.extra_words as usize;
+        first..first + votes::words(self.tensors as usize)
     }
 
     /// Projecting a shape from elsewhere that is not could take all the memory.
     pub fn is_plausible(&self) -> bool {
-        self.tail_words() <= 1 << 26
+        self.limbs <= self.elements && self.tensors <= 1 << 20
     }
 
-    pub(super) fn tail_words(&self) -> usize {
-        self.limbs as usize + self.extra as usize + self.tensors as usize * TENSOR_WORDS + 1
+    /// The number of elements, low limbs and check words, with which an upload begins.
+    pub(super) fn update_words(&self) -> usize {
+        self.elements as usize + self.limbs as usize + CHECK_WORDS
+    }
+
+    pub(super) fn ballots(&self) -> usize {
+        votes::ballots(self.tensors as usize)
     }
 }
 
@@ -92,15 +107,27 @@ impl Bounds {
     pub(crate) const SLACK: f64 = 6.0;
 
     /// From the largest norms of an honest site's words. A bound of half the ring proves nothing, but is valid.
-    pub(crate) fn for_norms(elements: f64, limbs: f64, control: f64) -> Self {
+    pub(crate) fn for_norms(elements: f64, limbs: f64) -> Self {
         let bound = |norm: f64| ((Self::SLACK * norm).ceil() as i32).cast_unsigned();
-        Self { elements: bound(elements), limbs: bound(limbs), control: bound(control) }
+        Self { elements: bound(elements), limbs: bound(limbs) }
     }
 
-    pub fn of_row(&self, row: usize) -> u32 {
-        let groups = [(ELEMENT_ROWS, self.elements), (LIMB_ROWS, self.limbs), (CONTROL_ROWS, self.control)];
-        let bound = groups.into_iter().find(|(rows, _)| rows.contains(&row)).map_or(0, |(_, bound)| bound);
-        bound.min(i32::MAX.cast_unsigned())
+    /// The values that an honest site's row can have.
+    pub fn of_row(&self, row: usize) -> RangeInclusive<i32> {
+        let either_way = |bound: u32| {
+            let bound = i32::try_from(bound).unwrap_or(i32::MAX);
+            -bound..=bound
+        };
+        match row {
+            _ if VOTE_ROWS.contains(&row) => Self::of_vote_row(row),
+            _ if ELEMENT_ROWS.contains(&row) => either_way(self.elements),
+            _ if LIMB_ROWS.contains(&row) => either_way(self.limbs),
+            _ => 0..=0,
+        }
+    }
+
+    pub(super) fn of_vote_row(row: usize) -> RangeInclusive<i32> {
+        if row.is_multiple_of(ROWS_PER_BALLOT) { 1..=1 } else { 0..=1 }
     }
 }
 
@@ -120,13 +147,9 @@ impl Projection {
 
 impl Projector {
     pub fn new(challenge: &Challenge, shape: Shape) -> Self {
-        let Shape { elements, limbs, extra, tensors } = shape;
-        let sizes = [elements, limbs, extra, tensors].map(u32::to_le_bytes);
-        Self {
-            key: Label::Projection.bytes(&[&challenge.0, sizes.as_flattened()]),
-            shape,
-            block: BLOCK_WORDS,
-        }
+        let counts = [shape.elements, shape.limbs, shape.extra_words, shape.tensors].map(u32::to_le_bytes);
+        let parts: [&[u8]; 2] = [&challenge.0, counts.as_flattened()];
+        Self { key: Label::Projection.bytes(&parts), shape, block: BLOCK_WORDS }
     }
 
     /// For words that come a block at a time.
@@ -134,40 +157,29 @@ impl Projector {
         Sketch::new(*self)
     }
 
-    pub fn project(&self, words: &[u32]) -> Projection {
+    pub fn project(&self, words: &[u32]) -> Projections {
         let mut sketch = self.sketch();
         words.chunks(self.block).for_each(|block| sketch.absorb(block));
         sketch.finish()
     }
 
-    /// An upload's projection, with the open masks that `cancel` cancels taken out, and with the exact rows less
-    /// what they should be. For an honest site, only its masks with counted neighbours keep this from being small.
-    pub fn residue(&self, upload: Projection, cancel: &Masks) -> Projection {
-        let mut expected = Projection::default();
-        self.add_exact_rows(&vec![1; self.shape.tensors as usize], &mut expected);
-        upload + self.project_masks(cancel) - expected
+    pub(super) fn ballot_rows(&self, ballot: usize, words: &[u32; BALLOT_WORDS]) -> [u32; ROWS_PER_BALLOT] {
+        let mut coins = [0; BALLOT_WORDS];
+        self.draw(Coins::Ballots, ballot * BALLOT_WORDS, &mut coins);
+        std::array::from_fn(|row| {
+            let chosen = words.iter().zip(coins).filter(|(_, coin)| row == 0 || (coin >> row) & 1 == 1);
+            chosen.fold(0, |total: u32, (word, _)| total.wrapping_add(*word))
+        })
     }
 
-    pub(super) fn project_masks(&self, masks: &Masks) -> Projection {
-        let (mut sketch, words) = (self.sketch(), self.shape.words());
-        let mut block = zeroize::Zeroizing::new(vec![0; self.block.min(words)]);
-        for first in (0..words).step_by(self.block) {
-            let block = &mut block[..self.block.min(words - first)];
-            block.fill(0);
-            masks.apply(first, block);
-            sketch.absorb(block);
-        }
-        sketch.finish()
-    }
-
-    /// `sums` are those of each tensor's class words.
-    pub(super) fn add_exact_rows(&self, sums: &[u32], projection: &mut Projection) {
-        let mut coefficients = vec![0; sums.len()];
-        for (index, row) in projection.rows_mut()[EXACT_ROWS].iter_mut().enumerate() {
-            self.draw(Coins::Exact, index * sums.len(), &mut coefficients);
+    /// Random multiples of the lanes' totals, which are all zero in an honest upload.
+    pub(super) fn check_rows(&self, lanes: &Lanes, rows: &mut [u32]) {
+        let mut coefficients = [0; CHECK_WORDS];
+        for (index, row) in rows.iter_mut().enumerate() {
+            self.draw(Coins::Checks, index * CHECK_WORDS, &mut coefficients);
             let terms =
-                sums.iter().zip(&coefficients).map(|(sum, coefficient)| sum.wrapping_mul(*coefficient));
-            *row = terms.fold(*row, u32::wrapping_add);
+                lanes.iter().zip(coefficients).map(|(total, coefficient)| total.wrapping_mul(coefficient));
+            *row = terms.fold(0, u32::wrapping_add);
         }
     }
 

@@ -1,18 +1,20 @@
 //! Computes a projection in one pass. Every upload of every round goes through this, so it must be cheap.
 //!
 //! Dense rows over millions of words would not be. So elements are first scattered into buckets, in a way that
-//! vector instructions can follow: a random rotation for each block, and a random sign and lane for each word.
+//! vector instructions can follow: a random rotation for each block, and a random sign and side for each word.
+
+use std::ops::Range;
 
 use multiversion::multiversion;
 
-use super::projection::{CONTROL_ROWS, Coins, ELEMENT_ROWS, LIMB_ROWS};
-use super::{Projection, Projector};
-use crate::encoding::TENSOR_WORDS;
+use super::projection::{CHECK_ROWS, Coins, ELEMENT_ROWS, LIMB_ROWS};
+use super::{Projection, Projections, Projector};
+use crate::encoding::{BALLOT_WORDS, CHECK_WORDS, Lanes, add_to_lanes};
 
 /// Two errors of 2^31 cancel if they fall in one bucket, which a cheat can make as likely as 1 in twice this.
 pub const BLOCK_WORDS: usize = 1 << 16;
 
-/// One random word has a sign and a lane for this many words, one in each stripe of a block.
+/// One random word has a sign and a side for this many words, one in each stripe of a block.
 const STRIPES: usize = 16;
 /// Words that dense rows take at a time: they stay in the first-level cache with their coins.
 const TILE_WORDS: usize = 2048;
@@ -21,45 +23,48 @@ const TILE_WORDS: usize = 2048;
 pub struct Sketch {
     projector: Projector,
     absorbed: usize,
-    /// Two lanes of a block each, or the elements themselves if they fit.
+    /// Two sides of a block each, or the elements themselves if they fit.
     buckets: Vec<u32>,
-    /// The words after the elements.
-    tail: Vec<u32>,
+    limbs: Vec<u32>,
+    lanes: Lanes,
+    ballots: Vec<u32>,
     coins: Vec<u32>,
 }
 
 impl Sketch {
-    /// Takes the next [`BLOCK_WORDS`] words, or all that are left. Words beyond the shape are ignored.
+    /// Takes the next [`BLOCK_WORDS`] words, or all that are left.
     pub fn absorb(&mut self, block: &[u32]) {
         let (shape, first) = (self.projector.shape, self.absorbed);
-        let (elements, rest) =
-            block.split_at(block.len().min((shape.elements as usize).saturating_sub(first)));
+        let within = |words: Range<usize>| {
+            let index = |word: usize| word.saturating_sub(first).min(block.len());
+            &block[index(words.start)..index(words.end)]
+        };
+        let (first_limb, first_ballot) = (shape.elements as usize, shape.vote_words().start);
+        let elements = within(0..first_limb);
         if self.coins.is_empty() {
             self.buckets.extend(elements);
         } else if !elements.is_empty() {
             self.scatter(first / self.projector.block, elements);
         }
-        self.tail.extend(rest.iter().take(shape.tail_words() - self.tail.len()));
+        self.limbs.extend(within(first_limb..first_limb + shape.limbs as usize));
+        add_to_lanes(&mut self.lanes, first, within(0..shape.update_words()));
+        self.ballots.extend(within(first_ballot..first_ballot + shape.ballots() * BALLOT_WORDS));
         self.absorbed += block.len();
     }
 
     /// Missing words count as zeros.
-    pub fn finish(mut self) -> Projection {
-        let shape = self.projector.shape;
-        self.tail.resize(shape.tail_words(), 0);
-        let (limbs, rest) = self.tail.split_at(shape.limbs as usize);
-        let (tensors, clipping) = rest[shape.extra as usize..].as_chunks::<TENSOR_WORDS>();
-        let densities = tensors.iter().map(|[.., density]| *density);
-        let classes = || tensors.iter().map(|[classes @ .., _]| classes);
-        let limbs: Vec<_> = limbs.iter().copied().chain(densities).collect();
-        let control: Vec<_> = classes().flatten().chain(clipping).copied().collect();
-        let sums: Vec<_> = classes().map(|words| words.iter().copied().fold(0, u32::wrapping_add)).collect();
+    pub fn finish(mut self) -> Projections {
+        self.ballots.resize(self.projector.shape.ballots() * BALLOT_WORDS, 0);
+        let ballots = self.ballots.as_chunks().0.iter().enumerate();
+        let ballots = ballots.map(|(ballot, words)| self.projector.ballot_rows(ballot, words)).collect();
+        Projections { update: self.update_rows(), ballots }
+    }
 
+    pub(super) fn update_rows(&self) -> Projection {
         let mut projection = Projection::default();
         self.add_dense_rows(Coins::Elements, &self.buckets, &mut projection.rows_mut()[ELEMENT_ROWS]);
-        self.add_dense_rows(Coins::Limbs, &limbs, &mut projection.rows_mut()[LIMB_ROWS]);
-        self.add_dense_rows(Coins::Control, &control, &mut projection.rows_mut()[CONTROL_ROWS]);
-        self.projector.add_exact_rows(&sums, &mut projection);
+        self.add_dense_rows(Coins::Limbs, &self.limbs, &mut projection.rows_mut()[LIMB_ROWS]);
+        self.projector.check_rows(&self.lanes, &mut projection.rows_mut()[CHECK_ROWS]);
         projection
     }
 
@@ -71,7 +76,9 @@ impl Sketch {
             projector,
             absorbed: 0,
             buckets: zeros(2 * block),
-            tail: Vec::new(),
+            limbs: Vec::new(),
+            lanes: [0; CHECK_WORDS],
+            ballots: Vec::new(),
             coins: zeros(block / STRIPES),
         }
     }
@@ -88,7 +95,7 @@ impl Sketch {
             let unaligned = left[start..].as_ptr().align_offset(64).min(fits);
             for part in [0..unaligned, unaligned..fits, fits..words.len()] {
                 let first = (start + part.start) % block;
-                add_to_lanes(
+                add_to_sides(
                     &words[part.clone()],
                     &self.coins[part],
                     bit,
@@ -110,9 +117,9 @@ impl Sketch {
     }
 }
 
-/// Bit `bit` of each coin negates its word, and the next bit sends it to the right lane.
+/// Bit `bit` of each coin negates its word, and the next bit sends it to the right side.
 #[multiversion(targets("x86_64+avx512f", "x86_64+avx2"))]
-fn add_to_lanes(words: &[u32], coins: &[u32], bit: u32, left: &mut [u32], right: &mut [u32]) {
+fn add_to_sides(words: &[u32], coins: &[u32], bit: u32, left: &mut [u32], right: &mut [u32]) {
     for ((word, coin), (left, right)) in words.iter().zip(coins).zip(left.iter_mut().zip(right)) {
         let (negate, is_right) = (spread(*coin, bit), spread(*coin, bit + 1));
         let signed = (word ^ negate).wrapping_sub(negate);

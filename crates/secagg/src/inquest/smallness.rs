@@ -1,9 +1,10 @@
 //! The proof that a residue, less the committed masks, is small modulo 2^32.
 //!
 //! In each row the residue less the masks is `v + 2^32 carry` over the integers. The site commits to the carry,
-//! which fixes a commitment to `v`, and proves with Bulletproofs+ that `bound + v`, `bound - v` and the shifted carry
+//! which fixes a commitment to `v`, and proves with Bulletproofs+ that `v - least`, `most - v` and the shifted carry
 //! each have 32 bits.
 
+use std::ops::RangeInclusive;
 use std::sync::LazyLock;
 
 use curve25519_dalek::{RistrettoPoint, Scalar};
@@ -20,21 +21,23 @@ use tari_bulletproofs_plus::ristretto::RistrettoRangeProof;
 use zeroize::Zeroizing;
 
 use super::edge::{commit, generators};
+use super::projection::VOTE_ROWS;
 use super::{Bounds, Commitments, Edge, Projection, ROWS};
 
 /// What a site is asked to prove.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claim {
-    /// See [`Projector::residue`](super::Projector::residue).
+    /// See [`Probe::residue`](super::Probe::residue).
     pub residue: Projection,
-    pub bounds: Bounds,
+    /// `None` if the inquest asks only about votes.
+    pub bounds: Option<Bounds>,
 }
 
 /// Shows that a claim is true, and nothing more. The default shows nothing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Smallness {
     carries: Commitments,
-    pub(super) ranges: [ByteBuf; ROWS * VALUES_PER_ROW / VALUES_PER_PROOF],
+    pub(super) ranges: Vec<ByteBuf>,
 }
 
 /// The library keeps 20 KiB of tables for each bit of a proof, so one proof of everything would take 160 MiB.
@@ -50,6 +53,16 @@ static PARAMETERS: LazyLock<RangeParameters<RistrettoPoint>> = LazyLock::new(|| 
 /// A value in 32 bits, and the blinding of its commitment.
 type Opened = (u32, Zeroizing<Scalar>);
 
+impl Claim {
+    /// The values that each row in the inquest's scope may have.
+    pub fn ranges(&self) -> Vec<RangeInclusive<i32>> {
+        match self.bounds {
+            Some(bounds) => (0..ROWS).map(|row| bounds.of_row(row)).collect(),
+            None => VOTE_ROWS.map(Bounds::of_vote_row).collect(),
+        }
+    }
+}
+
 impl Smallness {
     /// `None` if the claim is false. `binding` must name the round, the challenge and the site.
     pub fn prove(
@@ -58,7 +71,9 @@ impl Smallness {
         edges: &[Edge],
         rng: &mut impl CryptoRng,
     ) -> Option<Self> {
-        let rows: Vec<_> = (0..ROWS).map(|row| open_row(row, claim, edges, rng)).collect::<Option<_>>()?;
+        let ranges = claim.ranges().into_iter().enumerate();
+        let rows: Vec<_> =
+            ranges.map(|(row, range)| open_row(row, range, claim, edges, rng)).collect::<Option<_>>()?;
         let point = |(value, blinding): &Opened| commit(&(*value).into(), blinding);
         let prove = |(index, values): (usize, &[Opened])| {
             let open = |(value, blinding): &Opened| CommitmentOpening::new((*value).into(), vec![**blinding]);
@@ -79,9 +94,7 @@ impl Smallness {
                 .chunks(VALUES_PER_PROOF)
                 .enumerate()
                 .map(prove)
-                .collect::<Option<Vec<_>>>()?
-                .try_into()
-                .ok()?,
+                .collect::<Option<_>>()?,
         })
     }
 
@@ -94,6 +107,9 @@ impl Smallness {
     ) -> bool {
         let verify = |points: Vec<RistrettoPoint>| {
             let statements: Vec<_> = points.chunks(VALUES_PER_PROOF).map(statement).collect::<Option<_>>()?;
+            if self.ranges.len() != statements.len() {
+                return None;
+            }
             let proofs = self.ranges.iter().map(|bytes| RistrettoRangeProof::from_bytes(bytes).ok());
             let proofs: Vec<_> = proofs.collect::<Option<_>>()?;
             let mut transcripts: Vec<_> =
@@ -117,24 +133,30 @@ impl Smallness {
     ) -> Option<Vec<RistrettoPoint>> {
         let public = |value: u64| RistrettoPoint::mul_base(&value.into());
         let shift = CARRY_SHIFT.cast_unsigned() << 32;
+        let ranges = claim.ranges();
         let mut rows: Vec<_> =
-            claim.residue.rows().iter().map(|&row| public(u64::from(row) + shift)).collect();
+            claim.residue.rows()[..ranges.len()].iter().map(|&row| public(u64::from(row) + shift)).collect();
         for (commitments, adds) in edges {
-            for (row, mask) in rows.iter_mut().zip(commitments.points()?) {
+            for (row, mask) in rows.iter_mut().zip(commitments.points(ranges.len())?) {
                 *row -= if adds { mask } else { -mask };
             }
         }
-        let points =
-            rows.into_iter().zip(self.carries.points()?).enumerate().flat_map(|(index, (row, carry))| {
-                let (small, bound) = (row - carry * ring_size(), public(claim.bounds.of_row(index).into()));
-                [bound + small, bound - small, carry]
-            });
+        let signed = |value: i32| {
+            let magnitude = public(value.unsigned_abs().into());
+            if value < 0 { -magnitude } else { magnitude }
+        };
+        let rows = rows.into_iter().zip(self.carries.points(ranges.len())?).zip(ranges);
+        let points = rows.flat_map(|((row, carry), range)| {
+            let small = row - carry * ring_size();
+            [small - signed(*range.start()), signed(*range.end()) - small, carry]
+        });
         Some(points.collect())
     }
 }
 
 fn open_row(
     row: usize,
+    range: RangeInclusive<i32>,
     claim: &Claim,
     edges: &[Edge],
     rng: &mut impl CryptoRng,
@@ -145,13 +167,13 @@ fn open_row(
         total -= if edge.adds { mask } else { -mask };
         *blinding -= if edge.adds { *mask_blinding } else { -*mask_blinding };
     }
-    let (small, bound) = (i64::from(total as i32), i64::from(claim.bounds.of_row(row)));
+    let (small, least, most) = (i64::from(total as i32), i64::from(*range.start()), i64::from(*range.end()));
     let (carry, carry_blinding) =
         (((total - small) >> 32) + CARRY_SHIFT, Zeroizing::new(Scalar::random(rng)));
     *blinding -= *carry_blinding * ring_size();
     let negated = Zeroizing::new(-*blinding);
     let fit = |value: i64| u32::try_from(value).ok();
-    Some([(fit(bound + small)?, blinding), (fit(bound - small)?, negated), (fit(carry)?, carry_blinding)])
+    Some([(fit(small - least)?, blinding), (fit(most - small)?, negated), (fit(carry)?, carry_blinding)])
 }
 
 fn ring_size() -> Scalar {

@@ -2,37 +2,54 @@
 
 use rand::prelude::*;
 
-use super::projection::ELEMENT_ROWS;
+use super::projection::{CHECK_ROWS, ELEMENT_ROWS, VOTE_ROWS};
 use super::*;
+use crate::encoding::{BALLOT_WORDS, CHECK_WORDS};
 use crate::{End, Masks, Secrets};
 
 const CONTEXT: [u8; 32] = [9; 32];
-const SHAPE: Shape = Shape { elements: 1000, limbs: 10, extra: 0, tensors: 2 };
-const CLASS_WORD: usize = 1010;
+const SHAPE: Shape = Shape { elements: 1000, limbs: 10, extra_words: 0, tensors: 0 };
+const SCOPE: Scope = Scope { ballots: Ballots([0, 1]), update: true };
+const FIRST_BALLOT: usize = 1010 + CHECK_WORDS;
+/// The word that the honest site sets in its first ballot.
+const VOTE: usize = FIRST_BALLOT + 40;
 const TOP_BIT: u32 = 1 << 31;
 
 /// Every element is ±1000.
 const NORM: f64 = 31_623.0;
 
 fn bounds() -> Bounds {
-    Bounds::for_norms(NORM, 32768.0 * 12f64.sqrt(), 3f64.sqrt())
+    Bounds::for_norms(NORM, 65536.0 * 10f64.sqrt())
 }
 
 fn honest_words(rng: &mut SmallRng) -> Vec<u32> {
-    let mut words = vec![0; SHAPE.words()];
+    let mut words = vec![0; FIRST_BALLOT + 2 * BALLOT_WORDS];
     words[..1010].fill_with(|| if rng.random() { 1000 } else { 1000u32.wrapping_neg() });
-    (words[CLASS_WORD + 40], words[CLASS_WORD + 97 + 50]) = (1, 1);
+    (words[VOTE], words[FIRST_BALLOT + BALLOT_WORDS + 50]) = (1, 1);
+    mend_check_words(&mut words);
     words
 }
 
-/// With blocks of 32 words, so that these few are scattered as a large model's are.
-fn weak_projector(rng: &mut SmallRng) -> Projector {
-    Projector { block: 32, ..Projector::new(&Challenge(rng.random()), SHAPE) }
+fn mend_check_words(words: &mut [u32]) {
+    for check in 1010..FIRST_BALLOT {
+        let lane = (check % CHECK_WORDS..1010).step_by(CHECK_WORDS);
+        words[check] = lane.fold(0, |total: u32, index| total.wrapping_sub(words[index]));
+    }
 }
 
-fn passes(projector: &Projector, words: &[u32], rows: std::ops::Range<usize>) -> bool {
-    let residue = projector.residue(projector.project(words), &Masks::default());
-    rows.into_iter().all(|row| residue.rows()[row].cast_signed().unsigned_abs() <= bounds().of_row(row))
+/// With blocks of 32 words, so that these few are scattered as a large model's are.
+fn weak_probe(rng: &mut SmallRng) -> Probe {
+    Projector { block: 32, ..Projector::new(&Challenge(rng.random()), SHAPE) }.probe(SCOPE)
+}
+
+/// The first `count` element rows.
+fn element_rows(count: usize) -> std::ops::Range<usize> {
+    ELEMENT_ROWS.start..ELEMENT_ROWS.start + count
+}
+
+fn passes(probe: &Probe, words: &[u32], rows: std::ops::Range<usize>) -> bool {
+    let residue = probe.residue(&probe.projector.project(words), &Masks::default());
+    rows.into_iter().all(|row| bounds().of_row(row).contains(&residue.rows()[row].cast_signed()))
 }
 
 /// The share of 40,000 challenges that the tampered words pass in these rows.
@@ -41,7 +58,7 @@ fn luck(rows: std::ops::Range<usize>, tamper: impl Fn(&mut [u32])) -> f64 {
     let mut words = honest_words(&mut rng);
     tamper(&mut words);
     let share =
-        (0..40_000).filter(|_| passes(&weak_projector(&mut rng), &words, rows.clone())).count() as f64 / 4e4;
+        (0..40_000).filter(|_| passes(&weak_probe(&mut rng), &words, rows.clone())).count() as f64 / 4e4;
     println!("rows {rows:?}: {share}");
     share
 }
@@ -61,15 +78,16 @@ fn end(place: u32) -> End {
 }
 
 impl Witness {
-    fn new(projector: &Projector, mut words: Vec<u32>) -> Self {
+    fn new(probe: &Probe, mut words: Vec<u32>) -> Self {
         let (own, neighbours) = (secrets(1), [end(0), end(2)]);
         let pairwise = own.pairwise_masks(&CONTEXT, 1, &neighbours.map(|end| (end.place, end.key))).unwrap();
         let open = own.own_masks(&CONTEXT, 1, SHAPE.vote_words().start);
         pairwise.and(open.clone()).apply(0, &mut words);
         let cancel = open.negated();
-        let claim =
-            Claim { residue: projector.residue(projector.project(&words), &cancel), bounds: bounds() };
-        Self { claim, edges: neighbours.map(|other| own.edge(&CONTEXT, projector, 1, other).unwrap()).into() }
+        let residue = probe.residue(&probe.projector.project(&words), &cancel);
+        assert_eq!(residue, probe.residue_of_words(&words, &cancel));
+        let claim = Claim { residue, bounds: probe.scope.update.then(bounds) };
+        Self { claim, edges: neighbours.map(|other| own.edge(&CONTEXT, probe, 1, other).unwrap()).into() }
     }
 
     fn prove(&self) -> Option<Smallness> {
@@ -90,7 +108,8 @@ fn a_projection_is_linear_whether_or_not_its_words_are_scattered() {
         let projector = Projector::new(&Challenge([1; 32]), shape);
         let [a, b]: [Vec<u32>; 2] = [(); 2].map(|()| (0..shape.words()).map(|_| rng.random()).collect());
         let sum: Vec<_> = a.iter().zip(&b).map(|(a, b)| a.wrapping_add(*b)).collect();
-        assert_eq!(projector.project(&a) + projector.project(&b), projector.project(&sum));
+        let rows = |words| projector.probe(SCOPE).residue(&projector.project(words), &Masks::default());
+        assert_eq!(rows(&a) + rows(&b), rows(&sum));
     }
 }
 
@@ -100,7 +119,7 @@ fn an_error_in_any_one_word_shows() {
     let mut words = honest_words(&mut rng);
     for index in 0..words.len() {
         words[index] ^= TOP_BIT;
-        assert!(!passes(&weak_projector(&mut rng), &words, 0..ROWS), "word {index}");
+        assert!(!passes(&weak_probe(&mut rng), &words, 0..ROWS), "word {index}");
         words[index] ^= TOP_BIT;
     }
 }
@@ -108,14 +127,18 @@ fn an_error_in_any_one_word_shows() {
 #[test]
 fn honest_words_at_their_bound_always_pass() {
     assert_eq!(luck(0..ROWS, |_| ()), 1.0);
-    assert_eq!(luck(0..ROWS, |words| words[..1000].fill(1000)), 1.0);
+    let all_alike = |words: &mut [u32]| {
+        words[..1000].fill(1000);
+        mend_check_words(words);
+    };
+    assert_eq!(luck(0..ROWS, all_alike), 1.0);
 }
 
 #[test]
 fn a_flipped_top_bit_passes_each_row_half_the_time() {
     for rows in 1..=4 {
         let bound = 0.5f64.powi(rows);
-        assert!((luck(0..rows as usize, |words| words[7] ^= TOP_BIT) / bound - 1.0).abs() < 0.06);
+        assert!((luck(element_rows(rows as usize), |words| words[7] ^= TOP_BIT) / bound - 1.0).abs() < 0.06);
     }
 }
 
@@ -132,21 +155,53 @@ fn top_bits_in_two_blocks_cancel_once_in_twice_the_blocks_length() {
 #[test]
 fn a_tenfold_update_passes_each_row_three_times_in_five() {
     let boost = |words: &mut [u32]| words[..1000].iter_mut().for_each(|word| *word = word.wrapping_mul(10));
-    assert!((luck(0..1, boost) / 0.604 - 1.0).abs() < 0.1);
-    assert!((luck(0..4, boost) / 0.604f64.powi(4) - 1.0).abs() < 0.1);
+    assert!((luck(element_rows(1), boost) / 0.604 - 1.0).abs() < 0.1);
+    assert!((luck(element_rows(4), boost) / 0.604f64.powi(4) - 1.0).abs() < 0.1);
     assert!(luck(ELEMENT_ROWS, boost) < 1e-3);
 }
 
 #[test]
-fn a_second_vote_in_the_class_words_fails_the_exact_rows() {
-    assert_eq!(luck(0..ROWS, |words| words[CLASS_WORD + 41] = 1), 0.0);
+fn a_word_that_is_off_by_one_fails_the_check_rows() {
+    assert_eq!(luck(CHECK_ROWS, |words| words[7] += 1), 0.0);
+}
+
+#[test]
+fn a_second_vote_or_none_always_fails() {
+    assert_eq!(luck(VOTE_ROWS, |words| words[VOTE + 1] = 1), 0.0);
+    assert_eq!(luck(VOTE_ROWS, |words| words[VOTE] = 0), 0.0);
+}
+
+#[test]
+fn moving_other_sites_votes_passes_once_in_128_times_and_the_subtlest_forgery_once_in_seven() {
+    let moving = |votes: u32| {
+        move |words: &mut [u32]| (words[VOTE], words[VOTE + 20]) = (votes.wrapping_neg(), votes + 1)
+    };
+    assert!((luck(VOTE_ROWS, moving(1)) * 128.0 - 1.0).abs() < 0.2);
+    assert!((luck(VOTE_ROWS, moving(15)) * 128.0 - 1.0).abs() < 0.2);
+    let split = |words: &mut [u32]| (words[VOTE], words[VOTE + 20], words[VOTE + 21]) = (u32::MAX, 1, 1);
+    assert!((luck(VOTE_ROWS, split) / 0.75f64.powi(7) - 1.0).abs() < 0.1);
+}
+
+#[test]
+fn an_inquest_on_votes_alone_ignores_the_update_and_refuses_a_forged_ballot() {
+    let mut rng = SmallRng::seed_from_u64(7);
+    let (probe, mut words) = (weak_probe(&mut rng), honest_words(&mut rng));
+    let probe = probe.projector.probe(Scope { update: false, ..SCOPE });
+    words[3] = 1 << 20;
+    let mut witness = Witness::new(&probe, words.clone());
+    let proof = witness.prove().unwrap();
+    assert!(witness.is_shown_by(&proof));
+    witness.claim.bounds = Some(bounds());
+    assert!(!witness.is_shown_by(&proof));
+    words[VOTE + 1] = 1;
+    assert!(Witness::new(&probe, words).prove().is_none());
 }
 
 #[test]
 fn a_proof_holds_for_its_own_claim_edges_and_binding_alone() {
     let mut rng = SmallRng::seed_from_u64(3);
-    let (projector, words) = (weak_projector(&mut rng), honest_words(&mut rng));
-    let mut witness = Witness::new(&projector, words.clone());
+    let (probe, words) = (weak_probe(&mut rng), honest_words(&mut rng));
+    let mut witness = Witness::new(&probe, words.clone());
     let proof = witness.prove().unwrap();
     assert!(witness.is_shown_by(&proof));
     assert!(!witness.is_shown_by(&Smallness::default()));
@@ -164,7 +219,7 @@ fn a_proof_holds_for_its_own_claim_edges_and_binding_alone() {
 #[test]
 fn a_damaged_proof_fails_without_a_panic() {
     let mut rng = SmallRng::seed_from_u64(6);
-    let witness = Witness::new(&weak_projector(&mut rng), honest_words(&mut rng));
+    let witness = Witness::new(&weak_probe(&mut rng), honest_words(&mut rng));
     let proof = witness.prove().unwrap();
     for turn in 0..150 {
         let mut damaged = proof.clone();
@@ -184,28 +239,27 @@ fn a_damaged_proof_fails_without_a_panic() {
 #[test]
 fn garbage_cannot_be_proved_small_and_a_proof_of_wider_bounds_is_no_use() {
     let mut rng = SmallRng::seed_from_u64(4);
-    let (projector, mut words) = (weak_projector(&mut rng), honest_words(&mut rng));
+    let (probe, mut words) = (weak_probe(&mut rng), honest_words(&mut rng));
     words[3] = 1 << 20;
-    let mut witness = Witness::new(&projector, words);
+    mend_check_words(&mut words);
+    let mut witness = Witness::new(&probe, words);
     assert!(witness.prove().is_none());
-    witness.claim.bounds = Bounds::for_norms(1e12, 1e12, 1e12);
+    witness.claim.bounds = Some(Bounds::for_norms(1e12, 1e12));
     let proof = witness.prove().unwrap();
     assert!(witness.is_shown_by(&proof));
-    witness.claim.bounds = bounds();
+    witness.claim.bounds = Some(bounds());
     assert!(!witness.is_shown_by(&proof));
 }
 
 #[test]
 fn both_ends_and_whoever_sees_the_edge_opened_make_the_same_commitments() {
     let mut rng = SmallRng::seed_from_u64(5);
-    let projector = weak_projector(&mut rng);
-    let made = |projector, own, other| {
-        secrets(own).edge(&CONTEXT, projector, own, end(other)).unwrap().commitments()
-    };
-    assert_eq!(made(&projector, 1, 2), made(&projector, 2, 1));
+    let probe = weak_probe(&mut rng);
+    let made = |probe, own, other| secrets(own).edge(&CONTEXT, probe, own, end(other)).unwrap().commitments();
+    assert_eq!(made(&probe, 1, 2), made(&probe, 2, 1));
     let opening = secrets(2).open_edge(&CONTEXT, &end(1).key).unwrap();
-    let opened = |ends| Edge::opened(&CONTEXT, &projector, ends, &opening).map(|edge| edge.commitments());
-    assert_eq!(opened((end(2), end(1))), Some(made(&projector, 1, 2)));
+    let opened = |ends| Edge::opened(&CONTEXT, &probe, ends, &opening).map(|edge| edge.commitments());
+    assert_eq!(opened((end(2), end(1))), Some(made(&probe, 1, 2)));
     assert_eq!(opened((end(2), end(0))), None);
-    assert_ne!(made(&projector, 1, 2), made(&weak_projector(&mut rng), 1, 2));
+    assert_ne!(made(&probe, 1, 2), made(&weak_probe(&mut rng), 1, 2));
 }

@@ -3,6 +3,8 @@
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
+use wardround_secagg::encoding::ClipNorm;
+
 use crate::world::Dist::*;
 use crate::world::{Study, Tensor, tensor};
 
@@ -43,6 +45,40 @@ fn steady_drift_never_aborts() {
             assert_eq!(study.save_accurately(), 0);
         }
     }
+}
+
+#[test]
+fn a_tenfold_rise_or_fall_in_every_round_needs_no_repeat() {
+    for (enrolled, seed) in [(16, 1), (16, 2), (80, 3), (400, 4)] {
+        let tensors = [&mixed(enrolled)[..], &[tensor(Unrelated, 100_000, 1e-3)]].concat();
+        let mut study = Study::new(enrolled, &tensors, seed);
+        for factor in [1.0, 0.1, 0.1, 0.1, 10.0, 0.1, 10.0, 10.0, 1.0, 10.0] {
+            study.multiply(factor);
+            assert_eq!(study.save_accurately(), 0, "times {factor} with {enrolled} sites");
+        }
+    }
+}
+
+#[test]
+fn a_first_round_with_very_small_updates_needs_no_repeat_and_later_rounds_need_one_word() {
+    for enrolled in [16, 400] {
+        let mut study = Study::new(enrolled, &[tensor(Laplace, 200_000, 1e-8)], 1);
+        let [first, second] = [(); 2].map(|()| study.save());
+        assert!(first.aborts + second.aborts == 0 && first.error.max(second.error) < 1e-3);
+        assert!(first.words_per_parameter > 2.0);
+        assert!(enrolled == 16 || second.words_per_parameter < 1.01, "{second:?}");
+    }
+}
+
+#[test]
+fn updates_that_cancel_are_repeated_more_finely_until_their_mean_is_accurate() {
+    let mut study = Study::new(8, &[tensor(Constant, 20_000, 1e-3)], 1);
+    study.weights.fill(1000);
+    study.save_accurately();
+    // One of the four counted sites all but undoes the other three.
+    study.exaggerate = (1, -2.99999);
+    let saved = study.save();
+    assert!(saved.error < 1e-3 && saved.opened_in_vain == 1, "{saved:?}");
 }
 
 #[test]
@@ -125,7 +161,7 @@ fn sites_that_weigh_next_to_nothing_make_no_garbage_when_all_are_past_their_boun
 fn a_study_that_clips_no_outliers_follows_one_site_wherever_it_goes() {
     let mut study = Study::new(80, &mixed(80), 11);
     study.multiply(1e-4);
-    study.outliers = Some(0);
+    study.clip_norm = ClipNorm::None;
     for factor in [1.0, 1e3, 1e3, 1.0, 100.0, 1.0, 1e3] {
         study.exaggerate = (1, factor);
         assert!(study.save_accurately() <= 1);
@@ -133,7 +169,7 @@ fn a_study_that_clips_no_outliers_follows_one_site_wherever_it_goes() {
 }
 
 #[test]
-fn once_calibrated_no_site_has_a_norm_above_two_to_the_27() {
+fn once_calibrated_no_site_of_a_small_model_has_a_norm_above_two_to_the_27() {
     let mut study = Study::new(400, &mixed(400), 8);
     study.save();
     for _ in 0..5 {
@@ -178,7 +214,7 @@ fn aborts_and_errors_over_many_studies() {
         });
         let versions: Vec<_> = versions.collect();
         let aborts: u32 = versions.iter().map(|saved| saved.aborts).sum();
-        let clipped: u32 = versions.iter().map(|saved| saved.clipped_sites).sum();
+        let clipped: u32 = versions.iter().map(|saved| saved.mean.clipped_sites).sum();
         let worst = versions.iter().map(|saved| saved.error).fold(0.0, f64::max);
         let count = versions.len();
         println!(

@@ -1,121 +1,168 @@
-//! Buggy and hostile sites: noise is never saved, and a few liars can neither stall nor loosen a study.
+//! Buggy and hostile sites: noise is never saved, and a few liars can neither repeat a round nor move a bound unnoticed.
 
 use rand::prelude::*;
-use wardround_secagg::encoding::{Calibration, Verdict};
+use wardround_secagg::encoding::{Calibration, Review, Verdict};
 
 use crate::world::Dist::*;
-use crate::world::{MEDIAN_SAMPLES, Round, Study, Tensor, tensor};
+use crate::world::{MEDIAN_SAMPLES, Round, Study, Tensor, norm, tensor};
 
 const DENSE: usize = 20_000;
-const TENSOR_WORDS: usize = 97;
 
 fn study(seed: u64) -> Study {
     Study::new(400, &[tensor(Normal, DENSE, 2e-3)], seed)
 }
 
-/// Moves as many sites as may collude from the fullest size class to `class`.
-fn forge_class(round: &mut Round, class: usize) {
-    let classes = &mut round.sum[DENSE..][..TENSOR_WORDS - 1];
-    *classes.iter_mut().max().unwrap() -= round.colluders;
-    classes[class] += round.colluders;
+fn bound(study: &mut Study, tensor: usize) -> f64 {
+    study.round().encoding.outlier_bounds(MEDIAN_SAMPLES)[tensor].norm
+}
+
+/// Moves `votes` from a ballot's fullest class to the one that `to` makes of it.
+fn forge(round: &mut Round, ballot: usize, votes: u32, to: impl Fn(usize) -> usize) {
+    let classes = round.ballot(ballot);
+    let fullest = (0..classes.len()).max_by_key(|&class| classes[class]).unwrap();
+    classes[fullest] -= votes;
+    classes[to(fullest).min(95)] += votes;
+}
+
+fn is_garbage(round: &Round) -> bool {
+    matches!(round.decode(), Verdict::Garbage(_))
 }
 
 #[test]
-fn uniform_noise_is_garbage_from_the_first_round_even_with_honest_control_words() {
+fn uniform_noise_is_garbage_from_the_first_round_even_with_honest_votes_and_fitting_check_words() {
     let mut rng = SmallRng::seed_from_u64(1);
     for len in [100, DENSE] {
         let mut study = Study::new(32, &[tensor(Constant, len, 4.0)], 1);
         for _ in 0..3 {
             let mut round = study.round();
-            for noisy in [len, round.sum.len()] {
-                rng.fill(&mut round.sum[..noisy]);
-                assert_eq!(round.decode(), Verdict::Garbage);
-            }
+            rng.fill(&mut round.sum[..len]);
+            assert!(is_garbage(&round));
+            round.encoding.write_check_words(&mut round.sum);
+            assert!(is_garbage(&round));
+            rng.fill(&mut round.sum[..]);
+            assert!(matches!(round.review(), Review::Malformed(_)));
             study.save_accurately();
         }
     }
 }
 
 #[test]
-fn a_flipped_top_bit_in_any_word_of_a_calibrated_round_is_garbage() {
-    let mut study = Study::new(400, &[tensor(Normal, DENSE, 2e-3), tensor(Normal, 10, 0.1)], 2);
-    study.save();
-    let mut round = study.round();
-    for index in (0..DENSE).step_by(997).chain(DENSE..round.sum.len()) {
-        round.sum[index] ^= 1 << 31;
-        assert_eq!(round.decode(), Verdict::Garbage, "word {index}");
-        round.sum[index] ^= 1 << 31;
+fn any_flipped_bit_of_any_value_or_ballot_is_garbage_in_the_first_round_too() {
+    // Values near the limit, where a flipped top bit gives another legal value.
+    let mut study = Study::new(400, &[tensor(Constant, DENSE, 3.2), tensor(Normal, 10, 0.1)], 2);
+    for _ in 0..2 {
+        let mut round = study.round();
+        let densities = round.sum.len() - 2;
+        for index in (0..densities).step_by(997).chain(densities - 700..densities) {
+            let bit = 1 << (31 - index % 2 * (index % 32));
+            round.sum[index] ^= bit;
+            assert!(is_garbage(&round), "word {index}");
+            round.sum[index] ^= bit;
+        }
+        study.save();
     }
 }
 
 #[test]
-fn noise_within_the_first_rounds_limits_is_not_saved() {
+fn a_flipped_top_bit_with_fitting_check_words_is_garbage_once_there_are_bounds() {
+    let mut study = Study::new(400, &[tensor(Normal, DENSE, 2e-3), tensor(Normal, 10, 0.1)], 2);
+    study.save();
+    let honest = study.round();
+    for index in (0..DENSE).step_by(997).chain(DENSE..DENSE + 20) {
+        let mut sum = honest.sum.clone();
+        sum[index] ^= 1 << 31;
+        honest.encoding.write_check_words(&mut sum);
+        let verdict = honest.encoding.decode(sum, honest.counted, honest.colluders);
+        assert!(matches!(verdict, Verdict::Garbage(_)), "word {index}");
+    }
+}
+
+#[test]
+fn noise_within_the_first_rounds_limits_is_garbage_unless_the_votes_admit_it() {
     let mut round = study(3).round();
     let mut rng = SmallRng::seed_from_u64(3);
     round.sum[..DENSE]
         .iter_mut()
         .for_each(|word| *word = word.wrapping_add_signed(rng.random_range(-1 << 24..1 << 24)));
-    assert!(matches!(round.decode(), Verdict::Recalibrate { .. }));
+    round.encoding.write_check_words(&mut round.sum);
+    assert!(is_garbage(&round));
 }
 
 #[test]
-fn trainers_that_move_every_weight_to_the_limit_are_clipped_and_reported_and_cost_one_round() {
+fn trainers_at_the_signed_limit_are_clipped_from_the_second_round_and_cost_none() {
     let mut study = study(4);
     study.exaggerate = (3, 1e9);
     let versions: Vec<_> = (0..25).map(|_| study.save()).collect();
-    assert_eq!(versions[0].aborts, 1);
-    assert!(versions[1..].iter().all(|saved| saved.aborts == 0));
-    assert!(versions.iter().all(|saved| saved.clipped_sites == 3));
-    assert!(study.round().encoding.norm_bounds(MEDIAN_SAMPLES)[0] < 50.0 * 2e-3 * (DENSE as f64).sqrt());
+    assert!(versions.iter().all(|saved| saved.aborts == 0 && !saved.mean.has_large_change));
+    assert!(versions[1..].iter().all(|saved| saved.mean.clipped_sites == 3));
+    assert!(bound(&mut study, 0) < 65.0 * 2e-3 * (DENSE as f64).sqrt());
 }
 
 #[test]
-fn forged_classes_neither_loosen_nor_tighten_the_bound() {
+fn as_many_liars_as_may_collude_neither_loosen_nor_tighten_the_bound() {
     for class in [0, 1, 95] {
         let (mut honest, mut forged) = (study(5), study(5));
         for _ in 0..3 {
             honest.save();
-            let saved = forged.save_tampered(|round| forge_class(round, class));
+            let saved = forged.save_tampered(|round| forge(round, 0, 15, |_| class));
             assert!(saved.aborts == 0 && saved.error < 1e-3, "{saved:?}");
         }
-        assert_eq!(
-            forged.round().encoding.norm_bounds(MEDIAN_SAMPLES),
-            honest.round().encoding.norm_bounds(MEDIAN_SAMPLES)
-        );
+        assert_eq!(bound(&mut forged, 0), bound(&mut honest, 0));
     }
 }
 
 #[test]
-fn liars_who_keep_asking_for_more_room_cost_at_most_one_round_in_sixteen() {
-    // A small mean leaves no precision to spare for the widest bound.
-    let mut study = Study::new(400, &[tensor(Unrelated, DENSE, 2e-3)], 6);
+fn a_few_sites_never_cost_a_round_however_their_size_swings() {
+    let mut study = Study::new(400, &[tensor(Unrelated, DENSE, 2e-3), tensor(Zero, DENSE, 0.0)], 6);
     study.save();
-    let mut aborts = 0;
-    for _ in 0..16 {
-        aborts += study
-            .save_tampered(|round| {
-                let fullest = (0..TENSOR_WORDS - 1).max_by_key(|class| round.sum[DENSE + class]).unwrap();
-                forge_class(round, fullest + 9);
-            })
-            .aborts;
-        aborts += study.save_accurately();
+    for factor in [1.0, 3.9, 1.0, 20.0, 0.0, 40.0, 1.0, 60.0, 1e-6, 1e9, 1.0] {
+        study.exaggerate = (15, factor);
+        assert_eq!(study.save().aborts, 0, "times {factor}");
     }
-    assert_eq!(aborts, 2);
+}
+
+/// The review's attack F5, made slowly or at once.
+#[test]
+fn one_more_forged_vote_cannot_lift_a_bound_eightfold_without_an_inquest_on_that_ballot() {
+    for classes_each_round in [1, 2, 5, 9] {
+        let mut study = Study::new(400, &[tensor(Normal, 500, 2e-3); 40], 7);
+        study.save();
+        let honest = bound(&mut study, 17);
+        let noticed = (1..20).find_map(|version| {
+            assert!(bound(&mut study, 17) < 8.0 * honest);
+            let saved = study
+                .save_tampered(|round| forge(round, 17, 16, |class| class + version * classes_each_round));
+            saved.mean.has_large_change.then_some(saved.mean.ballots.0[0])
+        });
+        assert_eq!(noticed, Some(17));
+    }
 }
 
 #[test]
-fn recalibration_stops_after_three_rounds_whatever_the_sites_do() {
-    let (mut study, mut verdicts) = (study(7), Vec::new());
+fn forged_votes_that_would_have_honest_sites_clipped_open_an_inquest_on_that_ballot() {
+    let mut study = Study::new(400, &[tensor(Constant, DENSE, 2e-3); 5], 8);
+    study.weights.fill(1000);
     study.save();
-    for factor in [1e3, 1e-6, 1e6, 1e-6] {
-        study.multiply(factor);
-        let verdict = study.round().decode();
-        if let Verdict::Recalibrate { next, .. } = &verdict {
-            study.calibration = next.clone();
-        }
-        verdicts.push(matches!(verdict, Verdict::Good { .. }));
+    let mut round = study.round();
+    forge(&mut round, 3, 190, |class| class - 11);
+    let ballots = match (round.review(), round.decode()) {
+        (Review::Repeat(repeat), _) => repeat.ballots,
+        (_, Verdict::Good(mean)) if mean.has_large_change => mean.ballots,
+        (_, Verdict::Garbage(ballots)) => ballots,
+        (_, verdict) => panic!("{verdict:?}"),
+    };
+    assert_eq!(ballots.0[0], 3);
+}
+
+#[test]
+fn a_repeat_that_forged_votes_cause_has_an_inquest_on_their_ballot() {
+    let mut study = Study::new(400, &[tensor(Normal, 500, 2e-3); 40], 9);
+    study.save();
+    for ballot in [23, 41] {
+        let mut round = study.round();
+        forge(&mut round, ballot, 16, |_| 95);
+        assert!(matches!(round.review(), Review::Repeat(repeat) if repeat.ballots.0[0] == ballot as u32));
     }
-    assert_eq!(verdicts, [false, false, false, true]);
 }
 
 /// A calibrated study whose next round is guarded.
@@ -132,42 +179,34 @@ fn a_guarded_round_keeps_fifteen_sites_bounds_within_the_ring_whatever_accuracy_
     for calibration in [study.calibration.clone(), Calibration::default().guarded(15)] {
         study.calibration = calibration;
         let round = study.round();
-        assert!(
-            15.0 * f64::from(round.encoding.bounds(round.counted.heaviest).of_row(0)) < 0.75 * 2f64.powi(31)
-        );
+        let first_element_row = round.encoding.bounds(round.counted.heaviest).of_row(16);
+        assert!(15.0 * f64::from(*first_element_row.end()) < 0.75 * 2f64.powi(31));
+    }
+}
+
+#[test]
+fn a_guarded_round_is_as_accurate_as_any() {
+    for dist in [Student3, Unrelated] {
+        assert_eq!(guarded(&[tensor(dist, 500_000, 2e-3)], 11).save_accurately(), 0);
     }
 }
 
 #[test]
 fn a_guarded_round_aborts_on_noise_and_repairs_the_rest() {
     let mut round = guarded(&[tensor(Normal, DENSE, 2e-3), tensor(Normal, 10, 0.1)], 9).round();
-    let bounds = round.encoding.norm_bounds(MEDIAN_SAMPLES);
-    for index in [7, DENSE + 3, DENSE + 13, DENSE + 60, round.sum.len() - 1] {
-        let honest = round.sum[index];
-        round.sum[index] = honest.wrapping_add(1 << 27);
-        let Verdict::Good { mean, repaired: true, .. } = round.decode() else { panic!("word {index}") };
-        let norm = |values: &[f32]| values.iter().map(|&value| f64::from(value).powi(2)).sum::<f64>().sqrt();
-        assert!(norm(&mean[..DENSE]) <= bounds[0] && norm(&mean[DENSE..]) <= bounds[1], "word {index}");
-        round.sum[index] = honest;
+    let bounds = round.encoding.outlier_bounds(MEDIAN_SAMPLES);
+    for index in [7, DENSE + 3, DENSE + 13] {
+        let honest = round.sum.clone();
+        round.sum[index] = honest[index].wrapping_add(1 << 27);
+        assert!(is_garbage(&round), "an inquest can prove that check words do not fit");
+        round.encoding.write_check_words(&mut round.sum);
+        let Verdict::Good(mean) = round.decode() else { panic!("word {index}") };
+        let norms =
+            [&mean.values[..DENSE], &mean.values[DENSE..]].map(|part| norm(part.iter().map(|&x| x.into())));
+        assert!(mean.is_repaired && norms[0] <= bounds[0].norm && norms[1] <= bounds[1].norm, "word {index}");
+        round.sum = honest;
     }
     SmallRng::seed_from_u64(9).fill(&mut round.sum[..DENSE]);
-    assert_eq!(round.decode(), Verdict::Garbage);
-}
-
-#[test]
-fn forged_votes_of_many_cannot_abort_a_guarded_round() {
-    let mut round = guarded(&[tensor(Normal, DENSE, 2e-3)], 10).round();
-    (0..2).for_each(|_| forge_class(&mut round, 95));
-    assert!(matches!(round.decode(), Verdict::Good { .. }));
-}
-
-#[test]
-#[ignore = "a measurement"]
-fn errors_of_guarded_rounds() {
-    for (dist, len) in [(Student3, DENSE), (Student3, 2_000_000), (Unrelated, DENSE), (Unrelated, 2_000_000)]
-    {
-        let mut study = guarded(&[tensor(dist, len, 2e-3)], 11);
-        let [guarded, usual] = [(); 2].map(|()| study.save().error);
-        println!("{dist:?}, {len} elements: {guarded:.1e} guarded, {usual:.1e} not");
-    }
+    round.encoding.write_check_words(&mut round.sum);
+    assert!(is_garbage(&round));
 }

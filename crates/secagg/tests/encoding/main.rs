@@ -1,7 +1,9 @@
 //! The encoding's claims, checked by playing whole studies against a float64 weighted mean.
 
 mod accuracy;
+mod clipping;
 mod full_size;
 mod hostile;
+mod repeats;
 mod words;
 mod world;

@@ -4,7 +4,9 @@ use rand::prelude::*;
 use rand_distr::{Exp1, LogNormal, StandardNormal, StudentT};
 use rayon::prelude::*;
 use wardround_secagg::default_colluders;
-use wardround_secagg::encoding::{Calibration, Encoding, Extent, Verdict, Weights};
+use wardround_secagg::encoding::{
+    Calibration, ClipNorm, Encoding, Extent, Mean, Review, Rounding, Verdict, Weights,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Dist {
@@ -34,10 +36,9 @@ pub struct Study {
     pub weights: Vec<u32>,
     pub invited: usize,
     pub counted: usize,
-    /// The first few counted sites of each round multiply their updates by a factor, as far as the limit allows.
+    /// The first few counted sites of each round multiply their updates by a factor.
     pub exaggerate: (usize, f32),
-    /// How many sites the bounds ignore. By default, as many as may collude.
-    pub outliers: Option<u32>,
+    pub clip_norm: ClipNorm,
     pub calibration: Calibration,
     rng: SmallRng,
 }
@@ -55,14 +56,22 @@ pub struct Round {
 #[derive(Debug)]
 pub struct Saved {
     pub aborts: u32,
-    /// The worst tensor's relative L2 error.
+    /// How many of the aborted rounds had their updates opened.
+    pub opened_in_vain: u32,
+    /// The length of an upload, over the number of parameters.
+    pub words_per_parameter: f64,
+    /// The worst tensor's relative L2 error, against the mean of the updates clipped as a whole, if at all.
     pub error: f64,
-    pub clipped_sites: u32,
+    pub mean: Mean,
     /// Of the words of the counted site for which that is largest.
     pub heaviest_norm: f64,
 }
 
 pub const MEDIAN_SAMPLES: u32 = 2500;
+
+pub fn rounding(seed: u32) -> Rounding {
+    Rounding { seed, split_key: [seed as u8; 32].into() }
+}
 
 pub fn tensor(dist: Dist, len: usize, scale: f64) -> Tensor {
     Tensor { dist, len, scale }
@@ -83,7 +92,7 @@ impl Study {
             invited: enrolled * 3 / 4,
             counted: enrolled / 2,
             exaggerate: (0, 1.0),
-            outliers: None,
+            clip_norm: ClipNorm::Outliers,
             calibration: Calibration::default(),
             rng,
         }
@@ -97,7 +106,7 @@ impl Study {
     #[track_caller]
     pub fn save_accurately(&mut self) -> u32 {
         let saved = self.save();
-        assert!(saved.error <= 1e-3 && saved.clipped_sites == 0, "{saved:?} for {:?}", self.tensors);
+        assert!(saved.error <= 1e-3 && saved.mean.clipped_sites == 0, "{saved:?} for {:?}", self.tensors);
         saved.aborts
     }
 
@@ -107,19 +116,34 @@ impl Study {
 
     /// Retries with the same updates from a fresh cohort until a version is saved.
     pub fn save_tampered(&mut self, tamper: impl Fn(&mut Round)) -> Saved {
-        let values = self.rng.random();
+        let (values, mut opened_in_vain) = (self.rng.random(), 0);
         for aborts in 0..10 {
             let mut round = self.round_with(values);
             tamper(&mut round);
-            match round.decode() {
-                Verdict::Good { mean, next, clipped_sites, .. } => {
-                    self.calibration = next;
-                    let error = self.worst_error(&mean, &round.exact);
-                    return Saved { aborts, error, clipped_sites, heaviest_norm: round.heaviest_norm };
+            match round.review() {
+                Review::Open(_) => {}
+                Review::Repeat(repeat) => {
+                    self.calibration = repeat.next;
+                    continue;
                 }
-                Verdict::Recalibrate { next, .. } => self.calibration = next,
-                Verdict::Garbage => panic!("the sum was taken for garbage: {:?}", self.tensors),
+                Review::Malformed(ballots) => panic!("{ballots:?} were taken for forged: {:?}", self.tensors),
             }
+            match round.decode() {
+                Verdict::Good(mean) => {
+                    self.calibration = mean.next.clone();
+                    return Saved {
+                        aborts,
+                        opened_in_vain,
+                        words_per_parameter: round.sum.len() as f64 / round.exact.len() as f64,
+                        error: self.worst_error(&mean.values, &round.exact),
+                        mean,
+                        heaviest_norm: round.heaviest_norm,
+                    };
+                }
+                Verdict::Repeat(repeat) => self.calibration = repeat.next,
+                Verdict::Garbage(_) => panic!("the sum was taken for garbage: {:?}", self.tensors),
+            }
+            opened_in_vain += 1;
         }
         panic!("the study recalibrates without end");
     }
@@ -133,22 +157,24 @@ impl Study {
         let mut cohort: Vec<usize> = (0..self.weights.len()).collect();
         cohort.shuffle(&mut self.rng);
         let weights = |count: usize| Weights::of(cohort[..count].iter().map(|&site| self.weights[site]));
-        let extents: Vec<_> = self.tensors.iter().map(|t| Extent { len: t.len, limit: self.limit }).collect();
-        let encoding = Encoding::new(&extents, &self.calibration, weights(self.invited), 0).unwrap();
+        let extents: Vec<_> =
+            self.tensors.iter().map(|t| Extent { len: t.len, limit: self.limit, is_real: true }).collect();
+        let encoding =
+            Encoding::new(&extents, self.clip_norm, &self.calibration, weights(self.invited), 0).unwrap();
         let draws = Draws::new(self, values);
         let empty = || Round {
             sum: vec![0; encoding.words()],
             exact: vec![0.0; encoding.parameters()],
             encoding: encoding.clone(),
             counted: weights(self.counted),
-            colluders: self.outliers.unwrap_or(default_colluders(self.invited as u32)),
+            colluders: default_colluders(self.invited as u32),
             heaviest_norm: 0.0,
         };
         let add = |mut round: Round, (place, &site): (usize, &usize)| {
             let factor = if place < self.exaggerate.0 { self.exaggerate.1 } else { 1.0 };
-            let (mut update, limit) = (draws.update(site), self.limit as f32);
-            update.iter_mut().for_each(|value| *value = (*value * factor).clamp(-limit, limit));
-            round.add(update, self.weights[site], place);
+            let limit = self.limit as f32;
+            let update = draws.update(site).into_iter().map(|value| (value * factor).clamp(-limit, limit));
+            round.add(update.collect(), self.weights[site], place);
             round
         };
         let sites = cohort[..self.counted].par_iter().enumerate();
@@ -167,15 +193,27 @@ impl Study {
 }
 
 impl Round {
+    pub fn review(&self) -> Review {
+        self.encoding.review_votes(&self.sum[self.encoding.vote_words()], self.counted, self.colluders)
+    }
+
+    /// The histogram of one tensor's votes, or of the whole updates' if `index` is the number of tensors.
+    pub fn ballot(&mut self, index: usize) -> &mut [u32] {
+        &mut self.sum[self.encoding.vote_words()][96 * index..][..96]
+    }
+
     pub fn decode(&self) -> Verdict {
         self.encoding.decode(self.sum.clone(), self.counted, self.colluders)
     }
 
     fn add(&mut self, update: Vec<f32>, weight: u32, place: usize) {
-        let share = f64::from(weight) / self.counted.total as f64;
+        let clip = self.encoding.clip().unwrap_or(f64::INFINITY);
+        let factor = (clip / norm(update.iter().map(|&value| value.into()))).min(1.0);
+        let share = factor * f64::from(weight) / self.counted.total as f64;
         self.exact.iter_mut().zip(&update).for_each(|(exact, &value)| *exact += share * f64::from(value));
-        let words = self.encoding.encode(update, weight, &[], place as u32).unwrap().words;
-        self.heaviest_norm = self.heaviest_norm.max(norm(words.iter().map(|&word| f64::from(word as i32))));
+        let words = self.encoding.encode(update, weight, &[], &rounding(place as u32)).unwrap().words;
+        let elements = words[..self.exact.len()].iter().map(|&word| f64::from(word as i32));
+        self.heaviest_norm = self.heaviest_norm.max(norm(elements));
         add_words(&mut self.sum, &words);
     }
 
@@ -190,7 +228,7 @@ pub fn add_words(sum: &mut [u32], words: &[u32]) {
     sum.iter_mut().zip(words).for_each(|(sum, &word)| *sum = sum.wrapping_add(word));
 }
 
-fn norm(values: impl Iterator<Item = f64>) -> f64 {
+pub fn norm(values: impl Iterator<Item = f64>) -> f64 {
     values.map(|value| value * value).sum::<f64>().sqrt()
 }
 
@@ -237,8 +275,6 @@ impl<'a> Draws<'a> {
                 values[site] = scale * MEDIAN_SAMPLES as f32 / self.study.weights[site] as f32;
             }
         }
-        let limit = self.study.limit as f32;
-        update.iter_mut().for_each(|value| *value = value.clamp(-limit, limit));
         update
     }
 }

@@ -69,26 +69,22 @@ pub enum Fact {
         event: usize,
         sites: Vec<Name>,
     },
-    /// A sender of garbage made the bytes with this hash from `factor` times its update, within these bounds.
+    /// A site heard what gives this round's encoding.
+    Scales {
+        round: u64,
+        calibration: Calibration,
+        weights: Weights,
+    },
+    /// A sender of garbage made the bytes with this hash from `factor` times its update.
     Encoded {
         site: Name,
         round: u64,
         hash: Digest,
         factor: f32,
-        norm_bounds: Vec<f64>,
     },
-    /// The bytes with this hash are a `boosted_update`, in the encoding that these give.
+    /// The bytes with this hash are a `boosted_update`.
     Boosted {
         hash: Digest,
-        calibration: Calibration,
-        weights: Weights,
-    },
-    /// The bytes with this hash have the top bit of word `index` flipped, in the encoding that these give.
-    Flipped {
-        hash: Digest,
-        index: usize,
-        calibration: Calibration,
-        weights: Weights,
     },
     Fault(Fault),
     Healed {

@@ -10,9 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use rand::RngExt;
 use wardround_identity::{Digest, Kit, Time};
-use wardround_model::Evaluation;
 use wardround_protocol::{
-    Answer, AnsweredEdge, Context, Docket, News, Placed, Question, SiteMessage, Summons, Testimony, Upload,
+    Answer, AnsweredEdge, Docket, News, Placed, Question, SiteMessage, Summons, Testimony, Upload,
 };
 use wardround_secagg::inquest::Claim;
 use wardround_site::machine::{Effect, Identity, Input, Memory, Site};
@@ -22,6 +21,7 @@ use super::mischief::{encoding, encoding_in};
 use crate::garbage::{Sender, Signing, TOP_BIT};
 use crate::record::Fact;
 use crate::scenario::GarbageKind;
+use crate::world::words_of;
 
 /// `honest`, with garbage of this kind under its masks.
 pub fn spoil(actor: &Actor, kit: &Kit, honest: &Signing, kind: GarbageKind) -> Option<Signing> {
@@ -30,30 +30,22 @@ pub fn spoil(actor: &Actor, kit: &Kit, honest: &Signing, kind: GarbageKind) -> O
         honest.pieces.concat().as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
     let (world, encoding) = (&actor.host.world, encoding(actor, round)?);
     let mut rng = world.draws.of("hidden").site(actor.site).at(round).rng();
-    let Context { calibration, weights, .. } = actor.state.borrow().newest.context.clone()?;
-    let mut flipped = None;
     match kind {
         GarbageKind::RandomMaskedPayload => rng.fill(&mut words[..]),
         GarbageKind::BoostedUpdate => {
             let (update, weight) =
                 (actor.state.borrow().newest.update.clone()?, world.samples(actor.site) as u32);
-            let own = encoding.encode(update.to_vec(), weight, &Evaluation::to_words(None), 0).ok()?.words;
+            let own = words_of(&encoding, update.to_vec(), weight)?;
             let boosted = world.boosted(&encoding, &update, weight)?;
             let changes = boosted.into_iter().zip(own).map(|(new, old)| new.wrapping_sub(old));
             words.iter_mut().zip(changes).for_each(|(word, by)| *word = word.wrapping_add(by));
         }
-        _ => {
-            let index = rng.random_range(0..encoding.parameters());
-            words[index] ^= TOP_BIT;
-            flipped = Some(index);
-        }
+        _ => words[rng.random_range(0..encoding.parameters())] ^= TOP_BIT,
     }
     let bytes: Bytes = words.into_iter().flat_map(u32::to_le_bytes).collect();
     let hash = Digest::of(&bytes);
-    if let Some(index) = flipped {
-        actor.host.recorder.note(Fact::Flipped { hash, index, calibration, weights });
-    } else if kind == GarbageKind::BoostedUpdate {
-        actor.host.recorder.note(Fact::Boosted { hash, calibration, weights });
+    if kind == GarbageKind::BoostedUpdate {
+        actor.host.recorder.note(Fact::Boosted { hash });
     }
     actor.state.send_modify(|state| state.spoiled.push(round));
     Some(Signing { upload: kit.key.sign(Upload { round, site, context, hash }), pieces: vec![bytes] })
@@ -111,8 +103,10 @@ fn bluff(actor: &Actor, kit: &Kit, summons: &Summons) -> Option<Testimony> {
         context: context.digest(),
         challenge,
         shape: encoding.shape(),
+        scope: summons.scope,
     };
-    let claim = Claim { residue: summons.residue, bounds: encoding.bounds(own.member.dealing.body.weight) };
+    let bounds = summons.scope.update.then(|| encoding.bounds(own.member.dealing.body.weight));
+    let claim = Claim { residue: summons.residue, bounds };
     let counted =
         summons.placement.neighbours.iter().filter(|other| summons.seal.counted[other.place as usize]);
     let edge = |other: &Placed| AnsweredEdge {

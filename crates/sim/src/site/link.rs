@@ -8,8 +8,8 @@ use wardround_identity::{Certificate, NodeAddress, Signed, Time, codec};
 use wardround_merkle::Hash;
 use wardround_protocol::client::{Error, Node};
 use wardround_protocol::{
-    ConsistencyQuery, Lineup, ModelQuery, News, Notice, Offer, Poll, Receipt, SiteMessage, Stage, Upload,
-    UploadQuery,
+    ConsistencyQuery, Context, Lineup, ModelQuery, News, Notice, Offer, Poll, Receipt, SiteMessage, Stage,
+    Upload, UploadQuery,
 };
 use wardround_secagg::Secret;
 use wardround_site::{Link, ModelPieces, UploadPieces};
@@ -17,7 +17,7 @@ use wardround_site::{Link, ModelPieces, UploadPieces};
 use super::actor::Actor;
 use super::{hidden, mischief, shares, upload};
 use crate::control::Point;
-use crate::record::{Reply, Request};
+use crate::record::{Fact, Reply, Request};
 
 #[derive(Clone)]
 pub struct Watched {
@@ -38,6 +38,8 @@ impl Link for Watched {
                 shares::note_committee(&self.actor, committee);
             }
             if let Notice::Placement(placement) = notice {
+                let Context { round, calibration, weights, .. } = placement.context.clone();
+                self.actor.host.recorder.note(Fact::Scales { round, calibration, weights });
                 let words = mischief::encoding_in(&self.actor, &placement.context).map_or(0, |it| it.words());
                 self.actor.state.send_modify(|state| {
                     state.upload_bytes.insert(placement.context.round, 4 * words as u64);

@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use wardround_identity::{Digest, Kit};
-use wardround_model::Evaluation;
 use wardround_protocol::{Context, Keys, SiteMessage, Upload};
 use wardround_secagg::encoding::Encoding;
 
@@ -16,7 +15,7 @@ use crate::control::{Deed, Mischief, Point};
 use crate::garbage::{Body, Sender, Signing, repeat};
 use crate::record::Fact;
 use crate::scenario::GarbageKind;
-use crate::world::site_name;
+use crate::world::{site_name, words_of};
 
 /// Runs until the runner says that the round is over.
 pub async fn make(actor: Arc<Actor>, mischief: Mischief) {
@@ -35,18 +34,10 @@ pub async fn make(actor: Arc<Actor>, mischief: Mischief) {
     repeat(per_s, actor.until(is_over), act).await;
 }
 
-/// Notes, for the verdict, that these bytes stand for the site's update times `factor`, within this round's bounds.
+/// Notes, for the verdict, that these bytes stand for the site's update times `factor`.
 pub fn note_encoded(actor: &Actor, upload: &Upload, factor: f32) {
-    if let Some(encoding) = encoding(actor, upload.round) {
-        let Upload { site, round, hash, .. } = upload.clone();
-        actor.host.recorder.note(Fact::Encoded {
-            site,
-            round,
-            hash,
-            factor,
-            norm_bounds: encoding.norm_bounds(actor.host.world.samples(actor.site) as u32),
-        });
-    }
+    let Upload { site, round, hash, .. } = upload.clone();
+    actor.host.recorder.note(Fact::Encoded { site, round, hash, factor });
 }
 
 async fn sender(actor: &Actor, deed: Deed) -> Option<Sender> {
@@ -149,7 +140,7 @@ fn opposite(actor: &Actor, kit: &Kit, first: &Signing) -> Option<Signing> {
     let weight = actor.host.world.samples(actor.site) as u32;
     let words = |sign: f32| {
         let update = update.iter().map(|value| sign * value).collect();
-        Some(encoding.encode(update, weight, &Evaluation::to_words(None), 0).ok()?.words)
+        words_of(&encoding, update, weight)
     };
     let masked = first.pieces.concat();
     let masked = masked.as_chunks().0.iter().map(|word| u32::from_le_bytes(*word));

@@ -1,4 +1,5 @@
-//! Checks each saved step against the float64 weighted mean of the updates that the audit log counts.
+//! Checks each saved step against the float64 weighted mean of the updates that the audit log counts, after the
+//! clipping that the charter asks for.
 
 use std::fs;
 
@@ -7,12 +8,12 @@ use rayon::prelude::*;
 use wardround_identity::Digest;
 use wardround_model::Model;
 
-use super::contributions::Contributions;
-use super::flips::Flip;
+use super::clipping::Clipper;
+use super::contributions::{Contributions, Counted};
 use super::timeline::Saved;
 use crate::folder::RunFolder;
 use crate::scenario::{Dist, Tensor};
-use crate::world::{Update, World};
+use crate::world::World;
 
 #[derive(Default)]
 pub struct Averages {
@@ -31,16 +32,14 @@ struct Gap {
 
 /// Small enough for a sum to stay in the cache while every site is added to it.
 const STRETCH: usize = 16 * 1024;
-/// An error this large means that the step is noise.
-const NOISE: f64 = 0.5;
 /// A witness element that is off by this share of one site's mark is another site's, or another version's: the marks
 /// of two versions differ by at least a thirteenth.
 const WITNESS_TOLERANCE: f64 = 0.06;
 
 pub fn check(world: &World, folder: &RunFolder, contributions: &Contributions, saved: &[Saved]) -> Averages {
-    let mut averages = Averages::default();
+    let (mut averages, mut clipper) = (Averages::default(), Clipper::new(world));
     for saved in saved {
-        if let Err(error) = averages.check_version(world, contributions, folder, saved) {
+        if let Err(error) = averages.check_version(world, contributions, &mut clipper, folder, saved) {
             averages.violations.push(format!("version {}: {error:#}", saved.version));
         }
     }
@@ -52,6 +51,7 @@ impl Averages {
         &mut self,
         world: &World,
         contributions: &Contributions,
+        clipper: &mut Clipper,
         folder: &RunFolder,
         saved: &Saved,
     ) -> anyhow::Result<()> {
@@ -64,16 +64,11 @@ impl Averages {
             *new.layout() == world.layout() && old.layout() == new.layout(),
             "the model has other tensors"
         );
-        let counted = contributions.to(saved, world.network_in(&old).as_ref())?;
-        let flips = contributions.flips(saved);
+        let mut counted = contributions.to(saved, world.network_in(&old).as_ref())?;
+        clipper.apply(saved, contributions.encoding(saved.round).as_ref(), &mut counted)?;
         for (index, ((_, old), (_, new))) in old.tensors().zip(new.tensors()).enumerate() {
             let tensor = &world.scenario.tensors[index];
-            let flips: Vec<_> = flips.iter().filter(|flip| flip.tensor == index).collect();
-            let mut gap = Gap::of(&counted, &[], index, old, new);
-            // No flip excuses a step of noise.
-            if !flips.is_empty() && gap.relative_error() <= NOISE {
-                gap = Gap::of(&counted, &flips, index, old, new);
-            }
+            let gap = Gap::of(&counted, index, old, new);
             if let Some(problem) = self.judge(world, tensor, gap) {
                 self.violations.push(format!("version {}, tensor {}: {problem}", saved.version, tensor.name));
             }
@@ -101,12 +96,11 @@ impl Averages {
 }
 
 impl Gap {
-    /// `counted` holds each site's share of the weight, and `old` and `new` the tensor's bytes.
-    fn of(counted: &[(f64, Update)], flips: &[&Flip], tensor: usize, old: &[u8], new: &[u8]) -> Self {
+    /// `old` and `new` are the tensor's bytes.
+    fn of(counted: &[Counted], tensor: usize, old: &[u8], new: &[u8]) -> Self {
         let stretches = old.par_chunks(4 * STRETCH).zip(new.par_chunks(4 * STRETCH)).enumerate();
         let gaps = stretches.map(|(index, (old, new))| {
-            let mut mean = mean(counted, tensor, index * STRETCH, old.len() / 4);
-            flips.iter().for_each(|flip| flip.enter(index * STRETCH, &mut mean));
+            let mean = mean(counted, tensor, index * STRETCH, old.len() / 4);
             let elements = floats(old).zip(floats(new)).zip(mean);
             elements.map(|((old, new), mean)| Self::at(old, new, mean)).fold(Self::default(), Self::join)
         });
@@ -139,9 +133,9 @@ impl Gap {
     }
 }
 
-pub fn mean(counted: &[(f64, Update)], tensor: usize, start: usize, length: usize) -> Vec<f64> {
+pub fn mean(counted: &[Counted], tensor: usize, start: usize, length: usize) -> Vec<f64> {
     let (mut mean, mut values) = (vec![0.0; length], vec![0.0; length]);
-    for (share, update) in counted {
+    for Counted { share, update, .. } in counted {
         update.fill(tensor, start, &mut values);
         mean.iter_mut().zip(&values).for_each(|(mean, value)| *mean += share * f64::from(*value));
     }
@@ -153,12 +147,16 @@ fn floats(bytes: &[u8]) -> impl Iterator<Item = f32> {
 }
 
 #[cfg(test)]
-pub(super) mod tests {
+mod tests {
+    use wardround_model::UpdateLimits;
+    use wardround_secagg::encoding::{Calibration, Verdict, Weights};
+
     use super::*;
+    use crate::record::{Entry, Fact};
     use crate::scenario::Scenario;
     use crate::scenario::tests::scenario;
     use crate::verdict::timeline::Timeline;
-    use crate::world::{Updates, site_name};
+    use crate::world::{Updates, site_name, words_of};
 
     /// The violations if the audit log counts sites 0 to 199, and version 1 is made of these (site, version) pairs.
     fn violations(really: impl Iterator<Item = (usize, u64)>) -> Vec<String> {
@@ -175,7 +173,17 @@ pub(super) mod tests {
     }
 
     /// The violations if version 1 is `step`, and the audit log counts the first `counted` sites.
-    pub fn violations_of(
+    fn violations_of(
+        world: &World,
+        contributions: &Contributions,
+        counted: usize,
+        step: &[f64],
+    ) -> Vec<String> {
+        violations_as(Saved::default(), world, contributions, counted, step)
+    }
+
+    fn violations_as(
+        saved: Saved,
         world: &World,
         contributions: &Contributions,
         counted: usize,
@@ -193,7 +201,7 @@ pub(super) mod tests {
         fs::write(folder.model(0), world.first_model().unwrap().bytes()).unwrap();
         fs::write(folder.model(1), model.bytes()).unwrap();
         let sites = (0..counted).map(site_name).collect();
-        let saved = Saved { version: 1, hash: Digest::of(model.bytes()), sites, ..Saved::default() };
+        let saved = Saved { version: 1, hash: Digest::of(model.bytes()), sites, ..saved };
         check(world, &folder, contributions, &[saved]).violations
     }
 
@@ -211,6 +219,58 @@ pub(super) mod tests {
         assert_eq!(violations(1.0009, 0.0), "");
         assert!(violations(1.0011, 0.0).contains("tensor a: the relative L2 error"));
         assert!(violations(1.0, 1e-12).contains("tensor z: should not have moved"));
+    }
+
+    /// The violations if some of eight sites are `factor` times as large as the rest, in a study that has learned its bounds,
+    /// and the real encoding makes the step.
+    fn violations_with_outliers(
+        clip_norm: &str,
+        outliers: usize,
+        factor: f64,
+        logged_outliers: u32,
+    ) -> String {
+        let scenario = format!(
+            "study = {{ enrolled = 8, quorum = 4, rounds = 1, colluders = 1 }}
+             declared = {{ clip_norm = {clip_norm} }}
+             model.tensors = [{{ name = 'a', shape = [9000], dist = 'normal', scale = 1e-5 }}]
+             value_event = [{{ round = 1, multiply = {factor:?} }}]"
+        );
+        let world = World::new(Scenario::parse(&scenario).unwrap());
+        let (updates, weights) =
+            (Updates::new(&world), Weights::of((0..8).map(|site| world.samples(site) as u32)));
+        let limits = UpdateLimits::uniform(1.0);
+        let round = |calibration: &Calibration, changed: usize| {
+            let encoding = world.layout().encoding(&limits, calibration, weights).unwrap();
+            let mut sum = vec![0u32; encoding.words()];
+            for site in 0..8 {
+                let update =
+                    updates.of(&world, site, 1).changed(&world, if site < changed { &[0] } else { &[] });
+                let words = words_of(&encoding, update.whole(0), world.samples(site) as u32).unwrap();
+                sum.iter_mut().zip(words).for_each(|(sum, word)| *sum = sum.wrapping_add(word));
+            }
+            let Verdict::Good(mean) = encoding.decode(sum, weights, 1) else { panic!("the sum was refused") };
+            mean
+        };
+        let calibration = round(&Calibration::default(), 0).next;
+        let step: Vec<f64> = round(&calibration, outliers).values.into_iter().map(f64::from).collect();
+        let record = [
+            Fact::Scales { round: 0, calibration, weights },
+            Fact::Changed { round: 0, event: 0, sites: (0..outliers).map(site_name).collect() },
+        ];
+        let (record, timeline) = (record.map(|fact| Entry { at_us: 0, fact }), Timeline::default());
+        let saved = Saved { clipped_sites: logged_outliers, ..Saved::default() };
+        violations_as(saved, &world, &Contributions::new(&world, &record, &timeline), 8, &step).concat()
+    }
+
+    #[test]
+    fn the_true_mean_takes_only_the_clipping_that_the_charter_allows_and_the_log_admits() {
+        assert_eq!(violations_with_outliers("'outliers'", 1, 1e3, 1), "");
+        assert!(violations_with_outliers("'outliers'", 1, 1e3, 0).contains("the relative L2 error"));
+        assert!(
+            violations_with_outliers("'outliers'", 2, 1e3, 1).contains("2 sites were clipped as outliers")
+        );
+        assert!(violations_with_outliers("'none'", 1, 1e3, 1).contains("the charter allows 0"));
+        assert!(violations_with_outliers("0.5", 0, 1.0, 0).contains("the charter has the clip norm"));
     }
 
     #[test]

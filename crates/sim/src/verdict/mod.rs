@@ -1,10 +1,10 @@
 //! Judges a finished run from its folder, outside the timed part.
 
 mod averages;
+mod clipping;
 mod contributions;
 mod expect;
 mod figures;
-mod flips;
 mod replay;
 mod report;
 mod timeline;

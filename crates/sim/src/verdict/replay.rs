@@ -6,6 +6,7 @@ use serde::Serialize;
 use wardround_model::Model;
 
 use super::averages::mean;
+use super::clipping::clip_to;
 use super::contributions::Contributions;
 use super::timeline::Saved;
 use crate::folder::RunFolder;
@@ -31,7 +32,11 @@ impl Auroc {
         let mut plain = course.first_network();
         let first = course.auroc(&plain);
         for saved in saved {
-            let counted = contributions.to(saved, Some(&plain))?;
+            let mut counted = contributions.to(saved, Some(&plain))?;
+            // The replay's own updates differ a little from the sites', so it takes the logged clip on trust.
+            if let Some(clip) = saved.clip_norm {
+                clip_to(world, clip.into(), &mut counted);
+            }
             for (name, weights) in Task::TENSORS.iter().zip(&mut plain.0) {
                 let tensor = world.scenario.tensors.partition_point(|tensor| tensor.name.as_str() < *name);
                 let step = mean(&counted, tensor, 0, weights.len());

@@ -29,6 +29,8 @@ pub struct Saved {
     pub round: u64,
     pub hash: Digest,
     pub sites: Vec<Name>,
+    pub clipped_sites: u32,
+    pub clip_norm: Option<f32>,
     /// By its audit line.
     pub proposed_us: u64,
     pub seen_us: u64,
@@ -99,9 +101,19 @@ impl<'a> Timeline<'a> {
         if line.seq != self.lines.len() as u64 {
             return;
         }
-        if let Event::Saved { round, version, hash, sites, .. } = line.event.clone() {
+        if let Event::Saved { round, version, hash, sites, clipped_sites, clip_norm, .. } = line.event.clone()
+        {
             let seen_us = *self.seen_us.entry(version).or_insert(at_us);
-            self.saved.push(Saved { version, round, hash, sites, proposed_us: proposed_us(&line), seen_us });
+            self.saved.push(Saved {
+                version,
+                round,
+                hash,
+                sites,
+                clipped_sites,
+                clip_norm,
+                proposed_us: proposed_us(&line),
+                seen_us,
+            });
         }
         self.lines.push((at_us, line));
     }

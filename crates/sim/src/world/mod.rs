@@ -11,6 +11,7 @@ mod updates;
 
 use std::time::Duration;
 
+pub use boost::words_of;
 pub use cast::{Cast, Part};
 pub use draws::Draws;
 pub use task::{Course, Network};
@@ -30,6 +31,14 @@ pub struct World {
 }
 
 impl World {
+    /// How many sites the study's charter lets a round clip as outliers.
+    pub fn outliers_allowed(&self) -> usize {
+        let study = &self.scenario.study;
+        let usual = wardround_protocol::usual_colluders(study.invited as u32, study.quorum as u32);
+        self.scenario.declared.clip_norm.outliers(study.colluders.map_or(usual, |colluders| colluders.max(1)))
+            as usize
+    }
+
     pub fn new(scenario: Scenario) -> Self {
         let draws = Draws::new(scenario.seed);
         let mut by_size: Vec<_> =

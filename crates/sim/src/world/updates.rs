@@ -23,6 +23,14 @@ struct Values<'a> {
     source: Source<'a>,
     /// Applies before the limit does.
     factor: f32,
+    /// What is left after clipping, which applies after the limit.
+    kept: f32,
+}
+
+/// The L2 norm of a tensor, and its largest magnitude.
+pub struct Measure {
+    pub norm: f64,
+    pub largest: f64,
 }
 
 enum Source<'a> {
@@ -59,6 +67,7 @@ impl Updates {
             tensor,
             source: source(world, tensor, pool, site, version),
             factor: 1.0,
+            kept: 1.0,
         };
         Update {
             site,
@@ -97,19 +106,25 @@ impl Update<'_> {
         self
     }
 
-    /// What an agent encodes if it is handed `factor` times this: each tensor scaled down to its bound.
-    pub fn distorted(mut self, factor: f32, norm_bounds: &[f64]) -> Self {
-        for (index, bound) in (0..self.tensors.len()).zip(norm_bounds) {
-            let tensor = self.tensors[index].tensor;
-            let mut given = vec![0.0; tensor.elements()];
-            self.fill(index, 0, &mut given);
-            given.iter_mut().for_each(|value| *value *= factor);
-            let norm = given.iter().map(|value| f64::from(*value).powi(2)).sum::<f64>().sqrt();
-            let factor = (bound / norm).min(1.0) as f32;
-            self.tensors[index] = Values { tensor, source: Source::Given(given), factor };
+    /// What a faulty trainer makes of this. An agent withdraws an update that is beyond the limit, so none applies.
+    pub fn distorted(self, factor: f32) -> Self {
+        let whole: Vec<f64> = self.whole(0).into_iter().map(|value| (value * factor).into()).collect();
+        self.replaced(&whole)
+    }
+
+    pub fn measure(&self, tensor: usize) -> Measure {
+        let mut values = vec![0.0; self.tensors[tensor].tensor.elements()];
+        self.fill(tensor, 0, &mut values);
+        let magnitudes = || values.iter().map(|value| f64::from(value.abs()));
+        Measure {
+            norm: magnitudes().map(|value| value * value).sum::<f64>().sqrt(),
+            largest: magnitudes().fold(0.0, f64::max),
         }
-        // An agent withdraws an update that is beyond the limit, so one that was cut to it must not pass.
-        Self { limit: f32::INFINITY, ..self }
+    }
+
+    /// Multiplies a tensor by `factor`, if that is less than 1.
+    pub fn scale_down(&mut self, tensor: usize, factor: f64) {
+        self.tensors[tensor].kept *= factor.min(1.0) as f32;
     }
 
     /// These values instead, of all tensors one after another, whatever the limit.
@@ -138,7 +153,7 @@ impl Update<'_> {
 
     /// Writes the values of one tensor from element `start` on.
     pub fn fill(&self, tensor: usize, start: usize, out: &mut [f32]) {
-        let Values { tensor, source, factor } = &self.tensors[tensor];
+        let Values { tensor, source, factor, kept } = &self.tensors[tensor];
         let (scale, cut) =
             (tensor.scale * factor, |value: &f32| (value * factor).clamp(-self.limit, self.limit));
         if !matches!(source, Source::Dense(_)) {
@@ -165,6 +180,9 @@ impl Update<'_> {
                     }
                 }
             }
+        }
+        if *kept < 1.0 {
+            out.iter_mut().for_each(|value| *value *= kept);
         }
     }
 }

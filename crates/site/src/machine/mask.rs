@@ -6,7 +6,7 @@ use bytes::Bytes;
 use wardround_identity::{Digest, Name};
 use wardround_model::Evaluation;
 use wardround_protocol::WithdrawalCause;
-use wardround_secagg::encoding::{Clipped, EncodeError, Encoded, Encoding};
+use wardround_secagg::encoding::{Clipped, EncodeError, Encoded, Encoding, Rounding};
 use wardround_secagg::inquest::{Bounds, Shape};
 use wardround_trainer::Trained;
 
@@ -18,7 +18,7 @@ pub struct MaskJob {
     pub(super) encoding: Encoding,
     pub(super) masks: CheckedMasks,
     pub(super) weight: u32,
-    pub(super) rounding_seed: u32,
+    pub(super) rounding: Rounding,
     pub(super) trained: Trained,
 }
 
@@ -43,9 +43,9 @@ const LEAST_PART_WORDS: usize = 1 << 16;
 
 impl MaskJob {
     pub fn run(self) -> Masked {
-        let Self { round, encoding, masks, weight, rounding_seed, trained } = self;
+        let Self { round, encoding, masks, weight, rounding, trained } = self;
         let metrics = Evaluation::to_words(trained.evaluation.as_ref());
-        let encoded = encoding.encode(trained.update, weight, &metrics, rounding_seed);
+        let encoded = encoding.encode(trained.update, weight, &metrics, &rounding);
         let (shape, bounds) = (encoding.shape(), encoding.bounds(weight));
         Masked { round, shape, bounds, result: encoded.map(|encoded| mask(encoded, &masks)) }
     }

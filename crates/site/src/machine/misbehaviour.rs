@@ -113,6 +113,8 @@ pub enum Misbehaviour {
     SecondChallenge,
     #[error("what it says of this site's upload is not true of the bytes that were sent")]
     FalseResidue,
+    #[error("it asked about a ballot that uploads do not have")]
+    NoSuchBallot,
     #[error("it asked for the mask with place {place}, which has signed nothing that contradicts this site")]
     FalseDispute { place: u32 },
 }

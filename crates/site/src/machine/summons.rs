@@ -27,7 +27,7 @@ pub(super) struct Case {
     pub shape: Shape,
     /// Its own, since a coordinator that could choose them would learn the update's size.
     pub bounds: Bounds,
-    /// The digest of the one challenge and residue that it considers.
+    /// The digest of the one challenge, scope and residue that it considers.
     pub question: Option<Digest>,
 }
 
@@ -92,8 +92,10 @@ impl Witness {
     ) -> Result<Vec<TestimonyJob>, Misbehaviour> {
         check(me, case, summons)?;
         let (context, own) = (&summons.placement.context, &summons.placement.own);
-        let (study, round, challenge) = (context.study, context.round, summons.challenge);
-        let question = Question { study, round, context: case.context, challenge, shape: case.shape };
+        let (study, round, challenge, scope) =
+            (context.study, context.round, summons.challenge, summons.scope);
+        require(scope.fits(case.shape), Misbehaviour::NoSuchBallot)?;
+        let question = Question { study, round, context: case.context, challenge, shape: case.shape, scope };
         let is_counted = |placed: &&Placed| summons.seal.counted[placed.place as usize];
         let (counted, absent): (Vec<_>, Vec<_>) = summons.placement.neighbours.iter().partition(is_counted);
 
@@ -103,7 +105,7 @@ impl Witness {
             require(residue == summons.residue, Misbehaviour::FalseResidue)?;
             self.upload = None;
         }
-        let asked = Digest::of_value("wardround question v1", &(summons.challenge, summons.residue));
+        let asked = Digest::of_value("wardround question v1", &(challenge, scope, summons.residue));
         require(only(&mut case.question, &asked), Misbehaviour::SecondChallenge)?;
 
         let mut tasks = Vec::new();
@@ -121,7 +123,8 @@ impl Witness {
         }
         if summons.wants_answer {
             let counted = counted.into_iter().map(Placed::end).collect();
-            let claim = Box::new(Claim { residue: summons.residue, bounds: case.bounds });
+            let claim =
+                Box::new(Claim { residue: summons.residue, bounds: scope.update.then_some(case.bounds) });
             tasks.push((None, Task::Answer { claim, counted }));
         }
         let job = |(_, task)| TestimonyJob {
@@ -150,8 +153,7 @@ fn residue_of(
         .pairwise_masks(context, place, &absent)
         .map_err(|invalid| Misbehaviour::InvalidMaskKey { place: invalid.place })?
         .and(secrets.own_masks(context, place, question.shape.vote_words().start));
-    let projector = question.projector();
-    Ok(projector.residue(projector.project(bytemuck::cast_slice(upload)), &opened.negated()))
+    Ok(question.probe().residue_of_words(bytemuck::cast_slice(upload), &opened.negated()))
 }
 
 /// The context's digest fixes the committee and the cohort, which the site checked before it uploaded.

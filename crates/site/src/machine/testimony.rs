@@ -76,7 +76,7 @@ impl TestimonyJob {
     fn edge(&self, other: End) -> Result<Edge, Misbehaviour> {
         let question = &self.question;
         self.secrets
-            .edge(question.context.as_bytes(), &question.projector(), self.own.place, other)
+            .edge(question.context.as_bytes(), &question.probe(), self.own.place, other)
             .map_err(invalid)
     }
 }

@@ -8,6 +8,7 @@ use std::mem;
 use bytes::Bytes;
 use wardround_model::Layout;
 use wardround_protocol::{SiteMessage, Upload, Withdrawal, WithdrawalCause};
+use wardround_secagg::encoding::Rounding;
 use wardround_trainer::Trained;
 
 use super::mask::rounding_seed;
@@ -128,8 +129,9 @@ impl Round {
             context.encoding(&layout, self.invited.charter()).map_err(|_| Misbehaviour::UnusableEncoding)?;
         let masks = place.masks(&turn.pledges.secrets, context, &encoding);
         let (round, weight) = (context.round, turn.pledges.weight);
-        let rounding_seed = rounding_seed(&turn.me.name, self.invited.invitation().base.number);
-        turn.effects.push(Effect::Mask(MaskJob { round, encoding, masks, weight, rounding_seed, trained }));
+        let seed = rounding_seed(&turn.me.name, self.invited.invitation().base.number);
+        let rounding = Rounding { seed, split_key: turn.pledges.secrets.split_key() };
+        turn.effects.push(Effect::Mask(MaskJob { round, encoding, masks, weight, rounding, trained }));
         Ok(State::Masking)
     }
 }

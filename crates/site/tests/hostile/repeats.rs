@@ -34,9 +34,8 @@ fn two_rounds_on_one_version_give_a_liar_a_sites_update_and_every_site_warns() {
             let Placement { context, own, neighbours } = liar.play.placement(&formed, VICTIM);
             let neighbours = Vec::from_iter(neighbours.iter().map(|other| (other.place, other.end().key)));
             let secrets = liar.play.stored[VICTIM].secrets().unwrap();
-            let masks = |others| secrets.masks(context.digest().as_bytes(), own.place, others).unwrap();
-            masks(&neighbours).apply(0, &mut words);
-            masks(&[]).negated().apply(0, &mut words);
+            let masks = secrets.pairwise_masks(context.digest().as_bytes(), own.place, &neighbours);
+            masks.unwrap().apply(0, &mut words);
         }
         liar.unmask(&seal);
         assert_eq!(liar.secrets_of_victim(&formed), (counts_victim, !counts_victim));

@@ -61,6 +61,14 @@ fn encoded(site: usize) -> Vec<u8> {
         &Calibration::default(),
         Weights::of([7; SITES]),
     );
-    let encoded = encoding.unwrap().encode(plants::update(site), 7, &Evaluation::to_words(None), 0).unwrap();
+    let encoded = encoding
+        .unwrap()
+        .encode(
+            plants::update(site),
+            7,
+            &Evaluation::to_words(None),
+            &wardround_secagg::encoding::Rounding { seed: 0, split_key: [0; 32].into() },
+        )
+        .unwrap();
     encoded.words.iter().flat_map(|word| word.to_le_bytes()).collect()
 }

@@ -4,6 +4,8 @@ mod leader;
 mod sites;
 mod steps;
 
+pub use steps::opening;
+
 pub use wardround_fixtures::{MEMBERSHIPS_END, START, admit, operator, root};
 use wardround_fixtures::{authority, founding};
 use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Time, codec};

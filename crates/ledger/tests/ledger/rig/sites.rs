@@ -8,6 +8,7 @@ use wardround_protocol::{
     Committee, Confirm, Confirmation, Deal, Dealing, Holding, Keys, Notice, Placement, Poll, Release,
     SiteMessage, Upload, Withdrawal, WithdrawalCause, binding,
 };
+use wardround_secagg::encoding::Rounding;
 use wardround_secagg::{Secret, Secrets};
 
 use super::{Rig, key, name};
@@ -87,8 +88,15 @@ impl Rig {
         let (Placement { context, own, neighbours }, layout) = (self.placement(site), self.model.layout());
         let encoding = self.ledger.round().unwrap().encoding(layout).unwrap();
         let update = vec![self.update; layout.parameters()];
-        let mut words =
-            encoding.encode(update, WEIGHT, &Evaluation::to_words(None), own.place).unwrap().words;
+        let mut words = encoding
+            .encode(
+                update,
+                WEIGHT,
+                &Evaluation::to_words(None),
+                &Rounding { seed: own.place, split_key: [0; 32].into() },
+            )
+            .unwrap()
+            .words;
         let keys: Vec<_> =
             neighbours.iter().map(|other| (other.place, other.member.dealing.body.mask_key)).collect();
         let (secrets, context) = (self.secrets(site), context.digest());

@@ -3,13 +3,28 @@
 use std::ops::Range;
 
 use wardround_identity::{Digest, Signed};
-use wardround_ledger::{Batch, Command, Decision, Life, NewVersion, Outcome, Unmasked, Verdict};
-use wardround_protocol::{SiteMessage, Stage, Upload};
+use wardround_ledger::{Batch, Command, Decision, Inquiry, Life, NewVersion, Outcome, Unmasked, Verdict};
+use wardround_protocol::{InquestCause, SiteMessage, Stage, Upload};
+use wardround_secagg::inquest::{Ballots, Scope, Shape};
 use wardround_secagg::{Pass, Secret};
 
 use super::{Rig, lives, name};
 
+/// A decision to open the updates, whatever the votes say.
+pub fn opening() -> Decision {
+    Decision::Open(Default::default())
+}
+
 impl Rig {
+    /// A decision to repeat the round after this pass, whatever the votes say. It opens no inquest.
+    pub fn repeat_after(&self, after: Pass) -> Decision {
+        let shape = Shape { elements: 0, limbs: 0, extra_words: 0, tensors: 0 };
+        let scope = Scope { ballots: Ballots([0, 1]), update: false };
+        let inquiry =
+            Inquiry { cause: InquestCause::SizeChange, after, shape, scope, claims: Default::default() };
+        Decision::Recalibrate(Default::default(), inquiry)
+    }
+
     /// A first round that has just entered `stage`.
     pub fn at(stage: Stage) -> Self {
         let mut rig = Self::new();
@@ -30,7 +45,7 @@ impl Rig {
                     self.seal();
                 }
                 Stage::Confirm => _ = self.send_confirmations(everyone.clone()),
-                Stage::Votes => self.send_mask_keys(everyone.clone()).order(Decision::Open),
+                Stage::Votes => self.send_mask_keys(everyone.clone()).order(opening()),
                 Stage::Unmask => {
                     let new = self.send_releases(everyone.clone()).new_version(&[0, 1]);
                     self.order(Decision::Save(new));

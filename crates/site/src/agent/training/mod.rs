@@ -76,10 +76,16 @@ pub fn report(masked: &Masked, layout: &Layout) {
         Ok(clipped) => clipped,
         Err(why) => return warn!("withdrawing from the round: {why}"),
     };
-    if clipped.any() {
-        let tensors = clipped.to_norm.iter().filter_map(|&index| layout.tensors().get(index));
+    if clipped.as_a_whole {
+        info!("the update was longer than the study's clip_norm, and was scaled down to it");
+    }
+    if !clipped.outliers.is_empty() {
+        let tensors = clipped.outliers.iter().filter_map(|&index| layout.tensors().get(index));
         let tensors: Vec<&str> = tensors.map(|tensor| tensor.name.as_str()).collect();
-        info!(?tensors, "the update was larger than this round's bound, and was scaled down");
+        info!(
+            ?tensors,
+            "these tensors were far larger than the other sites' have been, and were scaled down"
+        );
     }
 }
 

@@ -1,0 +1,111 @@
+//! The clipping that a study's charter asks for, worked out again from the true updates.
+//!
+//! The bounds are those that the sites were told. This checks that they are what the charter allows: the signed norm,
+//! or one near the true median; and no more outliers than there may be colluders, each far beyond the rest.
+
+use anyhow::{Context, bail, ensure};
+use rayon::prelude::*;
+use wardround_secagg::encoding::{ClipNorm, Encoding};
+
+use super::contributions::Counted;
+use super::timeline::Saved;
+use crate::world::World;
+
+/// A median is learned from a histogram whose buckets are half an octave wide.
+const MEDIAN_TOLERANCE: f64 = 1.42;
+/// An outlier is at least this many times as large as the rest.
+const LEAST_OUTLIER: f64 = 4.0;
+
+/// It takes a study's versions in order, since each one's median sets the next one's clip.
+pub struct Clipper<'a> {
+    world: &'a World,
+    /// The norms of the whole updates that the previous version counted, in ascending order.
+    previous_norms: Option<Vec<f64>>,
+}
+
+impl<'a> Clipper<'a> {
+    pub fn new(world: &'a World) -> Self {
+        Self { world, previous_norms: None }
+    }
+
+    /// Scales the updates down as the charter asks. The error says how the version went beyond that.
+    pub fn apply(
+        &mut self,
+        saved: &Saved,
+        encoding: Option<&Encoding>,
+        counted: &mut [Counted],
+    ) -> anyhow::Result<()> {
+        self.clip_whole_updates(saved, counted)?;
+        // Without a word of it in the audit log, the step is held to the mean with no outlier clipped.
+        if saved.clipped_sites > 0 {
+            self.clip_outliers(encoding.context("no site heard the round's bounds")?, counted)?;
+        }
+        Ok(())
+    }
+
+    fn clip_whole_updates(&mut self, saved: &Saved, counted: &mut [Counted]) -> anyhow::Result<()> {
+        let clip = match (self.world.scenario.declared.clip_norm, saved.clip_norm) {
+            (ClipNorm::Outliers | ClipNorm::None, None) => return Ok(()),
+            (ClipNorm::Fixed(signed), Some(clip)) if clip == signed => f64::from(clip),
+            (ClipNorm::Median { .. }, Some(clip)) => f64::from(clip),
+            (signed, used) => bail!("the charter has the clip norm {signed:?}, and the audit log {used:?}"),
+        };
+        let mut norms = clip_to(self.world, clip, counted);
+        norms.sort_by(f64::total_cmp);
+        let (low, high) = match self.previous_norms.replace(norms.clone()) {
+            Some(previous) => (previous[(previous.len() - 1) / 2], previous[previous.len() / 2]),
+            // The first version's median comes from an attempt that may have counted other sites.
+            None => (norms[0], norms[norms.len() - 1]),
+        };
+        let is_median = matches!(self.world.scenario.declared.clip_norm, ClipNorm::Median { .. });
+        let is_near = (low / MEDIAN_TOLERANCE..=high * MEDIAN_TOLERANCE).contains(&clip);
+        ensure!(
+            !is_median || is_near || high == 0.0,
+            "updates were clipped to {clip:e}, and their median is {high:e}"
+        );
+        Ok(())
+    }
+
+    fn clip_outliers(&self, encoding: &Encoding, counted: &mut [Counted]) -> anyhow::Result<()> {
+        let clip_one = |site: &mut Counted| -> Vec<f64> {
+            let bounds = encoding.outlier_bounds(site.weight).into_iter().enumerate();
+            let excess = bounds.map(|(tensor, bounds)| {
+                let found = site.update.measure(tensor);
+                let excess = (found.norm / bounds.norm).max(found.largest / bounds.element);
+                site.update.scale_down(tensor, 1.0 / excess);
+                excess
+            });
+            excess.collect()
+        };
+        // For each site and tensor, its size over its bound.
+        let sizes: Vec<_> = counted.par_iter_mut().filter(|site| !site.is_boosted).map(clip_one).collect();
+        let allowed = self.world.outliers_allowed();
+        let clipped = sizes.iter().filter(|sizes| sizes.iter().any(|&size| size > 1.0)).count();
+        ensure!(
+            clipped <= allowed,
+            "{clipped} sites were clipped as outliers, and the charter allows {allowed}"
+        );
+        for (index, tensor) in self.world.scenario.tensors.iter().enumerate() {
+            let mut sizes: Vec<f64> = sizes.iter().map(|sizes| sizes[index]).collect();
+            sizes.sort_by(|a, b| b.total_cmp(a));
+            let rest = sizes.get(allowed).copied().unwrap_or(0.0);
+            let is_fair = sizes.iter().all(|&size| size <= 1.0 || size >= 0.999 * LEAST_OUTLIER * rest);
+            ensure!(is_fair, "a site was clipped in {} that was not far beyond the rest", tensor.name);
+        }
+        Ok(())
+    }
+}
+
+/// Clips each whole update to the norm `clip`, and returns the norms that they had.
+pub fn clip_to(world: &World, clip: f64, counted: &mut [Counted]) -> Vec<f64> {
+    let tensors = 0..world.scenario.tensors.len();
+    let clip_one = |site: &mut Counted| {
+        let squares = tensors.clone().map(|tensor| site.update.measure(tensor).norm.powi(2));
+        let norm = squares.sum::<f64>().sqrt();
+        if !site.is_boosted {
+            tensors.clone().for_each(|tensor| site.update.scale_down(tensor, clip / norm));
+        }
+        norm
+    };
+    counted.par_iter_mut().map(clip_one).collect()
+}
