@@ -47,7 +47,7 @@ tools: .venv/ready .venv-flower/ready .venv-moto/ready .tools/promtool
 	scripts/test-tools
 
 # Each is a target of its own, such as `make rust/ledger` or `make pytest/doctor`. The longest come first.
-RUST_SUITES = $(basename $(notdir $(wildcard crates/*/tests/*.rs) $(patsubst %/main.rs,%,$(wildcard crates/*/tests/*/main.rs))))
+RUST_SUITES = $(basename $(notdir $(wildcard crates/*/*/tests/*.rs testing/*/tests/*.rs) $(patsubst %/main.rs,%,$(wildcard crates/*/*/tests/*/main.rs testing/*/tests/*/main.rs))))
 PYTHON_SUITES = $(patsubst python/tests/test_%.py,%,$(wildcard python/tests/test_*.py))
 SUITES = rust/seeds rust/sim rust/inquest rust-units $(PYTHON_SUITES:%=pytest/%) $(RUST_SUITES:%=rust/%) rust-s3 rust-docs
 

@@ -13,7 +13,7 @@ info:
     protocol in a `wardround-protocol` header, and gets 503 from a node that speaks another.
 
     Binary bodies are in the canonical encoding of protocol.md, and are named here by their types in
-    `crates/protocol`. Times are milliseconds since 1970.
+    `crates/core/protocol`. Times are milliseconds since 1970.
 servers:
   - url: https://one.example.org:7001
 security:

@@ -12,7 +12,7 @@ root then authenticates the file, and any lines fetched from a peer.
 Only the chosen ones were built and measured; the others were ruled out by reading.
 
 - **`ct-merkle` for the tree.** Its tree keeps every leaf in memory, it has no right edge that can be saved, and its provers panic
-  out of range. `tlog_tiles` brings 55 packages and an old `digest`. So `crates/merkle` is a thin layer over `sha2`, and `ct-merkle` is its oracle:
+  out of range. `tlog_tiles` brings 55 packages and an old `digest`. So `crates/core/merkle` is a thin layer over `sha2`, and `ct-merkle` is its oracle:
   every root, inclusion proof and consistency proof up to 130 leaves is the same bytes. The eight reference roots of Certificate Transparency match too.
 - **Lines and hashes in redb.** It would add a transaction to each applied entry, for data that only grows at its end. Two flat files
   need no lookup structure: hashes in the order in which subtrees fill have places that can be computed.

@@ -38,7 +38,7 @@ The roster still convicts a name, so that a new key is no way back in.
 
 ## The test that finds fields by itself
 
-`crates/dst/tests/binding` records what the real ledger tells six honest sites in a short study, with an inquest and a dispute. It walks the JSON form of each message, changes one value, and replays that site's whole story.
+`testing/dst/tests/binding` records what the real ledger tells six honest sites in a short study, with an inquest and a dispute. It walks the JSON form of each message, changes one value, and replays that site's whole story.
 The stand-in trainer submits zero if its job differs in any way from the true one. When it was written it told 1,647 lies in 301 fields, in 8 s: 1,548 were refused, 17 gave noise, and 82 changed nothing. Those 82 are in 20 fields, which the test lists with reasons.
 
 We broke the system four ways, to see the test fail:
@@ -53,7 +53,7 @@ We broke the system four ways, to see the test fail:
 **A wrong first form.** At first only 6 lies gave noise. Every site of a small study is also a holder, so it saw the true context beside the false one and refused, which would have hidden a field missing from the context's digest.
 The test now also tells each such lie without the holder's notices.
 
-The test does not see signed fields being changed by their own signer, lies that need two fields changed together, or the agent's timing. `crates/site/tests/hostile` has attacks of the first two kinds.
+The test does not see signed fields being changed by their own signer, lies that need two fields changed together, or the agent's timing. `crates/apps/site/tests/hostile` has attacks of the first two kinds.
 
 ## What else the agent takes from the coordinator
 

@@ -7,7 +7,7 @@ After the last fixes, the check was [repeated](#the-repeat-after-the-last-fixes)
 
 ## A second checker
 
-Each record was judged by `crates/checker`, and by a throwaway Python script that shares nothing with it. That script holds the record against the brief's five promises.
+Each record was judged by `testing/checker`, and by a throwaway Python script that shares nothing with it. That script holds the record against the brief's five promises.
 It also works out from each saved model's own bytes, by the witness tensor, which sites were counted and how often.
 
 It caught 11 of 11 doctored records: a site counted twice in a model, a site dropped from a saved set, a version missing from a replica, a reader shown another hash, a skipped version,

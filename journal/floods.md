@@ -55,7 +55,7 @@ The second looked right, as only one file was ever in memory. The likely cause i
 
 ## Fuzzing
 
-`crates/fuzz` mutates what a real round sends and stores: as bytes, minding varints and lengths; as tokens; and as values, written as text, so that
+`testing/fuzz` mutates what a real round sends and stores: as bytes, minding varints and lengths; as tokens; and as values, written as text, so that
 every field is reached inside a valid encoding. What decodes goes on to the code that uses it: news to a real site at each stage, messages to
 the ledger's screen. A panic fails, and so does memory out of proportion to the input. It is not guided by coverage, which needs a nightly compiler.
 

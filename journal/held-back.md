@@ -33,7 +33,7 @@ The first rest was also only 2 versions. It could end before the culprit had com
 ## Results
 
 The real ledger and leader, with every site in turn as the culprit, spoiling every sum that it is in, for 20 versions. Every site is invited and answers.
-The table gives the fewest and the most rounds lost. `crates/ledger/tests/ledger/held_back.rs` keeps some of these sizes.
+The table gives the fewest and the most rounds lost. `crates/core/ledger/tests/ledger/held_back.rs` keeps some of these sizes.
 
 | Sites | 3 beyond the quorum | 4 | 5 |
 |---|---|---|---|

@@ -15,7 +15,7 @@ We first took these for one problem, which could not be mended. Only the second 
 Only the last was built; the others fell on paper. It mends the first case. A sum can grow by at most a sixteenth of what the whole cohort could make, which fits in the quarter of the ring that was spare, so no precision is lost.
 A hostile site gains nothing, since it could always declare more samples. In `larkspur.toml` it touches sites with under a few hundred samples.
 
-The checks on the sum must allow for it. With only the sites' side changed, three tests in `crates/secagg/tests/encoding` took honest sums for garbage.
+The checks on the sum must allow for it. With only the sites' side changed, three tests in `crates/core/secagg/tests/encoding` took honest sums for garbage.
 
 **The second case is a choice, and now the operator's.** Nothing in a masked sum tells an honest site that dominates the mean from a hostile one. The default clips it and says so, because a saved version cannot be withdrawn.
 With `clip_outliers = false` the bounds follow the largest site: a thousandfold jump at one site costs at most a round, and the step is within 1e-3.

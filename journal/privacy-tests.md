@@ -4,14 +4,14 @@
 
 ## A hostile coordinator
 
-Single lies to single sites were already tested. They do not show that an attack *ends* there, so `crates/site/tests/hostile` plays each against 40 state machines and a colluding holder, and then
+Single lies to single sites were already tested. They do not show that an attack *ends* there, so `crates/apps/site/tests/hostile` plays each against 40 state machines and a colluding holder, and then
 counts the shares in hand. The control restores the holders from backups, and the victim is bared.
 
 With 24 holders and `c = 1`, the best split of the holders gives one set 13 signatures and the other 12, which is one short.
 
 ## Pooling
 
-`crates/dst` pooled each round's shares by themselves. A site that used one seed for a retry could give its self seed in one round and its mask key in the next, and no pool would hold both. Complaints and opened edges were not
+`testing/dst` pooled each round's shares by themselves. A site that used one seed for a retry could give its self seed in one round and its mask key in the next, and no pool would hold both. Complaints and opened edges were not
 pooled at all. It now checks that no secret serves two rounds and that no honest site discloses a key, and `--plant stale-secrets` is caught.
 
 ## Planted values

@@ -9,7 +9,7 @@ Most of the long suites wait for processes: `test_networks.py` takes 115 s on tw
 | `cargo-nextest` and `pytest-xdist` | Not tried. Nextest would have to be compiled first, and its process for each test would undo the lock that keeps the simulator's scenarios apart. |
 | A target for each crate | Not tried. `cargo test -p` chooses its dependencies' features anew, and so builds them again. |
 
-Suites that run side by side could draw the same port while a node was down. So a port is now [claimed](../crates/local/src/ports.rs) until its process ends.
+Suites that run side by side could draw the same port while a node was down. So a port is now [claimed](../crates/apps/local/src/ports.rs) until its process ends.
 
 Each figure is one run of `time make test`, and all passed. The machine had 32 cores and was busy with other work, at a load of 130 to 370.
 

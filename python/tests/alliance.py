@@ -135,7 +135,7 @@ def command(line: str) -> list[str]:
 
 
 def free_port() -> int:
-    """Claimed as in `crates/local/src/ports.rs`, so that nothing takes it while its server is down."""
+    """Claimed as in `crates/apps/local/src/ports.rs`, so that nothing takes it while its server is down."""
     while True:
         address = ("127.0.0.1", random.randrange(10_000, 32_768))
         with socket.socket(type=socket.SOCK_DGRAM) as claim, socket.socket() as probe:

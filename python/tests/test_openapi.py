@@ -65,7 +65,7 @@ def reason(reply: Reply) -> str | None:
 def test_it_is_valid_openapi_and_lists_every_refusal():
     openapi_spec_validator.validate(SPEC)
     source = (
-        (ROOT / "crates/protocol/src/refusal.rs").read_text().split("pub enum Refusal {")[1].split("\n}")[0]
+        (ROOT / "crates/core/protocol/src/refusal.rs").read_text().split("pub enum Refusal {")[1].split("\n}")[0]
     )
     described = [name.title().replace("_", "") for name in SPEC["components"]["schemas"]["Refusal"]["enum"]]
     assert described == re.findall(r"^    (\w+),$", source, re.MULTILINE)
@@ -74,12 +74,12 @@ def test_it_is_valid_openapi_and_lists_every_refusal():
 def test_the_source_names_no_route_that_is_not_described():
     files = [
         file
-        for crate in ("protocol", "coordinator")
+        for crate in ("core/protocol", "apps/coordinator")
         for file in (ROOT / "crates" / crate / "src").rglob("*.rs")
     ]
     named = {path for file in files for path in re.findall(r'"(/(?:v\d+|peer)/[^"?]*)"', file.read_text())}
     assert named == SPEC["paths"].keys()
-    assert (ROOT / "crates/coordinator/src/api/mod.rs").read_text().count(".route(") == len(named)
+    assert (ROOT / "crates/apps/coordinator/src/api/mod.rs").read_text().count(".route(") == len(named)
 
 
 def test_the_node_serves_no_method_that_is_not_described(cluster):

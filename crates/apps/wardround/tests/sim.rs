@@ -1,0 +1,213 @@
+//! Whole studies, with real processes and real faults.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output};
+use std::sync::Mutex;
+
+use serde_json::Value;
+
+const SCENARIOS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scenarios");
+
+#[test]
+fn a_study_survives_dropouts_at_every_moment_and_its_leaders_death() {
+    let report = pass("smoke.toml");
+    assert_eq!(report["saved_versions"], 5);
+    assert_eq!(report["faults"][0]["accepted_uploads_resent"], 0);
+}
+
+#[test]
+fn a_study_survives_every_kind_of_fault() {
+    let report = pass("every_fault.toml");
+    assert_eq!(report["faults"].as_array().unwrap().len(), 8);
+}
+
+#[test]
+fn a_saved_version_survives_losing_one_disk_while_a_majority_is_down() {
+    let (_, record) = pass_and_read("lost_disks.toml", "record.jsonl");
+    let faults: Vec<_> = record.iter().filter(|entry| entry["fact"] == "fault").collect();
+    let nodes = |fault: &Value| fault["nodes"].as_array().unwrap().clone();
+    assert_eq!((nodes(faults[0]).len(), faults[0]["disk_lost"].is_u64()), (3, true));
+    // The laggard, the leader and the follower on its old disk are three different replicas.
+    let steps: Vec<_> = faults[1..4].iter().map(|fault| [&fault["action"], &fault["disk"]]).collect();
+    let expected = serde_json::json!([["partition", "kept"], ["kill", "kept"], ["kill", {"old": 3}]]);
+    assert_eq!(serde_json::json!(steps), expected);
+    let hit: BTreeSet<_> = faults[1..4].iter().flat_map(|fault| nodes(fault)).map(|id| id.as_u64()).collect();
+    assert_eq!(hit.len(), 3);
+    // No node has the compact step after the blackout. Sites must not queue up for a search each, at 5 s a search.
+    for download in
+        record.iter().filter(|entry| entry["fact"] == "exchange" && entry["request"]["kind"] == "model")
+    {
+        let took_us = download["at_us"].as_u64().unwrap() - download["sent_us"].as_u64().unwrap();
+        assert!(took_us < 25_000_000, "{download}");
+    }
+}
+
+#[test]
+fn outsiders_lapsed_credentials_and_visible_garbage_are_refused_and_cost_no_round() {
+    let (report, audit) = pass_with_audit("outsiders.toml");
+    assert_eq!(report["aborted_rounds"], 0);
+    let reasons = "unknown_credential not_invited wrong_sender wrong_round duplicate wrong_size malformed \
+                   certificate_expired revoked";
+    for reason in reasons.split(' ') {
+        assert!(audit.iter().any(|line| line["reason"] == reason), "nothing was refused as {reason}");
+    }
+    assert!(audit.iter().any(|line| line["kind"] == "enrolled" && line["site"] == "site-45"));
+}
+
+#[test]
+fn each_tensor_stays_accurate_through_jumps_of_scale_and_bad_trainers() {
+    let (report, audit) = pass_with_audit("values.toml");
+    let count = |kind: &str| audit.iter().filter(|line| line["kind"] == kind).count();
+    assert_eq!(report["sums_discarded"], count("opened") - count("saved"));
+    assert!(report["trainings_repeated"].as_u64() > Some(0));
+    assert!(audit.iter().any(|line| line["reason"] == "recalibrate" && line["round"] != 1));
+    // One trainer sends NaN and one multiplies by a billion. Both withdraw, so no update is left to clip.
+    let withdrawals =
+        audit.iter().filter(|line| line["kind"] == "withdrew" && line["cause"] == "out_of_range");
+    assert_eq!(withdrawals.map(|line| line["site"].as_str()).collect::<BTreeSet<_>>().len(), 2);
+    assert!(audit.iter().all(|line| line["clipped_sites"].as_u64().unwrap_or(0) == 0));
+}
+
+#[test]
+fn a_round_that_is_repeated_for_its_votes_opens_no_update_though_nodes_fail_in_the_first_pass() {
+    let (report, audit) = pass_with_audit("two_passes.toml");
+    let aborted: Vec<_> = audit.iter().filter(|line| line["kind"] == "aborted").collect();
+    assert_eq!(aborted.iter().map(|line| &line["reason"]).collect::<Vec<_>>(), ["recalibrate"]);
+    let has =
+        |kind: &str| audit.iter().any(|line| line["kind"] == kind && line["round"] == aborted[0]["round"]);
+    assert!(has("confirmed") && !has("opened"));
+    assert_eq!(report["sums_discarded"], 0);
+}
+
+#[test]
+fn a_learning_rate_schedule_with_tenfold_steps_costs_no_round_and_the_median_only_its_first_attempt() {
+    assert_eq!(pass("schedule.toml")["aborted_rounds"], 0);
+    let (report, audit) = pass_with_audit("median.toml");
+    assert_eq!((&report["aborted_rounds"], &report["sums_discarded"]), (&1.into(), &0.into()));
+    assert!(audit.iter().filter(|line| line["kind"] == "saved").all(|line| line["clip_norm"].is_f64()));
+}
+
+#[test]
+fn real_training_learns_as_much_as_a_plain_replay() {
+    assert!(pass("task.toml")["auroc"]["saved"].as_f64() > Some(0.85));
+}
+
+#[test]
+fn the_leader_takes_over_the_ranges_of_nodes_that_fail_while_stripping_masks() {
+    assert_eq!(pass("shared_stripping.toml")["aborted_rounds"], 0);
+}
+
+#[test]
+fn losing_the_majority_after_the_seal_costs_no_round() {
+    let report = pass("every_attempt.toml");
+    for waste in ["aborted_rounds", "trainings_repeated", "sums_discarded"] {
+        assert_eq!(report[waste], 0, "{waste}");
+    }
+}
+
+#[test]
+fn a_power_cut_of_all_nodes_costs_no_round_at_any_moment_and_neither_does_an_outage_of_half_the_sites() {
+    let report = pass("power_cuts.toml");
+    for waste in ["aborted_rounds", "trainings_repeated", "sums_discarded"] {
+        assert_eq!(report[waste], 0, "{waste}");
+    }
+}
+
+#[test]
+fn a_coordinator_that_has_just_started_waits_for_its_sites_to_reconnect() {
+    assert_eq!(pass("cold_restarts.toml")["aborted_rounds"], 0);
+}
+
+#[test]
+fn events_are_played_however_few_their_sites_but_a_delay_that_the_close_overtakes_is_not_run() {
+    let run = tempfile::tempdir().unwrap();
+    let (output, report) =
+        play(&Path::new(SCENARIOS).join("near_misses.toml"), &["--keep".as_ref(), run.path()]);
+    assert_eq!(report["violations"], serde_json::json!([]));
+    assert_eq!(report["not_run"], serde_json::json!(["site_event[0]: its moment or its target never came"]));
+    assert!(!output.status.success());
+}
+
+#[test]
+fn an_upload_that_waits_whole_at_a_healthy_node_is_not_sent_to_another() {
+    let (_, mut record) = pass_and_read("waiting_uploads.toml", "record.jsonl");
+    record.sort_by_key(|entry| entry["sent_us"].as_u64());
+    let faults = record.iter().filter(|entry| entry["fact"] == "fault");
+    let frozen: Vec<_> = faults.map(|fault| (&fault["round"], fault["nodes"].as_array().unwrap())).collect();
+    let mut waiting = BTreeSet::new();
+    for sent in
+        record.iter().filter(|entry| entry["request"]["kind"] == "upload" && entry["last_byte_us"].is_u64())
+    {
+        let upload = &sent["request"]["upload"];
+        assert!(sent["up_bytes"] == 0 || !waiting.contains(&upload.to_string()), "sent again: {sent}");
+        if !frozen.iter().any(|(round, nodes)| **round == upload["round"] && nodes.contains(&sent["node"])) {
+            waiting.insert(upload.to_string());
+        }
+    }
+    assert!(!waiting.is_empty());
+}
+
+#[test]
+fn replacements_backups_and_the_archive_keep_every_promise_while_nodes_are_killed() {
+    let (_, audit) = pass_with_audit("upkeep.toml");
+    let changes: Vec<_> = audit.iter().filter(|line| line["kind"] == "nodes_changed").collect();
+    assert_eq!(changes.last().unwrap()["voters"], serde_json::json!([3, 4, 5]));
+    assert!(audit.iter().any(|line| line["kind"] == "archived"));
+}
+
+#[test]
+fn rotations_of_the_cluster_key_keep_every_promise_while_nodes_are_killed() {
+    let (_, audit) = pass_with_audit("key_rotation.toml");
+    assert_eq!(audit.iter().filter(|line| line["kind"] == "key_rotated").count(), 5);
+    assert_eq!(audit.last().unwrap()["signer"]["body"]["role"]["cluster"]["generation"], 6);
+}
+
+#[test]
+fn an_unmet_expectation_and_a_fault_that_cannot_be_injected_both_fail_the_run() {
+    let dir = tempfile::tempdir().unwrap();
+    let scenario = r#"
+        study = { enrolled = 4, quorum = 4, rounds = 1, replicas = 1 }
+        model = { tensors = [{ name = "w", shape = [500], dist = "normal", scale = 0.01 }] }
+        coordinator_fault = [{ round = 1, target = "follower", action = "kill" }]
+        expect = { saved_versions = 2, give_up_after_s = 300 }"#;
+    fs::write(dir.path().join("scenario.toml"), scenario).unwrap();
+    let (output, report) =
+        play(&dir.path().join("scenario.toml"), &["--keep".as_ref(), &dir.path().join("run")]);
+    assert!(!output.status.success());
+    assert_eq!(report["violations"], serde_json::json!(["1 versions were saved, not 2"]));
+    assert_eq!(
+        report["not_run"],
+        serde_json::json!(["coordinator_fault[0]: its moment or its target never came"])
+    );
+}
+
+fn pass(scenario: &str) -> Value {
+    let (output, report) = play(&Path::new(SCENARIOS).join(scenario), &[]);
+    assert!(output.status.success(), "{report:#}\n{}", String::from_utf8_lossy(&output.stderr));
+    report
+}
+
+fn pass_with_audit(scenario: &str) -> (Value, Vec<Value>) {
+    pass_and_read(scenario, "audit/node-3.jsonl")
+}
+
+/// With the lines of a file in the run's folder.
+fn pass_and_read(scenario: &str, file: &str) -> (Value, Vec<Value>) {
+    let run = tempfile::tempdir().unwrap();
+    let (output, report) = play(&Path::new(SCENARIOS).join(scenario), &["--keep".as_ref(), run.path()]);
+    assert!(output.status.success(), "{report:#}\n{}", String::from_utf8_lossy(&output.stderr));
+    let text = fs::read_to_string(run.path().join(file)).unwrap();
+    (report, text.lines().map(|line| serde_json::from_str(line).unwrap()).collect())
+}
+
+/// One at a time, since each is dozens of processes.
+fn play(scenario: &Path, options: &[&Path]) -> (Output, Value) {
+    static TURN: Mutex<()> = Mutex::new(());
+    let (_turn, report) = (TURN.lock(), tempfile::NamedTempFile::new().unwrap());
+    let mut command = Command::new(env!("CARGO_BIN_EXE_wardround"));
+    let output =
+        command.arg("sim").arg(scenario).args(options).arg("--report").arg(report.path()).output().unwrap();
+    (output, serde_json::from_reader(report).unwrap_or_default())
+}

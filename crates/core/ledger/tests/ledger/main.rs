@@ -1,0 +1,19 @@
+//! The ledger, one entry at a time, with real keys and masks. `testing/dst` runs it under faults.
+
+mod aborts;
+mod batches;
+mod fuzz;
+mod giving_up;
+mod held_back;
+mod keeping_up;
+mod operator;
+mod refusals;
+mod repeats;
+mod retries;
+mod rig;
+mod saving;
+mod sealing;
+mod shares;
+mod upkeep;
+mod votes;
+mod waits;

@@ -1,0 +1,185 @@
+//! Pins the bytes of every signed statement. A change here breaks every deployed agent.
+//!
+//! After a deliberate change, write the file anew with `WRITE_VECTORS=1 cargo test -p wardround-protocol`.
+
+use std::collections::BTreeMap;
+use std::{env, fs};
+
+use serde::Serialize;
+use wardround_identity::{
+    Anchor, Digest, EncryptedKeys, Membership, Name, Role, Rotation, Signed, SigningKey, Time, codec,
+};
+use wardround_model::UpdateLimits;
+use wardround_protocol::*;
+use wardround_secagg::{Ring, Secret, Secrets};
+
+const FILE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/vectors/messages.json");
+const ROUND: u64 = 7;
+
+struct Site {
+    key: SigningKey,
+    membership: Signed<Membership>,
+    secrets: Secrets,
+}
+
+#[test]
+fn the_committed_vectors_are_what_the_code_makes() {
+    let made = serde_json::to_string_pretty(&vectors()).unwrap() + "\n";
+    if env::var_os("WRITE_VECTORS").is_some() {
+        fs::write(FILE, &made).unwrap();
+    }
+    assert_eq!(made, fs::read_to_string(FILE).unwrap());
+}
+
+/// The root's key has the seed `[100; 32]`. Site `i` has `[i; 32]`, and `[10 + i; 32]` for its round's secrets.
+fn vectors() -> BTreeMap<&'static str, String> {
+    let root = SigningKey::from_seed([100; 32]);
+    let sites: Vec<_> = (0..3).map(|index| Site::new(index, &root)).collect();
+    let charter = root.sign(Charter {
+        name: "sepsis".parse().unwrap(),
+        signed_at: Time(1_000),
+        first_model: Digest::of(b"model"),
+        model_bytes: 5,
+        least_quorum: 3,
+        colluders: 1,
+        max_weight: 1_000,
+        limits: UpdateLimits::uniform(1.0),
+        max_rounds: 100,
+        least_training_ms: 150_000,
+        recipe: Recipe {
+            trainer_settings: r#"{"batch":128}"#.into(),
+            amendable: [("settings.batch".into(), Range::new(64.0, 256.0))].into(),
+            ..Recipe::default()
+        },
+        answer_deadline_s: 86_400,
+    });
+    let study = charter.body.digest();
+    let committee = Committee { holders: sites.iter().map(|site| site.holder(study)).collect() };
+    let deals: Vec<_> = sites.iter().map(|site| site.deal(study, &committee)).collect();
+    let member = |(site, deal): (&Site, &Deal)| Member {
+        membership: site.membership.clone(),
+        dealing: deal.dealing.clone(),
+    };
+    let cohort = Cohort::arrange(sites.iter().zip(&deals).map(member).collect());
+    let invitation = Invitation {
+        round: ROUND,
+        charter: charter.clone(),
+        base: Version { number: 0, hash: charter.body.first_model, bytes: charter.body.model_bytes },
+        quorum: 3,
+        expected_training_ms: 600_000,
+        trainer_settings: r#"{"steps":20}"#.into(),
+    };
+    let context = Context {
+        study,
+        round: ROUND,
+        invitation: invitation.digest(),
+        committee: committee.digest(),
+        cohort: cohort.tree().root(),
+        ring: Ring::complete(3),
+        quorum: 3,
+        weights: cohort.weights(),
+        calibration: Default::default(),
+    };
+    let by_place = || cohort.members.iter().map(|member| committee.seat_of(member.site()).unwrap() as usize);
+    let seal = Seal { uploads: by_place().map(|index| Some(sites[index].upload(&context))).collect() };
+    let first = &sites[0];
+    let confirmation =
+        first.key.sign(Confirmation { round: ROUND, context: context.digest(), seal: seal.digest() });
+    BTreeMap::from([
+        ("membership", hex(&first.membership)),
+        ("rotation", hex(&rotation(&root))),
+        ("charter", hex(&charter)),
+        ("invitation", hex(&invitation)),
+        ("keys", hex(&committee.holders[0].keys)),
+        ("dealing", hex(&deals[0].dealing)),
+        ("binding", hex(&deals[0].dealing.body.binding())),
+        ("context", hex(&context)),
+        ("upload", hex(&first.upload(&context))),
+        ("seal", hex(&seal)),
+        ("confirmation", hex(&confirmation)),
+        ("complaint", hex(&first.complaint(&context, &cohort.members[1].dealing.body))),
+        ("release", hex(&first.release(&context, by_place().map(|index| &deals[index])))),
+    ])
+}
+
+/// The new cluster key has the seed `[101; 32]`, and node 1's rotation key has `[102; 32]`.
+fn rotation(root: &SigningKey) -> Signed<Rotation> {
+    let key = SigningKey::from_seed([101; 32]);
+    let (name, role) = ("cluster".parse().unwrap(), Role::Cluster { generation: 2 });
+    let membership = Membership { name, role, key: key.public(), region: None, not_after: Time(2_000) };
+    let copies = vec![EncryptedKeys::new(1, &[key], &membership, &SigningKey::from_seed([102; 32]))];
+    let anchor = Some(Anchor { size: 1, root: wardround_merkle::Hash::of_leaf(b"line") });
+    root.sign(Rotation { membership: root.sign(membership), anchor, copies })
+}
+
+impl Site {
+    fn new(index: u8, root: &SigningKey) -> Self {
+        let (key, name) = (SigningKey::from_seed([index; 32]), format!("site-{index}").parse().unwrap());
+        let membership =
+            Membership { name, role: Role::Site, key: key.public(), region: None, not_after: Time(2_000) };
+        Self { key, membership: root.sign(membership), secrets: Secrets::from_seed([10 + index; 32]) }
+    }
+
+    fn name(&self) -> Name {
+        self.membership.body.name.clone()
+    }
+
+    fn holder(&self, study: Digest) -> Holder {
+        let keys = Keys { study, round: ROUND, site: self.name(), share_key: self.secrets.share_key() };
+        Holder { membership: self.membership.clone(), keys: self.key.sign(keys) }
+    }
+
+    fn deal(&self, study: Digest, committee: &Committee) -> Deal {
+        let (keys, signer) = (committee.share_keys(), self.key.public());
+        let binding = binding(&study, ROUND, &committee.digest(), &self.name(), &signer);
+        let (terms, parcels) = self.secrets.deal(binding.as_bytes(), &keys, committee.threshold(1)).unwrap();
+        let (site, committee, mask_key) = (self.name(), committee.digest(), self.secrets.mask_key());
+        let possession = self.secrets.prove_mask_key(binding.as_bytes());
+        let dealing = Dealing {
+            study,
+            round: ROUND,
+            site,
+            signer,
+            committee,
+            mask_key,
+            possession,
+            weight: 100,
+            terms,
+        };
+        Deal { dealing: self.key.sign(dealing), parcels }
+    }
+
+    fn upload(&self, context: &Context) -> Signed<Upload> {
+        self.key.sign(Upload {
+            round: ROUND,
+            site: self.name(),
+            context: context.digest(),
+            hash: Digest::of(b"words"),
+        })
+    }
+
+    /// As the holder in seat 0, of the dealer at place 1. It is false, since the parcel opens.
+    fn complaint(&self, context: &Context, dealing: &Dealing) -> Signed<Complaint> {
+        let disclosure = self.secrets.complain(dealing.binding().as_bytes(), &dealing.terms);
+        self.key.sign(Complaint { round: ROUND, context: context.digest(), seat: 0, place: 1, disclosure })
+    }
+
+    /// As the holder in seat 0, with every site counted.
+    fn release<'a>(&self, context: &Context, deals: impl Iterator<Item = &'a Deal>) -> Signed<Release> {
+        let open = |Deal { dealing, parcels }: &Deal| {
+            let (binding, terms) = (dealing.body.binding(), &dealing.body.terms);
+            Some(self.secrets.open(binding.as_bytes(), terms, 0, &parcels[0], Secret::SelfSeed).unwrap())
+        };
+        self.key.sign(Release {
+            round: ROUND,
+            context: context.digest(),
+            seat: 0,
+            secret: Secret::SelfSeed,
+            shares: deals.map(open).collect(),
+        })
+    }
+}
+
+fn hex(value: &impl Serialize) -> String {
+    codec::encode(value).iter().map(|byte| format!("{byte:02x}")).collect()
+}

@@ -1,0 +1,75 @@
+//! The test vectors that `docs/protocol.md` publishes. If they change, so has the protocol.
+
+use serde::Serialize;
+use serde_json::{Value, json};
+
+use super::{CONTEXT, Round, applied, update};
+use crate::{Pass, Ring, Secret};
+
+const PUBLISHED: &str = include_str!("../../../../../docs/vectors/secagg.json");
+/// Enough to end inside a third AES block.
+const WORDS_SHOWN: usize = 9;
+const FIRST_VOTE_SHOWN: usize = 6;
+
+#[test]
+fn the_published_vectors_are_what_the_code_computes() {
+    let computed = json!({ "round": round(), "rings": rings() });
+    let published: Value = serde_json::from_str(PUBLISHED).unwrap();
+    assert!(computed == published, "the code now computes:\n{computed:#}");
+}
+
+fn round() -> Value {
+    let round = Round { first_vote: FIRST_VOTE_SHOWN, ..Round::new(Ring::with_reach(6, 2), 4, 3) };
+    let counted = [0, 1, 3, 4];
+    let masked_sum = round.masked_sum(&counted);
+    let masks = round.unmask_all(&counted, |_| ());
+    let first_pass = round.unmask(Pass::Votes, &round.release(Pass::Votes, &counted)).unwrap();
+    json!({
+        "context": hex::encode(CONTEXT),
+        "reach": round.ring.degree() / 2,
+        "holders": round.holders,
+        "threshold": round.threshold,
+        "first_vote": round.first_vote,
+        "sites": (0..round.ring.size()).map(|place| site(&round, place)).collect::<Value>(),
+        "counted": counted,
+        "masked_sum": words(&masked_sum),
+        "sum_after_first_pass": words(&applied(&first_pass, masked_sum.clone())),
+        "sum": words(&applied(&masks, masked_sum)),
+    })
+}
+
+fn site(round: &Round, place: u32) -> Value {
+    let site = round.site(place);
+    let shares =
+        |which| (0..round.holders).map(|seat| wire(&round.share(place, seat, which))).collect::<Value>();
+    json!({
+        "seed": wire(&site.secrets),
+        "binding": hex::encode(site.binding),
+        "mask_key": wire(&site.secrets.mask_key()),
+        "share_key": wire(&site.secrets.share_key()),
+        "terms": wire(&site.terms),
+        "parcels": site.parcels.iter().map(wire).collect::<Value>(),
+        "self_seed_shares": shares(Secret::SelfSeed),
+        "mask_key_shares": shares(Secret::MaskKey),
+        "vote_seed_shares": shares(Secret::VoteSeed),
+        "update": words(&update(place)),
+        "upload": words(&round.upload(&CONTEXT, place)),
+    })
+}
+
+fn rings() -> Value {
+    let cohorts = [(8, 5, 1), (24, 16, 1), (40, 16, 15), (300, 200, 15), (300, 250, 15), (3000, 2000, 30)];
+    let ring = |(size, quorum, colluders)| {
+        let ring = Ring::for_cohort(size, quorum, colluders);
+        json!({ "size": size, "quorum": quorum, "colluders": colluders, "neighbours": ring.degree() })
+    };
+    cohorts.into_iter().map(ring).collect()
+}
+
+fn wire(value: &impl Serialize) -> String {
+    hex::encode(postcard::to_stdvec(value).unwrap())
+}
+
+fn words(words: &[u32]) -> String {
+    words[..WORDS_SHOWN].iter().map(|word| hex::encode(word.to_le_bytes())).collect()
+}
