@@ -53,7 +53,7 @@ We broke the system four ways, to see the test fail:
 **A wrong first form.** At first only 6 lies gave noise. Every site of a small study is also a holder, so it saw the true context beside the false one and refused, which would have hidden a field missing from the context's digest.
 The test now also tells each such lie without the holder's notices.
 
-The test does not see signed fields being changed by their own signer, lies that need two fields changed together, or the agent's timing. `crates/apps/site/tests/hostile` has attacks of the first two kinds.
+The test does not see signed fields being changed by their own signer, lies that need two fields changed together, or the agent's timing. `crates/core/site-machine/tests/hostile` has attacks of the first two kinds.
 
 ## What else the agent takes from the coordinator
 

@@ -359,7 +359,7 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 
 - **Found by** an independent review, with working exploits.
 - **Cause.** The masks were not bound to the whole invitation, nor a deal to its dealer's key. An inquest's residue was pledged before it was checked.
-- **Fix.** See [binding.md](binding.md). Tests: `it_tells_all_sites_but_a_victim_not_to_train`, and `old_key.rs` and `inquest.rs` in `crates/apps/site/tests/hostile`.
+- **Fix.** See [binding.md](binding.md). Tests: `it_tells_all_sites_but_a_victim_not_to_train`, and `old_key.rs` and `inquest.rs` in `crates/core/site-machine/tests/hostile`.
 
 ## Not mended: two delays on separate machines
 

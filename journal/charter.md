@@ -8,7 +8,7 @@ An independent review of commit `875819e` showed three things.
 - **A coordinator could give every site the same harmful settings**, such as one step on one record, or a time box of 1 ms. Binding the invitation into the masks does not help, because the masks still cancel.
 - **A site took any charter that the root had ever signed.** With a pilot's charter (a quorum of 3) and two colluders, the review read a new site's exact update. A hospital was also never told a study's name or settings.
 
-We wrote these as tests first, and saw each fail: all 40 sites joined under each of the three lies in `site/tests/hostile/terms.rs`, `study amend` took the tiny learning rate (`wardround/tests/alliance/terms.rs`),
+We wrote these as tests first, and saw each fail: all 40 sites joined under each of the three lies in `site-machine/tests/hostile/terms.rs`, `study amend` took the tiny learning rate (`wardround/tests/alliance/terms.rs`),
 and a slow download left the trainer 15 s of a 60 s time box where the test asks for 40 (`site/tests/agent/terms.rs`).
 
 ## Which settings the root signs

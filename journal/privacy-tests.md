@@ -4,7 +4,7 @@
 
 ## A hostile coordinator
 
-Single lies to single sites were already tested. They do not show that an attack *ends* there, so `crates/apps/site/tests/hostile` plays each against 40 state machines and a colluding holder, and then
+Single lies to single sites were already tested. They do not show that an attack *ends* there, so `crates/core/site-machine/tests/hostile` plays each against 40 state machines and a colluding holder, and then
 counts the shares in hand. The control restores the holders from backups, and the victim is bared.
 
 With 24 holders and `c = 1`, the best split of the holders gives one set 13 signatures and the other 12, which is one short.

@@ -74,7 +74,7 @@ def test_it_is_valid_openapi_and_lists_every_refusal():
 def test_the_source_names_no_route_that_is_not_described():
     files = [
         file
-        for crate in ("core/protocol", "apps/coordinator")
+        for crate in ("core/protocol", "io/client", "apps/coordinator")
         for file in (ROOT / "crates" / crate / "src").rglob("*.rs")
     ]
     named = {path for file in files for path in re.findall(r'"(/(?:v\d+|peer)/[^"?]*)"', file.read_text())}

@@ -8,9 +8,9 @@ use futures::future::join_all;
 use futures::stream::{self, FuturesUnordered, StreamExt};
 use rand::RngExt;
 use tokio::time::{interval, sleep, timeout};
+use wardround_client::{Error, Node};
 use wardround_identity::{Digest, Kit, Name, Signed};
 use wardround_net::reqwest::Method;
-use wardround_protocol::client::{Error, Node};
 use wardround_protocol::{Offer, SiteMessage, Upload, UploadQuery, route};
 use wardround_site::{Link, UploadPieces};
 

@@ -21,9 +21,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::time::sleep;
+use wardround_client::{Client, Error};
 use wardround_identity::{Kit, Membership};
 use wardround_protocol::AuditQuery;
-use wardround_protocol::client::{Client, Error};
 
 use crate::history::History;
 use crate::look::Look;

@@ -5,8 +5,8 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use serde::Serialize;
 use tokio::time::timeout;
+use wardround_client::{Client, Error, Node};
 use wardround_identity::Time;
-use wardround_protocol::client::{Client, Error, Node};
 use wardround_protocol::{Health, Progress, SiteStatus, Status};
 
 /// Every look waits this long for a frozen node.

@@ -5,8 +5,8 @@ use std::ops::{ControlFlow, Range};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use wardround_client::{Client, Error};
 use wardround_protocol::AuditQuery;
-use wardround_protocol::client::{Client, Error};
 
 const PAGE_LINES: usize = 25;
 /// Each is tried only if those before it did not fill the page.

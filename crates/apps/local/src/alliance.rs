@@ -3,8 +3,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
+use wardround_client::Client;
 use wardround_identity::{Approvals, Kit, Name, NodeAddress, Role, Root, Terms};
-use wardround_protocol::client::Client;
 use wardround_protocol::{Definition, NewStudy, Operation};
 
 use crate::{Replica, free_ports};

@@ -4,6 +4,6 @@
 //! [`Agent`] acts: it finds a working node, moves the bytes, runs the trainer and keeps the receipts.
 
 mod agent;
-pub mod machine;
 
 pub use agent::{Agent, Link, ModelPieces, Stopped, UploadPieces, accept_restore, stored_memory};
+pub use wardround_site_machine as machine;

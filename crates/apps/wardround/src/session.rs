@@ -7,9 +7,9 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use wardround_client::Client;
 use wardround_identity::Kit;
 use wardround_protocol::Operation;
-use wardround_protocol::client::Client;
 
 #[derive(clap::Args)]
 pub struct Session {

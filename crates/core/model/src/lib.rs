@@ -11,6 +11,7 @@ mod limits;
 mod metrics;
 mod optimizer;
 mod step;
+mod task;
 mod upload;
 
 pub use dtype::DType;
@@ -21,3 +22,4 @@ pub use limits::{BeyondLimits, UpdateLimits};
 pub use metrics::Metrics;
 pub use optimizer::{Adaptive, Optimizer, OptimizerError, OptimizerSettings, Real};
 pub use step::{Next, StepError};
+pub use task::{Task, Trained};

@@ -1,8 +1,7 @@
-//! What sites, readers, operators and the coordinator say to each other, and a client that says it.
+//! What sites, readers, operators and the coordinator say to each other. `wardround-client` carries it over HTTP.
 
 mod api;
 mod bounded;
-pub mod client;
 mod cohort;
 mod event;
 mod inquest;

@@ -10,13 +10,10 @@ mod process;
 mod supervisor;
 mod wire;
 
-use std::time::Duration;
-
-use wardround_model::{Evaluation, Model};
-
 pub use child::ChildTrainer;
 pub use failure::Failure;
 pub use supervisor::Patience;
+pub use wardround_model::{Task, Trained};
 
 /// Turns a saved version into one site's update.
 pub trait Trainer: Send + 'static {
@@ -32,39 +29,4 @@ pub trait Trainer: Send + 'static {
     fn finish(&mut self) -> impl Future<Output = ()> + Send {
         async {}
     }
-}
-
-/// One round's work.
-pub struct Task {
-    /// The name of the study.
-    pub study: String,
-    /// The version that `model` is.
-    pub version: u64,
-    pub round: u64,
-    pub model: Model,
-    /// The study's settings for trainers, as a JSON object.
-    pub settings_json: String,
-    /// What is left of the round's time box, counted from the call to [`Trainer::train`]. See [`Task::time_allowed`].
-    pub time_left: Option<Duration>,
-    /// The charter's least training time, counted from the moment at which the trainer starts on the task.
-    pub least_time: Duration,
-    /// Capacity to leave after the update, so that it can be encoded without being copied.
-    pub spare_words: usize,
-}
-
-impl Task {
-    /// How long a trainer may take that starts after the task has `waited` for it. `None` if the round sets no time.
-    ///
-    /// A coordinator can cause that wait, by keeping the trainer busy with a round that it then aborts.
-    pub fn time_allowed(&self, waited: Duration) -> Option<Duration> {
-        self.time_left.map(|left| left.saturating_sub(waited).max(self.least_time))
-    }
-}
-
-/// One site's result, still unmasked. It has no `Debug`, so it cannot end up in a log.
-pub struct Trained {
-    /// New weights minus old, in layout order. Every value is finite.
-    pub update: Vec<f32>,
-    /// How the task's model, before training, did on this site's records.
-    pub evaluation: Option<Evaluation>,
 }

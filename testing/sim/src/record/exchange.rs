@@ -1,8 +1,8 @@
 //! One request to one node, and what came of it.
 
 use serde::{Deserialize, Serialize};
+use wardround_client::Error;
 use wardround_identity::{Digest, Name};
-use wardround_protocol::client::Error;
 use wardround_protocol::{
     Confirmation, Cursor, News, Notice, Offer, Operation, Receipt, Refusal, Release, Seal, SiteMessage,
     Upload, Version, WithdrawalCause,

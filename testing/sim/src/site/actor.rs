@@ -5,8 +5,8 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use tokio::sync::watch;
+use wardround_client::Error;
 use wardround_identity::{Certificate, Kit, Name, Signed, Time};
-use wardround_protocol::client::Error;
 use wardround_protocol::{Committee, Context, Keys, Refusal, Upload};
 
 use super::Host;

@@ -4,9 +4,9 @@ use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use serde::Serialize;
+use wardround_client::{Error, Node};
 use wardround_identity::{Certificate, NodeAddress, Signed, Time, codec};
 use wardround_merkle::Hash;
-use wardround_protocol::client::{Error, Node};
 use wardround_protocol::{
     ConsistencyQuery, Context, Lineup, ModelQuery, News, Notice, Offer, Poll, Receipt, SiteMessage, Stage,
     Upload, UploadQuery,

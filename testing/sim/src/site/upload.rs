@@ -8,8 +8,8 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::oneshot;
+use wardround_client::Error;
 use wardround_identity::Signed;
-use wardround_protocol::client::Error;
 use wardround_protocol::{Receipt, Refusal, Upload, UploadQuery};
 use wardround_site::{Link, UploadPieces};
 

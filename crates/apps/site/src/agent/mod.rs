@@ -16,9 +16,9 @@ mod upload;
 use std::time::Duration;
 
 use tracing::info;
+use wardround_client::Node;
 use wardround_disk::Disk;
 use wardround_identity::{Approval, Kit, Role};
-use wardround_protocol::client::Node;
 use wardround_trainer::Trainer;
 
 use self::driver::Driver;

@@ -8,11 +8,11 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tracing::warn;
+use wardround_client::Error;
 use wardround_disk::{Disk, File};
 use wardround_identity::PublicKey;
 use wardround_merkle::{Hash, verify_consistency};
 use wardround_net::blocking;
-use wardround_protocol::client::Error;
 use wardround_protocol::{BadReceipt, Checkpoint, ConsistencyQuery, Receipt, Upload};
 
 use super::evidence::Evidence;

@@ -6,9 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
+use wardround_client::Error;
 use wardround_identity::{Certificate, ClusterKey, Digest, Kit, Signed, Time};
 use wardround_merkle::{Hash, Subtrees, Tree};
-use wardround_protocol::client::Error;
 use wardround_protocol::*;
 use wardround_site::{Link, ModelPieces, UploadPieces};
 

@@ -5,7 +5,7 @@ mod credentials;
 mod failover;
 mod fake;
 mod keeping_up;
-#[path = "../play/mod.rs"]
+#[path = "../../../../core/site-machine/tests/play/mod.rs"]
 mod play;
 mod receipts;
 mod rig;

@@ -1,8 +1,8 @@
 //! Expiry and revocation. A [`Node`] keeps its connection open and never renews by itself.
 
+use wardround_client::{Client, Error, Node};
 use wardround_identity::{Kit, Role, Time};
 use wardround_protocol::Refusal;
-use wardround_protocol::client::{Client, Error, Node};
 
 use crate::cluster::{Cluster, sleep_past};
 use crate::office::{GIVE_UP, eventually};

@@ -1,5 +1,5 @@
+use wardround_client::Node;
 use wardround_identity::{Role, Root, Terms};
-use wardround_protocol::client::Node;
 use wardround_protocol::{Poll, Refusal};
 
 use crate::cluster::Cluster;

@@ -10,10 +10,10 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
+use wardround_client::{Error, Node};
 use wardround_identity::{Digest, Kit, Name, Role, Root, Terms};
 use wardround_local::LocalAlliance;
 use wardround_net::reqwest::Body;
-use wardround_protocol::client::{Error, Node};
 use wardround_protocol::{Cursor, Keys, ModelQuery, Poll, Refusal, SiteMessage, Upload, route};
 use wardround_secagg::Secrets;
 

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use futures::future::join_all;
+use wardround_client::Node;
 use wardround_identity::Digest;
-use wardround_protocol::client::Node;
 use wardround_protocol::{Event, ModelQuery, Refusal};
 
 use crate::attacks::Flood;

@@ -7,8 +7,8 @@ use anyhow::{Context, bail};
 use futures::future::{join_all, try_join_all};
 use tokio::time::{Instant, sleep, timeout_at};
 use wardround_audit::Evidence;
+use wardround_client::Node;
 use wardround_protocol::AuditQuery;
-use wardround_protocol::client::Node;
 
 use super::lookout::whole_audit;
 use super::readers::fetch;

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use wardround_protocol::client::{Error, Node};
+use wardround_client::{Error, Node};
 use wardround_protocol::{AuditQuery, Line, Status};
 
 use crate::record::{Reply, Request};

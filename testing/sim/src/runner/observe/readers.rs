@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use wardround_client::{Error, Node};
 use wardround_identity::{Digest, Kit, Name};
-use wardround_protocol::client::{Error, Node};
 use wardround_protocol::{ModelQuery, Refusal};
 
 use crate::record::{Recorder, Reply, Request};

@@ -7,8 +7,8 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::Context;
+use wardround_client::Client;
 use wardround_identity::{Approvals, Kit, Membership, Name, NodeAddress, Role, Root, Signed, Terms, Time};
-use wardround_protocol::client::Client;
 use wardround_protocol::{Definition, NewStudy, Operation, StudyFile};
 use wardround_secagg::encoding::ClipNorm;
 

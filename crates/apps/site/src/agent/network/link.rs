@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
+use wardround_client::{Error, Node};
 use wardround_identity::{Certificate, NodeAddress, Signed};
 use wardround_merkle::Hash;
 use wardround_net::reqwest::Body;
-use wardround_protocol::client::{Error, Node};
 use wardround_protocol::{
     ConsistencyQuery, Lineup, ModelQuery, News, Offer, Poll, Receipt, SiteMessage, Upload, UploadQuery,
 };

@@ -7,8 +7,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info, warn};
+use wardround_client::Error;
 use wardround_identity::Kit;
-use wardround_protocol::client::Error;
 use wardround_protocol::{News, Poll, Refusal};
 
 use super::addresses::Addresses;

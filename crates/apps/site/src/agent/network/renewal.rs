@@ -5,9 +5,9 @@ use std::time::Duration;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info};
+use wardround_client::Error;
 use wardround_identity::{Kit, Time};
 use wardround_net::blocking;
-use wardround_protocol::client::Error;
 
 use super::nodes::{Nodes, Setback};
 use super::pace::Backoff;

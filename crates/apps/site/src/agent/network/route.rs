@@ -10,8 +10,8 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::{Instant, sleep_until};
 use tracing::debug;
+use wardround_client::Error;
 use wardround_protocol::Refusal;
-use wardround_protocol::client::Error;
 
 use super::nodes::{Nodes, Setback};
 use super::pace::Backoff;

@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use futures::TryStreamExt;
+use wardround_client::Error;
 use wardround_identity::Digest;
 use wardround_model::Model;
 use wardround_net::blocking;
-use wardround_protocol::client::Error;
 use wardround_protocol::{ModelQuery, Version};
 
 use crate::agent::Link;

@@ -6,8 +6,8 @@ use std::mem;
 use bytes::Bytes;
 use futures::TryStreamExt;
 use tracing::warn;
+use wardround_client::Error;
 use wardround_identity::Digest;
-use wardround_protocol::client::Error;
 use wardround_protocol::{ModelQuery, Version};
 
 use super::compact::CompactDownload;

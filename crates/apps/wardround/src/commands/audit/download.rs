@@ -3,8 +3,8 @@
 use std::ops::ControlFlow::{Break, Continue};
 
 use anyhow::Result;
+use wardround_client::Client;
 use wardround_protocol::AuditQuery;
-use wardround_protocol::client::Client;
 
 /// Visits each line of the audit log, with its newline, and stops at the first error.
 pub async fn each_line(

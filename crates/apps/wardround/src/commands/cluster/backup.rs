@@ -8,11 +8,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tempfile::NamedTempFile;
+use wardround_client::Client;
 use wardround_coordinator::backup::{self, AUDIT, LEDGER, MODELS, Snapshot};
 use wardround_disk::Disk;
 use wardround_identity::{Digest, Kit};
 use wardround_protocol::Version;
-use wardround_protocol::client::Client;
 
 use crate::commands::audit::each_line;
 use crate::files;

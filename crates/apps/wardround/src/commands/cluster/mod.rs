@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tokio::time::sleep;
+use wardround_client::{Client, Error};
 use wardround_identity::NodeAddress;
-use wardround_protocol::client::{Client, Error};
 use wardround_protocol::{ClusterStatus, NodeChange, NodeStatus, Operation};
 
 use crate::commands::alliance::read_rotation;

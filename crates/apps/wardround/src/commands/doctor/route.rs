@@ -5,9 +5,9 @@ use std::iter;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
+use wardround_client::{Client, Error};
 use wardround_identity::Kit;
 use wardround_net::reqwest::{self, Response, header};
-use wardround_protocol::client::{Client, Error};
 use wardround_protocol::{Refusal, Status, route};
 
 use super::{Finding, Level};

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use console::Term;
 use serde::Serialize;
-use wardround_protocol::client::{Client, Error};
+use wardround_client::{Client, Error};
 use wardround_protocol::{NodeStatus, Stage, Status};
 
 use self::waiting::Waiting;

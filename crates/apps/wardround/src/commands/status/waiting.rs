@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use serde::Serialize;
-use wardround_protocol::client::{Client, Node};
+use wardround_client::{Client, Node};
 
 #[derive(Serialize)]
 pub struct Waiting {

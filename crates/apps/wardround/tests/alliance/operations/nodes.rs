@@ -65,7 +65,7 @@ async fn an_aggregator_joins_serves_sites_and_leaves() {
 
     let mut only_the_aggregator = cluster.office.kit("reader");
     only_the_aggregator.nodes = cluster.office.kit("node-4").nodes.split_off(3);
-    let status = wardround_protocol::client::Client::new(&only_the_aggregator).status().await.unwrap();
+    let status = wardround_client::Client::new(&only_the_aggregator).status().await.unwrap();
     assert!(status.in_touch && status.node == 4);
     goes_on(&cluster).await;
 

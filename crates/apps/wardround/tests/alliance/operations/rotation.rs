@@ -10,8 +10,8 @@ use axum::routing::post;
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
+use wardround_client::{Error, Node};
 use wardround_identity::{Anchor, Kit, Root, Rotation, Signed, Time, codec};
-use wardround_protocol::client::{Error, Node};
 use wardround_protocol::{Checkpoint, Cursor, Event, Line, News, Notice, Poll, Refusal, Stage, route};
 
 use super::revocation::revoke_node;

@@ -1,7 +1,7 @@
 use std::fs;
 
+use wardround_client::{Error, Node};
 use wardround_net::PROTOCOL_HEADER;
-use wardround_protocol::client::{Error, Node};
 use wardround_protocol::route;
 
 use super::{goes_on, lost_no_round, nodes, running_study};

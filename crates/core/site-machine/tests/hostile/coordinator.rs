@@ -6,7 +6,7 @@ use std::ops::Range;
 use wardround_identity::Signed;
 use wardround_protocol::{Confirmation, Endorsement, Invitation, Notice, Release, Seal, SiteMessage, Stage};
 use wardround_secagg::{Secret, Share};
-use wardround_site::machine::{Effect, Misbehaviour};
+use wardround_site_machine::{Effect, Misbehaviour};
 
 use crate::play::*;
 

@@ -2,8 +2,8 @@
 
 use wardround_identity::Time;
 use wardround_protocol::{Charter, ForbiddenChange, Invitation, Range, Stage};
-use wardround_site::machine::Effect;
-use wardround_site::machine::Misbehaviour::{SettingsAgainstCharter, TrainingBelowCharter};
+use wardround_site_machine::Effect;
+use wardround_site_machine::Misbehaviour::{SettingsAgainstCharter, TrainingBelowCharter};
 
 use crate::coordinator::{Coordinator, Refusals, all};
 use crate::play::*;

@@ -1,7 +1,7 @@
 use wardround_identity::{Membership, Name, Role, Root, Terms, Time};
 use wardround_protocol::{Committee, Holder, Keys, Notice, Stage};
 use wardround_secagg::{MAX_HOLDERS, ShareKey};
-use wardround_site::machine::{Effect, Misbehaviour};
+use wardround_site_machine::{Effect, Misbehaviour};
 
 use crate::assert_caught;
 use crate::play::*;

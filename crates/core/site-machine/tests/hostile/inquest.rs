@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use wardround_protocol::{Cursor, Docket, News, Notice, Stage, Summons};
 use wardround_secagg::inquest::{Ballots, Challenge, Projection, Scope};
-use wardround_site::machine::{Effect, Input, Misbehaviour};
+use wardround_site_machine::{Effect, Input, Misbehaviour};
 
 use crate::coordinator::VICTIM;
 use crate::play::*;

@@ -1,7 +1,7 @@
 use wardround_identity::Digest;
 use wardround_protocol::{Endorsement, Notice, Seal, Stage, Upload};
 use wardround_secagg::Secret;
-use wardround_site::machine::{Effect, Misbehaviour};
+use wardround_site_machine::{Effect, Misbehaviour};
 
 use crate::play::*;
 use crate::{NOTHING, assert_caught, kinds};

@@ -6,9 +6,8 @@
 
 use std::time::Duration;
 
-use wardround_model::Model;
+use wardround_model::{Model, Task};
 use wardround_protocol::Invitation;
-use wardround_trainer::Task;
 
 use super::invitation::Invited;
 

@@ -3,7 +3,7 @@
 use wardround_identity::codec;
 use wardround_protocol::{Notice, Stage};
 use wardround_secagg::{Culprit, Parcel, Secret, parcel_tree};
-use wardround_site::machine::Misbehaviour;
+use wardround_site_machine::Misbehaviour;
 
 use crate::play::{HOLDERS, Play, SITES};
 use crate::{assert_caught, kinds};

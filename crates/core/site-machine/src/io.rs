@@ -4,9 +4,8 @@ use std::fmt;
 
 use bytes::Bytes;
 use wardround_identity::{Digest, Name, Signed};
-use wardround_model::Layout;
+use wardround_model::{Layout, Trained};
 use wardround_protocol::{KeepUp, News, Refusal, SiteMessage, Upload, WithdrawalCause};
-use wardround_trainer::Trained;
 
 use super::{MaskJob, Masked, Memory, Misbehaviour, TestimonyJob, TrainJob};
 

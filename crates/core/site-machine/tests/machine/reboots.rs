@@ -1,6 +1,6 @@
 use wardround_protocol::{Cursor, Notice, Refusal, Stage, WithdrawalCause};
 use wardround_secagg::Ring;
-use wardround_site::machine::{Input, Misbehaviour};
+use wardround_site_machine::{Input, Misbehaviour};
 
 use crate::play::*;
 use crate::{NOTHING, assert_caught, kinds, withdrawal};

@@ -1,6 +1,6 @@
 use wardround_identity::{Digest, Time};
 use wardround_protocol::{Charter, Cursor, Invitation, News, Stage, Version};
-use wardround_site::machine::{Effect, Input, Misbehaviour};
+use wardround_site_machine::{Effect, Input, Misbehaviour};
 
 use crate::play::*;
 use crate::{assert_caught, kinds};

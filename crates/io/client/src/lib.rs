@@ -6,7 +6,7 @@ mod node;
 
 pub use self::cluster::Client;
 pub use self::node::{Download, Node};
-use crate::Refusal;
+use wardround_protocol::Refusal;
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Error {

@@ -1,7 +1,7 @@
 use wardround_identity::{Digest, Role, Root, Terms};
 use wardround_protocol::{Cohort, Context, Dealing, Member, Notice, Placement, Stage};
 use wardround_secagg::Ring;
-use wardround_site::machine::{Effect, Misbehaviour};
+use wardround_site_machine::{Effect, Misbehaviour};
 
 use crate::play::*;
 use crate::{NOTHING, assert_caught, kinds};

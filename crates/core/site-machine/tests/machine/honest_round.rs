@@ -2,7 +2,7 @@ use wardround_identity::{Digest, codec};
 use wardround_protocol::{Cursor, Notice, Stage, WithdrawalCause};
 use wardround_secagg::encoding::Weights;
 use wardround_secagg::{Dealer, Pass, Secret, Unmasker};
-use wardround_site::machine::Input;
+use wardround_site_machine::Input;
 
 use crate::play::*;
 use crate::{NOTHING, kinds, withdrawal};

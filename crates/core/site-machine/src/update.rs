@@ -6,10 +6,9 @@
 use std::mem;
 
 use bytes::Bytes;
-use wardround_model::Layout;
+use wardround_model::{Layout, Trained};
 use wardround_protocol::{SiteMessage, Upload, Withdrawal, WithdrawalCause};
 use wardround_secagg::encoding::Rounding;
-use wardround_trainer::Trained;
 
 use super::mask::rounding_seed;
 use super::memory::Contribution;

@@ -8,12 +8,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wardround_identity::{Digest, Kit, NodeAddress, Role, Root, Signed, Terms, Time};
-use wardround_model::{DType, Model, Tensor, UpdateLimits};
+use wardround_model::{DType, Model, Tensor, Trained, UpdateLimits};
 use wardround_protocol::*;
 use wardround_secagg::encoding::Encoding;
 use wardround_secagg::{Delivery, Ring, Secret, parcel_tree};
-use wardround_site::machine::{Effect, Identity, Input, Memory, Outgoing, Site};
-use wardround_trainer::Trained;
+use wardround_site_machine::{Effect, Identity, Input, Memory, Outgoing, Site};
 
 /// Enough for a ring that is not the complete graph.
 pub const SITES: usize = 40;

@@ -16,7 +16,7 @@ use wardround_identity::Digest;
 use wardround_protocol::{Cohort, Committee, Context, Endorsement, Invitation, Notice, Stage};
 use wardround_secagg::Ring;
 use wardround_secagg::encoding::Calibration;
-use wardround_site::machine::Misbehaviour::{self, *};
+use wardround_site_machine::Misbehaviour::{self, *};
 
 use crate::coordinator::{Coordinator, HONEST_HOLDERS, VICTIM, all};
 use crate::play::*;

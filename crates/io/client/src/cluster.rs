@@ -9,8 +9,10 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 use wardround_identity::{Digest, Kit, Time};
 
-use super::{Error, Node};
-use crate::{ClusterStatus, ModelQuery, NewStudy, Operation, Refusal, SiteStatus, Status, Version};
+use crate::{Error, Node};
+use wardround_protocol::{
+    ClusterStatus, ModelQuery, NewStudy, Operation, Refusal, SiteStatus, Status, Version,
+};
 
 /// How long a node may be silent before the next is tried.
 const SILENCE: Duration = Duration::from_secs(5);

@@ -12,8 +12,8 @@ use wardround_identity::{Certificate, Kit, NodeAddress, Signed, codec};
 use wardround_merkle::Hash;
 use wardround_net::reqwest::{self, Body, RequestBuilder, Response, StatusCode};
 
-use super::Error;
-use crate::{
+use crate::Error;
+use wardround_protocol::{
     AuditQuery, ClusterStatus, ConsistencyQuery, Health, Lineup, ModelQuery, NewStudy, News, Offer,
     Operation, Poll, Problem, Progress, Receipt, Recovery, SiteMessage, SiteStatus, Status, Upload,
     UploadQuery, Version, VersionQuery, route,

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 
-use super::{Client, Error};
-use crate::{AuditQuery, Line};
+use crate::{Client, Error};
+use wardround_protocol::{AuditQuery, Line};
 
 const SILENCE: Duration = Duration::from_secs(10);
 const MAX_BREAKS_WITHOUT_A_LINE: u32 = 10;

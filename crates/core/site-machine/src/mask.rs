@@ -4,11 +4,10 @@ use std::{fmt, thread};
 
 use bytes::Bytes;
 use wardround_identity::{Digest, Name};
-use wardround_model::Evaluation;
+use wardround_model::{Evaluation, Trained};
 use wardround_protocol::WithdrawalCause;
 use wardround_secagg::encoding::{Clipped, EncodeError, Encoded, Encoding, Rounding};
 use wardround_secagg::inquest::{Bounds, Shape};
-use wardround_trainer::Trained;
 
 use super::placement::CheckedMasks;
 

@@ -11,7 +11,7 @@ mod reboots;
 mod seal_lies;
 
 use wardround_protocol::{SiteMessage, WithdrawalCause};
-use wardround_site::machine::{Effect, Misbehaviour};
+use wardround_site_machine::{Effect, Misbehaviour};
 
 /// The site named the lie, and all that it sent was its withdrawal.
 #[track_caller]
