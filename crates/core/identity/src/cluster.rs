@@ -6,7 +6,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::files::{Folder, KitError};
-use crate::{Certificate, Membership, PublicKey, Signed, SigningKey, Time};
+use crate::{Certificate, Membership, PublicKey, RoundTrip, Signed, SigningKey, Time};
 
 /// The online key. It renews members' certificates, but can admit nobody.
 #[derive(Debug, Clone)]
@@ -24,6 +24,18 @@ pub struct NodeAddress {
     pub url: String,
     /// Whether it is a replica. An aggregator does not vote, but takes uploads and serves models.
     pub voter: bool,
+}
+
+/// The `cluster.toml` of a kit or of the root.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct ClusterFile {
+    /// These addresses are the only ones that work from here, as behind a firewall or a load balancer.
+    #[serde(default)]
+    pub pinned: bool,
+    #[serde(default, rename = "round_trip_ms")]
+    pub round_trip: RoundTrip,
+    pub nodes: Vec<NodeAddress>,
 }
 
 impl ClusterKey {
@@ -98,23 +110,22 @@ impl NodeAddress {
             _ => Err(format!("node {id} has the url {url:?}, which should be https://HOST:PORT")),
         }
     }
+}
 
-    pub(crate) fn are_pinned(folder: Folder) -> Result<bool, KitError> {
-        folder.read(ADDRESSES, |text| toml::from_str(text).map(|Addresses { pinned, .. }| pinned))
-    }
-
-    pub(crate) fn load_all(folder: Folder) -> Result<Vec<Self>, KitError> {
-        folder.read(ADDRESSES, |text| {
-            let Addresses { nodes, .. } = toml::from_str(text).map_err(|error| error.to_string())?;
-            Self::check_all(&nodes).map(|()| nodes)
+impl ClusterFile {
+    pub fn load(folder: Folder) -> Result<Self, KitError> {
+        folder.read(CLUSTER_FILE, |text| {
+            let file: Self = toml::from_str(text).map_err(|error| error.to_string())?;
+            NodeAddress::check_all(&file.nodes).map(|()| file)
         })
     }
 
-    pub(crate) fn save_all(nodes: &[Self], folder: Folder) -> Result<(), KitError> {
-        let table =
-            toml::to_string(&Addresses { pinned: false, nodes: nodes.to_vec() }).expect("addresses are TOML");
+    /// Writes a file that is not pinned.
+    pub fn save(nodes: &[NodeAddress], round_trip: RoundTrip, folder: Folder) -> Result<(), KitError> {
+        let file = Self { pinned: false, round_trip, nodes: nodes.to_vec() };
+        let table = toml::to_string(&file).expect("addresses are TOML");
         folder.write(
-            ADDRESSES,
+            CLUSTER_FILE,
             &format!("# Where the coordinator's nodes are. It follows the cluster's changes, unless it is pinned.\n\n{table}"),
         )
     }
@@ -123,13 +134,4 @@ impl NodeAddress {
 const KEY: &str = "cluster.key";
 const MEMBERSHIP: &str = "cluster-membership.json";
 const NEWEST: &str = "newest-cluster-key.json";
-const ADDRESSES: &str = "cluster.toml";
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Addresses {
-    /// These addresses are the only ones that work from here, as behind a firewall or a load balancer.
-    #[serde(default)]
-    pinned: bool,
-    nodes: Vec<NodeAddress>,
-}
+const CLUSTER_FILE: &str = "cluster.toml";

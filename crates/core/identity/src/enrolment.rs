@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use crate::files::Folder;
 use crate::kit::IDENTITY_KEY;
 use crate::{
-    BadSignature, Certificate, Kit, KitError, Name, NodeAddress, PublicKey, Role, Root, Signed, SigningKey,
-    Statement, Terms, Time,
+    BadSignature, Certificate, Kit, KitError, Name, NodeAddress, PublicKey, Role, Root, RoundTrip, Signed,
+    SigningKey, Statement, Terms, Time,
 };
 
 /// Signed by the key that it names, so that nobody enrols another's key.
@@ -25,6 +25,8 @@ pub struct Admission {
     pub root: PublicKey,
     pub certificate: Certificate,
     pub nodes: Vec<NodeAddress>,
+    #[serde(rename = "round_trip_ms")]
+    pub round_trip: RoundTrip,
 }
 
 impl Statement for EnrolmentRequest {
@@ -52,13 +54,15 @@ impl Admission {
         let EnrolmentRequest { name, key } = request.verify(&request.body.key)?;
         let membership = root.admit(name.clone(), Role::Site, *key, terms);
         let certificate = root.issue(&membership, Time::now(), terms.certificate_lifetime);
-        Ok(Self { root: root.public(), certificate, nodes: root.nodes.clone() })
+        Ok(Self { root: root.public(), certificate, nodes: root.nodes.clone(), round_trip: root.round_trip })
     }
 
     /// Completes the kit in the folder where the request was made.
     pub fn accept(self, kit_dir: &Path) -> Result<Kit, KitError> {
         let key = Folder::at(kit_dir).read_key(IDENTITY_KEY)?;
-        Kit::new(self.root, key, self.certificate, self.nodes)?.save(kit_dir)?;
+        let mut kit = Kit::new(self.root, key, self.certificate, self.nodes)?;
+        kit.round_trip = self.round_trip;
+        kit.save(kit_dir)?;
         Kit::load(kit_dir)
     }
 }

@@ -3,10 +3,11 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 
+use crate::cluster::ClusterFile;
 use crate::files::Folder;
 use crate::{
     BadCertificate, Certificate, ClusterKey, FIRST_GENERATION, Keyring, KitError, Membership, Name,
-    NodeAddress, PublicKey, Role, Rotation, Signed, SigningKey, Time,
+    NodeAddress, PublicKey, Role, Rotation, RoundTrip, Signed, SigningKey, Time,
 };
 
 /// One party's credentials and the cluster's addresses. Clones share the certificate and the newest cluster key, so a
@@ -16,6 +17,7 @@ pub struct Kit {
     pub root: PublicKey,
     pub key: SigningKey,
     pub nodes: Vec<NodeAddress>,
+    pub round_trip: RoundTrip,
     /// Only nodes have cluster keys.
     pub cluster: Option<Keyring>,
     certificate: Arc<RwLock<Certificate>>,
@@ -40,6 +42,7 @@ impl Kit {
             root,
             key,
             nodes,
+            round_trip: RoundTrip::default(),
             cluster: None,
             newest_key: Arc::new(RwLock::new(
                 certificate.issuer().filter(|_| certificate.generation() > FIRST_GENERATION).cloned(),
@@ -55,7 +58,8 @@ impl Kit {
         let key = folder.read_key(IDENTITY_KEY)?;
         let certificate = folder.read(CERTIFICATE, Certificate::from_pem)?;
         let root = folder.read(ROOT, str::parse)?;
-        let kit = Self::new(root, key, certificate, NodeAddress::load_all(folder)?).map_err(|_| {
+        let ClusterFile { pinned, round_trip, nodes } = ClusterFile::load(folder)?;
+        let kit = Self::new(root, key, certificate, nodes).map_err(|_| {
             folder.damaged(CERTIFICATE, format!("it does not match {IDENTITY_KEY} and {ROOT}"))
         })?;
         ClusterKey::load_newest(folder, &root)?.iter().for_each(|newest| kit.hear_of(newest));
@@ -63,7 +67,7 @@ impl Kit {
             Role::Node { id } => Some(Keyring::load(id, folder, &root)?),
             _ => None,
         };
-        Ok(Self { cluster, pinned: NodeAddress::are_pinned(folder)?, dir: Some(dir.as_ref().into()), ..kit })
+        Ok(Self { cluster, pinned, round_trip, dir: Some(dir.as_ref().into()), ..kit })
     }
 
     /// Refuses a folder that holds another key.
@@ -159,9 +163,9 @@ impl Kit {
     /// Changes the addresses in the folder that the kit was loaded from, for its next use. They need no trust.
     pub fn store_addresses(&self, update: impl FnOnce(&[NodeAddress]) -> Vec<NodeAddress>) {
         let Some(folder) = self.folder().filter(|_| !self.is_pinned()) else { return };
-        let stored = NodeAddress::load_all(folder).and_then(|known| match update(&known) {
-            nodes if nodes != known && NodeAddress::check_all(&nodes).is_ok() => {
-                NodeAddress::save_all(&nodes, folder)
+        let stored = ClusterFile::load(folder).and_then(|known| match update(&known.nodes) {
+            nodes if nodes != known.nodes && NodeAddress::check_all(&nodes).is_ok() => {
+                ClusterFile::save(&nodes, known.round_trip, folder)
             }
             _ => Ok(()),
         });
@@ -203,7 +207,7 @@ impl Kit {
     fn write(&self, folder: Folder) -> Result<(), KitError> {
         folder.write_key(IDENTITY_KEY, &self.key)?;
         folder.write(ROOT, &format!("{}\n", self.root))?;
-        NodeAddress::save_all(&self.nodes, folder)?;
+        ClusterFile::save(&self.nodes, self.round_trip, folder)?;
         if let Some(keyring) = &self.cluster {
             keyring.save(folder)?;
         }

@@ -17,6 +17,7 @@ mod membership;
 mod name;
 mod root;
 mod rotation;
+mod round_trip;
 mod signing;
 mod time;
 
@@ -33,5 +34,6 @@ pub use membership::{Membership, Role};
 pub use name::{BadName, Name};
 pub use root::{Root, Terms};
 pub use rotation::{Anchor, EncryptedKeys, FIRST_GENERATION, Keyring, Rotation};
+pub use round_trip::{BadRoundTrip, RoundTrip};
 pub use signing::{BadSignature, PublicKey, Signature, Signed, SigningKey, Statement};
 pub use time::Time;

@@ -1,10 +1,11 @@
 use std::path::Path;
 use std::time::Duration;
 
+use crate::cluster::ClusterFile;
 use crate::files::Folder;
 use crate::{
     Anchor, Certificate, ClusterKey, EncryptedKeys, FIRST_GENERATION, Keyring, Kit, KitError, Membership,
-    Name, NodeAddress, PublicKey, Role, Rotation, Signed, SigningKey, Statement, Time,
+    Name, NodeAddress, PublicKey, Role, Rotation, RoundTrip, Signed, SigningKey, Statement, Time,
 };
 
 /// The alliance's offline key, with what it hands out in kits. No coordinator ever holds it.
@@ -16,6 +17,7 @@ pub struct Root {
     /// Certifies the key of the last rotation.
     newest_key: Option<Signed<Membership>>,
     pub nodes: Vec<NodeAddress>,
+    pub round_trip: RoundTrip,
 }
 
 /// The terms on which a party is admitted.
@@ -40,7 +42,13 @@ impl Root {
     pub fn generate(nodes: Vec<NodeAddress>) -> Self {
         let (key, cluster_key) = (SigningKey::generate(), SigningKey::generate());
         let membership = key.sign(cluster_membership(FIRST_GENERATION, &cluster_key));
-        Self { key, cluster: ClusterKey { key: cluster_key, membership }, newest_key: None, nodes }
+        Self {
+            key,
+            cluster: ClusterKey { key: cluster_key, membership },
+            newest_key: None,
+            nodes,
+            round_trip: RoundTrip::default(),
+        }
     }
 
     /// A new alliance, saved in `dir`.
@@ -53,10 +61,12 @@ impl Root {
     pub fn load(dir: impl AsRef<Path>) -> Result<Self, KitError> {
         let folder = Folder::at(dir.as_ref());
         let key = folder.read_key(ROOT_KEY)?;
+        let ClusterFile { nodes, round_trip, .. } = ClusterFile::load(folder)?;
         Ok(Self {
             cluster: ClusterKey::load(folder, &key.public())?,
             newest_key: ClusterKey::load_newest(folder, &key.public())?,
-            nodes: NodeAddress::load_all(folder)?,
+            nodes,
+            round_trip,
             key,
         })
     }
@@ -69,7 +79,7 @@ impl Root {
         if let Some(newest) = &self.newest_key {
             ClusterKey::save_newest(newest, folder)?;
         }
-        NodeAddress::save_all(&self.nodes, folder)
+        ClusterFile::save(&self.nodes, self.round_trip, folder)
     }
 
     pub fn public(&self) -> PublicKey {
@@ -111,6 +121,7 @@ impl Root {
         let membership = self.admit(name, role, key.public(), terms);
         let certificate = self.issue(&membership, Time::now(), terms.certificate_lifetime);
         let mut kit = Kit::new(self.public(), key, certificate, self.nodes.clone()).expect("its parts match");
+        kit.round_trip = self.round_trip;
         if let Role::Node { id } = role {
             let keyring = Keyring::new(id, self.cluster.clone(), self.rotation_key(id));
             if let Some(newest) = self.newest_key.clone() {

@@ -149,3 +149,20 @@ fn a_kit_never_goes_back_to_an_older_cluster_key() {
     let from_the_thief = root.cluster.issue(&kit.membership(), Time::now(), HOUR);
     assert!(matches!(kit.renewed(from_the_thief), Err(KitError::Unfit(_))));
 }
+
+#[test]
+fn the_roots_round_trip_reaches_every_kit_and_outlasts_a_change_of_addresses() {
+    let (mut root, root_dir, hospital) = (root(), tempdir().unwrap(), tempdir().unwrap());
+    let slow = 600.try_into().unwrap();
+    root.round_trip = slow;
+    root.save(&root_dir).unwrap();
+    let root = Root::load(&root_dir).unwrap();
+    assert_eq!(Kit::load(saved(&root.node_kit(1, &Terms::default()))).unwrap().round_trip, slow);
+
+    let request = EnrolmentRequest::create(hospital.path(), "mercy".parse().unwrap()).unwrap();
+    let mut admission = Admission::grant(&root, &request, &Terms::default()).unwrap();
+    admission.nodes.push(NodeAddress { id: 2, url: "https://two.example.org".into(), voter: true });
+    admission.accept(hospital.path()).unwrap().store_addresses(|known| known[1..].to_vec());
+    let kit = Kit::load(&hospital).unwrap();
+    assert_eq!((kit.nodes.len(), kit.round_trip), (1, slow));
+}

@@ -19,6 +19,7 @@ mod status;
 mod study;
 mod study_file;
 mod study_limits;
+mod timing;
 
 pub use api::*;
 pub use cohort::{Cohort, Member, Placed, weights_of};
@@ -41,3 +42,4 @@ pub use study::{
 };
 pub use study_file::{Definition, StudyFile, StudyFileError, TargetTable};
 pub use study_limits::{BadLimits, read_clip_norm};
+pub use timing::Timing;

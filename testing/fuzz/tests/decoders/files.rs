@@ -49,7 +49,12 @@ fn no_enrolment_request_or_admission_upsets_its_reader() {
         request.is_ok_and(|request| request.verify(&request.body.key).is_ok())
     });
     let certificate = root.node_kit(1, &Terms::default()).certificate();
-    let admission = Admission { root: root.public(), certificate, nodes: root.nodes.clone() };
+    let admission = Admission {
+        root: root.public(),
+        certificate,
+        nodes: root.nodes.clone(),
+        round_trip: root.round_trip,
+    };
     fuzz("admission", Shape::Text, &[serde_json::to_vec_pretty(&admission).unwrap()], |text| {
         serde_json::from_slice(text).is_ok_and(|read: Admission| read.certificate.verify(&read.root).is_ok())
     });

@@ -1,6 +1,7 @@
 //! The tables of a scenario that hold for the whole run.
 
 use serde::Deserialize;
+use wardround_identity::RoundTrip;
 use wardround_model::UpdateLimits;
 use wardround_protocol::read_clip_norm;
 use wardround_secagg::encoding::ClipNorm;
@@ -27,6 +28,7 @@ pub struct Declared {
     pub max_abs_update: f32,
     pub max_samples: u32,
     pub clip_norm: ClipNorm,
+    pub round_trip: RoundTrip,
 }
 
 #[derive(Clone, Debug)]
@@ -156,6 +158,7 @@ impl Declared {
             median_training_s: table.amount("median_training_s")?.unwrap_or(1.0),
             max_abs_update: table.amount("max_abs_update")?.unwrap_or(1.0) as f32,
             max_samples: table.or("max_samples", 1_000_000)?,
+            round_trip: table.or("round_trip_ms", RoundTrip::default())?,
         })
     }
 }

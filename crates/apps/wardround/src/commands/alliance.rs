@@ -8,7 +8,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
 use wardround_identity::{
-    Admission, EnrolmentRequest, Kit, Name, NodeAddress, PublicKey, Role, Root, Rotation, Signed, Terms, Time,
+    Admission, EnrolmentRequest, Kit, Name, NodeAddress, PublicKey, Role, Root, Rotation, RoundTrip, Signed,
+    Terms, Time,
 };
 use wardround_protocol::{Checkpoint, Event, Line};
 
@@ -28,6 +29,10 @@ pub enum Command {
         /// The address of a further node, which takes uploads but does not vote
         #[arg(long = "aggregator", value_name = "URL")]
         aggregators: Vec<String>,
+        /// The longest network round trip between two nodes, or a site and a node, from 100ms to 1s. Elections and
+        /// network timeouts scale with it. It goes into every kit
+        #[arg(long, default_value = "100ms", value_parser = round_trip, value_name = "TIME")]
+        round_trip: RoundTrip,
     },
     /// Make a whole kit for a node, an operator, an auditor or a reader
     Issue {
@@ -111,7 +116,9 @@ pub struct Grant {
 
 pub fn run(command: Command, output: Output) -> Result<()> {
     match command {
-        Command::Create { root, nodes, aggregators } => create(&root, nodes, aggregators, output),
+        Command::Create { root, nodes, aggregators, round_trip } => {
+            create(&root, nodes, aggregators, round_trip, output)
+        }
         Command::Issue { role, name, url, grant, out } => {
             let kit = issue(role, name, url, &grant)?;
             kit.save(&out)?;
@@ -149,7 +156,17 @@ pub fn certificate_lifetime(text: &str) -> Result<Duration> {
     Ok(lifetime)
 }
 
-fn create(dir: &Path, replicas: Vec<String>, aggregators: Vec<String>, output: Output) -> Result<()> {
+fn round_trip(text: &str) -> Result<RoundTrip> {
+    Ok(u64::try_from(humantime::parse_duration(text)?.as_millis())?.try_into()?)
+}
+
+fn create(
+    dir: &Path,
+    replicas: Vec<String>,
+    aggregators: Vec<String>,
+    round_trip: RoundTrip,
+    output: Output,
+) -> Result<()> {
     let urls = replicas.iter().map(|url| (url, true)).chain(aggregators.iter().map(|url| (url, false)));
     let address = |(id, (url, voter)): (u64, (&String, bool))| NodeAddress {
         id,
@@ -161,7 +178,9 @@ fn create(dir: &Path, replicas: Vec<String>, aggregators: Vec<String>, output: O
     if replicas.len() < 3 {
         tracing::warn!("with fewer than 3 replicas, the loss of any one stops the study");
     }
-    let root = Root::create(dir, nodes)?;
+    let mut root = Root::generate(nodes);
+    root.round_trip = round_trip;
+    root.save(dir)?;
     let (key, dir) = (root.public(), dir.display());
     let text = format!(
         "The alliance's root key is {key}.\nKeep {dir} offline, with a copy in a second place: nothing can replace it."

@@ -15,6 +15,7 @@ async fn wrong_files_folders_and_addresses_are_explained() {
     for (line, saying) in [
         ("alliance create --root root --node https://a:1", "choose a new folder"),
         ("alliance create --root new --node a:1", "https://HOST:PORT"),
+        ("alliance create --root new --node https://a:1 --round-trip 5s", "choose from 100 to 1000 ms"),
         ("alliance issue reader rey --root root --out olga", "choose a new folder"),
         ("alliance issue node 7 --root root --out node", "choose one of [1]"),
         ("alliance admit study.toml --root root --out admission", "`wardround enrol request`"),

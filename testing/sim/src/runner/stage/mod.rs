@@ -40,7 +40,7 @@ impl Stage {
     /// `settings` are the user's own lines of the study file.
     pub fn new(folder: RunFolder, venue: Venue, settings: toml::Table) -> anyhow::Result<Self> {
         let world = folder.world()?;
-        let (root, wiring) = match &venue {
+        let (mut root, wiring) = match &venue {
             Venue::Here(_) => {
                 let wiring = Wiring::new(&world.scenario).context("cannot listen on loopback")?;
                 (Root::generate(wiring.direct()), wiring)
@@ -50,6 +50,7 @@ impl Stage {
                 (fleet.root.clone(), Wiring::straight_to(fleet.root.nodes.clone()))
             }
         };
+        root.round_trip = world.scenario.declared.round_trip;
         let mut operator = root.kit("operator".parse()?, Role::Operator, &Terms::default());
         operator.nodes = wiring.with_newcomers();
         let nodes = operator.nodes.iter().map(|node| {
