@@ -10,8 +10,8 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use wardround_identity::{Kit, Role, Time};
 use wardround_ledger::{Command, Entry, Ledger, Life, Outcome};
-use wardround_protocol::Stage;
-use wardround_replica::{Replica, Unavailable};
+use wardround_protocol::{Stage, Timing};
+use wardround_replica::{Replica, Timers, Unavailable};
 
 use crate::Config;
 use crate::budget::Budget;
@@ -213,5 +213,6 @@ pub fn founding(kit: &Kit, trust_disk: bool) -> Result<wardround_replica::Config
         bail!("the kit's cluster.toml does not list node {id}; add it there");
     }
     let ids = |voter| kit.nodes.iter().filter(|node| node.voter == voter).map(|node| node.id).collect();
-    Ok(wardround_replica::Config { id, voters: ids(true), learners: ids(false), trust_disk })
+    let timers = Timers::for_round_trip(Timing::of(kit).round_trip());
+    Ok(wardround_replica::Config { id, voters: ids(true), learners: ids(false), trust_disk, timers })
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use crate::Error;
+use crate::timers::Timers;
 use crate::types::{Membership, NOBODY};
 
 pub type NodeId = u64;
@@ -18,6 +19,7 @@ pub struct Config {
     /// The operator's word that this node's disk has lost nothing, so that it may start once it hears a bare
     /// majority. If the word is wrong, committed commands can be lost. Give it for one start only.
     pub trust_disk: bool,
+    pub timers: Timers,
 }
 
 impl Config {

@@ -6,18 +6,13 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-pub(crate) const HEARTBEAT_MS: u64 = 100;
-/// For this long after hearing a leader, a voter refuses other candidates.
-pub(crate) const LEASE_MS: u64 = 850;
+use crate::timers::Timers;
 
-const AT_START_MS: Range<u64> = 0..100;
-const AFTER_LEADER_MS: Range<u64> = 900..1200;
-const AFTER_PRE_VOTE_MS: Range<u64> = 150..300;
-const AFTER_VOTE_MS: Range<u64> = 300..600;
 const MAX_DOUBLINGS: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct ElectionTimer {
+    timers: Timers,
     due: Option<Instant>,
     /// An election is under way, until this node has accepted its winner. Each step of it waits for a disk.
     electing: bool,
@@ -29,8 +24,12 @@ pub(crate) struct ElectionTimer {
 }
 
 impl ElectionTimer {
+    pub fn new(timers: Timers) -> Self {
+        Self { timers, ..Self::default() }
+    }
+
     pub fn heard_leader(&mut self, term: u64, now: Instant) {
-        self.due = Some(now + random(AFTER_LEADER_MS));
+        self.due = Some(now + random(self.timers.election_timeout()));
         self.electing |= term > self.term;
         self.term = term;
         self.failed_terms = 0;
@@ -49,7 +48,7 @@ impl ElectionTimer {
     pub fn granted_pre_vote(&mut self, term: u64, now: Instant) {
         if term > self.yielded_term {
             self.yielded_term = term;
-            self.due = self.due.max(Some(now + random(AFTER_VOTE_MS)));
+            self.due = self.due.max(Some(now + random(self.timers.wait_after_vote())));
             self.electing = true;
         }
     }
@@ -57,7 +56,9 @@ impl ElectionTimer {
     /// Gives a candidate, this node or another, time to win.
     pub fn voted(&mut self, term: u64, now: Instant) {
         if term > self.term {
-            self.due = Some(now + random(AFTER_VOTE_MS) * (1 << self.failed_terms.min(MAX_DOUBLINGS)));
+            self.due = Some(
+                now + random(self.timers.wait_after_vote()) * (1 << self.failed_terms.min(MAX_DOUBLINGS)),
+            );
             self.electing = true;
             self.term = term;
             self.failed_terms += 1;
@@ -67,16 +68,16 @@ impl ElectionTimer {
     /// Whether to ask for pre-votes now. Asking disturbs nobody, so it is soon repeated. `slack` is the time that
     /// an election's writes take.
     pub fn fire(&mut self, slack: Duration, now: Instant) -> bool {
-        let due = *self.due.get_or_insert_with(|| now + random(AT_START_MS));
+        let due = *self.due.get_or_insert_with(|| now + random(self.timers.wait_at_start()));
         let is_due = now >= if self.electing { due + slack } else { due };
         if is_due {
-            self.due = Some(now + random(AFTER_PRE_VOTE_MS));
+            self.due = Some(now + random(self.timers.wait_after_pre_vote()));
             self.electing = false;
         }
         is_due
     }
 }
 
-fn random(range_ms: Range<u64>) -> Duration {
-    Duration::from_millis(rand::random_range(range_ms))
+fn random(range: Range<Duration>) -> Duration {
+    rand::random_range(range)
 }

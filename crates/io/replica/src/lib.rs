@@ -24,6 +24,7 @@ mod replica;
 mod seed;
 mod status;
 mod store;
+mod timers;
 mod types;
 
 pub use config::{Config, NodeId};
@@ -35,3 +36,4 @@ pub use proposals::MAX_COMMAND_BYTES;
 pub use replica::Replica;
 pub use seed::seed;
 pub use status::Status;
+pub use timers::Timers;

@@ -11,8 +11,8 @@ use crate::store::Store;
 use crate::types::{NOBODY, Raft, Types, lock, term_of};
 use crate::{Error, Members, Status};
 
+/// How often the election timer, the gate and the last contact are looked at while Raft reports no change.
 const TICK: Duration = Duration::from_millis(20);
-const TOUCH: Duration = Duration::from_secs(1);
 
 /// The latest time at which the leader of `term` is known to have heard both this node and a majority.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,7 +43,8 @@ pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) -> Error {
 
 /// Ends `recovering` at the first barrier, which shows that the machine holds all that was committed before.
 pub(crate) async fn finish_recovery(node: Arc<Node>) {
-    while node.barrier().await.is_err() {
+    let mut status = node.status.subscribe();
+    while status.wait_for(|status| status.in_touch).await.is_ok() && node.barrier().await.is_err() {
         tokio::time::sleep(TICK).await;
     }
     node.status.send_modify(|status| status.recovering = false);
@@ -62,7 +63,8 @@ fn publish(node: &Node, metrics: &RaftMetrics<Types>, store: &Store) {
         lock(&node.contact).filter(|contact| contact.term == term).map(|contact| contact.at)
     };
     let leader = metrics.current_leader;
-    let in_touch = leader.is_some() && heard_at.is_some_and(|at| now.saturating_duration_since(at) < TOUCH);
+    let in_touch = leader.is_some()
+        && heard_at.is_some_and(|at| now.saturating_duration_since(at) < node.config.timers.contact());
     let is_leader = leads && metrics.last_applied.is_some_and(|applied| applied.leader_id.term == term);
     node.status.send_if_modified(|status| {
         let recovering = status.recovering;

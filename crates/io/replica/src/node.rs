@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::Duration;
 
 use openraft::SnapshotPolicy;
 use tokio::runtime::Handle;
@@ -10,7 +9,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use wardround_disk::Disk;
 
 use crate::applier::Applier;
-use crate::elections::{ElectionTimer, HEARTBEAT_MS, LEASE_MS};
+use crate::elections::ElectionTimer;
 use crate::error::Failure;
 use crate::machine::ByteMachine;
 use crate::monitor::{self, Contact};
@@ -19,10 +18,9 @@ use crate::peers::transport::Transport;
 use crate::proposals::{self, Proposal};
 use crate::recovery::gate::Gate;
 use crate::store::Store;
+use crate::timers::Timers;
 use crate::types::Raft;
 use crate::{Config, Error, Network, Status, compaction};
-
-const WAITING_REPORT_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What a replica's tasks share. It holds neither the disk nor the machine, so both are let go at shutdown.
 pub(crate) struct Node {
@@ -53,10 +51,10 @@ impl Node {
         Self {
             link: Arc::new(Link::new(config.id, network)),
             gate: Gate::new(config.clone()),
+            election_timer: Mutex::new(ElectionTimer::new(config.timers)),
             config,
             store: OnceLock::new(),
             raft: OnceLock::new(),
-            election_timer: Mutex::default(),
             contact: Mutex::default(),
             applied_index: watch::Sender::default(),
             status: watch::Sender::new(Status::not_running()),
@@ -79,7 +77,7 @@ impl Node {
         tokio::spawn(monitor::finish_recovery(self.clone()));
         tokio::select! {
             error = monitor::run(self, raft, store) => Err(error),
-            Err(fatal) = compaction::run(raft.clone(), store.clone(), &self.compaction_requests) => {
+            Err(fatal) = compaction::run(raft.clone(), store.clone(), &self.compaction_requests, self.config.timers) => {
                 Err(Error::Raft(fatal.to_string()))
             }
             never = self.gate.keep_watch(&self.link, store) => never,
@@ -87,16 +85,14 @@ impl Node {
     }
 
     async fn pass_gate(&self, store: &Store) -> Result<(), Error> {
-        let mut passed = std::pin::pin!(self.gate.pass(&self.link, store));
-        loop {
-            let result = tokio::time::timeout(WAITING_REPORT_INTERVAL, &mut passed).await;
-            let silent = self.gate.waiting_for();
+        let waiting_for = |silent| {
             self.status
                 .send_if_modified(|now| std::mem::replace(&mut now.waiting_for, silent) != now.waiting_for);
-            if let Ok(result) = result {
-                return result.map_err(|error| Error::Storage(error.to_string()));
-            }
-        }
+        };
+        self.gate
+            .pass(&self.link, store, waiting_for)
+            .await
+            .map_err(|error| Error::Storage(error.to_string()))
     }
 
     async fn start_raft(
@@ -113,24 +109,26 @@ impl Node {
             applied_index: self.applied_index.clone(),
             failure: self.failure.clone(),
         };
-        let transport = Transport { link: self.link.clone(), store: store.clone() };
+        let timers = self.config.timers;
+        let transport = Transport { link: self.link.clone(), store: store.clone(), timers };
         let raft =
-            Raft::new(self.config.id, Arc::new(raft_config()), transport, store.clone(), applier).await;
+            Raft::new(self.config.id, Arc::new(raft_config(timers)), transport, store.clone(), applier).await;
         raft.map_err(|fatal| Error::Raft(fatal.to_string()))
     }
 }
 
-fn raft_config() -> openraft::Config {
+fn raft_config(timers: Timers) -> openraft::Config {
+    let lease_ms = timers.lease().as_millis() as u64;
     openraft::Config {
         cluster_name: "wardround".to_owned(),
-        heartbeat_interval: HEARTBEAT_MS,
+        heartbeat_interval: timers.heartbeat_interval().as_millis() as u64,
         backoff: Some("50ms".to_owned()),
         // `elections` decides when to stand. The longest timeout still sets the lease.
         enable_elect: false,
         enable_leader_restore: Some(false),
         enable_pre_vote: Some(true),
-        election_timeout_min: LEASE_MS - 1,
-        election_timeout_max: LEASE_MS,
+        election_timeout_min: lease_ms - 1,
+        election_timeout_max: lease_ms,
         // The gate makes it safe for a follower's log to go backwards.
         allow_log_reversion: Some(true),
         // Proposers bound the backlog, and a slow machine must not hold heartbeats up.

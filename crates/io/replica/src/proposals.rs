@@ -1,7 +1,6 @@
 //! Proposals and barriers: gathered here, ordered by the leader, and answered once applied here.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::sync::{Semaphore, mpsc, oneshot};
@@ -22,8 +21,6 @@ pub(crate) const MAX_QUEUED: usize = 1024;
 const FULL_ENTRY_BYTES: usize = 1 << 20;
 /// Enough to fill a long link. While all are out, proposals gather, which is all the batching there is.
 const MAX_ENTRIES_IN_FLIGHT: usize = 8;
-/// Only for a call that hangs although the leader is in touch. A lost leader is noticed much sooner.
-const FORWARD_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) struct Proposal {
     pub command: Bytes,
@@ -90,7 +87,10 @@ impl Node {
         let reply = if leader == self.config.id {
             self.serve(request).await
         } else {
-            self.link.call(leader, &request, FORWARD_TIMEOUT).await.map(|(_, reply)| reply)
+            self.link
+                .call(leader, &request, self.config.timers.forward_timeout())
+                .await
+                .map(|(_, reply)| reply)
         };
         let reply = reply.inspect_err(|error| tracing::debug!(leader, %error, "the leader gave no answer"));
         // The outcomes come from the leader, because this node may skip the entry by way of a snapshot.

@@ -91,8 +91,8 @@ impl<M: Machine> Replica<M> {
         self.node.status.subscribe()
     }
 
-    /// Asks this node to take a snapshot, and a second later to drop the entries that it covers. Calls within that
-    /// second count as one.
+    /// Asks this node to take a snapshot, and a moment later to drop the entries that it covers. Calls within that
+    /// moment count as one.
     pub fn compact(&self) {
         self.node.compaction_requests.notify_one();
     }

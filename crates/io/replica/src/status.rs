@@ -12,8 +12,8 @@ pub struct Status {
     pub term: u64,
     /// This node leads, and has applied all that earlier leaders committed.
     pub is_leader: bool,
-    /// Within the last second, the leader heard both this node and a majority. Without that, proposals fail at
-    /// once.
+    /// The leader has lately heard both this node and a majority (see [`crate::Timers::contact`]). Without that,
+    /// proposals fail at once.
     pub in_touch: bool,
     /// The machine may still lack what was committed before this node started, so serve no clients yet.
     pub recovering: bool,

@@ -17,20 +17,14 @@ use super::link::Link;
 use super::wire::{Reply, Request, mismatched};
 use crate::NodeId;
 use crate::store::Store;
+use crate::timers::Timers;
 use crate::types::{NOBODY, Snapshot, Types, Vote, term_of};
-
-/// Longer than a follower waits before it stands, so that a leader never gives up first on a mere stall.
-const QUORUM_PATIENCE: Duration = Duration::from_millis(1500);
-const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(1);
-/// For requests that wait on the peer's disk.
-const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
-/// A restore that takes longer carries on, and the next attempt finds it done.
-const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub(crate) struct Transport {
     pub link: Arc<Link>,
     pub store: Store,
+    pub timers: Timers,
 }
 
 pub(crate) struct Peer {
@@ -58,7 +52,11 @@ impl RaftNetworkV2<Types> for Peer {
             // The one way to make `openraft` step down.
             return Ok(Err(AppendError::HigherVote(Vote::new(term_of(&append.vote) + 1, NOBODY))));
         };
-        let timeout = if append.entries.is_empty() { HEARTBEAT_TIMEOUT } else { WRITE_TIMEOUT };
+        let timeout = if append.entries.is_empty() {
+            self.transport.timers.heartbeat_timeout()
+        } else {
+            self.transport.timers.write_timeout()
+        };
         match self.call(Request::Append { append, heard_ago }, timeout).await? {
             Reply::Appended(last) => Ok(Ok(last)),
             Reply::Conflict(log_id) => Ok(Err(AppendError::Conflict { log_id, hint: None })),
@@ -88,7 +86,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: TransferLeaderRequest<Types>,
         _: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        match self.call(Request::HandOver(request), WRITE_TIMEOUT).await? {
+        match self.call(Request::HandOver(request), self.transport.timers.write_timeout()).await? {
             Reply::HandedOver(response) => Ok(response),
             _ => Err(unreachable(mismatched()).into()),
         }
@@ -104,7 +102,7 @@ impl RaftNetworkV2<Types> for Peer {
         let request = Request::Snapshot { vote, meta: snapshot.meta, state: snapshot.snapshot };
         tokio::select! {
             closed = cancel => Err(closed.into()),
-            reply = self.call(request, SNAPSHOT_TIMEOUT) => match reply? {
+            reply = self.call(request, self.transport.timers.snapshot_timeout()) => match reply? {
                 Reply::Installed(vote) => Ok(SnapshotResponse::new(vote)),
                 _ => Err(unreachable(mismatched()).into()),
             },
@@ -116,7 +114,7 @@ impl Peer {
     /// `None` if the term is given up. Otherwise, how long ago both this peer and a majority were heard, if ever.
     fn standing(&self, append: &AppendEntriesRequest<Types>) -> Option<Option<Duration>> {
         let now = Instant::now();
-        let patience = QUORUM_PATIENCE + self.transport.store.slack();
+        let patience = self.transport.timers.quorum_timeout() + self.transport.store.slack();
         self.transport.link.tally(term_of(&append.vote), |tally| {
             tally.lead(append.leader_commit.index(), now);
             tally.check_quorum(patience, now);
@@ -126,14 +124,14 @@ impl Peer {
     }
 
     async fn canvass(&self, request: Request) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        match self.call(request, WRITE_TIMEOUT).await? {
+        match self.call(request, self.transport.timers.write_timeout()).await? {
             Reply::Voted(response) => Ok(response),
             _ => Err(unreachable(mismatched()).into()),
         }
     }
 
     async fn call(&self, request: Request, timeout: Duration) -> Result<Reply, Unreachable<Types>> {
-        let Transport { link, store } = &self.transport;
+        let Transport { link, store, .. } = &self.transport;
         let (_, reply) = link.call(self.id, &request, timeout + store.slack()).await.map_err(unreachable)?;
         Ok(reply)
     }

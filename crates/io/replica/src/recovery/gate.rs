@@ -24,7 +24,6 @@ use crate::store::{Position, Store};
 use crate::types::{Entry, LogId, NOBODY, Vote, first_log_id, lock, term_of};
 use crate::{Config, Members, NodeId};
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const PROBE_PAUSE: Duration = Duration::from_millis(50);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -41,7 +40,6 @@ struct State {
     /// By the best log that the latest probes found.
     members: Members,
     voting_allowed: bool,
-    waiting_for: Vec<NodeId>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -73,15 +71,20 @@ impl Gate {
         Self { config, state: Mutex::default() }
     }
 
-    /// Returns once Raft may start.
-    pub async fn pass(&self, link: &Link, store: &Store) -> io::Result<()> {
+    /// Returns once Raft may start. Until then, it tells `waiting_for` which voters are silent.
+    pub async fn pass(
+        &self,
+        link: &Link,
+        store: &Store,
+        waiting_for: impl Fn(Vec<NodeId>),
+    ) -> io::Result<()> {
         let mut complained_at = Instant::now();
         let (best, life, members) = loop {
             match self.probe(link, store).await {
                 Round::Enough { best, life, members } => break (best, life, members),
                 Round::Unsettled => {}
                 Round::TooFew { silent } => {
-                    lock(&self.state).waiting_for = silent.keys().copied().collect();
+                    waiting_for(silent.keys().copied().collect());
                     if complained_at.elapsed() > COMPLAINT_INTERVAL {
                         complained_at = Instant::now();
                         complain(&silent);
@@ -90,11 +93,11 @@ impl Gate {
                 }
             }
         };
+        waiting_for(Vec::new());
         self.prepare(store, best).await?;
         let mut state = lock(&self.state);
         state.standing = Standing::Behind { floor: best.last };
         (state.announced, state.members) = (life, members);
-        state.waiting_for.clear();
         Ok(())
     }
 
@@ -148,10 +151,6 @@ impl Gate {
         lock(&self.state).announced == lives.of(self.config.id)
     }
 
-    pub fn waiting_for(&self) -> Vec<NodeId> {
-        lock(&self.state).waiting_for.clone()
-    }
-
     fn has_caught_up(&self, store: &Store) -> bool {
         let last = store.durable().last;
         let standing = &mut lock(&self.state).standing;
@@ -172,7 +171,7 @@ impl Gate {
 
     async fn probe(&self, link: &Link, store: &Store) -> Round {
         let (lives, me) = (link.lives(), self.config.id);
-        let patience = PROBE_TIMEOUT + store.slack();
+        let patience = self.config.timers.probe_timeout() + store.slack();
         let ask = |peer| async move { (peer, link.call(peer, &Request::Probe, patience).await) };
         let mut survey = Survey::new(me, self.describe(store, false));
         let (mut calls, mut asked, mut silent) =

@@ -63,7 +63,7 @@ impl Cluster {
     }
 
     pub fn config(&self, id: NodeId) -> Config {
-        Config { id, voters: self.voters.clone(), learners: self.learners.clone(), trust_disk: false }
+        Config { id, voters: self.voters.clone(), learners: self.learners.clone(), ..Config::default() }
     }
 
     pub fn start_all(&self) {
