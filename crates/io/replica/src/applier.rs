@@ -15,9 +15,10 @@ use tokio::task::{JoinError, JoinSet, spawn_blocking};
 use crate::Error;
 use crate::error::Failure;
 use crate::machine::ByteMachine;
-use crate::proposals::MAX_COMMANDS_PER_ENTRY;
 use crate::store::Store;
-use crate::types::{Entry, LogId, Snapshot, SnapshotMeta, Types};
+use crate::types::{Entry, LogId, MAX_COMMANDS_PER_ENTRY, Snapshot, SnapshotMeta, Types};
+
+pub(crate) type Raft = openraft::Raft<Types, Applier>;
 
 pub(crate) struct Applier {
     pub machine: Arc<dyn ByteMachine>,

@@ -7,8 +7,8 @@ use futures::future::BoxFuture;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, EmptyNode, Precondition};
 
+use crate::applier::Raft;
 use crate::node::Node;
-use crate::types::Raft;
 use crate::{Members, NodeId, Unavailable};
 
 /// The futures are boxed for the same reason as in `serve`.

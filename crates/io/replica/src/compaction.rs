@@ -5,9 +5,10 @@ use std::time::Duration;
 use openraft::errors::Fatal;
 use tokio::sync::Notify;
 
+use crate::applier::Raft;
 use crate::store::Store;
 use crate::timers::Timers;
-use crate::types::{Raft, Types};
+use crate::types::Types;
 
 /// How often the size of the log is checked, and a purge that Raft put off is asked for again.
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);

@@ -4,9 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::Error;
 use crate::timers::Timers;
-use crate::types::{Membership, NOBODY};
-
-pub type NodeId = u64;
+use crate::types::{Membership, NOBODY, NodeId};
 
 /// When a cluster forms, the same on every node but for `id` and `trust_disk`. From then on the log says who is in
 /// it, and these lists only say whom a starting node asks first.

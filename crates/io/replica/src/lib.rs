@@ -9,6 +9,7 @@
 
 mod applier;
 mod changes;
+mod codec;
 mod compaction;
 mod config;
 mod elections;
@@ -22,18 +23,20 @@ mod proposals;
 mod recovery;
 mod replica;
 mod seed;
+mod serve;
+mod startup;
 mod status;
 mod store;
 mod timers;
 mod types;
 
-pub use config::{Config, NodeId};
+pub use config::Config;
 pub use error::{Error, Unavailable};
 pub use machine::Machine;
 pub use members::Members;
 pub use peers::link::Network;
-pub use proposals::MAX_COMMAND_BYTES;
 pub use replica::Replica;
 pub use seed::seed;
 pub use status::Status;
 pub use timers::Timers;
+pub use types::{MAX_COMMAND_BYTES, NodeId};

@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::peers::wire::{decode, encode};
+use crate::codec::{decode, encode};
 
 /// State in memory, rebuilt at each start from a snapshot and the log. One method runs at a time, and an error
 /// or a panic in any of them stops the node. Commands and outcomes are encoded with `postcard`.

@@ -6,20 +6,14 @@ use std::time::{Duration, Instant};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{RaftMetrics, ServerState};
 
+use crate::applier::Raft;
 use crate::node::Node;
 use crate::store::Store;
-use crate::types::{NOBODY, Raft, Types, lock, term_of};
+use crate::types::{NOBODY, Types, lock, term_of};
 use crate::{Error, Members, Status};
 
 /// How often the election timer, the gate and the last contact are looked at while Raft reports no change.
 const TICK: Duration = Duration::from_millis(20);
-
-/// The latest time at which the leader of `term` is known to have heard both this node and a majority.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Contact {
-    pub term: u64,
-    pub at: Instant,
-}
 
 pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) -> Error {
     let mut metrics = raft.metrics();

@@ -1,26 +1,17 @@
-//! One life of a node: its parts, and the order in which they start and stop.
+//! The state that a replica's tasks share. `startup` starts those tasks.
 
-use std::convert::Infallible;
 use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Instant;
 
-use openraft::SnapshotPolicy;
-use tokio::runtime::Handle;
-use tokio::sync::{Notify, mpsc, watch};
-use wardround_disk::Disk;
+use tokio::sync::{Notify, watch};
 
-use crate::applier::Applier;
+use crate::applier::Raft;
 use crate::elections::ElectionTimer;
 use crate::error::Failure;
-use crate::machine::ByteMachine;
-use crate::monitor::{self, Contact};
 use crate::peers::link::Link;
-use crate::peers::transport::Transport;
-use crate::proposals::{self, Proposal};
 use crate::recovery::gate::Gate;
 use crate::store::Store;
-use crate::timers::Timers;
-use crate::types::Raft;
-use crate::{Config, Error, Network, Status, compaction};
+use crate::{Config, Network, Status};
 
 /// What a replica's tasks share. It holds neither the disk nor the machine, so both are let go at shutdown.
 pub(crate) struct Node {
@@ -38,12 +29,11 @@ pub(crate) struct Node {
     pub failure: Failure,
 }
 
-/// What only the running node holds.
-pub(crate) struct Parts {
-    pub disk: Disk,
-    pub machine: Arc<dyn ByteMachine>,
-    pub owner: Handle,
-    pub queue: mpsc::Receiver<Proposal>,
+/// The latest time at which the leader of `term` is known to have heard both this node and a majority.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Contact {
+    pub term: u64,
+    pub at: Instant,
 }
 
 impl Node {
@@ -61,81 +51,5 @@ impl Node {
             compaction_requests: Notify::new(),
             failure: Failure::default(),
         }
-    }
-
-    /// Runs until it fails or is dropped. Its tasks end with the runtime.
-    pub async fn run(self: &Arc<Self>, parts: Parts) -> Result<Infallible, Error> {
-        tokio::spawn(proposals::run(self.clone(), parts.queue));
-        self.config.check()?;
-        let (store, _writer) =
-            Store::open(parts.disk, self.config.voters.len(), self.failure.clone()).await?;
-        let store = self.store.get_or_init(|| store);
-        self.pass_gate(store).await?;
-        let raft = self.start_raft(store, parts.machine, parts.owner).await?;
-        let raft = self.raft.get_or_init(|| raft);
-
-        tokio::spawn(monitor::finish_recovery(self.clone()));
-        tokio::select! {
-            error = monitor::run(self, raft, store) => Err(error),
-            Err(fatal) = compaction::run(raft.clone(), store.clone(), &self.compaction_requests, self.config.timers) => {
-                Err(Error::Raft(fatal.to_string()))
-            }
-            never = self.gate.keep_watch(&self.link, store) => never,
-        }
-    }
-
-    async fn pass_gate(&self, store: &Store) -> Result<(), Error> {
-        let waiting_for = |silent| {
-            self.status
-                .send_if_modified(|now| std::mem::replace(&mut now.waiting_for, silent) != now.waiting_for);
-        };
-        self.gate
-            .pass(&self.link, store, waiting_for)
-            .await
-            .map_err(|error| Error::Storage(error.to_string()))
-    }
-
-    async fn start_raft(
-        &self,
-        store: &Store,
-        machine: Arc<dyn ByteMachine>,
-        owner: Handle,
-    ) -> Result<Raft, Error> {
-        let applier = Applier {
-            machine,
-            store: store.clone(),
-            owner,
-            reached: Default::default(),
-            applied_index: self.applied_index.clone(),
-            failure: self.failure.clone(),
-        };
-        let timers = self.config.timers;
-        let transport = Transport { link: self.link.clone(), store: store.clone(), timers };
-        let raft =
-            Raft::new(self.config.id, Arc::new(raft_config(timers)), transport, store.clone(), applier).await;
-        raft.map_err(|fatal| Error::Raft(fatal.to_string()))
-    }
-}
-
-fn raft_config(timers: Timers) -> openraft::Config {
-    let lease_ms = timers.lease().as_millis() as u64;
-    openraft::Config {
-        cluster_name: "wardround".to_owned(),
-        heartbeat_interval: timers.heartbeat_interval().as_millis() as u64,
-        backoff: Some("50ms".to_owned()),
-        // `elections` decides when to stand. The longest timeout still sets the lease.
-        enable_elect: false,
-        enable_leader_restore: Some(false),
-        enable_pre_vote: Some(true),
-        election_timeout_min: lease_ms - 1,
-        election_timeout_max: lease_ms,
-        // The gate makes it safe for a follower's log to go backwards.
-        allow_log_reversion: Some(true),
-        // Proposers bound the backlog, and a slow machine must not hold heartbeats up.
-        enable_unbounded_state_machine_buffer: Some(true),
-        // `compaction` decides when to snapshot and to purge.
-        snapshot_policy: SnapshotPolicy::Never,
-        max_in_snapshot_log_to_keep: u64::MAX,
-        ..Default::default()
     }
 }

@@ -7,13 +7,9 @@ use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use crate::node::Node;
 use crate::peers::wire::{Reply, Request};
-use crate::types::Commands;
+use crate::types::{Commands, MAX_COMMANDS_PER_ENTRY};
 use crate::{NodeId, Unavailable};
 
-/// The largest command, encoded.
-pub const MAX_COMMAND_BYTES: usize = 16 << 20;
-/// The indexes that a machine sees derive from this, so it is part of the disk format.
-pub(crate) const MAX_COMMANDS_PER_ENTRY: usize = 64;
 /// Beyond this, proposers wait their turn.
 pub(crate) const MAX_QUEUED: usize = 1024;
 

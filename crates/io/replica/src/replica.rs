@@ -9,9 +9,10 @@ use tokio::runtime::{self, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
 use wardround_disk::Disk;
 
-use crate::node::{Node, Parts};
-use crate::peers::wire::{decode, encode};
+use crate::codec::{decode, encode};
+use crate::node::Node;
 use crate::proposals::{MAX_QUEUED, Proposal};
+use crate::startup::Parts;
 use crate::{Config, Error, MAX_COMMAND_BYTES, Machine, Network, NodeId, Status, Unavailable};
 
 /// One node's share of a replicated [`Machine`]. Clones are cheap, and the node stops when the last is dropped.

@@ -7,7 +7,12 @@ use bytes::Bytes;
 use openraft::{EntryPayload, alias};
 use serde::{Deserialize, Serialize};
 
-use crate::NodeId;
+pub type NodeId = u64;
+
+/// The largest command, encoded.
+pub const MAX_COMMAND_BYTES: usize = 16 << 20;
+/// The indexes that a machine sees derive from this, so it is part of the disk format.
+pub(crate) const MAX_COMMANDS_PER_ENTRY: usize = 64;
 
 openraft::declare_raft_types!(
     pub(crate) Types:
@@ -17,7 +22,6 @@ openraft::declare_raft_types!(
         LeaderId = openraft::impls::leader_id_std::LeaderId<u64, NodeId>,
 );
 
-pub(crate) type Raft = openraft::Raft<Types, crate::applier::Applier>;
 pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Membership = alias::MembershipOf<Types>;

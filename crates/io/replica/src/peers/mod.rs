@@ -1,6 +1,5 @@
-//! Talking to other nodes: [`transport`] and [`link`] ask, [`serve`] answers, and [`wire`] is what they say.
+//! Calls to other nodes: [`transport`] and [`link`] make them, and [`wire`] is what they say. `serve` answers them.
 
 pub(crate) mod link;
-pub(crate) mod serve;
 pub(crate) mod transport;
 pub(crate) mod wire;

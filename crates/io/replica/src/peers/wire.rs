@@ -11,6 +11,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::Members;
+use crate::codec::{decode, encode};
 use crate::recovery::lives::Lives;
 use crate::store::Position;
 use crate::types::{Commands, LogId, SnapshotMeta, Types, Vote};
@@ -77,12 +78,4 @@ pub(crate) fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<(Lives, T)
 
 pub(crate) fn mismatched() -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, "the peer's reply does not fit the request")
-}
-
-pub(crate) fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
-    postcard::to_stdvec(value).map_err(io::Error::other)
-}
-
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
-    postcard::from_bytes(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
 }

@@ -14,7 +14,7 @@ use wardround_disk::{Disk, File};
 use super::backend::Backend;
 use super::image::{Changes, Head, Image};
 use crate::Error;
-use crate::peers::wire::{decode, encode};
+use crate::codec::{decode, encode};
 use crate::types::{Entry, Snapshot};
 
 pub(super) const CURRENT: &str = "log.redb";

@@ -6,9 +6,15 @@ use std::ops::RangeBounds;
 use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
-use super::Position;
 use crate::Members;
 use crate::types::{Entry, LogId, Snapshot, Vote, term_of, weight_bytes};
+
+/// How far a node has come.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub term: u64,
+    pub last: Option<LogId>,
+}
 
 #[derive(Default)]
 pub(super) struct Image {

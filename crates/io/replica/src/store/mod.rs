@@ -15,13 +15,13 @@ use std::io;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::task::{JoinHandle, spawn_blocking};
 use wardround_disk::Disk;
 
 use self::file::{Fault, LogFile};
 use self::image::Image;
+pub(crate) use self::image::Position;
 use crate::error::Failure;
 use crate::types::{Entry, LogId, Snapshot, Vote, lock};
 use crate::{Error, Members};
@@ -35,13 +35,6 @@ pub(crate) struct Store(Arc<Shared>);
 
 /// The writer thread runs until this is dropped.
 pub(crate) struct Writer(Store, JoinHandle<()>);
-
-/// How far a node has come.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(crate) struct Position {
-    pub term: u64,
-    pub last: Option<LogId>,
-}
 
 struct Shared {
     state: Mutex<State>,

@@ -14,8 +14,8 @@ use wardround_disk::faulty;
 use super::file::{CURRENT, DAMAGED};
 use super::*;
 use crate::applier::Applier;
+use crate::codec::encode;
 use crate::machine::ByteMachine;
-use crate::peers::wire::encode;
 use crate::types::{Commands, SnapshotMeta, Types};
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,11 +7,11 @@ use futures::future::BoxFuture;
 use openraft::ReadPolicy;
 use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest, VoteResponse};
 
-use super::wire::{self, Reply, Request};
-use crate::monitor::Contact;
-use crate::node::Node;
+use crate::applier::Raft;
+use crate::node::{Contact, Node};
+use crate::peers::wire::{self, Reply, Request};
 use crate::store::Store;
-use crate::types::{NOBODY, Raft, Snapshot, Types, Vote, lock, term_of};
+use crate::types::{NOBODY, Snapshot, Types, Vote, lock, term_of};
 
 impl Node {
     pub async fn handle(&self, body: &[u8]) -> io::Result<Vec<u8>> {
