@@ -3,8 +3,6 @@
 pub mod batches;
 pub mod custody;
 pub mod fold;
-#[expect(dead_code, reason = "a spike, which nothing drives")]
-mod fold_core;
 pub mod scratch;
 pub mod slot;
 pub mod staging;
