@@ -3,7 +3,6 @@
 //! One connection carries one request at a time, so an 80 MB upload never delays a heartbeat, and there are no
 //! flow-control windows to tune. Both ends know each other by membership, never by host name.
 
-mod blocking;
 mod body;
 mod client;
 mod connection;
@@ -17,10 +16,10 @@ mod threads;
 mod tls;
 mod turns;
 
-pub use blocking::blocking;
 pub use body::{BodyError, Pace, PacedBody, read_body};
 pub use client::{Client, PROTOCOL, PROTOCOL_HEADER, client, lanes};
 pub use limits::{Limits, raise_open_file_limit};
 pub use plain::serve_plain;
 pub use reqwest;
 pub use server::{listen, serve};
+pub use wardround_threads::blocking;

@@ -36,7 +36,9 @@ impl<M: Machine> Replica<M> {
         let parts = Parts { disk, machine, owner: Handle::current(), queue: proposals };
         let running = node.clone();
         let thread = std::thread::Builder::new().name("replica".to_owned());
-        if let Err(error) = thread.spawn(move || live(&running, parts, stopping)) {
+        if wardround_threads::is_simulated() {
+            tokio::spawn(live_on_this_runtime(running, parts, stopping));
+        } else if let Err(error) = thread.spawn(move || live(&running, parts, stopping)) {
             node.failure.report(Error::Raft(format!("cannot start a thread: {error}")));
         }
         Self { node, queue, stop, machine: PhantomData }
@@ -134,13 +136,25 @@ impl<M> Clone for Replica<M> {
 fn live(node: &Arc<Node>, parts: Parts, mut stopping: watch::Receiver<bool>) {
     match runtime::Builder::new_multi_thread().worker_threads(2).thread_name("raft").enable_all().build() {
         Err(error) => node.failure.report(Error::Raft(format!("cannot start a runtime: {error}"))),
-        Ok(runtime) => runtime.block_on(async {
-            tokio::select! {
-                Err(error) = node.run(parts) => node.failure.report(error),
-                _ = node.failure.wait() => {}
-                _ = stopping.wait_for(|&stop| stop) => {}
-            }
-        }),
+        Ok(runtime) => runtime.block_on(run_until_stopped(node, parts, &mut stopping)),
     }
+    announce_stop(node);
+}
+
+/// A simulation has no other threads. There, Raft's tasks end only with the owner's runtime.
+async fn live_on_this_runtime(node: Arc<Node>, parts: Parts, mut stopping: watch::Receiver<bool>) {
+    run_until_stopped(&node, parts, &mut stopping).await;
+    announce_stop(&node);
+}
+
+async fn run_until_stopped(node: &Arc<Node>, parts: Parts, stopping: &mut watch::Receiver<bool>) {
+    tokio::select! {
+        Err(error) = node.run(parts) => node.failure.report(error),
+        _ = node.failure.wait() => {}
+        _ = stopping.wait_for(|&stop| stop) => {}
+    }
+}
+
+fn announce_stop(node: &Node) {
     node.status.send_modify(|status| *status = Status { term: status.term, ..Status::not_running() });
 }

@@ -1,6 +1,6 @@
 //! The log, the vote and the snapshot: in memory for reading, and on disk for the next life.
 //!
-//! Changes go to the `image` at once. One writer thread makes whatever has gathered durable, in one transaction,
+//! Changes go to the `image` at once. One writer task makes whatever has gathered durable, in one transaction,
 //! so a burst shares an fsync and the disk always holds a state that the image once had. The disk is read only at
 //! the start, when all of it is checked, so bytes that rot later can never be served.
 
@@ -12,16 +12,17 @@ mod log;
 mod tests;
 
 use std::io;
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
-use tokio::sync::oneshot;
-use tokio::task::{JoinHandle, spawn_blocking};
+use tokio::sync::{Notify, oneshot};
+use tokio::task::JoinHandle;
 use wardround_disk::Disk;
+use wardround_threads::{blocking, spawn_blocking};
 
 use self::file::{Fault, LogFile};
-use self::image::Image;
 pub(crate) use self::image::Position;
+use self::image::{Changes, Image};
 use crate::error::Failure;
 use crate::types::{Entry, LogId, Snapshot, Vote, lock};
 use crate::{Error, Members};
@@ -33,12 +34,12 @@ const MAX_SLACK: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub(crate) struct Store(Arc<Shared>);
 
-/// The writer thread runs until this is dropped.
+/// The writer task runs until this is dropped.
 pub(crate) struct Writer(Store, JoinHandle<()>);
 
 struct Shared {
     state: Mutex<State>,
-    work: Condvar,
+    work: Notify,
     was_lost: bool,
 }
 
@@ -70,10 +71,9 @@ impl Store {
             image,
             ..State::default()
         });
-        let store = Self(Arc::new(Shared { state, work: Condvar::new(), was_lost: set_aside.is_some() }));
-        let writing = store.clone();
-        let thread = spawn_blocking(move || writing.write_until_closed(file, &failure));
-        Ok((store.clone(), Writer(store, thread)))
+        let store = Self(Arc::new(Shared { state, work: Notify::new(), was_lost: set_aside.is_some() }));
+        let task = tokio::spawn(store.clone().write_until_closed(file, failure));
+        Ok((store.clone(), Writer(store, task)))
     }
 
     /// Whether the store began empty because its file was damaged.
@@ -146,26 +146,42 @@ impl Store {
         self.0.work.notify_one();
     }
 
-    fn write_until_closed(&self, mut file: LogFile, failure: &Failure) {
-        while let Some(waiters) = self.next_waiters() {
-            let result = self.write(&mut file);
-            if let Err(error) = &result {
-                failure.report(error.clone());
-                self.close();
+    async fn write_until_closed(self, mut file: LogFile, failure: Failure) {
+        while let Some(waiters) = self.next_waiters().await {
+            let Some(changes) = self.state().image.take_changes() else {
+                waiters.into_iter().for_each(|waiter| waiter(Ok(())));
+                continue;
+            };
+            self.state().writing_since = Some(Instant::now());
+            let (store, failure) = (self.clone(), failure.clone());
+            let writing = blocking(move || {
+                let result = store.write(&mut file, changes);
+                if let Err(error) = &result {
+                    failure.report(error.clone());
+                    store.close();
+                }
+                waiters.into_iter().for_each(|waiter| waiter(result.clone().map_err(io::Error::other)));
+                file
+            });
+            file = writing.await;
+        }
+        // Closing the file writes to it.
+        blocking(move || drop(file)).await;
+    }
+
+    /// Waits until somebody wants a flush. `None` once the store is closed.
+    async fn next_waiters(&self) -> Option<Vec<Waiter>> {
+        loop {
+            match &mut *self.state() {
+                State { closed: true, .. } => return None,
+                State { waiters, .. } if !waiters.is_empty() => return Some(std::mem::take(waiters)),
+                _ => {}
             }
-            waiters.into_iter().for_each(|waiter| waiter(result.clone().map_err(io::Error::other)));
+            self.0.work.notified().await;
         }
     }
 
-    fn next_waiters(&self) -> Option<Vec<Waiter>> {
-        let mut state =
-            self.0.work.wait_while(self.state(), |state| state.waiters.is_empty() && !state.closed).ok()?;
-        (!state.closed).then(|| std::mem::take(&mut state.waiters))
-    }
-
-    fn write(&self, file: &mut LogFile) -> Result<(), Error> {
-        let Some(mut changes) = self.state().image.take_changes() else { return Ok(()) };
-        self.state().writing_since = Some(Instant::now());
+    fn write(&self, file: &mut LogFile, mut changes: Changes) -> Result<(), Error> {
         match file.commit(&changes) {
             Err(Fault::Damage(reason)) => {
                 tracing::error!(reason, "the log's file is damaged; writing it afresh from memory");
@@ -201,7 +217,7 @@ impl Store {
 }
 
 impl Writer {
-    /// Returns once the thread has let go of the disk.
+    /// Returns once the task has let go of the disk.
     pub async fn finish(mut self) -> io::Result<()> {
         self.0.close();
         Ok((&mut self.1).await?)
