@@ -1,34 +1,31 @@
 //! An open file.
 
-use std::os::unix::fs::FileExt;
+use std::io;
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::{fs, io};
 
-use crate::device::Device;
+use crate::OpenFile;
 use crate::error::Explain;
 
 /// An open file. It has no cursor, so threads can share it.
 #[derive(Debug)]
 pub struct File {
-    pub(crate) file: fs::File,
+    pub(crate) file: Box<dyn OpenFile>,
     pub(crate) path: PathBuf,
-    pub(crate) device: Arc<dyn Device>,
 }
 
 impl File {
     /// Fills all of `buffer`, or fails with `UnexpectedEof`.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset).explain("read", &self.path)
+        self.file.read_at(offset, buffer).explain("read", &self.path)
     }
 
     /// Writes all of `bytes`, growing the file if need be.
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.device.write_at(&self.file, offset, bytes).explain("write", &self.path)
+        self.file.write_at(offset, bytes).explain("write", &self.path)
     }
 
     pub fn len(&self) -> io::Result<u64> {
-        Ok(self.file.metadata().explain("measure", &self.path)?.len())
+        self.file.size().explain("measure", &self.path)
     }
 
     pub fn is_empty(&self) -> io::Result<bool> {
@@ -36,11 +33,11 @@ impl File {
     }
 
     pub fn set_len(&self, len: u64) -> io::Result<()> {
-        self.device.set_len(&self.file, len).explain("resize", &self.path)
+        self.file.set_len(len).explain("resize", &self.path)
     }
 
     /// Makes the bytes and the length durable, but not the name: see [`crate::Disk::sync_dir`].
     pub fn sync(&self) -> io::Result<()> {
-        self.device.sync(&self.file).explain("sync", &self.path)
+        self.file.sync().explain("sync", &self.path)
     }
 }

@@ -1,25 +1,23 @@
 //! A folder that one process owns.
 
-use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use crate::File;
 use crate::device::{Device, Plain};
 use crate::error::Explain;
+use crate::local::Local;
+use crate::{File, Volume};
 
-const LOCK: &str = ".lock";
-const UNFINISHED: &str = ".unfinished-";
+pub(crate) const UNFINISHED: &str = ".unfinished-";
 
 /// A cheaply cloned handle on a folder of durable files. Names are plain file names, with no `/` and no
 /// leading dot.
 #[derive(Clone, Debug)]
 pub struct Disk {
     path: PathBuf,
-    device: Arc<dyn Device>,
-    _lock: Arc<fs::File>,
+    volume: Arc<dyn Volume>,
 }
 
 impl Disk {
@@ -29,10 +27,14 @@ impl Disk {
         Self::open_on(path.as_ref(), Arc::new(Plain))
     }
 
+    /// The folder at `path` of another file system than the operating system's.
+    pub fn on(volume: Arc<dyn Volume>, path: impl Into<PathBuf>) -> Self {
+        Self { path: path.into(), volume }
+    }
+
     /// How much more an unprivileged process may write here.
     pub fn free_bytes(&self) -> io::Result<u64> {
-        let stats = rustix::fs::statvfs(self.path())?;
-        Ok(stats.f_bavail.saturating_mul(stats.f_frsize))
+        self.volume.free_bytes(&self.path)
     }
 
     pub fn path(&self) -> &Path {
@@ -42,15 +44,15 @@ impl Disk {
     /// A subfolder, created durably if need be.
     pub fn sub(&self, name: &str) -> io::Result<Self> {
         let path = self.path_of(name)?;
-        create_folder(&path).explain("create", &path)?;
+        self.volume.create_folder(&path).explain("create", &path)?;
         Ok(Self { path, ..self.clone() })
     }
 
     /// Opens a file that exists, for reading and writing.
     pub fn open_file(&self, name: &str) -> io::Result<File> {
         let path = self.path_of(name)?;
-        let file = fs::File::options().read(true).write(true).open(&path).explain("open", &path)?;
-        Ok(File { file, path, device: self.device.clone() })
+        let file = self.volume.open(&path).explain("open", &path)?;
+        Ok(File { file, path })
     }
 
     /// Opens a file and keeps its bytes, or creates it empty.
@@ -68,16 +70,13 @@ impl Disk {
     /// A whole file. A missing one gives `NotFound`.
     pub fn read(&self, name: &str) -> io::Result<Vec<u8>> {
         let path = self.path_of(name)?;
-        fs::read(&path).explain("read", &path)
+        self.volume.read(&path).explain("read", &path)
     }
 
     /// The names of the files and subfolders, sorted.
     pub fn list(&self) -> io::Result<Vec<String>> {
-        let mut names = Vec::new();
-        for entry in fs::read_dir(&self.path).explain("list", &self.path)? {
-            let name = entry.explain("list", &self.path)?.file_name();
-            names.extend(name.into_string().ok().filter(|name| !name.starts_with('.')));
-        }
+        let mut names = self.volume.list(&self.path).explain("list", &self.path)?;
+        names.retain(|name| !name.starts_with('.'));
         names.sort();
         Ok(names)
     }
@@ -85,13 +84,13 @@ impl Disk {
     /// Renames a file, replacing any that is called `to`. Durable after [`Self::sync_dir`].
     pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
         let from = self.path_of(from)?;
-        self.device.rename(&from, &self.path_of(to)?).explain("rename", &from)
+        self.volume.rename(&from, &self.path_of(to)?).explain("rename", &from)
     }
 
     /// Removes a file, if it is there. Durable after [`Self::sync_dir`].
     pub fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.path_of(name)?;
-        match self.device.remove(&path) {
+        match self.volume.remove(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             result => result.explain("remove", &path),
         }
@@ -99,7 +98,7 @@ impl Disk {
 
     /// Makes every creation, rename and removal in this folder durable.
     pub fn sync_dir(&self) -> io::Result<()> {
-        self.device.sync_dir(&self.path).explain("sync", &self.path)
+        self.volume.sync_dir(&self.path).explain("sync", &self.path)
     }
 
     /// Durably replaces a file. A crash at any moment leaves the old bytes or the new, whole.
@@ -109,25 +108,22 @@ impl Disk {
         let unfinished = self.path.join(format!("{UNFINISHED}{}", WRITES.fetch_add(1, Ordering::Relaxed)));
         let file = self.open_or_create_path(unfinished.clone())?;
         let written = (file.write_at(0, bytes).and_then(|()| file.sync()))
-            .and_then(|()| self.device.rename(&unfinished, &path).explain("replace", &path));
+            .and_then(|()| self.volume.rename(&unfinished, &path).explain("replace", &path));
         if written.is_err() {
             // Gives a full disk its space back. If this fails too, the next `open` tidies up.
-            let _ = self.device.remove(&unfinished);
+            let _ = self.volume.remove(&unfinished);
         }
         written.and_then(|()| self.sync_dir())
     }
 
     pub(crate) fn open_on(path: &Path, device: Arc<dyn Device>) -> io::Result<Self> {
         let path = std::path::absolute(path).explain("find", path)?;
-        create_folder(&path).explain("create", &path)?;
-        let lock = lock(&path).explain("lock", &path)?;
-        remove_unfinished(&path).explain("tidy", &path)?;
-        Ok(Self { path, device, _lock: Arc::new(lock) })
+        Ok(Self::on(Arc::new(Local::lock(&path, device)?), path))
     }
 
     fn open_or_create_path(&self, path: PathBuf) -> io::Result<File> {
-        let file = self.device.open_or_create(&path).explain("create", &path)?;
-        Ok(File { file, path, device: self.device.clone() })
+        let file = self.volume.open_or_create(&path).explain("create", &path)?;
+        Ok(File { file, path })
     }
 
     fn path_of(&self, name: &str) -> io::Result<PathBuf> {
@@ -137,43 +133,4 @@ impl Disk {
         }
         Ok(self.path.join(name))
     }
-}
-
-/// Syncs the parent even if the folder exists, since whoever made it may have died before doing so.
-fn create_folder(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent() else { return Ok(()) };
-    if !parent.is_dir() {
-        create_folder(parent)?;
-    }
-    fs::create_dir_all(path)?;
-    Plain.sync_dir(parent)
-}
-
-fn lock(folder: &Path) -> io::Result<fs::File> {
-    let file = Plain.open_or_create(&folder.join(LOCK))?;
-    match file.try_lock() {
-        Ok(()) => Ok(file),
-        Err(TryLockError::Error(error)) => Err(error),
-        Err(TryLockError::WouldBlock) => Err(io::Error::new(
-            ErrorKind::ResourceBusy,
-            "another process is using it; stop that process, or give this one a folder of its own",
-        )),
-    }
-}
-
-/// Removes what crashes in [`Disk::write_atomically`] left behind.
-fn remove_unfinished(folder: &Path) -> io::Result<()> {
-    for entry in fs::read_dir(folder)? {
-        let entry = entry?;
-        if entry.file_name().to_string_lossy().starts_with(UNFINISHED) {
-            fs::remove_file(entry.path())?;
-        } else if entry.file_type()?.is_dir() {
-            match remove_unfinished(&entry.path()) {
-                // Such as `lost+found`, when the folder is a mount point.
-                Err(error) if error.kind() == ErrorKind::PermissionDenied => {}
-                result => result?,
-            }
-        }
-    }
-    Ok(())
 }

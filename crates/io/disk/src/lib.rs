@@ -13,6 +13,9 @@ mod device;
 mod error;
 mod file;
 mod folder;
+mod local;
+mod volume;
 
 pub use file::File;
 pub use folder::Disk;
+pub use volume::{OpenFile, Volume};

@@ -60,7 +60,7 @@ impl LogFile {
 
     /// The last damaged file, if it is still there.
     pub fn set_aside(&self) -> Option<PathBuf> {
-        Some(self.disk.path().join(DAMAGED)).filter(|path| path.exists())
+        self.disk.open_file(DAMAGED).is_ok().then(|| self.disk.path().join(DAMAGED))
     }
 
     /// A damaged file may hold the same secrets as the entries that replaced it, so it goes when those are purged.
