@@ -1,7 +1,6 @@
 //! One attempt at one node. Nothing here has a time limit: callers know how long they can wait.
 
 use std::convert::Infallible;
-use std::error::Error as _;
 use std::{fmt, iter};
 
 use bytes::Bytes;
@@ -10,7 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use wardround_identity::{Certificate, Kit, NodeAddress, Signed, codec};
 use wardround_merkle::Hash;
-use wardround_net::reqwest::{self, Body, RequestBuilder, Response, StatusCode};
+use wardround_net::reqwest::{Body, RequestBuilder, Response, StatusCode};
 
 use crate::Error;
 use wardround_protocol::{
@@ -207,7 +206,7 @@ impl Node {
     }
 
     /// The innermost cause, such as "connection refused", is the one that tells people something.
-    fn broken(&self, error: &reqwest::Error) -> Error {
+    fn broken(&self, error: &dyn std::error::Error) -> Error {
         let cause = iter::successors(error.source(), |&cause| cause.source()).last();
         self.unavailable(cause.unwrap_or(error))
     }

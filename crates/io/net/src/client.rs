@@ -1,9 +1,12 @@
+use std::cell::Cell;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard};
 use reqwest::header::{HeaderMap, HeaderName};
-use reqwest::{IntoUrl, Method, NoProxy, Proxy, RequestBuilder, Response};
+use reqwest::{IntoUrl, Method, NoProxy, Proxy, Request, RequestBuilder, Response};
 use wardround_identity::{Certificate, Kit};
 
 use crate::lanes::{LANES, Lane, MOST_MISSES};
@@ -25,6 +28,18 @@ pub fn client(kit: &Kit, expect_node: Option<u64>) -> Client {
 /// Clients for a load balancer's address, each of which keeps to another of the nodes behind it.
 pub fn lanes(kit: &Kit) -> [Client; LANES] {
     Lane::all().map(|lane| Client::new(kit, Target::Lane(lane)))
+}
+
+/// Carries a request from the holder of a kit, in place of TLS and sockets.
+pub type SimulatedNetwork = fn(&Kit, Request) -> BoxFuture<'static, io::Result<Response>>;
+
+/// Has [`Client::send`] use `network` for all requests from this thread. Only the deterministic simulation calls it.
+pub fn simulate(network: SimulatedNetwork) {
+    SIMULATED_NETWORK.set(Some(network));
+}
+
+thread_local! {
+    static SIMULATED_NETWORK: Cell<Option<SimulatedNetwork>> = const { Cell::new(None) };
 }
 
 /// Clones share connections. After a renewal, no request uses a connection made with the old certificate; and
@@ -49,8 +64,16 @@ impl Client {
         self.http().request(method, url)
     }
 
+    /// Sends a request that this client made. Nodes and agents must send this way, or the simulation cannot run them.
+    pub async fn send(&self, request: RequestBuilder) -> io::Result<Response> {
+        match SIMULATED_NETWORK.get() {
+            Some(network) => network(&self.0.kit, request.build().map_err(io::Error::other)?).await,
+            None => self.send_over_tls(request).await.map_err(io::Error::other),
+        }
+    }
+
     /// A lane dials again when it has reached the wrong node, unless the body is a stream. Nothing was sent by then.
-    pub async fn send(&self, request: RequestBuilder) -> reqwest::Result<Response> {
+    async fn send_over_tls(&self, request: RequestBuilder) -> reqwest::Result<Response> {
         let Target::Lane(lane) = &self.0.target else { return request.send().await };
         let request = request.build()?;
         // As long as it takes to give up on its own node, and then on finding a free one.

@@ -17,7 +17,7 @@ mod tls;
 mod turns;
 
 pub use body::{BodyError, Pace, PacedBody, read_body};
-pub use client::{Client, PROTOCOL, PROTOCOL_HEADER, client, lanes};
+pub use client::{Client, PROTOCOL, PROTOCOL_HEADER, SimulatedNetwork, client, lanes, simulate};
 pub use limits::{Limits, raise_open_file_limit};
 pub use plain::serve_plain;
 pub use reqwest;

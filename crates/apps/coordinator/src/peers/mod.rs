@@ -192,7 +192,7 @@ impl Peer {
     /// It goes Raft's way, and so keeps a connection open there: an election need not wait for a handshake.
     pub async fn report(&self) -> io::Result<Report> {
         let request = self.raft_http.get(format!("{}{}", self.url.read(), route::REPORT));
-        decode(timeout(SILENCE, send(request)).await??).await
+        decode(timeout(SILENCE, send(&self.raft_http, request)).await??).await
     }
 
     /// Returns once the peer has applied all that is committed.
@@ -228,7 +228,8 @@ impl Peer {
 
     /// Waits for as long as the peer works.
     pub async fn strip(&self, part: &Part) -> io::Result<Vec<u32>> {
-        let response = send(self.request(Method::POST, route::STRIP).body(codec::encode(part))).await?;
+        let response =
+            send(&self.http, self.request(Method::POST, route::STRIP).body(codec::encode(part))).await?;
         let mut stripped = vec![0; part.words.len()];
         read_words(response, &mut stripped).await?;
         Ok(stripped)
@@ -236,7 +237,7 @@ impl Peer {
 
     pub async fn relay(&self, relay: &Relay, model: Body) -> io::Result<()> {
         let request = self.request(Method::PUT, route::RELAY).query(relay).body(model);
-        timeout(time_to_push(relay.bytes), send(request)).await?.map(drop)
+        timeout(time_to_push(relay.bytes), send(&self.http, request)).await?.map(drop)
     }
 
     fn request(&self, method: Method, route: &str) -> RequestBuilder {
@@ -244,12 +245,16 @@ impl Peer {
     }
 
     async fn fetch(&self, route: &str, query: &impl Serialize) -> io::Result<Response> {
-        timeout(SILENCE, send(self.request(Method::GET, route).query(query))).await?
+        timeout(SILENCE, send(&self.http, self.request(Method::GET, route).query(query))).await?
     }
 
     async fn push(&self, route: &str, label: &impl Serialize, bytes: Bytes) -> io::Result<Life> {
         let limit = time_to_push(bytes.len());
-        decode(timeout(limit, send(self.request(Method::PUT, route).query(label).body(bytes))).await??).await
+        decode(
+            timeout(limit, send(&self.http, self.request(Method::PUT, route).query(label).body(bytes)))
+                .await??,
+        )
+        .await
     }
 }
 
@@ -260,7 +265,7 @@ impl wardround_replica::Network for RaftNetwork {
             .get(to)
             .ok_or_else(|| io::Error::other(format!("the address of node {to} is not known yet")))?;
         let url = format!("{}{}", peer.url.read(), route::RAFT);
-        let response = send(peer.raft_http.post(url).body(body)).await?;
+        let response = send(&peer.raft_http, peer.raft_http.post(url).body(body)).await?;
         Ok(response.bytes().await.map_err(io::Error::other)?.into())
     }
 }

@@ -8,6 +8,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::timeout;
 use wardround_identity::codec;
+use wardround_net::Client;
 use wardround_net::reqwest::{RequestBuilder, Response, StatusCode};
 
 /// The longest that a peer may send nothing in the middle of a call.
@@ -18,8 +19,8 @@ pub fn time_to_push(bytes: usize) -> Duration {
     2 * SILENCE + Duration::from_secs(bytes as u64 / SLOW_LINK_BYTES_PER_S)
 }
 
-pub async fn send(request: RequestBuilder) -> io::Result<Response> {
-    let response = request.send().await.map_err(io::Error::other)?;
+pub async fn send(client: &Client, request: RequestBuilder) -> io::Result<Response> {
+    let response = client.send(request).await?;
     match response.status() {
         status if status.is_success() => Ok(response),
         StatusCode::NOT_FOUND => Err(io::ErrorKind::NotFound.into()),
