@@ -15,11 +15,13 @@ mod node;
 mod peers;
 mod presence;
 mod refusals;
+pub mod simulation;
 mod strip;
 mod throttle;
 mod upkeep;
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -57,13 +59,22 @@ pub struct Config {
 /// Dropping the future is as safe as a crash.
 pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     let (listener, monitor) = (listen(config.listen)?, config.monitor.map(listen).transpose()?);
-    let node = Node::start(config)?;
+    let node = Node::start(config, None)?;
     let server =
         wardround_net::serve(listener, &node.config.kit, api::router(node.clone()), Limits::default());
+    let server = server.unwrap_or_else(|error| error!("cannot start the server's threads: {error}"));
+    run_parts(node, server, monitor, stop).await
+}
 
+async fn run_parts(
+    node: Arc<Node>,
+    server: impl Future<Output = ()> + Send + 'static,
+    monitor: Option<TcpListener>,
+    stop: impl Future<Output = ()>,
+) -> Result<()> {
     // These go on when the node is removed from the cluster.
     let mut serving = JoinSet::new();
-    serving.spawn(server.unwrap_or_else(|error| error!("cannot start the server's threads: {error}")));
+    serving.spawn(server);
     serving.spawn(monitor::run(node.clone(), monitor));
     serving.spawn(node.throttle.clone().run());
 

@@ -20,6 +20,15 @@ use crate::node::RETRY_PAUSE;
 use crate::peers::Peers;
 use crate::upkeep::rotation;
 
+/// Is told of every change to a node's ledger, so that the deterministic simulation can compare the nodes.
+pub trait Observer: Send + Sync {
+    /// `index` is the entry's place in the log, and `ledger` is as the entry left it.
+    fn applied(&self, index: u64, entry: Entry, applied: &Applied, ledger: &Ledger);
+
+    /// The ledger was replaced by a snapshot.
+    fn restored(&self, ledger: &Ledger);
+}
+
 pub struct Machine {
     kit: Kit,
     /// It follows the ledger's rotations of the cluster key, and is changed only under the ledger's lock.
@@ -35,10 +44,11 @@ pub struct Machine {
     milestones: watch::Sender<(Cursor, u64)>,
     closings: watch::Sender<bool>,
     peers: Peers,
+    observer: Option<Box<dyn Observer>>,
 }
 
 impl Machine {
-    pub fn open(kit: Kit, disk: Disk, peers: Peers) -> io::Result<Self> {
+    pub fn open(kit: Kit, disk: Disk, peers: Peers, observer: Option<Box<dyn Observer>>) -> io::Result<Self> {
         Ok(Self {
             authority: Arc::new(rotation::authority(&kit, None)?).into(),
             kit,
@@ -51,6 +61,7 @@ impl Machine {
             milestones: watch::Sender::default(),
             closings: watch::Sender::default(),
             peers,
+            observer,
         })
     }
 
@@ -172,18 +183,22 @@ impl wardround_replica::Machine for Machine {
     type Command = Entry;
     type Outcome = Outcome;
 
-    fn apply(&self, _index: u64, entry: Entry) -> io::Result<Outcome> {
+    fn apply(&self, index: u64, entry: Entry) -> io::Result<Outcome> {
         if !self.aligned.swap(true, Ordering::Relaxed) {
             // There was no snapshot, so the log is replayed from its beginning.
             let _nothing_to_fetch = self.audit.rewind(&Frontier::default())?;
         }
         let mut ledger = self.ledger.write();
-        let Applied { outcome, lines } = ledger.apply(&self.authority.read(), entry);
-        self.audit.append(&lines)?;
+        let observed = self.observer.as_ref().map(|observer| (observer, entry.clone()));
+        let applied = ledger.apply(&self.authority.read(), entry);
+        self.audit.append(&applied.lines)?;
         self.follow_rotation(&ledger)?;
+        if let Some((observer, entry)) = observed {
+            observer.applied(index, entry, &applied, &ledger);
+        }
         drop(ledger);
         self.announce();
-        Ok(outcome)
+        Ok(applied.outcome)
     }
 
     fn snapshot(&self) -> io::Result<Vec<u8>> {
@@ -195,6 +210,9 @@ impl wardround_replica::Machine for Machine {
         let ledger: Ledger = codec::decode(snapshot).map_err(io::Error::other)?;
         self.fetch_audit_up_to(ledger.audit_frontier()).await?;
         self.aligned.store(true, Ordering::Relaxed);
+        if let Some(observer) = &self.observer {
+            observer.restored(&ledger);
+        }
         let mut current = self.ledger.write();
         self.follow_rotation(&ledger)?;
         *current = ledger;

@@ -17,7 +17,7 @@ use crate::Config;
 use crate::budget::Budget;
 use crate::files::Files;
 use crate::intake::Intake;
-use crate::machine::Machine;
+use crate::machine::{Machine, Observer};
 use crate::peers::gossip::Gossip;
 use crate::peers::{Peer, Peers, RaftNetwork};
 use crate::presence::Presence;
@@ -49,14 +49,14 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn start(config: Config) -> Result<Arc<Self>> {
+    pub fn start(config: Config, observer: Option<Box<dyn Observer>>) -> Result<Arc<Self>> {
         let Config { kit, disk, .. } = &config;
         let raft = founding(kit, config.trust_disk)?;
         format::check(disk)?;
         let id = raft.id;
         let (peers, budget) = (Peers::new(kit, id), Budget::default());
         let throttle = Arc::new(Throttle::new());
-        let machine = Arc::new(Machine::open(kit.clone(), disk.sub("audit")?, peers.clone())?);
+        let machine = Arc::new(Machine::open(kit.clone(), disk.sub("audit")?, peers.clone(), observer)?);
         Ok(Arc::new(Self {
             life: Life { node: id, nonce: rand::random() },
             upkeep: Upkeep::new(&config.upkeep)?,

@@ -1,0 +1,56 @@
+//! All that the deterministic simulation needs of a node: a way to start it without a socket, and to look inside.
+//!
+//! The node that runs is the same as in [`crate::run`]. Its requests come from the simulated network, through
+//! [`Inspector::router`].
+
+use std::collections::BTreeSet;
+use std::future::pending;
+use std::sync::Arc;
+
+use anyhow::Result;
+use axum::Router;
+use wardround_identity::Digest;
+use wardround_ledger::Life;
+use wardround_replica::Status;
+
+pub use crate::machine::Observer;
+use crate::node::Node;
+use crate::upkeep::readiness;
+use crate::{Config, api};
+
+/// Lets the simulation's checkers read a running node. It changes nothing.
+pub struct Inspector(Arc<Node>);
+
+/// Starts a node that listens nowhere. The future runs it as [`crate::run`] does. Call this inside a Tokio runtime.
+pub fn start(
+    config: Config,
+    observer: Box<dyn Observer>,
+) -> Result<(Inspector, impl Future<Output = Result<()>> + Send)> {
+    let node = Node::start(config, Some(observer))?;
+    Ok((Inspector(node.clone()), crate::run_parts(node, pending(), None, pending())))
+}
+
+impl Inspector {
+    /// The node's API. Each request needs a [`wardround_identity::Caller`] among its extensions.
+    pub fn router(&self) -> Router {
+        api::router(self.0.clone())
+    }
+
+    pub fn life(&self) -> Life {
+        self.0.life
+    }
+
+    /// The batches that the node holds in memory.
+    pub fn batches(&self) -> BTreeSet<Digest> {
+        self.0.intake.batches.ids()
+    }
+
+    /// Whether the node serves and votes, and has made good what its absence cost.
+    pub fn is_ready(&self) -> bool {
+        readiness::is_ready(&self.0)
+    }
+
+    pub fn raft_status(&self) -> Status {
+        self.0.replica.status().borrow().clone()
+    }
+}
