@@ -27,9 +27,9 @@ test:
 
 lint: lint-rust lint-python
 
-# The planted bugs must still fit the code, or `make planted-bugs` would rot unseen.
+# The first line fails if a build without tests would contain the planted bugs.
 lint-rust:
-	for plant in scripts/plants/*.patch; do patch --dry-run --quiet --forward -p1 <$$plant || exit; done
+	test -z "$$(cargo tree --workspace --locked --edges no-dev --invert wardround-planted --depth 0 --format '{f}' || echo failed)"
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 
@@ -72,8 +72,9 @@ pytest/%: built tools
 wheel: .venv-wheel/ready
 	.venv-wheel/bin/maturin build --release --locked --out dist
 
-# Not part of `test`, since it builds the system again for each bug.
+# First by deterministic simulation, as `test` does too, and then with real processes, which takes some minutes.
 planted-bugs:
+	$(CARGO_TEST) --test seeds planted:: -- --nocapture
 	scripts/planted-bugs
 
 # `test` tries a few thousand inputs on each decoder. This gives each a minute.

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 use wardround_identity::Digest;
 use wardround_ledger::{Command, Study};
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Cursor, Stage};
 
 use crate::files::PARALLEL_RESTORES;
@@ -55,6 +56,9 @@ async fn serve(node: &Node) {
 
 /// There may be no leader yet to say which files are saved, so it takes all that enough peers have.
 async fn copy_peers_files(node: &Node) {
+    if is_planted(Bug::NoGate) {
+        return;
+    }
     _ = node.replica.status().wait_for(|status| status.members.voters().contains(&node.life.node)).await;
     let mut complaint_due = Instant::now() + 10 * CHECK_INTERVAL;
     loop {

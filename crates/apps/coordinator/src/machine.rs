@@ -14,6 +14,7 @@ use wardround_identity::{Kit, Rotation, Signed, codec};
 use wardround_ledger::{Applied, Authority, Entry, Ledger, Outcome, Round};
 use wardround_merkle::Frontier;
 use wardround_net::blocking;
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Cursor, Stage};
 
 use crate::node::RETRY_PAUSE;
@@ -187,6 +188,9 @@ impl wardround_replica::Machine for Machine {
         if !self.aligned.swap(true, Ordering::Relaxed) {
             // There was no snapshot, so the log is replayed from its beginning.
             let _nothing_to_fetch = self.audit.rewind(&Frontier::default())?;
+        }
+        if is_planted(Bug::SkippedEntry) && rand::random_bool(0.01) {
+            return Ok(Outcome::Moot);
         }
         let mut ledger = self.ledger.write();
         let observed = self.observer.as_ref().map(|observer| (observer, entry.clone()));

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Name, Time};
 use wardround_merkle::Frontier;
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Checkpoint, Event, Line, Refusal};
 
 use crate::{Authority, Outcome};
@@ -33,6 +34,9 @@ impl Audit {
     }
 
     pub fn record(&mut self, event: Event) -> u64 {
+        if is_planted(Bug::LostAuditLine) && matches!(event, Event::Saved { .. }) {
+            return self.next_seq();
+        }
         self.tail.last_at = self.at;
         self.push(event)
     }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::NodeAddress;
+use wardround_planted::{Bug, is_planted};
 
 /// The nodes, as the log has them. It is empty until the cluster has formed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,6 +112,9 @@ impl Lineup {
 
     /// How many nodes keep each batch: one more than may fail.
     pub fn copies(&self) -> usize {
+        if is_planted(Bug::BatchWithoutCopies) {
+            return 1;
+        }
         self.electorates().iter().map(|replicas| replicas.len().div_ceil(2)).fold(1, usize::max)
     }
 

@@ -29,8 +29,10 @@ mod testimony;
 mod train;
 mod update;
 
-use rand::CryptoRng;
+use rand::rngs::StdRng;
+use rand::{CryptoRng, SeedableRng};
 use wardround_identity::{Digest, Membership, Name, PublicKey, SigningKey, Time};
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
     Cursor, Invitation, News, Notice, Poll, Refusal, SiteMessage, Stage, Withdrawal, WithdrawalCause,
 };
@@ -120,6 +122,10 @@ impl Site {
         match input {
             Input::Samples(samples) => self.samples = samples,
             Input::News(news) if news.behind => self.go_back_to(news.cursor.round, &mut effects),
+            Input::News(news) if is_planted(Bug::StaleSecrets) => {
+                let seed = Digest::of(self.me.name.as_str().as_bytes());
+                self.hear(news, &mut StdRng::from_seed(*seed.as_bytes()), &mut effects);
+            }
             Input::News(news) => self.hear(news, rng, &mut effects),
             Input::Trained { round, layout, trained } => {
                 self.act(round, &mut effects, |round, turn| round.trained(turn, layout, trained));

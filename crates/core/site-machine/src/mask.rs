@@ -5,6 +5,7 @@ use std::{fmt, thread};
 use bytes::Bytes;
 use wardround_identity::{Digest, Name};
 use wardround_model::{Evaluation, Trained};
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::WithdrawalCause;
 use wardround_secagg::encoding::{Clipped, EncodeError, Encoded, Encoding, Rounding};
 use wardround_secagg::inquest::{Bounds, Shape};
@@ -102,7 +103,9 @@ fn mask(Encoded { mut words, clipped }: Encoded, masks: &CheckedMasks) -> Body {
 }
 
 fn mask_part<'a>(masks: &CheckedMasks, (first_word, words): (usize, &'a mut [u32])) -> &'a [u8] {
-    masks.apply(first_word, words);
+    if !is_planted(Bug::UploadNotMasked) {
+        masks.apply(first_word, words);
+    }
     words.iter_mut().for_each(|word| *word = word.to_le());
     bytemuck::cast_slice(words)
 }

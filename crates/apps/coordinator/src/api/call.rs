@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use wardround_identity::{Caller, Membership, Name, Role, Signed, Time, codec};
 use wardround_ledger::{Command, Ledger, Outcome};
 use wardround_net::{BodyError, Pace};
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::Refusal;
 
 use super::failure::{Failure, Reply};
@@ -112,6 +113,9 @@ impl Call {
 
     /// Without an audit line there is no verdict: there is no majority, or the caller is far ahead of its pace.
     pub async fn refuse(&self, reason: Refusal) -> Failure {
+        if is_planted(Bug::RefusalNotLogged) {
+            return Failure::Refused { reason, seq: 0 };
+        }
         let caller = self.caller.membership().map(|member| member.name.clone());
         match refusals::record(&self.node, caller, self.round, reason).await {
             Some(seq) => Failure::Refused { reason, seq },

@@ -8,6 +8,7 @@ use axum::response::Response;
 use bytes::Bytes;
 use wardround_identity::codec;
 use wardround_net::{Pace, PacedBody, blocking};
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{AuditQuery, MAX_MODEL_BYTES, Stage};
 
 use super::audit::PAGE_BYTES;
@@ -60,6 +61,9 @@ pub async fn file(call: Call) -> Reply<Response> {
 
 pub async fn keep_file(call: Call, body: Body) -> Reply<Vec<u8>> {
     let promise = promise(&call).await?;
+    if is_planted(Bug::FileNotWritten) {
+        return Ok(promise);
+    }
     let label: FileLabel = call.query().await?;
     let bytes = read(body, MAX_MODEL_BYTES).await?;
     call.node.files.keep(label, blocking(move || files::checked(label.hash, bytes)).await?).await?;
@@ -103,6 +107,9 @@ pub async fn keep_batch(call: Call, body: Body) -> Reply<Vec<u8>> {
     }
     if !rest.is_empty() {
         return Err(Failure::unavailable("the batch ended early"));
+    }
+    if is_planted(Bug::BatchNotKept) {
+        return Ok(promise);
     }
     call.node.intake.batches.keep_proposed(&label, Arc::new(sum));
     Ok(promise)

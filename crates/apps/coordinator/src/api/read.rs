@@ -8,6 +8,7 @@ use axum::Json;
 use axum::response::Response;
 use wardround_identity::{Role, Time};
 use wardround_ledger::{Ledger, Round, Study};
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Health, ModelQuery, Progress, Refusal, SiteStatus, Status, Version, VersionQuery};
 
 use super::call::Call;
@@ -18,6 +19,13 @@ use crate::monitor;
 pub async fn model(call: Call) -> Reply<Response> {
     call.member(may_read_models).await?;
     let ModelQuery { version, compact, offset } = call.query().await?;
+    if is_planted(Bug::ModelServedBeforeSaved) {
+        let open =
+            call.node.ledger().round().map(Round::progress).filter(|open| open.base_version + 1 == version);
+        if let Some(draft) = open.and_then(|open| call.node.files.draft(open.round)) {
+            return Ok(Response::new(draft.into()));
+        }
+    }
     let saved = find(&call, Some(version)).await?;
     let saved = saved.ok_or_else(|| Failure::Rejected(format!("version {version} is not saved")))?;
     call.insist_on(offset <= saved.bytes, Refusal::Malformed).await?;

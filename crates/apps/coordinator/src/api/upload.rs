@@ -7,6 +7,7 @@ use tokio::time::sleep;
 use wardround_identity::{Signed, Time, codec};
 use wardround_ledger::{Admission, Verdict};
 use wardround_net::{Pace, PacedBody};
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Checkpoint, Offer, Receipt, Refusal, Upload, UploadQuery};
 
 use super::call::Call;
@@ -25,6 +26,10 @@ pub async fn offer(mut call: Call, body: Body) -> Reply<Vec<u8>> {
     call.insist_on(upload.body.site == site, Refusal::WrongSender).await?;
     let offer = match admit(&call, &upload).await? {
         Admission::Accepted { seq } => Offer::Accepted(receipt(&call.node, seq).await?.into()),
+        Admission::Welcome if is_planted(Bug::EarlyReceipt) => {
+            let last_line = call.node.ledger().audit_frontier().size() - 1;
+            Offer::Accepted(receipt(&call.node, last_line).await?.into())
+        }
         Admission::Welcome => make_room(&call, &upload).await?,
     };
     Ok(codec::encode(&offer))

@@ -18,6 +18,7 @@ use tracing::warn;
 use wardround_disk::Disk;
 use wardround_identity::Digest;
 use wardround_net::blocking;
+use wardround_planted::{Bug, is_planted};
 
 use self::cache::Cache;
 use crate::budget::Budget;
@@ -75,6 +76,12 @@ impl Files {
 
     pub fn cache(&self) -> &Cache {
         &self.0.cache
+    }
+
+    /// A file that this round has made. Only [`Bug::ModelServedBeforeSaved`] uses it.
+    pub fn draft(&self, round: u64) -> Option<Bytes> {
+        let hash = *self.0.index.lock().promised.iter().find(|(_, made_in)| **made_in == round)?.0;
+        self.0.cache.get(hash)
     }
 
     /// Resolves when a write fails. A node that cannot keep models must not go on voting.
@@ -250,7 +257,14 @@ impl Files {
             let _turn = files.turn(hash, Work::Disk).await;
             // Even a file that is here is written again, since it may have rotted or never been synced.
             let disk = files.0.disk.clone();
-            let written = blocking(move || disk.write_atomically(&hash.to_string(), &bytes)).await;
+            let write = move || {
+                if is_planted(Bug::ModelNotSynced) {
+                    disk.open_or_create(&hash.to_string())?.write_at(0, &bytes)?;
+                    return disk.sync_dir();
+                }
+                disk.write_atomically(&hash.to_string(), &bytes)
+            };
+            let written = blocking(write).await;
             match &written {
                 Ok(()) => _ = files.0.index.lock().on_disk.insert(hash),
                 Err(error) => _ = files.0.failure.send_replace(Some(error.to_string())),

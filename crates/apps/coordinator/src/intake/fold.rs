@@ -13,6 +13,7 @@ use tracing::warn;
 use wardround_identity::{Digest, Time};
 use wardround_ledger::{Admission, Batch, Command, Life, Outcome, Round, Verdict};
 use wardround_net::blocking;
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::Stage;
 use wardround_secagg::inquest::{BLOCK_WORDS, Projections, Projector};
 
@@ -59,6 +60,9 @@ pub async fn run(node: Arc<Node>) {
         rest_until = Instant::now() + rest.after(began.elapsed());
         if standing_sum(&node, &id).is_some() {
             last_accepted = Some(id);
+        }
+        if is_planted(Bug::DuplicateCounted) && serial == 0 {
+            continue;
         }
         settle(&node, uploads, verdicts).await;
     }
@@ -131,6 +135,9 @@ fn add_up(mut sum: Words, parent: Option<&Words>, uploads: &[Arc<Room>]) -> io::
         match parent {
             Some(parent) => piece.copy_from_slice(&parent[first..][..piece.len()]),
             None => piece.fill(0),
+        }
+        if is_planted(Bug::AddedTwice) {
+            uploads[0].add_to(first, piece)?;
         }
         uploads.iter().try_for_each(|upload| upload.add_to(first, piece))
     })?;

@@ -17,6 +17,7 @@ use wardround_disk::Disk;
 use wardround_identity::Digest;
 use wardround_ledger::Command;
 use wardround_net::blocking;
+use wardround_planted::{Bug, is_planted};
 
 use super::batches::Batches;
 use super::words::{Pool, Words};
@@ -107,6 +108,9 @@ impl Store {
     /// Makes the batch durable, unless it is so already. The file's name holds a hash of the sum, because a batch's id
     /// says nothing of its bytes and a flipped low bit would pass for a sound mean.
     fn write(&self, round: u64, id: Digest, sum: &[u8]) -> io::Result<()> {
+        if is_planted(Bug::BatchNotWritten) {
+            return Ok(());
+        }
         if !self.names.lock().contains_key(&id) {
             let name = format!("{round}-{id}-{}", Digest::of_large(sum));
             self.disk.write_atomically(&name, sum)?;

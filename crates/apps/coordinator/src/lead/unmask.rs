@@ -12,6 +12,7 @@ use bytes::Bytes;
 use wardround_ledger::{Command, Decision, Ledger, Round, Unmasked, Unmasking};
 use wardround_model::Model;
 use wardround_net::blocking;
+use wardround_planted::{Bug, is_planted};
 use wardround_secagg::encoding::Encoding;
 use wardround_secagg::{Masks, Pass};
 
@@ -39,7 +40,10 @@ pub async fn run(node: &Node, term: u64, round: u64) -> io::Result<Result<Unmask
 async fn load_base(node: &Node, round: u64) -> io::Result<Base> {
     let over = || io::Error::other("the round is over");
     let files = node.ledger().study().map(|study| (study.newest().hash, study.optimizer_state));
-    let (model, state) = files.ok_or_else(over)?;
+    let (mut model, state) = files.ok_or_else(over)?;
+    if is_planted(Bug::StaleBase) {
+        model = node.ledger().study().ok_or_else(over)?.charter.body.first_model;
+    }
     let model = Model::parse(node.files.load(model).await?).map_err(io::Error::other)?;
     let optimizer_state = match state {
         Some(hash) => Some(node.files.load(hash).await?),

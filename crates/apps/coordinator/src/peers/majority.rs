@@ -5,6 +5,7 @@ use std::io;
 
 use bytes::Bytes;
 use wardround_ledger::Life;
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::Lineup;
 
 use super::spread::spread;
@@ -34,6 +35,10 @@ pub async fn keep_on_majority(node: &Node, files: &[(FileLabel, Bytes)]) -> io::
 }
 
 async fn keep_elsewhere(node: &Node, lineup: &Lineup, files: &[(FileLabel, Bytes)]) -> Vec<Life> {
+    if is_planted(Bug::OneCopy) && node.ledger().study().is_some() {
+        let ledger = node.ledger();
+        return lineup.nodes().iter().filter_map(|&id| ledger.life_of(id)).collect();
+    }
     let mut keepers: Vec<Life> = Vec::new();
     for replicas in lineup.electorates() {
         let has_it = |id| id == node.life.node || keepers.iter().any(|keeper| keeper.node == id);

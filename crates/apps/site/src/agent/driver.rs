@@ -14,6 +14,7 @@ use tracing::{Instrument, error, info, warn};
 use wardround_identity::{Approval, Time};
 use wardround_model::Layout;
 use wardround_net::blocking;
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{KeepUp, News, Notice, SiteMessage, WithdrawalCause};
 use wardround_trainer::Trainer;
 
@@ -113,9 +114,15 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             if let Input::Trained { layout, .. } = &input {
                 self.round.layout = layout.clone();
             }
+            let was_masked = matches!(input, Input::Masked(_));
             let effects;
             (site, effects) = self.step(site, input).await;
             for effect in effects {
+                match effect {
+                    Effect::Persist(_) if is_planted(Bug::UnsyncedPledge) && was_masked => continue,
+                    Effect::Upload(_) if is_planted(Bug::NoResend) && !was_masked => continue,
+                    _ => {}
+                }
                 if self.perform(effect).await?.is_break() {
                     return Ok(());
                 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name};
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{AbortReason, Confirmation, Event, Seal};
 
 use super::shares::Shares;
@@ -28,7 +29,8 @@ pub(crate) struct Sealed {
 impl Round {
     /// Whether the uploads accepted so far may be sealed, or else the reason to give if no more come.
     pub(crate) fn may_seal(&self, study: &Study, roster: &Roster) -> Result<(), AbortReason> {
-        let enough = self.intake().filter(|intake| intake.accepted.len() >= self.quorum());
+        let short_by = if is_planted(Bug::SealedBelowQuorum) { 2 } else { 0 };
+        let enough = self.intake().filter(|intake| intake.accepted.len() + short_by >= self.quorum());
         let Intake { accepted, .. } = enough.ok_or(AbortReason::TooFewUploads)?;
         if !self.window_rule_holds(|site| accepted.contains_key(site)) {
             return Err(AbortReason::WindowRule);

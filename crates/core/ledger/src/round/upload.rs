@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signed, Time};
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Event, Refusal, Upload, WithdrawalCause};
 use wardround_secagg::inquest::Projections;
 
@@ -57,7 +58,9 @@ impl Ledger {
         let Upload { round, site, context, hash } = &upload.body;
         let enrolment = self.roster.standing(site, now)?;
         upload.verify(&enrolment.membership.body.key).map_err(|_| Refusal::BadSignature)?;
-        if let Some(last) = enrolment.last_acceptance.filter(|last| last.round == *round) {
+        if let Some(last) = enrolment.last_acceptance.filter(|last| last.round == *round)
+            && !is_planted(Bug::DuplicateCounted)
+        {
             return require(last.hash == *hash, Refusal::Duplicate)
                 .map(|()| Admission::Accepted { seq: last.seq });
         }

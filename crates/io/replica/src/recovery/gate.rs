@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use openraft::EntryPayload;
+use wardround_planted::{Bug, is_planted};
 
 use super::lives::{Life, Lives};
 use super::survey::Survey;
@@ -174,6 +175,13 @@ impl Gate {
         let patience = self.config.timers.probe_timeout() + store.slack();
         let ask = |peer| async move { (peer, link.call(peer, &Request::Probe, patience).await) };
         let mut survey = Survey::new(me, self.describe(store, false));
+        if is_planted(Bug::NoGate) && store.durable().last.is_some() {
+            return Round::Enough {
+                best: store.durable(),
+                life: lives.of(me),
+                members: survey.members().clone(),
+            };
+        }
         let (mut calls, mut asked, mut silent) =
             (FuturesUnordered::new(), BTreeSet::from([me]), BTreeMap::new());
         while !survey.is_complete() {

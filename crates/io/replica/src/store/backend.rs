@@ -2,6 +2,7 @@
 
 use redb::{BackendError, StorageBackend};
 use wardround_disk::File;
+use wardround_planted::{Bug, is_planted};
 
 #[derive(Debug)]
 pub(super) struct Backend(pub File);
@@ -20,6 +21,9 @@ impl StorageBackend for Backend {
     }
 
     fn sync_data(&self) -> Result<(), BackendError> {
+        if is_planted(Bug::LogNotSynced) {
+            return Ok(());
+        }
         Ok(self.0.sync()?)
     }
 

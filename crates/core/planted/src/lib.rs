@@ -1,0 +1,116 @@
+//! Planted bugs: deliberate mistakes that a test switches on, to show that the checkers catch them.
+//!
+//! Each is a *fail point* in the real code, written `if is_planted(Bug::Name) { ... }`. Without the feature
+//! `fail-points`, [`is_planted`] is a constant `false` and the compiler leaves the mistake out. It still type-checks it,
+//! so a fail point cannot fall behind the code around it. `make planted-bugs` shows that each bug is caught.
+
+use std::str::FromStr;
+
+use serde::de::IntoDeserializer;
+use serde::de::value::Error;
+use serde::{Deserialize, Serialize};
+
+/// On a command line, `BatchNotKept` is written `batch-not-kept`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Bug {
+    /// The replicated log's commits skip their fsync.
+    LogNotSynced,
+    /// A node that has any log skips the recovery gate: it trusts its disk, and votes at once.
+    NoGate,
+    /// A node skips an entry of the log.
+    SkippedEntry,
+    /// A saved version's line never reaches the audit log.
+    LostAuditLine,
+    /// A node refuses a request without asking for an audit line.
+    RefusalNotLogged,
+
+    /// A node tells a site that its upload is accepted before the log does.
+    EarlyReceipt,
+    /// A node adds an upload to its batch twice.
+    AddedTwice,
+    /// The ledger forgets whom it has accepted, and a node folds its first batch's uploads in again.
+    DuplicateCounted,
+    /// A batch is accepted while only the node that made it has it.
+    BatchWithoutCopies,
+    /// A node promises to keep a batch, and does not.
+    BatchNotKept,
+    /// A node tells the log that it has stored a batch, and has not written it.
+    BatchNotWritten,
+    /// The ledger seals a round two sites short of the quorum.
+    SealedBelowQuorum,
+
+    /// The leader adds the mean to the first model instead of the newest.
+    StaleBase,
+    /// A version is saved while its bytes are on the leader's disk alone.
+    OneCopy,
+    /// A node promises to keep a model, and does not write it.
+    FileNotWritten,
+    /// The model store syncs a file's name, but not its bytes.
+    ModelNotSynced,
+    /// A node serves the next model as soon as it has the bytes, before the log has saved them.
+    ModelServedBeforeSaved,
+
+    /// A site sends its update without masks.
+    UploadNotMasked,
+    /// A site does not store its pledge before it uploads.
+    UnsyncedPledge,
+    /// A site draws the same secrets for every round.
+    StaleSecrets,
+    /// A site does not send its upload again after its batch was lost.
+    NoResend,
+
+    // No message has room for these extra shares, so the deterministic simulation leaks them on the site's behalf.
+    /// Holders also release the share that they should keep back.
+    BothShares,
+    /// Holders release the vote seeds of absent sites too.
+    AllVoteSeeds,
+    /// Holders release the self seeds without waiting for the second pass.
+    EarlySelfSeeds,
+}
+
+/// This build cannot have that bug.
+#[derive(Debug)]
+pub struct CannotPlant;
+
+#[cfg(not(feature = "fail-points"))]
+#[inline(always)]
+pub fn is_planted(_: Bug) -> bool {
+    false
+}
+
+#[cfg(feature = "fail-points")]
+pub fn is_planted(bug: Bug) -> bool {
+    *PLANTED.get_or_init(named_by_environment) == Some(bug)
+}
+
+#[cfg(not(feature = "fail-points"))]
+pub fn plant(_: Bug) -> Result<(), CannotPlant> {
+    Err(CannotPlant)
+}
+
+/// Switches a bug on for the rest of this process. It must come before any fail point is reached.
+#[cfg(feature = "fail-points")]
+pub fn plant(bug: Bug) -> Result<(), CannotPlant> {
+    PLANTED.set(Some(bug)).map_err(|_| CannotPlant)
+}
+
+impl FromStr for Bug {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self, Error> {
+        Self::deserialize(name.into_deserializer())
+    }
+}
+
+#[cfg(feature = "fail-points")]
+static PLANTED: std::sync::OnceLock<Option<Bug>> = std::sync::OnceLock::new();
+
+#[cfg(feature = "fail-points")]
+fn named_by_environment() -> Option<Bug> {
+    if !cfg!(feature = "from-environment") {
+        return None;
+    }
+    let name = std::env::var("WARDROUND_PLANTED_BUG").ok()?;
+    Some(name.parse().expect("WARDROUND_PLANTED_BUG names a planted bug"))
+}
