@@ -64,7 +64,8 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 
 - [The simulator: making a fault hit its moment](simulator.md)
 - [Random worlds and long studies](long-runs.md)
-- [Deterministic simulation models the shells, and keeps the cryptography real](deterministic-simulation.md)
+- [The first deterministic simulation modelled the shells, and kept the cryptography real](deterministic-simulation.md)
+- [The deterministic simulation runs the real node and the real agent](simulating-the-real-node.md)
 - [The promise checker](promise-checker.md)
 - [Losing a disk while a majority is down](lost-disks.md)
 - [Testing privacy](privacy-tests.md)

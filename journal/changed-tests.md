@@ -200,3 +200,23 @@ These changed with the behaviour that they test. [one-promise.md](one-promise.md
 | `a_corrupted_word_before_any_bound_is_learned…` | It expects no guarded round, where it expected one. |
 | `recalibrate_when_updates_are_too_fine…` | Updates of 1e-12 need no repeat any more, so it uses 1e-14, and the repeat comes from the votes. |
 | The field-by-field test | It also records a study that clips to the median, so that the calibration's median is heard. |
+## The deterministic simulation runs the real programs
+
+These changed when [the models of the node and the agent were deleted](simulating-the-real-node.md). They have yet to be checked by someone else.
+Each seed draws the plan that it drew before, with four additions at its end, but every run is another. The number of seeds, the limits on progress and the list of rare paths are unchanged.
+
+| Change | Why |
+|---|---|
+| A packet across a broken link waits, unless its caller has given up. A lost packet breaks its connection after up to 1.5 s, and may leave part of a body. Both used to vanish. | The real programs speak HTTP over TCP, and the models had timeouts of their own. |
+| The log's weather falls on Raft's messages. A packet takes 10 to 20 ms between nodes and 10 to 80 ms to a site, and took 50 or 100. | A proposal was one packet, and is now several. |
+| `Election` holds up the leader's Raft messages for 1 to 2.5 s. `NodeLagging` hangs half of a node's blocking work. | They used to set fields of the model. |
+| A rolled-back disk is one of the copies made every 2 s. It was the disk of two boots before. A third of all crashes lose the unsynced writes, and another third lose some of them. A power loss loses all. | The model had no log on disk, and no fsync. |
+| New: the faults `Amnesia`, `SpoiledRetry` and `CrashInAWrite`, and slow blocking work. | The first is aimed at the recovery gate. The second is there because only 3 of the first 300 seeds reached `aborted: RetryRule`, with the models and without. All 300 passed before it was added. |
+| A site's accusation is an error in its agent's log, or an agent that stops for any reason but being shut out or a failed disk. A wrong clock excuses the first until 50 ms after it is set right. | The agent logs the lie a moment after it has read the clock. |
+| A site's messages are recorded when the agent first tries to send them, and its uploads when it offers them. | They were recorded as the state machine's effects, which the real agent keeps to itself. |
+| `FilesKept` and `SealKept` count only files that would outlast a power cut. `Agreement` also checks each entry's place, and each snapshot. `Audit` also compares every node's export, and `Chain` what nodes serve. | These are stricter. |
+| `log: deposed leader ignored` is still a decision that was moot after a later leader was elected, but far fewer seeds reach it. | A real leader stops proposing when it hears of a later term. The ledger's own test is `a_stale_term_decides_nothing_once_a_later_leader_has`. |
+| Eleven of the 14 planted bugs moved from the models into the real code. Each must break the same promises, within the same 1,000 seeds. | The other three are still leaks by the rig. |
+| The ten patches in `scripts/plants` are fail points. `scripts/planted-bugs` plays the same runs, and expects the same rules. | `onecopy` and `nogate` are now spelled `one-copy` and `no-gate`. |
+| A run ends only once what the storm held up has arrived, and every node is up to date, even if the study waits for a waiver. | The first form of the new check of exports failed seed 1753, because it asked a node whose disk still hung. That node gave its log up to the last checkpoint, as it should without a majority. |
+| The test of seed 2756 is unchanged, but it no longer shows what its name says. | That seed had stopped reaching an inquest before this change. `dst/tests/inquest/excuses.rs` and `ledger/tests/ledger/waits.rs` test excuses by script. |

@@ -1,4 +1,6 @@
-# Deterministic simulation models the shells, and keeps the cryptography real
+# The first deterministic simulation modelled the shells, and kept the cryptography real
+
+The models have since been [replaced by the real programs](simulating-the-real-node.md). The seeds cited here are those of the models.
 
 **Problem.** A fault in real processes costs seconds and cannot be replayed. The orderings that matter most, such as a site losing its state between its acceptance and
 the loss of its batch, need several rare things in a row.

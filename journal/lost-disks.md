@@ -19,7 +19,7 @@ The review also doctored a record so that a node back on an old disk called vers
 
 ## Results
 
-Each is one run of a debug build, on 32 cores with a load average of about 50 to 130. `scripts/planted-bugs onecopy nogate` repeats the first two columns.
+Each is one run of a debug build, on 32 cores with a load average of about 50 to 130. `scripts/planted-bugs one-copy no-gate` repeats the first two columns.
 
 | Build | `scenarios/lost_disks.toml` | `--random 1 --faults 1` | Others |
 |---|---|---|---|

@@ -24,7 +24,7 @@ change to that run which must break it: a site counted twice, a fork, a withdraw
 
 ## Planted bugs
 
-`make planted-bugs` applies each patch in `scripts/plants` to a copy of the tree and plays `scenarios/planted_bugs.toml`, which passes with nothing planted.
+At first each bug was a patch. `make planted-bugs` applied it to a copy of the tree and played `scenarios/planted_bugs.toml`, which passes with nothing planted.
 All eight were caught on the first try, with no change to the scenario or the checker (debug build, load average 170 to 240).
 
 | Bug | Caught by | Without the checker |
@@ -38,7 +38,7 @@ All eight were caught on the first try, with no change to the scenario or the ch
 | The replicated log skips its fsync | `one_log.append_only`, 42 lines; `versions.never_withdrawn`: readers had seen version 2 | the study stalls |
 | A site does not mask | `masks.applied`, 180 uploads | the study stalls, and nothing names the leak |
 
-The patches go stale as the code moves, as one did within the hour. The script then stops and names it. Once that one was refitted, all eight were caught again on the newer code.
+The patches went stale as the code moved, as one did within the hour. They are now [fail points](simulating-the-real-node.md#planted-bugs).
 
 ## The real system
 

@@ -1,26 +1,41 @@
 //! The alliance and its study, with keys drawn from the seed.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
 use rand::RngExt;
 use rand::rngs::StdRng;
-use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Time};
-use wardround_ledger::Authority;
+use tempfile::TempDir;
+use wardround_identity::{
+    Approval, Approvals, Digest, Kit, Name, NodeAddress, Role, Root, Signed, Terms, Time,
+};
+use wardround_ledger::{Authority, NodeId};
 use wardround_model::{DType, Model, Optimizer, Real, Tensor, UpdateLimits};
 use wardround_protocol::{Charter, Graph, Recipe, Settings, Target};
-use wardround_site::machine::Identity;
 
 use crate::Plan;
+use crate::env::Ms;
 use crate::plan::pick;
 
 /// What a right wall clock says when the run begins.
 pub const EPOCH: Time = Time(1_800_000_000_000);
 pub const MAX_WEIGHT: u32 = 100;
 pub const TRAINING_MS: u64 = 1_000;
+/// So long that no wrong clock makes a certificate seem due.
+pub const CERTIFICATE_LIFETIME: Duration = Duration::from_secs(30 * 86_400);
+/// About when a new cluster begins its first round.
+const FIRST_ROUND_AT: Ms = 700;
 
 pub struct Cast {
     pub authority: Authority,
-    pub operator: Membership,
+    pub operator: Kit,
+    pub node_kits: BTreeMap<NodeId, Kit>,
     pub hospitals: Vec<Hospital>,
     pub charter: Signed<Charter>,
+    /// Every hospital's approval of the charter.
+    pub approval: Approval,
+    /// An agent reads its approval again and again, from a real folder.
+    pub approval_folder: Option<TempDir>,
     pub settings: Settings,
     pub first_model: Model,
     /// By base version: the limit on the elements of a usual update.
@@ -28,62 +43,61 @@ pub struct Cast {
 }
 
 pub struct Hospital {
-    pub identity: Identity,
-    pub membership: Signed<Membership>,
+    pub name: Name,
+    pub kit: Kit,
     pub samples: u64,
 }
 
 impl Cast {
     pub fn draw(plan: &Plan, rng: &mut StdRng) -> Self {
-        let [root, cluster_key, operator] = [(); 3].map(|()| SigningKey::from_seed(rng.random()));
+        let address = |id| NodeAddress { id, url: format!("https://node-{id}"), voter: true };
+        let root = Root::generate((1..=plan.nodes).map(address).collect());
         let first_model = tiny_model(rng);
         let settings = settings(plan);
         let sizes: &[f32] = if plan.drift { &[0.5, 0.02, 0.001, 0.000_05] } else { &[0.05] };
+        let charter = root.sign(Charter {
+            name: name("study"),
+            signed_at: EPOCH,
+            first_model: Digest::of(first_model.bytes()),
+            model_bytes: first_model.bytes().len() as u64,
+            least_quorum: plan.quorum,
+            colluders: plan.colluders,
+            max_weight: MAX_WEIGHT,
+            limits: UpdateLimits::uniform(1.0),
+            max_rounds: plan.versions,
+            least_training_ms: TRAINING_MS / 4,
+            recipe: Recipe { optimizer: settings.optimizer, ..Recipe::default() },
+            answer_deadline_s: 86_400,
+        });
+        let folder = tempfile::tempdir().expect("there is a folder for temporary files");
+        let approvals = Approvals::in_kit(folder.path());
+        approvals.add_unsynced(&charter.body.name, charter.body.digest()).expect("it can be written");
         Self {
-            operator: membership("operator", Role::Operator, &operator),
+            operator: root.kit(name("operator"), Role::Operator, &terms()),
+            node_kits: (1..=plan.nodes).map(|id| (id, root.node_kit(id, &terms()))).collect(),
             hospitals: (0..plan.sites).map(|number| Hospital::draw(number, plan, &root, rng)).collect(),
-            charter: root.sign(Charter {
-                name: name("study"),
-                signed_at: EPOCH,
-                first_model: Digest::of(first_model.bytes()),
-                model_bytes: first_model.bytes().len() as u64,
-                least_quorum: plan.quorum,
-                colluders: plan.colluders,
-                max_weight: MAX_WEIGHT,
-                limits: UpdateLimits::uniform(1.0),
-                max_rounds: plan.versions,
-                least_training_ms: TRAINING_MS / 4,
-                recipe: Recipe { optimizer: settings.optimizer, ..Recipe::default() },
-                answer_deadline_s: 86_400,
-            }),
+            charter,
+            approval: approvals.choose(None).expect("it was just written"),
+            approval_folder: Some(folder),
             settings,
             first_model,
             update_sizes: (0..plan.versions).map(|_| pick(rng, sizes)).collect(),
             authority: Authority {
                 root: root.public(),
-                cluster_membership: root.sign(membership(
-                    "cluster",
-                    Role::Cluster { generation: 1 },
-                    &cluster_key,
-                )),
-                cluster_key,
+                cluster_membership: root.cluster.membership,
+                cluster_key: root.cluster.key,
             },
         }
     }
 }
 
 impl Hospital {
-    fn draw(number: usize, plan: &Plan, root: &SigningKey, rng: &mut StdRng) -> Self {
-        let key = SigningKey::from_seed(rng.random());
-        let mut member = membership(&format!("site-{number}"), Role::Site, &key);
+    fn draw(number: usize, plan: &Plan, root: &Root, rng: &mut StdRng) -> Self {
+        let (name, mut terms) = (name(&format!("site-{number}")), terms());
         if let Some(after) = plan.membership_ends.filter(|_| number + 1 == plan.sites) {
-            member.not_after = Time(EPOCH.0 + after);
+            terms.not_after = Time(EPOCH.0 + FIRST_ROUND_AT + after);
         }
-        Self {
-            identity: Identity { name: member.name.clone(), key, root: root.public() },
-            membership: root.sign(member),
-            samples: rng.random_range(20..150),
-        }
+        Self { kit: root.kit(name.clone(), Role::Site, &terms), name, samples: rng.random_range(20..150) }
     }
 }
 
@@ -112,8 +126,8 @@ fn tiny_model(rng: &mut StdRng) -> Model {
     Model::from_tensors(tensors).expect("the tensors are well formed")
 }
 
-fn membership(member: &str, role: Role, key: &SigningKey) -> Membership {
-    Membership { name: name(member), role, key: key.public(), region: None, not_after: Time(2 * EPOCH.0) }
+fn terms() -> Terms {
+    Terms { certificate_lifetime: CERTIFICATE_LIFETIME, ..Terms::default() }
 }
 
 fn name(text: &str) -> Name {

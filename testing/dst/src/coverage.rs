@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
 use wardround_protocol::Event;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Coverage(BTreeMap<String, Reached>);
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct Reached {
     times: u64,
     seeds: u64,
@@ -32,6 +33,7 @@ impl Coverage {
             Event::CohortFormed { sites, neighbours, .. } if neighbours + 1 < *sites => {
                 self.reach("round: sparse ring");
             }
+            Event::Excused { .. } => self.reach("inquest: a silent site was excused"),
             Event::Voided { .. } => self.reach("round: batch voided"),
             Event::LeftOut { .. } => self.reach("round: sites left out"),
             Event::Saved { clipped_sites: 0, .. } => self.reach("round: saved"),

@@ -1,37 +1,69 @@
-//! All that nodes and sites share: time, chance, the network, the log, and the record of what happened.
+//! All that the simulated machines share: time, chance, the network, the log, and the record of what happened.
 
+use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
+use std::fmt;
 use std::ops::Range;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use wardround_identity::Time;
+use wardround_ledger::NodeId;
 
 use crate::cast::{Cast, EPOCH};
 use crate::history::History;
 use crate::log::Log;
-use crate::network::{Network, Party};
-use crate::{Bug, Coverage, Plan};
+use crate::node::Node;
+use crate::platform::network::Network;
+use crate::platform::system;
+use crate::site::Site;
+use crate::{Coverage, Plan, Promise, Violation};
 
 /// Virtual milliseconds, since the run began or as a span.
 pub type Ms = u64;
 
+/// Each machine in turn runs for this long, and then packets are delivered. No packet is faster.
+pub const STEP: Ms = 10;
+/// Faults are drawn this often.
 pub const TICK: Ms = 50;
 
 pub struct Env {
     pub now: Ms,
     pub rng: StdRng,
-    last_id: u64,
     pub plan: Plan,
     pub cast: Cast,
-    /// When the storm ended.
-    pub healed_at: Option<Ms>,
+    /// The machine whose code is running.
+    pub running: Party,
+    pub phase: Phase,
+    pub nodes: BTreeMap<NodeId, Node>,
+    /// By enrolment number.
+    pub sites: Vec<Site>,
     pub ailments: BTreeMap<Party, Ailments>,
     pub network: Network,
     pub log: Log,
     pub history: History,
     pub coverage: Coverage,
     pub story: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Party {
+    Node(NodeId),
+    Site(usize),
+    Operator,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Phase {
+    /// The cluster forms, and the operator starts the study.
+    SettingUp,
+    Storm {
+        until: Ms,
+    },
+    /// Packets and blocking work that the storm held up may still be late until `settled_at`.
+    Calm {
+        settled_at: Ms,
+    },
 }
 
 /// Until when each of a machine's troubles lasts.
@@ -42,76 +74,93 @@ pub struct Ailments {
     pub frozen: Ms,
     /// A node is cut off from the other nodes but not from sites, and a site from everything.
     pub cut_off: Ms,
-    /// A node applies no entries, though it hears of them.
+    /// Only a node's Raft messages are held up.
+    pub cut_off_from_raft: Ms,
+    /// Half of a node's blocking work hangs, such as applying an entry or writing a file.
     pub lagging: Ms,
+    /// What it says may still rest on a reading of a wrong clock.
+    pub misled_by_clock: Ms,
     pub clock_error_ms: i64,
 }
 
+thread_local! {
+    /// It is leaked, so that nothing of a finished run is dropped while its thread ends.
+    static ENV: OnceCell<&'static RefCell<Env>> = const { OnceCell::new() };
+}
+
+/// Works on this thread's run. The real programs call back into it, so never run or drop a machine inside.
+pub fn with<T>(work: impl FnOnce(&mut Env) -> T) -> T {
+    ENV.with(|env| work(&mut env.get().expect("a run has started").borrow_mut()))
+}
+
+pub fn start(plan: Plan) {
+    let mut rng = StdRng::seed_from_u64(plan.seed);
+    let env = Env {
+        now: 0,
+        cast: Cast::draw(&plan, &mut rng),
+        rng,
+        running: Party::Operator,
+        phase: Phase::SettingUp,
+        nodes: (1..=plan.nodes).map(|id| (id, Node::default())).collect(),
+        sites: (0..plan.sites).map(|_| Site::default()).collect(),
+        plan,
+        ailments: BTreeMap::new(),
+        network: Network::default(),
+        log: Log::default(),
+        history: History::default(),
+        coverage: Coverage::default(),
+        story: Vec::new(),
+    };
+    ENV.with(|cell| assert!(cell.set(Box::leak(RefCell::new(env).into())).is_ok(), "a thread has one run"));
+}
+
 impl Env {
-    pub fn new(plan: Plan) -> Self {
-        let mut rng = StdRng::seed_from_u64(plan.seed);
-        Self {
-            now: 0,
-            cast: Cast::draw(&plan, &mut rng),
-            rng,
-            last_id: 0,
-            plan,
-            healed_at: None,
-            ailments: BTreeMap::new(),
-            network: Network::default(),
-            log: Log::default(),
-            history: History::default(),
-            coverage: Coverage::default(),
-            story: Vec::new(),
-        }
+    pub fn is_stormy(&self) -> bool {
+        matches!(self.phase, Phase::Storm { .. })
     }
 
-    pub fn is_stormy(&self) -> bool {
-        self.healed_at.is_none()
+    pub fn has_settled(&self) -> bool {
+        matches!(self.phase, Phase::Calm { settled_at } if settled_at <= self.now)
     }
 
     pub fn chance(&mut self, probability: f64) -> bool {
         probability > 0.0 && self.rng.random_bool(probability.min(1.0))
     }
 
+    pub fn draw(&mut self, range: Range<u64>) -> u64 {
+        self.rng.random_range(range)
+    }
+
     pub fn after(&mut self, span: Range<Ms>) -> Ms {
-        self.now + self.rng.random_range(span)
+        self.now + self.draw(span)
     }
 
-    /// A number that no other call, ticket or life has.
-    pub fn unique(&mut self) -> u64 {
-        self.rng.random()
-    }
-
-    pub fn planted(&self, bug: Bug) -> bool {
-        self.plan.bug == Some(bug)
+    pub fn node(&mut self, id: NodeId) -> &mut Node {
+        self.nodes.get_mut(&id).expect("the nodes of a run never change")
     }
 
     pub fn ailments_of(&self, party: Party) -> Ailments {
         self.ailments.get(&party).copied().unwrap_or_default()
     }
 
-    pub fn runs(&self, party: Party) -> bool {
-        let Ailments { down, frozen, .. } = self.ailments_of(party);
-        self.now >= down.max(frozen)
-    }
-
-    pub fn is_connected(&self, party: Party) -> bool {
-        self.now >= self.ailments_of(party).cut_off
+    pub fn ailments_mut(&mut self, party: Party) -> &mut Ailments {
+        self.ailments.entry(party).or_default()
     }
 
     pub fn true_time(&self) -> Time {
         Time(EPOCH.0 + self.now)
     }
 
-    /// For commands that take effect once.
-    pub fn fresh_id(&mut self) -> u64 {
-        self.last_id += 1;
-        self.last_id
+    /// Makes this party the one that is running, with its own wall clock.
+    pub fn switch_to(&mut self, party: Party) {
+        self.running = party;
+        let wall_clock = self.true_time().0.saturating_add_signed(self.ailments_of(party).clock_error_ms);
+        system::set_clocks(self.now, Time(wall_clock));
     }
 
-    pub fn wall_clock(&self, party: Party) -> Time {
-        Time(self.true_time().0.saturating_add_signed(self.ailments_of(party).clock_error_ms))
+    /// Ends the run after this step.
+    pub fn violate(&mut self, promise: Promise, detail: String) {
+        self.history.violations.push(Violation { promise, detail });
     }
 
     pub fn tell(&mut self, line: impl FnOnce() -> String) {
@@ -125,5 +174,15 @@ impl Ailments {
     /// Until when other machines cannot count on this one.
     pub fn absent(&self) -> Ms {
         self.down.max(self.frozen).max(self.cut_off)
+    }
+}
+
+impl fmt::Display for Party {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Node(id) => write!(f, "node {id}"),
+            Self::Site(number) => write!(f, "site-{number}"),
+            Self::Operator => write!(f, "the operator"),
+        }
     }
 }

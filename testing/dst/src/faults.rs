@@ -2,13 +2,12 @@
 
 use rand::RngExt;
 use wardround_ledger::NodeId;
-use wardround_protocol::Operation;
-use wardround_protocol::Stage;
+use wardround_protocol::{Cursor, Operation, Stage};
 
-use crate::env::{Ailments, Ms};
-use crate::network::Party;
+use crate::env::{Ailments, Env, Ms, Party, Phase, TICK};
 use crate::plan::pick;
-use crate::world::World;
+use crate::platform::disk::MemoryDisk;
+use crate::platform::network::LONGEST_DELAY;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -21,6 +20,7 @@ pub enum Fault {
     NodeFrozen,
     NodeCutOff,
     NodeLagging,
+    /// Raft hears nothing from the leader for a little longer than it waits.
     Election,
     SiteCrash,
     SiteWiped,
@@ -31,13 +31,34 @@ pub enum Fault {
     Revocation,
     OperatorAborts,
     OperatorPauses,
+    /// One node misses some entries. Then another comes back with an old disk, while the rest are down.
+    Amnesia,
+    /// The operator aborts a round whose sum is being opened, and in the retry a site loses its state.
+    SpoiledRetry,
+    /// The disk of a node or a site fails at one of its next changes, such as between a write and its sync. The
+    /// machine crashes a moment later.
+    CrashInAWrite,
+}
+
+/// What the faults of one tick leave to do, since it takes more than the [`Env`].
+#[derive(Default)]
+pub struct Aftermath {
+    /// The machines whose programs must be ended. They have their disks no more.
+    pub crashed: Vec<Party>,
+    pub operations: Vec<Operation>,
+    /// The node that an amnesia has cut off, and when the second half of that fault is due.
+    laggard: Option<(NodeId, Ms)>,
+    /// The round that was aborted so that its retry could be spoiled, and the site to lose then.
+    spoiler: Option<(u64, usize)>,
 }
 
 const HOT: f64 = 8.0;
+const BACKUP_INTERVAL: Ms = 2_000;
 const DAY_MS: i64 = 86_400_000;
 
 impl Fault {
-    pub const ALL: [Self; 17] = [
+    /// All but the last three, which each come in two halves.
+    pub const SIMPLE: [Self; 17] = [
         Self::NodeCrash,
         Self::DiskWiped,
         Self::DiskRolledBack,
@@ -67,122 +88,218 @@ impl Fault {
     }
 }
 
-impl World {
-    pub(crate) fn rage(&mut self) {
-        let storm = &self.env.plan.storm;
+impl Env {
+    pub(crate) fn rage(&mut self, aftermath: &mut Aftermath) {
+        if self.now.is_multiple_of(BACKUP_INTERVAL) {
+            self.nodes.values_mut().for_each(|node| node.back_up());
+        }
+        if let Some((laggard, _)) = aftermath.laggard.take_if(|(_, due)| *due <= self.now) {
+            self.leave_laggard_with_an_old_disk(laggard, aftermath);
+        }
+        let Cursor { round, stage, .. } = self.log.ledger.cursor();
+        if let Some((_, site)) =
+            aftermath.spoiler.take_if(|(aborted, _)| *aborted < round && stage == Stage::Upload)
+        {
+            self.tell(|| format!("FAULT SpoiledRetry wipes site-{site}"));
+            self.wipe_site(site, aftermath);
+        }
+        let storm = &self.plan.storm;
         // While nothing can be logged, the hot stage would never end.
-        let stage = self.env.log.ledger.cursor().stage;
         let is_in_hot_stage =
             stage == storm.hot_stage || (stage, storm.hot_stage) == (Stage::Votes, Stage::Unmask);
-        let is_hot = is_in_hot_stage && self.env.log.leader.is_some();
+        let heat = if is_in_hot_stage && self.leader().is_some() { HOT } else { 1.0 };
         for (fault, chance) in storm.faults.clone() {
-            if self.env.chance(chance * if is_hot { HOT } else { 1.0 } / fault.rarity()) && self.strike(fault)
-            {
-                self.env.coverage.reach(format!("fault: {fault:?}"));
+            if fault == Fault::SpoiledRetry && stage != Stage::Unmask {
+                continue;
             }
+            if self.chance(chance * heat / fault.rarity()) && self.strike(fault, aftermath) {
+                self.coverage.reach(format!("fault: {fault:?}"));
+            }
+        }
+    }
+
+    pub(crate) fn crash_where_disks_failed(&mut self, aftermath: &mut Aftermath) {
+        let nodes = self.nodes.iter().map(|(&id, node)| (Party::Node(id), &node.disk));
+        let sites = self.sites.iter().enumerate().map(|(number, site)| (Party::Site(number), &site.disk));
+        let failed: Vec<_> =
+            nodes.chain(sites).filter(|(_, disk)| disk.has_failed()).map(|(party, _)| party).collect();
+        for party in failed {
+            self.tell(|| format!("FAULT the disk of {party} has failed"));
+            self.coverage.reach("disk: failed in a write");
+            self.crash(party, aftermath);
         }
     }
 
     /// Ends every ailment and sets every clock right.
     pub(crate) fn heal(&mut self) {
-        let now = self.env.now;
-        for Ailments { down, frozen, cut_off, lagging, clock_error_ms } in self.env.ailments.values_mut() {
-            [down, frozen, cut_off, lagging].into_iter().for_each(|until| *until = now.min(*until));
-            *clock_error_ms = 0;
+        let settled_at = self.ailments.values().map(|it| it.lagging).fold(self.now + LONGEST_DELAY, Ms::max);
+        for ailments in self.ailments.values_mut() {
+            let Ailments {
+                down,
+                frozen,
+                cut_off,
+                cut_off_from_raft,
+                lagging,
+                misled_by_clock,
+                clock_error_ms,
+            } = ailments;
+            for until in [down, frozen, cut_off, cut_off_from_raft, lagging] {
+                *until = self.now.min(*until);
+            }
+            (*misled_by_clock, *clock_error_ms) = ((self.now + TICK).min(*misled_by_clock), 0);
         }
-        self.env.healed_at = Some(now);
-        self.env.tell(|| "the storm is over".into());
+        let disks =
+            self.nodes.values().map(|node| &node.disk).chain(self.sites.iter().map(|site| &site.disk));
+        disks.for_each(|disk| disk.fail_after(None));
+        self.phase = Phase::Calm { settled_at };
+        self.tell(|| "the storm is over".into());
     }
 
     /// Says whether the fault was possible.
-    fn strike(&mut self, fault: Fault) -> bool {
-        let (node, site) = (self.some_node(), self.env.rng.random_range(0..self.sites.len()));
-        self.env.tell(|| format!("FAULT {fault:?}, drawn with node {node} and site-{site}"));
+    fn strike(&mut self, fault: Fault, aftermath: &mut Aftermath) -> bool {
+        let (id, number) = (self.some_node(), self.rng.random_range(0..self.sites.len()));
+        let (node, site) = (Party::Node(id), Party::Site(number));
+        self.tell(|| format!("FAULT {fault:?}, drawn with {node} and {site}"));
         match fault {
-            Fault::NodeCrash => self.crash(node),
-            Fault::DiskWiped | Fault::DiskRolledBack => return self.lose_disk(node, fault),
-            Fault::KeepersCrash => return self.crash_keepers(),
-            Fault::PowerLoss => (0..self.env.plan.nodes).for_each(|node| self.crash(node)),
-            Fault::NodeFrozen => self.afflict(Party::Node(node), |ailments| &mut ailments.frozen),
-            Fault::NodeCutOff => self.afflict(Party::Node(node), |ailments| &mut ailments.cut_off),
-            Fault::NodeLagging => self.afflict(Party::Node(node), |ailments| &mut ailments.lagging),
-            Fault::Election => self.env.log.leader = None,
-            Fault::SiteCrash | Fault::SiteWiped => {
-                self.sites[site].reboot(fault == Fault::SiteWiped, &self.env);
-                self.afflict(Party::Site(site), |ailments| &mut ailments.down);
+            Fault::NodeCrash => self.crash(node, aftermath),
+            Fault::DiskWiped | Fault::DiskRolledBack => return self.lose_disk(id, fault, aftermath),
+            Fault::KeepersCrash => return self.crash_keepers(aftermath),
+            Fault::PowerLoss => {
+                for id in 1..=self.plan.nodes {
+                    self.node(id).disk = self.node(id).disk.after_power_cut();
+                    self.crash(Party::Node(id), aftermath);
+                }
             }
-            Fault::SiteCutOff => self.afflict(Party::Site(site), |ailments| &mut ailments.cut_off),
-            Fault::RegionOutage => self.cut_off_region(site),
-            Fault::ClockJump => self.move_a_clock([Party::Node(node), Party::Site(site)]),
-            Fault::Revocation => return self.revoke(site),
+            Fault::NodeFrozen => self.afflict(node, |ailments| &mut ailments.frozen),
+            Fault::NodeCutOff => self.afflict(node, |ailments| &mut ailments.cut_off),
+            Fault::NodeLagging => self.afflict(node, |ailments| &mut ailments.lagging),
+            Fault::Election => {
+                let Some(leader) = self.leader() else { return false };
+                self.ailments_mut(Party::Node(leader)).cut_off_from_raft = self.after(1_000..2_500);
+            }
+            Fault::SiteCrash => self.crash(site, aftermath),
+            Fault::SiteWiped => self.wipe_site(number, aftermath),
+            Fault::SiteCutOff => self.afflict(site, |ailments| &mut ailments.cut_off),
+            Fault::RegionOutage => self.cut_off_region(number),
+            Fault::ClockJump => self.move_a_clock([node, site]),
+            Fault::Revocation => return self.revoke(number, aftermath),
             Fault::OperatorAborts => {
-                self.env.operate(Operation::AbortRound { round: self.env.log.ledger.cursor().round });
+                aftermath.operations.push(Operation::AbortRound { round: self.log.ledger.cursor().round });
             }
-            Fault::OperatorPauses => self.env.operate(Operation::Pause { at_version: 0 }),
+            Fault::OperatorPauses => aftermath.operations.push(Operation::Pause { at_version: 0 }),
+            Fault::SpoiledRetry if aftermath.spoiler.is_some() => return false,
+            Fault::SpoiledRetry => {
+                let round = self.log.ledger.cursor().round;
+                aftermath.operations.push(Operation::AbortRound { round });
+                aftermath.spoiler = Some((round, number));
+            }
+            Fault::CrashInAWrite => {
+                let (party, changes) = (pick(&mut self.rng, &[node, node, site]), self.draw(0..40));
+                self.disk_of(party).fail_after(Some(changes));
+            }
+            Fault::Amnesia if aftermath.laggard.is_some() => return false,
+            Fault::Amnesia => {
+                self.nodes.values_mut().for_each(|node| node.back_up());
+                let due = self.after(1_000..4_000);
+                (self.ailments_mut(node).cut_off, aftermath.laggard) = (due + TICK, Some((id, due)));
+            }
         }
         true
     }
 
     /// The leader, more often than not.
     fn some_node(&mut self) -> NodeId {
-        let any = self.env.rng.random_range(0..self.env.plan.nodes);
-        self.env.log.leader.filter(|_| self.env.chance(0.4)).unwrap_or(any)
+        let any = self.rng.random_range(1..=self.plan.nodes);
+        self.leader().filter(|_| self.chance(0.4)).unwrap_or(any)
     }
 
     fn afflict(&mut self, party: Party, ailment: fn(&mut Ailments) -> &mut Ms) {
-        let longest = pick(&mut self.env.rng, &[200, 1_000, 3_000, 8_000]);
-        let until = self.env.after(1..longest);
-        let ailment = ailment(self.env.ailments.entry(party).or_default());
+        let longest = pick(&mut self.rng, &[200, 1_000, 3_000, 8_000]);
+        let until = self.after(1..longest);
+        let ailment = ailment(self.ailments_mut(party));
         *ailment = until.max(*ailment);
     }
 
-    fn crash(&mut self, node: NodeId) {
-        self.nodes[node as usize].restart(&mut self.env);
-        self.afflict(Party::Node(node), |ailments| &mut ailments.down);
+    /// Sometimes only the program dies, and the kernel still has what it did not sync. In any case the machine gets a
+    /// copy of its disk, so that nothing is written as the program's values are dropped.
+    fn crash(&mut self, party: Party, aftermath: &mut Aftermath) {
+        let disk = std::mem::take(self.disk_of(party));
+        *self.disk_of(party) = match self.draw(0..3) {
+            0 => disk.copy(),
+            1 => disk.after_power_cut(),
+            _ => disk.after_torn_writes(&mut self.rng),
+        };
+        self.afflict(party, |ailments| &mut ailments.down);
+        aftermath.crashed.push(party);
     }
 
-    fn crash_keepers(&mut self) -> bool {
-        let batches = self.env.log.ledger.round().into_iter().flat_map(|round| round.batches());
+    /// The sites' and the nodes'. The operator's machine has no disk, and never fails.
+    fn disk_of(&mut self, party: Party) -> &mut MemoryDisk {
+        match party {
+            Party::Node(id) => &mut self.node(id).disk,
+            Party::Site(number) => &mut self.sites[number].disk,
+            Party::Operator => unreachable!("no fault is drawn for the operator"),
+        }
+    }
+
+    fn wipe_site(&mut self, number: usize, aftermath: &mut Aftermath) {
+        self.sites[number].disk = MemoryDisk::default();
+        self.crash(Party::Site(number), aftermath);
+    }
+
+    fn crash_keepers(&mut self, aftermath: &mut Aftermath) -> bool {
+        let batches = self.log.ledger.round().into_iter().flat_map(|round| round.batches());
         let Some(keepers) = batches.map(|(_, kept)| kept.keepers.clone()).next() else { return false };
-        keepers.iter().for_each(|life| self.crash(life.node));
+        keepers.iter().for_each(|life| self.crash(Party::Node(life.node), aftermath));
         true
     }
 
-    fn lose_disk(&mut self, node: NodeId, how: Fault) -> bool {
-        let others =
-            self.nodes.iter().filter(|other| other.life.node != node && other.disk.is_damaged).count();
+    fn lose_disk(&mut self, id: NodeId, how: Fault, aftermath: &mut Aftermath) -> bool {
+        let others = self.nodes.iter().filter(|(other, node)| **other != id && node.is_damaged).count();
         if others + 1 > self.nodes.len() / 2 {
             return false;
         }
-        let disk = &mut self.nodes[node as usize].disk;
-        if how == Fault::DiskWiped {
-            disk.wipe()
-        } else {
-            disk.roll_back()
-        }
-        self.crash(node);
+        let age = pick(&mut self.rng, &[0, 1, 2, 4, 16]);
+        let node = self.node(id);
+        let backup = node.backups.get(node.backups.len().saturating_sub(age + 1));
+        node.disk = backup.filter(|_| how == Fault::DiskRolledBack).map(MemoryDisk::copy).unwrap_or_default();
+        (node.is_damaged, node.losses) = (true, node.losses + 1);
+        self.crash(Party::Node(id), aftermath);
         true
     }
 
+    /// With three nodes, the two that are then up make a majority that has never heard of the newest entries.
+    fn leave_laggard_with_an_old_disk(&mut self, laggard: NodeId, aftermath: &mut Aftermath) {
+        let forgetful = laggard % self.plan.nodes + 1;
+        if !self.lose_disk(forgetful, Fault::DiskRolledBack, aftermath) {
+            return;
+        }
+        self.tell(|| format!("FAULT Amnesia leaves node {laggard} with the old disk of node {forgetful}"));
+        for id in (1..=self.plan.nodes).filter(|id| ![laggard, forgetful].contains(id)) {
+            self.crash(Party::Node(id), aftermath);
+            self.ailments_mut(Party::Node(id)).down = self.after(4_000..8_000);
+        }
+    }
+
     fn cut_off_region(&mut self, first: usize) {
-        let (until, sites) = (self.env.after(10_000..70_000), self.sites.len());
+        let (until, sites) = (self.after(10_000..70_000), self.sites.len());
         for site in (first..first + sites.div_ceil(2)).map(|site| Party::Site(site % sites)) {
-            self.env.ailments.entry(site).or_default().cut_off = until;
+            self.ailments_mut(site).cut_off = until;
         }
     }
 
     fn move_a_clock(&mut self, candidates: [Party; 2]) {
-        let (party, most) =
-            (pick(&mut self.env.rng, &candidates), pick(&mut self.env.rng, &[10_000, 3 * DAY_MS]));
-        self.env.ailments.entry(party).or_default().clock_error_ms = self.env.rng.random_range(-most..most);
+        let (party, most) = (pick(&mut self.rng, &candidates), pick(&mut self.rng, &[10_000, 3 * DAY_MS]));
+        self.ailments_mut(party).clock_error_ms = self.rng.random_range(-most..most);
+        self.ailments_mut(party).misled_by_clock = Ms::MAX;
     }
 
     /// Never so many that the study could not finish. The last site is left for its membership to end.
-    fn revoke(&mut self, site: usize) -> bool {
-        let plan = &self.env.plan;
+    fn revoke(&self, site: usize, aftermath: &mut Aftermath) -> bool {
+        let plan = &self.plan;
         let spare = plan.sites - plan.quorum as usize - usize::from(plan.membership_ends.is_some());
         if spare > 0 {
-            self.env.operate(Operation::Revoke(self.env.cast.hospitals[site % spare].identity.name.clone()));
+            aftermath.operations.push(Operation::Revoke(self.cast.hospitals[site % spare].name.clone()));
         }
         spare > 0
     }

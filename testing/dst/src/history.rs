@@ -2,16 +2,16 @@
 //!
 //! What sites sent includes all that any node received, so privacy that holds here holds against every node at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use wardround_identity::{Digest, Name};
+use wardround_identity::{Digest, Name, codec};
+use wardround_ledger::NodeId;
 use wardround_protocol::{
     Committee, Confirmation, Deal, Event, Holding, Line, Notice, Refusal, Release, SiteMessage, Testimony,
     Upload, Version,
 };
-use wardround_site::machine::Misbehaviour;
 
 use crate::Violation;
 
@@ -20,15 +20,28 @@ pub struct History {
     pub export: String,
     pub lines: Vec<Line>,
     pub rounds: BTreeMap<u64, Transcript>,
-    /// Every file that a leader made, saved or not.
+    /// Every saved file that was seen on a disk.
     pub files: BTreeMap<Digest, Bytes>,
     /// Each with the audit line that the site was told of.
     pub receipts: Vec<(Upload, u64)>,
-    pub refusals: Vec<(Name, Refusal, u64)>,
-    /// The lies that sites with right clocks accused the coordinator of.
-    pub accusations: Vec<(Name, Misbehaviour)>,
+    pub refusals: Vec<(Name, Refusal, Option<u64>)>,
+    /// The lies that sites with right clocks accused the coordinator of, each with the site's number.
+    pub accusations: Vec<(usize, String)>,
+    /// The versions that nodes gave the operator: the number, the hash, and how many audit lines there were by then.
+    pub downloads: Vec<(u64, Digest, usize)>,
+    pub exports: Vec<Export>,
+    /// Sites send a message again until it is answered, and each is recorded once.
+    messages: BTreeSet<Digest>,
     /// Those that were noticed as they happened.
     pub violations: Vec<Violation>,
+}
+
+/// The audit log as one node gave it at the end of the run.
+pub struct Export {
+    pub node: NodeId,
+    /// How many lines the log had when the node was asked.
+    pub lines_due: usize,
+    pub bytes: Vec<u8>,
 }
 
 #[derive(Default)]
@@ -70,6 +83,9 @@ impl History {
     }
 
     pub fn sent(&mut self, site: &Name, message: &SiteMessage) {
+        if !self.messages.insert(Digest::of(&codec::encode(&(site, message)))) {
+            return;
+        }
         let round = self.round(message.round());
         match message {
             SiteMessage::Deal(deal) => round.deals.push(deal.clone()),

@@ -1,108 +1,140 @@
-//! What Raft promises, without Raft: one order of entries, which grows while a majority has a leader.
+//! The one true log, pieced together from what the nodes apply. The first node to apply an entry adds it.
 //!
-//! It applies each entry to a ledger of its own, which is never restored. Every node must agree with that one.
+//! Each entry also goes to a ledger of the simulation's own, which is never restored. Every node must agree with that.
 
-use wardround_identity::codec;
-use wardround_ledger::{Applied, Command, Decision, Entry, Ledger, Life, NodeId, Outcome};
-use wardround_protocol::Line;
+use std::collections::BTreeMap;
 
-use crate::Bug;
-use crate::env::{Env, Ms};
-use crate::network::Party;
-use crate::plan::pick;
+use wardround_identity::{Digest, codec};
+use wardround_ledger::{Applied, Command, Decision, Entry, Ledger, Life, NodeId, Outcome, Round, Verdict};
+use wardround_protocol::{AbortReason, Line};
+
+use crate::Promise;
+use crate::env::Env;
 
 #[derive(Default)]
 pub struct Log {
-    pub entries: Vec<Committed>,
+    /// By index.
+    pub entries: BTreeMap<u64, Committed>,
     pub ledger: Ledger,
-    pub term: u64,
-    pub leader: Option<NodeId>,
-    election_ends: Option<Ms>,
 }
 
-#[derive(Clone)]
-pub struct Proposal {
-    /// How the proposer knows the entry as its own.
-    pub ticket: u64,
-    /// An encoded [`Entry`].
-    pub entry: Vec<u8>,
-}
-
+/// Digests of an entry, and of all that came of it.
+#[derive(Clone, Copy, PartialEq)]
 pub struct Committed {
-    pub proposal: Proposal,
-    pub applied: Applied,
-    /// Of the ledger after this entry.
-    pub snapshot: Vec<u8>,
+    pub entry: Digest,
+    outcome_and_lines: Digest,
+    pub ledger: Digest,
 }
 
 impl Env {
-    /// `replicas` are the nodes that are past their recovery gates.
-    pub fn hold_elections(&mut self, replicas: impl Iterator<Item = NodeId>) {
-        let present: Vec<_> =
-            replicas.filter(|&id| self.now >= self.ailments_of(Party::Node(id)).absent()).collect();
-        if present.len() < self.plan.majority() {
-            (self.log.leader, self.log.election_ends) = (None, None);
-        } else if self.log.leader.is_none_or(|leader| !present.contains(&leader)) {
-            self.log.leader = None;
-            match self.log.election_ends {
-                None => self.log.election_ends = Some(self.after(100..1_200)),
-                Some(end) if end <= self.now => {
-                    let (leader, term) = (pick(&mut self.rng, &present), self.log.term + 1);
-                    (self.log.leader, self.log.term, self.log.election_ends) = (Some(leader), term, None);
-                    self.tell(|| format!("node {leader} is elected in term {term}"));
-                }
-                Some(_) => {}
+    pub fn node_applied(
+        &mut self,
+        node: NodeId,
+        index: u64,
+        entry: Entry,
+        applied: &Applied,
+        ledger: &Ledger,
+    ) {
+        let theirs = Committed::new(Digest::of(&codec::encode(&entry)), applied, ledger);
+        if self.log.entries.last_key_value().is_none_or(|(&last, _)| last < index) {
+            let applied = self.commit(entry);
+            self.log.entries.insert(index, Committed::new(theirs.entry, &applied, &self.log.ledger));
+        }
+        match self.log.entries.get(&index) {
+            Some(ours) if *ours == theirs => {}
+            Some(ours) if ours.entry == theirs.entry => {
+                self.violate(Promise::Agreement, format!("node {node} differs after entry {index}"));
             }
+            _ => self.violate(Promise::Agreement, format!("node {node} has another log at entry {index}")),
+        }
+        self.note_ledger(node, theirs.ledger);
+    }
+
+    pub fn node_restored(&mut self, node: NodeId, ledger: &Ledger) {
+        let digest = digest_of(ledger);
+        let is_known = self.log.entries.values().any(|committed| committed.ledger == digest);
+        if !is_known && digest != digest_of(&Ledger::default()) {
+            self.violate(Promise::Agreement, format!("node {node} restored a state that the log never had"));
+        }
+        // The first snapshot of a life may have come from the node's own disk.
+        if self.note_ledger(node, digest).is_some() {
+            self.coverage.reach("node: snapshot installed");
         }
     }
 
-    pub fn hears_the_leader(&self, node: NodeId) -> bool {
-        self.log.leader.is_some() && self.is_connected(Party::Node(node))
+    /// Ends the simulation's copy of the audit log with a checkpoint, so that it can be verified.
+    pub fn sign_audit_log(&mut self) {
+        self.commit(Entry { at: self.true_time(), command: Command::Checkpoint });
     }
 
-    pub fn proposal(&mut self, by: Party, command: Command) -> Proposal {
-        let entry = codec::encode(&Entry { at: self.wall_clock(by), command });
-        Proposal { ticket: self.unique(), entry }
+    /// Returns the digest that it had before, in this life.
+    fn note_ledger(&mut self, node: NodeId, digest: Digest) -> Option<Digest> {
+        self.node(node).process.as_mut()?.ledger.replace(digest)
     }
 
-    pub fn commit(&mut self, proposal: Proposal) {
-        let entry = proposal.decode();
-        let is_stale = matches!(entry.command, Command::Decide { term, .. } if term < self.log.term);
-        let has_restarted = |keeper: &Life| self.log.ledger.life_of(keeper.node) != Some(*keeper);
-        let mut batches = self.log.ledger.round().into_iter().flat_map(|round| round.batches());
-        let outlasted_keepers = matches!(entry.command, Command::Decide { decision: Decision::Save(_), .. })
-            && batches.any(|(_, kept)| kept.keepers.iter().all(has_restarted));
-        drop(batches);
+    fn commit(&mut self, entry: Entry) -> Applied {
+        let (command, path) = (entry.command.clone(), self.path_if_done(&entry.command));
         let applied = self.log.ledger.apply(&self.cast.authority, entry);
-        match &applied.outcome {
-            Outcome::Done if outlasted_keepers => {
-                self.coverage.reach("round: saved after every keeper of a sealed batch restarted");
+        let is_stale = matches!(command, Command::Decide { term, .. } if self.is_superseded(term));
+        let paths = match &applied.outcome {
+            Outcome::Done => [path, is_stale.then_some("log: deposed leader obeyed")],
+            Outcome::Moot if is_stale => [Some("log: deposed leader ignored"), None],
+            Outcome::NotKept => [Some("log: a keeper had restarted"), None],
+            Outcome::Judged(verdicts) if verdicts.contains(&Verdict::Again) => {
+                [Some("node: upload put in another batch"), None]
             }
-            Outcome::NotKept => self.coverage.reach("log: a keeper had restarted"),
-            Outcome::Done if is_stale => self.coverage.reach("log: deposed leader obeyed"),
-            Outcome::Moot if is_stale => self.coverage.reach("log: deposed leader ignored"),
-            _ => {}
-        }
-        self.tell(|| format!("log: {:.90} -> {:?}", describe(proposal.decode().command), applied.outcome));
+            _ => [None, None],
+        };
+        paths.into_iter().flatten().for_each(|path| self.coverage.reach(path));
+        self.tell(|| format!("log: {:.90} -> {:?}", describe(command), applied.outcome));
         applied.lines.iter().for_each(|text| self.append_to_audit(text));
-        self.log.entries.push(Committed { proposal, applied, snapshot: codec::encode(&self.log.ledger) });
+        applied
+    }
+
+    /// The rare path that this command shows, if it takes effect now.
+    fn path_if_done(&self, command: &Command) -> Option<&'static str> {
+        let ledger = &self.log.ledger;
+        let mut batches = ledger.round().into_iter().flat_map(Round::batches);
+        let has_restarted = |keeper: &Life| ledger.life_of(keeper.node) != Some(*keeper);
+        let is_running = |keeper: &Life| self.nodes[&keeper.node].life() == Some(*keeper);
+        match command {
+            Command::Decide { decision: Decision::Save(_), .. } => batches
+                .any(|(_, kept)| kept.keepers.iter().all(has_restarted))
+                .then_some("round: saved after every keeper of a sealed batch restarted"),
+            Command::Decide {
+                decision:
+                    Decision::Recalibrate(..) | Decision::Investigate(..) | Decision::Abort(AbortReason::Garbage),
+                ..
+            } => ledger.can_review_votes().then_some("round: ended by its votes"),
+            Command::Stored { keeper, batches: stored } => batches
+                .filter(|(id, kept)| stored.contains(id) && !ledger.is_stored(kept))
+                .any(|(_, kept)| !kept.keepers.contains(keeper) && kept.keepers.iter().all(is_running))
+                .then_some("node: stored a batch for a slow keeper"),
+            _ => None,
+        }
     }
 
     fn append_to_audit(&mut self, text: &str) {
         let line: Line = serde_json::from_str(text).expect("the ledger writes lines that parse");
         self.tell(|| format!("    audit: {text:.160}"));
         self.coverage.note(&line.event);
-        if !(self.planted(Bug::LostAuditLine) && text.contains(r#""kind":"saved""#)) {
-            self.history.export.extend([text, "\n"]);
-            self.history.lines.push(line);
+        self.history.export.extend([text, "\n"]);
+        self.history.lines.push(line);
+    }
+}
+
+impl Committed {
+    fn new(entry: Digest, Applied { outcome, lines }: &Applied, ledger: &Ledger) -> Self {
+        Self {
+            entry,
+            outcome_and_lines: Digest::of(&codec::encode(&(outcome, lines))),
+            ledger: digest_of(ledger),
         }
     }
 }
 
-impl Proposal {
-    pub fn decode(&self) -> Entry {
-        codec::decode(&self.entry).expect("an entry decodes as it was encoded")
-    }
+fn digest_of(ledger: &Ledger) -> Digest {
+    Digest::of(&codec::encode(ledger))
 }
 
 fn describe(command: Command) -> String {

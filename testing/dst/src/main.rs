@@ -1,5 +1,8 @@
 //! Runs a range of seeds on all cores, or tells the story of one.
 
+#[cfg(target_os = "linux")]
+mod interpose;
+
 use std::num::NonZero;
 use std::ops::Range;
 use std::process::ExitCode;
@@ -7,7 +10,12 @@ use std::thread::available_parallelism;
 use std::time::Instant;
 
 use clap::Parser;
-use wardround_dst::{Bug, Plan, simulate, sweep};
+use rlimit::Resource;
+use wardround_dst::{Plan, Run, Runner, simulate};
+use wardround_planted::Bug;
+
+/// A seed that takes this much processor time has a task that spins, so that virtual time stands still.
+const MOST_CPU_S: u64 = 600;
 
 /// Simulates whole studies under faults, in virtual time, and checks each against the promises.
 #[derive(Parser)]
@@ -18,7 +26,13 @@ struct Arguments {
     /// Run only this seed, and print its plan, its faults and its log
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     replay: Option<u64>,
-    /// Break something on purpose, to see the checkers catch it
+    /// Print the replayed run as JSON
+    #[arg(long, requires = "replay")]
+    json: bool,
+    /// Leave the faults and the log out of the replayed run
+    #[arg(long, requires = "replay")]
+    no_story: bool,
+    /// Switch a planted bug on, to see the checkers catch it. It needs `--features planted-bugs`
     #[arg(long)]
     plant: Option<Bug>,
     /// [default: one for each core]
@@ -27,22 +41,32 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, replay, plant, threads } = Arguments::parse();
+    let Arguments { seeds, replay, json, no_story, plant, threads } = Arguments::parse();
     let passed = if let Some(seed) = replay {
-        let plan = Plan { bug: plant, narrate: true, ..Plan::draw(seed) };
-        println!("{plan:#?}");
-        let run = simulate(plan);
-        run.story.iter().for_each(|line| println!("{line}"));
-        run.violations.iter().for_each(|violation| println!("{violation}"));
+        _ = Resource::CPU.set(MOST_CPU_S, MOST_CPU_S);
+        let plan = Plan { bug: plant, narrate: !no_story, ..Plan::draw(seed) };
+        let run = simulate(plan.clone());
+        if json {
+            println!("{}", serde_json::to_string(&run).expect("a run is only text and numbers"));
+        } else {
+            print(&plan, &run);
+        }
         run.violations.is_empty()
     } else {
         let threads = threads.or(available_parallelism().ok()).map_or(1, NonZero::get);
         let began = Instant::now();
-        let summary = sweep(seeds, plant, threads);
+        let program = std::env::current_exe().expect("this program knows its path");
+        let summary = Runner { program, bug: plant }.sweep(seeds, threads);
         println!("{summary}, in {:.1?} on {threads} threads", began.elapsed());
         summary.failures.is_empty()
     };
     if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn print(plan: &Plan, run: &Run) {
+    println!("{plan:#?}");
+    run.story.iter().for_each(|line| println!("{line}"));
+    run.violations.iter().for_each(|violation| println!("{violation}"));
 }
 
 fn range(text: &str) -> Result<Range<u64>, &'static str> {

@@ -1,45 +1,99 @@
 //! The operator starts the study, meddles during the storm, and ends its own pauses. It never helps the study on.
+//!
+//! It also reads from the nodes, for the checkers. All of it goes through the real client.
 
-use wardround_ledger::{Command, Life};
-use wardround_protocol::Operation;
+use std::time::Duration;
 
-use crate::env::{Env, Ms};
-use crate::network::{Packet, Party};
+use tokio::time::{sleep, timeout};
+use wardround_client::{Client, Download, Error, Node};
+use wardround_identity::Digest;
+use wardround_protocol::{AuditQuery, ModelQuery, NewStudy, Operation, Stage};
 
-const LOOKS_EVERY: Ms = 2_000;
+use crate::env::{self, Phase, STEP};
+use crate::history::Export;
 
-impl Env {
-    /// `lives` have the first model on their disks.
-    pub fn start_study(&mut self, lives: Vec<Life>) {
-        let (cast, by) = (&self.cast, self.cast.operator.clone());
-        let memberships = cast.hospitals.iter().map(|hospital| hospital.membership.clone()).collect();
-        let mut commands: Vec<_> = lives.iter().map(|&life| Command::Join { life, replaces: None }).collect();
-        commands.push(Command::Operate { id: 0, by: by.clone(), operation: Operation::Enrol(memberships) });
-        commands.push(Command::StartStudy {
-            by,
+const LOOKS_FOR_A_PAUSE: Duration = Duration::from_secs(2);
+const PATIENCE: Duration = Duration::from_secs(2);
+
+pub async fn run() {
+    start_study().await.expect("a new cluster takes a study");
+    env::with(|env| env.phase = Phase::Storm { until: env.now + env.plan.storm.longest });
+    tokio::join!(end_own_pauses(), ask_for_unsaved_versions());
+}
+
+/// The operation may make no sense by the time it arrives, or never arrive.
+pub async fn operate(operation: Operation) {
+    _ = client().operate(&operation).await;
+}
+
+/// Fetches the audit log from every node.
+pub async fn export_audit_logs() {
+    for node in client().nodes() {
+        let lines_due = env::with(|env| env.history.lines.len());
+        let export = async || whole(node.audit(AuditQuery { from: 0, unsigned: false }).await?).await;
+        let bytes = loop {
+            match export().await {
+                Ok(bytes) => break bytes,
+                Err(_) => sleep(PATIENCE).await,
+            }
+        };
+        env::with(|env| env.history.exports.push(Export { node: node.id(), lines_due, bytes }));
+    }
+}
+
+async fn start_study() -> Result<(), Error> {
+    let (memberships, study) = env::with(|env| {
+        let cast = &env.cast;
+        let study = NewStudy {
             charter: cast.charter.clone(),
             settings: cast.settings.clone(),
-            bytes: cast.first_model.bytes().len() as u64,
-            keepers: lives,
-        });
-        commands.into_iter().for_each(|command| self.commit_at_once(command));
-    }
+            first_model: cast.first_model.bytes().clone(),
+        };
+        (cast.hospitals.iter().map(|hospital| hospital.kit.membership()).collect(), study)
+    });
+    let client = client();
+    client.operate(&Operation::Enrol(memberships)).await?;
+    client.start_study(&study, |_| {}).await
+}
 
-    pub fn commit_at_once(&mut self, command: Command) {
-        let proposal = self.proposal(Party::Operator, command);
-        self.commit(proposal);
-    }
-
-    pub fn operate(&mut self, operation: Operation) {
-        let command = Command::Operate { id: self.fresh_id(), by: self.cast.operator.clone(), operation };
-        let proposal = self.proposal(Party::Operator, command);
-        self.send(Packet::Proposal { from: Party::Operator, proposal });
-    }
-
-    pub fn end_own_pause(&mut self) {
-        if self.now.is_multiple_of(LOOKS_EVERY) && self.log.ledger.study().is_some_and(|study| study.paused())
-        {
-            self.operate(Operation::Resume);
+async fn end_own_pauses() {
+    loop {
+        sleep(LOOKS_FOR_A_PAUSE).await;
+        if env::with(|env| env.log.ledger.study().is_some_and(|study| study.paused())) {
+            operate(Operation::Resume).await;
         }
     }
+}
+
+/// Asks for the next version while it is being made, which is when a node might hand it out too soon.
+async fn ask_for_unsaved_versions() {
+    let nodes = client().nodes().to_vec();
+    loop {
+        sleep(Duration::from_millis(2 * STEP)).await;
+        let next = env::with(|env| {
+            let study = env.log.ledger.study().filter(|_| env.log.ledger.cursor().stage == Stage::Unmask)?;
+            Some((study.newest().number + 1, env.draw(0..env.plan.nodes) as usize))
+        });
+        if let Some((version, node)) = next {
+            tokio::spawn(timeout(PATIENCE, read_version(nodes[node].clone(), version)));
+        }
+    }
+}
+
+async fn read_version(node: Node, version: u64) -> Result<(), Error> {
+    let bytes = whole(node.model(ModelQuery { version, offset: 0, compact: false }).await?).await?;
+    env::with(|env| env.history.downloads.push((version, Digest::of(&bytes), env.history.lines.len())));
+    Ok(())
+}
+
+async fn whole(mut download: Download) -> Result<Vec<u8>, Error> {
+    let mut bytes = Vec::new();
+    while let Some(piece) = download.next().await? {
+        bytes.extend(piece);
+    }
+    Ok(bytes)
+}
+
+fn client() -> Client {
+    env::with(|env| Client::new(&env.cast.operator))
 }

@@ -6,6 +6,7 @@
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use wardround_planted::Bug;
 use wardround_protocol::Stage;
 
 use crate::env::Ms;
@@ -42,9 +43,12 @@ pub struct Storm {
     /// Faults are likelier in this stage, since most stages last only a few ticks.
     pub hot_stage: Stage,
     pub to_sites: Weather,
+    /// For Raft's messages.
     pub to_log: Weather,
     pub between_nodes: Weather,
     pub trainer_failure: f64,
+    /// The chance that a piece of blocking work, such as an fsync, takes up to 300 ms.
+    pub slow_work: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -55,55 +59,13 @@ pub struct Weather {
     pub long_delay: f64,
 }
 
-/// A mistake that a shell could make.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Bug {
-    /// A node skips an entry of the log.
-    SkippedEntry,
-    /// The leader adds the mean to the first model instead of the newest.
-    StaleBase,
-    /// A node adds an upload to its batch twice.
-    AddedTwice,
-    /// A node tells a site that its upload is accepted before the log does.
-    EarlyReceipt,
-    /// A node promises to keep a batch, and does not.
-    BatchNotKept,
-    /// A node tells the log that it has stored a batch, and has not written it.
-    BatchNotWritten,
-    /// A node promises to keep a model, and does not write it.
-    FileNotWritten,
-    /// A saved version's line never reaches the audit log.
-    LostAuditLine,
-    /// A site does not store its pledge before it uploads.
-    UnsyncedPledge,
-    /// Holders also release the share that they should keep back.
-    BothShares,
-    /// Holders release the vote seeds of absent sites too.
-    AllVoteSeeds,
-    /// Holders release the self seeds without waiting for the second pass.
-    EarlySelfSeeds,
-    /// A site draws the same secrets for every round.
-    StaleSecrets,
-    /// A site does not send its upload again after its batch was lost.
-    NoResend,
-}
-
 impl Plan {
-    pub fn majority(&self) -> usize {
-        self.nodes as usize / 2 + 1
-    }
-
-    /// Of each batch.
-    pub fn copies(&self) -> usize {
-        (self.nodes as usize).div_ceil(2)
-    }
-
     pub fn draw(seed: u64) -> Self {
         let rng = &mut StdRng::seed_from_u64(!seed);
         let sites = pick(rng, &[4, 4, 5, 5, 5, 6, 6, 8]);
         let colluders = if sites >= 6 { rng.random_range(1..=2) } else { 1 };
         let quorum = rng.random_range(colluders + 2..sites);
-        Self {
+        let mut plan = Self {
             seed,
             nodes: pick(rng, &[3, 3, 5]),
             sites: sites as usize,
@@ -118,14 +80,20 @@ impl Plan {
             inclusion_hundredths: pick(rng, &[0, 50, 500]),
             bug: None,
             narrate: false,
-        }
+        };
+        // These came later. They are drawn last, so that each seed keeps the rest of its plan.
+        plan.storm.slow_work = pick(rng, &[0.0, 0.0, 0.02, 0.2]);
+        plan.storm.faults.extend(rng.random_bool(0.2).then_some((Fault::Amnesia, 0.003)));
+        plan.storm.faults.extend(rng.random_bool(0.15).then_some((Fault::SpoiledRetry, 0.5)));
+        plan.storm.faults.extend(rng.random_bool(0.3).then_some((Fault::CrashInAWrite, 0.01)));
+        plan
     }
 }
 
 impl Storm {
     fn draw(rng: &mut StdRng) -> Self {
         let mut chance = |levels: &[f64]| if rng.random_bool(0.4) { pick(rng, levels) } else { 0.0 };
-        let faults = Fault::ALL.map(|fault| (fault, chance(&[0.001, 0.003, 0.01])));
+        let faults = Fault::SIMPLE.map(|fault| (fault, chance(&[0.001, 0.003, 0.01])));
         let [to_sites, to_log, between_nodes] = [(); 3].map(|()| Weather {
             loss: chance(&[0.02, 0.1, 0.25]),
             duplication: chance(&[0.05, 0.3]),
@@ -133,6 +101,7 @@ impl Storm {
         });
         Self {
             trainer_failure: chance(&[0.05, 0.3]),
+            slow_work: 0.0,
             longest: rng.random_range(5_000..120_000),
             faults: faults.into_iter().filter(|&(_, chance)| chance > 0.0).collect(),
             hot_stage: pick(

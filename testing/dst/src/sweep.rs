@@ -1,43 +1,68 @@
-//! Many seeds, side by side.
+//! Many seeds side by side, each in a process of its own.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::path::PathBuf;
+use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{fmt, thread};
 
 use parking_lot::Mutex;
-use rayon::ThreadPoolBuilder;
+use wardround_planted::Bug;
 
-use crate::{Bug, Coverage, Plan, Run, Violation, simulate};
+use crate::env::Ms;
+use crate::{Coverage, Promise, Run, Violation};
+
+/// Runs seeds by starting the program `wardround-dst`.
+pub struct Runner {
+    pub program: PathBuf,
+    pub bug: Option<Bug>,
+}
 
 /// The same for any number of threads.
 #[derive(Default)]
 pub struct Summary {
     pub seeds: u64,
     pub coverage: Coverage,
+    pub virtual_ms: Ms,
     /// By seed.
     pub failures: BTreeMap<u64, Vec<Violation>>,
 }
 
 const FAILURES_SHOWN: usize = 20;
 
-pub fn sweep(seeds: Range<u64>, bug: Option<Bug>, threads: usize) -> Summary {
-    let (next, summary) = (AtomicU64::new(seeds.start), Mutex::new(Summary::default()));
-    let work = || {
-        while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|seed| seeds.contains(seed)) {
-            let run = simulate(Plan { bug, ..Plan::draw(seed) });
-            summary.lock().add(seed, run);
+impl Runner {
+    /// With `narrate`, the run has its story.
+    pub fn run(&self, seed: u64, narrate: bool) -> Run {
+        let mut command = Command::new(&self.program);
+        command.args(["--json", "--replay", &seed.to_string()]).args((!narrate).then_some("--no-story"));
+        if let Ok(serde_json::Value::String(name)) = serde_json::to_value(self.bug) {
+            command.args(["--plant", &name]);
         }
-    };
-    // A pool of one for each thread, since unmasking a tiny model on many cores costs more than it saves.
-    let alone = || ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
-    thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(|| alone().install(work)))));
-    summary.into_inner()
+        let output = command.output().expect("the program can be started");
+        serde_json::from_slice(&output.stdout).unwrap_or_else(|_| {
+            let detail = format!("{}: {}", output.status, String::from_utf8_lossy(&output.stderr).trim());
+            Run { violations: vec![Violation { promise: Promise::NoPanic, detail }], ..Run::default() }
+        })
+    }
+
+    pub fn sweep(&self, seeds: Range<u64>, threads: usize) -> Summary {
+        let (next, summary) = (AtomicU64::new(seeds.start), Mutex::new(Summary::default()));
+        let work = || {
+            while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|seed| seeds.contains(seed)) {
+                let run = self.run(seed, false);
+                summary.lock().add(seed, run);
+            }
+        };
+        thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
+        summary.into_inner()
+    }
 }
 
 impl Summary {
     fn add(&mut self, seed: u64, run: Run) {
         self.seeds += 1;
+        self.virtual_ms += run.virtual_ms;
         self.coverage.add(run.coverage);
         if !run.violations.is_empty() {
             self.failures.insert(seed, run.violations);
@@ -51,6 +76,12 @@ impl fmt::Display for Summary {
         for (seed, violations) in self.failures.iter().take(FAILURES_SHOWN) {
             violations.iter().try_for_each(|violation| writeln!(f, "--replay {seed}: {violation}"))?;
         }
-        write!(f, "{} of {} seeds failed", self.failures.len(), self.seeds)
+        let virtual_s = self.virtual_ms / 1_000;
+        write!(
+            f,
+            "{} of {} seeds failed, over {virtual_s} s of virtual time",
+            self.failures.len(),
+            self.seeds
+        )
     }
 }

@@ -1,140 +1,222 @@
-//! One run: the storm, the calm, and the verdict.
+//! One run: the set-up, the storm, the calm, and the verdict.
 
-use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::collections::BTreeMap;
 
+use rayon::ThreadPoolBuilder;
+use serde::{Deserialize, Serialize};
 use wardround_identity::Digest;
-use wardround_ledger::Command;
 use wardround_protocol::RetryWait;
 
 use crate::check::{self, Watch};
-use crate::env::{Env, TICK};
-use crate::network::{Packet, Party};
-use crate::node::Node;
-use crate::site::Agent;
-use crate::{Coverage, Plan, Promise, Violation};
+use crate::env::{self, Env, Ms, Party, Phase, STEP, TICK};
+use crate::faults::Aftermath;
+use crate::platform::machine::{self, Machine};
+use crate::platform::{logging, network, system};
+use crate::{Coverage, Plan, Promise, Violation, node, operator, site};
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
     pub violations: Vec<Violation>,
     pub coverage: Coverage,
-    /// Of every entry of the log.
+    /// Of every entry of the log, and of how many random numbers the simulation drew.
     pub fingerprint: Digest,
+    pub virtual_ms: Ms,
     /// Empty unless the plan asks for it.
     pub story: Vec<String>,
 }
 
-pub(crate) struct World {
-    pub env: Env,
-    /// By id.
-    pub nodes: Vec<Node>,
-    /// By enrolment number.
-    pub sites: Vec<Agent>,
+/// What cannot be part of the [`Env`], because it calls into it.
+#[derive(Default)]
+struct World {
+    /// Those that are up.
+    machines: BTreeMap<Party, Machine>,
+    aftermath: Aftermath,
+    watch: Watch,
 }
 
-/// Rounds cost most of a run's time, so a storm that only aborts them is cut short.
+/// Rounds cost much of a run's time, so a storm that only aborts them is cut short.
 const MOST_STORMY_ROUNDS: u64 = 8;
 
-/// The same plan always gives the same run.
+/// Runs one seed. The same plan gives the same run only in a fresh process, since Tokio seeds each runtime from a
+/// count of those before it. [`crate::Runner`] starts such processes.
 pub fn simulate(plan: Plan) -> Run {
-    let mut world = World::new(plan);
-    let violations = catch_unwind(AssertUnwindSafe(|| world.run())).unwrap_or_else(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-        vec![Violation { promise: Promise::NoPanic, detail: text.unwrap_or_default().into() }]
-    });
-    let Env { log, coverage, story, .. } = world.env;
-    let entries: Vec<_> = log.entries.iter().map(|committed| &committed.proposal.entry).collect();
-    Run { violations, coverage, fingerprint: Digest::of_value("wardround simulated log", &entries), story }
+    let run = move || {
+        take_over_this_thread(&plan);
+        env::start(plan);
+        let mut world = World::default();
+        world.run();
+        // Ending the programs would only take time.
+        std::mem::forget(world);
+        env::with(Env::verdict)
+    };
+    // A new thread has not drawn any random number yet.
+    let thread = std::thread::Builder::new().stack_size(16 << 20).spawn(run);
+    thread.expect("a thread can be started").join().expect("the simulation itself does not panic")
+}
+
+fn take_over_this_thread(plan: &Plan) {
+    if let Some(bug) = plan.bug {
+        wardround_planted::plant(bug).expect("this build has no planted bugs; add --features planted-bugs");
+    }
+    system::start(plan.seed);
+    logging::start(plan.narrate);
+    wardround_threads::simulate(machine::blocking_time);
+    wardround_net::simulate(network::call);
+    let no_other_threads = ThreadPoolBuilder::new().num_threads(1).use_current_thread();
+    no_other_threads.build_global().expect("a process runs one seed");
 }
 
 impl World {
-    fn new(plan: Plan) -> Self {
-        let mut env = Env::new(plan);
-        env.history.files.insert(env.cast.charter.body.first_model, env.cast.first_model.bytes().clone());
-        env.commit_at_once(Command::Found {
-            replicas: (0..env.plan.nodes).collect(),
-            aggregators: [].into(),
+    fn run(&mut self) {
+        self.run_until(|env| {
+            env.has_settled()
+                && (env.sites_have_finished() || env.rightly_waits_for_a_waiver())
+                && env.nodes_are_up_to_date()
         });
-        let nodes: Vec<_> = (0..env.plan.nodes).map(|id| Node::new(id, &mut env)).collect();
-        let sites = (0..env.plan.sites).map(|number| Agent::new(number, &env)).collect();
-        env.start_study(nodes.iter().map(|node| node.life).collect());
-        Self { env, nodes, sites }
+        env::with(|env| {
+            if env.rightly_waits_for_a_waiver() {
+                env.coverage.reach("study: waits for a waiver");
+            }
+        });
+        self.machines[&Party::Operator].enter(|| tokio::spawn(operator::export_audit_logs()));
+        self.run_until(|env| env.history.exports.len() == env.nodes.len());
     }
 
-    fn run(&mut self) -> Vec<Violation> {
-        let mut watch = Watch::default();
-        while self.env.history.violations.is_empty() && !self.has_come_to_rest() {
-            self.tick();
-            let noticed = watch.look(self);
-            self.env.history.violations.extend(noticed);
-            if self.rightly_waits_for_a_waiver() {
-                self.env.coverage.reach("study: waits for a waiver");
-                break;
+    /// Also stops at the first violation.
+    fn run_until(&mut self, is_over: fn(&Env) -> bool) {
+        while env::with(|env| env.history.violations.is_empty() && !(env.is_on_a_tick() && is_over(env))) {
+            self.step();
+        }
+    }
+
+    fn step(&mut self) {
+        let (now, entries) = env::with(|env| (env.now, env.log.entries.len()));
+        self.let_faults_strike();
+        self.boot_and_halt();
+        while let Some(packet) = env::with(Env::receive) {
+            match (packet.to, self.machines.get(&packet.to)) {
+                (Party::Node(id), Some(machine)) => {
+                    let router = env::with(|env| Some(env.node(id).process.as_ref()?.router.clone()));
+                    machine.enter(|| packet.deliver(router));
+                }
+                _ => packet.deliver(None),
             }
         }
-        self.env.commit_at_once(Command::Checkpoint);
-        [self.env.history.violations.clone(), check::judge(&self.env)].concat()
-    }
-
-    /// Faults strike between a party's hearing something and its acting on it.
-    fn tick(&mut self) {
-        self.env.now += TICK;
-        while let Some(packet) = self.env.receive() {
-            self.deliver(packet);
-        }
-        if self.env.is_stormy() {
-            if self.has_raged_enough() { self.heal() } else { self.rage() }
-        }
-        let Self { env, nodes, sites } = self;
-        env.hold_elections(nodes.iter().filter(|node| node.votes()).map(|node| node.life.node));
-        env.end_own_pause();
-        for node in nodes {
-            if env.runs(Party::Node(node.life.node)) {
-                node.tick(env);
+        for (&party, machine) in &self.machines {
+            if env::with(|env| now >= env.ailments_of(party).frozen) {
+                env::with(|env| env.switch_to(party));
+                machine.run(now);
             }
         }
-        for (number, site) in sites.iter_mut().enumerate() {
-            if env.runs(Party::Site(number)) {
-                site.tick(env);
+        env::with(|env| {
+            env.now += STEP;
+            logging::take_panic().into_iter().for_each(|panic| env.violate(Promise::NoPanic, panic));
+            if env.is_on_a_tick() || env.log.entries.len() > entries {
+                env.note_repairs();
+                env.keep_saved_files();
+                let noticed = self.watch.look(env);
+                env.history.violations.extend(noticed);
+            }
+        });
+    }
+
+    fn let_faults_strike(&mut self) {
+        env::with(|env| env.crash_where_disks_failed(&mut self.aftermath));
+        env::with(|env| match env.phase {
+            Phase::Storm { until } if env.now >= until || env.has_had_enough_rounds() => env.heal(),
+            Phase::Storm { .. } if env.is_on_a_tick() => env.rage(&mut self.aftermath),
+            _ => {}
+        });
+        for operation in self.aftermath.operations.drain(..) {
+            self.machines[&Party::Operator].enter(|| tokio::spawn(operator::operate(operation)));
+        }
+    }
+
+    fn boot_and_halt(&mut self) {
+        for party in env::with(|env| env.parties()) {
+            let (now, is_up) = env::with(|env| {
+                env.switch_to(party);
+                (env.now, env.now >= env.ailments_of(party).down)
+            });
+            if !is_up || self.aftermath.crashed.contains(&party) {
+                if let Party::Node(id) = party {
+                    drop(env::with(|env| env.node(id).process.take()));
+                }
+                self.machines.remove(&party);
+            } else if !self.machines.contains_key(&party) {
+                self.machines.entry(party).or_insert(Machine::boot(now)).enter(|| match party {
+                    Party::Node(id) => node::start(id),
+                    Party::Site(number) => site::start(number),
+                    Party::Operator => _ = tokio::spawn(operator::run()),
+                });
+            }
+        }
+        self.aftermath.crashed.clear();
+    }
+}
+
+impl Env {
+    /// The sites join once there is a study.
+    fn parties(&self) -> Vec<Party> {
+        let sites = if self.phase == Phase::SettingUp { 0 } else { self.sites.len() };
+        let nodes = self.nodes.keys().copied().map(Party::Node);
+        nodes.chain((0..sites).map(Party::Site)).chain([Party::Operator]).collect()
+    }
+
+    fn is_on_a_tick(&self) -> bool {
+        self.now.is_multiple_of(TICK)
+    }
+
+    /// Copies each newly saved file for the checkers, before a fault can take it.
+    fn keep_saved_files(&mut self) {
+        let saved = self.log.ledger.study().into_iter().flat_map(|study| study.files());
+        for hash in saved {
+            if !self.history.files.contains_key(&hash)
+                && let Some(bytes) = self.nodes.values().find_map(|node| node.disk.durable_model(&hash))
+            {
+                self.history.files.insert(hash, bytes.into());
             }
         }
     }
 
-    fn deliver(&mut self, packet: Packet) {
-        let env = &mut self.env;
-        match packet {
-            Packet::Request { to, call, request } => self.nodes[to as usize].serve(call, request, env),
-            Packet::Reply { from, call, reply } => self.sites[call.site].hear(from, call, reply, env),
-            Packet::Peer { from, to, message } => self.nodes[to as usize].hear(from, message, env),
-            Packet::Proposal { proposal, .. } if env.log.leader.is_some() => env.commit(proposal),
-            Packet::Proposal { .. } => {}
-        }
+    fn has_had_enough_rounds(&self) -> bool {
+        self.log.ledger.cursor().round > MOST_STORMY_ROUNDS || self.study_has_ended()
     }
 
-    fn has_raged_enough(&self) -> bool {
-        let Env { now, plan, log, .. } = &self.env;
-        *now >= plan.storm.longest || log.ledger.cursor().round > MOST_STORMY_ROUNDS || self.study_has_ended()
+    fn nodes_are_up_to_date(&self) -> bool {
+        let newest = self.log.entries.last_key_value().map(|(_, committed)| committed.ledger);
+        self.nodes.values().all(|node| {
+            node.is_ready() && !node.is_damaged && node.process.as_ref().and_then(|it| it.ledger) == newest
+        })
     }
 
-    /// The study has ended, and every node and every site in good standing knows it.
-    fn has_come_to_rest(&self) -> bool {
-        let env = &self.env;
-        let sites = env.log.ledger.roster().in_good_standing(env.true_time());
-        !env.is_stormy()
-            && self.study_has_ended()
-            && self.nodes.iter().all(|node| node.is_up_to_date(env))
-            && sites.into_iter().all(|(_, site)| self.sites[site.number as usize].has_finished())
+    /// The study has ended, and every site in good standing knows it.
+    fn sites_have_finished(&self) -> bool {
+        let mut sites = self.log.ledger.roster().in_good_standing(self.true_time());
+        self.study_has_ended() && sites.all(|(_, site)| self.sites[site.number as usize].has_finished)
     }
 
     /// The study says that no site's return would help it, and a search of all sets agrees.
     fn rightly_waits_for_a_waiver(&self) -> bool {
-        let env = &self.env;
-        let wait = || env.log.ledger.retry_wait(env.true_time(), |_| true);
-        !env.is_stormy()
-            && matches!(wait(), Some(RetryWait::Sites { missing, .. }) if missing.is_empty())
-            && check::allows_no_set(env)
+        let wait = || self.log.ledger.retry_wait(self.true_time(), |_| true);
+        matches!(wait(), Some(RetryWait::Sites { missing, .. }) if missing.is_empty())
+            && check::allows_no_set(self)
     }
 
     fn study_has_ended(&self) -> bool {
-        self.env.log.ledger.study().is_some_and(|study| study.finished)
+        self.log.ledger.study().is_some_and(|study| study.finished)
+    }
+
+    fn verdict(&mut self) -> Run {
+        self.cast.approval_folder = None;
+        self.sign_audit_log();
+        let entries: Vec<_> = self.log.entries.values().map(|committed| committed.entry).collect();
+        Run {
+            violations: [self.history.violations.clone(), check::judge(self)].concat(),
+            coverage: std::mem::take(&mut self.coverage),
+            fingerprint: Digest::of_value("wardround simulated log", &(entries, self.draw(0..u64::MAX))),
+            virtual_ms: self.now,
+            story: std::mem::take(&mut self.story),
+        }
     }
 }

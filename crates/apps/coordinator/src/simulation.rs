@@ -11,10 +11,11 @@ use anyhow::Result;
 use axum::Router;
 use wardround_identity::Digest;
 use wardround_ledger::Life;
-use wardround_replica::Status;
+pub use wardround_replica::Status as RaftStatus;
 
 pub use crate::machine::Observer;
 use crate::node::Node;
+pub use crate::peers::route::{RAFT, REPORT};
 use crate::upkeep::readiness;
 use crate::{Config, api};
 
@@ -50,7 +51,7 @@ impl Inspector {
         readiness::is_ready(&self.0)
     }
 
-    pub fn raft_status(&self) -> Status {
+    pub fn raft_status(&self) -> RaftStatus {
         self.0.replica.status().borrow().clone()
     }
 }

@@ -8,9 +8,7 @@ use wardround_ledger::Life;
 use wardround_protocol::{AbortReason, Event};
 
 use super::{Finding, ensure};
-use crate::env::Ms;
-use crate::network::Party;
-use crate::world::World;
+use crate::env::{Env, Ms, Party};
 
 #[derive(Default)]
 pub struct Watch {
@@ -23,11 +21,10 @@ pub struct Watch {
 const SUSPICION: Ms = 1_000;
 
 impl Watch {
-    pub fn look(&mut self, world: &World) -> Finding {
-        let env = &world.env;
+    pub fn look(&mut self, env: &Env) -> Finding {
         let mut gone = std::mem::take(&mut self.standing);
         for (id, kept) in env.log.ledger.round().into_iter().flat_map(|round| round.batches()) {
-            is_kept(id, &kept.keepers, world)?;
+            is_kept(id, &kept.keepers, env)?;
             self.standing.insert(*id, gone.remove(id).unwrap_or_else(|| (kept.keepers.clone(), env.now)));
         }
         let lines = &env.history.lines[std::mem::replace(&mut self.lines_seen, env.history.lines.len())..];
@@ -41,7 +38,7 @@ impl Watch {
             event => matches!(event, Event::Aborted { reason: AbortReason::BatchLost, .. }),
         });
         let was_lost =
-            |(keepers, since): &(Vec<Life>, Ms)| keepers.iter().all(|&life| has_failed(life, *since, world));
+            |(keepers, since): &(Vec<Life>, Ms)| keepers.iter().all(|&life| has_failed(life, *since, env));
         ensure!(
             !given_up || gone.values().any(was_lost),
             "a batch was given up though a keeper never failed"
@@ -50,20 +47,17 @@ impl Watch {
     }
 }
 
-fn is_kept(id: &Digest, keepers: &[Life], world: &World) -> Finding {
+fn is_kept(id: &Digest, keepers: &[Life], env: &Env) -> Finding {
     let nodes: BTreeSet<_> = keepers.iter().map(|life| life.node).collect();
-    ensure!(nodes.len() > (world.nodes.len() - 1) / 2, "batch {id:.8} was accepted on nodes {nodes:?} alone");
-    for node in world.nodes.iter().filter(|node| keepers.contains(&node.life)) {
-        ensure!(
-            node.batches.get(id).is_some(),
-            "node {} promised batch {id:.8} and lacks it",
-            node.life.node
-        );
+    ensure!(nodes.len() > (env.nodes.len() - 1) / 2, "batch {id:.8} was accepted on nodes {nodes:?} alone");
+    let running = env.nodes.values().filter_map(|node| Some(&node.process.as_ref()?.inspector));
+    for node in running.filter(|node| keepers.contains(&node.life())) {
+        ensure!(node.batches().contains(id), "node {} promised batch {id:.8} and lacks it", node.life().node);
     }
     Ok(())
 }
 
-fn has_failed(life: Life, since: Ms, world: &World) -> bool {
-    let absent_until = world.env.ailments_of(Party::Node(life.node)).absent();
-    world.nodes[life.node as usize].life != life || absent_until + SUSPICION >= since
+fn has_failed(life: Life, since: Ms, env: &Env) -> bool {
+    let absent_until = env.ailments_of(Party::Node(life.node)).absent();
+    env.nodes[&life.node].life() != Some(life) || absent_until + SUSPICION >= since
 }

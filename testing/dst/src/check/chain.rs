@@ -1,7 +1,7 @@
-//! Versions advance one at a time, each from the one before, and no site is shown one that was not saved.
+//! Versions advance one at a time, each from the one before, and nobody is shown one that was not saved.
 
 use wardround_identity::Digest;
-use wardround_protocol::Event;
+use wardround_protocol::{Event, Line};
 
 use super::{Finding, ensure};
 use crate::env::Env;
@@ -27,6 +27,13 @@ pub fn check(env: &Env) -> Finding {
             }
             _ => {}
         }
+    }
+    for &(number, served, lines) in &env.history.downloads {
+        let saves_it = |line: &Line| matches!(line.event, Event::Saved { version, hash, .. } if (version, hash) == (number, served));
+        ensure!(
+            env.history.lines[..lines].iter().any(saves_it),
+            "version {number} was served before it was saved"
+        );
     }
     Ok(())
 }

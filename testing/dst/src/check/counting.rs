@@ -53,9 +53,9 @@ fn sites_were_told_the_log(env: &Env) -> Finding {
         ensure!(is_logged, "{site} was told that line {seq} accepts it in round {round}");
     }
     for (site, reason, seq) in &env.history.refusals {
-        let is_logged = matches!(env.history.event(*seq),
+        let is_logged = matches!(seq.and_then(|seq| env.history.event(seq)),
             Some(Event::Refused { site: Some(s), reason: r, .. }) if (s, r) == (site, reason));
-        ensure!(is_logged, "{site} was told that line {seq} refuses it as {reason:?}");
+        ensure!(is_logged, "{site} was told that line {seq:?} refuses it as {reason:?}");
     }
     Ok(())
 }

@@ -1,14 +1,14 @@
-//! At every moment each saved file would outlast the loss of as many more disks as may still be lost.
+//! At every moment each saved file would outlast a power cut, and the loss of as many more disks as may still be lost.
 
 use super::{Finding, ensure};
-use crate::world::World;
+use crate::env::Env;
 
-pub fn look(world: &World) -> Finding {
-    for file in world.env.log.ledger.study().into_iter().flat_map(|study| study.files()) {
-        let disks = || world.nodes.iter().map(|node| &node.disk);
-        let copies = disks().filter(|disk| disk.has(&file)).count();
-        let excused = disks().filter(|disk| disk.is_damaged && !disk.has(&file)).count();
-        ensure!(copies + excused > world.nodes.len() / 2, "the saved file {file:.8} is on {copies} disk(s)");
+pub fn look(env: &Env) -> Finding {
+    for file in env.log.ledger.study().into_iter().flat_map(|study| study.files()) {
+        let (having, lacking): (Vec<_>, Vec<_>) =
+            env.nodes.values().partition(|node| node.disk.durable_model(&file).is_some());
+        let (copies, excused) = (having.len(), lacking.iter().filter(|node| node.is_damaged).count());
+        ensure!(copies + excused > env.nodes.len() / 2, "the saved file {file:.8} is on {copies} disk(s)");
     }
     Ok(())
 }

@@ -7,7 +7,7 @@ use crate::env::Env;
 
 pub fn check(env: &Env) -> Finding {
     if let Some((site, lie)) = env.history.accusations.first() {
-        return Err(format!("{site} says that the coordinator lied: {lie}"));
+        return Err(format!("site-{site} says that the coordinator lied: {lie}"));
     }
     for event in env.history.events() {
         let accuses = matches!(

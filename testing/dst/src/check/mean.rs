@@ -28,7 +28,7 @@ pub fn check(env: &Env) -> Finding {
                     counted.collect::<Option<_>>().ok_or("an upload is counted that no site made")?;
                 let (mean, size) =
                     weighted_mean(&counted, clipping(transcript, *clipped_sites, env).as_ref(), env);
-                let (new, old) = (weights(hash, env), weights(parent, env));
+                let (new, old) = (weights(hash, env)?, weights(parent, env)?);
                 for (index, last) in last_step.iter_mut().enumerate() {
                     let (step, expected) = (new[index] - old[index], mean[index] + env.plan.momentum * *last);
                     let rounding = 2.0 * f64::from(f32::EPSILON) * (new[index].abs() + old[index].abs());
@@ -72,7 +72,8 @@ fn clipping(round: &Transcript, clipped_sites: u32, env: &Env) -> Option<Encodin
     env.cast.first_model.layout().encoding(limits, &context.calibration, context.weights).ok()
 }
 
-fn weights(file: &Digest, env: &Env) -> Vec<f64> {
-    let model = Model::parse(env.history.files[file].clone()).expect("a saved version is a model");
-    model.tensors().flat_map(|(tensor, bytes)| tensor.dtype.values(bytes)).collect()
+fn weights(file: &Digest, env: &Env) -> Result<Vec<f64>, String> {
+    let bytes = env.history.files.get(file).ok_or("a saved version was never on a disk")?;
+    let model = Model::parse(bytes.clone()).expect("a saved version is a model");
+    Ok(model.tensors().flat_map(|(tensor, bytes)| tensor.dtype.values(bytes)).collect())
 }

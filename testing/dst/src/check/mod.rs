@@ -1,6 +1,6 @@
 //! One small checker for each promise. None calls the code whose result it judges.
 //!
-//! Most read the history once the run is over. Those in [`Watch`] look at the world after every tick. Agreement is
+//! Most read the history once the run is over. Those in [`Watch`] look at the nodes as it goes on. Agreement is
 //! checked as each node applies each entry.
 
 mod audit;
@@ -17,11 +17,12 @@ mod progress;
 mod retry;
 mod seal;
 
+use serde::{Deserialize, Serialize};
+
 pub(crate) use self::retry::allows_no_set;
 use crate::env::Env;
-use crate::world::World;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Promise {
     /// Every node has the same state, audit lines and outcome after each entry, byte for byte.
     Agreement,
@@ -29,7 +30,7 @@ pub enum Promise {
     Mean,
     /// Each accepted upload is counted once or given up in the log, and sites are told only what the log says.
     Counting,
-    /// Versions advance one at a time, and sites see no others.
+    /// Versions advance one at a time, and nobody sees any other.
     Chain,
     /// An accepted upload outlasts any minority of nodes.
     BatchesKept,
@@ -37,7 +38,7 @@ pub enum Promise {
     SealKept,
     /// A saved version outlasts any minority of disks.
     FilesKept,
-    /// The offline verifier accepts the audit log.
+    /// Every node exports the same audit log, and the offline verifier accepts it.
     Audit,
     /// All nodes together with any `c` sites learn no sum of fewer than `Q - c` other sites, and no sum of updates
     /// that the log has not opened.
@@ -50,10 +51,11 @@ pub enum Promise {
     Honesty,
     /// Once the storm is over, the study finishes without long waits or help, unless the retry rule allows no set at all.
     Progress,
+    /// Nothing panics, and no node stops while its disk works.
     NoPanic,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("{promise:?} is broken: {detail}")]
 pub struct Violation {
     pub promise: Promise,
@@ -84,15 +86,15 @@ pub(crate) fn judge(env: &Env) -> Vec<Violation> {
 }
 
 impl Watch {
-    pub fn look(&mut self, world: &World) -> Vec<Violation> {
+    pub fn look(&mut self, env: &Env) -> Vec<Violation> {
         // Inquests are slow, so a run that holds one for a wrong sum ends at once.
-        let has_suspects = !world.env.log.ledger.suspended().is_empty();
+        let has_suspects = !env.log.ledger.suspended().is_empty();
         violations([
-            (Promise::Honesty, if has_suspects { honesty::check(&world.env) } else { Ok(()) }),
-            (Promise::BatchesKept, self.batches.look(world)),
-            (Promise::SealKept, self.seal.look(world)),
-            (Promise::FilesKept, files::look(world)),
-            (Promise::Progress, self.progress.look(&world.env)),
+            (Promise::Honesty, if has_suspects { honesty::check(env) } else { Ok(()) }),
+            (Promise::BatchesKept, self.batches.look(env)),
+            (Promise::SealKept, self.seal.look(env)),
+            (Promise::FilesKept, files::look(env)),
+            (Promise::Progress, self.progress.look(env)),
         ])
     }
 }

@@ -69,7 +69,7 @@ impl<'a> Adversary<'a> {
     /// `colluders` has a bit for each site.
     fn new(colluders: u32, pool: &'a Pool, committee: &Committee, holding: &'a Holding, env: &Env) -> Self {
         let sites = env.cast.hospitals.iter().enumerate().filter(|(number, _)| colluders >> number & 1 == 1);
-        let names: Vec<_> = sites.map(|(_, hospital)| &hospital.identity.name).collect();
+        let names: Vec<_> = sites.map(|(_, hospital)| &hospital.name).collect();
         let members = (0..).zip(&holding.cohort.members);
         Self {
             pool,

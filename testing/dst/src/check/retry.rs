@@ -19,8 +19,7 @@ pub fn check(env: &Env) -> Finding {
 pub fn allows_no_set(env: &Env) -> bool {
     let opened = opened_on_newest_model(env).unwrap_or_default();
     let roster = env.log.ledger.roster();
-    let stands =
-        |site: usize| roster.standing(&env.cast.hospitals[site].identity.name, env.true_time()).is_ok();
+    let stands = |site: usize| roster.standing(&env.cast.hospitals[site].name, env.true_time()).is_ok();
     let sites = 0..env.plan.sites;
     let sets = (0..1_i64 << sites.end).map(|bits| Vec::from_iter(sites.clone().map(|site| bits >> site & 1)));
     let mut quorums = sets.filter(|set| {
@@ -42,8 +41,7 @@ fn opened_on_newest_model(env: &Env) -> Result<Vec<Vec<i64>>, String> {
             Event::Saved { .. } => opened.clear(),
             Event::Sealed { round, sites } if is_open(round) => {
                 let hospitals = env.cast.hospitals.iter();
-                opened
-                    .push(hospitals.map(|hospital| sites.contains(&hospital.identity.name).into()).collect());
+                opened.push(hospitals.map(|hospital| sites.contains(&hospital.name).into()).collect());
                 let pair = isolated_pair(&opened);
                 ensure!(pair.is_none(), "round {round} and those before it isolate sites among {pair:?}");
             }

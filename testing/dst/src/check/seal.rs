@@ -3,27 +3,28 @@
 use std::collections::BTreeMap;
 
 use wardround_identity::Digest;
+use wardround_ledger::NodeId;
 use wardround_protocol::{AbortReason, Event, Stage};
 
 use super::{Finding, ensure};
-use crate::world::World;
+use crate::env::Env;
 
 #[derive(Default)]
 pub struct Watch {
     /// For each batch of the sealed round, the nodes that had it on disk at the seal, each with its disk's losses so far.
-    on_disk: BTreeMap<Digest, Vec<(usize, u32)>>,
+    on_disk: BTreeMap<Digest, Vec<(NodeId, u32)>>,
     lines_seen: usize,
 }
 
 impl Watch {
-    pub fn look(&mut self, world: &World) -> Finding {
-        let lines = &world.env.history.lines;
+    pub fn look(&mut self, env: &Env) -> Finding {
+        let lines = &env.history.lines;
         for line in &lines[std::mem::replace(&mut self.lines_seen, lines.len())..] {
             match line.event {
-                Event::Sealed { .. } => self.note_disks(world)?,
+                Event::Sealed { .. } => self.note_disks(env)?,
                 Event::Aborted { round, reason: AbortReason::BatchLost } => {
                     ensure!(
-                        self.has_lost_every_disk_of_a_batch(world),
+                        self.has_lost_every_disk_of_a_batch(env),
                         "round {round} was aborted for a batch that is still on a disk"
                     );
                 }
@@ -34,17 +35,16 @@ impl Watch {
     }
 
     /// A disk that is lost may take a batch with it just before the seal, since the log hears of that only later.
-    fn note_disks(&mut self, world: &World) -> Finding {
-        let sealed = world.env.log.ledger.round().filter(|round| round.stage() > Stage::Upload);
+    fn note_disks(&mut self, env: &Env) -> Finding {
+        let sealed = env.log.ledger.round().filter(|round| round.stage() > Stage::Upload);
         self.on_disk.clear();
         for (id, _) in sealed.into_iter().flat_map(|round| round.batches()) {
-            let disks = || world.nodes.iter().map(|node| &node.disk).enumerate();
-            let having = disks().filter(|(_, disk)| disk.contents.batches.get(id).is_some());
-            let having: Vec<_> = having.map(|(node, disk)| (node, disk.losses)).collect();
-            let excused =
-                disks().filter(|(_, disk)| disk.is_damaged && disk.contents.batches.get(id).is_none());
+            let (having, lacking): (Vec<_>, Vec<_>) =
+                env.nodes.iter().partition(|(_, node)| node.disk.durable_file(id).is_some());
+            let having: Vec<_> = having.into_iter().map(|(&id, node)| (id, node.losses)).collect();
+            let excused = lacking.iter().filter(|(_, node)| node.is_damaged);
             ensure!(
-                having.len() + excused.count() > world.nodes.len() / 2,
+                having.len() + excused.count() > env.nodes.len() / 2,
                 "batch {id:.8} was sealed while on {} disk(s)",
                 having.len()
             );
@@ -53,8 +53,8 @@ impl Watch {
         Ok(())
     }
 
-    fn has_lost_every_disk_of_a_batch(&self, world: &World) -> bool {
-        let is_lost = |&(node, losses): &(usize, u32)| world.nodes[node].disk.losses > losses;
+    fn has_lost_every_disk_of_a_batch(&self, env: &Env) -> bool {
+        let is_lost = |&(node, losses): &(NodeId, u32)| env.nodes[&node].losses > losses;
         self.on_disk.values().any(|disks| disks.iter().all(is_lost))
     }
 }

@@ -30,7 +30,7 @@ use self::network::pace::{self, Backoff};
 use self::receipts::Receipts;
 pub use self::stopped::Stopped;
 use self::store::Store;
-pub use self::store::stored_memory;
+pub use self::store::{memory_on, stored_memory};
 use crate::machine::{Identity, Site};
 
 /// One site, ready to run.

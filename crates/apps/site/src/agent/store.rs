@@ -35,8 +35,12 @@ const COPY_BYTES: usize = 4096;
 
 /// What the agent with this state folder last stored, secrets and all, for simulating a site that turns hostile.
 pub fn stored_memory(state_folder: &Path) -> Option<Memory> {
-    let bytes = Zeroizing::new(std::fs::read(state_folder.join(FILE)).ok()?);
-    bytes.chunks(COPY_BYTES).find_map(decode).map(|(_, memory)| memory)
+    newest(std::fs::read(state_folder.join(FILE)).ok()?).map(|(_, memory)| memory)
+}
+
+/// Like [`stored_memory`], for a state folder that is open already.
+pub fn memory_on(disk: &Disk) -> Option<Memory> {
+    newest(disk.read(FILE).ok()?).map(|(_, memory)| memory)
 }
 
 impl Store {
@@ -49,9 +53,7 @@ impl Store {
             }
             read => read,
         };
-        // The first copy is never the older.
-        let newest = Zeroizing::new(bytes?).chunks(COPY_BYTES).find_map(decode);
-        let (found, memory) = newest.ok_or_else(|| Stopped::DamagedState(disk.path().join(FILE)))?;
+        let (found, memory) = newest(bytes?).ok_or_else(|| Stopped::DamagedState(disk.path().join(FILE)))?;
         // One start with the wrong kit, which joined no round, does not spoil the folder.
         if found != owner && memory != Memory::default() {
             return Err(Stopped::ForeignState(disk.path().into()));
@@ -83,6 +85,11 @@ impl Store {
         self.file.write_at(offset(index), copy)?;
         self.file.sync()
     }
+}
+
+/// The first copy in the file that is whole. The first is never the older.
+fn newest(file: Vec<u8>) -> Option<(Owner, Memory)> {
+    Zeroizing::new(file).chunks(COPY_BYTES).find_map(decode)
 }
 
 fn offset(index: u64) -> u64 {

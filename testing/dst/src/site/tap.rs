@@ -1,0 +1,150 @@
+//! Records for the checkers all that an agent sends and is told, whether or not it arrives.
+
+use wardround_client::{Error, Node};
+use wardround_identity::{Certificate, Name, Signed};
+use wardround_merkle::Hash;
+use wardround_planted::{Bug, is_planted};
+use wardround_protocol::{
+    Confirm, ConsistencyQuery, Lineup, ModelQuery, News, Offer, Poll, Receipt, Refusal, Release, SiteMessage,
+    Upload, UploadQuery,
+};
+use wardround_secagg::{Secret, Share};
+use wardround_site::{Link, ModelPieces, UploadPieces, memory_on};
+
+use crate::env::{self, Env};
+use crate::history::Update;
+
+/// One site's link to one node.
+pub struct Tap {
+    pub site: usize,
+    pub node: Node,
+}
+
+impl Link for Tap {
+    async fn poll(&self, poll: &Poll) -> Result<News, Error> {
+        let news = self.note_refusal(self.node.poll(poll).await)?;
+        env::with(|env| news.notices.iter().for_each(|notice| env.history.heard(news.cursor.round, notice)));
+        Ok(news)
+    }
+
+    async fn send(&self, message: &SiteMessage) -> Result<(), Error> {
+        env::with(|env| {
+            env.history.sent(&self.name(env), message);
+            self.leak_if_planted(message, env);
+        });
+        self.note_refusal(self.node.send(message).await)
+    }
+
+    async fn offer(&self, signed: &Signed<Upload>) -> Result<Offer, Error> {
+        let upload = &signed.body;
+        env::with(|env| {
+            let (samples, values) =
+                (env.cast.hospitals[self.site].samples, env.sites[self.site].trained[&upload.round].clone());
+            let updates = &mut env.history.round(upload.round).updates;
+            updates.entry(upload.hash).or_insert(Update { upload: upload.clone(), samples, values });
+        });
+        let offer = self.note_verdict(upload.round, self.node.offer(signed).await)?;
+        if let Offer::Accepted(receipt) = &offer {
+            self.note_receipt(upload.round, receipt);
+        }
+        Ok(offer)
+    }
+
+    async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Receipt, Error> {
+        let round = query.round;
+        let receipt = self.note_verdict(round, Link::upload(&self.node, query, rest).await)?;
+        self.note_receipt(round, &receipt);
+        Ok(receipt)
+    }
+
+    async fn model(&self, query: ModelQuery) -> Result<ModelPieces, Error> {
+        self.note_refusal(Link::model(&self.node, query).await)
+    }
+
+    async fn consistency(&self, query: ConsistencyQuery) -> Result<Vec<Hash>, Error> {
+        self.note_refusal(self.node.consistency(query).await)
+    }
+
+    async fn renew(&self) -> Result<Certificate, Error> {
+        self.note_refusal(self.node.renew().await)
+    }
+
+    async fn lineup(&self) -> Option<Lineup> {
+        Link::lineup(&self.node).await
+    }
+}
+
+impl Tap {
+    fn name(&self, env: &Env) -> Name {
+        env.cast.hospitals[self.site].name.clone()
+    }
+
+    fn note_refusal<T>(&self, answer: Result<T, Error>) -> Result<T, Error> {
+        if let Err(Error::Refused { reason, seq }) = answer {
+            env::with(|env| env.history.refusals.push((self.name(env), reason, seq)));
+        }
+        answer
+    }
+
+    /// Like [`Self::note_refusal`], for the requests that carry an upload.
+    fn note_verdict<T>(&self, round: u64, answer: Result<T, Error>) -> Result<T, Error> {
+        if let Err(Error::Refused { reason: Refusal::MembershipEnded, .. }) = answer {
+            env::with(|env| {
+                let is_member = env.log.ledger.roster().standing(&self.name(env), env.true_time()).is_ok();
+                env.history.round(round).misjudged |= is_member;
+            });
+        }
+        self.note_refusal(answer)
+    }
+
+    /// A site has one upload in a round, which `check::pledges` sees to.
+    fn note_receipt(&self, round: u64, receipt: &Receipt) {
+        env::with(|env| {
+            let name = self.name(env);
+            let mut uploads = env.history.rounds[&round].updates.values().map(|update| &update.upload);
+            let upload = uploads.find(|upload| upload.site == name).expect("it was offered first").clone();
+            env.history.receipts.push((upload, receipt.checkpoint.body.size - 1));
+        });
+    }
+
+    fn leak_if_planted(&self, message: &SiteMessage, env: &mut Env) -> Option<()> {
+        match message {
+            SiteMessage::Release(release) if is_planted(Bug::BothShares) => {
+                self.leak(Secret::MaskKey, &release.body, |_| true, env)
+            }
+            SiteMessage::Confirm(Confirm { vote_seeds, .. }) if is_planted(Bug::AllVoteSeeds) => {
+                self.leak(Secret::VoteSeed, &vote_seeds.body, |_| true, env)
+            }
+            SiteMessage::Confirm(Confirm { vote_seeds, .. }) if is_planted(Bug::EarlySelfSeeds) => {
+                self.leak(Secret::SelfSeed, &vote_seeds.body, Option::is_some, env)
+            }
+            _ => None,
+        }
+    }
+
+    /// Gives away the shares of `secret` for each place whose entry in an honest release `is_leaked`.
+    fn leak(
+        &self,
+        secret: Secret,
+        release: &Release,
+        is_leaked: fn(&Option<Share>) -> bool,
+        env: &mut Env,
+    ) -> Option<()> {
+        let (name, memory) = (self.name(env), memory_on(&env.sites[self.site].disk.mount())?);
+        let round = env.history.round(release.round);
+        let (secrets, seat) = (memory.secrets()?, round.committee.as_ref()?.seat_of(&name)?);
+        let members = &round.holding.as_ref()?.cohort.members;
+        let deals =
+            members.iter().map(|member| round.deals.iter().find(|deal| deal.dealing == member.dealing));
+        let shares = deals.zip(&release.shares).map(|(deal, honest)| {
+            let (dealing, parcel) = (&deal?.dealing.body, &deal?.parcels[seat as usize]);
+            secrets
+                .open(dealing.binding().as_bytes(), &dealing.terms, seat, parcel, secret)
+                .ok()
+                .filter(|_| is_leaked(honest))
+        });
+        let leak = Release { secret, shares: shares.collect(), ..release.clone() };
+        round.releases.push((name, leak));
+        Some(())
+    }
+}

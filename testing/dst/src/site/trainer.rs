@@ -1,0 +1,43 @@
+//! A trainer that takes a while and returns random numbers. No two updates are alike, so none can pass for another.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use wardround_trainer::{Failure, Task, Trained, Trainer};
+
+use crate::cast::TRAINING_MS;
+use crate::env::{self, Env};
+
+pub struct RandomTrainer {
+    pub site: usize,
+}
+
+impl Trainer for RandomTrainer {
+    async fn samples(&mut self) -> Result<u64, Failure> {
+        Ok(env::with(|env| env.cast.hospitals[self.site].samples))
+    }
+
+    async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
+        let takes = env::with(|env| {
+            let longest = if env.chance(0.2) { 8 * TRAINING_MS } else { 2 * TRAINING_MS };
+            env.draw(1..longest)
+        });
+        tokio::time::sleep(Duration::from_millis(takes)).await;
+        env::with(|env| {
+            if env.is_stormy() && env.chance(env.plan.storm.trainer_failure) {
+                return Err(Failure::Skipped);
+            }
+            let size = update_size(task.version, env);
+            let parameters = 0..task.model.layout().parameters();
+            let update: Vec<_> = parameters.map(|_| env.rng.random_range(-size..size)).collect();
+            env.sites[self.site].trained.insert(task.round, update.clone());
+            Ok(Trained { update, evaluation: None })
+        })
+    }
+}
+
+/// Now and then one site is far out, which has it clipped or the scales learned again.
+fn update_size(base_version: u64, env: &mut Env) -> f32 {
+    let usual = env.cast.update_sizes[base_version as usize];
+    if env.plan.drift && env.is_stormy() && env.chance(0.15) { (100.0 * usual).min(1.0) } else { usual }
+}

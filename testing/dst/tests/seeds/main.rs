@@ -1,0 +1,70 @@
+//! A share of the seeds, and proof that the checkers can fail.
+
+#![cfg(target_os = "linux")]
+
+mod planted;
+
+use std::num::NonZero;
+use std::thread::available_parallelism;
+
+use wardround_dst::Runner;
+use wardround_planted::Bug;
+
+#[test]
+fn a_wiped_site_that_owes_a_harmless_inquest_does_not_stall_a_study_that_needs_it() {
+    let summary = runner(None).sweep(2756..2757, 1);
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
+    let summary = runner(None).sweep(0..300, threads());
+    assert!(summary.failures.is_empty(), "{summary}");
+    let rare = [
+        "aborted: Recalibrate",
+        "aborted: RetryRule",
+        "aborted: TooFewConfirmations",
+        "log: deposed leader ignored",
+        "node: snapshot installed",
+        "node: stored a batch for a slow keeper",
+        "node: upload put in another batch",
+        "round: batch voided",
+        "round: ended by its votes",
+        "round: saved after every keeper of a sealed batch restarted",
+        "round: sites left out",
+        "round: sparse ring",
+        "withdrew: KeysLost",
+        "withdrew: UpdateLost",
+    ];
+    for path in rare {
+        assert!(summary.coverage.seeds_reaching(path) > 0, "no seed reached {path}:\n{summary}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly_and_no_two_seeds_are_alike() {
+    let run = |seed, narrate| runner(None).run(seed, narrate);
+    let runs = [0, 1, 2].map(|seed| run(seed, true));
+    assert!(runs == [0, 1, 2].map(|seed| run(seed, true)));
+    assert_ne!(runs[0].fingerprint, runs[1].fingerprint);
+    // A sweep tells no story, and a replay does.
+    assert_eq!(runs.map(|run| run.fingerprint), [0, 1, 2].map(|seed| run(seed, false).fingerprint));
+}
+
+#[test]
+fn a_failure_found_in_a_sweep_replays_exactly() {
+    let runner = runner(Some(Bug::SkippedEntry));
+    let failures = runner.sweep(0..4, 2).failures;
+    assert!(!failures.is_empty());
+    for (seed, violations) in failures {
+        assert_eq!(runner.run(seed, true).violations, violations);
+    }
+}
+
+fn runner(bug: Option<Bug>) -> Runner {
+    Runner { program: env!("CARGO_BIN_EXE_wardround-dst").into(), bug }
+}
+
+fn threads() -> usize {
+    available_parallelism().map_or(1, NonZero::get).min(8)
+}

@@ -1,0 +1,141 @@
+//! Proof that the checkers can fail: each planted bug breaks the promise that it should.
+
+use wardround_dst::Promise;
+use wardround_planted::Bug;
+
+use crate::{runner, threads};
+
+#[test]
+fn a_skipped_entry_breaks_agreement() {
+    assert_caught(Bug::SkippedEntry, Promise::Agreement);
+}
+
+#[test]
+fn a_mean_added_to_an_old_version_is_a_wrong_model() {
+    assert_caught(Bug::StaleBase, Promise::Mean);
+}
+
+#[test]
+fn an_upload_added_twice_makes_honest_sites_look_hostile() {
+    assert_caught(Bug::AddedTwice, Promise::Honesty);
+}
+
+#[test]
+fn a_receipt_ahead_of_the_log_breaks_counting() {
+    assert_caught(Bug::EarlyReceipt, Promise::Counting);
+}
+
+#[test]
+fn a_batch_that_is_not_kept_is_missed() {
+    assert_caught(Bug::BatchNotKept, Promise::BatchesKept);
+}
+
+#[test]
+fn a_batch_that_is_not_written_before_the_seal_is_missed() {
+    assert_caught(Bug::BatchNotWritten, Promise::SealKept);
+}
+
+#[test]
+fn a_file_that_is_not_written_is_missed() {
+    assert_caught(Bug::FileNotWritten, Promise::FilesKept);
+}
+
+#[test]
+fn a_lost_audit_line_fails_verification_and_breaks_the_chain() {
+    assert_caught(Bug::LostAuditLine, Promise::Audit);
+    assert_caught(Bug::LostAuditLine, Promise::Chain);
+}
+
+#[test]
+fn a_pledge_that_is_not_stored_masks_two_updates_alike() {
+    assert_caught(Bug::UnsyncedPledge, Promise::Pledges);
+}
+
+#[test]
+fn giving_both_shares_breaks_a_pledge_and_bares_a_site() {
+    assert_caught(Bug::BothShares, Promise::Pledges);
+    assert_caught(Bug::BothShares, Promise::Privacy);
+}
+
+#[test]
+fn giving_an_absent_sites_vote_seed_breaks_a_pledge_and_bares_its_votes() {
+    assert_caught(Bug::AllVoteSeeds, Promise::Pledges);
+    assert_caught(Bug::AllVoteSeeds, Promise::Privacy);
+}
+
+#[test]
+fn self_seeds_that_come_before_the_log_has_opened_the_sum_break_privacy() {
+    assert_caught(Bug::EarlySelfSeeds, Promise::Privacy);
+}
+
+#[test]
+fn secrets_that_serve_a_second_round_break_privacy() {
+    assert_caught(Bug::StaleSecrets, Promise::Privacy);
+}
+
+#[test]
+fn a_site_that_does_not_send_again_stalls_the_study() {
+    assert_caught(Bug::NoResend, Promise::Progress);
+}
+
+#[test]
+fn a_log_that_is_not_synced_forks_after_a_power_cut() {
+    assert_caught(Bug::LogNotSynced, Promise::Agreement);
+}
+
+#[test]
+fn a_node_that_skips_the_recovery_gate_forks_the_log() {
+    assert_caught(Bug::NoGate, Promise::Agreement);
+}
+
+#[test]
+fn a_refusal_without_an_audit_line_breaks_counting() {
+    assert_caught(Bug::RefusalNotLogged, Promise::Counting);
+}
+
+#[test]
+fn an_upload_accepted_twice_breaks_counting() {
+    assert_caught(Bug::DuplicateCounted, Promise::Counting);
+}
+
+#[test]
+fn a_batch_without_copies_is_missed() {
+    assert_caught(Bug::BatchWithoutCopies, Promise::BatchesKept);
+}
+
+#[test]
+fn a_seal_below_the_quorum_fails_verification() {
+    assert_caught(Bug::SealedBelowQuorum, Promise::Audit);
+}
+
+#[test]
+fn a_version_on_one_disk_is_missed() {
+    assert_caught(Bug::OneCopy, Promise::FilesKept);
+}
+
+#[test]
+fn a_model_that_is_not_synced_is_missed() {
+    assert_caught(Bug::ModelNotSynced, Promise::FilesKept);
+}
+
+#[test]
+fn a_model_served_before_it_is_saved_breaks_the_chain() {
+    assert_caught(Bug::ModelServedBeforeSaved, Promise::Chain);
+}
+
+#[test]
+fn an_upload_without_masks_makes_honest_sites_look_hostile() {
+    assert_caught(Bug::UploadNotMasked, Promise::Honesty);
+}
+
+/// Stops soon after the first seed that shows it, which is usually among the first few.
+fn assert_caught(bug: Bug, promise: Promise) {
+    let (runner, threads) = (runner(Some(bug)), threads());
+    let sweeps = (0..1_000).step_by(threads).map(|first| first..(first + threads as u64).min(1_000));
+    let mut failures = sweeps.flat_map(|seeds| runner.sweep(seeds, threads).failures);
+    let found = failures.find_map(|(seed, violations)| {
+        violations.into_iter().find(|violation| violation.promise == promise).map(|it| (seed, it))
+    });
+    let (seed, violation) = found.unwrap_or_else(|| panic!("{bug:?} never broke {promise:?}"));
+    println!("caught  {bug:?} by seed {seed}: {violation}");
+}
