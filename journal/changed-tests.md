@@ -220,3 +220,9 @@ Each seed draws the plan that it drew before, with four additions at its end, bu
 | The ten patches in `scripts/plants` are fail points. `scripts/planted-bugs` plays the same runs, and expects the same rules. | `onecopy` and `nogate` are now spelled `one-copy` and `no-gate`. |
 | A run ends only once what the storm held up has arrived, and every node is up to date, even if the study waits for a waiver. | The first form of the new check of exports failed seed 1753, because it asked a node whose disk still hung. That node gave its log up to the last checkpoint, as it should without a majority. |
 | The test of seed 2756 is unchanged, but it no longer shows what its name says. | That seed had stopped reaching an inquest before this change. `dst/tests/inquest/excuses.rs` and `ledger/tests/ledger/waits.rs` test excuses by script. |
+
+## The simulator's operator after a rotation
+
+`key_rotation.toml` stalled once after its first rotation, and the fault was the simulator's. It renewed the operator's certificate by making one request after the rotation, and that renewal did not happen.
+One node applied the rotation a quarter of a second after the others, so it probably answered that request. The simulator was then refused the audit log for good, never saw round 4 begin, and held all sites back.
+It now renews whenever it is refused. The scenario, its seed and its expectations are unchanged. This has yet to be checked by someone else.

@@ -92,8 +92,6 @@ async fn rotate_key(stage: &Stage, root: &mut Root) -> anyhow::Result<()> {
         stage.wiring.with_newcomers().into_iter().map(|node| node.id).filter(|id| !removed.contains(id));
     let anchor = last_checkpoint(stage).await?.into();
     stage.operate(Operation::RotateKey(Box::new(root.rotate(nodes, anchor)))).await?;
-    // Any request through the client renews the operator's certificate, which the lookout uses without renewing it.
-    stage.operator.cluster().await?;
     Ok(())
 }
 

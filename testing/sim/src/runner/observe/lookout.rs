@@ -9,7 +9,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use wardround_client::{Error, Node};
-use wardround_protocol::{AuditQuery, Line, Status};
+use wardround_protocol::{AuditQuery, Line, Refusal, Status};
 
 use crate::record::{Reply, Request};
 use crate::runner::stage::Stage;
@@ -93,7 +93,13 @@ impl Watcher {
         let mut gap = LONGEST_GAP;
         loop {
             let _ = timeout(PATIENCE, self.read_new_lines()).await;
-            match timeout(PATIENCE, self.node.status()).await {
+            let status = timeout(PATIENCE, self.node.status()).await;
+            if let Ok(Err(Error::Refused { reason: Refusal::CertificateExpired, .. })) = status {
+                // A rotation of the cluster key ends every certificate. The operator's client renews its own when it is
+                // refused, which a request to one node does not. If this reaches a node that lags, the next look tries again.
+                let _ = timeout(PATIENCE, self.stage.operator.cluster()).await;
+            }
+            match status {
                 Ok(Ok(status)) => self.view.lock().statuses.insert(self.node.id(), status),
                 _ => self.view.lock().statuses.remove(&self.node.id()),
             };
