@@ -5,7 +5,8 @@ use std::str::FromStr;
 
 use rustix::process::{Signal, set_parent_process_death_signal};
 use wardround_coordinator::{Config, UpkeepConfig};
-use wardround_disk::{Disk, faulty};
+use wardround_disk::Disk;
+use wardround_faulty_disk as faulty;
 use wardround_identity::{Kit, NodeAddress, Terms};
 
 use crate::control::Role;

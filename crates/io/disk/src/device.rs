@@ -5,7 +5,8 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::{fs, io};
 
-pub(crate) trait Device: Debug + Send + Sync {
+/// What a [`Disk`](crate::Disk) writes through. The product always uses [`Plain`].
+pub trait Device: Debug + Send + Sync {
     /// Opens a file for reading and writing, creating it if it is missing.
     fn open_or_create(&self, path: &Path) -> io::Result<fs::File>;
     fn write_at(&self, file: &fs::File, offset: u64, bytes: &[u8]) -> io::Result<()>;
@@ -18,7 +19,7 @@ pub(crate) trait Device: Debug + Send + Sync {
 
 /// The operating system's file system, as it is.
 #[derive(Debug)]
-pub(crate) struct Plain;
+pub struct Plain;
 
 impl Device for Plain {
     fn open_or_create(&self, path: &Path) -> io::Result<fs::File> {

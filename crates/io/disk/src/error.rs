@@ -5,7 +5,8 @@ use std::path::Path;
 
 use rustix::io::Errno;
 
-pub(crate) trait Explain<T> {
+/// Adds to an error what was being done, to which file, and what to do about it.
+pub trait Explain<T> {
     fn explain(self, action: &str, path: &Path) -> io::Result<T>;
 }
 

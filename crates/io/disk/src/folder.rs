@@ -116,7 +116,8 @@ impl Disk {
         written.and_then(|()| self.sync_dir())
     }
 
-    pub(crate) fn open_on(path: &Path, device: Arc<dyn Device>) -> io::Result<Self> {
+    /// Like [`Self::open`], with every change going through `device`.
+    pub fn open_on(path: &Path, device: Arc<dyn Device>) -> io::Result<Self> {
         let path = std::path::absolute(path).explain("find", path)?;
         Ok(Self::on(Arc::new(Local::lock(&path, device)?), path))
     }

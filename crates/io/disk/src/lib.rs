@@ -2,12 +2,10 @@
 //!
 //! Killing a process loses nothing that it wrote, since the kernel still holds it, so a missing fsync passes
 //! every ordinary crash test. All durable writes therefore go through a [`Disk`], whose device can be swapped
-//! for one that really forgets: see [`faulty`].
+//! for one that really forgets: see `testing/faulty-disk`.
 //!
 //! The rules are those of POSIX: a file's bytes are durable after [`File::sync`], and its name after
 //! [`Disk::sync_dir`]. Every call blocks.
-
-pub mod faulty;
 
 mod device;
 mod error;
@@ -16,6 +14,8 @@ mod folder;
 mod local;
 mod volume;
 
+pub use device::{Device, Plain};
+pub use error::Explain;
 pub use file::File;
 pub use folder::Disk;
 pub use volume::{OpenFile, Volume};

@@ -21,7 +21,8 @@ use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
 use tokio_util::task::TaskTracker;
 use tracing::Instrument;
-use wardround_disk::{Disk, faulty};
+use wardround_disk::Disk;
+use wardround_faulty_disk as faulty;
 use wardround_identity::{Approvals, Kit};
 use wardround_site::Agent;
 

@@ -123,7 +123,7 @@ async fn a_torn_last_line_is_dropped_and_its_receipt_fetched_again() {
     rig.cut_power().await;
     let whole = fs::read(rig.path("receipts.jsonl")).unwrap();
     fs::write(rig.path("receipts.jsonl"), &whole[..100]).unwrap();
-    wardround_disk::faulty::forget(rig.path("")).unwrap();
+    wardround_faulty_disk::forget(rig.path("")).unwrap();
     rig.boot();
     rig.until(|_| fs::read(rig.path("receipts.jsonl")).unwrap() == whole).await;
 }

@@ -8,7 +8,7 @@ use tempfile::TempDir;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
-use wardround_disk::faulty;
+use wardround_faulty_disk as faulty;
 use wardround_identity::{Approvals, Digest};
 use wardround_protocol::{Cursor, Notice, Receipt, SiteMessage, Stage, WithdrawalCause};
 use wardround_site::{Agent, Stopped};

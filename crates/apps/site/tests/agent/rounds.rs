@@ -175,7 +175,7 @@ async fn a_damaged_or_foreign_state_folder_stops_the_site() {
 #[tokio::test(start_paused = true)]
 async fn a_site_that_cannot_store_its_keys_does_not_send_them() {
     let (mut rig, _) = Rig::running().await;
-    wardround_disk::faulty::set_full(rig.path(""), true).unwrap();
+    wardround_faulty_disk::set_full(rig.path(""), true).unwrap();
     rig.announce(Stage::Keys, [rig.play.invitation()]);
     assert!(matches!(rig.exit().await, Err(Stopped::Disk(_))));
     assert_eq!(rig.state().messages, []);

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use proptest::prelude::*;
 use wardround_audit::{Rewound, Store};
-use wardround_disk::faulty;
+use wardround_faulty_disk as faulty;
 
 use crate::{log, snapshot, text};
 

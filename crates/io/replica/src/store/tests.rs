@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tempfile::TempDir;
 use tokio::runtime::Handle;
-use wardround_disk::faulty;
+use wardround_faulty_disk as faulty;
 
 use super::file::{CURRENT, DAMAGED};
 use super::*;

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use wardround_disk::faulty;
+use wardround_faulty_disk as faulty;
 
 use crate::rig::{A_WHILE, Cluster, Command};
 

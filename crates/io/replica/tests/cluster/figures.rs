@@ -4,7 +4,7 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use wardround_disk::faulty;
+use wardround_faulty_disk as faulty;
 
 use crate::rig::{Cluster, Command};
 

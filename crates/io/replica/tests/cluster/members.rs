@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use wardround_disk::faulty;
+use wardround_faulty_disk as faulty;
 use wardround_replica::{Config, Machine, NodeId, seed};
 
 use crate::rig::Cluster;

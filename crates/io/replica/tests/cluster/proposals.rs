@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use wardround_disk::faulty;
+use wardround_faulty_disk as faulty;
 use wardround_replica::{MAX_COMMAND_BYTES, Status, Unavailable};
 
 use crate::rig::{Cluster, Command};

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use wardround_disk::faulty;
+use wardround_faulty_disk as faulty;
 use wardround_replica::{Config, NodeId};
 
 use crate::rig::{A_WHILE, Backup, Cluster, Command};

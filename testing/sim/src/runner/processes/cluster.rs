@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Context;
 use futures::future::join_all;
 use tokio::sync::Mutex;
-use wardround_disk::faulty;
+use wardround_faulty_disk as faulty;
 use wardround_identity::NodeAddress;
 
 use super::disks;

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::Context;
-use wardround_disk::faulty;
+use wardround_faulty_disk as faulty;
 
 use crate::scenario::DiskOnReturn;
 

@@ -12,7 +12,7 @@ use tokio::net::TcpListener;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
-use wardround_disk::faulty;
+use wardround_faulty_disk as faulty;
 
 use super::disks;
 use super::process::{Process, Usage};

@@ -14,7 +14,7 @@ use tempfile::TempDir;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
-use wardround_disk::faulty;
+use wardround_faulty_disk as faulty;
 use wardround_replica::{Config, NodeId, Replica, Status};
 
 pub use self::machine::{Command, List, Witness};

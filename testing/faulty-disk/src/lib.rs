@@ -13,11 +13,10 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use wardround_disk::{Device, Disk, Explain, Plain};
+
 use self::bytes::ByteJournal;
 use self::names::NameJournal;
-use crate::Disk;
-use crate::device::{Device, Plain};
-use crate::error::Explain;
 
 /// Like [`Disk::open`]. What an earlier process left unsynced stays unsynced, as it would in the kernel's cache.
 pub fn open(path: impl AsRef<Path>) -> io::Result<Disk> {

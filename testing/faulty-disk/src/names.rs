@@ -8,9 +8,9 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use parking_lot::Mutex;
+use wardround_disk::{Device, Plain};
 
 use super::unless_missing;
-use crate::device::{Device, Plain};
 
 #[derive(Debug)]
 pub(super) struct NameJournal {

@@ -10,9 +10,9 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use parking_lot::{Mutex, MutexGuard};
+use wardround_disk::{Device, Plain};
 
 use super::unless_missing;
-use crate::device::{Device, Plain};
 
 const PAIR_BYTES: u64 = 16;
 /// Enough that a long write to one file seldom delays another.

@@ -2,7 +2,8 @@ use std::io::{ErrorKind, Result};
 use std::path::PathBuf;
 
 use tempfile::TempDir;
-use wardround_disk::{Disk, faulty};
+use wardround_disk::Disk;
+use wardround_faulty_disk as faulty;
 
 fn folder() -> Result<(TempDir, PathBuf)> {
     let root = tempfile::tempdir()?;

@@ -5,7 +5,8 @@ use std::io::{BufRead, BufReader, Result, Write};
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use wardround_disk::{Disk, faulty};
+use wardround_disk::Disk;
+use wardround_faulty_disk as faulty;
 
 const FOLDER: &str = "WARDROUND_VICTIM_FOLDER";
 const TEST: &str = "wherever_the_kill_lands_each_file_is_as_of_a_sync";
