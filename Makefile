@@ -14,7 +14,7 @@ demo: .venv-demo/ready
 # Needs a quiet machine with about 64 GB of memory. `BENCH=--help` lists the options.
 # Without any, it ends with the cost of recovery.
 bench:
-	cargo build --release --locked -p wardround -p wardround-yardstick
+	cargo build --release --locked -p wardround -p wardround-sim -p wardround-yardstick
 	$(PYTHON) bench/run.py $(CARGO_TARGET_DIR)/release $(BENCH)
 	$(if $(BENCH),,cargo run --release --locked -p wardround-secagg --example costs)
 
@@ -38,7 +38,7 @@ lint-python: .venv/ready
 	.venv/bin/ruff check
 	.venv/bin/mypy
 
-# Every suite names the whole workspace, so that all share this one build. It makes the command too.
+# Every suite names the whole workspace, so that all share this one build. It makes both programs too.
 CARGO_TEST = cargo test --workspace --locked
 built:
 	$(CARGO_TEST) --no-run

@@ -64,9 +64,8 @@ def reason(reply: Reply) -> str | None:
 
 def test_it_is_valid_openapi_and_lists_every_refusal():
     openapi_spec_validator.validate(SPEC)
-    source = (
-        (ROOT / "crates/core/protocol/src/refusal.rs").read_text().split("pub enum Refusal {")[1].split("\n}")[0]
-    )
+    file = ROOT / "crates/core/protocol/src/refusal.rs"
+    source = file.read_text().split("pub enum Refusal {")[1].split("\n}")[0]
     described = [name.title().replace("_", "") for name in SPEC["components"]["schemas"]["Refusal"]["enum"]]
     assert described == re.findall(r"^    (\w+),$", source, re.MULTILINE)
 

@@ -5,26 +5,24 @@
 #[macro_use(eprintln, print, println)]
 extern crate anstream;
 
-#[cfg(target_os = "linux")]
-mod allocator;
 mod commands;
-mod files;
-mod output;
 mod session;
 
-use std::io::{self, IsTerminal};
 use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 use tokio::runtime::{Builder, Runtime};
-use tracing_subscriber::EnvFilter;
+use wardround_program::output::Output;
 
 use crate::commands::{
-    alliance, approve, audit, cluster, completions, dashboard, dev, doctor, enrol, fleet, model, node, plan,
-    roster, sim, site, status, study,
+    alliance, approve, audit, cluster, completions, dashboard, dev, doctor, enrol, model, node, plan, roster,
+    sim, site, status, study,
 };
-use crate::output::Output;
+
+#[cfg(target_os = "linux")]
+#[global_allocator]
+static ALLOCATOR: wardround_program::allocator::HugePages = wardround_program::allocator::HugePages;
 
 /// Hospitals train one model together, and every patient record stays on site.
 #[derive(Parser)]
@@ -82,30 +80,14 @@ enum Command {
     /// Play a scenario against real processes, to test faults or to try a study before running it
     Sim(sim::Args),
     /// Help a simulation that runs on several machines
-    #[command(subcommand)]
-    Fleet(fleet::Command),
+    Fleet(sim::Args),
     /// Print the script that lets a shell complete these commands
     Completions(completions::Args),
-    #[command(hide = true)]
-    SimChild { child: wardround_sim::Child },
 }
 
 fn main() -> ExitCode {
-    #[cfg(target_os = "linux")]
-    allocator::limit_hoarding();
     let Cli { command, output } = Cli::parse();
-    start_logging();
-    match runtime(&command).and_then(|runtime| runtime.block_on(run(command, output))) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            if logs_json() {
-                tracing::error!("{error:#}");
-            } else {
-                eprintln!("error: {error:#}");
-            }
-            ExitCode::FAILURE
-        }
-    }
+    wardround_program::main(|| runtime(&command)?.block_on(run(command, output)))
 }
 
 async fn run(command: Command, output: Output) -> Result<()> {
@@ -125,10 +107,8 @@ async fn run(command: Command, output: Output) -> Result<()> {
         Command::Enrol(command) => enrol::run(command, output),
         Command::Alliance(command) => alliance::run(command, output),
         Command::Plan(args) => plan::run(&args, output),
-        Command::Sim(args) => sim::run(args, output).await,
-        Command::Fleet(command) => fleet::run(command).await,
+        Command::Sim(_) | Command::Fleet(_) => sim::hand_over(),
         Command::Completions(args) => completions::run(args, Cli::command()),
-        Command::SimChild { child } => child.run().await,
     }
 }
 
@@ -136,24 +116,7 @@ async fn run(command: Command, output: Output) -> Result<()> {
 fn runtime(command: &Command) -> Result<Runtime> {
     let mut builder = match command {
         Command::Site(_) => Builder::new_current_thread(),
-        Command::SimChild { child } if child.hosts_sites() => Builder::new_current_thread(),
         _ => Builder::new_multi_thread(),
     };
     Ok(builder.enable_all().build()?)
-}
-
-fn start_logging() {
-    let filter = EnvFilter::try_from_env("WARDROUND_LOG")
-        .unwrap_or_else(|_| "warn,openraft=off,wardround=info".into());
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
-    let logs = logs.with_writer(io::stderr).log_internal_errors(false);
-    if logs_json() {
-        logs.json().flatten_event(true).init();
-    } else {
-        logs.with_ansi(io::stderr().is_terminal()).init();
-    }
-}
-
-fn logs_json() -> bool {
-    std::env::var("WARDROUND_LOG_FORMAT").is_ok_and(|format| format == "json")
 }

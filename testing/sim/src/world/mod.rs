@@ -6,7 +6,7 @@ mod boost;
 mod cast;
 mod draws;
 mod task;
-pub mod timing;
+mod timing;
 mod updates;
 
 use std::time::Duration;

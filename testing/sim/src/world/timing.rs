@@ -1,4 +1,4 @@
-//! How long training and transfers take. `wardround plan` forecasts with the same two laws.
+//! How long training and transfers take. The forecast of `wardround plan` assumes the same two laws.
 
 /// The 99th percentile of the standard normal distribution.
 const Z_99: f64 = 2.326_347_874;

@@ -11,10 +11,9 @@ use wardround_identity::{
     Admission, EnrolmentRequest, Kit, Name, NodeAddress, PublicKey, Role, Root, Rotation, RoundTrip, Signed,
     Terms, Time,
 };
+use wardround_program::files;
+use wardround_program::output::Output;
 use wardround_protocol::{Checkpoint, Event, Line};
-
-use crate::files;
-use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

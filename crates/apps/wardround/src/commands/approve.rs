@@ -7,11 +7,10 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use wardround_identity::{Approvals, Kit, Name, Role, Signed};
 use wardround_model::UpdateLimits;
+use wardround_program::files;
+use wardround_program::output::Output;
 use wardround_protocol::{Charter, Recipe};
 use wardround_secagg::encoding::ClipNorm;
-
-use crate::files;
-use crate::output::Output;
 
 #[derive(clap::Args)]
 #[command(

@@ -6,8 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, ensure};
 use tokio::net::TcpListener;
 use wardround_identity::{Kit, Role};
-
-use crate::output::Output;
+use wardround_program::output::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -12,11 +12,11 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use wardround_identity::{Name, Time};
 use wardround_local::{LocalAlliance, Plan, Replica, free_ports};
+use wardround_program::files;
+use wardround_program::output::Output;
 use wardround_protocol::{Definition, StudyFile};
 
 use crate::commands::alliance;
-use crate::files;
-use crate::output::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

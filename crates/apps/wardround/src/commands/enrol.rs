@@ -6,10 +6,10 @@ use anyhow::{Result, anyhow, ensure};
 use serde_json::json;
 use wardround_disk::Disk;
 use wardround_identity::{Admission, EnrolmentRequest, Kit, Name, NodeAddress, PublicKey};
+use wardround_program::files;
+use wardround_program::output::Output;
 
 use crate::commands::alliance::read_rotation;
-use crate::files;
-use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -9,7 +9,6 @@ pub mod dashboard;
 pub mod dev;
 pub mod doctor;
 pub mod enrol;
-pub mod fleet;
 pub mod model;
 pub mod node;
 pub mod plan;

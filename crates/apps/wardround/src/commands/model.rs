@@ -4,9 +4,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use serde_json::json;
+use wardround_program::files;
+use wardround_program::output::{self, Output};
 
-use crate::files;
-use crate::output::{self, Output};
 use crate::session::Session;
 
 #[derive(clap::Subcommand)]

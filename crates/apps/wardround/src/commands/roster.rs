@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use serde_json::json;
 use wardround_identity::{Membership, Name, Role};
+use wardround_program::output::Output;
 use wardround_protocol::{Operation, Refusal, SiteStatus, Turnout};
 
 use crate::commands::alliance::Staff;
 use crate::commands::cluster;
 use crate::commands::enrol::read_admission;
-use crate::output::Output;
 use crate::session::Session;
 
 #[derive(clap::Subcommand)]

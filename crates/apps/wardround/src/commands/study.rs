@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, ensure};
 use serde_json::json;
 use wardround_identity::{Name, Root, Signed, Time};
+use wardround_program::files;
+use wardround_program::output::{self, Output};
 use wardround_protocol::{Charter, Definition, NewStudy, Operation, Restoration, RetryWaiver, StudyFile};
 
 use crate::commands::approve;
 use crate::commands::weight_cap::TypicalSite;
-use crate::files;
-use crate::output::{self, Output};
 use crate::session::Session;
 
 #[derive(clap::Subcommand)]

@@ -6,9 +6,9 @@ use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use serde::Deserialize;
 use wardround_identity::Name;
+use wardround_program::output;
 
 use super::each_line;
-use crate::output;
 use crate::session::Session;
 
 #[derive(clap::Args)]

@@ -5,9 +5,9 @@ mod export;
 mod verify;
 
 use anyhow::Result;
+use wardround_program::output::Output;
 
 pub use self::download::each_line;
-use crate::output::Output;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -8,8 +8,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use wardround_audit::{Evidence, Report, verify};
 use wardround_identity::{Kit, PublicKey};
-
-use crate::output::Output;
+use wardround_program::output::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

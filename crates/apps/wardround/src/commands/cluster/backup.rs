@@ -12,11 +12,11 @@ use wardround_client::Client;
 use wardround_coordinator::backup::{self, AUDIT, LEDGER, MODELS, Snapshot};
 use wardround_disk::Disk;
 use wardround_identity::{Digest, Kit};
+use wardround_program::files;
+use wardround_program::output::{Output, progress};
 use wardround_protocol::Version;
 
 use crate::commands::audit::each_line;
-use crate::files;
-use crate::output::{Output, progress};
 use crate::session::Session;
 
 /// The snapshot is at most two models' worth of optimizer state, and a few megabytes more.

@@ -10,10 +10,10 @@ use serde_json::json;
 use tokio::time::sleep;
 use wardround_client::{Client, Error};
 use wardround_identity::NodeAddress;
+use wardround_program::output::Output;
 use wardround_protocol::{ClusterStatus, NodeChange, NodeStatus, Operation};
 
 use crate::commands::alliance::read_rotation;
-use crate::output::Output;
 use crate::session::Session;
 
 #[derive(clap::Subcommand)]

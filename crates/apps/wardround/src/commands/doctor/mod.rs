@@ -13,9 +13,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use wardround_identity::{Name, Role};
+use wardround_program::output::Output;
 
 use self::finding::{Finding, Level};
-use crate::output::Output;
 
 #[derive(clap::Args)]
 #[command(after_help = "Give it what you give `wardround site`. It exits 1 if it finds a problem.")]

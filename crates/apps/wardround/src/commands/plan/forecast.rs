@@ -7,7 +7,6 @@ use rand::{RngExt, SeedableRng};
 use rand_distr::StandardNormal;
 use serde::Serialize;
 use wardround_secagg::{MAX_HOLDERS, Ring, threshold};
-use wardround_sim::world::timing::{self, transfer_s};
 
 use super::{Args, Link};
 
@@ -147,7 +146,7 @@ impl<'a> Model<'a> {
             .expect("there is a link, and its weight is positive");
         let download = transfer_s(self.down_bytes, down_mbit).max(all_downloads);
         let transfers = download + transfer_s(self.up_bytes, up_mbit) + ROUND_TRIPS.0 * rtt_ms / 1e3;
-        let whole = timing::training_s(*training_s, *p99_over_median, rng.sample(StandardNormal));
+        let whole = lognormal_training_s(*training_s, *p99_over_median, rng.sample(StandardNormal));
         transfers
             + if *time_boxed { whole.min((training_s - transfers).max(training_s / 4.0)) } else { whole }
     }
@@ -163,6 +162,17 @@ impl<'a> Model<'a> {
             + 2.0 * transfer_s(self.up_bytes, node_mbit)
             + self.up_bytes / DISK_BYTES_PER_S
     }
+}
+
+/// The training time of a site that is `deviations` standard deviations slower than the median.
+fn lognormal_training_s(median_s: f64, p99_over_median: f64, deviations: f64) -> f64 {
+    /// The 99th percentile of the standard normal distribution.
+    const Z_99: f64 = 2.326_347_874;
+    median_s * (p99_over_median.ln() / Z_99 * deviations).exp()
+}
+
+fn transfer_s(bytes: f64, mbit: f64) -> f64 {
+    bytes * 8.0 / (mbit * 1e6)
 }
 
 #[cfg(test)]

@@ -6,11 +6,11 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
+use wardround_program::output::Output;
 use wardround_protocol::{MAX_COLLUDERS, MAX_INVITED, usual_colluders};
 
 use self::forecast::Forecast;
 use crate::commands::weight_cap::{HeaviestSite, TypicalSite};
-use crate::output::Output;
 
 #[derive(Clone, clap::Args)]
 pub struct Args {

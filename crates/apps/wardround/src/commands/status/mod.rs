@@ -8,11 +8,11 @@ use anyhow::{Result, bail};
 use console::Term;
 use serde::Serialize;
 use wardround_client::{Client, Error};
+use wardround_program::output::{self, Output};
 use wardround_protocol::{NodeStatus, Stage, Status};
 
 use self::waiting::Waiting;
 use crate::commands::cluster;
-use crate::output::{self, Output};
 use crate::session::Session;
 
 #[derive(clap::Args)]

@@ -8,7 +8,7 @@ use std::sync::Mutex;
 
 use serde_json::Value;
 
-const SCENARIOS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../scenarios");
+const SCENARIOS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios");
 
 #[test]
 fn a_study_survives_dropouts_at_every_moment_and_its_leaders_death() {
@@ -206,7 +206,7 @@ fn pass_and_read(scenario: &str, file: &str) -> (Value, Vec<Value>) {
 fn play(scenario: &Path, options: &[&Path]) -> (Output, Value) {
     static TURN: Mutex<()> = Mutex::new(());
     let (_turn, report) = (TURN.lock(), tempfile::NamedTempFile::new().unwrap());
-    let mut command = Command::new(env!("CARGO_BIN_EXE_wardround"));
+    let mut command = Command::new(env!("CARGO_BIN_EXE_wardround-sim"));
     let output =
         command.arg("sim").arg(scenario).args(options).arg("--report").arg(report.path()).output().unwrap();
     (output, serde_json::from_reader(report).unwrap_or_default())

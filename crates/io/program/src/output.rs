@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::io;
 
+use anstream::println;
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;

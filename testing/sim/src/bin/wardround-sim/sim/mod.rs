@@ -10,10 +10,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use wardround_identity::Root;
+use wardround_program::files;
+use wardround_program::output::Output;
 use wardround_sim::{Fleet, Launcher, RandomScenario, Report, Venue};
-
-use crate::files;
-use crate::output::Output;
 
 #[derive(clap::Args)]
 pub struct Args {

@@ -1,0 +1,45 @@
+//! What the `wardround` and `wardround-sim` programs share, so that they print, log and allocate alike.
+
+#[cfg(target_os = "linux")]
+pub mod allocator;
+pub mod files;
+pub mod output;
+
+use std::io::{self, IsTerminal};
+use std::process::ExitCode;
+
+use anstream::eprintln;
+use anyhow::Result;
+use tracing_subscriber::EnvFilter;
+
+/// Sets up the allocator and the log, runs the program's `body`, and reports its error if it fails.
+///
+/// Call it before any thread starts.
+pub fn main(body: impl FnOnce() -> Result<()>) -> ExitCode {
+    #[cfg(target_os = "linux")]
+    allocator::limit_hoarding();
+    start_logging();
+    let Err(error) = body() else { return ExitCode::SUCCESS };
+    if logs_json() {
+        tracing::error!("{error:#}");
+    } else {
+        eprintln!("error: {error:#}");
+    }
+    ExitCode::FAILURE
+}
+
+fn start_logging() {
+    let filter = EnvFilter::try_from_env("WARDROUND_LOG")
+        .unwrap_or_else(|_| "warn,openraft=off,wardround=info".into());
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
+    let logs = logs.with_writer(io::stderr).log_internal_errors(false);
+    if logs_json() {
+        logs.json().flatten_event(true).init();
+    } else {
+        logs.with_ansi(io::stderr().is_terminal()).init();
+    }
+}
+
+fn logs_json() -> bool {
+    std::env::var("WARDROUND_LOG_FORMAT").is_ok_and(|format| format == "json")
+}
