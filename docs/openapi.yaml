@@ -550,13 +550,14 @@ components:
             - {type: object, properties: {fixed: {type: number}}}
             - {type: object, properties: {median: {type: object, properties: {floor: {type: number}, ceiling: {type: number}}}}}
     RetryWait:
-      description: Why the retry rule lets no round start. Only operators and auditors are told. The last three come only with `sites`.
+      description: Why the retry rule holds the study up. Only operators and auditors are told. The last four come only with `sites`.
       type: object
       properties:
         for: {enum: [sites, waiver_after_backup]}
         restored_at: {$ref: "#/components/schemas/Count"}
         missing: {type: array, items: {$ref: "#/components/schemas/Name"}}
-        answers_due: {$ref: "#/components/schemas/MaybeCount"}
+        failing: {type: array, items: {$ref: "#/components/schemas/Name"}}
+        deadline: {$ref: "#/components/schemas/MaybeCount"}
         exposed: {type: array, items: {$ref: "#/components/schemas/Name"}}
     Metrics:
       description: An evaluation pooled over three sites or more.

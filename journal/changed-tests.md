@@ -226,3 +226,12 @@ Each seed draws the plan that it drew before, with four additions at its end, bu
 `key_rotation.toml` stalled once after its first rotation, and the fault was the simulator's. It renewed the operator's certificate by making one request after the rotation, and that renewal did not happen.
 One node applied the rotation a quarter of a second after the others, so it probably answered that request. The simulator was then refused the audit log for good, never saw round 4 begin, and held all sites back.
 It now renews whenever it is refused. The scenario, its seed and its expectations are unchanged. This has yet to be checked by someone else.
+## One deadline for every blocked retry
+
+| Test | Change |
+|---|---|
+| The deterministic simulation's progress check | A run may no longer end waiting for a waiver. Its charter's deadline is 60 s instead of a day, so that it falls within the limit of 90 s, which is unchanged. |
+| Its check of the retry rule | It leaves out the sites that `retry_deadline_passed` names, until the next version, and then looks only for what the new set exposes. With no exemption it is as before. |
+| `audit`: a site is exempted as silent only if it owes an inquest into sabotage | Replaced, because the deadline no longer depends on an inquest. The new test requires that the deadline has passed and that no sum was saved on the model. |
+| An independent review's two forged logs | The backdated line is now tried in four places. The log without `opened` also lacks `confirmed` when the reason is garbage: since the votes are opened first, a true log can have garbage with `confirmed` alone. |
+| The same review's site that boosts and leaves | It no longer asserts the inquest's cause. It and the review's recalibration would now pass without the deadline if the round opens no sum, so `test_stalls.py` also aborts an opened sum by holding a model back. |

@@ -61,5 +61,25 @@ The price of filing by generation is that a small study is bound by the rule unt
 **A waiver needs the root, and names its sites.** An operator can revoke a site and restore a version. If the same operator could waive the rule, the two saved versions would give that site's update. For the same reason a revoked
 site keeps its protection. A cluster that is restored from a backup cannot know what was opened since, so it needs a waiver too.
 
-**Silence has a deadline.** A site that sends garbage and never answers the inquest is not convicted, so it stayed protected, and could hold a small study for ever. The charter now sets a deadline. The default is a day, which is a judgement:
-an honest site that is offline for that long cannot be told from a guilty one. The leader uses the exemption only if that frees the study. The deadline runs on the nodes' wall clocks, so that a new leader does not restart it.
+**The record keeps its generations, although a restore now needs the root.** We asked whether it could hold just the aborted sums of the newest model. The generations never stopped an operator ([the charter](charter.md) has the figures).
+But they stop accidents: without them, one site that drops out of a repeated step would be exposed to every reader. So they stay.
+
+## One deadline for every blocked retry
+
+**The problem.** The charter's deadline first covered only sites that ignored an inquest into sabotage. An independent review stalled a study for good in two other ways: a site was in an opened and aborted sum, and then left, or
+stayed online and declined every retry. In the second case `status` named nobody. The deterministic simulation had shown the same stall in 1.3% of its runs, and we had excused it.
+
+| Option | Verdict |
+|---|---|
+| A deadline for each kind of blocker | The next kind would be missed, as these two were. |
+| Forget the aborted sums at the deadline | The simplest. But any site that then dropped out would be exposed, and the log would name nobody. |
+| **At the deadline, exempt the sites that `status` has been naming for a waiver** | Chosen. It replaces the inquest's deadline, so the retry rule no longer looks at when inquests opened. |
+
+It applies only while every sum on the model was aborted, since only nodes have seen those. The default of a day is a judgement: an honest site that is offline cannot be told from a guilty one.
+The leader looks at who is missing when the deadline has passed, and not at how long each has been missing, because the log does not know who is online. The threat model says what that costs.
+
+In 4,000 deterministic runs (`wardround-dst --seeds 300..4300`, while it still ran a model of the node), 19 used the deadline, and all finished without a waiver.
+
+**Clocks.** The deadline runs on the nodes' wall clocks, so that a new leader does not restart it. The review made a site overdue by backdating one audit line. We first meant to have `audit verify` reject lines that are an hour out of order,
+but the simulation moves clocks by up to three days, so true logs have such lines. Instead the ledger and the verifier both count from the later of two adjacent lines' times, and a retry may not be dated before its exemption.
+A deadline that begins in the future is started again, or a clock that was ahead would hold the study for as long.

@@ -80,7 +80,7 @@ pub enum Event {
     RetryAllowed {
         waiver: Signed<RetryWaiver>,
     },
-    SilentSitesExempted {
+    RetryDeadlinePassed {
         sites: Vec<String>,
     },
     LeftOut {

@@ -67,7 +67,8 @@ impl Cast {
             max_rounds: plan.versions,
             least_training_ms: TRAINING_MS / 4,
             recipe: Recipe { optimizer: settings.optimizer, ..Recipe::default() },
-            answer_deadline_s: 86_400,
+            // Short enough for the progress check to see the study go on after it.
+            answer_deadline_s: 60,
         });
         let folder = tempfile::tempdir().expect("there is a folder for temporary files");
         let approvals = Approvals::in_kit(folder.path());

@@ -35,6 +35,8 @@ impl Coverage {
             }
             Event::Excused { .. } => self.reach("inquest: a silent site was excused"),
             Event::Voided { .. } => self.reach("round: batch voided"),
+            Event::RetryDeadlinePassed { .. } => self.reach("study: retry deadline passed"),
+            Event::RetryDeadlineRestarted => self.reach("study: retry deadline restarted"),
             Event::LeftOut { .. } => self.reach("round: sites left out"),
             Event::Saved { clipped_sites: 0, .. } => self.reach("round: saved"),
             Event::Saved { .. } => self.reach("round: saved with clipping"),

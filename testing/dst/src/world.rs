@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use rayon::ThreadPoolBuilder;
 use serde::{Deserialize, Serialize};
 use wardround_identity::Digest;
-use wardround_protocol::RetryWait;
 
 use crate::check::{self, Watch};
 use crate::env::{self, Env, Ms, Party, Phase, STEP, TICK};
@@ -68,16 +67,7 @@ fn take_over_this_thread(plan: &Plan) {
 
 impl World {
     fn run(&mut self) {
-        self.run_until(|env| {
-            env.has_settled()
-                && (env.sites_have_finished() || env.rightly_waits_for_a_waiver())
-                && env.nodes_are_up_to_date()
-        });
-        env::with(|env| {
-            if env.rightly_waits_for_a_waiver() {
-                env.coverage.reach("study: waits for a waiver");
-            }
-        });
+        self.run_until(|env| env.has_settled() && env.sites_have_finished() && env.nodes_are_up_to_date());
         self.machines[&Party::Operator].enter(|| tokio::spawn(operator::export_audit_logs()));
         self.run_until(|env| env.history.exports.len() == env.nodes.len());
     }
@@ -194,13 +184,6 @@ impl Env {
     fn sites_have_finished(&self) -> bool {
         let mut sites = self.log.ledger.roster().in_good_standing(self.true_time());
         self.study_has_ended() && sites.all(|(_, site)| self.sites[site.number as usize].has_finished)
-    }
-
-    /// The study says that no site's return would help it, and a search of all sets agrees.
-    fn rightly_waits_for_a_waiver(&self) -> bool {
-        let wait = || self.log.ledger.retry_wait(self.true_time(), |_| true);
-        matches!(wait(), Some(RetryWait::Sites { missing, .. }) if missing.is_empty())
-            && check::allows_no_set(self)
     }
 
     fn study_has_ended(&self) -> bool {

@@ -33,6 +33,12 @@ impl Audit {
         self.tail.frontier.size()
     }
 
+    /// When a deadline begins that the next line starts: at that line's time or at that of the line above, whichever
+    /// is later. So one backdated line cannot shorten it.
+    pub fn deadline_start(&self) -> Time {
+        self.at.max(self.tail.last_at)
+    }
+
     pub fn record(&mut self, event: Event) -> u64 {
         if is_planted(Bug::LostAuditLine) && matches!(event, Event::Saved { .. }) {
             return self.next_seq();

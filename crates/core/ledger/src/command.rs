@@ -134,8 +134,10 @@ pub enum Decision {
     Void(Digest),
     /// Does without these sites, so that the rest are a set that the retry rule allows.
     LeaveOut(Vec<Name>),
-    /// Between rounds: ends the retry rule's protection of the sites that have ignored an inquest for too long.
-    ExemptSilentSites,
+    /// Between rounds, once the charter's deadline for a retry has passed: the retry rule stops protecting these sites.
+    Exempt(Vec<Name>),
+    /// Between rounds: that deadline began at this time, which the leader's clock has not reached. It starts again.
+    RestartDeadline(Time),
     /// Takes no more batches. The round is sealed as soon as those that it has are stored on enough disks.
     Close,
     /// The votes let the round go on, so the holders are asked for the shares that open the sum of the updates.

@@ -238,14 +238,17 @@ impl Ledger {
         let Some(round) = self.round.as_mut().filter(|round| round.number() == number) else {
             return match decision {
                 Decision::Invite(sites) => self.invite(number, sites, audit),
-                Decision::ExemptSilentSites if number == self.last_round + 1 => {
-                    self.exempt_silent_sites(audit)
+                Decision::RestartDeadline(start) if number == self.last_round + 1 => {
+                    self.restart_deadline(start, audit)
+                }
+                Decision::Exempt(sites) if number == self.last_round + 1 => {
+                    self.exempt_after_deadline(sites, audit)
                 }
                 _ => Outcome::Moot,
             };
         };
         match decision {
-            Decision::Invite(_) | Decision::ExemptSilentSites => Outcome::Moot,
+            Decision::Invite(_) | Decision::Exempt(_) | Decision::RestartDeadline(_) => Outcome::Moot,
             Decision::FormCommittee => round.form_committee(),
             Decision::FormCohort => round.form_cohort(study, authority, audit),
             Decision::Void(batch) if round.is_sealed() && round.batches().any(|(id, _)| *id == batch) => {
@@ -278,7 +281,8 @@ impl Ledger {
     }
 
     fn invite(&mut self, number: u64, sites: Vec<Name>, audit: &mut Audit) -> Outcome {
-        let Some(study) = self.study.as_ref().filter(|study| study.wants_round()) else {
+        let may_start = |study: &&Study| study.wants_round() && study.misdated_wait(audit.at).is_none();
+        let Some(study) = self.study.as_ref().filter(may_start) else {
             return Outcome::Moot;
         };
         let suspects = self.suspects();

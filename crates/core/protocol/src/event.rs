@@ -93,11 +93,13 @@ pub enum Event {
         waiver: Signed<RetryWaiver>,
         by: Name,
     },
-    /// These sites let the charter's deadline for answering an inquest pass, and the study could not go on without
-    /// them. So the retry rule no longer protects them on this model.
-    SilentSitesExempted {
+    /// An aborted sum could not be retried safely within the charter's deadline. So the retry rule no longer protects
+    /// these sites on this model: those that block the retry, and any that must take their places.
+    RetryDeadlinePassed {
         sites: Vec<Name>,
     },
+    /// That deadline had begun in the future, by a wrong clock. It starts again, and the exemptions that it gave end.
+    RetryDeadlineRestarted,
     Invited {
         round: u64,
         base_version: u64,

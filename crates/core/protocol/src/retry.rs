@@ -20,18 +20,21 @@ pub struct RetryWaiver {
     pub after_backup: Option<Time>,
 }
 
-/// Why no round starts, although a quorum is online.
+/// Why the study stands still, although a quorum is online.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "for", rename_all = "snake_case")]
 pub enum RetryWait {
-    /// The rule allows no set of the sites that can be invited now.
+    /// The rule allows no set of the sites that can be invited now and that deliver.
     Sites {
         /// The study goes on by itself once these are online and owe no answer to an inquest. Empty if no site's
         /// return would help, as when a site of the opened sum was revoked.
         missing: Vec<Name>,
-        /// Set if the study can also go on without the sites that owe such answers, from this time.
-        answers_due: Option<Time>,
-        /// The sites that a waiver would have to name for the study to go on now.
+        /// These are online and needed, but have let retries down again and again.
+        failing: Vec<Name>,
+        /// From this time the study goes on by itself, and exposes the sites below. There is none if a sum was saved on
+        /// this model before a restore.
+        deadline: Option<Time>,
+        /// The sites that must lose the rule's protection, by the deadline or by a waiver, for the study to go on now.
         exposed: Vec<Name>,
     },
     /// The cluster was restored from a backup, so its record of opened sums may be incomplete.
@@ -44,8 +47,8 @@ impl Statement for RetryWaiver {
 
 impl fmt::Display for RetryWait {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (missing, answers_due, exposed) = match self {
-            Self::Sites { missing, answers_due, exposed } => (missing, answers_due, exposed),
+        let (missing, failing, deadline, exposed) = match self {
+            Self::Sites { missing, failing, deadline, exposed } => (missing, failing, deadline, exposed),
             Self::WaiverAfterBackup { restored_at: Time(millis) } => {
                 return write!(
                     f,
@@ -55,14 +58,18 @@ impl fmt::Display for RetryWait {
             }
         };
         let list = |sites: &[Name]| Vec::from_iter(sites.iter().map(Name::as_str)).join(", ");
-        if missing.is_empty() {
-            f.write_str("A site that a safe retry needs has left the study.")?;
-        } else {
-            write!(f, "The study waits for {}, and will then go on by itself.", list(missing))?;
+        if !failing.is_empty() {
+            write!(f, "A safe retry needs {}, whose updates keep failing to arrive. ", list(failing))?;
         }
-        if let Some(time) = answers_due {
-            write!(f, " From {time} it goes on without the sites that have not answered their inquest.")?;
+        if !missing.is_empty() {
+            write!(f, "The study waits for {}, and will then go on by itself. ", list(missing))?;
+        } else if failing.is_empty() {
+            f.write_str("A site that a safe retry needs has left the study. ")?;
         }
-        write!(f, " A retry now could expose {}, so it needs the root's waiver.", list(exposed))
+        write!(f, "A retry now could expose {}, so it needs the root's waiver", list(exposed))?;
+        match deadline {
+            Some(time) => write!(f, " until {time}. From then on the charter allows it."),
+            None => f.write_str("."),
+        }
     }
 }

@@ -26,7 +26,7 @@ pub struct Status {
     pub limits: Option<UpdateLimits>,
     pub finished: bool,
     pub paused: bool,
-    /// A quorum is online, but the retry rule lets no round start.
+    /// A quorum is online, but the retry rule lets no round start, or none finish without a site that keeps failing.
     pub retry_blocked: bool,
     /// What it waits for. This names sites, so only operators and auditors are told.
     pub retry_wait: Option<RetryWait>,

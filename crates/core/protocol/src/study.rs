@@ -37,7 +37,7 @@ pub struct Charter {
     /// No trainer is asked to stop before it has had this long. Otherwise a coordinator could silence all sites but one.
     pub least_training_ms: u64,
     pub recipe: Recipe,
-    /// A site that ignores an inquest into a spoiled round for this long can lose the retry rule's protection.
+    /// How long the retry of an opened and aborted sum waits for a site. After that it may expose the site's update.
     pub answer_deadline_s: u64,
 }
 

@@ -42,8 +42,8 @@ pub struct StudyFile {
     pub colluders: Option<u32>,
     /// A site with more samples weighs this much. It is required, and is an option only so that the error can explain it.
     pub max_samples: Option<u32>,
-    /// How long a site has to answer an inquest into a spoiled round. After that, a study that cannot go on otherwise
-    /// retries without it, which may expose that site's update. Default: a day.
+    /// How long the retry of an opened and aborted sum waits for a site that it needs. After that the study goes on
+    /// without the site, which may expose its update to the coordinator's nodes. Default: a day.
     pub answer_deadline_s: Option<u64>,
     /// How many percent longer a round may take to count 1% more sites. 0 closes at the quorum. Default: 0.5.
     pub inclusion: Option<f64>,

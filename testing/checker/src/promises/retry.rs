@@ -26,7 +26,7 @@ pub fn check<'a>(run: &'a Run, found: &mut Findings) {
     for line in &run.log.lines {
         match &line.event {
             Event::RetryAllowed { waiver } => exempt.extend(&waiver.body.sites),
-            Event::SilentSitesExempted { sites } => exempt.extend(sites),
+            Event::RetryDeadlinePassed { sites } => exempt.extend(sites),
             Event::Saved(_) => exempt.clear(),
             Event::Convicted { site } => _ = convicted.insert(site),
             Event::Reinstated { site } => _ = convicted.remove(site),

@@ -19,7 +19,6 @@ mod seal;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::retry::allows_no_set;
 use crate::env::Env;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

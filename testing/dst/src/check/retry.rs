@@ -8,54 +8,45 @@ use super::pool::Pool;
 use super::{Finding, ensure};
 use crate::env::Env;
 
+/// A set that the log calls opened binds later retries even if nothing was released.
 pub fn check(env: &Env) -> Finding {
-    opened_on_newest_model(env).map(drop)
-}
-
-/// Whether no quorum of the sites in good standing could be opened, even if all were online. It tries every set.
-///
-/// The last opened set can always be opened again, so this takes a site of it that was revoked or whose membership
-/// has ended. Going on would expose that site, so the study rightly waits for the root's waiver.
-pub fn allows_no_set(env: &Env) -> bool {
-    let opened = opened_on_newest_model(env).unwrap_or_default();
-    let roster = env.log.ledger.roster();
-    let stands = |site: usize| roster.standing(&env.cast.hospitals[site].name, env.true_time()).is_ok();
-    let sites = 0..env.plan.sites;
-    let sets = (0..1_i64 << sites.end).map(|bits| Vec::from_iter(sites.clone().map(|site| bits >> site & 1)));
-    let mut quorums = sets.filter(|set| {
-        set.iter().sum::<i64>() >= env.plan.quorum.into()
-            && sites.clone().all(|site| set[site] == 0 || stands(site))
-    });
-    !opened.is_empty() && quorums.all(|set| isolated_pair(&[&opened[..], &[set]].concat()).is_some())
-}
-
-/// Checks the rule on the way. A set that the log calls opened binds later retries even if nothing was released.
-fn opened_on_newest_model(env: &Env) -> Result<Vec<Vec<i64>>, String> {
-    let mut opened: Vec<Vec<i64>> = Vec::new();
+    let mut exempt = Vec::new();
+    let mut opened = Vec::new();
     let is_open = |round: &u64| {
         Pool::of(&env.history.rounds[round]).has_self_seeds()
             || env.history.events().any(|event| *event == Event::Opened { round: *round })
     };
     for event in env.history.events() {
         match event {
-            Event::Saved { .. } => opened.clear(),
+            Event::Saved { .. } => (opened, exempt) = Default::default(),
+            // `audit verify` checks that the deadline had passed.
+            Event::RetryDeadlinePassed { sites } => exempt.extend(sites),
+            Event::RetryDeadlineRestarted => exempt.clear(),
             Event::Sealed { round, sites } if is_open(round) => {
-                let hospitals = env.cast.hospitals.iter();
-                opened.push(hospitals.map(|hospital| sites.contains(&hospital.name).into()).collect());
-                let pair = isolated_pair(&opened);
+                opened.push(sites);
+                let names = || env.cast.hospitals.iter().map(|hospital| &hospital.name);
+                let row = |set: &&Vec<_>| {
+                    names().map(|site| (set.contains(site) && !exempt.contains(&site)).into()).collect()
+                };
+                let sets: Vec<Vec<i64>> = opened.iter().map(row).collect();
+                // Without the exempt sites, the earlier sets may isolate a pair by themselves.
+                let pair = isolated_pair(&sets, if exempt.is_empty() { 0 } else { sets.len() - 1 });
                 ensure!(pair.is_none(), "round {round} and those before it isolate sites among {pair:?}");
             }
             _ => {}
         }
     }
-    Ok(opened)
+    Ok(())
 }
 
-/// Each set has a 1 or a 0 for each site.
-fn isolated_pair(sets: &[Vec<i64>]) -> Option<[usize; 2]> {
+/// A pair of which the sets reveal more than the first `known` of them do. Each set has a 1 or a 0 for each site.
+fn isolated_pair(sets: &[Vec<i64>], known: usize) -> Option<[usize; 2]> {
     let sites = sets[0].len();
+    let revealed = |sets: &[Vec<i64>], pair: &[usize; 2]| {
+        rank(sets, 0..sites) - rank(sets, (0..sites).filter(|site| !pair.contains(site)))
+    };
     let mut pairs = (0..sites).flat_map(|second| (0..second).map(move |first| [first, second]));
-    pairs.find(|pair| rank(sets, (0..sites).filter(|site| !pair.contains(site))) < rank(sets, 0..sites))
+    pairs.find(|pair| revealed(sets, pair) > revealed(&sets[..known], pair))
 }
 
 /// By fraction-free elimination, in which every division is exact.
@@ -77,7 +68,9 @@ fn rank(sets: &[Vec<i64>], columns: impl Iterator<Item = usize>) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use super::isolated_pair;
+    fn isolated_pair(sets: &[Vec<i64>]) -> Option<[usize; 2]> {
+        super::isolated_pair(sets, 0)
+    }
 
     #[test]
     fn sets_that_differ_by_one_or_two_sites_isolate_them() {

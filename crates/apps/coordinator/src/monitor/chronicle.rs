@@ -72,8 +72,8 @@ fn tell(Line { seq, at, event }: Line, began: &mut Time, tallies: &Tallies) {
         Event::Convicted { site, conviction } => {
             warn!(seq, round = conviction.round, %site, "convicted a site")
         }
-        Event::SilentSitesExempted { sites } => {
-            warn!(seq, ?sites, "the retry rule no longer protects sites that ignored an inquest")
+        Event::RetryDeadlinePassed { sites } => {
+            warn!(seq, ?sites, "the retry rule no longer protects these sites, since its deadline has passed")
         }
         Event::StudyFinished { version } => info!(seq, version, "finished the study"),
         Event::StudyStarted { .. } | Event::Resumed { .. } | Event::RetryAllowed { .. } => {

@@ -115,8 +115,12 @@ pub fn in_plain_words(charter: &Charter) -> String {
          - A coordinator that lies can also send out a model that is crafted to reveal records. The agent cannot tell such a model from a true one.\n\
          - Even if nobody lies, the sums of many rounds together reveal much about each hospital's updates. No noise is added to limit that.\n\
          - The study saves at most {max_rounds} versions of the model. That does not limit how many sums a coordinator that lies can open.\n\
-         - If a round is spoiled, every hospital's agent must prove that it was not the cause. If one has not answered after {answer_deadline}, \
-         the round may be repeated without it, which can expose its update for that round. The root can also allow such a repeat.\n\
+         - If a round fails after its sum was opened, it is repeated only with hospitals among which none stands out. \
+         If that has not succeeded after {answer_deadline}, it is repeated without those that are then offline, revoked, \
+         still owing a proof, or failing to deliver. The coordinator's nodes could then work out that round's update of \
+         such a hospital, or of one that takes its place. Only the nodes see the failed sum.\n\
+         - The root can allow such a repeat at any time, or let the study go back to an earlier version. After that, or if the model moves slowly, \
+         an operator could work out one hospital's update by comparing versions.\n\
          - The coordinator sees how many samples each hospital has, up to {max_weight}. None weighs more than that in the average.\n\
          \n\
          Training\n\

@@ -21,6 +21,12 @@ impl<'a> Scene<'a> {
         if self.awaits_answers() || self.pace.phase_age() < backoff(self.study.attempts.aborts) {
             return None;
         }
+        if let Some(start) = self.study.misdated_wait(self.sight.wall_clock) {
+            return Some(Decision::RestartDeadline(start));
+        }
+        if let Some(sites) = self.overdue_sites() {
+            return self.has_stood_still().then_some(Decision::Exempt(sites));
+        }
         let mut sites: Vec<_> = (self.ledger.roster.in_good_standing(self.sight.wall_clock))
             .map(|(name, site)| (name, (self.sight.online)(site.number)))
             .collect();
@@ -41,10 +47,7 @@ impl<'a> Scene<'a> {
             return Some(Decision::Invite(set.into_iter().cloned().collect()));
         }
         let allowed = self.allowed_set(online_of(&sites[..wanted]));
-        let Some(mut invited) = allowed.or_else(|| self.allowed_set_beyond_the_usual(online_of(&sites)))
-        else {
-            return self.give_up_on_silent_sites();
-        };
+        let mut invited = allowed.or_else(|| self.allowed_set_beyond_the_usual(online_of(&sites)))?;
         // The other places are filled too. If a site drops out, the spare ones may make another allowed set.
         for (name, _) in sites {
             if invited.len() < wanted {

@@ -1,7 +1,8 @@
 //! How the leader keeps to the retry rule without losing rounds to it. It all follows from one question: which sets
 //! of these sites does the rule allow?
 //!
-//! - A round starts only if its online sites contain an allowed set. Otherwise the study waits.
+//! - A round starts only if its online sites contain an allowed set. Otherwise the study waits, at most until the
+//!   charter's deadline.
 //! - The cohort is formed only once it contains one.
 //! - If the accepted uploads are not an allowed set but contain one, the others are left out.
 //! - The round is given up as soon as the sites that can still upload contain none.
@@ -9,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use wardround_identity::Name;
-use wardround_protocol::AbortReason;
+use wardround_protocol::{AbortReason, RetryWait};
 
 use super::Scene;
 use crate::round::Intake;
@@ -37,15 +38,13 @@ impl<'a> Scene<'a> {
         })
     }
 
-    /// Exempts the sites that have ignored an inquest past the charter's deadline, but only if that frees the study.
-    pub(super) fn give_up_on_silent_sites(&self) -> Option<Decision> {
-        let silent = self.ledger.silent_sites(self.sight.wall_clock);
-        if silent.is_empty() || !self.has_stood_still() {
-            return None;
+    /// Once the charter's deadline has passed: the sites whose exemption frees the study, if the rule holds it up.
+    pub(super) fn overdue_sites(&self) -> Option<Vec<Name>> {
+        self.study.retry_deadline().filter(|&due| due <= self.sight.wall_clock)?;
+        match self.ledger.retry_wait(self.sight.wall_clock, self.sight.online)? {
+            RetryWait::Sites { exposed, .. } => Some(exposed),
+            RetryWait::WaiverAfterBackup { .. } => None,
         }
-        let rule = self.study.retry_rule(&self.ledger.roster).exempting(silent);
-        let helps = self.study.allowed_sets(&rule, self.ready_sites()).next().is_some();
-        helps.then_some(Decision::ExemptSilentSites)
     }
 
     /// Whether the sites that have dealt their shares could make an allowed set.
@@ -117,7 +116,7 @@ impl<'a> Scene<'a> {
     }
 
     /// Whether this leader has wanted a round for long enough that sites which were about to answer have done so.
-    fn has_stood_still(&self) -> bool {
+    pub(super) fn has_stood_still(&self) -> bool {
         self.pace.wanted_for() > self.patience()
     }
 }

@@ -8,7 +8,7 @@ mod vigil;
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Name, Time};
+use wardround_identity::Name;
 use wardround_protocol::{Attestation, Conviction, Event, InquestCause};
 use wardround_secagg::Pass;
 use wardround_secagg::inquest::{Claim, Scope, Shape};
@@ -69,7 +69,7 @@ impl Ledger {
 
     /// Those of them that owe it to an inquest into sabotage. The others may be excused if the quorum needs them.
     pub(crate) fn suspects(&self) -> BTreeSet<&Name> {
-        &self.inquests.suspects_since().map(|(site, _)| site).collect::<BTreeSet<_>>() & &self.suspended()
+        &self.inquests.suspects().collect::<BTreeSet<_>>() & &self.suspended()
     }
 
     /// `round` has just ended.
@@ -79,7 +79,7 @@ impl Ledger {
             return;
         };
         let (number, asks_about_update) = (round.number(), inquiry.scope.update);
-        let Some(record) = Record::new(round, inquiry, audit.at) else { return };
+        let Some(record) = Record::new(round, inquiry) else { return };
         if cause == InquestCause::Garbage {
             let version = study.newest().number;
             study.vigil.note_failure(number, version);
@@ -152,10 +152,10 @@ impl Inquests {
             .for_each(|record| _ = record.excuse(site));
     }
 
-    /// The sites that owe an answer to an inquest into sabotage, each with the time at which that inquest opened.
-    pub fn suspects_since(&self) -> impl Iterator<Item = (&Name, Time)> {
+    /// The sites that owe an answer to an inquest into sabotage.
+    fn suspects(&self) -> impl Iterator<Item = &Name> {
         let into_sabotage = self.open.values().filter(|record| !record.cause.may_be_harmless());
-        into_sabotage.flat_map(|record| record.debtors().map(|site| (site, record.opened_at)))
+        into_sabotage.flat_map(Record::debtors)
     }
 
     /// The debtors that the next round would be the first to go without.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Name, Time};
+use wardround_identity::Name;
 use wardround_protocol::{Attestation, Endorsement, Event, InquestCause, Member, Question, SealSummary};
 use wardround_secagg::End;
 use wardround_secagg::inquest::Claim;
@@ -23,7 +23,6 @@ pub(super) struct Record {
     pub seal: Arc<SealSummary>,
     pub endorsement: Arc<Endorsement>,
     pub cause: InquestCause,
-    pub opened_at: Time,
     /// The counted sites, by place, but for those that were excused.
     pub witnesses: BTreeMap<u32, Witness>,
     /// By signer, then other end. An edge that both ends sign alike is forgotten.
@@ -44,11 +43,7 @@ pub(super) struct Witness {
 
 impl Record {
     /// `None` unless the round's seal was endorsed, and the inquiry is of the sites that it counts.
-    pub fn new(
-        round: Round,
-        Inquiry { cause, shape, scope, claims, .. }: Inquiry,
-        opened_at: Time,
-    ) -> Option<Self> {
+    pub fn new(round: Round, Inquiry { cause, shape, scope, claims, .. }: Inquiry) -> Option<Self> {
         let Phase::Unmask(Releasing { sealed, endorsement, .. }) = round.phase else { return None };
         let (mut dealt, seal) = (sealed.intake.dealt, sealed.seal.summary());
         dealt.parcels = Vec::new();
@@ -70,7 +65,6 @@ impl Record {
             seal: Arc::new(seal),
             endorsement,
             cause,
-            opened_at,
             witnesses: claims.into_iter().map(witness).collect(),
             unmatched: BTreeMap::new(),
             disputes: BTreeSet::new(),

@@ -54,7 +54,8 @@ impl Round {
             return Outcome::Moot;
         }
         releasing.pass = Pass::Updates;
-        study.opened_sums.note_opened(releasing.sealed.intake.accepted.keys(), held.clipping(), roster);
+        let sites = releasing.sealed.intake.accepted.keys();
+        study.opened_sums.note_opened(sites, held.clipping(), roster, audit.deadline_start());
         study.calibration = held;
         audit.record(Event::Opened { round });
         Outcome::Done

@@ -246,6 +246,93 @@ fn revoking_a_site_does_not_end_its_protection() {
 }
 
 #[test]
+fn a_site_that_is_offline_or_revoked_blocks_a_retry_only_until_the_deadline() {
+    for is_revoked in [false, true] {
+        let (mut rig, mut leader) = (opened_and_aborted(0..12), Leader::new(0..11));
+        if is_revoked {
+            rig.operate(Operation::Revoke(name(11)));
+        }
+        rig.now = rig.now + (DEADLINE - Duration::from_millis(1));
+        assert!(leader.never_decides(&rig));
+        assert_eq!(rig.decide(Decision::Exempt(names(&[11]))), Outcome::Moot);
+        rig.now = rig.now + Duration::from_millis(1);
+        rig.order(leader.next(&rig).1);
+        assert_eq!(*rig.last_event(), Event::RetryDeadlinePassed { sites: names(&[11]) });
+        // The next site to go missing has a deadline of its own.
+        assert!(Leader::new(0..10).never_decides(&rig));
+        rig.order(leader.next(&rig).1);
+        rig.send_keys(0..11).order(Decision::FormCommittee);
+        rig.send_deals(0..11).order(Decision::FormCohort);
+        assert!(seals(&mut rig, 0..11));
+    }
+}
+
+#[test]
+fn a_site_that_declines_every_retry_is_named_and_blocks_it_only_until_the_deadline() {
+    let mut rig = opened_and_aborted(0..12);
+    // Site 3 drops out of two retries as well, but it is not what keeps them from succeeding.
+    for site in [11, 3, 11, 3, 11] {
+        rig.play_until(Stage::Upload);
+        let (_, decision) = Leader::new(0..12).next(rig.send_withdrawals(site..site + 1));
+        rig.order(decision);
+    }
+    let (deadline, culprit) = (rig.now + DEADLINE, names(&[11]));
+    let named = RetryWait::Sites {
+        missing: vec![],
+        failing: culprit.clone(),
+        deadline: Some(deadline),
+        exposed: culprit,
+    };
+    let text = named.to_string();
+    assert!(text.contains(&format!("needs {}", name(11))) && text.contains(&deadline.to_string()), "{text}");
+    assert_eq!(wait(&rig, 0..12).as_ref(), Some(&named));
+    rig.order(Leader::new(0..12).next(&rig).1);
+    assert_eq!(wait(&rig, 0..12), Some(named));
+    rig.order(Decision::Abort(AbortReason::Operator));
+
+    rig.now = deadline;
+    let (_, decision) = Leader::new(0..12).next(&rig);
+    assert_eq!(decision, Decision::Exempt(names(&[11])));
+    rig.order(decision);
+    assert_eq!(wait(&rig, 0..12), None);
+    assert!(seals(&mut rig, 0..11));
+}
+
+#[test]
+fn an_exemption_by_a_clock_that_was_ahead_is_taken_back_and_the_deadline_starts_again() {
+    let mut rig = opened_and_aborted(0..12);
+    let true_time = rig.now;
+    rig.now = true_time + DEADLINE;
+    rig.order(Decision::Exempt(names(&[11])));
+    rig.now = true_time;
+    assert_eq!(rig.decide(Decision::Invite((0..11).map(name).collect())), Outcome::Moot);
+    // The first restart still counts from the misdated line above it.
+    (0..2).for_each(|_| rig.order(Leader::new(0..11).next(&rig).1));
+    assert_eq!(wait(&rig, 0..11), waiting_for(&[11], &[11]));
+}
+
+#[test]
+fn the_deadline_exempts_nobody_while_the_rule_allows_a_retry() {
+    let mut rig = opened_and_aborted(0..12);
+    rig.now = rig.now + DEADLINE;
+    assert!(matches!(Leader::new(0..12).next(&rig).1, Decision::Invite(_)));
+}
+
+#[test]
+fn the_deadline_never_exposes_a_site_in_two_saved_sums() {
+    let mut rig = Rig::new();
+    open_and_abort(&mut rig, 0..QUORUM + 1);
+    rig.now = rig.now + DEADLINE;
+    rig.order(Decision::Exempt(names(&[QUORUM])));
+    save_a_version(&mut rig);
+    restore(&mut rig, 0);
+    open_and_abort(&mut rig, 0..QUORUM);
+    rig.now = rig.now + DEADLINE;
+    assert_eq!(rig.decide(Decision::Exempt(names(&[QUORUM]))), Outcome::Moot);
+    assert!(!seals(&mut rig, 0..QUORUM + 1));
+}
+
+#[test]
 fn a_waiver_must_be_the_roots_and_for_this_study_and_version() {
     let mut rig = opened_and_aborted(0..12);
     let body = rig.waiver(&[11]).body;
@@ -383,7 +470,8 @@ fn wait(rig: &Rig, online: Range<u32>) -> Option<RetryWait> {
 }
 
 fn waiting_for(missing: &[usize], exposed: &[usize]) -> Option<RetryWait> {
-    Some(RetryWait::Sites { missing: names(missing), answers_due: None, exposed: names(exposed) })
+    let deadline = Some(Rig::new().now + DEADLINE);
+    Some(RetryWait::Sites { missing: names(missing), failing: Vec::new(), deadline, exposed: names(exposed) })
 }
 
 fn names(sites: &[usize]) -> Vec<Name> {

@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 pub struct SiteSet(#[serde(with = "serde_bytes")] Vec<u8>);
 
 impl SiteSet {
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(|&bits| bits == 0)
+    }
+
     pub fn contains(&self, site: u32) -> bool {
         self.0.get(site as usize / 8).is_some_and(|byte| byte & (1 << (site % 8)) != 0)
     }

@@ -147,8 +147,12 @@ pub enum Flaw {
     ForgedWaiver,
     #[error("a round starts in a cluster that was restored from a backup, without the root's waiver")]
     WaiverMissing,
-    #[error("{0} has not let the charter's deadline for answering an inquest into sabotage pass")]
-    NotSilent(Name),
+    #[error("sites lose the retry rule's protection before the charter's deadline for the retry has passed")]
+    BeforeDeadline,
+    #[error(
+        "sites lose the retry rule's protection by a deadline, but none applies: no sum was aborted on this model, or one was saved"
+    )]
+    NoDeadline,
 
     // Inquests.
     #[error("round {0} has not just ended with its seal confirmed, so there can be no inquest on it")]

@@ -1,6 +1,7 @@
 //! Replaying the events against the promises. It shares no logic with the ledger, so it can catch its bugs.
 
 use std::collections::BTreeMap;
+use std::mem;
 use std::time::Duration;
 
 use wardround_identity::{Digest, Membership, Name, PublicKey, Signature, Signed, Time};
@@ -36,6 +37,8 @@ pub(super) struct History {
     quorum: Option<u32>,
     /// The running study's versions.
     models: BTreeMap<u64, Digest>,
+    /// The time of the line above.
+    last_at: Time,
     last_round: Option<u64>,
     open: Option<Round>,
     inquests: Inquests,
@@ -45,6 +48,8 @@ pub(super) struct History {
 
 impl History {
     pub fn record(&mut self, line: Line, root_key: &PublicKey) -> Result<(), Flaw> {
+        // A deadline begins at the later of two lines' times, so that one backdated line cannot shorten it.
+        let deadline_start = mem::replace(&mut self.last_at, line.at).max(line.at);
         match line.event {
             Event::Enrolled { site, membership, .. } => self.enrol(site, &membership, root_key)?,
             Event::Revoked { site, key, .. } => {
@@ -64,6 +69,7 @@ impl History {
                 self.restore(version, from_version, hash, signature, root_key)?
             }
             Event::Invited { round, base_version, quorum, sites } => {
+                self.retries.invite(line.at)?;
                 self.invite(round, base_version, quorum, sites)?
             }
             Event::CohortFormed { round, context, .. } => self.round(round)?.form(context)?,
@@ -82,22 +88,28 @@ impl History {
             Event::Confirmed { round } => self.round(round)?.confirm()?,
             Event::Opened { round } => {
                 self.round(round)?.open()?;
-                self.retries.open();
+                self.retries.open(deadline_start);
             }
+            Event::RetryDeadlineRestarted => self.retries.restart_deadline(deadline_start),
             Event::RetryAllowed { waiver, .. } => self.waive(&waiver, root_key)?,
-            Event::SilentSitesExempted { sites } => self.exempt_silent(&sites, line.at)?,
+            Event::RetryDeadlinePassed { sites } => {
+                let deadline_s = self.charter.as_ref().ok_or(Flaw::NoStudy)?.answer_deadline_s;
+                self.open.as_ref().map_or(Ok(()), |round| Err(Flaw::RoundAbandoned(round.number)))?;
+                self.retries.exempt_overdue(&sites, Duration::from_secs(deadline_s), line.at)?;
+                self.retries.start_deadline(deadline_start);
+            }
             Event::Saved { round, version, hash, parent, sites, .. } => {
                 self.round(round)?.save(&sites)?;
                 self.extend_chain(version, hash, parent)?;
                 self.tally.counted += self.close_round();
             }
-            Event::Aborted { round, .. } => {
-                self.round(round)?;
+            Event::Aborted { round, reason } => {
+                self.round(round)?.abort(reason)?;
                 self.tally.aborted += 1;
                 self.tally.in_aborted_rounds += self.close_round();
             }
             Event::InquestOpened { round, cause } => {
-                self.inquests.open(round, cause, line.at, &self.roster.convicted)?
+                self.inquests.open(round, cause, &self.roster.convicted)?
             }
             Event::Excused { site } => self.inquests.let_off(site)?,
             Event::Answered { round, site } => self.inquests.answer(round, site)?,
@@ -217,16 +229,6 @@ impl History {
         ensure((waiver.study, waiver.version) == (charter.digest(), newest), Flaw::ForgedWaiver)?;
         self.retries.exempt(&waiver.sites);
         self.retries.restored_at.take_if(|restored_at| waiver.after_backup == Some(*restored_at));
-        Ok(())
-    }
-
-    fn exempt_silent(&mut self, sites: &[Name], at: Time) -> Result<(), Flaw> {
-        let deadline = Duration::from_secs(self.charter.as_ref().ok_or(Flaw::NoStudy)?.answer_deadline_s);
-        for site in sites {
-            let is_overdue = self.inquests.suspect_since(site).is_some_and(|since| since + deadline <= at);
-            ensure(is_overdue, Flaw::NotSilent(site.clone()))?;
-        }
-        self.retries.exempt(sites);
         Ok(())
     }
 

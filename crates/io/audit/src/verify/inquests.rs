@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wardround_identity::{Name, Time};
+use wardround_identity::Name;
 use wardround_protocol::InquestCause;
 
 use super::flaw::{Flaw, ensure};
@@ -13,19 +13,13 @@ pub(super) struct Inquests {
     pub just_ended: Option<(u64, BTreeSet<Name>)>,
     /// By round: the sites that have yet to answer, each with whether it is suspended.
     owing: BTreeMap<u64, BTreeMap<Name, bool>>,
-    /// By round: when the inquest opened.
-    into_sabotage: BTreeMap<u64, Time>,
+    /// The rounds whose inquests suspect sabotage.
+    into_sabotage: BTreeSet<u64>,
 }
 
 impl Inquests {
-    pub fn open(
-        &mut self,
-        round: u64,
-        cause: InquestCause,
-        at: Time,
-        convicted: &BTreeSet<Name>,
-    ) -> Result<(), Flaw> {
-        self.into_sabotage.extend((!cause.may_be_harmless()).then_some((round, at)));
+    pub fn open(&mut self, round: u64, cause: InquestCause, convicted: &BTreeSet<Name>) -> Result<(), Flaw> {
+        self.into_sabotage.extend((!cause.may_be_harmless()).then_some(round));
         let (_, sites) =
             self.just_ended.take_if(|(ended, _)| *ended == round).ok_or(Flaw::GroundlessInquest(round))?;
         self.owing.insert(round, (&sites - convicted).into_iter().map(|site| (site, false)).collect());
@@ -58,18 +52,9 @@ impl Inquests {
     /// For a site that the quorum needs.
     pub fn let_off(&mut self, site: Name) -> Result<(), Flaw> {
         let mut debts = self.owing.iter().filter(|(_, owing)| owing.contains_key(&site));
-        ensure(
-            !debts.any(|(round, _)| self.into_sabotage.contains_key(round)),
-            Flaw::StillOwes(site.clone()),
-        )?;
+        ensure(!debts.any(|(round, _)| self.into_sabotage.contains(round)), Flaw::StillOwes(site.clone()))?;
         self.excuse(&site);
         Ok(())
-    }
-
-    /// When the earliest inquest into sabotage opened that the site has yet to answer.
-    pub fn suspect_since(&self, site: &Name) -> Option<Time> {
-        let debts = self.owing.iter().filter(|(_, owing)| owing.contains_key(site));
-        debts.filter_map(|(round, _)| self.into_sabotage.get(round)).min().copied()
     }
 
     pub fn may_invite(&self, site: &Name) -> Result<(), Flaw> {

@@ -4,6 +4,7 @@
 //! the model that was trained on. So a restore leads back to the sums that were opened the first time round.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use wardround_identity::{Name, Time};
 use wardround_secagg::retry::{Rule, SiteSet};
@@ -18,7 +19,6 @@ pub(super) struct Retries {
     /// The generation of the newest version, and those of all the study's versions by their numbers.
     generation: u64,
     lineage: BTreeMap<u64, u64>,
-    /// Only those in which a sum was opened.
     generations: BTreeMap<u64, Generation>,
     /// The last sealed set. It is opened, if ever, before the next is sealed.
     sealed: SiteSet,
@@ -29,7 +29,12 @@ pub(super) struct Retries {
 #[derive(Default)]
 struct Generation {
     opened: Vec<SiteSet>,
+    /// The sites that the root's waivers name.
     exempt: SiteSet,
+    /// The sites that the charter's deadline has exempted.
+    overdue: SiteSet,
+    /// When that deadline began to run. `None` once a sum is saved.
+    waiting_since: Option<Time>,
 }
 
 impl Retries {
@@ -39,21 +44,56 @@ impl Retries {
 
     pub fn seal(&mut self, round: u64, sites: &[Name], convicted: &BTreeSet<Name>) -> Result<(), Flaw> {
         self.sealed = self.number(sites).into_iter().collect();
-        let Some(Generation { opened, exempt }) = self.generations.get(&self.generation) else {
+        let Some(Generation { opened, exempt, overdue, .. }) = self.generations.get(&self.generation) else {
             return Ok(());
         };
         let names = |set: &SiteSet| -> BTreeSet<&Name> {
             self.numbers.iter().filter(|(_, number)| set.contains(**number)).map(|(name, _)| name).collect()
         };
-        let rule = Rule::new(opened.iter().map(names), names(exempt)).exempting(convicted);
+        let rule =
+            Rule::new(opened.iter().map(names), names(exempt)).exempting(names(overdue)).exempting(convicted);
         ensure(rule.allows(sites), Flaw::UnsafeRetry(round))
     }
 
-    pub fn open(&mut self) {
-        self.generations.entry(self.generation).or_default().opened.push(self.sealed.clone());
+    pub fn open(&mut self, deadline_start: Time) {
+        let Generation { opened, waiting_since, .. } = self.current();
+        if opened.is_empty() || waiting_since.is_some() {
+            *waiting_since = Some(deadline_start);
+        }
+        let sealed = self.sealed.clone();
+        self.current().opened.push(sealed);
     }
 
+    pub fn exempt_overdue(&mut self, sites: &[Name], deadline: Duration, at: Time) -> Result<(), Flaw> {
+        let since = self.current().waiting_since.ok_or(Flaw::NoDeadline)?;
+        ensure(since + deadline <= at, Flaw::BeforeDeadline)?;
+        let numbers = self.number(sites);
+        self.current().overdue.extend(numbers);
+        Ok(())
+    }
+
+    /// It does nothing where no deadline applies.
+    pub fn start_deadline(&mut self, start: Time) {
+        self.current().waiting_since.iter_mut().for_each(|since| *since = start);
+    }
+
+    pub fn restart_deadline(&mut self, start: Time) {
+        self.start_deadline(start);
+        self.current().overdue = SiteSet::default();
+    }
+
+    /// A retry that is dated before the exemptions on which it relies shows that they were dated too late.
+    pub fn invite(&mut self, at: Time) -> Result<(), Flaw> {
+        let Generation { overdue, waiting_since, .. } = self.current();
+        ensure(overdue.is_empty() || *waiting_since <= Some(at), Flaw::BeforeDeadline)
+    }
+
+    /// The first save on a model ends the deadline's exemptions. From then on only saved sums, and later ones, bind.
     pub fn save(&mut self, version: u64) {
+        let Generation { opened, overdue, waiting_since, .. } = self.current();
+        if waiting_since.take().is_some() {
+            (*opened, *overdue) = (Vec::from_iter(opened.pop()), SiteSet::default());
+        }
         self.generation += 1;
         self.lineage.insert(version, self.generation);
     }
@@ -67,9 +107,15 @@ impl Retries {
     /// In this generation and the later ones, as far as sums have been opened in them.
     pub fn exempt(&mut self, sites: &[Name]) {
         let numbers = self.number(sites);
-        for (_, generation) in self.generations.range_mut(self.generation..) {
+        for (_, generation) in
+            self.generations.range_mut(self.generation..).filter(|(_, it)| !it.opened.is_empty())
+        {
             generation.exempt.extend(numbers.iter().copied());
         }
+    }
+
+    fn current(&mut self) -> &mut Generation {
+        self.generations.entry(self.generation).or_default()
     }
 
     fn number(&mut self, sites: &[Name]) -> Vec<u32> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use wardround_identity::{Digest, Name};
-use wardround_protocol::Upload;
+use wardround_protocol::{AbortReason, Upload};
 
 use super::flaw::{Flaw, ensure};
 
@@ -96,6 +96,18 @@ impl Round {
     pub fn save(&self, sites: &[Name]) -> Result<(), Flaw> {
         self.require(Phase::Opened)?;
         self.check_counted(sites)
+    }
+
+    /// Some reasons can be known only from what was opened, so the line that records the opening must be there.
+    pub fn abort(&self, reason: AbortReason) -> Result<(), Flaw> {
+        match reason {
+            AbortReason::HeldBack => self.require(Phase::Opened),
+            // The votes alone can show these.
+            AbortReason::Garbage | AbortReason::Recalibrate => {
+                self.require(Phase::Confirmed).or(self.require(Phase::Opened))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn check_counted(&self, sites: &[Name]) -> Result<(), Flaw> {

@@ -2,7 +2,7 @@
 
 use wardround_audit::Flaw;
 use wardround_identity::{Signed, SigningKey, Time};
-use wardround_protocol::{AbortReason, Charter, Event, InquestCause, Restoration, RetryWaiver};
+use wardround_protocol::{AbortReason, Charter, Event, InquestCause, Line, Restoration, RetryWaiver};
 
 use crate::story::*;
 
@@ -122,24 +122,76 @@ fn a_restored_cluster_starts_no_round_without_a_waiver_for_that() {
 }
 
 #[test]
-fn a_site_is_exempted_as_silent_only_if_it_owes_an_inquest_into_sabotage_past_the_deadline() {
-    let not_silent = Some(Flaw::NotSilent(name("d")));
-    for (cause, has_answered, waited_ms, expected) in [
-        (InquestCause::Garbage, false, 2_000, None),
-        (InquestCause::Garbage, false, 1_000, not_silent.clone()),
-        (InquestCause::Garbage, true, 2_000, not_silent.clone()),
-        (InquestCause::SizeChange, false, 2_000, not_silent.clone()),
-    ] {
-        let answer = has_answered.then(|| Event::Answered { round: 2, site: name("d") });
-        let exempted = Event::SilentSitesExempted { sites: names("d") };
-        let events = [Event::InquestOpened { round: 2, cause }].into_iter().chain(answer).chain([exempted]);
-        let mut story = retry("a b c d e", |_| events.collect());
+fn the_deadline_exempts_a_site_only_once_it_has_passed_and_only_from_aborted_sums() {
+    for (waited_ms, expected) in [(2_000, None), (1_000, Some(Flaw::BeforeDeadline))] {
+        let mut story = retry("a b c d e", |_| vec![overdue("d")]);
         *story.event("start") = started(story.root.sign(Charter { answer_deadline_s: 2, ..charter() }), 3);
-        let lines = story.lines_with(|line| {
-            if matches!(line.event, Event::SilentSitesExempted { .. }) {
-                line.at = Time(line.at.0 + waited_ms);
-            }
-        });
-        assert_eq!(story.verify(&text(&lines)).err().map(|(_, flaw)| flaw), expected, "{cause:?}");
+        let exemption = story.line_of("3 invite") - 2;
+        assert_eq!(flaw_with_later(&story, |line| line.seq >= exemption, waited_ms), expected);
     }
+    for restores in [false, true] {
+        let mut story = Story::new();
+        if restores {
+            story.insert_before("3 invite", restored(story.root.sign(restoration())));
+        }
+        story.insert_before("3 invite", overdue("d"));
+        assert_eq!(flaw(&story), Some(Flaw::NoDeadline));
+    }
+}
+
+/// The charter's deadline is a day. Only the first log is true: in the others, all lines but one are within a second.
+#[test]
+fn one_misdated_line_does_not_make_the_deadline_pass() {
+    let two_days = 2 * 86_400_000;
+    let inquest = Event::InquestOpened { round: 2, cause: InquestCause::Garbage };
+    let mut story = retry("a b c d e", |_| vec![inquest.clone(), overdue("d")]);
+    for site in ["a", "b", "c", "d", "e"] {
+        let mut membership = membership(site);
+        membership.not_after.0 += two_days;
+        *story.event(&format!("enrol {site}")) = enrolled(story.root.sign(membership));
+    }
+    let exemption = story.line_of("3 invite") - 2;
+    assert_eq!(flaw_with_later(&story, |line| line.seq >= exemption, two_days), None);
+    let early = Some(Flaw::BeforeDeadline);
+    for backdated in [inquest, Event::Opened { round: 2 }] {
+        assert_eq!(flaw_with_later(&story, |line| line.event != backdated, two_days), early);
+    }
+    assert_eq!(flaw_with_later(&story, |line| line.seq == exemption, two_days), early);
+    story
+        .events
+        .insert(exemption as usize, ("restart".into(), Step::Record(Event::RetryDeadlineRestarted.into())));
+    assert_eq!(flaw_with_later(&story, |line| line.seq != exemption, two_days), early);
+}
+
+/// Round 3 saves the sites of round 2 without d.
+#[test]
+fn leaving_out_the_lines_that_open_a_sum_does_not_hide_an_unsafe_retry() {
+    let (confirmed, opened) = (Event::Confirmed { round: 2 }, Event::Opened { round: 2 });
+    for (reason, left_out, phase) in [
+        (AbortReason::Garbage, vec![&confirmed, &opened], "sealed"),
+        (AbortReason::Recalibrate, vec![&confirmed, &opened], "sealed"),
+        (AbortReason::HeldBack, vec![&opened], "confirmed"),
+    ] {
+        let mut story = retry("a b c d e", |_| vec![]);
+        *story.event("2 abort") = Event::Aborted { round: 2, reason };
+        assert_eq!(flaw(&story), Some(Flaw::UnsafeRetry(3)));
+        story.events.retain(|(_, step)| !matches!(step, Step::Record(event) if left_out.contains(&&**event)));
+        assert_eq!(flaw(&story), Some(Flaw::OutOfPhase(phase)));
+    }
+    let mut story = Story::new();
+    story.remove("1 open");
+    assert_eq!(flaw(&story), Some(Flaw::OutOfPhase("confirmed")));
+}
+
+fn overdue(sites: &str) -> Event {
+    Event::RetryDeadlinePassed { sites: names(sites) }
+}
+
+fn flaw_with_later(story: &Story, is_later: impl Fn(&Line) -> bool, by_ms: u64) -> Option<Flaw> {
+    let lines = story.lines_with(|line| {
+        if is_later(line) {
+            line.at = Time(line.at.0 + by_ms);
+        }
+    });
+    story.verify(&text(&lines)).err().map(|(_, flaw)| flaw)
 }

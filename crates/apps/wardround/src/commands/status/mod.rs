@@ -165,16 +165,16 @@ fn activity(status: &Status) -> String {
     let Status { round, invited, accepted, quorum, .. } = status;
     match status.stage {
         _ if status.finished => "finished".into(),
+        _ if status.retry_blocked => match &status.retry_wait {
+            Some(wait) => format!("held by the retry rule. {wait}"),
+            None => "held by the retry rule, since a retry could expose a site; an operator can see for whom"
+                .into(),
+        },
         Stage::Keys | Stage::Deal => format!("round {round}: {invited} sites are exchanging keys"),
         Stage::Upload => format!("round {round}: {accepted} updates from {invited} sites, {quorum} needed"),
         Stage::Confirm | Stage::Votes | Stage::Unmask => {
             format!("round {round}: unmasking the sum of {accepted} updates")
         }
-        Stage::Ended if status.retry_blocked => match &status.retry_wait {
-            Some(wait) => format!("held by the retry rule. {wait}"),
-            None => "held by the retry rule, since a retry could expose a site; an operator can see for whom"
-                .into(),
-        },
         Stage::Ended if status.paused => "paused; go on with `wardround study resume`".into(),
         Stage::Ended => format!("between rounds; the next needs {quorum} sites online"),
     }

@@ -6,6 +6,8 @@ mod steps;
 
 pub use steps::opening;
 
+use std::time::Duration;
+
 pub use wardround_fixtures::{MEMBERSHIPS_END, START, admit, operator, root};
 use wardround_fixtures::{authority, founding};
 use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Time, codec};
@@ -20,6 +22,8 @@ pub const INVITED: usize = 7;
 pub const QUORUM: usize = 4;
 /// Of a committee of all the invited.
 pub const THRESHOLD: usize = 5;
+/// The charter's deadline for a retry. It ends well before the memberships do.
+pub const DEADLINE: Duration = Duration::from_secs(60);
 pub const VERSIONS: u64 = 2;
 
 pub struct Rig {
@@ -81,7 +85,7 @@ impl Rig {
             max_rounds: 1_000,
             least_training_ms: 250,
             recipe: Recipe::default(),
-            answer_deadline_s: 86_400,
+            answer_deadline_s: DEADLINE.as_secs(),
         });
         let settings = Settings {
             rounds: VERSIONS,
@@ -118,7 +122,9 @@ impl Rig {
     }
 
     pub fn decide(&mut self, decision: Decision) -> Outcome {
-        let round = self.round() + u64::from(matches!(decision, Decision::Invite(_)));
+        let is_between_rounds =
+            matches!(decision, Decision::Invite(_) | Decision::Exempt(_) | Decision::RestartDeadline(_));
+        let round = self.round() + u64::from(is_between_rounds);
         self.apply(Command::Decide { term: self.term, round, decision })
     }
 

@@ -1,0 +1,88 @@
+"""One site cannot stall a small study for good by declining every retry. An independent review once did."""
+
+import contextlib
+import json
+import sys
+import time
+
+import numpy as np
+
+import study
+import wardround
+from cluster import Cluster, wait_for
+from test_waiting import restart, wait_until_led
+
+TERMS = {
+    "name": "test",
+    "model": "first.safetensors",
+    "rounds": 100,
+    "invite": 12,
+    "quorum": 10,
+    "expected_training_s": 12,
+    "inclusion": 100,
+    "max_abs_update": 1.0,
+    "max_samples": 20000,
+    "answer_deadline_s": 5,
+    "clip_norm": "none",
+}
+
+# From version 2 on, site 0 multiplies its update by `boost`, and takes no part in any retry.
+SULKER = """
+import sys, numpy as np, wardround
+site, boost, seen = int(sys.argv[1]), float(sys.argv[2]), set()
+for task in wardround.connect(samples=10):
+    size = 1e-3
+    if site == 0 and task.version >= 2:
+        if task.version in seen:
+            continue
+        seen.add(task.version)
+        size *= boost
+    step = np.random.default_rng([site, task.version]).normal(scale=size, size=100_000)
+    task.submit({"w": task.weights["w"] + step.astype(np.float32)})
+"""
+
+
+@contextlib.contextmanager
+def paused_study(folder, boost: float, *node_options: str):
+    (folder / "train.py").write_text(SULKER)
+    wardround.save_model({"w": np.zeros(100_000, np.float32)}, folder / TERMS["model"])
+    with Cluster(folder, study.write(folder, TERMS), TERMS["invite"]) as cluster:
+        cluster.steer("pause")
+        if node_options:
+            restart(cluster, [1, 2, 3], *node_options)
+            wait_until_led(cluster, [1, 2, 3])
+        for site in range(TERMS["invite"]):
+            cluster.start_site(site, [sys.executable, folder / "train.py", site, boost])
+        wait_for(lambda: cluster.status()["sites_online"] == TERMS["invite"], "the sites")
+        yield cluster
+
+
+def run_to(cluster: Cluster, version: int) -> None:
+    cluster.ask("study", "pause", "--at-version", str(version))
+    deadline = time.monotonic() + 90
+    while cluster.status()["version"] < version and time.monotonic() < deadline:
+        time.sleep(1)
+    status, reasons = cluster.status(), [line["reason"] for line in cluster.audit("aborted")]
+    assert status["version"] == version, f"aborts {reasons}; {json.dumps(status['retry_wait'])}"
+
+
+def test_one_site_cannot_stall_a_study_for_good_by_a_recalibration(tmp_path):
+    with paused_study(tmp_path, boost=300) as cluster:
+        run_to(cluster, 6)
+
+
+def test_a_site_that_declines_the_retry_of_an_opened_sum_is_named_and_then_done_without(tmp_path):
+    """The nodes hold one model back, which aborts its round after the sum of all twelve sites was opened."""
+    veto, validate = tmp_path / "veto", tmp_path / "validate.sh"
+    validate.write_text(f"! rm {veto}\n")
+    with paused_study(tmp_path, 1, "--validate", f"sh {validate}") as cluster:
+        run_to(cluster, 2)
+        veto.touch()
+        cluster.ask("study", "pause", "--at-version", "3")
+        wait = wait_for(lambda: cluster.status()["retry_wait"], "the retry rule to hold the study")
+        assert wait["failing"] == wait["exposed"] == ["site-0"] and wait["deadline"]
+        assert "needs site-0" in cluster.ask("status")
+        run_to(cluster, 3)
+        assert [line["sites"] for line in cluster.audit("retry_deadline_passed")] == [["site-0"]]
+        (tmp_path / "audit.jsonl").write_text(cluster.ask("audit", "export"))
+        cluster.ask("audit", "verify", str(tmp_path / "audit.jsonl"))
