@@ -2,13 +2,30 @@
 //!
 //! An update's way through it: `api::upload` takes the bytes into `intake::staging`, `intake::fold` adds them to a
 //! batch and has the log accept it, `strip` unmasks the sealed batches, and `lead::finish` saves the next model.
+//!
+//! `node` builds the parts and runs them. Each part holds only the others that it uses, and uses only those in the rows
+//! above its own:
+//!
+//! | Part | What it does |
+//! |---|---|
+//! | `budget`, `throttle`, `presence` | Ration memory and the link, and know which sites are online |
+//! | `peers` | Calls the other nodes, and knows which of them are alive |
+//! | `machine` | Applies the log's entries to the ledger and the audit log |
+//! | `log` | Proposes commands, and rides out elections |
+//! | `lifecycle`, `files`, `refusals` | Know whether the node serves; store models; record refusals |
+//! | `intake`, `catch_up` | Take uploads and keep batches; fetch missing models |
+//! | `strip`, `upkeep`, `monitor` | Unmask a range of the sum; change nodes, keys and archives; report health |
+//! | `lead`, `api` | Do the leader's work; answer requests |
 
 mod api;
 mod budget;
 mod catch_up;
+mod config;
 mod files;
 mod intake;
 mod lead;
+mod lifecycle;
+mod log;
 mod machine;
 mod monitor;
 mod node;
@@ -21,94 +38,29 @@ mod throttle;
 mod upkeep;
 
 use std::net::SocketAddr;
-use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result};
 use futures::TryFutureExt;
 use tokio::net::TcpListener;
-use tokio::task::JoinSet;
 use tracing::error;
-use wardround_disk::Disk;
-use wardround_identity::Kit;
 use wardround_net::Limits;
 
+pub use crate::config::{Config, UpkeepConfig};
 use crate::node::Node;
-pub use crate::upkeep::{UpkeepConfig, backup};
+pub use crate::upkeep::backup;
 
 #[cfg(target_endian = "big")]
 compile_error!("uploads are little-endian words, and are summed where they lie");
-
-pub struct Config {
-    /// A node's kit. It says which node this is, and where the others are.
-    pub kit: Kit,
-    pub disk: Disk,
-    pub listen: SocketAddr,
-    /// Where to serve metrics and health checks, in plain HTTP.
-    pub monitor: Option<SocketAddr>,
-    /// The operator's word that the disk has lost nothing. See [`wardround_replica::Config::trust_disk`].
-    pub trust_disk: bool,
-    /// A command that is given each new model's path, and holds the model back by failing.
-    pub validate: Option<Vec<String>>,
-    /// Of the certificates that this node renews.
-    pub certificate_lifetime: Duration,
-    pub upkeep: UpkeepConfig,
-}
 
 /// Runs the node until `stop` has it leave gracefully, or until something that it cannot mend, such as a full disk.
 /// Dropping the future is as safe as a crash.
 pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     let (listener, monitor) = (listen(config.listen)?, config.monitor.map(listen).transpose()?);
+    let kit = config.kit.clone();
     let node = Node::start(config, None)?;
-    let server =
-        wardround_net::serve(listener, &node.config.kit, api::router(node.clone()), Limits::default());
+    let server = wardround_net::serve(listener, &kit, api::router(node.services()), Limits::default());
     let server = server.unwrap_or_else(|error| error!("cannot start the server's threads: {error}"));
-    run_parts(node, server, monitor, stop).await
-}
-
-async fn run_parts(
-    node: Arc<Node>,
-    server: impl Future<Output = ()> + Send + 'static,
-    monitor: Option<TcpListener>,
-    stop: impl Future<Output = ()>,
-) -> Result<()> {
-    // These go on when the node is removed from the cluster.
-    let mut serving = JoinSet::new();
-    serving.spawn(server);
-    serving.spawn(monitor::run(node.clone(), monitor));
-    serving.spawn(node.throttle.clone().run());
-
-    let mut tasks = JoinSet::new();
-    tasks.spawn(upkeep::addresses::run(node.clone()));
-    tasks.spawn(upkeep::readiness::settle(node.clone()));
-    tasks.spawn(upkeep::rotation::run(node.clone()));
-    tasks.spawn(upkeep::space::watch(node.clone()));
-    tasks.spawn(peers::gossip::listen(node.clone()));
-    tasks.spawn(catch_up::run(node.clone()));
-    tasks.spawn(intake::fold::run(node.clone()));
-    tasks.spawn(intake::custody::run(node.clone()));
-    tasks.spawn(lead::run(node.clone()));
-    tasks.spawn(node.clone().tidy_after_rounds());
-
-    let mut stop = std::pin::pin!(stop);
-    let error = tokio::select! {
-        () = &mut stop => {
-            upkeep::leave::gracefully(&node).await;
-            return Ok(());
-        }
-        error = node.replica.failed() => error.into(),
-        error = node.files.failed() => anyhow!(error),
-        error = intake::store::run(&node) => error.into(),
-        Some(ended) = serving.join_next() => anyhow!("the server stopped, which is a bug: {ended:?}"),
-        Some(ended) = tasks.join_next() => anyhow!("a part of the node stopped, which is a bug: {ended:?}"),
-        () = upkeep::addresses::until_removed(&node) => {
-            tasks.shutdown().await;
-            upkeep::leave::retire(&node).await;
-            stop.await;
-            return Ok(());
-        }
-    };
-    Err(error.context(format!("node {} has stopped; nothing that it confirmed is lost", node.life.node)))
+    node.run(server, monitor, stop).await
 }
 
 fn listen(address: SocketAddr) -> Result<TcpListener> {

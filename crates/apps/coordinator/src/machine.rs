@@ -10,16 +10,16 @@ use tokio::time::sleep;
 use tracing::warn;
 use wardround_audit::{Damaged, Rewound, Store};
 use wardround_disk::Disk;
-use wardround_identity::{Kit, Rotation, Signed, codec};
+use wardround_identity::{ClusterKey, Kit, Rotation, Signed, codec};
 use wardround_ledger::{Applied, Authority, Entry, Ledger, Outcome, Round};
 use wardround_merkle::Frontier;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Cursor, Stage};
 
-use crate::node::RETRY_PAUSE;
 use crate::peers::Peers;
-use crate::upkeep::rotation;
+
+const RETRY_PAUSE: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// Is told of every change to a node's ledger, so that the deterministic simulation can compare the nodes.
 pub trait Observer: Send + Sync {
@@ -51,7 +51,7 @@ pub struct Machine {
 impl Machine {
     pub fn open(kit: Kit, disk: Disk, peers: Peers, observer: Option<Box<dyn Observer>>) -> io::Result<Self> {
         Ok(Self {
-            authority: Arc::new(rotation::authority(&kit, None)?).into(),
+            authority: Arc::new(authority(&kit, None)?).into(),
             kit,
             audit: Arc::new(Store::open(disk)?),
             ledger: RwLock::default(),
@@ -158,7 +158,7 @@ impl Machine {
         let is_behind =
             |new: &&Signed<Rotation>| new.body.membership != self.authority.read().cluster_membership;
         if let Some(new) = ledger.rotation().filter(is_behind) {
-            *self.authority.write() = Arc::new(rotation::authority(&self.kit, Some(new))?);
+            *self.authority.write() = Arc::new(authority(&self.kit, Some(new))?);
         }
         Ok(())
     }
@@ -224,4 +224,23 @@ impl wardround_replica::Machine for Machine {
         self.announce();
         Ok(())
     }
+}
+
+/// What a ledger whose last rotation is this one must be given. The kit changes over to that key, unless it knows a newer.
+pub fn authority(kit: &Kit, rotation: Option<&Signed<Rotation>>) -> io::Result<Authority> {
+    let keyring =
+        kit.cluster.as_ref().ok_or_else(|| io::Error::other("only a node's kit has cluster keys"))?;
+    let ClusterKey { key, membership } = match rotation {
+        None => keyring.first().clone(),
+        Some(rotation) => {
+            kit.accept_rotation(rotation).map_err(io::Error::other)?;
+            keyring.key_for(&rotation.body.membership).ok_or_else(|| {
+                io::Error::other(format!(
+                    "this kit lacks the cluster key of generation {}; issue the node a new kit from the root",
+                    rotation.body.generation()
+                ))
+            })?
+        }
+    };
+    Ok(Authority { root: kit.root, cluster_key: key, cluster_membership: membership })
 }

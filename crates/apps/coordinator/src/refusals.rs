@@ -16,7 +16,7 @@ use wardround_ledger::{Command, Outcome, Refused};
 use wardround_protocol::{Refusal, SiteMessage};
 use wardround_replica::Unavailable;
 
-use crate::node::Node;
+use crate::log::Log;
 
 const PER_LINE: Duration = Duration::from_millis(500);
 /// How far ahead of its pace a caller may be: 64 lines.
@@ -25,8 +25,8 @@ const BURST: Duration = Duration::from_secs(32);
 const WAITING_LINES: usize = 8;
 const PATIENCE: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
 pub struct Refusals {
+    log: Arc<Log>,
     queues: Mutex<BTreeMap<Option<Name>, Queue>>,
     /// For the messages that only the log can judge. It is apart, so that late uploads slow no site's messages.
     messages: Mutex<BTreeMap<Name, Allowance>>,
@@ -48,75 +48,82 @@ struct Waiting {
 /// When the lines written so far will have been paid for.
 struct Allowance(Instant);
 
-/// Returns the `seq` of a line that says just this, or `None` if there is none yet. It is counted either way.
-pub async fn record(
-    node: &Arc<Node>,
-    caller: Option<Name>,
-    round: Option<u64>,
-    reason: Refusal,
-) -> Option<u64> {
-    let mut seq = {
-        let mut queues = node.refusals.queues.lock();
-        let queue = queues.entry(caller.clone()).or_default();
-        if !mem::replace(&mut queue.is_draining, true) {
-            tokio::spawn(drain(node.clone(), caller));
-        }
-        queue.add(round, reason)?
-    };
-    tokio::select! {
-        logged = timeout(PATIENCE, seq.wait_for(Option::is_some)) => *logged.ok()?.ok()?,
-        () = node.cut_off() => None,
+impl Refusals {
+    pub fn new(log: Arc<Log>) -> Self {
+        Self { log, queues: Mutex::default(), messages: Mutex::default() }
     }
-}
 
-/// Proposes a site's message, which the ledger may refuse with a line of its own.
-///
-/// The site pays for that line first, since it could hang up before any bill, and is repaid if there is none.
-pub async fn propose_paced(
-    node: &Arc<Node>,
-    sender: Name,
-    message: SiteMessage,
-) -> Result<Outcome, Unavailable> {
-    loop {
-        let paid = node.refusals.messages.lock().entry(sender.clone()).or_default().pay_now();
-        let Err(next_turn) = paid else { break };
-        sleep_until(next_turn).await;
-    }
-    let node = node.clone();
-    let proposing = tokio::spawn(async move {
-        let outcome =
-            node.propose(Command::Site { id: rand::random(), sender: sender.clone(), message }).await;
-        if !matches!(outcome, Ok(Outcome::Refused { .. })) {
-            node.refusals.messages.lock().entry(sender).or_default().repay();
-        }
-        outcome
-    });
-    match proposing.await {
-        Ok(outcome) => outcome,
-        // The runtime is shutting down, and is about to drop the caller.
-        Err(_) => std::future::pending().await,
-    }
-}
-
-async fn drain(node: Arc<Node>, caller: Option<Name>) {
-    loop {
-        let (waiting, next_turn) = node.refusals.queues.lock().entry(caller.clone()).or_default().take();
-        if waiting.is_empty() {
-            return;
-        }
-        let line = |(&(round, reason), waiting): (_, &Waiting)| Refused {
-            caller: caller.clone(),
-            round,
-            reason,
-            count: waiting.count,
+    /// Returns the `seq` of a line that says just this, or `None` if there is none yet. It is counted either way.
+    pub async fn record(
+        self: &Arc<Self>,
+        caller: Option<Name>,
+        round: Option<u64>,
+        reason: Refusal,
+    ) -> Option<u64> {
+        let mut seq = {
+            let mut queues = self.queues.lock();
+            let queue = queues.entry(caller.clone()).or_default();
+            if !mem::replace(&mut queue.is_draining, true) {
+                tokio::spawn(self.clone().drain(caller));
+            }
+            queue.add(round, reason)?
         };
-        let command = Command::Refuse { id: rand::random(), refusals: waiting.iter().map(line).collect() };
-        if let Outcome::Recorded { first_seq } = node.insist(command).await {
-            (first_seq..)
-                .zip(waiting.values())
-                .for_each(|(seq, waiting)| _ = waiting.seq.send_replace(Some(seq)));
+        tokio::select! {
+            logged = timeout(PATIENCE, seq.wait_for(Option::is_some)) => *logged.ok()?.ok()?,
+            () = self.log.cut_off() => None,
         }
-        sleep_until(next_turn).await;
+    }
+
+    /// Proposes a site's message, which the ledger may refuse with a line of its own.
+    ///
+    /// The site pays for that line first, since it could hang up before any bill, and is repaid if there is none.
+    pub async fn propose_paced(
+        self: &Arc<Self>,
+        sender: Name,
+        message: SiteMessage,
+    ) -> Result<Outcome, Unavailable> {
+        loop {
+            let paid = self.messages.lock().entry(sender.clone()).or_default().pay_now();
+            let Err(next_turn) = paid else { break };
+            sleep_until(next_turn).await;
+        }
+        let this = self.clone();
+        let proposing = tokio::spawn(async move {
+            let outcome =
+                this.log.propose(Command::Site { id: rand::random(), sender: sender.clone(), message }).await;
+            if !matches!(outcome, Ok(Outcome::Refused { .. })) {
+                this.messages.lock().entry(sender).or_default().repay();
+            }
+            outcome
+        });
+        match proposing.await {
+            Ok(outcome) => outcome,
+            // The runtime is shutting down, and is about to drop the caller.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    async fn drain(self: Arc<Self>, caller: Option<Name>) {
+        loop {
+            let (waiting, next_turn) = self.queues.lock().entry(caller.clone()).or_default().take();
+            if waiting.is_empty() {
+                return;
+            }
+            let line = |(&(round, reason), waiting): (_, &Waiting)| Refused {
+                caller: caller.clone(),
+                round,
+                reason,
+                count: waiting.count,
+            };
+            let command =
+                Command::Refuse { id: rand::random(), refusals: waiting.iter().map(line).collect() };
+            if let Outcome::Recorded { first_seq } = self.log.insist(command).await {
+                (first_seq..)
+                    .zip(waiting.values())
+                    .for_each(|(seq, waiting)| _ = waiting.seq.send_replace(Some(seq)));
+            }
+            sleep_until(next_turn).await;
+        }
     }
 }
 

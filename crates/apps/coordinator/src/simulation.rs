@@ -13,14 +13,14 @@ use wardround_identity::Digest;
 use wardround_ledger::Life;
 pub use wardround_replica::Status as RaftStatus;
 
+use crate::api::{self, Services};
+use crate::config::Config;
 pub use crate::machine::Observer;
 use crate::node::Node;
 pub use crate::peers::route::{RAFT, REPORT};
-use crate::upkeep::readiness;
-use crate::{Config, api};
 
 /// Lets the simulation's checkers read a running node. It changes nothing.
-pub struct Inspector(Arc<Node>);
+pub struct Inspector(Arc<Services>);
 
 /// Starts a node that listens nowhere. The future runs it as [`crate::run`] does. Call this inside a Tokio runtime.
 pub fn start(
@@ -28,7 +28,7 @@ pub fn start(
     observer: Box<dyn Observer>,
 ) -> Result<(Inspector, impl Future<Output = Result<()>> + Send)> {
     let node = Node::start(config, Some(observer))?;
-    Ok((Inspector(node.clone()), crate::run_parts(node, pending(), None, pending())))
+    Ok((Inspector(node.services()), node.run(pending(), None, pending())))
 }
 
 impl Inspector {
@@ -38,7 +38,7 @@ impl Inspector {
     }
 
     pub fn life(&self) -> Life {
-        self.0.life
+        self.0.log.life
     }
 
     /// The batches that the node holds in memory.
@@ -48,10 +48,10 @@ impl Inspector {
 
     /// Whether the node serves and votes, and has made good what its absence cost.
     pub fn is_ready(&self) -> bool {
-        readiness::is_ready(&self.0)
+        self.0.access.lifecycle.is_ready(&self.0.log)
     }
 
     pub fn raft_status(&self) -> RaftStatus {
-        self.0.replica.status().borrow().clone()
+        self.0.log.replica.status().borrow().clone()
     }
 }

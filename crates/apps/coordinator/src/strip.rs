@@ -5,12 +5,12 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, pending};
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 use tokio::time::{Instant, sleep};
 use tracing::debug;
@@ -18,9 +18,11 @@ use wardround_identity::Digest;
 use wardround_net::blocking;
 use wardround_secagg::Masks;
 
-use crate::node::{Node, RETRY_PAUSE};
-use crate::peers::Peer;
+use crate::intake::batches::Batches;
+use crate::log::RETRY_PAUSE;
+use crate::peers::gossip::Gossip;
 use crate::peers::spread::spread;
+use crate::peers::{Part, Peer};
 
 /// A part with fewer words of masks to expand is done sooner than it is handed out.
 const LEAST_WORK_WORDS: usize = 1 << 28;
@@ -30,48 +32,91 @@ const PIECE_WORDS: usize = 1 << 15;
 const LATE: u32 = 3;
 const LEAST_PATIENCE: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Part {
-    pub round: u64,
-    pub batches: Vec<Digest>,
-    pub masks: Masks,
-    pub words: Range<usize>,
+/// Adds up and unmasks parts of a sum, for the leader or at its request.
+pub struct Stripper {
+    pub gossip: Arc<Gossip>,
+    pub batches: Batches,
 }
 
-/// The leader's share. It does a peer's part itself if that peer fails, goes quiet or is late.
-pub async fn share_out(node: &Node, whole: Part) -> Vec<u32> {
-    if whole.words.is_empty() {
-        return Vec::new();
+impl Stripper {
+    /// The leader's share. It does a peer's part itself if that peer fails, goes quiet or is late.
+    pub async fn share_out(&self, whole: Part) -> Vec<u32> {
+        if whole.words.is_empty() {
+            return Vec::new();
+        }
+        let mut peers: Vec<_> = self.gossip.live_peers().collect();
+        peers.truncate(whole.words.len() * whole.masks.len() / LEAST_WORK_WORDS);
+        let (began, patience, parts) = (Instant::now(), SetOnce::new(), peers.len() + 1);
+        let own = async {
+            let stripped = self.strip(whole.slice(0, parts)).await;
+            _ = patience.set(began + LEAST_PATIENCE.max(began.elapsed() * LATE));
+            stripped
+        };
+        let others =
+            (1..).zip(peers).map(|(index, peer)| self.delegate(peer, whole.slice(index, parts), &patience));
+        let (own, others) = tokio::join!(own, join_all(others));
+        blocking(move || [own].into_iter().chain(others).collect::<Vec<_>>().concat()).await
     }
-    let mut peers: Vec<_> = node.live_peers().collect();
-    peers.truncate(whole.words.len() * whole.masks.len() / LEAST_WORK_WORDS);
-    let (began, patience, parts) = (Instant::now(), SetOnce::new(), peers.len() + 1);
-    let own = async {
-        let stripped = strip(node, whole.slice(0, parts)).await;
-        _ = patience.set(began + LEAST_PATIENCE.max(began.elapsed() * LATE));
-        stripped
-    };
-    let others =
-        (1..).zip(peers).map(|(index, peer)| delegate(node, peer, whole.slice(index, parts), &patience));
-    let (own, others) = tokio::join!(own, join_all(others));
-    blocking(move || [own].into_iter().chain(others).collect::<Vec<_>>().concat()).await
-}
 
-/// Waits for as long as any batch is out of reach, so drop it when its round is over.
-pub async fn strip(node: &Node, Part { batches, masks, words, .. }: Part) -> Vec<u32> {
-    let unmasking = apply(masks, words.start, vec![0; words.len()]);
-    let sums = join_all(batches.into_iter().map(|id| range_of(node, id, words.clone())));
-    let (mut total, sums) = tokio::join!(unmasking, sums);
-    blocking(move || {
-        total.par_chunks_mut(PIECE_WORDS).enumerate().for_each(|(index, piece)| {
-            for sum in &sums {
-                let part = &(**sum).as_ref()[index * PIECE_WORDS..];
-                piece.iter_mut().zip(part).for_each(|(word, part)| *word = word.wrapping_add(*part));
+    /// Waits for as long as any batch is out of reach, so drop it when its round is over.
+    pub async fn strip(&self, Part { batches, masks, words, .. }: Part) -> Vec<u32> {
+        let unmasking = apply(masks, words.start, vec![0; words.len()]);
+        let sums = join_all(batches.into_iter().map(|id| self.range_of(id, words.clone())));
+        let (mut total, sums) = tokio::join!(unmasking, sums);
+        blocking(move || {
+            total.par_chunks_mut(PIECE_WORDS).enumerate().for_each(|(index, piece)| {
+                for sum in &sums {
+                    let part = &(**sum).as_ref()[index * PIECE_WORDS..];
+                    piece.iter_mut().zip(part).for_each(|(word, part)| *word = word.wrapping_add(*part));
+                }
+            });
+            total
+        })
+        .await
+    }
+
+    async fn delegate(&self, peer: &Peer, part: Part, patience: &SetOnce<Instant>) -> Vec<u32> {
+        let failed = SetOnce::new();
+        let there = async {
+            match peer.strip(&part).await {
+                Ok(stripped) => return stripped,
+                Err(error) => debug!("node {} did not strip its part: {error}", peer.id),
             }
-        });
-        total
-    })
-    .await
+            _ = failed.set(());
+            pending().await
+        };
+        let here = async {
+            let is_late = || patience.get().is_some_and(|due| Instant::now() > *due);
+            while !failed.initialized() && self.gossip.is_alive(peer.id) && !is_late() {
+                sleep(RETRY_PAUSE / 4).await;
+            }
+            self.strip(part.clone()).await
+        };
+        tokio::select! {
+            stripped = there => stripped,
+            stripped = here => stripped,
+        }
+    }
+
+    /// From memory, or from a peer. Those known to have it are asked first, in no order, so that they share the load.
+    async fn range_of(&self, id: Digest, words: Range<usize>) -> Box<dyn AsRef<[u32]> + Send + Sync> {
+        let inventories = self.gossip.inventories();
+        let is_listed =
+            |peer: &Peer| inventories.iter().any(|(life, held)| life.node == peer.id && held.contains(&id));
+        let mut peers: Vec<_> = self.gossip.peers.all().collect();
+        peers.shuffle(&mut rand::rng());
+        peers.sort_by_key(|peer| !is_listed(peer));
+        let fetch = async |peer: &Peer| {
+            let mut range = vec![0; words.len()];
+            peer.batch(id, words.start, &mut range).await?;
+            io::Result::Ok(range)
+        };
+        tokio::select! {
+            biased;
+            sum = self.batches.wait_for(&id) => Box::new(sum.range(words.clone())),
+            mut copies = spread(&self.gossip, &peers, 1, fetch) => Box::new(copies.remove(0)),
+        }
+    }
 }
 
 /// Applies the masks to `words`, which begin at index `first` of an upload, on all cores.
@@ -82,54 +127,4 @@ pub async fn apply(masks: Masks, first: usize, mut words: Vec<u32>) -> Vec<u32> 
         words
     })
     .await
-}
-
-impl Part {
-    fn slice(&self, index: usize, of: usize) -> Self {
-        let bound = |index| self.words.start + self.words.len() * index / of;
-        Self { words: bound(index)..bound(index + 1), ..self.clone() }
-    }
-}
-
-async fn delegate(node: &Node, peer: &Peer, part: Part, patience: &SetOnce<Instant>) -> Vec<u32> {
-    let failed = SetOnce::new();
-    let there = async {
-        match peer.strip(&part).await {
-            Ok(stripped) => return stripped,
-            Err(error) => debug!("node {} did not strip its part: {error}", peer.id),
-        }
-        _ = failed.set(());
-        pending().await
-    };
-    let here = async {
-        let is_late = || patience.get().is_some_and(|due| Instant::now() > *due);
-        while !failed.initialized() && node.gossip.is_alive(peer.id) && !is_late() {
-            sleep(RETRY_PAUSE / 4).await;
-        }
-        strip(node, part.clone()).await
-    };
-    tokio::select! {
-        stripped = there => stripped,
-        stripped = here => stripped,
-    }
-}
-
-/// From memory, or from a peer. Those known to have it are asked first, in no order, so that they share the load.
-async fn range_of(node: &Node, id: Digest, words: Range<usize>) -> Box<dyn AsRef<[u32]> + Send + Sync> {
-    let inventories = node.gossip.inventories();
-    let is_listed =
-        |peer: &Peer| inventories.iter().any(|(life, held)| life.node == peer.id && held.contains(&id));
-    let mut peers: Vec<_> = node.peers.all().collect();
-    peers.shuffle(&mut rand::rng());
-    peers.sort_by_key(|peer| !is_listed(peer));
-    let fetch = async |peer: &Peer| {
-        let mut range = vec![0; words.len()];
-        peer.batch(id, words.start, &mut range).await?;
-        io::Result::Ok(range)
-    };
-    tokio::select! {
-        biased;
-        sum = node.intake.batches.wait_for(&id) => Box::new(sum.range(words.clone())),
-        mut copies = spread(node, &peers, 1, fetch) => Box::new(copies.remove(0)),
-    }
 }

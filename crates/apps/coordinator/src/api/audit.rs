@@ -8,30 +8,30 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures::stream;
 use wardround_audit::Store;
-use wardround_identity::{Role, Rotation, Signed};
+use wardround_identity::{PublicKey, Role, Rotation, Signed};
 use wardround_ledger::{Command, Rejection};
 use wardround_merkle::Hash;
 use wardround_protocol::{AuditQuery, ConsistencyQuery, Event, Line};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
-use crate::node::Node;
+use crate::log::Log;
 
 pub const PAGE_BYTES: usize = 1 << 20;
 
 pub async fn export(call: Call) -> Reply<impl IntoResponse> {
     call.member(|role| matches!(role, Role::Operator | Role::Auditor)).await?;
     let AuditQuery { from, unsigned } = call.query().await?;
-    let node = call.node;
-    let until = if unsigned { size(&node) } else { signed_size(&node).await };
-    let pages = stream::try_unfold((node, from), move |(node, from)| async move {
+    let log = call.log;
+    let until = if unsigned { size(&log) } else { signed_size(&log).await };
+    let pages = stream::try_unfold((log, from), move |(log, from)| async move {
         if from >= until {
             return io::Result::Ok(None);
         }
-        let page = node.machine.read_audit(move |store| store.lines(from, until, PAGE_BYTES)).await?;
+        let page = log.machine.read_audit(move |store| store.lines(from, until, PAGE_BYTES)).await?;
         match page.iter().filter(|&&byte| byte == b'\n').count() as u64 {
             0 => Err(io::ErrorKind::UnexpectedEof.into()),
-            lines => Ok(Some((page, (node, from + lines)))),
+            lines => Ok(Some((page, (log, from + lines)))),
         }
     });
     Ok(([(CONTENT_TYPE, "application/jsonl")], Body::from_stream(pages)))
@@ -40,28 +40,27 @@ pub async fn export(call: Call) -> Reply<impl IntoResponse> {
 pub async fn consistency(call: Call) -> Reply<Json<Vec<Hash>>> {
     call.member(|role| matches!(role, Role::Site | Role::Operator | Role::Auditor)).await?;
     let ConsistencyQuery { old_size, new_size } = call.query().await?;
-    if size(&call.node) < new_size {
-        call.node.barrier().await?;
+    if size(&call.log) < new_size {
+        call.log.barrier().await?;
     }
-    let size = size(&call.node);
+    let size = size(&call.log);
     if old_size > new_size || new_size > size {
         return Err(Failure::Rejected(format!(
             "no proof leads from {old_size} lines to {new_size} of {size}"
         )));
     }
-    Ok(Json(call.node.machine.read_audit(move |store| store.prove_consistency(old_size, new_size)).await?))
+    Ok(Json(call.log.machine.read_audit(move |store| store.prove_consistency(old_size, new_size)).await?))
 }
 
 /// Refuses a rotation unless the log holds its anchor as a `checkpoint` line, which is what `audit verify` will ask.
 /// The log only grows, so this still holds when the rotation is applied.
-pub async fn check_anchor(node: &Node, rotation: &Signed<Rotation>) -> Reply<()> {
+pub async fn check_anchor(log: &Log, root: &PublicKey, rotation: &Signed<Rotation>) -> Reply<()> {
     let rejected = |rejection: Rejection| Failure::Rejected(rejection.to_string());
-    let rotation =
-        rotation.verify(&node.config.kit.root).map_err(|_| rejected(Rejection::ForeignRotation))?;
-    node.barrier().await?;
-    if let Some(anchor) = rotation.anchor.filter(|anchor| anchor.size < size(node)) {
+    let rotation = rotation.verify(root).map_err(|_| rejected(Rejection::ForeignRotation))?;
+    log.barrier().await?;
+    if let Some(anchor) = rotation.anchor.filter(|anchor| anchor.size < size(log)) {
         let read = move |store: &Store| store.lines(anchor.size, anchor.size + 1, PAGE_BYTES);
-        let line = serde_json::from_slice(&node.machine.read_audit(read).await?);
+        let line = serde_json::from_slice(&log.machine.read_audit(read).await?);
         if let Ok(Line { event: Event::Checkpoint { checkpoint, .. }, .. }) = line
             && anchor == checkpoint.body.into()
         {
@@ -71,18 +70,18 @@ pub async fn check_anchor(node: &Node, rotation: &Signed<Rotation>) -> Reply<()>
     Err(rejected(Rejection::RotationForAnotherLog))
 }
 
-fn size(node: &Node) -> u64 {
-    node.ledger().audit_frontier().size()
+fn size(log: &Log) -> u64 {
+    log.ledger().audit_frontier().size()
 }
 
 /// Has the whole log signed if a majority can be reached. If not, the export ends at the last checkpoint.
-async fn signed_size(node: &Node) -> u64 {
+async fn signed_size(log: &Log) -> u64 {
     let is_signed = || {
-        let ledger = node.ledger();
+        let ledger = log.ledger();
         ledger.signed_audit_size() == ledger.audit_frontier().size()
     };
-    if node.barrier().await.is_ok() && !is_signed() {
-        _ = node.propose(Command::Checkpoint).await;
+    if log.barrier().await.is_ok() && !is_signed() {
+        _ = log.propose(Command::Checkpoint).await;
     }
-    node.ledger().signed_audit_size()
+    log.ledger().signed_audit_size()
 }

@@ -2,25 +2,40 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
-use axum::extract::{FromRequestParts, Query};
+use axum::extract::{FromRef, FromRequestParts, Query};
 use axum::http::Uri;
 use axum::http::request::Parts;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use wardround_identity::{Caller, Membership, Name, Role, Signed, Time, codec};
+use wardround_identity::{Caller, Kit, Membership, Name, Role, Signed, Time, codec};
 use wardround_ledger::{Command, Ledger, Outcome};
 use wardround_net::{BodyError, Pace};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::Refusal;
 
 use super::failure::{Failure, Reply};
-use crate::node::Node;
-use crate::refusals;
+use crate::lifecycle::Lifecycle;
+use crate::log::Log;
+use crate::peers::Peers;
+use crate::refusals::Refusals;
 
+/// What it takes to decide whether a caller may be served, and to record a refusal.
+pub struct Access {
+    pub kit: Kit,
+    /// The lifetime of the certificates that this node renews.
+    pub certificate_lifetime: Duration,
+    pub lifecycle: Arc<Lifecycle>,
+    pub peers: Peers,
+    pub refusals: Arc<Refusals>,
+}
+
+/// One request. Every handler has one, and asks for any other part of the node by its type.
 pub struct Call {
-    pub node: Arc<Node>,
+    pub log: Arc<Log>,
+    pub access: Arc<Access>,
     /// The round that the request names, once it is known, for the audit log.
     pub round: Option<u64>,
     caller: Caller,
@@ -33,7 +48,7 @@ type Decoded<T> = Result<T, Option<BodyError>>;
 impl Call {
     /// The caller, if it is in good standing and its role is one that `may` do this.
     pub async fn member(&self, may: fn(Role) -> bool) -> Reply<Membership> {
-        if self.node.upkeep.is_leaving() {
+        if self.access.lifecycle.is_leaving() {
             return Err(Failure::leaving());
         }
         let member = self.member_even_if_expired().await?;
@@ -47,7 +62,7 @@ impl Call {
     }
 
     pub async fn member_even_if_expired(&self) -> Reply<Membership> {
-        if !self.node.is_caught_up() {
+        if !self.access.lifecycle.is_caught_up() {
             return Err(Failure::unavailable(
                 "it is starting, and has not caught up with the other nodes yet",
             ));
@@ -74,7 +89,7 @@ impl Call {
     /// Nodes help each other to catch up, so this one need not have done so itself, nor have heard of the caller yet.
     pub async fn peer(&self) -> Reply<()> {
         match self.standing_member().map(|member| member.role) {
-            Some(Role::Node { id }) if self.node.upkeep.lineup.borrow().removed.contains(&id) => {
+            Some(Role::Node { id }) if self.access.peers.known_lineup().borrow().removed.contains(&id) => {
                 Err(Failure::unavailable(format_args!("node {id} was removed from the cluster")))
             }
             // This is no verdict, since an honest node is a moment behind in every rotation.
@@ -96,11 +111,11 @@ impl Call {
 
     /// Asks the ledger. This node's copy may lag, so a no counts only once the copy is known to be current.
     pub async fn judge<T>(&self, question: impl Fn(&Ledger) -> Result<T, Refusal>) -> Reply<T> {
-        if let Ok(yes) = question(&self.node.ledger()) {
+        if let Ok(yes) = question(&self.log.ledger()) {
             return Ok(yes);
         }
-        self.node.barrier().await?;
-        let answer = question(&self.node.ledger());
+        self.log.barrier().await?;
+        let answer = question(&self.log.ledger());
         match answer {
             Ok(yes) => Ok(yes),
             Err(reason) => Err(self.refuse(reason).await),
@@ -117,7 +132,7 @@ impl Call {
             return Failure::Refused { reason, seq: 0 };
         }
         let caller = self.caller.membership().map(|member| member.name.clone());
-        match refusals::record(&self.node, caller, self.round, reason).await {
+        match self.access.refusals.record(caller, self.round, reason).await {
             Some(seq) => Failure::Refused { reason, seq },
             None => {
                 Failure::unavailable("it cannot record a verdict now; try again more slowly, or elsewhere")
@@ -126,7 +141,7 @@ impl Call {
     }
 
     pub async fn propose(&self, command: Command) -> Reply<()> {
-        answer(self.node.propose(command).await?)
+        answer(self.log.propose(command).await?)
     }
 
     pub async fn query<T: DeserializeOwned>(&self) -> Reply<T> {
@@ -187,7 +202,7 @@ impl Call {
     fn standing_member(&self) -> Option<&Membership> {
         self.caller
             .membership()
-            .filter(|member| self.node.ledger().roster().check(member, Time::now()).is_ok())
+            .filter(|member| self.log.ledger().roster().check(member, Time::now()).is_ok())
     }
 
     /// A rotation of the cluster key ends every certificate. The member then renews, and so hears of the new key.
@@ -197,16 +212,21 @@ impl Call {
     }
 
     fn is_from_a_replaced_key(&self) -> bool {
-        matches!(self.caller, Caller::Member { generation, .. } if generation < self.node.config.kit.generation())
+        matches!(self.caller, Caller::Member { generation, .. } if generation < self.access.kit.generation())
     }
 }
 
-impl FromRequestParts<Arc<Node>> for Call {
+impl<S: Sync> FromRequestParts<S> for Call
+where
+    Arc<Log>: FromRef<S>,
+    Arc<Access>: FromRef<S>,
+{
     type Rejection = Infallible;
 
-    async fn from_request_parts(parts: &mut Parts, node: &Arc<Node>) -> Result<Self, Infallible> {
+    async fn from_request_parts(parts: &mut Parts, services: &S) -> Result<Self, Infallible> {
         let caller = parts.extensions.remove().unwrap_or(Caller::Stranger);
-        Ok(Self { node: node.clone(), round: None, caller, uri: parts.uri.clone() })
+        let (log, access) = (FromRef::from_ref(services), FromRef::from_ref(services));
+        Ok(Self { log, access, round: None, caller, uri: parts.uri.clone() })
     }
 }
 

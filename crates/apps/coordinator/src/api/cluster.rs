@@ -1,9 +1,11 @@
 //! The nodes, the archive and backups.
 
 use std::io;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Body;
+use axum::extract::State;
 use futures::future::join_all;
 use wardround_identity::{Digest, Role, codec};
 use wardround_ledger::{Backup, Command, NodeId, Rejection};
@@ -12,12 +14,13 @@ use wardround_protocol::{ClusterStatus, Lineup, Operation, Recovery, Version};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
-use crate::node::Node;
+use crate::files::Files;
+use crate::files::majority::keep_on_majority;
 use crate::peers::FileLabel;
-use crate::peers::majority::keep_on_majority;
-use crate::upkeep::archive::Archive;
+use crate::peers::gossip::Gossip;
+use crate::upkeep::archive::OptionalArchive;
 use crate::upkeep::backup::Snapshot;
-use crate::upkeep::statuses;
+use crate::upkeep::report::Reporter;
 
 const MAX_NUMBER_BYTES: usize = 16;
 /// One request archives about this much, so that it ends soon and shows progress.
@@ -29,23 +32,22 @@ const RECALL_ROUNDS: u64 = 100;
 /// Answered by a node that is starting or removed too, since it may be the only one that the caller knows.
 pub async fn lineup(call: Call) -> Reply<Json<Lineup>> {
     call.member_at_any_time().await?;
-    Ok(Json(call.node.upkeep.lineup.borrow().clone()))
+    Ok(Json(call.access.peers.known_lineup().borrow().clone()))
 }
 
 /// Answered by a node that is starting too, since only such a node has anything to tell.
 pub async fn recovery(call: Call) -> Reply<Json<Recovery>> {
     call.member_at_any_time().await?;
-    let waiting_for = call.node.replica.status().borrow().waiting_for.clone();
-    Ok(Json(Recovery { node: call.node.life.node, waiting_for }))
+    let waiting_for = call.log.replica.status().borrow().waiting_for.clone();
+    Ok(Json(Recovery { node: call.log.life.node, waiting_for }))
 }
 
-pub async fn status(call: Call) -> Reply<Json<ClusterStatus>> {
+pub async fn status(State(reporter): State<Arc<Reporter>>, call: Call) -> Reply<Json<ClusterStatus>> {
     call.member(|_| true).await?;
-    let node = &call.node;
     // An operator expects to see what it has just done. With no majority, a stale view is better than none.
-    _ = node.replica.barrier().await;
-    let (nodes, replica) = (statuses(node).await, node.replica.status().borrow().clone());
-    let ledger = node.ledger();
+    _ = call.log.replica.barrier().await;
+    let (nodes, replica) = (reporter.statuses().await, call.log.replica.status().borrow().clone());
+    let ledger = call.log.ledger();
     Ok(Json(ClusterStatus {
         lineup: ledger.lineup().clone(),
         leader: replica.leader.filter(|_| replica.in_touch),
@@ -54,14 +56,19 @@ pub async fn status(call: Call) -> Reply<Json<ClusterStatus>> {
     }))
 }
 
-pub async fn archive(call: Call, body: Body) -> Reply<Vec<u8>> {
+pub async fn archive(
+    State(gossip): State<Arc<Gossip>>,
+    State(files): State<Files>,
+    State(archive): State<Arc<OptionalArchive>>,
+    call: Call,
+    body: Body,
+) -> Reply<Vec<u8>> {
     let by = call.member(|role| role == Role::Operator).await?;
     let before: u64 = call.read(body, MAX_NUMBER_BYTES).await?;
-    let node = &call.node;
-    node.barrier().await?;
-    let (archive, versions) = (archive_of(node).map_err(Failure::Rejected)?, next_to_archive(node, before)?);
+    call.log.barrier().await?;
+    let (archive, versions) = (archive.get().map_err(Failure::Rejected)?, next_to_archive(&call, before)?);
     for version in &versions {
-        let bytes = node.files.load_uncached(version.hash).await?;
+        let bytes = files.load_uncached(version.hash).await?;
         archive.put(version.hash, bytes).await.map_err(|error| {
             Failure::Rejected(format!(
                 "version {} could not be archived, so it stays on the nodes: {error}",
@@ -70,47 +77,54 @@ pub async fn archive(call: Call, body: Body) -> Reply<Vec<u8>> {
         })?;
     }
     if let Some(last) = versions.last() {
-        check_that_it_is_shared(node, last.hash).await?;
+        check_that_it_is_shared(&gossip, last.hash).await?;
         call.propose(Command::Archive { by, before: last.number + 1, location: archive.location.clone() })
             .await?;
     }
-    Ok(codec::encode(&node.ledger().study().map_or(0, |study| study.archived_before)))
+    Ok(codec::encode(&call.log.ledger().study().map_or(0, |study| study.archived_before)))
 }
 
-pub async fn backup(call: Call) -> Reply<Vec<u8>> {
+pub async fn backup(State(files): State<Files>, call: Call) -> Reply<Vec<u8>> {
     let by = call.member(|role| role == Role::Operator).await?;
     call.propose(Command::Operate { id: rand::random(), by, operation: Operation::NoteBackup }).await?;
-    let node = &call.node;
-    let backup = Backup::of(&node.ledger());
+    let backup = Backup::of(&call.log.ledger());
     let optimizer_state = match backup.study().and_then(|study| study.optimizer_state) {
-        Some(hash) => Some(node.files.load(hash).await?),
+        Some(hash) => Some(files.load(hash).await?),
         None => None,
     };
     Ok(blocking(move || Snapshot { backup, optimizer_state }.to_bytes()).await)
 }
 
 /// Brings a version back to the replicas if it is archived, so that the study can go on from it.
-pub async fn recall(call: &Call, number: u64) -> Reply<()> {
-    let node = &call.node;
-    node.barrier().await?;
-    let archived =
-        node.ledger().study().and_then(|study| study.version(number).filter(|&old| study.is_archived(old)));
+pub async fn recall(
+    call: &Call,
+    gossip: &Gossip,
+    files: &Files,
+    archive: &OptionalArchive,
+    number: u64,
+) -> Reply<()> {
+    call.log.barrier().await?;
+    let archived = call
+        .log
+        .ledger()
+        .study()
+        .and_then(|study| study.version(number).filter(|&old| study.is_archived(old)));
     let Some(Version { hash, .. }) = archived else { return Ok(()) };
-    let bytes = archive_of(node).map_err(Failure::Unavailable)?.get(hash).await.map_err(unreadable)?;
-    let until_round = node.ledger().cursor().round + RECALL_ROUNDS;
-    let files = [(FileLabel { hash, round: until_round }, bytes)];
+    let bytes = archive.get().map_err(Failure::Unavailable)?.get(hash).await.map_err(unreadable)?;
+    let until_round = call.log.ledger().cursor().round + RECALL_ROUNDS;
+    let recalled = [(FileLabel { hash, round: until_round }, bytes)];
     let keepers = tokio::select! {
-        keepers = keep_on_majority(node, &files) => keepers?,
-        () = node.cut_off() => return Err(Failure::cut_off()),
+        keepers = keep_on_majority(&call.log, gossip, files, &recalled) => keepers?,
+        () = call.log.cut_off() => return Err(Failure::cut_off()),
     };
     call.propose(Command::Recall { version: number, keepers, until_round }).await
 }
 
 /// Rejects the revocation of a replica unless a majority is ready without it. The ledger checks only that there are
 /// enough other replicas, since it cannot know which of them are running.
-pub async fn check_that_it_can_be_spared(node: &Node, revoked: NodeId) -> Reply<()> {
-    node.barrier().await?;
-    let (nodes, lineup) = (statuses(node).await, node.ledger().lineup().clone());
+pub async fn check_that_it_can_be_spared(call: &Call, reporter: &Reporter, revoked: NodeId) -> Reply<()> {
+    call.log.barrier().await?;
+    let (nodes, lineup) = (reporter.statuses().await, call.log.ledger().lineup().clone());
     let votes = lineup.electorates().iter().any(|replicas| replicas.contains(&revoked));
     let is_ready = |id| id != revoked && nodes.iter().any(|node| node.id == id && node.ready);
     if votes && !lineup.removed.contains(&revoked) && !lineup.has_majority_of(is_ready) {
@@ -119,17 +133,12 @@ pub async fn check_that_it_can_be_spared(node: &Node, revoked: NodeId) -> Reply<
     Ok(())
 }
 
-pub fn archive_of(node: &Node) -> Result<&Archive, String> {
-    let archive = node.upkeep.archive.as_ref();
-    archive.ok_or_else(|| format!("node {} has no archive; start every node with --archive", node.life.node))
-}
-
 pub fn unreadable(error: io::Error) -> Failure {
     Failure::unavailable(format_args!("that version is archived, and the archive cannot be read: {error}"))
 }
 
-fn next_to_archive(node: &Node, before: u64) -> Reply<Vec<Version>> {
-    let ledger = node.ledger();
+fn next_to_archive(call: &Call, before: u64) -> Reply<Vec<Version>> {
+    let ledger = call.log.ledger();
     let Some(study) = ledger.study().filter(|study| before <= study.newest().number) else {
         return Err(Failure::Rejected(format!(
             "version {before} is not saved yet, and the newest stays on the nodes"
@@ -143,8 +152,8 @@ fn next_to_archive(node: &Node, before: u64) -> Reply<Vec<Version>> {
 }
 
 /// A folder that only this machine has would leave the one copy on one disk.
-async fn check_that_it_is_shared(node: &Node, hash: Digest) -> Reply<()> {
-    let peers = node.live_peers();
+async fn check_that_it_is_shared(gossip: &Gossip, hash: Digest) -> Reply<()> {
+    let peers = gossip.live_peers();
     let checks = peers.map(|peer| async move {
         peer.finds_in_archive(hash).await?.map_err(|error| {
             Failure::Rejected(format!(

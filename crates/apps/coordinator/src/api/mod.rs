@@ -16,13 +16,60 @@ mod upload;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::extract::FromRef;
 use axum::routing::{get, post, put};
 use wardround_protocol::route;
 
-use crate::node::Node;
+pub use self::call::Access;
+pub use self::download::Downloads;
+pub use self::testimony::Examiners;
+use crate::files::Files;
+use crate::intake::Intake;
+use crate::log::Log;
+use crate::monitor::Monitor;
 use crate::peers;
+use crate::peers::gossip::Gossip;
+use crate::presence::Presence;
+use crate::strip::Stripper;
+use crate::upkeep::archive::OptionalArchive;
+use crate::upkeep::report::Reporter;
 
-pub fn router(node: Arc<Node>) -> Router {
+/// Defines `Services`, and lets a handler ask for one of its fields with an argument `State(name): State<Type>`.
+macro_rules! services {
+    ($($name:ident: $part:ty,)*) => {
+        /// The parts of the node that handlers can ask for. No handler sees the whole.
+        pub struct Services {
+            $(pub $name: $part,)*
+        }
+
+        $(impl FromRef<Shared> for $part {
+            fn from_ref(services: &Shared) -> Self {
+                services.0.$name.clone()
+            }
+        })*
+    };
+}
+
+services! {
+    access: Arc<Access>,
+    archive: Arc<OptionalArchive>,
+    downloads: Arc<Downloads>,
+    examiners: Examiners,
+    files: Files,
+    gossip: Arc<Gossip>,
+    intake: Arc<Intake>,
+    log: Arc<Log>,
+    monitor: Arc<Monitor>,
+    presence: Arc<Presence>,
+    reporter: Arc<Reporter>,
+    stripper: Arc<Stripper>,
+}
+
+/// The router's state, which it clones for each request.
+#[derive(Clone)]
+struct Shared(Arc<Services>);
+
+pub fn router(services: Arc<Services>) -> Router {
     Router::new()
         .route(route::POLL, post(site::poll))
         .route(route::MESSAGE, post(site::message))
@@ -58,5 +105,5 @@ pub fn router(node: Arc<Node>) -> Router {
         .fallback(call::no_such_route)
         .method_not_allowed_fallback(call::no_such_route)
         .layer(axum::middleware::from_fn(release::check))
-        .with_state(node)
+        .with_state(Shared(services))
 }

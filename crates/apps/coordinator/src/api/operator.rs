@@ -1,8 +1,10 @@
 //! Studies, the roster, and certificates.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
+use axum::extract::State;
 use futures::future::join_all;
 use tokio::time::timeout;
 use wardround_identity::{Role, Time, codec};
@@ -14,21 +16,35 @@ use wardround_protocol::{MAX_MODEL_BYTES, NewStudy, OperateQuery, Operation, Ref
 use super::call::Call;
 use super::failure::{Failure, Reply};
 use super::{audit, cluster};
-use crate::files;
+use crate::files::majority::keep_on_majority;
+use crate::files::{self, Files};
 use crate::peers::FileLabel;
-use crate::peers::majority::keep_on_majority;
+use crate::peers::gossip::Gossip;
+use crate::upkeep::archive::OptionalArchive;
+use crate::upkeep::report::Reporter;
 
 const MAX_OPERATION_BYTES: usize = 4 << 20;
 /// A node that takes longer to hear of a revocation is out of touch, and accepts nothing anyway.
 const REVOCATION_SPREAD: Duration = Duration::from_secs(2);
 
-pub async fn operate(call: Call, body: Body) -> Reply<Vec<u8>> {
+pub async fn operate(
+    State(gossip): State<Arc<Gossip>>,
+    State(files): State<Files>,
+    State(archive): State<Arc<OptionalArchive>>,
+    State(reporter): State<Arc<Reporter>>,
+    call: Call,
+    body: Body,
+) -> Reply<Vec<u8>> {
     let by = call.member(|role| role == Role::Operator).await?;
     let operation = call.read(body, MAX_OPERATION_BYTES).await?;
     match &operation {
-        Operation::Restore(restoration) => cluster::recall(&call, restoration.body.from_version).await?,
-        Operation::RevokeNode(id) => cluster::check_that_it_can_be_spared(&call.node, *id).await?,
-        Operation::RotateKey(rotation) => audit::check_anchor(&call.node, rotation).await?,
+        Operation::Restore(restoration) => {
+            cluster::recall(&call, &gossip, &files, &archive, restoration.body.from_version).await?
+        }
+        Operation::RevokeNode(id) => cluster::check_that_it_can_be_spared(&call, &reporter, *id).await?,
+        Operation::RotateKey(rotation) => {
+            audit::check_anchor(&call.log, &call.access.kit.root, rotation).await?
+        }
         _ => {}
     }
     let revokes = matches!(
@@ -41,12 +57,17 @@ pub async fn operate(call: Call, body: Body) -> Reply<Vec<u8>> {
     let OperateQuery { id } = call.query().await?;
     call.propose(Command::Operate { id: id.unwrap_or_else(rand::random), by, operation }).await?;
     if revokes {
-        _ = timeout(REVOCATION_SPREAD, join_all(call.node.peers.all().map(|peer| peer.barrier()))).await;
+        _ = timeout(REVOCATION_SPREAD, join_all(gossip.peers.all().map(|peer| peer.barrier()))).await;
     }
     Ok(codec::encode(&()))
 }
 
-pub async fn start_study(call: Call, body: Body) -> Reply<Vec<u8>> {
+pub async fn start_study(
+    State(gossip): State<Arc<Gossip>>,
+    State(files): State<Files>,
+    call: Call,
+    body: Body,
+) -> Reply<Vec<u8>> {
     let by = call.member(|role| role == Role::Operator).await?;
     let NewStudy { charter, settings, first_model } = call.read(body, MAX_MODEL_BYTES).await?;
     let hash = charter.body.first_model;
@@ -60,12 +81,12 @@ pub async fn start_study(call: Call, body: Body) -> Reply<Vec<u8>> {
             "the first model is not the one that was signed, or cannot be used: {error}"
         ))
     })?;
-    call.node.barrier().await?;
-    let round = call.node.ledger().cursor().round + 1;
-    let (bytes, files) = (model.len() as u64, [(FileLabel { hash, round }, model)]);
+    call.log.barrier().await?;
+    let round = call.log.ledger().cursor().round + 1;
+    let (bytes, first) = (model.len() as u64, [(FileLabel { hash, round }, model)]);
     let keepers = tokio::select! {
-        keepers = keep_on_majority(&call.node, &files) => keepers?,
-        () = call.node.cut_off() => return Err(Failure::cut_off()),
+        keepers = keep_on_majority(&call.log, &gossip, &files, &first) => keepers?,
+        () = call.log.cut_off() => return Err(Failure::cut_off()),
     };
     call.propose(Command::StartStudy { by, charter, settings, bytes, keepers }).await?;
     Ok(codec::encode(&()))
@@ -77,14 +98,14 @@ pub async fn start_study(call: Call, body: Body) -> Reply<Vec<u8>> {
 pub async fn renew(call: Call) -> Reply<Vec<u8>> {
     let role = call.member_even_if_expired().await?.role;
     call.insist_on(!matches!(role, Role::Node { .. }), Refusal::Forbidden).await?;
-    call.node.barrier().await?;
+    call.log.barrier().await?;
     let member = call.member_even_if_expired().await?;
     // The roster may have a longer membership for the same key than the one in the old certificate.
-    let enrolled = call.node.ledger().roster().get(&member.name).map(|site| site.membership.clone());
+    let enrolled = call.log.ledger().roster().get(&member.name).map(|site| site.membership.clone());
     let enrolled = enrolled.filter(|enrolled| member.role == Role::Site && enrolled.body.key == member.key);
     let membership = enrolled.as_ref().or(call.signed_membership()).ok_or(Failure::Missing)?;
-    let lifetime = call.node.config.certificate_lifetime;
-    let cluster_key = call.node.config.kit.cluster_key();
+    let lifetime = call.access.certificate_lifetime;
+    let cluster_key = call.access.kit.cluster_key();
     let cluster_key =
         cluster_key.ok_or_else(|| Failure::unavailable("it does not have the new cluster key yet"))?;
     Ok(codec::encode(&cluster_key.issue(membership, Time::now(), lifetime)))

@@ -4,6 +4,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 use axum::body::Body;
+use axum::extract::State;
 use axum::response::Response;
 use bytes::Bytes;
 use wardround_identity::codec;
@@ -13,14 +14,16 @@ use wardround_protocol::{AuditQuery, MAX_MODEL_BYTES, Stage};
 
 use super::audit::PAGE_BYTES;
 use super::call::Call;
-use super::cluster::archive_of;
-use super::download;
+use super::download::Downloads;
 use super::failure::{Failure, Reply};
-use crate::files;
+use crate::files::{self, Files, relay};
+use crate::intake::Intake;
 use crate::intake::words::as_bytes;
-use crate::peers::{BatchLabel, FileLabel, Wanted, WantedWords, gossip, relay};
-use crate::strip::{self, Part};
-use crate::upkeep;
+use crate::peers::{BatchLabel, FileLabel, Part, Wanted, WantedWords};
+use crate::strip::Stripper;
+use crate::upkeep::archive::OptionalArchive;
+use crate::upkeep::report::Reporter;
+use crate::upkeep::rotation;
 
 /// A snapshot in the middle of the largest round is the longest.
 const MAX_RAFT_BYTES: usize = 1 << 30;
@@ -29,77 +32,77 @@ const MAX_PART_BYTES: usize = 256 << 20;
 
 pub async fn raft(call: Call, body: Body) -> Reply<Vec<u8>> {
     call.peer().await?;
-    Ok(call.node.replica.handle(&read(body, MAX_RAFT_BYTES).await?).await?)
+    Ok(call.log.replica.handle(&read(body, MAX_RAFT_BYTES).await?).await?)
 }
 
-pub async fn report(call: Call) -> Reply<Vec<u8>> {
+pub async fn report(State(reporter): State<Arc<Reporter>>, call: Call) -> Reply<Vec<u8>> {
     call.peer().await?;
-    Ok(codec::encode(&gossip::report(&call.node)))
+    Ok(codec::encode(&reporter.report()))
 }
 
 pub async fn barrier(call: Call) -> Reply<()> {
     call.peer().await?;
-    Ok(call.node.replica.barrier().await?)
+    Ok(call.log.replica.barrier().await?)
 }
 
 /// A rotation holds no secret, since each node's copy of the key is encrypted for that node.
 pub async fn rotation(call: Call) -> Reply<Vec<u8>> {
     let peer = call.peer_even_if_expired().await?;
-    Ok(codec::encode(&upkeep::rotation::for_peer(&call.node, peer)))
+    Ok(codec::encode(&rotation::for_peer(&call.access.kit, &call.log.ledger(), peer)))
 }
 
-pub async fn files(call: Call) -> Reply<Vec<u8>> {
+pub async fn files(State(files): State<Files>, call: Call) -> Reply<Vec<u8>> {
     call.peer().await?;
-    Ok(codec::encode(&Vec::from_iter(call.node.files.on_disk())))
+    Ok(codec::encode(&Vec::from_iter(files.on_disk())))
 }
 
-pub async fn file(call: Call) -> Reply<Response> {
+pub async fn file(State(downloads): State<Arc<Downloads>>, call: Call) -> Reply<Response> {
     call.peer().await?;
     let Wanted { id } = call.query().await?;
-    download::send_to_peer(&call.node, id).await
+    downloads.send_to_peer(id).await
 }
 
-pub async fn keep_file(call: Call, body: Body) -> Reply<Vec<u8>> {
+pub async fn keep_file(State(files): State<Files>, call: Call, body: Body) -> Reply<Vec<u8>> {
     let promise = promise(&call).await?;
     if is_planted(Bug::FileNotWritten) {
         return Ok(promise);
     }
     let label: FileLabel = call.query().await?;
     let bytes = read(body, MAX_MODEL_BYTES).await?;
-    call.node.files.keep(label, blocking(move || files::checked(label.hash, bytes)).await?).await?;
+    files.keep(label, blocking(move || files::checked(label.hash, bytes)).await?).await?;
     Ok(promise)
 }
 
-pub async fn batch(call: Call) -> Reply<Bytes> {
+pub async fn batch(State(intake): State<Arc<Intake>>, call: Call) -> Reply<Bytes> {
     call.peer().await?;
     let WantedWords { id, start, end } = call.query().await?;
-    let sum = call.node.intake.batches.get(&id).filter(|sum| start <= end && end <= sum.len());
+    let sum = intake.batches.get(&id).filter(|sum| start <= end && end <= sum.len());
     Ok(as_bytes(sum.ok_or(Failure::Missing)?.range(start..end)))
 }
 
-pub async fn strip(call: Call, body: Body) -> Reply<Bytes> {
+pub async fn strip(State(stripper): State<Arc<Stripper>>, call: Call, body: Body) -> Reply<Bytes> {
     call.peer().await?;
     let part: Part = codec::decode(&read(body, MAX_PART_BYTES).await?).map_err(Failure::unavailable)?;
     let round = part.round;
     tokio::select! {
-        stripped = strip::strip(&call.node, part) => Ok(as_bytes(stripped)),
-        () = call.node.machine.past(round, Stage::Unmask) => Err(Failure::unavailable("that round is over")),
+        stripped = stripper.strip(part) => Ok(as_bytes(stripped)),
+        () = call.log.machine.past(round, Stage::Unmask) => Err(Failure::unavailable("that round is over")),
     }
 }
 
-pub async fn relay(call: Call, body: Body) -> Reply<()> {
+pub async fn relay(State(files): State<Files>, call: Call, body: Body) -> Reply<()> {
     call.peer().await?;
-    Ok(relay::receive(&call.node, call.query().await?, body).await?)
+    Ok(relay::receive(&files, call.query().await?, body).await?)
 }
 
-pub async fn keep_batch(call: Call, body: Body) -> Reply<Vec<u8>> {
+pub async fn keep_batch(State(intake): State<Arc<Intake>>, call: Call, body: Body) -> Reply<Vec<u8>> {
     let promise = promise(&call).await?;
-    if call.node.upkeep.is_leaving() {
+    if call.access.lifecycle.is_leaving() {
         return Err(Failure::leaving());
     }
     let label: BatchLabel = call.query().await?;
     // A parameter takes at least a byte in a model, and at most two words in an upload.
-    let mut sum = call.node.intake.pool.take(label.words.min(2 * MAX_MODEL_BYTES));
+    let mut sum = intake.pool.take(label.words.min(2 * MAX_MODEL_BYTES));
     let mut rest = sum.bytes_mut();
     let mut body = PacedBody::new(body, rest.len(), Pace::default());
     while let Some(piece) = body.next().await.map_err(Failure::unavailable)? {
@@ -111,30 +114,30 @@ pub async fn keep_batch(call: Call, body: Body) -> Reply<Vec<u8>> {
     if is_planted(Bug::BatchNotKept) {
         return Ok(promise);
     }
-    call.node.intake.batches.keep_proposed(&label, Arc::new(sum));
+    intake.batches.keep_proposed(&label, Arc::new(sum));
     Ok(promise)
 }
 
-pub async fn archived(call: Call) -> Reply<Vec<u8>> {
+pub async fn archived(State(archive): State<Arc<OptionalArchive>>, call: Call) -> Reply<Vec<u8>> {
     call.peer().await?;
     let Wanted { id } = call.query().await?;
-    let found = async { archive_of(&call.node)?.has(id).await.map_err(|error| error.to_string()) };
+    let found = async { archive.get()?.has(id).await.map_err(|error| error.to_string()) };
     Ok(codec::encode::<Result<(), String>>(&found.await))
 }
 
 pub async fn audit(call: Call) -> Reply<Vec<u8>> {
     call.peer().await?;
     let AuditQuery { from, .. } = call.query().await?;
-    let store = call.node.machine.audit.clone();
+    let store = call.log.machine.audit.clone();
     Ok(blocking(move || store.lines(from, u64::MAX, 4 * PAGE_BYTES)).await?)
 }
 
 /// The reply that promises to keep something. Until this life is in the log, the log would not count it.
 async fn promise(call: &Call) -> Reply<Vec<u8>> {
     call.peer().await?;
-    let node = &call.node;
-    node.has_joined()
-        .then(|| codec::encode(&node.life))
+    call.log
+        .has_joined()
+        .then(|| codec::encode(&call.log.life))
         .ok_or_else(|| Failure::unavailable("it is still starting"))
 }
 

@@ -3,8 +3,10 @@
 //! A node that is cut off still answers: what it knows may be stale, but is never withdrawn.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use axum::Json;
+use axum::extract::State;
 use axum::response::Response;
 use wardround_identity::{Role, Time};
 use wardround_ledger::{Ledger, Round, Study};
@@ -12,17 +14,18 @@ use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Health, ModelQuery, Progress, Refusal, SiteStatus, Status, Version, VersionQuery};
 
 use super::call::Call;
-use super::download;
+use super::download::Downloads;
 use super::failure::{Failure, Reply};
-use crate::monitor;
+use crate::monitor::Monitor;
+use crate::presence::Presence;
 
-pub async fn model(call: Call) -> Reply<Response> {
+pub async fn model(State(downloads): State<Arc<Downloads>>, call: Call) -> Reply<Response> {
     call.member(may_read_models).await?;
     let ModelQuery { version, compact, offset } = call.query().await?;
     if is_planted(Bug::ModelServedBeforeSaved) {
         let open =
-            call.node.ledger().round().map(Round::progress).filter(|open| open.base_version + 1 == version);
-        if let Some(draft) = open.and_then(|open| call.node.files.draft(open.round)) {
+            call.log.ledger().round().map(Round::progress).filter(|open| open.base_version + 1 == version);
+        if let Some(draft) = open.and_then(|open| downloads.files.draft(open.round)) {
             return Ok(Response::new(draft.into()));
         }
     }
@@ -30,9 +33,9 @@ pub async fn model(call: Call) -> Reply<Response> {
     let saved = saved.ok_or_else(|| Failure::Rejected(format!("version {version} is not saved")))?;
     call.insist_on(offset <= saved.bytes, Refusal::Malformed).await?;
     if compact {
-        download::send_compact_step(&call.node, saved, offset).await
+        downloads.send_compact_step(saved, offset).await
     } else {
-        download::send(&call.node, saved, offset).await
+        downloads.send(saved, offset).await
     }
 }
 
@@ -44,14 +47,14 @@ pub async fn version(call: Call) -> Reply<Json<Option<Version>>> {
 
 pub async fn round(call: Call) -> Reply<Json<Option<Progress>>> {
     call.member(|role| matches!(role, Role::Operator | Role::Auditor)).await?;
-    Ok(Json(call.node.ledger().round().map(Round::progress)))
+    Ok(Json(call.log.ledger().round().map(Round::progress)))
 }
 
-pub async fn sites(call: Call) -> Reply<Json<Vec<SiteStatus>>> {
+pub async fn sites(State(presence): State<Arc<Presence>>, call: Call) -> Reply<Json<Vec<SiteStatus>>> {
     call.member(|role| matches!(role, Role::Operator | Role::Auditor)).await?;
     // An operator expects to see what it has just done. With no majority, a stale list is better than none.
-    _ = call.node.replica.barrier().await;
-    let (online, ledger, now) = (call.node.presence.online(), call.node.ledger(), Time::now());
+    _ = call.log.replica.barrier().await;
+    let (online, ledger, now) = (presence.online(), call.log.ledger(), Time::now());
     let suspended = ledger.suspended();
     let implicated: BTreeSet<_> = ledger.study().into_iter().flat_map(Study::implicated).collect();
     let sites = ledger.roster().sites().map(|(name, site)| SiteStatus {
@@ -65,16 +68,16 @@ pub async fn sites(call: Call) -> Reply<Json<Vec<SiteStatus>>> {
     Ok(Json(sites.collect()))
 }
 
-pub async fn status(call: Call) -> Reply<Json<Status>> {
+pub async fn status(State(monitor): State<Arc<Monitor>>, call: Call) -> Reply<Json<Status>> {
     let member = call.member(|_| true).await?;
-    let mut status = monitor::status(&call.node);
+    let mut status = monitor.status();
     status.retry_wait.take_if(|_| !matches!(member.role, Role::Operator | Role::Auditor));
     Ok(Json(status))
 }
 
-pub async fn health(call: Call) -> Reply<Json<Health>> {
+pub async fn health(State(monitor): State<Arc<Monitor>>, call: Call) -> Reply<Json<Health>> {
     call.member(|role| matches!(role, Role::Operator | Role::Auditor)).await?;
-    Ok(Json(monitor::health(&call.node)))
+    Ok(Json(monitor.health()))
 }
 
 fn may_read_models(role: Role) -> bool {
@@ -86,8 +89,8 @@ async fn find(call: &Call, number: Option<u64>) -> Reply<Option<Version>> {
     let look = |ledger: &Ledger| {
         ledger.study().and_then(|study| study.version(number.unwrap_or(study.newest().number)))
     };
-    if look(&call.node.ledger()).is_none() {
-        call.node.barrier().await?;
+    if look(&call.log.ledger()).is_none() {
+        call.log.barrier().await?;
     }
-    Ok(look(&call.node.ledger()))
+    Ok(look(&call.log.ledger()))
 }

@@ -1,16 +1,20 @@
 //! A site's long poll, and its messages.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
+use axum::extract::State;
 use tokio::time::sleep;
 use wardround_identity::{Name, codec};
 use wardround_protocol::{News, Poll, SiteMessage};
 
 use super::call::{Call, answer};
 use super::failure::{Failure, Reply};
-use crate::node::Node;
-use crate::refusals;
+use super::testimony::{self, Examiners};
+use crate::log::{Log, RETRY_PAUSE};
+use crate::peers::gossip::Gossip;
+use crate::presence::Presence;
 
 const LONGEST_HOLD: Duration = Duration::from_secs(30);
 /// A site that is sent away during an election may go to the very node that caused it. Sites allow an answer 1 s.
@@ -19,65 +23,84 @@ const MAX_POLL_BYTES: usize = 96;
 /// A release for the largest cohort is the longest, but for answers to inquests.
 const MAX_MESSAGE_BYTES: usize = 512 << 10;
 
-pub async fn poll(call: Call, body: Body) -> Reply<Vec<u8>> {
+pub async fn poll(
+    State(gossip): State<Arc<Gossip>>,
+    State(presence): State<Arc<Presence>>,
+    call: Call,
+    body: Body,
+) -> Reply<Vec<u8>> {
     let site = call.site().await?.name;
     let poll: Poll = call.read(body, MAX_POLL_BYTES).await?;
-    let node = &call.node;
-    let number = node.ledger().roster().get(&site).map(|enrolment| enrolment.number);
-    let _online = number.map(|number| node.presence.polling(number));
+    let number = call.log.ledger().roster().get(&site).map(|enrolment| enrolment.number);
+    let _online = number.map(|number| presence.polling(number));
     let news = tokio::select! {
-        news = next_news(node, &site, poll) => news,
-        () = node.cut_off() => return Err(Failure::cut_off()),
-        () = node.isolated() => return Err(Failure::cut_off()),
-        () = node.upkeep.until_leaving() => return Err(Failure::leaving()),
-        in_touch = hold(node, poll) => in_touch.then(|| latest(node, &site, poll)).ok_or_else(Failure::cut_off)?,
+        news = next_news(&call.log, &site, poll) => news,
+        () = call.log.cut_off() => return Err(Failure::cut_off()),
+        () = isolated(&call.log, &gossip) => return Err(Failure::cut_off()),
+        () = call.access.lifecycle.until_leaving() => return Err(Failure::leaving()),
+        in_touch = hold(&call.log, poll) => in_touch.then(|| latest(&call.log, &site, poll)).ok_or_else(Failure::cut_off)?,
     };
-    let news = unless_behind(node, poll, news).await?;
+    let news = unless_behind(&call.log, poll, news).await?;
     // It may have been revoked while it waited.
     call.member_even_if_expired().await?;
-    let lineup_revision = node.upkeep.lineup.borrow().revision;
+    let lineup_revision = gossip.peers.known_lineup().borrow().revision;
     Ok(codec::encode(&News { lineup_revision, ..news }))
 }
 
-pub async fn message(mut call: Call, body: Body) -> Reply<Vec<u8>> {
-    let max_bytes = MAX_MESSAGE_BYTES + call.node.ledger().answer_allowance();
+pub async fn message(State(examiners): State<Examiners>, mut call: Call, body: Body) -> Reply<Vec<u8>> {
+    let max_bytes = MAX_MESSAGE_BYTES + call.log.ledger().answer_allowance();
     let (sender, message) = call.site_saying(body, max_bytes, SiteMessage::round).await?;
     if let SiteMessage::Testify(testimony) = message {
-        super::testimony::hear(&call, sender, testimony).await?;
+        testimony::hear(&call, &examiners, sender, testimony).await?;
     } else if call.judge(|ledger| ledger.screen(&sender, &message)).await? {
-        answer(refusals::propose_paced(&call.node, sender, message).await?)?;
+        answer(call.access.refusals.propose_paced(sender, message).await?)?;
     }
     Ok(codec::encode(&()))
 }
 
 /// Says whether the node is in touch by then. "Nothing new" from one that would not know would keep the site here.
-async fn hold(node: &Node, poll: Poll) -> bool {
+async fn hold(log: &Log, poll: Poll) -> bool {
     sleep(Duration::from_millis(poll.hold_ms.into()).min(LONGEST_HOLD)).await;
-    node.is_in_touch_within(REST_OF_AN_ELECTION).await
+    log.is_in_touch_within(REST_OF_AN_ELECTION).await
 }
 
-async fn next_news(node: &Node, site: &Name, poll: Poll) -> News {
-    let mut milestones = node.machine.milestones();
+async fn next_news(log: &Log, site: &Name, poll: Poll) -> News {
+    let mut milestones = log.machine.milestones();
     loop {
-        if let Some(news) = node.ledger().news(site, poll) {
+        if let Some(news) = log.ledger().news(site, poll) {
             return news;
         }
         _ = milestones.changed().await;
     }
 }
 
-fn latest(node: &Node, site: &Name, poll: Poll) -> News {
-    let ledger = node.ledger();
+fn latest(log: &Log, site: &Name, poll: Poll) -> News {
+    let ledger = log.ledger();
     let nothing = || News::nothing(poll.after.max(ledger.cursor()));
     ledger.news(site, poll).unwrap_or_else(nothing)
 }
 
 /// A site that has heard of a later round than the cluster's has it from a false node, and would wait here for ever.
-async fn unless_behind(node: &Node, poll: Poll, news: News) -> Reply<News> {
-    if news.finished || poll.after.round <= node.ledger().cursor().round {
+async fn unless_behind(log: &Log, poll: Poll, news: News) -> Reply<News> {
+    if news.finished || poll.after.round <= log.ledger().cursor().round {
         return Ok(news);
     }
-    node.barrier().await?;
-    let cursor = node.ledger().cursor();
+    log.barrier().await?;
+    let cursor = log.ledger().cursor();
     Ok(if cursor.round < poll.after.round { News { behind: true, ..News::nothing(cursor) } } else { news })
+}
+
+/// Resolves once this node is out of touch, and hears too few replicas to hope for an election. That is sooner than
+/// [`Log::cut_off`], which suits a poll but not an upload: its site would start over elsewhere.
+async fn isolated(log: &Log, gossip: &Gossip) {
+    let hears_a_majority = || {
+        let replicas = gossip.peers.known_lineup().borrow().replicas.clone();
+        let heard = replicas.iter().filter(|&&id| id == log.life.node || gossip.is_alive(id));
+        heard.count() > replicas.len() / 2
+    };
+    let mut status = log.replica.status();
+    // The wait gives the reports time to come back, in case it was this node that stood still.
+    while status.wait_for(|status| !status.in_touch).await.is_ok()
+        && (log.is_in_touch_within(2 * RETRY_PAUSE).await || hears_a_majority())
+    {}
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tokio::sync::Semaphore;
 use wardround_identity::Name;
 use wardround_net::blocking;
 use wardround_protocol::Testimony;
@@ -9,17 +10,26 @@ use wardround_protocol::Testimony;
 use super::call::Call;
 use super::failure::Reply;
 
-pub async fn hear(call: &Call, sender: Name, testimony: Testimony) -> Reply<()> {
+/// Bounds the cores that check answers to inquests, so that rounds go on meanwhile.
+#[derive(Clone)]
+pub struct Examiners(Arc<Semaphore>);
+
+impl Default for Examiners {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(rayon::current_num_threads().div_ceil(2))))
+    }
+}
+
+pub async fn hear(call: &Call, examiners: &Examiners, sender: Name, testimony: Testimony) -> Reply<()> {
     if !call.judge(|ledger| ledger.examination(&sender, &testimony).map(|wanted| wanted.is_some())).await? {
         return Ok(());
     }
     // The permit goes with the work, which runs on even if its caller hangs up.
-    let permit =
-        Arc::clone(&call.node.examiners).acquire_owned().await.expect("the semaphore is never closed");
-    let node = call.node.clone();
+    let permit = Arc::clone(&examiners.0).acquire_owned().await.expect("the semaphore is never closed");
+    let log = call.log.clone();
     let examined = blocking(move || {
         let _permit = permit;
-        let examination = node.ledger().examination(&sender, &testimony)?;
+        let examination = log.ledger().examination(&sender, &testimony)?;
         examination.map(|examination| examination.run()).transpose()
     });
     match examined.await {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::body::Body;
+use axum::extract::State;
 use tokio::time::sleep;
 use wardround_identity::{Signed, Time, codec};
 use wardround_ledger::{Admission, Verdict};
@@ -12,41 +13,47 @@ use wardround_protocol::{Checkpoint, Offer, Receipt, Refusal, Upload, UploadQuer
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
+use crate::intake::Intake;
 use crate::intake::slot::{Interrupted, Slot};
-use crate::intake::upload_shape;
-use crate::node::{Node, RETRY_PAUSE};
+use crate::intake::staging::Staging;
+use crate::log::{Log, RETRY_PAUSE};
+use crate::peers::gossip::Gossip;
 
 const MAX_OFFER_BYTES: usize = 512;
 /// The other node may answer its peers and yet be unable to reach the leader.
 const LOOKS_FOR_A_VERDICT: u32 = 20;
 
-pub async fn offer(mut call: Call, body: Body) -> Reply<Vec<u8>> {
+pub async fn offer(
+    State(intake): State<Arc<Intake>>,
+    State(gossip): State<Arc<Gossip>>,
+    mut call: Call,
+    body: Body,
+) -> Reply<Vec<u8>> {
     let (site, upload) =
         call.site_saying(body, MAX_OFFER_BYTES, |upload: &Signed<Upload>| upload.body.round).await?;
     call.insist_on(upload.body.site == site, Refusal::WrongSender).await?;
     let offer = match admit(&call, &upload).await? {
-        Admission::Accepted { seq } => Offer::Accepted(receipt(&call.node, seq).await?.into()),
+        Admission::Accepted { seq } => Offer::Accepted(receipt(&call.log, seq).await?.into()),
         Admission::Welcome if is_planted(Bug::EarlyReceipt) => {
-            let last_line = call.node.ledger().audit_frontier().size() - 1;
-            Offer::Accepted(receipt(&call.node, last_line).await?.into())
+            let last_line = call.log.ledger().audit_frontier().size() - 1;
+            Offer::Accepted(receipt(&call.log, last_line).await?.into())
         }
-        Admission::Welcome => make_room(&call, &upload).await?,
+        Admission::Welcome => make_room(&call, &intake, &gossip, &upload).await?,
     };
     Ok(codec::encode(&offer))
 }
 
-pub async fn receive(mut call: Call, body: Body) -> Reply<Vec<u8>> {
+pub async fn receive(State(intake): State<Arc<Intake>>, mut call: Call, body: Body) -> Reply<Vec<u8>> {
     let (site, UploadQuery { round, offset }) = call.site_asking(|query: &UploadQuery| query.round).await?;
-    let node = &call.node;
-    let Some(slot) = node.intake.staging.slot(&site, round) else {
+    let Some(slot) = intake.staging.slot(&site, round) else {
         call.judge(|ledger| ledger.screen_upload(&site, round)).await?;
         return Err(offer_again());
     };
     let verdict = tokio::select! {
         biased;
         verdict = slot.verdict() => verdict,
-        Err(failure) = fill(&call, &slot, offset, body) => return Err(failure),
-        () = node.cut_off() => return Err(Failure::cut_off()),
+        Err(failure) = fill(&call, &intake.staging, &slot, offset, body) => return Err(failure),
+        () = call.log.cut_off() => return Err(Failure::cut_off()),
     };
     let seq = match verdict {
         Verdict::Accepted { seq } => seq,
@@ -56,7 +63,7 @@ pub async fn receive(mut call: Call, body: Body) -> Reply<Vec<u8>> {
             Admission::Welcome => return Err(offer_again()),
         },
     };
-    Ok(codec::encode(&receipt(node, seq).await?))
+    Ok(codec::encode(&receipt(&call.log, seq).await?))
 }
 
 /// A node that lags might give a receipt for an acceptance that has been voided, and the site would not send again.
@@ -65,36 +72,36 @@ async fn admit(call: &Call, upload: &Signed<Upload>) -> Reply<Admission> {
     match admit().await? {
         Admission::Welcome => Ok(Admission::Welcome),
         Admission::Accepted { .. } => {
-            call.node.barrier().await?;
+            call.log.barrier().await?;
             admit().await
         }
     }
 }
 
-async fn make_room(call: &Call, upload: &Signed<Upload>) -> Reply<Offer> {
-    let (node, staging) = (&call.node, &call.node.intake.staging);
-    let words = upload_shape(node, upload.body.round).await?.words();
-    let Some(slot) = unless_cut_off(node, staging.open(upload, words)).await?? else {
+async fn make_room(call: &Call, intake: &Intake, gossip: &Gossip, upload: &Signed<Upload>) -> Reply<Offer> {
+    let staging = &intake.staging;
+    let words = intake.shapes.of_round(upload.body.round).await?.words();
+    let Some(slot) = unless_cut_off(&call.log, staging.open(upload, words)).await?? else {
         return Ok(Offer::Wait);
     };
     call.insist_on(slot.upload.body == upload.body, Refusal::Duplicate).await?;
-    match admit_once_settled(call, upload).await? {
+    match admit_once_settled(call, gossip, upload).await? {
         Admission::Welcome => Ok(Offer::SendFrom(slot.resume().1 as u64)),
         Admission::Accepted { seq } => {
             staging.close(&slot, Verdict::Again);
-            Ok(Offer::Accepted(receipt(node, seq).await?.into()))
+            Ok(Offer::Accepted(receipt(&call.log, seq).await?.into()))
         }
     }
 }
 
 /// Before asking for bytes. Another node may have had them accepted, and died before telling the site or this node. Or
 /// it is alive and about to, and the site left it during an election.
-async fn admit_once_settled(call: &Call, upload: &Signed<Upload>) -> Reply<Admission> {
-    let is_elsewhere = || call.node.gossip.is_about_to_be_judged(&upload.body.hash);
+async fn admit_once_settled(call: &Call, gossip: &Gossip, upload: &Signed<Upload>) -> Reply<Admission> {
+    let is_elsewhere = || gossip.is_about_to_be_judged(&upload.body.hash);
     let mut looks_left = LOOKS_FOR_A_VERDICT;
     loop {
         let was_elsewhere = is_elsewhere();
-        call.node.barrier().await?;
+        call.log.barrier().await?;
         let admission = call.judge(|ledger| ledger.admit(upload, Time::now())).await?;
         looks_left -= 1;
         if admission != Admission::Welcome || !(was_elsewhere || is_elsewhere()) || looks_left == 0 {
@@ -104,8 +111,7 @@ async fn admit_once_settled(call: &Call, upload: &Signed<Upload>) -> Reply<Admis
     }
 }
 
-async fn fill(call: &Call, slot: &Arc<Slot>, offset: u64, body: Body) -> Reply<()> {
-    let staging = &call.node.intake.staging;
+async fn fill(call: &Call, staging: &Staging, slot: &Arc<Slot>, offset: u64, body: Body) -> Reply<()> {
     let (turn, mut received) = slot.resume();
     if offset != received as u64 {
         return Err(offer_again());
@@ -141,22 +147,22 @@ async fn fill(call: &Call, slot: &Arc<Slot>, offset: u64, body: Body) -> Reply<(
 }
 
 /// Proves the line against the tree as it was just after it, so that every node gives the same receipt at any time.
-async fn receipt(node: &Node, seq: u64) -> Reply<Receipt> {
+async fn receipt(log: &Log, seq: u64) -> Reply<Receipt> {
     let size = seq + 1;
-    let (line, proof, root) = (node.machine)
+    let (line, proof, root) = (log.machine)
         .read_audit(move |store| {
             Ok((store.line(seq)?, store.prove_inclusion(seq, size)?, store.root_at(size)?))
         })
         .await?;
-    let authority = node.machine.authority();
+    let authority = log.machine.authority();
     let checkpoint = authority.cluster_key.sign(Checkpoint { size, root });
     Ok(Receipt { line, proof, checkpoint, signer: authority.cluster_membership.clone() })
 }
 
-async fn unless_cut_off<T>(node: &Node, work: impl Future<Output = T>) -> Reply<T> {
+async fn unless_cut_off<T>(log: &Log, work: impl Future<Output = T>) -> Reply<T> {
     tokio::select! {
         done = work => Ok(done),
-        () = node.cut_off() => Err(Failure::cut_off()),
+        () = log.cut_off() => Err(Failure::cut_off()),
     }
 }
 

@@ -4,6 +4,8 @@
 //! never seen. Nothing leaves the disk without being checked against its name.
 
 mod cache;
+pub mod majority;
+pub mod relay;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

@@ -11,7 +11,7 @@ use wardround_protocol::Stage;
 use super::words::Words;
 use crate::peers::BatchLabel;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Batches(watch::Sender<BTreeMap<Digest, Held>>);
 
 struct Held {

@@ -13,14 +13,24 @@ use wardround_identity::Digest;
 use wardround_ledger::{Kept, Life, NodeId, Round};
 use wardround_protocol::Stage;
 
-use super::{store, upload_shape};
-use crate::node::{Node, RETRY_PAUSE};
-use crate::upkeep::readiness;
+use super::batches::Batches;
+use super::{Intake, store};
+use crate::lifecycle::Lifecycle;
+use crate::log::{Log, RETRY_PAUSE};
+use crate::peers::gossip::Gossip;
 
 const TICK: Duration = Duration::from_millis(100);
 /// How long a closed round waits with no node storing anything before the replicas copy the batches that are still not
 /// stored. A keeper may answer its peers and yet be cut off from the log, or have a disk that hangs.
 const STORING_IS_OVERDUE: Duration = Duration::from_secs(2);
+
+/// Sees to this node's share of the copies.
+pub struct Custody {
+    pub log: Arc<Log>,
+    pub gossip: Arc<Gossip>,
+    pub lifecycle: Arc<Lifecycle>,
+    pub intake: Arc<Intake>,
+}
 
 /// A batch that this node should have and does not.
 struct Lacking {
@@ -35,36 +45,110 @@ struct Storing {
     quiet_since: Instant,
 }
 
-pub async fn run(node: Arc<Node>) {
-    let mut cursor = node.machine.cursor();
-    let mut under_way = BTreeSet::new();
-    let mut fetches = FuturesUnordered::new();
-    let mut storing = Storing { copies: 0, quiet_since: Instant::now() };
-    loop {
-        node.intake.batches.sweep(&node.ledger());
-        if cursor.borrow().stage > Stage::Upload {
-            // Unmasking needs several more buffers, which would otherwise come on top of staging's.
-            node.intake.pool.drain();
+impl Custody {
+    pub async fn run(self) {
+        let mut cursor = self.log.machine.cursor();
+        let mut under_way = BTreeSet::new();
+        let mut fetches = FuturesUnordered::new();
+        let mut storing = Storing { copies: 0, quiet_since: Instant::now() };
+        loop {
+            self.intake.batches.sweep(&self.log.ledger());
+            if cursor.borrow().stage > Stage::Upload {
+                // Unmasking needs several more buffers, which would otherwise come on top of staging's.
+                self.intake.pool.drain();
+            }
+            fetches.extend(
+                self.lacking(storing.is_overdue(&self.log, &self.intake.batches))
+                    .into_iter()
+                    .filter(|batch| under_way.insert(batch.id))
+                    .map(|batch| self.fetch(batch)),
+            );
+            tokio::select! {
+                Some(id) = fetches.next() => under_way.retain(|other| *other != id),
+                _ = cursor.changed() => {}
+                () = sleep(TICK) => {}
+            }
         }
-        fetches.extend(
-            lacking(&node, storing.is_overdue(&node))
-                .into_iter()
-                .filter(|batch| under_way.insert(batch.id))
-                .map(|batch| fetch(&node, batch)),
-        );
+    }
+
+    /// Whether each accepted batch has all its copies on nodes that are staying, or is on all of those.
+    pub fn batches_are_safe(&self) -> bool {
+        let mut inventories = self.gossip.inventories();
+        inventories.insert(self.log.life, self.intake.batches.ids());
+        let leavers = self.leavers();
+        let ledger = self.log.ledger();
+        let staying = || inventories.iter().filter(|(life, _)| !leavers.contains(&life.node));
+        let needed = ledger.lineup().copies().min(staying().count());
+        let is_safe = |(id, kept): (_, &Kept)| {
+            staying().filter(|(life, batches)| batches.contains(id) || kept.keepers.contains(life)).count()
+                >= needed
+        };
+        ledger.round().is_none_or(|round| round.batches().all(is_safe))
+    }
+
+    /// The nodes whose copies will soon be gone.
+    fn leavers(&self) -> Vec<u64> {
+        let stopping = self.gossip.statuses().into_iter().filter(|peer| peer.leaving).map(|peer| peer.id);
+        let this = self.lifecycle.is_leaving().then_some(self.log.life.node);
+        stopping.chain(this).chain(self.log.ledger().lineup().leaver()).collect()
+    }
+
+    fn lacking(&self, storing_is_overdue: bool) -> Vec<Lacking> {
+        let (inventories, own) = (self.gossip.inventories(), self.intake.batches.ids());
+        let leavers = self.leavers();
+        let stays = |life: &Life| !leavers.contains(&life.node);
+        let ledger = self.log.ledger();
+        let Some(round) = ledger.round() else { return Vec::new() };
+        let lacks = |(&id, kept): (&Digest, &Kept)| {
+            let (holders, others): (Vec<_>, Vec<_>) = inventories
+                .iter()
+                .partition(|(life, batches)| batches.contains(&id) || kept.keepers.contains(life));
+            // Of the nodes without it, those with the lowest ids make up the number.
+            let ahead =
+                others.iter().filter(|(life, _)| life.node < self.log.life.node && stays(life)).count();
+            let staying = holders.iter().filter(|(life, _)| stays(life)).count();
+            let is_short = stays(&self.log.life) && staying + ahead < ledger.lineup().copies();
+            // The log goes on only while a majority of the replicas work, and those are enough to store every batch.
+            let must_step_in = storing_is_overdue
+                && ledger.lineup().keeps_versions(self.log.life.node)
+                && !ledger.is_stored(kept);
+            let source = holders.get(rand::random_range(0..holders.len().max(1)))?.0.node;
+            (is_short || must_step_in).then_some(Lacking { id, round: round.number(), source })
+        };
+        round.batches().filter(|(id, _)| !own.contains(*id)).filter_map(lacks).collect()
+    }
+
+    async fn fetch(&self, Lacking { id, round, source }: Lacking) -> Digest {
+        let copy = async {
+            let mut sum = self.intake.pool.take(self.intake.shapes.of_round(round).await?.words());
+            let peer = self.gossip.peers.get(source).ok_or(io::ErrorKind::NotFound)?;
+            peer.batch(id, 0, &mut sum).await?;
+            self.intake.batches.keep_accepted(id, round, Arc::new(sum));
+            io::Result::Ok(())
+        };
+        let source_gone = async {
+            let has_other_source =
+                || self.gossip.inventories().iter().any(|(_, batches)| batches.contains(&id));
+            while self.gossip.is_alive(source) || !has_other_source() {
+                sleep(TICK).await;
+            }
+        };
         tokio::select! {
-            Some(id) = fetches.next() => under_way.retain(|other| *other != id),
-            _ = cursor.changed() => {}
-            () = sleep(TICK) => {}
+            copied = copy => if let Err(error) = copied {
+                debug!("cannot fetch batch {id} from node {source}: {error}");
+                sleep(RETRY_PAUSE).await;
+            },
+            () = source_gone => {}
         }
+        id
     }
 }
 
 impl Storing {
     /// The wait starts again while this node is still writing, since other disks are probably as slow as its own.
-    fn is_overdue(&mut self, node: &Node) -> bool {
-        let is_writing = !store::unstored(node).is_empty();
-        let ledger = node.ledger();
+    fn is_overdue(&mut self, log: &Log, batches: &Batches) -> bool {
+        let is_writing = !store::unstored(log, batches).is_empty();
+        let ledger = log.ledger();
         let waiting = ledger.round().filter(|round| round.awaits_seal());
         let copies = waiting.into_iter().flat_map(Round::batches).map(|(_, kept)| kept.stored_by.len()).sum();
         if waiting.is_none() || is_writing || copies != self.copies {
@@ -72,51 +156,4 @@ impl Storing {
         }
         self.quiet_since.elapsed() > STORING_IS_OVERDUE
     }
-}
-
-fn lacking(node: &Node, storing_is_overdue: bool) -> Vec<Lacking> {
-    let (inventories, own) = (node.gossip.inventories(), node.intake.batches.ids());
-    let leavers = readiness::leavers(node);
-    let stays = |life: &Life| !leavers.contains(&life.node);
-    let ledger = node.ledger();
-    let Some(round) = ledger.round() else { return Vec::new() };
-    let lacks = |(&id, kept): (&Digest, &Kept)| {
-        let (holders, others): (Vec<_>, Vec<_>) = inventories
-            .iter()
-            .partition(|(life, batches)| batches.contains(&id) || kept.keepers.contains(life));
-        // Of the nodes without it, those with the lowest ids make up the number.
-        let ahead = others.iter().filter(|(life, _)| life.node < node.life.node && stays(life)).count();
-        let staying = holders.iter().filter(|(life, _)| stays(life)).count();
-        let is_short = stays(&node.life) && staying + ahead < ledger.lineup().copies();
-        // The log goes on only while a majority of the replicas work, and those are enough to store every batch.
-        let must_step_in =
-            storing_is_overdue && ledger.lineup().keeps_versions(node.life.node) && !ledger.is_stored(kept);
-        let source = holders.get(rand::random_range(0..holders.len().max(1)))?.0.node;
-        (is_short || must_step_in).then_some(Lacking { id, round: round.number(), source })
-    };
-    round.batches().filter(|(id, _)| !own.contains(*id)).filter_map(lacks).collect()
-}
-
-async fn fetch(node: &Node, Lacking { id, round, source }: Lacking) -> Digest {
-    let copy = async {
-        let mut sum = node.intake.pool.take(upload_shape(node, round).await?.words());
-        let peer = node.peers.get(source).ok_or(io::ErrorKind::NotFound)?;
-        peer.batch(id, 0, &mut sum).await?;
-        node.intake.batches.keep_accepted(id, round, Arc::new(sum));
-        io::Result::Ok(())
-    };
-    let source_gone = async {
-        let has_other_source = || node.gossip.inventories().iter().any(|(_, batches)| batches.contains(&id));
-        while node.gossip.is_alive(source) || !has_other_source() {
-            sleep(TICK).await;
-        }
-    };
-    tokio::select! {
-        copied = copy => if let Err(error) = copied {
-            debug!("cannot fetch batch {id} from node {source}: {error}");
-            sleep(RETRY_PAUSE).await;
-        },
-        () = source_gone => {}
-    }
-    id
 }

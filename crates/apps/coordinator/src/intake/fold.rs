@@ -17,16 +17,24 @@ use wardround_planted::{Bug, is_planted};
 use wardround_protocol::Stage;
 use wardround_secagg::inquest::{BLOCK_WORDS, Projections, Projector};
 
+use super::Intake;
 use super::slot::{Room, Slot};
-use super::upload_shape;
 use super::words::Words;
-use crate::node::{Node, RETRY_PAUSE};
+use crate::log::{Log, RETRY_PAUSE};
 use crate::peers::BatchLabel;
+use crate::peers::gossip::Gossip;
 use crate::peers::spread::spread;
 
 /// Few enough to stay in a core's cache while every upload is added.
 const PIECE_WORDS: usize = 1 << 15;
 const LONGEST_REST: Duration = Duration::from_secs(2);
+
+/// The task that makes this node's batches.
+pub struct Batcher {
+    pub log: Arc<Log>,
+    pub gossip: Arc<Gossip>,
+    pub intake: Arc<Intake>,
+}
 
 type Whole = (Arc<Slot>, Arc<Room>);
 
@@ -36,35 +44,126 @@ struct Rest {
     last_batch: Duration,
 }
 
-pub async fn run(node: Arc<Node>) {
-    let (mut last_accepted, mut rest_until) = (None, Instant::now());
-    let mut rest = Rest::default();
-    for serial in 0.. {
-        let (uploads, began) = (welcome_uploads(&node, rest_until).await, Instant::now());
-        let round = uploads[0].0.upload.body.round;
-        let parent = last_accepted.and_then(|id| Some((id, standing_sum(&node, &id)?)));
-        let batch = Batch {
-            round,
-            maker: node.life,
-            serial,
-            parent: parent.as_ref().map(|(id, _)| *id),
-            uploads: uploads.iter().map(|(slot, _)| slot.upload.clone()).collect(),
-            projections: Vec::new(),
-            keepers: Vec::new(),
-        };
-        let id = batch.id();
-        let verdicts = tokio::select! {
-            verdicts = commit(&node, batch, parent.map(|(_, sum)| sum), &uploads) => verdicts,
-            () = node.machine.past(round, Stage::Upload) => continue,
-        };
-        rest_until = Instant::now() + rest.after(began.elapsed());
-        if standing_sum(&node, &id).is_some() {
-            last_accepted = Some(id);
+impl Batcher {
+    pub async fn run(self) {
+        let (mut last_accepted, mut rest_until) = (None, Instant::now());
+        let mut rest = Rest::default();
+        for serial in 0.. {
+            let (uploads, began) = (self.welcome_uploads(rest_until).await, Instant::now());
+            let round = uploads[0].0.upload.body.round;
+            let parent = last_accepted.and_then(|id| Some((id, self.standing_sum(&id)?)));
+            let batch = Batch {
+                round,
+                maker: self.log.life,
+                serial,
+                parent: parent.as_ref().map(|(id, _)| *id),
+                uploads: uploads.iter().map(|(slot, _)| slot.upload.clone()).collect(),
+                projections: Vec::new(),
+                keepers: Vec::new(),
+            };
+            let id = batch.id();
+            let verdicts = tokio::select! {
+                verdicts = self.commit(batch, parent.map(|(_, sum)| sum), &uploads) => verdicts,
+                () = self.log.machine.past(round, Stage::Upload) => continue,
+            };
+            rest_until = Instant::now() + rest.after(began.elapsed());
+            if self.standing_sum(&id).is_some() {
+                last_accepted = Some(id);
+            }
+            if is_planted(Bug::DuplicateCounted) && serial == 0 {
+                continue;
+            }
+            self.settle(uploads, verdicts).await;
         }
-        if is_planted(Bug::DuplicateCounted) && serial == 0 {
-            continue;
+    }
+
+    /// Waits for uploads that the log would accept. Those of one call are all for one round.
+    async fn welcome_uploads(&self, rest_until: Instant) -> Vec<Whole> {
+        loop {
+            let whole = self.intake.staging.whole_uploads(rest_until).await;
+            // A closed round takes no batch, but may open again, so the uploads stay staged until the seal.
+            if self.log.ledger().round().is_some_and(Round::awaits_seal) {
+                tokio::time::sleep(RETRY_PAUSE / 4).await;
+                continue;
+            }
+            let (ledger, now) = (self.log.ledger(), Time::now());
+            let is_welcome = |(slot, _): &Whole| ledger.admit(&slot.upload, now) == Ok(Admission::Welcome);
+            let (welcome, others): (Vec<_>, Vec<_>) = whole.into_iter().partition(is_welcome);
+            others.iter().for_each(|(slot, _)| self.intake.staging.close(slot, Verdict::Again));
+            if !welcome.is_empty() {
+                return welcome;
+            }
         }
-        settle(&node, uploads, verdicts).await;
+    }
+
+    /// The batch's sum, if the log still counts that batch.
+    fn standing_sum(&self, id: &Digest) -> Option<Arc<Words>> {
+        let stands = self.log.ledger().round()?.batches().any(|(standing, _)| standing == id);
+        self.intake.batches.get(id).filter(|_| stands)
+    }
+
+    async fn commit(
+        &self,
+        mut batch: Batch,
+        parent: Option<Arc<Words>>,
+        uploads: &[Whole],
+    ) -> io::Result<Vec<Verdict>> {
+        let words = uploads[0].0.len / 4;
+        let rooms: Vec<_> = uploads.iter().map(|(_, room)| room.clone()).collect();
+        let challenge = self
+            .log
+            .ledger()
+            .round()
+            .filter(|round| round.number() == batch.round)
+            .and_then(Round::challenge);
+        let Some(challenge) = challenge else { return Ok(vec![Verdict::Again; uploads.len()]) };
+        let (projector, whole) =
+            (Projector::new(&challenge, self.intake.shapes.of_round(batch.round).await?), rooms.clone());
+        let projecting = blocking(move || {
+            whole.par_iter().map(|upload| project(&projector, upload, words)).collect::<io::Result<_>>()
+        });
+        let sum = self.intake.pool.take(words);
+        let sum = Arc::new(blocking(move || add_up(sum, parent.as_deref(), &rooms)).await?);
+        let Batch { round, parent, serial, .. } = batch;
+        let label =
+            BatchLabel { id: batch.id(), round, parent, maker_nonce: self.log.life.nonce, serial, words };
+        // Copying waits for the network, so projecting meanwhile delays nothing.
+        let (keepers, projections) = tokio::join!(self.keep(label, sum), projecting);
+        (batch.keepers, batch.projections) = (keepers, projections?);
+        match self.log.insist(Command::Batch(batch)).await {
+            Outcome::Judged(verdicts) => Ok(verdicts),
+            other => unreachable!("the ledger judges every batch, but answered {other:?}"),
+        }
+    }
+
+    /// Copies go to the next nodes by id, so that each node carries about as many as it makes.
+    async fn keep(&self, label: BatchLabel, sum: Arc<Words>) -> Vec<Life> {
+        self.intake.batches.keep_proposed(&label, sum.clone());
+        let mut peers: Vec<_> = self.gossip.peers.all().collect();
+        peers.sort_by_key(|peer| (peer.id < self.log.life.node, peer.id));
+        let copies = self.log.ledger().lineup().copies() - 1;
+        let mut keepers =
+            spread(&self.gossip, &peers, copies, |peer| peer.keep_batch(label, sum.share())).await;
+        keepers.push(self.log.life);
+        keepers
+    }
+
+    /// Uploads that got no verdict of their own stay staged for the next batch.
+    async fn settle(&self, uploads: Vec<Whole>, verdicts: io::Result<Vec<Verdict>>) {
+        let slots = uploads.into_iter().map(|(slot, _)| slot);
+        match verdicts {
+            Ok(verdicts) if verdicts.iter().all(|verdict| *verdict == Verdict::Again) => {
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+            Ok(verdicts) => {
+                let judged = slots.zip(verdicts).filter(|(_, verdict)| *verdict != Verdict::Again);
+                judged.for_each(|(slot, verdict)| self.intake.staging.close(&slot, verdict));
+            }
+            Err(error) => {
+                warn!("cannot read staged uploads back, so their sites will send them again: {error}");
+                slots.for_each(|slot| self.intake.staging.close(&slot, Verdict::Again));
+            }
+        }
     }
 }
 
@@ -72,60 +171,6 @@ impl Rest {
     /// One slow batch was held up by a failure and not by its bytes, and resting would pay for that twice.
     fn after(&mut self, batch: Duration) -> Duration {
         batch.min(std::mem::replace(&mut self.last_batch, batch)).min(LONGEST_REST)
-    }
-}
-
-/// Waits for uploads that the log would accept. Those of one call are all for one round.
-async fn welcome_uploads(node: &Node, rest_until: Instant) -> Vec<Whole> {
-    loop {
-        let whole = node.intake.staging.whole_uploads(rest_until).await;
-        // A closed round takes no batch, but may open again, so the uploads stay staged until the seal.
-        if node.ledger().round().is_some_and(Round::awaits_seal) {
-            tokio::time::sleep(RETRY_PAUSE / 4).await;
-            continue;
-        }
-        let (ledger, now) = (node.ledger(), Time::now());
-        let is_welcome = |(slot, _): &Whole| ledger.admit(&slot.upload, now) == Ok(Admission::Welcome);
-        let (welcome, others): (Vec<_>, Vec<_>) = whole.into_iter().partition(is_welcome);
-        others.iter().for_each(|(slot, _)| node.intake.staging.close(slot, Verdict::Again));
-        if !welcome.is_empty() {
-            return welcome;
-        }
-    }
-}
-
-/// The batch's sum, if the log still counts that batch.
-fn standing_sum(node: &Node, id: &Digest) -> Option<Arc<Words>> {
-    let stands = node.ledger().round()?.batches().any(|(standing, _)| standing == id);
-    node.intake.batches.get(id).filter(|_| stands)
-}
-
-async fn commit(
-    node: &Node,
-    mut batch: Batch,
-    parent: Option<Arc<Words>>,
-    uploads: &[Whole],
-) -> io::Result<Vec<Verdict>> {
-    let words = uploads[0].0.len / 4;
-    let rooms: Vec<_> = uploads.iter().map(|(_, room)| room.clone()).collect();
-    let challenge =
-        node.ledger().round().filter(|round| round.number() == batch.round).and_then(Round::challenge);
-    let Some(challenge) = challenge else { return Ok(vec![Verdict::Again; uploads.len()]) };
-    let (projector, whole) =
-        (Projector::new(&challenge, upload_shape(node, batch.round).await?), rooms.clone());
-    let projecting = blocking(move || {
-        whole.par_iter().map(|upload| project(&projector, upload, words)).collect::<io::Result<_>>()
-    });
-    let sum = node.intake.pool.take(words);
-    let sum = Arc::new(blocking(move || add_up(sum, parent.as_deref(), &rooms)).await?);
-    let Batch { round, parent, serial, .. } = batch;
-    let label = BatchLabel { id: batch.id(), round, parent, maker_nonce: node.life.nonce, serial, words };
-    // Copying waits for the network, so projecting meanwhile delays nothing.
-    let (keepers, projections) = tokio::join!(keep(node, label, sum), projecting);
-    (batch.keepers, batch.projections) = (keepers, projections?);
-    match node.insist(Command::Batch(batch)).await {
-        Outcome::Judged(verdicts) => Ok(verdicts),
-        other => unreachable!("the ledger judges every batch, but answered {other:?}"),
     }
 }
 
@@ -151,35 +196,6 @@ fn project(projector: &Projector, upload: &Room, words: usize) -> io::Result<Pro
         sketch.absorb(&upload.read(first, BLOCK_WORDS.min(words - first))?);
     }
     Ok(sketch.finish())
-}
-
-/// Copies go to the next nodes by id, so that each node carries about as many as it makes.
-async fn keep(node: &Node, label: BatchLabel, sum: Arc<Words>) -> Vec<Life> {
-    node.intake.batches.keep_proposed(&label, sum.clone());
-    let mut peers: Vec<_> = node.peers.all().collect();
-    peers.sort_by_key(|peer| (peer.id < node.life.node, peer.id));
-    let copies = node.ledger().lineup().copies() - 1;
-    let mut keepers = spread(node, &peers, copies, |peer| peer.keep_batch(label, sum.share())).await;
-    keepers.push(node.life);
-    keepers
-}
-
-/// Uploads that got no verdict of their own stay staged for the next batch.
-async fn settle(node: &Node, uploads: Vec<Whole>, verdicts: io::Result<Vec<Verdict>>) {
-    let slots = uploads.into_iter().map(|(slot, _)| slot);
-    match verdicts {
-        Ok(verdicts) if verdicts.iter().all(|verdict| *verdict == Verdict::Again) => {
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
-        Ok(verdicts) => {
-            let judged = slots.zip(verdicts).filter(|(_, verdict)| *verdict != Verdict::Again);
-            judged.for_each(|(slot, verdict)| node.intake.staging.close(&slot, verdict));
-        }
-        Err(error) => {
-            warn!("cannot read staged uploads back, so their sites will send them again: {error}");
-            slots.for_each(|slot| node.intake.staging.close(&slot, Verdict::Again));
-        }
-    }
 }
 
 #[cfg(test)]

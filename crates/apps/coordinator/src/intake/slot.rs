@@ -27,7 +27,7 @@ pub struct Slot {
 
 /// Where an upload's bytes are.
 pub enum Room {
-    Memory(Words, #[expect(dead_code, reason = "held for its drop")] OwnedSemaphorePermit),
+    Memory(Words, #[allow(dead_code, reason = "held for its drop")] OwnedSemaphorePermit),
     /// Already unlinked, so that a crash leaves nothing behind.
     Scratch(Arc<File>),
 }

@@ -22,7 +22,7 @@ use wardround_planted::{Bug, is_planted};
 use super::batches::Batches;
 use super::words::{Pool, Words};
 use crate::files;
-use crate::node::{Node, RETRY_PAUSE};
+use crate::log::{Log, RETRY_PAUSE};
 
 /// How soon a copy that was fetched from another node is noticed.
 const TICK: Duration = Duration::from_millis(100);
@@ -41,41 +41,41 @@ pub struct Unstored {
 }
 
 /// Runs until the disk fails. The node must then stop, so that others take its batches over.
-pub async fn run(node: &Node) -> io::Error {
-    let mut closings = node.machine.closings();
+pub async fn run(log: &Log, store: &Arc<Store>, batches: &Batches) -> io::Error {
+    let mut closings = log.machine.closings();
     loop {
         closings.mark_unchanged();
-        match store_and_tell(node).await {
+        match store_and_tell(log, store, batches).await {
             Ok(()) => {}
             Err(error) if files::is_shortage(&error) => sleep(RETRY_PAUSE).await,
             Err(error) => return error,
         }
-        let unwanted = node.intake.store.forget_all_but(&node.intake.batches);
+        let unwanted = store.forget_all_but(batches);
         if !unwanted.is_empty() {
-            let store = node.intake.store.clone();
+            let store = store.clone();
             blocking(move || store.remove(&unwanted)).await;
         }
         _ = timeout(TICK, closings.changed()).await;
     }
 }
 
-pub fn unstored(node: &Node) -> Vec<Unstored> {
-    let ledger = node.ledger();
+pub fn unstored(log: &Log, batches: &Batches) -> Vec<Unstored> {
+    let ledger = log.ledger();
     let Some(round) = ledger.round().filter(|round| round.is_closed()) else { return Vec::new() };
-    let untold = round.batches().filter(|(_, kept)| !kept.stored_by.contains(&node.life));
-    let at_hand = |id| Some(Unstored { id, round: round.number(), sum: node.intake.batches.get(&id)? });
+    let untold = round.batches().filter(|(_, kept)| !kept.stored_by.contains(&log.life));
+    let at_hand = |id| Some(Unstored { id, round: round.number(), sum: batches.get(&id)? });
     untold.filter_map(|(id, _)| at_hand(*id)).collect()
 }
 
-async fn store_and_tell(node: &Node) -> io::Result<()> {
-    let writes = unstored(node).into_iter().map(|Unstored { id, round, sum }| {
-        let store = node.intake.store.clone();
+async fn store_and_tell(log: &Log, store: &Arc<Store>, batches: &Batches) -> io::Result<()> {
+    let writes = unstored(log, batches).into_iter().map(|Unstored { id, round, sum }| {
+        let store = store.clone();
         blocking(move || store.write(round, id, sum.bytes()).map(|()| id))
     });
     let batches = try_join_all(writes).await?;
     if !batches.is_empty() {
         // If this does not reach the log, the batches are still unstored at the next look.
-        _ = node.propose(Command::Stored { keeper: node.life, batches }).await;
+        _ = log.propose(Command::Stored { keeper: log.life, batches }).await;
     }
     Ok(())
 }

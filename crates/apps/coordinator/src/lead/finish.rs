@@ -1,6 +1,7 @@
 //! From the seal to a saved version: unmask, validate, keep on a majority, and tell the log.
 
 use std::io;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::time::sleep;
@@ -8,60 +9,80 @@ use tracing::warn;
 use wardround_ledger::{Command, Decision, NodeId, Outcome, Unmasked};
 use wardround_protocol::{AbortReason, Cursor, Stage};
 
-use super::{unmask, validate};
-use crate::node::{Node, RETRY_PAUSE};
-use crate::peers::majority::keep_on_majority;
-use crate::peers::{FileLabel, relay};
+use super::unmask::Unmasker;
+use super::validate::Validator;
+use crate::files::majority::keep_on_majority;
+use crate::files::{Files, relay};
+use crate::log::{Log, RETRY_PAUSE};
+use crate::peers::FileLabel;
+use crate::peers::gossip::Gossip;
 
-pub async fn run(node: &Node, term: u64) {
-    let mut cursors = node.machine.cursor();
-    let is_sealed = |cursor: &Cursor| (Stage::Confirm..Stage::Ended).contains(&cursor.stage);
-    while let Ok(round) = cursors.wait_for(is_sealed).await.map(|cursor| cursor.round) {
-        tokio::select! {
-            biased;
-            () = node.machine.past(round, Stage::Unmask) => {}
-            finished = finish(node, term, round) => if let Err(error) = finished {
-                warn!("cannot finish round {round} yet: {error}");
-                sleep(10 * RETRY_PAUSE).await;
-            },
-        }
-    }
+/// Finishes each sealed round while this node leads.
+pub struct Finisher {
+    pub log: Arc<Log>,
+    pub gossip: Arc<Gossip>,
+    pub files: Files,
+    pub unmasker: Unmasker,
+    pub validator: Validator,
 }
 
-async fn finish(node: &Node, term: u64, round: u64) -> io::Result<()> {
-    let decide = |decision| node.insist(Command::Decide { term, round, decision });
-    let outcome = match unmask::run(node, term, round).await? {
-        Ok(Unmasked { files, compact_step, mut new }) => {
-            if let Some((hash, step)) = new.compact_step.zip(compact_step.map(Bytes::from)) {
-                node.files.cache().insert(hash, step.clone());
-                relay::begin(node, &relay_chain(node, 0), hash, step);
-            }
-            let model = Bytes::from(files.model);
-            if validate::passes(node, new.version.number, &model).await {
-                let keepers = node.ledger().lineup().replicas.len() / 2;
-                relay::begin(node, &relay_chain(node, keepers), new.version.hash, model.clone());
-                let state = new.optimizer_state.zip(files.state.map(Bytes::from));
-                let files = [(new.version.hash, model)].into_iter().chain(state);
-                let files: Vec<_> = files.map(|(hash, bytes)| (FileLabel { hash, round }, bytes)).collect();
-                new.keepers = keep_on_majority(node, &files).await?;
-                decide(Decision::Save(new)).await
-            } else {
-                decide(Decision::Abort(AbortReason::HeldBack)).await
+impl Finisher {
+    pub async fn run(&self, term: u64) {
+        let mut cursors = self.log.machine.cursor();
+        let is_sealed = |cursor: &Cursor| (Stage::Confirm..Stage::Ended).contains(&cursor.stage);
+        while let Ok(round) = cursors.wait_for(is_sealed).await.map(|cursor| cursor.round) {
+            tokio::select! {
+                biased;
+                () = self.log.machine.past(round, Stage::Unmask) => {}
+                finished = self.finish(term, round) => if let Err(error) = finished {
+                    warn!("cannot finish round {round} yet: {error}");
+                    sleep(10 * RETRY_PAUSE).await;
+                },
             }
         }
-        Err(failure) => decide(failure).await,
-    };
-    if outcome == Outcome::Done {
-        Ok(())
-    } else {
-        Err(io::Error::other(format!("the log answered {outcome:?}")))
     }
-}
 
-/// The peers that seem alive, less the first `keepers` replicas, which [`keep_on_majority`] will send to itself.
-fn relay_chain(node: &Node, keepers: usize) -> Vec<NodeId> {
-    let alive = node.live_peers();
-    let replicas = node.ledger().lineup().replicas.clone();
-    let (keeping, others): (Vec<_>, Vec<_>) = alive.partition(|peer| replicas.contains(&peer.id));
-    keeping.into_iter().skip(keepers).chain(others).map(|peer| peer.id).collect()
+    async fn finish(&self, term: u64, round: u64) -> io::Result<()> {
+        let decide = |decision| self.log.insist(Command::Decide { term, round, decision });
+        let outcome = match self.unmasker.run(term, round).await? {
+            Ok(Unmasked { files, compact_step, mut new }) => {
+                if let Some((hash, step)) = new.compact_step.zip(compact_step.map(Bytes::from)) {
+                    self.files.cache().insert(hash, step.clone());
+                    relay::begin(&self.gossip.peers, &self.relay_chain(0), hash, step);
+                }
+                let model = Bytes::from(files.model);
+                if self.validator.passes(new.version.number, &model).await {
+                    let keepers = self.log.ledger().lineup().replicas.len() / 2;
+                    relay::begin(
+                        &self.gossip.peers,
+                        &self.relay_chain(keepers),
+                        new.version.hash,
+                        model.clone(),
+                    );
+                    let state = new.optimizer_state.zip(files.state.map(Bytes::from));
+                    let files = [(new.version.hash, model)].into_iter().chain(state);
+                    let files: Vec<_> =
+                        files.map(|(hash, bytes)| (FileLabel { hash, round }, bytes)).collect();
+                    new.keepers = keep_on_majority(&self.log, &self.gossip, &self.files, &files).await?;
+                    decide(Decision::Save(new)).await
+                } else {
+                    decide(Decision::Abort(AbortReason::HeldBack)).await
+                }
+            }
+            Err(failure) => decide(failure).await,
+        };
+        if outcome == Outcome::Done {
+            Ok(())
+        } else {
+            Err(io::Error::other(format!("the log answered {outcome:?}")))
+        }
+    }
+
+    /// The peers that seem alive, less the first `keepers` replicas, which [`keep_on_majority`] will send to itself.
+    fn relay_chain(&self, keepers: usize) -> Vec<NodeId> {
+        let alive = self.gossip.live_peers();
+        let replicas = self.log.ledger().lineup().replicas.clone();
+        let (keeping, others): (Vec<_>, Vec<_>) = alive.partition(|peer| replicas.contains(&peer.id));
+        keeping.into_iter().skip(keepers).chain(others).map(|peer| peer.id).collect()
+    }
 }

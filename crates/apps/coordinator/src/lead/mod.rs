@@ -2,9 +2,9 @@
 //!
 //! None of it is state that a successor would miss. All that matters is in the log or in other nodes' batches.
 
-mod finish;
-mod unmask;
-mod validate;
+pub mod finish;
+pub mod unmask;
+pub mod validate;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,73 +15,91 @@ use wardround_identity::Time;
 use wardround_ledger::{Command, Conductor, Outcome, Sight};
 use wardround_protocol::Stage;
 
-use crate::node::Node;
-use crate::upkeep::steward;
+use self::finish::Finisher;
+use crate::intake::batches::Batches;
+use crate::lifecycle::Lifecycle;
+use crate::log::Log;
+use crate::peers::gossip::Gossip;
+use crate::presence::Presence;
+use crate::upkeep::steward::Steward;
 
 const TICK: Duration = Duration::from_millis(50);
 /// When every node has just started, none has heard from the sites yet, and a round must not go on without them.
 const RECONNECTING: Duration = Duration::from_secs(2);
 
-pub async fn run(node: Arc<Node>) {
-    node.until_caught_up().await;
-    let (mut status, sites_back_at) = (node.replica.status(), Instant::now() + RECONNECTING);
-    while let Ok(term) = status.wait_for(|status| status.is_leader).await.map(|status| status.term) {
-        info!("node {} leads in term {term}", node.life.node);
-        tokio::select! {
-            () = conduct(&node, term, sites_back_at) => {}
-            () = finish::run(&node, term) => {}
-            () = steward::run(&node, term) => {}
-            _ = status.wait_for(|status| !status.is_leader || status.term != term) => {}
-        }
-    }
-    // The replica has stopped, and its error is the one to report.
-    std::future::pending().await
+/// The task that does the leader's work whenever this node is elected.
+pub struct Leader {
+    pub log: Arc<Log>,
+    pub gossip: Arc<Gossip>,
+    pub lifecycle: Arc<Lifecycle>,
+    pub presence: Arc<Presence>,
+    pub batches: Batches,
+    pub finisher: Finisher,
+    pub steward: Steward,
 }
 
-async fn conduct(node: &Node, term: u64, sites_back_at: Instant) {
-    // The waits for keys and deals are so short that they could run out before the sites are back.
-    if node.ledger().cursor().stage < Stage::Upload {
-        sleep_until(sites_back_at).await;
+impl Leader {
+    pub async fn run(self) {
+        self.lifecycle.until_caught_up().await;
+        let (mut status, sites_back_at) = (self.log.replica.status(), Instant::now() + RECONNECTING);
+        while let Ok(term) = status.wait_for(|status| status.is_leader).await.map(|status| status.term) {
+            info!("node {} leads in term {term}", self.log.life.node);
+            tokio::select! {
+                () = self.conduct(term, sites_back_at) => {}
+                () = self.finisher.run(term) => {}
+                () = self.steward.run(term) => {}
+                _ = status.wait_for(|status| !status.is_leader || status.term != term) => {}
+            }
+        }
+        // The replica has stopped, and its error is the one to report.
+        std::future::pending().await
     }
-    let (mut conductor, began) = (Conductor::new(term, rand::random()), Instant::now());
-    let mut changes = node.machine.changes();
-    loop {
-        changes.mark_unchanged();
-        let looked = Instant::now();
-        let command = if node.in_touch() {
-            look(node, &mut conductor, began.elapsed(), looked < sites_back_at)
-        } else {
-            None
+
+    async fn conduct(&self, term: u64, sites_back_at: Instant) {
+        // The waits for keys and deals are so short that they could run out before the sites are back.
+        if self.log.ledger().cursor().stage < Stage::Upload {
+            sleep_until(sites_back_at).await;
+        }
+        let (mut conductor, began) = (Conductor::new(term, rand::random()), Instant::now());
+        let mut changes = self.log.machine.changes();
+        loop {
+            changes.mark_unchanged();
+            let looked = Instant::now();
+            let command = if self.log.in_touch() {
+                self.look(&mut conductor, began.elapsed(), looked < sites_back_at)
+            } else {
+                None
+            };
+            match command {
+                Some(command) => {
+                    if self.log.propose(command).await != Ok(Outcome::Done) {
+                        sleep(TICK).await;
+                    }
+                }
+                None => {
+                    // A look costs time in proportion to the sites, and so would each of their thousands of entries.
+                    let cost = looked.elapsed();
+                    if cost > Duration::from_micros(250) {
+                        sleep((cost * 8).min(TICK)).await;
+                    }
+                    _ = timeout(TICK, changes.changed()).await;
+                }
+            }
+        }
+    }
+
+    fn look(&self, conductor: &mut Conductor, now: Duration, has_just_started: bool) -> Option<Command> {
+        let mut inventories = self.gossip.inventories();
+        inventories.insert(self.log.life, self.batches.ids());
+        let online = self.presence.online();
+        let all_may_be_back = has_just_started && self.log.ledger().round().is_some();
+        let sight = Sight {
+            now,
+            wall_clock: Time::now(),
+            online: &|site| all_may_be_back || online.get(site as usize) == Some(&true),
+            alive: &inventories.keys().copied().collect(),
+            held: &inventories.into_values().flatten().collect(),
         };
-        match command {
-            Some(command) => {
-                if node.propose(command).await != Ok(Outcome::Done) {
-                    sleep(TICK).await;
-                }
-            }
-            None => {
-                // A look costs time in proportion to the sites, and so would each of their thousands of entries.
-                let cost = looked.elapsed();
-                if cost > Duration::from_micros(250) {
-                    sleep((cost * 8).min(TICK)).await;
-                }
-                _ = timeout(TICK, changes.changed()).await;
-            }
-        }
+        conductor.decide(&self.log.ledger(), &sight)
     }
-}
-
-fn look(node: &Node, conductor: &mut Conductor, now: Duration, has_just_started: bool) -> Option<Command> {
-    let mut inventories = node.gossip.inventories();
-    inventories.insert(node.life, node.intake.batches.ids());
-    let online = node.presence.online();
-    let all_may_be_back = has_just_started && node.ledger().round().is_some();
-    let sight = Sight {
-        now,
-        wall_clock: Time::now(),
-        online: &|site| all_may_be_back || online.get(site as usize) == Some(&true),
-        alive: &inventories.keys().copied().collect(),
-        held: &inventories.into_values().flatten().collect(),
-    };
-    conductor.decide(&node.ledger(), &sight)
 }

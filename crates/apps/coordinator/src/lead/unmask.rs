@@ -16,12 +16,21 @@ use wardround_planted::{Bug, is_planted};
 use wardround_secagg::encoding::Encoding;
 use wardround_secagg::{Masks, Pass};
 
-use crate::node::Node;
-use crate::strip::{self, Part};
+use crate::files::Files;
+use crate::log::Log;
+use crate::peers::Part;
+use crate::strip::{self, Stripper};
 
 /// How many of an upload's last words the leader strips alone, unless the votes are more. With 300 sites, a tenth of
 /// them absent, that is about the least work that is worth handing to another node.
 const LAST_WORDS: usize = 1 << 17;
+
+/// Turns a sealed round's sum into the next model.
+pub struct Unmasker {
+    pub log: Arc<Log>,
+    pub files: Files,
+    pub stripper: Stripper,
+}
 
 /// What a round's next version is made from, besides its sum.
 struct Base {
@@ -30,80 +39,98 @@ struct Base {
     encoding: Encoding,
 }
 
-/// The inner error is the decision that ends the round without a version. It waits for as long as shares or batches
-/// are missing, so drop it when the round is over.
-pub async fn run(node: &Node, term: u64, round: u64) -> io::Result<Result<Unmasked, Decision>> {
-    let base = Arc::new(load_base(node, round).await?);
-    Ok(open(node, term, round, base).await)
-}
-
-async fn load_base(node: &Node, round: u64) -> io::Result<Base> {
-    let over = || io::Error::other("the round is over");
-    let files = node.ledger().study().map(|study| (study.newest().hash, study.optimizer_state));
-    let (mut model, state) = files.ok_or_else(over)?;
-    if is_planted(Bug::StaleBase) {
-        model = node.ledger().study().ok_or_else(over)?.charter.body.first_model;
+impl Unmasker {
+    /// The inner error is the decision that ends the round without a version. It waits for as long as shares or batches
+    /// are missing, so drop it when the round is over.
+    pub async fn run(&self, term: u64, round: u64) -> io::Result<Result<Unmasked, Decision>> {
+        let base = Arc::new(self.load_base(round).await?);
+        Ok(self.open(term, round, base).await)
     }
-    let model = Model::parse(node.files.load(model).await?).map_err(io::Error::other)?;
-    let optimizer_state = match state {
-        Some(hash) => Some(node.files.load(hash).await?),
-        None => None,
-    };
-    let encoding = under_way(&node.ledger(), round).and_then(|round| round.encoding(model.layout()));
-    Ok(Base { encoding: encoding.ok_or_else(over)?, model, optimizer_state })
-}
 
-async fn open(node: &Node, term: u64, round: u64, base: Arc<Base>) -> Result<Unmasked, Decision> {
-    let votes = base.encoding.vote_words();
-    let split = votes.end.saturating_sub(LAST_WORDS).min(votes.start);
-    let (first_words, last_words) = (0..split, split..votes.end);
-    let batches =
-        until(node, round, |ledger| Some(ledger.round()?.batches().map(|(id, _)| *id).collect())).await;
-    let part = |words: Range<usize>, masks: Masks| Part {
-        round,
-        batches: Vec::clone(&batches),
-        masks: masks.within(words.clone()),
-        words,
-    };
-
-    let adding_up = async { Ok(strip::strip(node, part(last_words, Masks::default())).await) };
-    let (last, (unmasking, first_pass)) =
-        tokio::try_join!(adding_up, masks_of(node, round, Pass::Votes, &base))?;
-    // A new leader may find that its predecessor has reviewed the votes already.
-    let needs_review = node.ledger().can_review_votes();
-    let opening = match needs_review {
-        true => Some(review(unmasking, &first_pass, last[votes.start - split..].to_vec(), &base).await?),
-        false => None,
-    };
-
-    let second_pass = async {
-        if let Some(decision) = opening {
-            // The ledger takes this unless a later leader has spoken, and this task is then about to be dropped.
-            node.insist(Command::Decide { term, round, decision }).await;
+    async fn load_base(&self, round: u64) -> io::Result<Base> {
+        let over = || io::Error::other("the round is over");
+        let files = self.log.ledger().study().map(|study| (study.newest().hash, study.optimizer_state));
+        let (mut model, state) = files.ok_or_else(over)?;
+        if is_planted(Bug::StaleBase) {
+            model = self.log.ledger().study().ok_or_else(over)?.charter.body.first_model;
         }
-        masks_of(node, round, Pass::Updates, &base).await
-    };
-    let (last, second_pass) = tokio::join!(strip::apply(first_pass.clone(), split, last), second_pass);
-    let (unmasking, second_pass) = second_pass?;
-    let first = strip::share_out(node, part(first_words, first_pass.and(second_pass.clone())));
-    let (mut sum, last) = tokio::join!(first, strip::apply(second_pass, split, last));
-    blocking(move || {
-        sum.reserve_exact(last.len());
-        sum.extend(last);
-        unmasking.finish(sum, &base.model, base.optimizer_state.as_deref())
-    })
-    .await
-}
+        let model = Model::parse(self.files.load(model).await?).map_err(io::Error::other)?;
+        let optimizer_state = match state {
+            Some(hash) => Some(self.files.load(hash).await?),
+            None => None,
+        };
+        let encoding = under_way(&self.log.ledger(), round).and_then(|round| round.encoding(model.layout()));
+        Ok(Base { encoding: encoding.ok_or_else(over)?, model, optimizer_state })
+    }
 
-/// Waits for the shares of a pass, and rebuilds its masks.
-async fn masks_of(
-    node: &Node,
-    round: u64,
-    pass: Pass,
-    base: &Arc<Base>,
-) -> Result<(Unmasking, Masks), Decision> {
-    let (unmasking, base) = (until(node, round, |ledger| ledger.unmasking_after(pass)).await, base.clone());
-    blocking(move || unmasking.masks(pass, &base.encoding).map(|masks| (unmasking, masks))).await
+    async fn open(&self, term: u64, round: u64, base: Arc<Base>) -> Result<Unmasked, Decision> {
+        let votes = base.encoding.vote_words();
+        let split = votes.end.saturating_sub(LAST_WORDS).min(votes.start);
+        let (first_words, last_words) = (0..split, split..votes.end);
+        let batches =
+            self.until(round, |ledger| Some(ledger.round()?.batches().map(|(id, _)| *id).collect())).await;
+        let part = |words: Range<usize>, masks: Masks| Part {
+            round,
+            batches: Vec::clone(&batches),
+            masks: masks.within(words.clone()),
+            words,
+        };
+
+        let adding_up = async { Ok(self.stripper.strip(part(last_words, Masks::default())).await) };
+        let (last, (unmasking, first_pass)) =
+            tokio::try_join!(adding_up, self.masks_of(round, Pass::Votes, &base))?;
+        // A new leader may find that its predecessor has reviewed the votes already.
+        let needs_review = self.log.ledger().can_review_votes();
+        let opening = match needs_review {
+            true => Some(review(unmasking, &first_pass, last[votes.start - split..].to_vec(), &base).await?),
+            false => None,
+        };
+
+        let second_pass = async {
+            if let Some(decision) = opening {
+                // The ledger takes this unless a later leader has spoken, and this task is then about to be dropped.
+                self.log.insist(Command::Decide { term, round, decision }).await;
+            }
+            self.masks_of(round, Pass::Updates, &base).await
+        };
+        let (last, second_pass) = tokio::join!(strip::apply(first_pass.clone(), split, last), second_pass);
+        let (unmasking, second_pass) = second_pass?;
+        let first = self.stripper.share_out(part(first_words, first_pass.and(second_pass.clone())));
+        let (mut sum, last) = tokio::join!(first, strip::apply(second_pass, split, last));
+        blocking(move || {
+            sum.reserve_exact(last.len());
+            sum.extend(last);
+            unmasking.finish(sum, &base.model, base.optimizer_state.as_deref())
+        })
+        .await
+    }
+
+    /// Waits for the shares of a pass, and rebuilds its masks.
+    async fn masks_of(
+        &self,
+        round: u64,
+        pass: Pass,
+        base: &Arc<Base>,
+    ) -> Result<(Unmasking, Masks), Decision> {
+        let (unmasking, base) =
+            (self.until(round, |ledger| ledger.unmasking_after(pass)).await, base.clone());
+        blocking(move || unmasking.masks(pass, &base.encoding).map(|masks| (unmasking, masks))).await
+    }
+
+    /// Waits until `look` finds something in the ledger while this round is under way.
+    async fn until<T>(&self, round: u64, look: impl Fn(&Ledger) -> Option<T>) -> T {
+        let mut changes = self.log.machine.changes();
+        loop {
+            let found = {
+                let ledger = self.log.ledger();
+                under_way(&ledger, round).and_then(|_| look(&ledger))
+            };
+            if let Some(found) = found {
+                return found;
+            }
+            _ = changes.changed().await;
+        }
+    }
 }
 
 /// Strips the first pass's masks from the sum of the votes, and returns the decision to go on, if it may.
@@ -121,21 +148,6 @@ async fn review(
     match decision.await {
         opening @ Decision::Open(_) => Ok(opening),
         ending => Err(ending),
-    }
-}
-
-/// Waits until `look` finds something in the ledger while this round is under way.
-async fn until<T>(node: &Node, round: u64, look: impl Fn(&Ledger) -> Option<T>) -> T {
-    let mut changes = node.machine.changes();
-    loop {
-        let found = {
-            let ledger = node.ledger();
-            under_way(&ledger, round).and_then(|_| look(&ledger))
-        };
-        if let Some(found) = found {
-            return found;
-        }
-        _ = changes.changed().await;
     }
 }
 

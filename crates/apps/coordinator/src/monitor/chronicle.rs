@@ -11,17 +11,18 @@ use wardround_identity::Time;
 use wardround_protocol::{Event, Line};
 
 use super::metrics::{Tallies, name_of};
-use crate::node::Node;
+use crate::lifecycle::Lifecycle;
+use crate::log::Log;
 
 /// Lines are taken in bulk, so that a round's thousands of entries do not each cost a read.
 const INTERVAL: Duration = Duration::from_millis(200);
 const PAGE_BYTES: usize = 256 << 10;
 
-pub async fn follow(node: &Node, tallies: &Tallies) {
-    let (mut next, mut began) = starting_point(node).await;
+pub async fn follow(log: &Log, lifecycle: &Lifecycle, tallies: &Tallies) {
+    let (mut next, mut began) = starting_point(log, lifecycle).await;
     loop {
-        let until = node.ledger().audit_frontier().size();
-        let page = node.machine.read_audit(move |store| store.lines(next, until, PAGE_BYTES));
+        let until = log.ledger().audit_frontier().size();
+        let page = log.machine.read_audit(move |store| store.lines(next, until, PAGE_BYTES));
         let page = if next < until { page.await.unwrap_or_default() } else { Vec::new() };
         for line in page.split_inclusive(|&byte| byte == b'\n') {
             next += 1;
@@ -36,15 +37,15 @@ pub async fn follow(node: &Node, tallies: &Tallies) {
 }
 
 /// The first line to tell of, and when the round under way began.
-async fn starting_point(node: &Node) -> (u64, Time) {
-    let mut changes = node.machine.changes();
+async fn starting_point(log: &Log, lifecycle: &Lifecycle) -> (u64, Time) {
+    let mut changes = log.machine.changes();
     loop {
         let point = {
-            let ledger = node.ledger();
+            let ledger = log.ledger();
             (ledger.audit_frontier().size(), ledger.round().map_or(Time::now(), |round| round.began()))
         };
         _ = tokio::time::timeout(INTERVAL, changes.changed()).await;
-        if node.is_caught_up() {
+        if lifecycle.is_caught_up() {
             return point;
         }
     }

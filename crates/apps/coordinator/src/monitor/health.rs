@@ -1,73 +1,91 @@
 //! The study as one node sees it, and that node's own condition.
 
-use wardround_identity::Time;
+use std::sync::Arc;
+
+use wardround_disk::Disk;
+use wardround_identity::{Kit, Time};
 use wardround_ledger::{Round, Study};
 use wardround_protocol::{Health, PeerHealth, Status};
 
-use crate::node::Node;
+use crate::lifecycle::Lifecycle;
+use crate::log::Log;
 use crate::peers::Peer;
+use crate::peers::gossip::Gossip;
+use crate::presence::Presence;
 
-pub fn status(node: &Node) -> Status {
-    let (replica, online) = (node.replica.status().borrow().clone(), node.presence.online());
-    let ledger = node.ledger();
-    let (study, round, cursor) = (ledger.study(), ledger.round(), ledger.cursor());
-    let sites = || ledger.roster().in_good_standing(Time::now()).map(|(_, site)| site.number as usize);
-    let retry_wait = ledger.retry_wait(Time::now(), |site| online.get(site as usize) == Some(&true));
-    Status {
-        study: study.map(|study| study.charter.body.name.clone()),
-        charter: study.map(|study| study.charter.body.digest()),
-        version: study.map_or(0, |study| study.newest().number),
-        rounds: study.map_or(0, Study::last_version),
-        round: cursor.round,
-        stage: cursor.stage,
-        invited: round.map_or(0, Round::invited) as u32,
-        accepted: round.map_or(0, Round::accepted) as u32,
-        quorum: study.map_or(0, |study| study.settings.quorum),
-        max_samples: study.map(|study| study.charter.body.max_weight),
-        limits: study.map(|study| study.charter.body.limits.clone()),
-        finished: study.is_some_and(|study| study.finished),
-        paused: study.is_some_and(|study| study.paused()),
-        retry_blocked: retry_wait.is_some(),
-        retry_wait,
-        metrics: study.and_then(|study| study.metrics),
-        sites_enrolled: sites().count() as u32,
-        sites_online: sites().filter(|&site| online.get(site) == Some(&true)).count() as u32,
-        node: node.life.node,
-        leader: replica.leader.filter(|_| replica.in_touch),
-        in_touch: replica.in_touch,
-    }
+/// Reads the state of the node for those who watch it. It changes nothing.
+pub struct Monitor {
+    pub kit: Kit,
+    pub disk: Disk,
+    pub log: Arc<Log>,
+    pub gossip: Arc<Gossip>,
+    pub lifecycle: Arc<Lifecycle>,
+    pub presence: Arc<Presence>,
 }
 
-pub fn health(node: &Node) -> Health {
-    let (kit, replica) = (&node.config.kit, node.replica.status().borrow().clone());
-    let replicas = node.ledger().lineup().replicas.clone();
-    let peer = |peer: &Peer| PeerHealth {
-        node: peer.id,
-        voter: replicas.contains(&peer.id),
-        answers: node.gossip.is_alive(peer.id),
-    };
-    let audit_lines = node.ledger().audit_frontier().size();
-    Health {
-        node: node.life.node,
-        release: env!("CARGO_PKG_VERSION").into(),
-        voter: replicas.contains(&node.life.node),
-        leads: replica.is_leader && replica.in_touch,
-        in_touch: replica.in_touch,
-        term: replica.term,
-        clock: Time::now(),
-        audit_lines,
-        disk_free_bytes: node.config.disk.free_bytes().ok(),
-        bytes_to_come: bytes_to_come(node),
-        certificate_not_after: kit.certificate().not_after(),
-        membership_not_after: kit.membership().body.not_after,
-        cluster_key_not_after: node.machine.authority().cluster_membership.body.not_after,
-        peers: node.peers.all().map(peer).collect(),
+impl Monitor {
+    pub fn status(&self) -> Status {
+        let (replica, online) = (self.log.replica.status().borrow().clone(), self.presence.online());
+        let ledger = self.log.ledger();
+        let (study, round, cursor) = (ledger.study(), ledger.round(), ledger.cursor());
+        let sites = || ledger.roster().in_good_standing(Time::now()).map(|(_, site)| site.number as usize);
+        let retry_wait = ledger.retry_wait(Time::now(), |site| online.get(site as usize) == Some(&true));
+        Status {
+            study: study.map(|study| study.charter.body.name.clone()),
+            charter: study.map(|study| study.charter.body.digest()),
+            version: study.map_or(0, |study| study.newest().number),
+            rounds: study.map_or(0, Study::last_version),
+            round: cursor.round,
+            stage: cursor.stage,
+            invited: round.map_or(0, Round::invited) as u32,
+            accepted: round.map_or(0, Round::accepted) as u32,
+            quorum: study.map_or(0, |study| study.settings.quorum),
+            max_samples: study.map(|study| study.charter.body.max_weight),
+            limits: study.map(|study| study.charter.body.limits.clone()),
+            finished: study.is_some_and(|study| study.finished),
+            paused: study.is_some_and(|study| study.paused()),
+            retry_blocked: retry_wait.is_some(),
+            retry_wait,
+            metrics: study.and_then(|study| study.metrics),
+            sites_enrolled: sites().count() as u32,
+            sites_online: sites().filter(|&site| online.get(site) == Some(&true)).count() as u32,
+            node: self.log.life.node,
+            leader: replica.leader.filter(|_| replica.in_touch),
+            in_touch: replica.in_touch,
+        }
     }
-}
 
-fn bytes_to_come(node: &Node) -> u64 {
-    let keeps_all = node.keeps_versions();
-    node.ledger().study().filter(|study| keeps_all && !study.finished).map_or(0, |study| {
-        study.last_version().saturating_sub(study.newest().number).saturating_mul(study.newest().bytes)
-    })
+    pub fn health(&self) -> Health {
+        let (kit, replica) = (&self.kit, self.log.replica.status().borrow().clone());
+        let replicas = self.log.ledger().lineup().replicas.clone();
+        let peer = |peer: &Peer| PeerHealth {
+            node: peer.id,
+            voter: replicas.contains(&peer.id),
+            answers: self.gossip.is_alive(peer.id),
+        };
+        let audit_lines = self.log.ledger().audit_frontier().size();
+        Health {
+            node: self.log.life.node,
+            release: env!("CARGO_PKG_VERSION").into(),
+            voter: replicas.contains(&self.log.life.node),
+            leads: replica.is_leader && replica.in_touch,
+            in_touch: replica.in_touch,
+            term: replica.term,
+            clock: Time::now(),
+            audit_lines,
+            disk_free_bytes: self.disk.free_bytes().ok(),
+            bytes_to_come: self.bytes_to_come(),
+            certificate_not_after: kit.certificate().not_after(),
+            membership_not_after: kit.membership().body.not_after,
+            cluster_key_not_after: self.log.machine.authority().cluster_membership.body.not_after,
+            peers: self.gossip.peers.all().map(peer).collect(),
+        }
+    }
+
+    fn bytes_to_come(&self) -> u64 {
+        let keeps_all = self.log.keeps_versions();
+        self.log.ledger().study().filter(|study| keeps_all && !study.finished).map_or(0, |study| {
+            study.last_version().saturating_sub(study.newest().number).saturating_mul(study.newest().bytes)
+        })
+    }
 }

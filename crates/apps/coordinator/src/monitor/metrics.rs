@@ -16,7 +16,7 @@ use wardround_identity::Time;
 use wardround_ledger::{Ledger, Round};
 use wardround_protocol::{Health, Stage, Status};
 
-use crate::node::Node;
+use super::health::Monitor;
 
 /// What has happened since this process started.
 pub struct Tallies {
@@ -33,15 +33,15 @@ pub struct Tallies {
 #[derive(Default)]
 pub struct ByReason(Family<[(&'static str, String); 1], Counter>);
 
-pub fn encode(node: &Node, tallies: &Tallies) -> String {
+pub fn encode(monitor: &Monitor, tallies: &Tallies) -> String {
     let mut registry = Registry::with_prefix("wardround");
-    let status = super::status(node);
-    let mut gauges = of_node(node, &super::health(node));
+    let status = monitor.status();
+    let mut gauges = of_node(monitor, &monitor.health());
     // Until then its ledger is from the past, and would set off alerts about the study.
-    if node.is_caught_up() {
-        gauges.extend(of_study(&status, &node.ledger(), tallies));
-        gauges.extend(of_round(node.ledger().round()));
-        gauges.extend(of_sites(&status, &node.ledger()));
+    if monitor.lifecycle.is_caught_up() {
+        gauges.extend(of_study(&status, &monitor.log.ledger(), tallies));
+        gauges.extend(of_round(monitor.log.ledger().round()));
+        gauges.extend(of_sites(&status, &monitor.log.ledger()));
         registry.register("round_stage", "1 for the stage that the round is in", stages(status.stage));
     }
     for (name, help, value) in gauges {
@@ -102,12 +102,16 @@ impl Tallies {
 /// Name, help and value.
 type Gauges = Vec<(&'static str, &'static str, f64)>;
 
-fn of_node(node: &Node, health: &Health) -> Gauges {
+fn of_node(monitor: &Monitor, health: &Health) -> Gauges {
     let silent = health.peers.iter().filter(|peer| !peer.answers).count();
     let free = health.disk_free_bytes.map_or(f64::NAN, |bytes| bytes as f64);
     let membership_ends = health.membership_not_after.min(health.cluster_key_not_after);
     vec![
-        ("node_ready", "1 if the node serves clients", (node.is_caught_up() && health.in_touch).into()),
+        (
+            "node_ready",
+            "1 if the node serves clients",
+            (monitor.lifecycle.is_caught_up() && health.in_touch).into(),
+        ),
         ("node_leads", "1 if the node is the leader", health.leads.into()),
         ("node_term", "The Raft term, which rises with each election", health.term as f64),
         ("node_silent_peers", "Other nodes that do not answer this one", silent as f64),

@@ -2,8 +2,7 @@
 
 mod first;
 pub mod gossip;
-pub mod majority;
-pub mod relay;
+mod messages;
 pub mod spread;
 mod transfer;
 
@@ -15,7 +14,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use bytes::Bytes;
 use futures::TryFutureExt;
 use parking_lot::RwLock;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
+use tokio::sync::watch;
 use tokio::time::timeout;
 use wardround_identity::{Digest, Kit, NodeAddress, Rotation, Signed, codec};
 use wardround_ledger::{Life, NodeId};
@@ -23,24 +23,8 @@ use wardround_net::reqwest::{Body, Method, RequestBuilder, Response};
 use wardround_protocol::Lineup;
 
 use self::first::first_to_answer;
-use self::gossip::Report;
-use self::relay::Relay;
+pub use self::messages::{BatchLabel, FileLabel, Part, Relay, Report, Wanted, WantedWords, route};
 use self::transfer::{SILENCE, decode, read_all, read_words, send, time_to_push};
-use crate::strip::Part;
-
-pub mod route {
-    pub const RAFT: &str = "/peer/raft";
-    pub const REPORT: &str = "/peer/report";
-    pub const BARRIER: &str = "/peer/barrier";
-    pub const ROTATION: &str = "/peer/rotation";
-    pub const FILES: &str = "/peer/files";
-    pub const FILE: &str = "/peer/file";
-    pub const BATCH: &str = "/peer/batch";
-    pub const STRIP: &str = "/peer/strip";
-    pub const RELAY: &str = "/peer/relay";
-    pub const ARCHIVED: &str = "/peer/archived";
-    pub const AUDIT: &str = "/peer/audit";
-}
 
 #[derive(Clone)]
 pub struct Peers(Arc<Directory>);
@@ -52,6 +36,7 @@ struct Directory {
     peers: boxcar::Vec<Peer>,
     /// The peer that last had what was wanted.
     helpful: AtomicU64,
+    lineup: watch::Sender<Lineup>,
 }
 
 pub struct Peer {
@@ -65,37 +50,6 @@ pub struct Peer {
 
 pub struct RaftNetwork(pub Peers);
 
-/// Names a file.
-#[derive(Serialize, Deserialize)]
-pub struct Wanted {
-    pub id: Digest,
-}
-
-/// Names a range of a batch.
-#[derive(Serialize, Deserialize)]
-pub struct WantedWords {
-    pub id: Digest,
-    pub start: usize,
-    pub end: usize,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct FileLabel {
-    pub hash: Digest,
-    /// The round that made it, or the first that could train on it.
-    pub round: u64,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct BatchLabel {
-    pub id: Digest,
-    pub round: u64,
-    pub parent: Option<Digest>,
-    pub maker_nonce: u64,
-    pub serial: u64,
-    pub words: usize,
-}
-
 impl Peers {
     pub fn new(kit: &Kit, own: NodeId) -> Self {
         let peers = Self(Arc::new(Directory {
@@ -103,6 +57,7 @@ impl Peers {
             own,
             peers: boxcar::Vec::new(),
             helpful: own.into(),
+            lineup: watch::Sender::default(),
         }));
         peers.set(kit.nodes.clone());
         peers
@@ -124,6 +79,23 @@ impl Peers {
             let [http, raft_http] = [(); 2].map(|()| wardround_net::client(kit, Some(id)));
             peers.push(Peer { id, url: url.into(), is_removed: false.into(), http, raft_http });
         }
+    }
+
+    /// The latest lineup that this node has heard of, which may be ahead of its ledger.
+    pub fn known_lineup(&self) -> watch::Receiver<Lineup> {
+        self.0.lineup.subscribe()
+    }
+
+    /// Takes note of a lineup from the ledger or from a peer, unless a later one is known.
+    pub fn hear(&self, heard: &Lineup) {
+        self.0.lineup.send_if_modified(|known| {
+            let age = |lineup: &Lineup| (lineup.revision, !lineup.replicas.is_empty());
+            let is_newer = age(heard) > age(known);
+            if is_newer {
+                known.clone_from(heard);
+            }
+            is_newer
+        });
     }
 
     /// Makes no further call to these nodes.

@@ -10,14 +10,16 @@ use tracing::debug;
 use wardround_ledger::NodeId;
 
 use super::Peer;
-use crate::node::{Node, RETRY_PAUSE};
+use super::gossip::Gossip;
+
+const RETRY_PAUSE: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// Calls `send` on the first of `candidates` that seem alive, until `needed` of them have succeeded.
 ///
 /// A transfer to a peer that goes quiet is left running while another starts, since that peer may only be busy.
 /// It never gives up, so drop it when the copies are no longer wanted.
 pub async fn spread<'a, T, F>(
-    node: &Node,
+    gossip: &Gossip,
     candidates: &[&'a Peer],
     needed: usize,
     send: impl Fn(&'a Peer) -> F,
@@ -30,9 +32,9 @@ where
     let mut failed_at = BTreeMap::<NodeId, Instant>::new();
     let mut transfers = FuturesUnordered::new();
     while done.len() < needed {
-        let promising = sending.iter().filter(|&&peer| node.gossip.is_alive(peer)).count();
+        let promising = sending.iter().filter(|&&peer| gossip.is_alive(peer)).count();
         let mut idle: Vec<_> = (candidates.iter().copied())
-            .filter(|peer| node.gossip.is_alive(peer.id) && !sending.contains(&peer.id))
+            .filter(|peer| gossip.is_alive(peer.id) && !sending.contains(&peer.id))
             .filter(|peer| !done.contains_key(&peer.id))
             .filter(|peer| failed_at.get(&peer.id).is_none_or(|at| at.elapsed() >= RETRY_PAUSE))
             .collect();

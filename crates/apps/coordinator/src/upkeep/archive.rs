@@ -13,6 +13,7 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{GetOptions, GetRange, ObjectStore, ObjectStoreExt, RetryConfig};
 use wardround_identity::Digest;
+use wardround_ledger::NodeId;
 use wardround_net::blocking;
 
 use crate::files;
@@ -24,6 +25,19 @@ pub struct Archive {
     pub location: String,
     store: Arc<dyn ObjectStore>,
     prefix: Path,
+}
+
+/// The archive that this node was started with, if any.
+pub struct OptionalArchive {
+    pub archive: Option<Archive>,
+    pub node: NodeId,
+}
+
+impl OptionalArchive {
+    pub fn get(&self) -> Result<&Archive, String> {
+        let missing = || format!("node {} has no archive; start every node with --archive", self.node);
+        self.archive.as_ref().ok_or_else(missing)
+    }
 }
 
 impl Archive {

@@ -18,8 +18,7 @@ use wardround_merkle::Frontier;
 use wardround_protocol::Version;
 
 use super::format::{self, FORMAT};
-use super::rotation;
-use crate::{files, node};
+use crate::{files, log, machine};
 
 pub const LEDGER: &str = "ledger";
 pub const AUDIT: &str = "audit.jsonl";
@@ -78,8 +77,8 @@ pub async fn restore(folder: &Path, kit: &Kit, disk: Disk) -> Result<Option<Vers
             node.id
         );
     }
-    let raft = node::founding(kit, false)?;
-    let authority = rotation::authority(kit, snapshot.backup.rotation())?;
+    let raft = log::founding(kit, false)?;
+    let authority = machine::authority(kit, snapshot.backup.rotation())?;
 
     format::check(&disk)?;
     copy_models(&snapshot, &folder.join(MODELS), &disk.sub("models")?)?;

@@ -10,39 +10,31 @@ use axum::body::Body;
 use bytes::Bytes;
 use futures::channel::mpsc::unbounded;
 use futures::{Stream, StreamExt};
-use serde::{Deserialize, Serialize};
 use tracing::debug;
 use wardround_identity::Digest;
 use wardround_ledger::NodeId;
 use wardround_net::{Pace, PacedBody, reqwest};
 use wardround_protocol::MAX_MODEL_BYTES;
 
-use crate::node::Node;
+use super::Files;
+use crate::peers::{Peers, Relay};
 
 /// Sites wait for a model that is on its way, so a chain that stalls is soon given up.
 const PACE: Pace = Pace { min_bytes_per_s: 1 << 20, slack: Duration::from_secs(1) };
 
-#[derive(Serialize, Deserialize)]
-pub struct Relay {
-    pub hash: Digest,
-    pub bytes: usize,
-    /// The ids of the nodes after the receiver, with commas between.
-    pub onward: String,
-}
-
 /// Returns at once, and the transfer goes on by itself.
-pub fn begin(node: &Node, chain: &[NodeId], hash: Digest, model: Bytes) {
+pub fn begin(peers: &Peers, chain: &[NodeId], hash: Digest, model: Bytes) {
     let chain: Vec<_> = chain.iter().map(NodeId::to_string).collect();
     let relay = Relay { hash, bytes: model.len(), onward: chain.join(",") };
-    pass_on(node, &relay, futures::stream::iter([model]));
+    pass_on(peers, &relay, futures::stream::iter([model]));
 }
 
-pub async fn receive(node: &Node, relay: Relay, body: Body) -> io::Result<()> {
+pub async fn receive(files: &Files, relay: Relay, body: Body) -> io::Result<()> {
     let length = relay.bytes.min(MAX_MODEL_BYTES);
     let receiving = async {
         // Unbounded, so that a slow successor holds up nobody before it. It takes one model at most.
         let (onward, pieces) = unbounded();
-        pass_on(node, &relay, pieces);
+        pass_on(&files.0.peers, &relay, pieces);
         let (mut body, mut model) = (PacedBody::new(body, length, PACE), Vec::with_capacity(length));
         while let Some(piece) = body.next().await.map_err(io::Error::other)? {
             model.extend_from_slice(&piece);
@@ -50,13 +42,13 @@ pub async fn receive(node: &Node, relay: Relay, body: Body) -> io::Result<()> {
         }
         Ok(model)
     };
-    node.files.expect(relay.hash, receiving).await
+    files.expect(relay.hash, receiving).await
 }
 
-fn pass_on(node: &Node, relay: &Relay, pieces: impl Stream<Item = Bytes> + Send + 'static) {
+fn pass_on(peers: &Peers, relay: &Relay, pieces: impl Stream<Item = Bytes> + Send + 'static) {
     let (next, onward) = relay.onward.split_once(',').unwrap_or((&relay.onward, ""));
     let Ok(next) = next.parse() else { return };
-    let (peers, relay) = (node.peers.clone(), Relay { onward: onward.into(), ..*relay });
+    let (peers, relay) = (peers.clone(), Relay { onward: onward.into(), ..*relay });
     tokio::spawn(async move {
         let body = reqwest::Body::wrap_stream(pieces.map(io::Result::Ok));
         if let Some(peer) = peers.get(next)

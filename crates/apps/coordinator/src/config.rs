@@ -1,0 +1,39 @@
+//! What a node is started with.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use wardround_disk::Disk;
+use wardround_identity::Kit;
+
+pub struct Config {
+    /// A node's kit. It says which node this is, and where the others are.
+    pub kit: Kit,
+    pub disk: Disk,
+    pub listen: SocketAddr,
+    /// Where to serve metrics and health checks, in plain HTTP.
+    pub monitor: Option<SocketAddr>,
+    /// The operator's word that the disk has lost nothing. See [`wardround_replica::Config::trust_disk`].
+    pub trust_disk: bool,
+    /// A command that is given each new model's path, and holds the model back by failing.
+    pub validate: Option<Vec<String>>,
+    /// Of the certificates that this node renews.
+    pub certificate_lifetime: Duration,
+    pub upkeep: UpkeepConfig,
+}
+
+/// What an operator may choose for each node.
+#[derive(Clone, Debug)]
+pub struct UpkeepConfig {
+    /// A folder, or `s3://BUCKET/PREFIX`. It must be the same store for every node.
+    pub archive: Option<String>,
+    /// A replica warns once it has room for fewer versions than this.
+    pub warn_below_versions: u64,
+}
+
+impl Default for UpkeepConfig {
+    /// Half a week of ten-minute rounds.
+    fn default() -> Self {
+        Self { archive: None, warn_below_versions: 500 }
+    }
+}

@@ -1,0 +1,51 @@
+//! How far this node has come between its start and its stop. Each step is taken once and never undone.
+
+use tokio::sync::watch;
+
+use crate::log::Log;
+
+#[derive(Default)]
+pub struct Lifecycle {
+    caught_up: watch::Sender<bool>,
+    settled: watch::Sender<bool>,
+    leaving: watch::Sender<bool>,
+}
+
+impl Lifecycle {
+    /// Whether this node has all that was saved before it started. Until then it serves no client.
+    pub fn is_caught_up(&self) -> bool {
+        *self.caught_up.borrow()
+    }
+
+    pub async fn until_caught_up(&self) {
+        _ = self.caught_up.subscribe().wait_for(|&caught_up| caught_up).await;
+    }
+
+    pub fn set_caught_up(&self) {
+        self.caught_up.send_replace(true);
+    }
+
+    /// Notes that this node votes if it should, and has made the copies of batches that its absence cost.
+    pub fn set_settled(&self) {
+        self.settled.send_replace(true);
+    }
+
+    /// Whether this node does its full share, so that the cluster can spare another node.
+    pub fn is_ready(&self, log: &Log) -> bool {
+        let is_settled = *self.settled.borrow();
+        is_settled && log.in_touch() && !self.is_leaving()
+    }
+
+    /// Whether this node is being stopped or removed.
+    pub fn is_leaving(&self) -> bool {
+        *self.leaving.borrow()
+    }
+
+    pub async fn until_leaving(&self) {
+        _ = self.leaving.subscribe().wait_for(|&leaving| leaving).await;
+    }
+
+    pub fn set_leaving(&self) {
+        self.leaving.send_replace(true);
+    }
+}

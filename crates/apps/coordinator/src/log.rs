@@ -1,0 +1,108 @@
+//! The replicated log, as the parts of a node use it: to read the ledger, and to propose commands to it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use parking_lot::RwLockReadGuard;
+use tokio::time::{sleep, timeout};
+use wardround_identity::{Kit, Role, Time};
+use wardround_ledger::{Command, Entry, Ledger, Life, Outcome};
+use wardround_protocol::Timing;
+use wardround_replica::{Replica, Timers, Unavailable};
+
+use crate::machine::Machine;
+
+/// Between two tries at something that failed.
+pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// About as long as an election. A node that is out of touch for longer sends its callers elsewhere.
+const ELECTION: Duration = Duration::from_millis(1500);
+
+pub struct Log {
+    /// This node's id, and the random number that tells this start of it from all others.
+    pub life: Life,
+    pub machine: Arc<Machine>,
+    pub replica: Replica<Machine>,
+}
+
+impl Log {
+    /// This node's copy of the ledger, which may lag. Never hold it across an `await`.
+    pub fn ledger(&self) -> RwLockReadGuard<'_, Ledger> {
+        self.machine.ledger()
+    }
+
+    /// Whether this node keeps every version, as a replica does, or only the newest.
+    pub fn keeps_versions(&self) -> bool {
+        self.ledger().lineup().keeps_versions(self.life.node)
+    }
+
+    /// Whether the log counts this life's promises to keep bytes.
+    pub fn has_joined(&self) -> bool {
+        self.ledger().life_of(self.life.node) == Some(self.life)
+    }
+
+    pub fn in_touch(&self) -> bool {
+        self.replica.status().borrow().in_touch
+    }
+
+    /// Resolves once this node has been out of touch for longer than an election takes.
+    pub async fn cut_off(&self) {
+        let mut status = self.replica.status();
+        while status.wait_for(|status| !status.in_touch).await.is_ok()
+            && self.is_in_touch_within(ELECTION).await
+        {}
+    }
+
+    pub async fn is_in_touch_within(&self, patience: Duration) -> bool {
+        let mut status = self.replica.status();
+        timeout(patience, status.wait_for(|status| status.in_touch)).await.is_ok_and(|status| status.is_ok())
+    }
+
+    /// Rides out an election. An error is no verdict: the command may yet take effect.
+    pub async fn propose(&self, command: Command) -> Result<Outcome, Unavailable> {
+        self.through_election(|| self.replica.propose(Entry { at: Time::now(), command: command.clone() }))
+            .await
+    }
+
+    /// Proposes until there is an outcome, however long that takes.
+    pub async fn insist(&self, command: Command) -> Outcome {
+        loop {
+            match self.propose(command.clone()).await {
+                Ok(outcome) => return outcome,
+                Err(_) => sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+
+    /// Returns once this node's ledger has all that was committed before the call.
+    pub async fn barrier(&self) -> Result<(), Unavailable> {
+        self.through_election(|| self.replica.barrier()).await
+    }
+
+    async fn through_election<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Unavailable>
+    where
+        F: Future<Output = Result<T, Unavailable>>,
+    {
+        const PAUSE: Duration = Duration::from_millis(25);
+        for _ in 0..ELECTION.as_millis() / PAUSE.as_millis() {
+            match attempt().await {
+                Ok(done) => return Ok(done),
+                Err(_) => sleep(PAUSE).await,
+            }
+        }
+        attempt().await
+    }
+}
+
+/// What a node's kit gives the log.
+pub fn founding(kit: &Kit, trust_disk: bool) -> Result<wardround_replica::Config> {
+    let Role::Node { id } = kit.role() else {
+        bail!("this is the kit of a {}; a coordinator needs a node's kit", kit.role());
+    };
+    if kit.nodes.iter().all(|node| node.id != id) {
+        bail!("the kit's cluster.toml does not list node {id}; add it there");
+    }
+    let ids = |voter| kit.nodes.iter().filter(|node| node.voter == voter).map(|node| node.id).collect();
+    let timers = Timers::for_round_trip(Timing::of(kit).round_trip());
+    Ok(wardround_replica::Config { id, voters: ids(true), learners: ids(false), trust_disk, timers })
+}

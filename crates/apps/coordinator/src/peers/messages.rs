@@ -1,0 +1,91 @@
+//! What nodes say to each other outside the log, and the routes that take it.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::Digest;
+use wardround_ledger::Life;
+use wardround_protocol::NodeStatus;
+use wardround_secagg::Masks;
+
+pub mod route {
+    pub const RAFT: &str = "/peer/raft";
+    pub const REPORT: &str = "/peer/report";
+    pub const BARRIER: &str = "/peer/barrier";
+    pub const ROTATION: &str = "/peer/rotation";
+    pub const FILES: &str = "/peer/files";
+    pub const FILE: &str = "/peer/file";
+    pub const BATCH: &str = "/peer/batch";
+    pub const STRIP: &str = "/peer/strip";
+    pub const RELAY: &str = "/peer/relay";
+    pub const ARCHIVED: &str = "/peer/archived";
+    pub const AUDIT: &str = "/peer/audit";
+}
+
+/// Names a file.
+#[derive(Serialize, Deserialize)]
+pub struct Wanted {
+    pub id: Digest,
+}
+
+/// Names a range of a batch.
+#[derive(Serialize, Deserialize)]
+pub struct WantedWords {
+    pub id: Digest,
+    pub start: usize,
+    pub end: usize,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct FileLabel {
+    pub hash: Digest,
+    /// The round that made it, or the first that could train on it.
+    pub round: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct BatchLabel {
+    pub id: Digest,
+    pub round: u64,
+    pub parent: Option<Digest>,
+    pub maker_nonce: u64,
+    pub serial: u64,
+    pub words: usize,
+}
+
+/// What a node tells its peers of itself, several times a second.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Report {
+    pub life: Life,
+    pub sites: Vec<u32>,
+    pub batches: BTreeSet<Digest>,
+    /// The hashes of the whole uploads that wait here for a verdict.
+    pub uploads: BTreeSet<Digest>,
+    pub status: NodeStatus,
+}
+
+/// Announces a model that is being passed down a chain of nodes.
+#[derive(Serialize, Deserialize)]
+pub struct Relay {
+    pub hash: Digest,
+    pub bytes: usize,
+    /// The ids of the nodes after the receiver, with commas between.
+    pub onward: String,
+}
+
+/// A range of a sealed round's sum, for one node to add up and unmask.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Part {
+    pub round: u64,
+    pub batches: Vec<Digest>,
+    pub masks: Masks,
+    pub words: Range<usize>,
+}
+
+impl Part {
+    pub fn slice(&self, index: usize, of: usize) -> Self {
+        let bound = |index| self.words.start + self.words.len() * index / of;
+        Self { words: bound(index)..bound(index + 1), ..self.clone() }
+    }
+}

@@ -1,0 +1,65 @@
+//! What this node says of itself, to its peers and to operators.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use tokio::time::timeout;
+use wardround_identity::Kit;
+use wardround_protocol::NodeStatus;
+
+use super::space::Gauge;
+use crate::intake::Intake;
+use crate::lifecycle::Lifecycle;
+use crate::log::Log;
+use crate::peers::Report;
+use crate::peers::gossip::{Gossip, SUSPICION};
+use crate::presence::Presence;
+
+/// Gathers the figures from the parts that know them.
+pub struct Reporter {
+    pub kit: Kit,
+    pub log: Arc<Log>,
+    pub gossip: Arc<Gossip>,
+    pub lifecycle: Arc<Lifecycle>,
+    pub presence: Arc<Presence>,
+    pub intake: Arc<Intake>,
+    pub space: Gauge,
+}
+
+impl Reporter {
+    pub fn report(&self) -> Report {
+        Report {
+            life: self.log.life,
+            sites: self.presence.here(),
+            batches: self.intake.batches.ids(),
+            uploads: self.intake.staging.whole_hashes(),
+            status: self.status(),
+        }
+    }
+
+    fn status(&self) -> NodeStatus {
+        let space = self.space.measure();
+        NodeStatus {
+            id: self.log.life.node,
+            release: env!("CARGO_PKG_VERSION").into(),
+            key_generation: self.kit.generation(),
+            ready: self.lifecycle.is_ready(&self.log),
+            leaving: self.lifecycle.is_leaving(),
+            free_bytes: space.map(|space| space.free_bytes),
+            versions_left: space.and_then(|space| space.versions_left),
+            low_on_space: space.is_some_and(|space| space.is_low),
+        }
+    }
+
+    /// The status of this node, and of each other that answers now.
+    /// Gossip would not do: it calls a node ready for a moment after it has died,
+    /// which is long enough for a script to stop the next.
+    pub async fn statuses(&self) -> Vec<NodeStatus> {
+        let peers = self.gossip.live_peers();
+        let reports = join_all(peers.map(|peer| timeout(SUSPICION, peer.report()))).await;
+        let mut all: Vec<_> = reports.into_iter().flatten().flatten().map(|report| report.status).collect();
+        all.push(self.status());
+        all.sort_by_key(|status| status.id);
+        all
+    }
+}
