@@ -1,12 +1,20 @@
 //! Turns what happened into lines of the audit tree.
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Name, Time};
+use wardround_identity::{Membership, Name, PublicKey, Signed, SigningKey, Time};
 use wardround_merkle::Frontier;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Checkpoint, Event, Line, Refusal};
 
-use crate::{Authority, Outcome};
+use crate::Outcome;
+
+/// What all nodes are given alike with an entry. The cluster key is that of [`Ledger::rotation`](crate::Ledger::rotation), or else the first.
+#[derive(Clone, Debug)]
+pub struct Authority {
+    pub root: PublicKey,
+    pub cluster_key: SigningKey,
+    pub cluster_membership: Signed<Membership>,
+}
 
 /// All that the ledger keeps of the audit log. The lines themselves go to the node's store.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -1,18 +1,21 @@
-//! What can be written in the log, and what comes of it.
+//! What can be written in the log.
 //!
 //! A proposer that hears nothing proposes again, so every command may be applied twice, or long after it was meant.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Signed, Time};
 use wardround_model::Metrics;
-use wardround_protocol::{AbortReason, Charter, Operation, Refusal, Settings, SiteMessage, Upload, Version};
+use wardround_protocol::{
+    AbortReason, Attestation, Charter, Conviction, InquestCause, Operation, Refusal, Settings, SiteMessage,
+    Upload, Version,
+};
+use wardround_secagg::Pass;
 use wardround_secagg::encoding::Calibration;
+use wardround_secagg::inquest::{Claim, Projections, Scope, Shape};
 
-use wardround_secagg::inquest::Projections;
-
-use crate::{Finding, Inquiry, Life, NodeId, Rejection};
+use crate::{Life, NodeId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
@@ -166,35 +169,27 @@ pub struct NewVersion {
     pub keepers: Vec<Life>,
 }
 
+/// What the leader works out to open an inquest, while it still has the round's open secrets.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Outcome {
-    Done,
-    /// Things have moved on, and the command changed nothing.
-    Moot,
-    /// Too few of the keepers are still in the life in which they took the bytes. Copy them again.
-    NotKept,
-    Refused {
-        reason: Refusal,
-        seq: u64,
-    },
-    Rejected(Rejection),
-    /// For a batch, by upload.
-    Judged(Vec<Verdict>),
-    /// For [`Command::Refuse`]: the first of its consecutive lines.
-    Recorded {
-        first_seq: u64,
-    },
+pub struct Inquiry {
+    pub cause: InquestCause,
+    /// The last pass of shares that the leader had. It must still be the last when the log takes this.
+    pub after: Pass,
+    pub shape: Shape,
+    pub scope: Scope,
+    /// For each counted place.
+    pub claims: BTreeMap<u32, Claim>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Verdict {
-    Accepted {
-        seq: u64,
+/// What a node found on checking an answer or an opening.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Finding {
+    /// The answer of the site at this place holds. `edges` are by its neighbours' places.
+    Sound {
+        place: u32,
+        edges: Vec<(u32, Attestation)>,
     },
-    /// It has no audit line yet. The node records one for each request that it refuses, as only it knows of those.
-    Refused(Refusal),
-    /// Nothing is wrong with this upload, but its batch was turned down. Put it in another.
-    Again,
+    Guilty(Vec<Conviction>),
 }
 
 impl Batch {

@@ -42,6 +42,14 @@ impl Nodes {
         if self.life_of(life.node) == Some(life) { Outcome::Done } else { Outcome::Moot }
     }
 
+    /// No nodes at all, but those that were removed stay shut out.
+    pub fn of_a_new_cluster(&self) -> Self {
+        Self {
+            lineup: Lineup { removed: self.lineup.removed.clone(), ..Lineup::default() },
+            ..Self::default()
+        }
+    }
+
     pub fn remove(&mut self, node: NodeId) {
         self.lives.remove(&node);
         self.lineup.aggregators.remove(&node);

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Membership, Name, PublicKey, Role, Signed, Time};
-use wardround_protocol::{Conviction, Event, Refusal, Turnout};
+use wardround_identity::{Membership, Name, PublicKey, Role, Signed, Time};
+use wardround_protocol::{Conviction, Event, Refusal};
 
 use crate::audit::Audit;
-use crate::{NodeId, Rejection, Round};
+use crate::{NodeId, Rejection};
 
 /// A site is its name: however many certificates it holds, it is enrolled, invited and counted once.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -28,18 +28,6 @@ pub struct Enrolment {
     /// Counts from 0 in the order of first enrolment, for compact sets of sites.
     pub number: u32,
     pub membership: Signed<Membership>,
-    pub turnout: Turnout,
-    /// The last ended round in which it was heard from.
-    pub(crate) last_answered: Option<u64>,
-    pub(crate) last_acceptance: Option<Acceptance>,
-}
-
-/// Outlives its round, so that a site that missed the answer still gets its receipt.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Acceptance {
-    pub round: u64,
-    pub hash: Digest,
-    pub seq: u64,
 }
 
 impl Roster {
@@ -97,13 +85,15 @@ impl Roster {
     }
 
     /// Enrols all of the sites or none. A known name with a new key replaces its old key.
+    ///
+    /// Returns the sites that are new, or whose membership has changed.
     pub(crate) fn enrol(
         &mut self,
         memberships: Vec<Signed<Membership>>,
         root: &PublicKey,
         by: &Name,
         audit: &mut Audit,
-    ) -> Result<(), Rejection> {
+    ) -> Result<Vec<Name>, Rejection> {
         let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
         for membership in &memberships {
             let name = || membership.body.name.clone();
@@ -118,10 +108,7 @@ impl Roster {
                 return Err(Rejection::KeyUsedBefore(name()));
             }
         }
-        for membership in memberships {
-            self.enrol_one(membership, by, audit);
-        }
-        Ok(())
+        Ok(memberships.into_iter().filter_map(|membership| self.enrol_one(membership, by, audit)).collect())
     }
 
     pub(crate) fn revoke(&mut self, site: Name, by: &Name, audit: &mut Audit) -> Result<(), Rejection> {
@@ -158,23 +145,6 @@ impl Roster {
         }
     }
 
-    /// `counted` is sorted, and empty if the round aborted.
-    pub(crate) fn note_round_end(&mut self, round: &Round, counted: &[Name], now: Time) {
-        let lasted_ms = now.since(round.began).as_millis() as u64;
-        for name in &round.invited {
-            let Some(Enrolment { turnout, last_answered, .. }) = self.sites.get_mut(name) else { continue };
-            let answered = round.answered.contains_key(name) || round.has_dealt(name);
-            *last_answered = answered.then_some(round.number()).or(*last_answered);
-            turnout.invited += 1;
-            turnout.last_invited = round.number();
-            if counted.binary_search(name).is_ok() {
-                turnout.counted += 1;
-            } else if answered {
-                turnout.wasted_ms = turnout.wasted_ms.saturating_add(lasted_ms);
-            }
-        }
-    }
-
     /// The caller has made sure that [`Conviction::is_proved`], or the audit log will not verify.
     pub(crate) fn convict(&mut self, conviction: Conviction, audit: &mut Audit) {
         let site = conviction.membership.body.name.clone();
@@ -188,12 +158,6 @@ impl Roster {
         self.convicted.remove(site)
     }
 
-    pub(crate) fn set_acceptance(&mut self, site: &Name, acceptance: Option<Acceptance>) {
-        if let Some(site) = self.sites.get_mut(site) {
-            site.last_acceptance = acceptance;
-        }
-    }
-
     /// Whether the site can still speak with this key, for all that the log can tell without a clock.
     pub(crate) fn still_has(&self, member: &Membership) -> bool {
         self.is_current(member) && !self.convicted.contains(&member.name)
@@ -204,19 +168,17 @@ impl Roster {
             && self.sites.get(&member.name).is_some_and(|site| site.membership.body.key == member.key)
     }
 
-    fn enrol_one(&mut self, membership: Signed<Membership>, by: &Name, audit: &mut Audit) {
+    fn enrol_one(&mut self, membership: Signed<Membership>, by: &Name, audit: &mut Audit) -> Option<Name> {
         let name = membership.body.name.clone();
         let before = self.sites.get(&name);
         if before.is_some_and(|site| site.membership == membership) {
-            return;
+            return None;
         }
         let number = before.map_or(self.sites.len() as u32, |site| site.number);
-        let (turnout, last_acceptance) =
-            before.map(|site| (site.turnout, site.last_acceptance)).unwrap_or_default();
         self.keys.insert(membership.body.key);
         self.revoked.remove(&name);
         audit.record(Event::Enrolled { site: name.clone(), membership: membership.clone(), by: by.clone() });
-        self.sites
-            .insert(name, Enrolment { number, membership, turnout, last_answered: None, last_acceptance });
+        self.sites.insert(name.clone(), Enrolment { number, membership });
+        Some(name)
     }
 }

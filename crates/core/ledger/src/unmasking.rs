@@ -15,7 +15,7 @@ use wardround_secagg::encoding::{Encoding, Mean, Repeat, Review, Verdict, Weight
 use wardround_secagg::inquest::{Challenge, Claim, Projections, Projector, Scope};
 use wardround_secagg::{Dealer, Masks, Pass, Unmasker};
 
-use crate::{Decision, Inquiry, Ledger, NewVersion};
+use crate::{Decision, Inquiry, NewVersion, Study};
 
 /// All that the ledger knows of a round that has enough shares for a pass.
 pub struct Unmasking {
@@ -45,15 +45,15 @@ pub struct Unmasked {
     pub new: NewVersion,
 }
 
-impl Ledger {
+impl Study {
     /// Whether the round waits for the leader to review its votes.
     pub fn can_review_votes(&self) -> bool {
-        self.round.as_ref().is_some_and(|round| round.completed_pass() == Some(Pass::Votes))
+        self.round().is_some_and(|round| round.completed_pass() == Some(Pass::Votes))
     }
 
     /// Whether [`Self::unmasking`] has work, without the cost of copying its shares.
     pub fn can_unmask(&self) -> bool {
-        self.round.as_ref().is_some_and(|round| round.completed_pass() == Some(Pass::Updates))
+        self.round().is_some_and(|round| round.completed_pass() == Some(Pass::Updates))
     }
 
     /// The round, once it has the shares of both passes.
@@ -63,7 +63,7 @@ impl Ledger {
 
     /// The round, once it has the shares of this pass and those before it.
     pub fn unmasking_after(&self, pass: Pass) -> Option<Unmasking> {
-        let (study, round) = (self.study.as_ref()?, self.round.as_ref()?);
+        let round = self.round()?;
         let sealed = round.with_shares_of(pass)?;
         let (intake, dealt) = (&sealed.intake, &sealed.intake.dealt);
         let upload = |(site, &place): (&Name, &u32)| {
@@ -73,14 +73,14 @@ impl Ledger {
         Some(Unmasking {
             challenge: dealt.challenge,
             uploads: dealt.places.iter().filter_map(upload).collect(),
-            spot_check: study.wants_spot_check(&dealt.challenge),
+            spot_check: self.wants_spot_check(&dealt.challenge),
             round: round.number(),
-            base: study.newest(),
-            optimizer_state: study.optimizer_state,
+            base: self.newest(),
+            optimizer_state: self.optimizer_state,
             batches: round.batches().map(|(id, _)| *id).collect(),
-            charter: study.charter.body.clone(),
-            optimizer: study.settings.optimizer,
-            compact_steps: study.settings.compact_steps,
+            charter: self.charter.body.clone(),
+            optimizer: self.settings.optimizer,
+            compact_steps: self.settings.compact_steps,
             context: dealt.context.clone(),
             threshold: dealt.seated.threshold,
             dealers: [Pass::Votes, Pass::Updates].map(|pass| sealed.dealers(pass)),

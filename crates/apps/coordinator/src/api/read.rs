@@ -63,7 +63,7 @@ pub async fn sites(State(presence): State<Arc<Presence>>, call: Call) -> Reply<J
         online: online.get(site.number as usize) == Some(&true),
         suspended: suspended.contains(name),
         implicated: implicated.contains(name),
-        turnout: site.turnout,
+        turnout: ledger.study().map(|study| study.turnout(name)).unwrap_or_default(),
     });
     Ok(Json(sites.collect()))
 }

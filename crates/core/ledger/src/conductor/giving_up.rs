@@ -21,7 +21,7 @@ const LONGEST_OUTAGE_AT_LEAST: Duration = Duration::from_secs(90);
 impl Scene<'_> {
     /// The reason to abort at once, if the holders could never release enough shares to unmask the sum.
     pub(super) fn lack_of_holders(&self, round: &Round) -> Option<AbortReason> {
-        let has_enough = round.may_get_enough_shares(&self.ledger.roster, self.sight.wall_clock);
+        let has_enough = round.may_get_enough_shares(self.roster, self.sight.wall_clock);
         (!has_enough).then_some(match round.phase {
             Phase::Unmask(_) => AbortReason::TooFewShares,
             _ => AbortReason::TooFewConfirmations,
@@ -40,7 +40,7 @@ impl Scene<'_> {
     /// Whether too few sites are online for a new round to start. Before the seal, at least half of all sites must be
     /// gone too: with fewer, a small study's next round may be one site's return away, while this one may need several.
     fn is_in_an_outage(&self, round: &Round) -> bool {
-        let sites = self.ledger.roster.in_good_standing(self.sight.wall_clock);
+        let sites = self.roster.in_good_standing(self.sight.wall_clock);
         let (online, offline): (Vec<_>, Vec<_>) =
             sites.partition(|(_, site)| (self.sight.online)(site.number));
         online.len() < round.quorum() && (round.is_sealed() || offline.len() >= online.len())

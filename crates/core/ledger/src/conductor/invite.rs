@@ -27,7 +27,7 @@ impl<'a> Scene<'a> {
         if let Some(sites) = self.overdue_sites() {
             return self.has_stood_still().then_some(Decision::Exempt(sites));
         }
-        let mut sites: Vec<_> = (self.ledger.roster.in_good_standing(self.sight.wall_clock))
+        let mut sites: Vec<_> = (self.roster.in_good_standing(self.sight.wall_clock))
             .map(|(name, site)| (name, (self.sight.online)(site.number)))
             .collect();
         self.keep_invitable(&mut sites);
@@ -35,7 +35,7 @@ impl<'a> Scene<'a> {
         let online = sites.iter().filter(|(_, online)| *online).count();
         let wanted = sites.len().min(self.study.settings.invite as usize);
         let gathering =
-            self.ledger.last_round == 0 && online < wanted && self.pace.steady_for(online) < GATHERING;
+            self.study.last_round == 0 && online < wanted && self.pace.steady_for(online) < GATHERING;
         if online < self.study.settings.quorum as usize || gathering {
             return None;
         }
@@ -76,9 +76,9 @@ impl<'a> Scene<'a> {
     }
 
     /// Lower for a site that has waited longer for an invitation. Ties are drawn.
-    pub(super) fn turn(&self, name: &Name, seed: u64) -> (Option<u64>, Digest) {
-        let last_invited = self.ledger.roster.get(name).map(|site| site.turnout.last_invited);
-        (last_invited, Digest::of_value("wardround invitation v1", &(seed, self.ledger.last_round, name)))
+    pub(super) fn turn(&self, name: &Name, seed: u64) -> (u64, Digest) {
+        let last_invited = self.study.turnout(name).last_invited;
+        (last_invited, Digest::of_value("wardround invitation v1", &(seed, self.study.last_round, name)))
     }
 }
 

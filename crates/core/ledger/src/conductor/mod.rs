@@ -25,7 +25,7 @@ use self::closing::Closing;
 use self::custody::Custody;
 use self::pace::Pace;
 use crate::round::Phase;
-use crate::{Command, Decision, Ledger, Life, Round, Study};
+use crate::{Command, Decision, Ledger, Life, Roster, Round, Study};
 
 /// Time in which the leader was not looking, such as while it was frozen, counts against nobody.
 const LONGEST_BLINK: Duration = Duration::from_millis(500);
@@ -58,7 +58,7 @@ pub struct Sight<'a> {
 
 /// All that one decision depends on.
 struct Scene<'a> {
-    ledger: &'a Ledger,
+    roster: &'a Roster,
     study: &'a Study,
     /// The retry rule, for the newest version.
     rule: Rule<&'a Name>,
@@ -81,14 +81,17 @@ impl Conductor {
         self.pace.observe(
             self.clock,
             ledger.cursor(),
-            ledger.round().map_or(ledger.inquests.findings, |round| round.count().0),
+            ledger
+                .study()
+                .map_or(0, |study| study.round().map_or(study.inquests.findings, |round| round.count().0)),
         );
         let study = ledger.study()?;
-        let rule = study.retry_rule(&ledger.roster);
+        let roster = ledger.roster();
+        let rule = study.retry_rule(roster);
         let mut scene =
-            Scene { ledger, study, rule, sight, pace: &mut self.pace, closing: &mut self.closing };
-        let (round, decision) = match ledger.round() {
-            None => (ledger.last_round + 1, scene.invite(self.seed)?),
+            Scene { roster, study, rule, sight, pace: &mut self.pace, closing: &mut self.closing };
+        let (round, decision) = match study.round() {
+            None => (study.last_round + 1, scene.invite(self.seed)?),
             Some(round) => {
                 scene.wait_out_an_outage(round, since_last_look);
                 let lost =
@@ -138,7 +141,7 @@ impl Scene<'_> {
 
     /// `None` if the site can take no further part, and otherwise whether it is online.
     fn presence(&self, round: &Round, site: &Name) -> Option<bool> {
-        let enrolment = self.ledger.roster.standing(site, self.sight.wall_clock).ok()?;
+        let enrolment = self.roster.standing(site, self.sight.wall_clock).ok()?;
         let is_left_out = round.intake().is_some_and(|intake| intake.left_out.contains(site));
         (!round.withdrawn.contains(site) && !is_left_out).then(|| (self.sight.online)(enrolment.number))
     }

@@ -41,7 +41,7 @@ impl<'a> Scene<'a> {
     /// Once the charter's deadline has passed: the sites whose exemption frees the study, if the rule holds it up.
     pub(super) fn overdue_sites(&self) -> Option<Vec<Name>> {
         self.study.retry_deadline().filter(|&due| due <= self.sight.wall_clock)?;
-        match self.ledger.retry_wait(self.sight.wall_clock, self.sight.online)? {
+        match self.study.retry_wait(self.roster, self.sight.wall_clock, self.sight.online)? {
             RetryWait::Sites { exposed, .. } => Some(exposed),
             RetryWait::WaiverAfterBackup { .. } => None,
         }
@@ -105,14 +105,13 @@ impl<'a> Scene<'a> {
 
     /// The online sites that the ledger would let a round invite.
     fn ready_sites(&self) -> Vec<&'a Name> {
-        let (sites, suspects) =
-            (self.ledger.roster.in_good_standing(self.sight.wall_clock), self.ledger.suspects());
+        let (sites, suspects) = (self.roster.in_good_standing(self.sight.wall_clock), self.study.suspects());
         let ready = sites.filter(|(name, site)| (self.sight.online)(site.number) && !suspects.contains(name));
         ready.map(|(name, _)| name).collect()
     }
 
     fn named(&self, test: impl Fn(&Name) -> bool) -> Vec<&'a Name> {
-        self.ledger.roster.sites().map(|(name, _)| name).filter(|name| test(name)).collect()
+        self.roster.sites().map(|(name, _)| name).filter(|name| test(name)).collect()
     }
 
     /// Whether this leader has wanted a round for long enough that sites which were about to answer have done so.

@@ -94,7 +94,7 @@ impl Scene<'_> {
 
     /// A site that dropped out of the last round has not been seen since, though its link may well be up again.
     fn may_be_back(&self, round: &Round, site: &Name) -> bool {
-        let last_answered = self.ledger.roster.get(site).and_then(|site| site.last_answered);
+        let last_answered = self.study.attendance.of(site).last_answered;
         last_answered == Some(round.number() - 1) && !round.answered.contains_key(site)
     }
 

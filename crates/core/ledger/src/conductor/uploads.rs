@@ -28,7 +28,7 @@ impl Scene<'_> {
             awaited: owing.iter().filter(|&&online| online).count(),
         };
         self.closing.observe(tally);
-        let Err(shortfall) = round.may_seal(self.study, &self.ledger.roster) else {
+        let Err(shortfall) = round.may_seal(&self.rule) else {
             let inclusion = f64::from(self.study.settings.inclusion_hundredths) / 100.0;
             let wants_more =
                 self.closing.is_worth_waiting(tally, inclusion) && self.allows_all_uploads(round, intake);

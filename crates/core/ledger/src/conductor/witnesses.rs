@@ -15,16 +15,15 @@ const STRIKES_TO_REST: u32 = 2;
 
 impl Scene<'_> {
     pub(super) fn awaits_answers(&self) -> bool {
-        let is_online =
-            |site| self.ledger.roster.get(site).is_some_and(|site| (self.sight.online)(site.number));
-        self.ledger.inquests.newly_overdue(self.ledger.last_round).any(is_online)
+        let is_online = |site| self.roster.get(site).is_some_and(|site| (self.sight.online)(site.number));
+        self.study.inquests.newly_overdue(self.study.last_round).any(is_online)
             && !self.pace.has_dried_up(self.answers_grace())
     }
 
     /// On slow machines the first proofs come late, and a round without all who owe one would be short of sites.
     fn answers_grace(&self) -> Duration {
-        let suspended = self.ledger.suspended();
-        let free = (self.ledger.roster.in_good_standing(self.sight.wall_clock))
+        let suspended = self.study.suspended();
+        let free = (self.roster.in_good_standing(self.sight.wall_clock))
             .filter(|(name, site)| (self.sight.online)(site.number) && !suspended.contains(name));
         if free.count() < self.half_margin() { self.patience() } else { ANSWERS_GRACE }
     }
@@ -38,7 +37,7 @@ impl Scene<'_> {
     /// first, and only while half of the usual margin over the quorum is left. Each site comes with whether it is online.
     pub(super) fn keep_invitable(&self, sites: &mut Vec<(&Name, bool)>) {
         self.drop_suspended(sites);
-        let strikes = self.ledger.inquests.strikes(|round| self.study.is_unexplained(round));
+        let strikes = self.study.inquests.strikes(|round| self.study.is_unexplained(round));
         let strikes_of = |site: &Name| strikes.get(site).copied().unwrap_or(0);
         let mut spare = sites.iter().filter(|(_, online)| *online).count().saturating_sub(self.half_margin());
         sites.sort_by_key(|&(site, _)| std::cmp::Reverse(strikes_of(site)));
@@ -52,7 +51,7 @@ impl Scene<'_> {
     /// A site that has lost its state can never answer, and honest updates or mere chance can open an inquest. So once
     /// the study has stood still for want of such sites, it takes back as few of them as it needs.
     fn drop_suspended(&self, sites: &mut Vec<(&Name, bool)>) {
-        let (suspended, suspects) = (self.ledger.suspended(), self.ledger.suspects());
+        let (suspended, suspects) = (self.study.suspended(), self.study.suspects());
         let free = sites.iter().filter(|&&(site, online)| online && !suspended.contains(site)).count();
         let mut needed = self.sites_needed().saturating_sub(free);
         sites.retain(|&(site, online)| {

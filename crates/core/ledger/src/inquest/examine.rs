@@ -6,10 +6,9 @@ use wardround_protocol::{
 };
 use wardround_secagg::Disclosure;
 
-use super::Finding;
 use super::record::Record;
 use crate::round::require;
-use crate::{Command, Ledger};
+use crate::{Command, Finding};
 
 /// The slow part of checking a testimony, which needs the ledger no more.
 pub struct Examination<'a>(Matter<'a>);
@@ -29,30 +28,24 @@ enum Matter<'a> {
 /// Above the encoding of an [`AnsweredEdge`].
 const EDGE_BYTES: usize = 2200;
 
-impl Ledger {
+impl Record {
     /// `None` if the testimony is not wanted any more.
     pub fn examination<'a>(
         &self,
         sender: &Name,
         testimony: &'a Testimony,
     ) -> Result<Option<Examination<'a>>, Refusal> {
-        let round = testimony.round();
-        let Some(record) = self.inquests.open.get(&round) else {
-            let is_over = round < self.last_round || round == self.last_round && self.round.is_none();
-            return require(is_over, Refusal::WrongRound).map(|()| None);
-        };
-        let Some((place, _)) = record.witness(sender) else { return Ok(None) };
+        let Some((place, _)) = self.witness(sender) else { return Ok(None) };
         let matter = match testimony {
-            Testimony::Answer(answer) => record.answer_of(place, answer)?,
-            Testimony::Opening(opening) => record.opening_by(place, opening)?,
+            Testimony::Answer(answer) => self.answer_of(place, answer)?,
+            Testimony::Opening(opening) => self.opening_by(place, opening)?,
         };
         Ok(matter.map(Examination))
     }
 
-    /// How much longer than other messages an answer may now be.
+    /// How much longer than other messages an answer to this inquest may be.
     pub fn answer_allowance(&self) -> usize {
-        let degrees = self.inquests.open.values().map(|record| record.dealt.context.ring.degree());
-        degrees.max().unwrap_or(0) as usize * EDGE_BYTES
+        self.dealt.context.ring.degree() as usize * EDGE_BYTES
     }
 }
 

@@ -9,14 +9,17 @@ use wardround_protocol::{Attestation, Endorsement, Event, InquestCause, Member, 
 use wardround_secagg::End;
 use wardround_secagg::inquest::Claim;
 
-use super::{Inquiry, ROUNDS_OF_GRACE};
 use crate::audit::Audit;
 use crate::round::{Dealt, Phase, Releasing};
-use crate::{Roster, Round};
+use crate::{Inquiry, Roster, Round};
+
+/// Sites have this many further rounds to answer for a saved round, so that the study need not wait. After a change of
+/// size they have none, or a forger could use the bound that it has lifted.
+const ROUNDS_OF_GRACE: u64 = 2;
 
 /// It holds no share and no sum.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Record {
+pub(crate) struct Record {
     pub question: Question,
     /// Without its parcels.
     pub dealt: Dealt,
@@ -33,7 +36,7 @@ pub(super) struct Record {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Witness {
+pub(crate) struct Witness {
     pub claim: Claim,
     pub has_answered: bool,
     /// Until it has answered, and has opened the edges that it must.

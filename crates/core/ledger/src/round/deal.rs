@@ -7,15 +7,17 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Signed, Statement};
 use wardround_merkle::Tree;
 use wardround_protocol::{
-    Cohort, Committee, Context, Conviction, Deal, Event, Graph, Invitation, Member, Offence, Placed, Refusal,
+    Cohort, Committee, Context, Conviction, Deal, Event, Graph, Holding, Invitation, Member, Offence, Placed,
+    Placement, Refusal,
 };
 use wardround_secagg::Ring;
+use wardround_secagg::encoding::Calibration;
 use wardround_secagg::inquest::Challenge;
 
 use super::parcels::Parcels;
 use super::{Intake, Phase, Round, require};
 use crate::audit::Audit;
-use crate::{Authority, Outcome, Roster, Study};
+use crate::{Authority, Outcome, Roster};
 
 /// The committee, with what follows from it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,7 +83,13 @@ impl Round {
         Ok(Outcome::Done)
     }
 
-    pub(crate) fn form_cohort(&mut self, study: &Study, authority: &Authority, audit: &mut Audit) -> Outcome {
+    pub(crate) fn form_cohort(
+        &mut self,
+        graph: Graph,
+        calibration: Calibration,
+        authority: &Authority,
+        audit: &mut Audit,
+    ) -> Outcome {
         let quorum = self.quorum();
         let Phase::Deal(taking) = &mut self.phase else { return Outcome::Moot };
         // One that has withdrawn already would only cost the recovery of its masks.
@@ -90,7 +98,8 @@ impl Round {
         if members.len() < quorum {
             return Outcome::Moot;
         }
-        let dealt = Dealt::new(Cohort::arrange(members), taking, &self.invitation, study, authority);
+        let dealt =
+            Dealt::new(Cohort::arrange(members), taking, &self.invitation, graph, calibration, authority);
         audit.record(Event::CohortFormed {
             round: self.invitation.round,
             context: dealt.context_digest,
@@ -99,9 +108,6 @@ impl Round {
             threshold: dealt.seated.threshold,
             neighbours: dealt.context.ring.neighbours(0).count() as u32,
         });
-        if study.is_guarded() {
-            audit.record(Event::Guarded { round: self.invitation.round });
-        }
         self.phase = Phase::Upload(Intake::new(dealt));
         Outcome::Done
     }
@@ -110,6 +116,17 @@ impl Round {
 impl Dealt {
     pub fn member(&self, site: &Name) -> Option<&Member> {
         self.places.get(site).map(|&place| &self.cohort.members[place as usize])
+    }
+
+    pub fn placement(&self, place: u32) -> Placement {
+        let neighbours =
+            self.context.ring.neighbours(place).map(|neighbour| self.placed(neighbour)).collect();
+        Placement { context: self.context.clone(), own: self.placed(place), neighbours }
+    }
+
+    pub fn holding(&self, seat: u32) -> Holding {
+        let parcels = (0..self.context.ring.size()).map(|place| self.delivery(place, seat)).collect();
+        Holding { context: self.context.clone(), cohort: self.cohort.clone(), parcels }
     }
 
     pub fn placed(&self, place: u32) -> Placed {
@@ -121,7 +138,8 @@ impl Dealt {
         cohort: Cohort,
         taking: &mut Taking,
         invitation: &Invitation,
-        study: &Study,
+        graph: Graph,
+        calibration: Calibration,
         authority: &Authority,
     ) -> Self {
         let (size, quorum, charter) =
@@ -133,13 +151,13 @@ impl Dealt {
             invitation: invitation.digest(),
             committee: taking.seated.digest,
             cohort: tree.root(),
-            ring: match study.settings.graph {
+            ring: match graph {
                 Graph::Ring => Ring::for_cohort(size, quorum, charter.colluders),
                 Graph::Complete => Ring::complete(size),
             },
             quorum,
             weights: cohort.weights(),
-            calibration: study.next_calibration(),
+            calibration,
         };
         let sites = || cohort.members.iter().map(Member::site);
         Self {

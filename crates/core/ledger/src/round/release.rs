@@ -7,13 +7,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, Signed};
-use wardround_protocol::{Conviction, Endorsement, Event, Offence, Refusal, Release};
-use wardround_secagg::encoding::Calibration;
+use wardround_protocol::{Conviction, Endorsement, Offence, Refusal, Release};
 use wardround_secagg::{Pass, wrong_dealers};
 
 use super::{Phase, Round, Sealed};
 use crate::audit::Audit;
-use crate::{Outcome, Roster, Study};
+use crate::{Outcome, Roster};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Releasing {
@@ -40,25 +39,14 @@ impl Round {
         Ok(Outcome::Done)
     }
 
-    /// Starts the second pass. From this entry on, the sum counts as opened.
-    pub(crate) fn open(
-        &mut self,
-        study: &mut Study,
-        held: Calibration,
-        roster: &Roster,
-        audit: &mut Audit,
-    ) -> Outcome {
-        let round = self.number();
-        let Phase::Unmask(releasing) = &mut self.phase else { return Outcome::Moot };
+    /// Starts the second pass if the first is complete, and returns the sites whose sum is thereby opened.
+    pub(crate) fn open(&mut self) -> Option<Vec<Name>> {
+        let Phase::Unmask(releasing) = &mut self.phase else { return None };
         if releasing.pass != Pass::Votes || !releasing.is_complete() {
-            return Outcome::Moot;
+            return None;
         }
         releasing.pass = Pass::Updates;
-        let sites = releasing.sealed.intake.accepted.keys();
-        study.opened_sums.note_opened(sites, held.clipping(), roster, audit.deadline_start());
-        study.calibration = held;
-        audit.record(Event::Opened { round });
-        Outcome::Done
+        Some(releasing.sealed.sites())
     }
 
     /// The leader says only that unmasking failed. Who made it fail is exact arithmetic, so each node works it out.

@@ -10,12 +10,13 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{AbortReason, Confirmation, Event, Seal};
+use wardround_secagg::retry::Rule;
 
 use super::shares::Shares;
 use super::{Confirming, Intake, Phase, Round};
 use crate::audit::Audit;
 use crate::nodes::Nodes;
-use crate::{Life, Outcome, Roster, Study};
+use crate::{Life, Outcome};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sealed {
@@ -28,14 +29,14 @@ pub(crate) struct Sealed {
 
 impl Round {
     /// Whether the uploads accepted so far may be sealed, or else the reason to give if no more come.
-    pub(crate) fn may_seal(&self, study: &Study, roster: &Roster) -> Result<(), AbortReason> {
+    pub(crate) fn may_seal(&self, rule: &Rule<&Name>) -> Result<(), AbortReason> {
         let short_by = if is_planted(Bug::SealedBelowQuorum) { 2 } else { 0 };
         let enough = self.intake().filter(|intake| intake.accepted.len() + short_by >= self.quorum());
         let Intake { accepted, .. } = enough.ok_or(AbortReason::TooFewUploads)?;
         if !self.window_rule_holds(|site| accepted.contains_key(site)) {
             return Err(AbortReason::WindowRule);
         }
-        if !study.retry_rule(roster).allows(accepted.keys()) {
+        if !rule.allows(accepted.keys()) {
             return Err(AbortReason::RetryRule);
         }
         Ok(())
@@ -49,8 +50,8 @@ impl Round {
         })
     }
 
-    pub(crate) fn close(&mut self, study: &Study, roster: &Roster) -> Outcome {
-        let may_seal = self.may_seal(study, roster).is_ok();
+    pub(crate) fn close(&mut self, rule: &Rule<&Name>) -> Outcome {
+        let may_seal = self.may_seal(rule).is_ok();
         let Some(intake) = self.intake_mut().filter(|intake| may_seal && !intake.closed) else {
             return Outcome::Moot;
         };
@@ -69,19 +70,15 @@ impl Round {
         outcome
     }
 
-    /// Seals a closed round once each batch is on more disks than may be lost. If a change of the roster has made its
-    /// set unfit meanwhile, it takes uploads again.
-    pub(crate) fn seal_if_stored(
-        &mut self,
-        study: &Study,
-        roster: &Roster,
-        nodes: &Nodes,
-        audit: &mut Audit,
-    ) {
-        if !self.awaits_seal() || !self.batches().all(|(_, kept)| nodes.outlast_minority(&kept.stored_by)) {
-            return;
-        }
-        let may_seal = self.may_seal(study, roster).is_ok();
+    /// Whether the round is closed, and each of its batches is on more disks than may be lost.
+    pub(crate) fn is_ready_to_seal(&self, nodes: &Nodes) -> bool {
+        self.awaits_seal() && self.batches().all(|(_, kept)| nodes.outlast_minority(&kept.stored_by))
+    }
+
+    /// Seals a round that [is ready](Self::is_ready_to_seal). If a change of the roster has made its set unfit
+    /// meanwhile, it takes uploads again.
+    pub(crate) fn seal(&mut self, rule: &Rule<&Name>, audit: &mut Audit) {
+        let may_seal = self.may_seal(rule).is_ok();
         self.advance(|phase| match phase {
             Phase::Upload(intake) if !may_seal => Phase::Upload(intake.reopened()),
             Phase::Upload(intake) => {

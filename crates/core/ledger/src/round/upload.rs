@@ -3,15 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Name, Signed, Time};
-use wardround_planted::{Bug, is_planted};
+use wardround_identity::{Digest, Name, PublicKey, Signed};
 use wardround_protocol::{Event, Refusal, Upload, WithdrawalCause};
 use wardround_secagg::inquest::Projections;
 
 use super::{Dealt, Phase, Round, require};
+use crate::attendance::{Acceptance, Attendance};
 use crate::audit::Audit;
-use crate::roster::Acceptance;
-use crate::{Batch, Ledger, Life, Outcome, Roster, Verdict};
+use crate::{Batch, Life, Outcome, Verdict};
 
 /// What the ledger would say to an upload that it does not refuse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,64 +51,47 @@ pub(crate) struct Intake {
     judged: BTreeMap<Life, u64>,
 }
 
-impl Ledger {
-    /// Nodes ask this before they take the bytes, and the log asks again when their batch reaches it.
-    pub fn admit(&self, upload: &Signed<Upload>, now: Time) -> Result<Admission, Refusal> {
-        let Upload { round, site, context, hash } = &upload.body;
-        let enrolment = self.roster.standing(site, now)?;
-        upload.verify(&enrolment.membership.body.key).map_err(|_| Refusal::BadSignature)?;
-        if let Some(last) = enrolment.last_acceptance.filter(|last| last.round == *round)
-            && !is_planted(Bug::DuplicateCounted)
-        {
-            return require(last.hash == *hash, Refusal::Duplicate)
-                .map(|()| Admission::Accepted { seq: last.seq });
-        }
-        let open = self.open_round(site, *round)?;
-        let Intake { dealt, left_out, .. } = open.intake().ok_or(Refusal::NotInCohort)?;
+impl Round {
+    /// Whether the upload is by a member of the cohort, with this key, that the round still wants it from.
+    pub(crate) fn check_upload(&self, upload: &Upload, key: &PublicKey) -> Result<(), Refusal> {
+        let Upload { site, context, .. } = upload;
+        let Intake { dealt, left_out, .. } = self.intake().ok_or(Refusal::NotInCohort)?;
         // A site that was given a new key in mid-round is not the one that dealt.
-        let dealer = dealt.member(site).map(|member| member.membership.body.key);
-        require(dealer == Some(enrolment.membership.body.key), Refusal::NotInCohort)?;
+        let dealer = dealt.member(site).map(|member| &member.membership.body.key);
+        require(dealer == Some(key), Refusal::NotInCohort)?;
         require(*context == dealt.context_digest, Refusal::WrongContext)?;
-        require(!open.withdrawn.contains(site), Refusal::Withdrawn)?;
-        require(!left_out.contains(site), Refusal::LeftOut)?;
-        Ok(Admission::Welcome)
+        require(!self.withdrawn.contains(site), Refusal::Withdrawn)?;
+        require(!left_out.contains(site), Refusal::LeftOut)
     }
 
-    /// Whether the batch is on more disks than may be lost.
-    pub fn is_stored(&self, batch: &Kept) -> bool {
-        self.nodes.outlast_minority(&batch.stored_by)
-    }
-
-    pub(crate) fn take_batch(&mut self, batch: Batch, audit: &mut Audit) -> Outcome {
-        let judge = |upload: &Signed<Upload>| match self.admit(upload, audit.at) {
-            Ok(Admission::Welcome) => Verdict::Again,
-            Ok(Admission::Accepted { seq }) => Verdict::Accepted { seq },
-            Err(reason) => Verdict::Refused(reason),
-        };
-        let verdicts: Vec<_> = batch.uploads.iter().map(judge).collect();
-        let sites: BTreeSet<_> = batch.uploads.iter().map(|upload| &upload.body.site).collect();
-        let whole = verdicts.iter().all(|verdict| *verdict == Verdict::Again)
-            && !sites.is_empty()
-            && sites.len() == batch.uploads.len()
-            && sites.len() == batch.projections.len()
-            && self.nodes.outlast_minority(&batch.keepers);
-        let round = self.round.as_mut().filter(|round| round.number() == batch.round);
-        if let Some(Phase::Upload(intake)) = round.map(|round| &mut round.phase)
+    /// Accepts all of the batch's uploads, or returns `None` and accepts none. `whole` says that each of them is welcome,
+    /// and that enough nodes keep the sum.
+    pub(crate) fn take_batch(
+        &mut self,
+        batch: Batch,
+        whole: bool,
+        attendance: &mut Attendance,
+        audit: &mut Audit,
+    ) -> Option<Vec<Verdict>> {
+        if let Phase::Upload(intake) = &mut self.phase
             && intake.judge_once(&batch)
             && whole
             && !intake.closed
             && batch.parent.is_none_or(|parent| intake.batches.contains_key(&parent))
         {
-            return Outcome::Judged(intake.accept(batch, &mut self.roster, audit));
+            return Some(intake.accept(batch, attendance, audit));
         }
-        Outcome::Judged(verdicts)
+        None
     }
-}
 
-impl Round {
     /// Voids the batches that hold these sites' uploads, and refuses those uploads from now on. That is as safe as
     /// refusing a late upload: no share of the site's self mask is released, so its bytes stay hidden.
-    pub(crate) fn leave_out(&mut self, sites: Vec<Name>, roster: &mut Roster, audit: &mut Audit) -> Outcome {
+    pub(crate) fn leave_out(
+        &mut self,
+        sites: Vec<Name>,
+        attendance: &mut Attendance,
+        audit: &mut Audit,
+    ) -> Outcome {
         let Phase::Upload(intake) = &mut self.phase else { return Outcome::Moot };
         if sites.is_empty() || !sites.iter().all(|site| intake.accepted.contains_key(site)) {
             return Outcome::Moot;
@@ -120,17 +102,17 @@ impl Round {
             intake.batches.iter().filter(|(_, kept)| holds_one(kept)).map(|(id, _)| *id).collect();
         audit.record(Event::LeftOut { round: self.invitation.round, sites });
         for batch in batches {
-            self.void(&batch, roster, audit);
+            self.void(&batch, attendance, audit);
         }
         Outcome::Done
     }
 
-    pub(crate) fn void(&mut self, batch: &Digest, roster: &mut Roster, audit: &mut Audit) -> Outcome {
+    pub(crate) fn void(&mut self, batch: &Digest, attendance: &mut Attendance, audit: &mut Audit) -> Outcome {
         let Phase::Upload(intake) = &mut self.phase else { return Outcome::Moot };
         let Some(Kept { mut sites, .. }) = intake.batches.remove(batch) else { return Outcome::Moot };
         for site in &sites {
             intake.accepted.remove(site);
-            roster.set_acceptance(site, None);
+            attendance.set_acceptance(site, None);
         }
         intake.retired.insert(*batch);
         intake.voidings += 1;
@@ -173,7 +155,7 @@ impl Intake {
         is_new
     }
 
-    fn accept(&mut self, batch: Batch, roster: &mut Roster, audit: &mut Audit) -> Vec<Verdict> {
+    fn accept(&mut self, batch: Batch, attendance: &mut Attendance, audit: &mut Audit) -> Vec<Verdict> {
         let id = batch.id();
         self.retired.extend(batch.parent);
         let inherited = batch.parent.and_then(|parent| self.batches.remove(&parent));
@@ -182,16 +164,21 @@ impl Intake {
         sites.extend(own.clone());
         self.projections.extend(own.zip(batch.projections));
         self.batches.insert(id, Kept { keepers: batch.keepers, stored_by: Vec::new(), sites });
-        batch.uploads.into_iter().map(|upload| self.accept_one(upload, roster, audit)).collect()
+        batch.uploads.into_iter().map(|upload| self.accept_one(upload, attendance, audit)).collect()
     }
 
-    fn accept_one(&mut self, upload: Signed<Upload>, roster: &mut Roster, audit: &mut Audit) -> Verdict {
+    fn accept_one(
+        &mut self,
+        upload: Signed<Upload>,
+        attendance: &mut Attendance,
+        audit: &mut Audit,
+    ) -> Verdict {
         let Upload { round, site, context, hash } = upload.body.clone();
         let weight = self.dealt.member(&site).map_or(0, |member| member.dealing.body.weight);
         let signature = upload.signature;
         let seq =
             audit.record(Event::Accepted { round, site: site.clone(), weight, context, hash, signature });
-        roster.set_acceptance(&site, Some(Acceptance { round, hash, seq }));
+        attendance.set_acceptance(&site, Some(Acceptance { round, hash, seq }));
         self.accepted.insert(site, upload);
         Verdict::Accepted { seq }
     }

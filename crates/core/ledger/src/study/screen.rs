@@ -6,12 +6,13 @@ use wardround_identity::Name;
 use wardround_protocol::{Refusal, Release, SiteMessage, Stage};
 use wardround_secagg::Pass;
 
+use super::Study;
+use crate::Round;
 use crate::round::{Phase, Sealed};
-use crate::{Ledger, Round};
 
-impl Ledger {
+impl Study {
     /// Whether the message is worth an entry. It is not if it comes too late, or if the log has it already.
-    pub fn screen(&self, sender: &Name, message: &SiteMessage) -> Result<bool, Refusal> {
+    pub(crate) fn screen(&self, sender: &Name, message: &SiteMessage) -> Result<bool, Refusal> {
         match (message.round().cmp(&self.last_round), &self.round) {
             (Ordering::Greater, _) => Err(Refusal::WrongRound),
             (Ordering::Equal, Some(round)) if round.invited.contains(sender) => round.screen(sender, message),
@@ -21,9 +22,8 @@ impl Ledger {
     }
 
     /// For bytes that come without an offer: why no offer for that round could succeed, if none could.
-    pub fn screen_upload(&self, site: &Name, round: u64) -> Result<(), Refusal> {
-        let acceptance = self.roster.get(site).and_then(|site| site.last_acceptance);
-        match acceptance {
+    pub(crate) fn screen_upload(&self, site: &Name, round: u64) -> Result<(), Refusal> {
+        match self.attendance.of(site).last_acceptance {
             Some(acceptance) if acceptance.round == round => Ok(()),
             _ => self.open_round(site, round).map(drop),
         }

@@ -1,4 +1,13 @@
-//! What lasts from round to round.
+//! All that belongs to one study: its terms, its versions, its rounds and what it has learned about its sites.
+
+mod archive;
+mod inquests;
+mod news;
+mod operate;
+mod retry;
+mod rounds;
+mod screen;
+mod uploads;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,15 +15,16 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signed};
 use wardround_model::Metrics;
-use wardround_protocol::{AbortReason, Charter, Event, Invitation, Settings, Target, Version};
+use wardround_protocol::{AbortReason, Charter, Event, Invitation, Settings, Target, Turnout, Version};
 use wardround_secagg::encoding::Calibration;
 
+use crate::attendance::Attendance;
 use crate::audit::Audit;
 use crate::held_back::HeldBack;
-use crate::inquest::Vigil;
-use crate::nodes::OnMajority;
+use crate::inquest::{Inquests, Vigil};
+use crate::nodes::{Nodes, OnMajority};
 use crate::retry::OpenedSums;
-use crate::{NewVersion, Round};
+use crate::{Authority, NewVersion, Roster, Round};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Study {
@@ -36,14 +46,28 @@ pub struct Study {
     pub metrics: Option<Metrics>,
     pub finished: bool,
     /// Waiting for the round under way to end.
-    pub(crate) amendment: Option<Settings>,
-    pub(crate) pause_at_version: Option<u64>,
+    amendment: Option<Settings>,
+    pause_at_version: Option<u64>,
     pub(crate) attempts: Attempts,
     pub(crate) opened_sums: OpenedSums,
     /// How long the last two saved rounds took. The shorter is the usual, since a fault may have stretched the other.
     pub(crate) recent_rounds_ms: [u64; 2],
     pub(crate) vigil: Vigil,
     pub(crate) held_back: HeldBack,
+    /// The round under way. It is dropped when it ends, and its shares with it.
+    round: Option<Round>,
+    /// The number of the latest round. Each attempt has a number of its own, from 1.
+    pub(crate) last_round: u64,
+    pub(crate) inquests: Inquests,
+    pub(crate) attendance: Attendance,
+}
+
+/// The parts of the ledger that all studies share, as a study sees them while it applies one entry.
+pub(crate) struct Shared<'a> {
+    pub roster: &'a mut Roster,
+    pub nodes: &'a Nodes,
+    pub authority: &'a Authority,
+    pub audit: &'a mut Audit,
 }
 
 /// The failed rounds on the newest version.
@@ -57,6 +81,15 @@ pub(crate) struct Attempts {
 }
 
 impl Study {
+    /// The round under way.
+    pub fn round(&self) -> Option<&Round> {
+        self.round.as_ref()
+    }
+
+    pub fn turnout(&self, site: &Name) -> Turnout {
+        self.attendance.of(site).turnout
+    }
+
     pub fn newest(&self) -> Version {
         *self.versions.last().expect("a study starts with version 0")
     }
@@ -114,18 +147,22 @@ impl Study {
             recent_rounds_ms: [0; 2],
             vigil: Vigil::default(),
             held_back: HeldBack::default(),
+            round: None,
+            last_round: 0,
+            inquests: Inquests::default(),
+            attendance: Attendance::default(),
         }
     }
 
     /// Keeps the versions of an `earlier` study, and numbers a new one's on from them.
     pub(crate) fn after(self, earlier: Self) -> Self {
-        let Self { mut versions, archived_before, .. } = earlier;
+        let Self { mut versions, archived_before, last_round, attendance, .. } = earlier;
         let first_version = versions.len() as u64;
         versions.push(Version { number: first_version, ..self.newest() });
-        Self { versions, first_version, archived_before, ..self }
+        Self { versions, first_version, archived_before, last_round, attendance, ..self }
     }
 
-    pub(crate) fn invitation(&self, round: u64) -> Invitation {
+    fn invitation(&self, round: u64) -> Invitation {
         Invitation {
             round,
             charter: self.charter.clone(),
@@ -136,7 +173,7 @@ impl Study {
         }
     }
 
-    pub(crate) fn note_round_length(&mut self, length: Duration) {
+    fn note_round_length(&mut self, length: Duration) {
         let length = length.as_millis() as u64;
         self.recent_rounds_ms = match self.recent_rounds_ms {
             [_, 0] => [length; 2],
@@ -144,7 +181,7 @@ impl Study {
         };
     }
 
-    pub(crate) fn save(
+    fn add_version(
         &mut self,
         round: u64,
         sites: Vec<Name>,
@@ -187,7 +224,7 @@ impl Study {
     }
 
     /// The optimizer starts from rest, and the scales are learned anew.
-    pub(crate) fn restore(&mut self, earlier: Version) {
+    fn go_on_from(&mut self, earlier: Version) {
         self.calibration = self.opened_sums.note_restored(earlier.number - self.first_version);
         self.versions.push(Version { number: self.newest().number + 1, ..earlier });
         self.recalled = None;
@@ -195,16 +232,8 @@ impl Study {
         self.attempts = Attempts::default();
     }
 
-    pub(crate) fn recall(&mut self, number: u64, _: OnMajority) {
-        self.recalled = self.version(number).map(|version| version.hash);
-    }
-
-    pub(crate) fn forget_what_is_not_backed_up(&mut self) {
-        (self.compact_step, self.recalled) = (None, None);
-    }
-
     /// Lets an amendment take effect, and ends the study if it has its versions.
-    pub(crate) fn between_rounds(&mut self, audit: &mut Audit) {
+    fn between_rounds(&mut self, audit: &mut Audit) {
         if let Some(settings) = self.amendment.take() {
             self.settings = settings;
         }
@@ -213,7 +242,7 @@ impl Study {
         }
     }
 
-    pub(crate) fn finish(&mut self, audit: &mut Audit) {
+    fn finish(&mut self, audit: &mut Audit) {
         if !std::mem::replace(&mut self.finished, true) {
             audit.record(Event::StudyFinished { version: self.newest().number });
         }
@@ -225,7 +254,7 @@ impl Study {
         if self.is_guarded() { calibration.guarded(self.charter.body.colluders) } else { calibration }
     }
 
-    pub(crate) fn abort(&mut self, ended: &Round, reason: AbortReason, audit: &mut Audit) {
+    fn note_abort(&mut self, ended: &Round, reason: AbortReason, audit: &mut Audit) {
         let round = ended.number();
         audit.record(Event::Aborted { round, reason });
         self.attempts.aborts += 1;

@@ -16,7 +16,7 @@ impl Ledger {
         self.rotation.as_ref()
     }
 
-    pub(crate) fn rotate_key(
+    pub(super) fn rotate_key(
         &mut self,
         signed: Signed<Rotation>,
         root: &PublicKey,

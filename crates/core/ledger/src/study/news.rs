@@ -1,16 +1,17 @@
 //! What each site is told. It is read from the ledger, so no site hears of a step before the log has it.
 
 use wardround_identity::Name;
-use wardround_protocol::{Cursor, Holding, KeepUp, News, Notice, Placement, Poll, Stage};
+use wardround_protocol::{Cursor, KeepUp, News, Notice, Poll, Stage};
 use wardround_secagg::{Pass, Secret};
 
-use crate::round::{Dealt, Phase};
-use crate::{Ledger, Round};
+use super::Study;
+use crate::round::Phase;
+use crate::{Roster, Round};
 
 /// Shorter rounds have no lull in which to keep up.
 const LEAST_TRAINING_MS: u64 = 1000;
 
-impl Ledger {
+impl Study {
     pub fn cursor(&self) -> Cursor {
         let stage = self.round.as_ref().map_or(Stage::Ended, Round::stage);
         let voidings = self.round.as_ref().and_then(Round::intake).map_or(0, |intake| intake.voidings);
@@ -18,9 +19,14 @@ impl Ledger {
     }
 
     /// What `site` has yet to hear, or `None` if nothing since the poll's cursor and docket concerns it.
-    pub fn news(&self, site: &Name, Poll { study: own, after, docket: heard, .. }: Poll) -> Option<News> {
+    pub(crate) fn news(
+        &self,
+        roster: &Roster,
+        site: &Name,
+        Poll { study: own, after, docket: heard, .. }: Poll,
+    ) -> Option<News> {
         let cursor = self.cursor();
-        let finished = self.study().is_some_and(|study| study.finished && study.charter.body.digest() == own);
+        let finished = self.finished && self.charter.body.digest() == own;
         let docket = self.inquests.docket(site, heard);
         let is_summoned =
             docket.digest != heard && (cursor.round, cursor.stage) >= (after.round, after.stage);
@@ -31,7 +37,7 @@ impl Ledger {
         let round = self.round.as_ref().filter(|round| round.invited.contains(site));
         let notices = match round {
             Some(round) => round.notices(site, heard),
-            None => Vec::from_iter(self.keep_up(heard).map(Notice::KeepUp)),
+            None => Vec::from_iter(self.keep_up(roster, heard).map(Notice::KeepUp)),
         };
         let ends_a_round = after.stage != Stage::Ended && (heard.is_none() || cursor.stage == Stage::Ended);
         let voided = round.is_some() && cursor.voidings > after.voidings;
@@ -46,15 +52,15 @@ impl Ledger {
 
     /// Invitations go by turns, so where at least half are invited, a site sits out one round at a time. Two steps are
     /// no more bytes than the whole model that it would need otherwise, and only the second is waited for.
-    fn keep_up(&self, heard: Option<Stage>) -> Option<KeepUp> {
-        let (study, round) = (self.study.as_ref()?, self.round.as_ref()?);
-        let training_ms = study.settings.expected_training_ms;
+    fn keep_up(&self, roster: &Roster, heard: Option<Stage>) -> Option<KeepUp> {
+        let round = self.round.as_ref()?;
+        let training_ms = self.settings.expected_training_ms;
         let is_news = round.stage() == Stage::Upload && heard < Some(Stage::Upload);
         let pays = || {
-            let has_turn_soon = 2 * round.invited.len() >= self.roster.sites().count();
-            has_turn_soon && study.compact_step.is_some() && training_ms >= LEAST_TRAINING_MS
+            let has_turn_soon = 2 * round.invited.len() >= roster.sites().count();
+            has_turn_soon && self.compact_step.is_some() && training_ms >= LEAST_TRAINING_MS
         };
-        (is_news && pays()).then(|| KeepUp { base: study.newest(), after_ms: training_ms / 4 })
+        (is_news && pays()).then(|| KeepUp { base: self.newest(), after_ms: training_ms / 4 })
     }
 }
 
@@ -90,18 +96,5 @@ impl Round {
             }
         }
         notices
-    }
-}
-
-impl Dealt {
-    pub fn placement(&self, place: u32) -> Placement {
-        let neighbours =
-            self.context.ring.neighbours(place).map(|neighbour| self.placed(neighbour)).collect();
-        Placement { context: self.context.clone(), own: self.placed(place), neighbours }
-    }
-
-    fn holding(&self, seat: u32) -> Holding {
-        let parcels = (0..self.context.ring.size()).map(|place| self.delivery(place, seat)).collect();
-        Holding { context: self.context.clone(), cohort: self.cohort.clone(), parcels }
     }
 }

@@ -9,33 +9,18 @@ use wardround_identity::{Name, NodeAddress};
 use wardround_protocol::{Event, Lineup, NodeChange};
 
 use crate::audit::Audit;
-use crate::{Ledger, NodeId, Outcome, Rejection};
+use crate::nodes::Nodes;
+use crate::{NodeId, Outcome, Rejection, Roster};
 
 /// With fewer, one failure stops the study.
 const LEAST_REPLICAS: usize = 3;
 
-impl Ledger {
-    pub fn lineup(&self) -> &Lineup {
-        &self.nodes.lineup
-    }
-
-    pub(crate) fn found(
-        &mut self,
-        replicas: BTreeSet<NodeId>,
-        aggregators: BTreeSet<NodeId>,
-        audit: &mut Audit,
-    ) -> Outcome {
-        if !self.lineup().replicas.is_empty() {
+impl Nodes {
+    pub(crate) fn found(&mut self, replicas: BTreeSet<NodeId>, aggregators: BTreeSet<NodeId>) -> Outcome {
+        if !self.lineup.replicas.is_empty() {
             return Outcome::Moot;
         }
-        (self.nodes.lineup.replicas, self.nodes.lineup.aggregators) = (replicas, aggregators);
-        // One backup can be restored twice, to the same state. This time tells the two apart for the root's waiver.
-        if let Some(restored_at) =
-            self.study.as_mut().and_then(|study| study.opened_sums.restored_at.as_mut())
-        {
-            *restored_at = audit.at;
-            audit.record(Event::RestoredClusterFormed);
-        }
+        (self.lineup.replicas, self.lineup.aggregators) = (replicas, aggregators);
         Outcome::Done
     }
 
@@ -47,23 +32,24 @@ impl Ledger {
         &mut self,
         node: NodeId,
         by: &Name,
+        roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<(), Rejection> {
-        if self.roster.revoked_nodes().contains(&node) {
+        if roster.revoked_nodes().contains(&node) {
             return Ok(());
         }
-        let lineup = &mut self.nodes.lineup;
+        let lineup = &mut self.lineup;
         if !lineup.has_majority_of(|id| id != node) {
             return Err(Rejection::NoMajorityLeft(node));
         }
-        self.roster.revoke_node(node, by, audit);
+        roster.revoke_node(node, by, audit);
         let is_newcomer = lineup.newcomer().is_some_and(|new| new.id == node);
         if is_newcomer && !lineup.committed {
             lineup.change = None;
             audit.record(Event::NodeChangeCancelled { by: by.clone() });
         }
         lineup.revision += 1;
-        self.nodes.remove(node);
+        self.remove(node);
         self.order_removal_of_a_revoked_replica();
         Ok(())
     }
@@ -74,7 +60,7 @@ impl Ledger {
         by: &Name,
         audit: &mut Audit,
     ) -> Result<(), Rejection> {
-        let lineup = &mut self.nodes.lineup;
+        let lineup = &mut self.lineup;
         if lineup.change.as_ref() == Some(&change) || is_made(lineup, &change) {
             return Ok(());
         }
@@ -91,13 +77,13 @@ impl Ledger {
         by: &Name,
         audit: &mut Audit,
     ) -> Result<(), Rejection> {
-        let lineup = &mut self.nodes.lineup;
+        let lineup = &mut self.lineup;
         if lineup.committed || is_made(lineup, change) {
             return Err(Rejection::ChangeCommitted);
         }
         if let Some(NodeChange { add, .. }) = lineup.change.take_if(|pending| pending == change) {
             lineup.revision += 1;
-            add.into_iter().for_each(|newcomer| self.nodes.remove(newcomer.id));
+            add.into_iter().for_each(|newcomer| self.remove(newcomer.id));
             audit.record(Event::NodeChangeCancelled { by: by.clone() });
             self.order_removal_of_a_revoked_replica();
         }
@@ -111,7 +97,7 @@ impl Ledger {
         by: &Name,
         audit: &mut Audit,
     ) -> Result<(), Rejection> {
-        let lineup = &mut self.nodes.lineup;
+        let lineup = &mut self.lineup;
         if !lineup.nodes().contains(&node) {
             return Err(Rejection::UnknownNode(node));
         }
@@ -128,7 +114,7 @@ impl Ledger {
     }
 
     pub(crate) fn finish_move(&mut self, node: NodeId, url: String, audit: &mut Audit) -> Outcome {
-        let lineup = &mut self.nodes.lineup;
+        let lineup = &mut self.lineup;
         if lineup.moves.get(&node) != Some(&url) {
             return Outcome::Moot;
         }
@@ -143,7 +129,7 @@ impl Ledger {
     }
 
     pub(crate) fn advance_change(&mut self, revision: u64, audit: &mut Audit) -> Outcome {
-        let lineup = &mut self.nodes.lineup;
+        let lineup = &mut self.lineup;
         let Some(NodeChange { add, remove }) = lineup.change.clone().filter(|_| lineup.revision == revision)
         else {
             return Outcome::Moot;
@@ -158,8 +144,8 @@ impl Ledger {
             lineup.addresses.insert(id, url);
             lineup.aggregators.extend((!voter).then_some(id));
         }
-        remove.into_iter().for_each(|node| self.nodes.remove(node));
-        let Lineup { replicas, aggregators, .. } = self.lineup().clone();
+        remove.into_iter().for_each(|node| self.remove(node));
+        let Lineup { replicas, aggregators, .. } = self.lineup.clone();
         audit.record(Event::NodesChanged { replicas, aggregators });
         self.order_removal_of_a_revoked_replica();
         Outcome::Done
@@ -167,7 +153,7 @@ impl Ledger {
 
     /// Changes are made one at a time, so this is tried again whenever one ends. The caller has raised the revision.
     fn order_removal_of_a_revoked_replica(&mut self) {
-        let Lineup { replicas, removed, change, .. } = &mut self.nodes.lineup;
+        let Lineup { replicas, removed, change, .. } = &mut self.lineup;
         if let (None, Some(&revoked)) = (&change, replicas.intersection(removed).next()) {
             *change = Some(NodeChange { add: None, remove: Some(revoked) });
         }

@@ -5,12 +5,9 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Rotation, Signed};
 use wardround_merkle::Frontier;
-use wardround_protocol::{AbortReason, Event};
+use wardround_protocol::Event;
 
 use crate::{Applied, Authority, Ledger, NodeId, Outcome, Study};
-
-/// Sites that outlived the backup joined rounds that it does not know of, and a number is never used twice.
-const ROUNDS_SKIPPED: u64 = 1_000_000;
 
 /// The round under way and the open inquests are left out, since they hold shares and what came of shares.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,9 +19,7 @@ pub struct Backup {
 impl Backup {
     pub fn of(ledger: &Ledger) -> Self {
         let mut ledger = ledger.clone();
-        let open_round = ledger.round.take().map(|round| round.number());
-        ledger.inquests = Default::default();
-        ledger.study.iter_mut().for_each(Study::forget_what_is_not_backed_up);
+        let open_round = ledger.study.as_mut().and_then(Study::strip_for_backup);
         Self { ledger, open_round }
     }
 
@@ -46,24 +41,17 @@ impl Backup {
     }
 
     /// The same on any machine and at any time, so its lines repeat the time of the backup's last.
-    ///
-    /// Sums may have been opened on the newest model after the backup, and the retry rule cannot know which. So no
-    /// round starts until the root has signed a waiver.
     pub fn restore(self, authority: &Authority) -> (Ledger, Vec<String>) {
         let Self { mut ledger, open_round } = self;
-        let at = ledger.last_audited_at();
+        let at = ledger.audit.last_at;
         let Applied { lines, .. } = ledger.audited(at, |ledger, audit| {
             let version = ledger.study().map(|study| study.newest().number);
             audit.record(Event::ClusterRestored { version });
-            ledger.forget_the_nodes();
+            // The new cluster's terms start afresh.
+            (ledger.nodes, ledger.term) = (ledger.nodes.of_a_new_cluster(), 0);
             if let Some(study) = &mut ledger.study {
-                if let Some(round) = open_round {
-                    audit.record(Event::Aborted { round, reason: AbortReason::Operator });
-                    study.between_rounds(audit);
-                }
-                study.opened_sums.restored_at = Some(at);
+                study.resume_from_backup(open_round, audit);
             }
-            ledger.last_round += ROUNDS_SKIPPED;
             audit.checkpoint(authority);
             Outcome::Done
         });

@@ -1,0 +1,65 @@
+//! Each site's part in the rounds of one study.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Name};
+use wardround_protocol::Turnout;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Attendance(BTreeMap<Name, SiteRecord>);
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SiteRecord {
+    pub turnout: Turnout,
+    /// The last ended round in which the site was heard from.
+    pub last_answered: Option<u64>,
+    pub last_acceptance: Option<Acceptance>,
+}
+
+/// An accepted upload. It outlives its round, so that a site that missed the answer still gets its receipt.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Acceptance {
+    pub round: u64,
+    pub hash: Digest,
+    pub seq: u64,
+}
+
+/// How far an invited site got in a round that has ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Part {
+    Silent,
+    Answered,
+    Counted,
+}
+
+impl Attendance {
+    /// The record is empty for a site that the study has never invited.
+    pub fn of(&self, site: &Name) -> SiteRecord {
+        self.0.get(site).copied().unwrap_or_default()
+    }
+
+    pub fn set_acceptance(&mut self, site: &Name, acceptance: Option<Acceptance>) {
+        self.0.entry(site.clone()).or_default().last_acceptance = acceptance;
+    }
+
+    pub fn note_round_end(&mut self, site: &Name, round: u64, part: Part, lasted: Duration) {
+        let SiteRecord { turnout, last_answered, .. } = self.0.entry(site.clone()).or_default();
+        turnout.invited += 1;
+        turnout.last_invited = round;
+        match part {
+            Part::Silent => return,
+            Part::Answered => turnout.wasted_ms = turnout.wasted_ms.saturating_add(lasted.as_millis() as u64),
+            Part::Counted => turnout.counted += 1,
+        }
+        *last_answered = Some(round);
+    }
+
+    /// Forgets that the site has answered. Its agent has yet to come back with its new membership.
+    pub fn note_new_membership(&mut self, site: &Name) {
+        if let Some(record) = self.0.get_mut(site) {
+            record.last_answered = None;
+        }
+    }
+}

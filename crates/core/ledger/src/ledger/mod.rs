@@ -1,0 +1,185 @@
+//! The ledger: what all studies share, and the one function that changes anything.
+
+mod backup;
+mod operate;
+mod rotation;
+mod views;
+
+use std::mem;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Rotation, Signed, Time};
+use wardround_merkle::Frontier;
+use wardround_protocol::{Event, Lineup};
+
+pub use self::backup::Backup;
+use crate::audit::{Audit, Tail};
+use crate::nodes::Nodes;
+use crate::once::Once;
+use crate::study::Shared;
+use crate::{Authority, Command, Entry, Kept, Life, NodeId, Outcome, Refused, Roster, Study};
+
+/// Its canonical encoding is the snapshot.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    roster: Roster,
+    nodes: Nodes,
+    study: Option<Study>,
+    rotation: Option<Signed<Rotation>>,
+    /// The latest term in which a leader decided anything.
+    term: u64,
+    operations: Once,
+    refusals: Once,
+    audit: Tail,
+}
+
+#[derive(Debug)]
+pub struct Applied {
+    pub outcome: Outcome,
+    /// To append to the audit log before anyone hears the outcome.
+    pub lines: Vec<String>,
+}
+
+impl Ledger {
+    pub fn apply(&mut self, authority: &Authority, entry: Entry) -> Applied {
+        self.audited(entry.at, |ledger, audit| {
+            let outcome = ledger.execute(entry.command, authority, audit);
+            // Usually a node's word that it has stored a batch is the last thing missing, but a change of nodes can be.
+            ledger.in_study(authority, audit, Study::seal_if_stored);
+            outcome
+        })
+    }
+
+    pub fn roster(&self) -> &Roster {
+        &self.roster
+    }
+
+    pub fn study(&self) -> Option<&Study> {
+        self.study.as_ref()
+    }
+
+    pub fn lineup(&self) -> &Lineup {
+        &self.nodes.lineup
+    }
+
+    /// Whether the batch is on more disks than may be lost.
+    pub fn is_stored(&self, batch: &Kept) -> bool {
+        self.nodes.outlast_minority(&batch.stored_by)
+    }
+
+    pub fn life_of(&self, node: NodeId) -> Option<Life> {
+        self.nodes.life_of(node)
+    }
+
+    pub fn audit_frontier(&self) -> &Frontier {
+        &self.audit.frontier
+    }
+
+    /// How many audit lines there are up to and with the last checkpoint.
+    pub fn signed_audit_size(&self) -> u64 {
+        self.audit.signed_size
+    }
+
+    fn audited(&mut self, at: Time, change: impl FnOnce(&mut Self, &mut Audit) -> Outcome) -> Applied {
+        let mut audit = Audit::new(mem::take(&mut self.audit), at);
+        let outcome = change(self, &mut audit);
+        let lines;
+        (self.audit, lines) = audit.finish();
+        Applied { outcome, lines }
+    }
+
+    /// Lets the study make a change. Returns `None` if there is no study.
+    fn in_study<T>(
+        &mut self,
+        authority: &Authority,
+        audit: &mut Audit,
+        change: impl FnOnce(&mut Study, &mut Shared) -> T,
+    ) -> Option<T> {
+        let mut shared = Shared { roster: &mut self.roster, nodes: &self.nodes, authority, audit };
+        Some(change(self.study.as_mut()?, &mut shared))
+    }
+
+    fn execute(&mut self, command: Command, authority: &Authority, audit: &mut Audit) -> Outcome {
+        match command {
+            Command::Join { life, replaces } => self.nodes.join(life, replaces),
+            Command::StartStudy { by, charter, settings, bytes, keepers } => {
+                let Some(kept) = self.nodes.on_majority(&keepers) else { return Outcome::NotKept };
+                let study = Study::new(charter, settings, bytes, kept);
+                self.as_operator(&by, audit, |ledger, audit| {
+                    ledger.start_study(&by.name, study, authority, audit)
+                })
+            }
+            Command::Operate { id, by, operation } => self.operations.recall(id).unwrap_or_else(|| {
+                let act = |ledger: &mut Self, audit: &mut Audit| {
+                    ledger.operate(&by.name, operation, authority, audit)
+                };
+                let outcome = self.as_operator(&by, audit, act);
+                self.operations.remember(id, outcome)
+            }),
+            Command::Site { id, sender, message } => self.refusals.recall(id).unwrap_or_else(|| {
+                let round = message.round();
+                let heard =
+                    self.in_study(authority, audit, |study, shared| study.hear(&sender, message, shared));
+                let heard = heard.unwrap_or(Ok(Outcome::Moot));
+                heard
+                    .unwrap_or_else(|reason| self.refusals.remember(id, audit.refuse(round, &sender, reason)))
+            }),
+            Command::Batch(batch) => self
+                .in_study(authority, audit, |study, shared| study.take_batch(batch, shared))
+                .unwrap_or(Outcome::Moot),
+            Command::Stored { keeper, batches } => self
+                .in_study(authority, audit, |study, _| study.note_stored(keeper, &batches))
+                .unwrap_or(Outcome::Moot),
+            Command::Examined { round, finding } => self
+                .in_study(authority, audit, |study, shared| {
+                    study.take_finding(round, finding, shared.roster, shared.audit)
+                })
+                .unwrap_or(Outcome::Moot),
+            Command::Refuse { id, refusals } => {
+                self.refusals.recall(id).unwrap_or_else(|| self.record_refusals(id, refusals, audit))
+            }
+            Command::Decide { term, .. } if term < self.term => Outcome::Moot,
+            Command::Decide { term, round, decision } => {
+                self.term = term;
+                self.in_study(authority, audit, |study, shared| study.decide(round, decision, shared))
+                    .unwrap_or(Outcome::Moot)
+            }
+            Command::Found { replicas, aggregators } => {
+                let outcome = self.nodes.found(replicas, aggregators);
+                if outcome == Outcome::Done {
+                    self.in_study(authority, audit, |study, shared| study.note_cluster_formed(shared.audit));
+                }
+                outcome
+            }
+            Command::AdvanceChange { revision } => self.nodes.advance_change(revision, audit),
+            Command::FinishMove { node, url } => self.nodes.finish_move(node, url, audit),
+            Command::Archive { by, before, location } => self.as_operator(&by, audit, |ledger, audit| {
+                ledger.steer(authority, audit, |study, shared| {
+                    study.archive(before, location, &by.name, shared.audit)
+                })?
+            }),
+            Command::Recall { version, keepers, until_round } => self
+                .in_study(authority, audit, |study, shared| {
+                    study.recall(version, &keepers, until_round, shared.nodes)
+                })
+                .unwrap_or(Outcome::NotKept),
+            Command::Checkpoint => {
+                audit.checkpoint(authority);
+                Outcome::Done
+            }
+        }
+    }
+
+    fn record_refusals(&mut self, id: u64, refusals: Vec<Refused>, audit: &mut Audit) -> Outcome {
+        let first_seq = audit.next_seq();
+        for Refused { caller, round, reason, count } in refusals {
+            audit.record(Event::Refused {
+                round: round.unwrap_or(self.cursor().round),
+                site: caller,
+                reason,
+                count,
+            });
+        }
+        self.refusals.remember(id, Outcome::Recorded { first_seq })
+    }
+}

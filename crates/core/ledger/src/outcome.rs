@@ -1,0 +1,37 @@
+//! What comes of a command in the log.
+
+use serde::{Deserialize, Serialize};
+use wardround_protocol::Refusal;
+
+use crate::Rejection;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    Done,
+    /// Things have moved on, and the command changed nothing.
+    Moot,
+    /// Too few of the keepers are still in the life in which they took the bytes. Copy them again.
+    NotKept,
+    Refused {
+        reason: Refusal,
+        seq: u64,
+    },
+    Rejected(Rejection),
+    /// For a batch, by upload.
+    Judged(Vec<Verdict>),
+    /// For [`Command::Refuse`](crate::Command::Refuse): the first of its consecutive lines.
+    Recorded {
+        first_seq: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Verdict {
+    Accepted {
+        seq: u64,
+    },
+    /// It has no audit line yet. The node records one for each request that it refuses, as only it knows of those.
+    Refused(Refusal),
+    /// Nothing is wrong with this upload, but its batch was turned down. Put it in another.
+    Again,
+}

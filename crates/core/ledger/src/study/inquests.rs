@@ -1,0 +1,115 @@
+//! How a study opens and closes its inquests, and whom they keep out of its rounds.
+
+use std::collections::BTreeSet;
+use std::mem;
+
+use wardround_identity::Name;
+use wardround_protocol::{Event, InquestCause, Refusal, Testimony};
+
+use super::Study;
+use crate::audit::Audit;
+use crate::inquest::Record;
+use crate::round::require;
+use crate::{Examination, Finding, Inquiry, Outcome, Roster, Round};
+
+impl Study {
+    /// Grows whenever a site may have something new to do in an inquest that was open already.
+    pub fn disputes_raised(&self) -> u64 {
+        self.inquests.disputes
+    }
+
+    /// The sites that the next round may not invite, because they owe an answer or an opening.
+    pub fn suspended(&self) -> BTreeSet<&Name> {
+        self.inquests.overdue(self.last_round).flat_map(Record::debtors).collect()
+    }
+
+    /// Those of them that owe it to an inquest into sabotage. The others may be excused if the quorum needs them.
+    pub(crate) fn suspects(&self) -> BTreeSet<&Name> {
+        &self.inquests.suspects().collect::<BTreeSet<_>>() & &self.suspended()
+    }
+
+    /// The slow part of checking a site's answer to an inquest, or `None` if it is not wanted any more.
+    pub(crate) fn examination<'a>(
+        &self,
+        sender: &Name,
+        testimony: &'a Testimony,
+    ) -> Result<Option<Examination<'a>>, Refusal> {
+        let round = testimony.round();
+        let Some(record) = self.inquests.open.get(&round) else {
+            let is_over = round < self.last_round || round == self.last_round && self.round.is_none();
+            return require(is_over, Refusal::WrongRound).map(|()| None);
+        };
+        record.examination(sender, testimony)
+    }
+
+    /// How much longer than other messages an answer may now be.
+    pub(crate) fn answer_allowance(&self) -> usize {
+        self.inquests.open.values().map(Record::answer_allowance).max().unwrap_or(0)
+    }
+
+    /// `round` has just ended.
+    pub(crate) fn open_inquest(&mut self, round: Round, inquiry: Inquiry, audit: &mut Audit) {
+        if self.finished {
+            return;
+        }
+        let cause = inquiry.cause;
+        let (number, asks_about_update) = (round.number(), inquiry.scope.update);
+        let Some(record) = Record::new(round, inquiry) else { return };
+        if cause == InquestCause::Garbage {
+            let version = self.newest().number;
+            self.vigil.note_failure(number, version);
+        } else if asks_about_update {
+            self.vigil.spot_check_requested = false;
+        }
+        audit.record(Event::InquestOpened { round: number, cause });
+        self.inquests.open.insert(number, record);
+    }
+
+    pub(crate) fn take_finding(
+        &mut self,
+        round: u64,
+        finding: Finding,
+        roster: &mut Roster,
+        audit: &mut Audit,
+    ) -> Outcome {
+        let Some(record) = self.inquests.open.get_mut(&round) else {
+            return Outcome::Moot;
+        };
+        match finding {
+            Finding::Sound { place, edges } => {
+                let Some(disputes) = record.take_answer(place, edges) else { return Outcome::Moot };
+                self.inquests.disputes += disputes as u64;
+            }
+            // A site that was excused meanwhile may have been reinstated, which a late finding must not undo.
+            Finding::Guilty(convictions) => {
+                for conviction in convictions.into_iter().filter(|c| record.concerns(&c.membership.body.name))
+                {
+                    roster.convict(conviction, audit);
+                    self.vigil.explain(round);
+                }
+            }
+        }
+        self.inquests.findings += 1;
+        self.settle_inquests(roster, audit);
+        Outcome::Done
+    }
+
+    /// Lets go of the sites that can no longer answer, and closes the inquests of which nothing more can come.
+    pub(crate) fn settle_inquests(&mut self, roster: &Roster, audit: &mut Audit) {
+        if self.finished {
+            // Sites forget everything when their study ends.
+            return self.inquests.open.clear();
+        }
+        let mut open = mem::take(&mut self.inquests.open);
+        open.retain(|&round, record| {
+            record.settle(roster, audit);
+            let stays_open =
+                record.is_awaited() || self.is_unexplained(round) && record.has_unmatched_edges();
+            if !stays_open {
+                audit.record(Event::InquestClosed { round });
+            }
+            stays_open
+        });
+        self.inquests.open = open;
+    }
+}

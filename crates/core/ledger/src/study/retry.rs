@@ -1,0 +1,177 @@
+//! How the retry rule applies to a study, and the two ways to exempt a site from it: the root's waiver, and the
+//! charter's deadline.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use wardround_identity::{Name, Signed, Time};
+use wardround_protocol::{Event, RetryWait, RetryWaiver};
+use wardround_secagg::retry::{Rule, SiteSet};
+
+use super::{Shared, Study};
+use crate::audit::Audit;
+use crate::retry::{Generation, numbers};
+use crate::{Outcome, Rejection, Roster};
+
+/// One failure may be chance.
+const LETDOWNS_OF_A_FAILING_SITE: u32 = 2;
+
+impl Study {
+    /// Why the retry rule holds the study up, if it does. `online` takes an enrolment number.
+    pub(crate) fn retry_wait(
+        &self,
+        roster: &Roster,
+        now: Time,
+        online: impl Fn(u32) -> bool,
+    ) -> Option<RetryWait> {
+        if self.finished || self.paused() {
+            return None;
+        }
+        if let Some(restored_at) = self.opened_sums.restored_at {
+            return Some(RetryWait::WaiverAfterBackup { restored_at });
+        }
+        let (rule, suspects) = (self.retry_rule(roster), self.suspects());
+        let (mut ready, mut away) = (Vec::new(), Vec::new());
+        for (name, site) in roster.in_good_standing(now) {
+            if online(site.number) && !suspects.contains(name) { ready.push(name) } else { away.push(name) }
+        }
+        let quorum = self.settings.quorum as usize;
+        if !rule.applies() || ready.len() < quorum {
+            return None;
+        }
+        let failing = self.failing_sites_in_the_way(&rule, &ready)?;
+        // A round under way may well succeed, unless it needs a site that keeps failing.
+        if self.round.is_some() && failing.is_empty() {
+            return None;
+        }
+        let missing = (self.allowed_sets(&rule, [&ready[..], &away[..]].concat()))
+            .map(|set| Vec::from_iter(away.iter().copied().filter(|site| set.contains(site)).cloned()))
+            // Among equals, the sites of an opened sum are the likelier to come back.
+            .min_by_key(|missing| (missing.len(), missing.iter().filter(|site| !rule.protects(site)).count()))
+            .unwrap_or_default();
+        ready.retain(|site| !failing.contains(site));
+        Some(RetryWait::Sites {
+            missing,
+            failing: failing.into_iter().cloned().collect(),
+            deadline: self.retry_deadline(),
+            exposed: rule.exemptions_needed(&ready, quorum).into_iter().cloned().collect(),
+        })
+    }
+
+    /// Only the leader knows who is online, so it chooses the sites. The deadline then starts again, so that a site
+    /// which drops out of the next retry has as long as these had.
+    pub(crate) fn exempt_after_deadline(&mut self, sites: Vec<Name>, shared: &mut Shared) -> Outcome {
+        let Shared { roster, audit, .. } = shared;
+        if self.retry_deadline().is_none_or(|due| audit.at < due) {
+            return Outcome::Moot;
+        }
+        let newest = self.opened_sums.newest();
+        let generation = &mut self.opened_sums.generations[newest];
+        if numbers(&sites, roster).all(|site| generation.overdue.contains(site)) {
+            return Outcome::Moot;
+        }
+        generation.overdue.extend(numbers(&sites, roster));
+        generation.waiting_since = Some(audit.deadline_start());
+        // The other sites' failures so far must not count towards the next deadline.
+        self.attempts.letdowns.retain(|site, _| sites.contains(site));
+        audit.record(Event::RetryDeadlinePassed { sites });
+        Outcome::Done
+    }
+
+    /// A deadline that begins in the future was set by a wrong clock. It could hold the study for as long as that clock
+    /// was ahead, and any exemption that it gave came too early.
+    pub(crate) fn restart_deadline(&mut self, wrong_start: Time, audit: &mut Audit) -> Outcome {
+        if self.misdated_wait(audit.at) != Some(wrong_start) {
+            return Outcome::Moot;
+        }
+        let newest = self.opened_sums.newest();
+        let generation = &mut self.opened_sums.generations[newest];
+        (generation.waiting_since, generation.overdue) = (Some(audit.deadline_start()), SiteSet::default());
+        audit.record(Event::RetryDeadlineRestarted);
+        Outcome::Done
+    }
+
+    pub(crate) fn allow_retry(
+        &mut self,
+        signed: Signed<RetryWaiver>,
+        by: &Name,
+        shared: &mut Shared,
+    ) -> Result<(), Rejection> {
+        let Shared { roster, authority, audit, .. } = shared;
+        let waiver = signed.verify(&authority.root).map_err(|_| Rejection::ForeignWaiver)?;
+        if (waiver.study, waiver.version) != (self.charter.body.digest(), self.newest().number) {
+            return Err(Rejection::StaleWaiver { newest: self.newest().number });
+        }
+        if waiver.after_backup.zip(self.opened_sums.restored_at).is_some_and(|(signed, own)| signed != own) {
+            return Err(Rejection::WaiverForAnotherRestore);
+        }
+        if let Some(site) = waiver.sites.iter().find(|site| roster.get(site).is_none()) {
+            return Err(Rejection::UnknownSite(site.clone()));
+        }
+        self.opened_sums.exempt(&waiver.sites, roster);
+        self.opened_sums.restored_at.take_if(|restored_at| waiver.after_backup == Some(*restored_at));
+        audit.record(Event::RetryAllowed { waiver: signed, by: by.clone() });
+        Ok(())
+    }
+
+    /// The rule for the newest version. Convicted sites are exempt, or shutting one out would block the retry.
+    pub(crate) fn retry_rule<'a>(&self, roster: &'a Roster) -> Rule<&'a Name> {
+        let Generation { opened, exempt, overdue, .. } =
+            &self.opened_sums.generations[self.opened_sums.newest()];
+        if opened.is_empty() {
+            return Rule::new([], BTreeSet::new());
+        }
+        let names = |set: &SiteSet| -> BTreeSet<&Name> {
+            roster.sites().filter(|(_, site)| set.contains(site.number)).map(|(name, _)| name).collect()
+        };
+        Rule::new(opened.iter().map(names), names(exempt))
+            .exempting(names(overdue))
+            .exempting(roster.convicted())
+    }
+
+    /// The sets of these sites that have a quorum and that the rule allows, the largest first.
+    pub(crate) fn allowed_sets<'r, 'a>(
+        &self,
+        rule: &'r Rule<&'a Name>,
+        sites: Vec<&'a Name>,
+    ) -> impl Iterator<Item = BTreeSet<&'a Name>> + use<'r, 'a> {
+        rule.allowed_subsets(sites, self.settings.quorum as usize, self.settings.invite as usize)
+    }
+
+    /// The time from which the sites that block a retry may be exempted.
+    pub(crate) fn retry_deadline(&self) -> Option<Time> {
+        let since = self.opened_sums.generations[self.opened_sums.newest()].waiting_since?;
+        Some(since + Duration::from_secs(self.charter.body.answer_deadline_s))
+    }
+
+    /// The start of the deadline, if that is still to come.
+    pub(crate) fn misdated_wait(&self, now: Time) -> Option<Time> {
+        self.opened_sums.generations[self.opened_sums.newest()].waiting_since.filter(|&since| since > now)
+    }
+
+    /// The sites that keep failing and without which the rule allows no set of the `ready` ones, the worst first and
+    /// no more than it takes. It is empty if the rule allows no set even with them, and `None` if nothing is in the way.
+    fn failing_sites_in_the_way<'a>(
+        &self,
+        rule: &Rule<&'a Name>,
+        ready: &[&'a Name],
+    ) -> Option<Vec<&'a Name>> {
+        let letdowns = |site: &Name| self.attempts.letdowns.get(site).copied().unwrap_or(0);
+        let mut failing = ready.to_vec();
+        failing.retain(|site| letdowns(site) >= LETDOWNS_OF_A_FAILING_SITE);
+        failing.sort_by_key(|site| Reverse(letdowns(site)));
+        // If the quorum itself needs a site, it is not the rule that holds the study up.
+        failing.truncate(ready.len() - self.settings.quorum as usize);
+        let is_blocked_without = |gone: &[&Name]| {
+            let others = ready.iter().copied().filter(|site| !gone.contains(site)).collect();
+            self.allowed_sets(rule, others).next().is_none()
+        };
+        if !is_blocked_without(&failing) {
+            return None;
+        }
+        let fewest = (0..failing.len()).find(|&count| is_blocked_without(&failing[..count]));
+        failing.truncate(fewest.unwrap_or(failing.len()));
+        Some(failing)
+    }
+}

@@ -1,0 +1,198 @@
+//! How a study's rounds begin, go on and end.
+
+use std::collections::BTreeSet;
+
+use wardround_identity::{Digest, Name};
+use wardround_protocol::{AbortReason, Event, Refusal, SiteMessage};
+use wardround_secagg::encoding::Calibration;
+
+use super::{Shared, Study};
+use crate::attendance::Part;
+use crate::{Decision, Inquiry, Life, NewVersion, Outcome, Round};
+
+impl Study {
+    /// Takes a site's message. One that merely comes too late is moot: the site learns that from its next news.
+    pub(crate) fn hear(
+        &mut self,
+        sender: &Name,
+        message: SiteMessage,
+        shared: &mut Shared,
+    ) -> Result<Outcome, Refusal> {
+        let site = shared.roster.standing(sender, shared.audit.at)?.membership.clone();
+        match self.round.as_mut().filter(|round| round.number() == message.round()) {
+            Some(round) => round.hear(&site, message, shared.roster, shared.audit),
+            None => Ok(Outcome::Moot),
+        }
+    }
+
+    pub(crate) fn note_stored(&mut self, keeper: Life, batches: &[Digest]) -> Outcome {
+        self.round.as_mut().map_or(Outcome::Moot, |round| round.note_stored(keeper, batches))
+    }
+
+    /// Seals the round if it is closed and its batches are stored.
+    pub(crate) fn seal_if_stored(&mut self, shared: &mut Shared) {
+        if self.round.as_ref().is_some_and(|round| round.is_ready_to_seal(shared.nodes)) {
+            let rule = self.retry_rule(shared.roster);
+            self.round.iter_mut().for_each(|round| round.seal(&rule, shared.audit));
+        }
+    }
+
+    /// Carries out a leader's decision about the round of this number, which is under way or is the next.
+    pub(crate) fn decide(&mut self, number: u64, decision: Decision, shared: &mut Shared) -> Outcome {
+        match &self.round {
+            Some(round) if round.number() == number => self.decide_in_round(number, decision, shared),
+            None if number == self.last_round + 1 => match decision {
+                Decision::Invite(sites) => self.invite(number, sites, shared),
+                Decision::RestartDeadline(start) => self.restart_deadline(start, shared.audit),
+                Decision::Exempt(sites) => self.exempt_after_deadline(sites, shared),
+                _ => Outcome::Moot,
+            },
+            _ => Outcome::Moot,
+        }
+    }
+
+    /// Aborts the round of this number, if it is under way.
+    pub(crate) fn abort(&mut self, round: u64, why: AbortReason, shared: &mut Shared) -> Outcome {
+        self.abort_with(round, why, None, shared)
+    }
+
+    fn decide_in_round(&mut self, number: u64, decision: Decision, shared: &mut Shared) -> Outcome {
+        let rule = self.retry_rule(shared.roster);
+        let Some(round) = &mut self.round else { return Outcome::Moot };
+        match decision {
+            Decision::Invite(_) | Decision::Exempt(_) | Decision::RestartDeadline(_) => Outcome::Moot,
+            Decision::FormCommittee => round.form_committee(),
+            Decision::FormCohort => self.form_cohort(shared),
+            Decision::Void(batch) if round.is_sealed() && round.batches().any(|(id, _)| *id == batch) => {
+                self.abort(number, AbortReason::BatchLost, shared)
+            }
+            Decision::Void(batch) => round.void(&batch, &mut self.attendance, shared.audit),
+            Decision::LeaveOut(_) if !rule.applies() => Outcome::Moot,
+            Decision::LeaveOut(sites) => round.leave_out(sites, &mut self.attendance, shared.audit),
+            Decision::Close => round.close(&rule),
+            Decision::Open(held) => self.open(held, shared),
+            Decision::Save(new) => self.save(new, shared),
+            Decision::Recalibrate(_, inquiry) | Decision::Investigate(inquiry)
+                if round.completed_pass() != Some(inquiry.after) =>
+            {
+                Outcome::Moot
+            }
+            Decision::Recalibrate(calibration, inquiry) => {
+                self.calibration = calibration;
+                self.abort_with(number, AbortReason::Recalibrate, Some(inquiry), shared)
+            }
+            Decision::Investigate(inquiry) => {
+                self.abort_with(number, AbortReason::Garbage, Some(inquiry), shared)
+            }
+            Decision::Abort(AbortReason::BadShares) => {
+                round.convict_wrong_dealers(shared.roster, shared.audit);
+                self.abort(number, AbortReason::BadShares, shared)
+            }
+            Decision::Abort(reason) => self.abort(number, reason, shared),
+        }
+    }
+
+    fn invite(&mut self, number: u64, sites: Vec<Name>, shared: &mut Shared) -> Outcome {
+        let Shared { roster, audit, .. } = shared;
+        if !self.wants_round() || self.misdated_wait(audit.at).is_some() {
+            return Outcome::Moot;
+        }
+        let suspects = self.suspects();
+        let sites: BTreeSet<_> = sites
+            .into_iter()
+            .filter(|site| roster.standing(site, audit.at).is_ok() && !suspects.contains(site))
+            .collect();
+        let (quorum, base_version) = (self.settings.quorum, self.newest().number);
+        if sites.len() < quorum as usize {
+            return Outcome::Moot;
+        }
+        let invitation = self.invitation(number);
+        let needed: Vec<_> =
+            self.suspended().into_iter().filter(|site| sites.contains(*site)).cloned().collect();
+        for site in needed {
+            self.inquests.excuse_if_harmless(&site);
+            audit.record(Event::Excused { site });
+        }
+        self.settle_inquests(roster, audit);
+        self.inquests.suspend(self.last_round, audit);
+        audit.record(Event::Invited {
+            round: number,
+            base_version,
+            quorum,
+            sites: sites.iter().cloned().collect(),
+        });
+        self.round = Some(Round::new(invitation, sites, audit.at));
+        self.last_round = number;
+        Outcome::Done
+    }
+
+    fn form_cohort(&mut self, shared: &mut Shared) -> Outcome {
+        let (graph, calibration) = (self.settings.graph, self.next_calibration());
+        let Some(round) = &mut self.round else { return Outcome::Moot };
+        let outcome = round.form_cohort(graph, calibration, shared.authority, shared.audit);
+        if outcome == Outcome::Done && self.is_guarded() {
+            shared.audit.record(Event::Guarded { round: self.last_round });
+        }
+        outcome
+    }
+
+    /// Asks the holders for the shares that open the sum of the updates. From this entry on, it counts as opened.
+    fn open(&mut self, held: Calibration, shared: &mut Shared) -> Outcome {
+        let Some(sites) = self.round.as_mut().and_then(Round::open) else { return Outcome::Moot };
+        self.opened_sums.note_opened(&sites, held.clipping(), shared.roster, shared.audit.deadline_start());
+        self.calibration = held;
+        shared.audit.record(Event::Opened { round: self.last_round });
+        Outcome::Done
+    }
+
+    fn save(&mut self, mut new: NewVersion, shared: &mut Shared) -> Outcome {
+        let follows = new.version.number == self.newest().number + 1;
+        let sites = self.round.as_ref().and_then(Round::unmaskable_sites);
+        let Some(sites) = sites.filter(|_| follows) else { return Outcome::Moot };
+        let Some(kept) = shared.nodes.on_majority(&new.keepers) else { return Outcome::NotKept };
+        let Some(ended) = self.round.take() else { return Outcome::Moot };
+        self.note_attendance(&ended, &sites, shared);
+        let inquiry = new.inquiry.take();
+        self.note_round_length(shared.audit.at.since(ended.began));
+        self.add_version(ended.number(), sites, new, kept, shared.audit);
+        self.after_round(ended, inquiry, shared)
+    }
+
+    fn abort_with(
+        &mut self,
+        round: u64,
+        why: AbortReason,
+        inquiry: Option<Inquiry>,
+        shared: &mut Shared,
+    ) -> Outcome {
+        let Some(ended) = self.round.take_if(|open| open.number() == round) else { return Outcome::Moot };
+        self.note_attendance(&ended, &[], shared);
+        self.note_abort(&ended, why, shared.audit);
+        self.after_round(ended, inquiry, shared)
+    }
+
+    /// `counted` is sorted, and empty if the round aborted.
+    fn note_attendance(&mut self, ended: &Round, counted: &[Name], shared: &Shared) {
+        let lasted = shared.audit.at.since(ended.began);
+        for site in &ended.invited {
+            let part = if counted.binary_search(site).is_ok() {
+                Part::Counted
+            } else if ended.answered.contains_key(site) || ended.has_dealt(site) {
+                Part::Answered
+            } else {
+                Part::Silent
+            };
+            self.attendance.note_round_end(site, ended.number(), part, lasted);
+        }
+    }
+
+    /// What follows every round, saved or aborted.
+    fn after_round(&mut self, ended: Round, inquiry: Option<Inquiry>, shared: &mut Shared) -> Outcome {
+        if let Some(inquiry) = inquiry {
+            self.open_inquest(ended, inquiry, shared.audit);
+        }
+        self.settle_inquests(shared.roster, shared.audit);
+        shared.audit.checkpoint(shared.authority);
+        Outcome::Done
+    }
+}

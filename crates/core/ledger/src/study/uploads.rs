@@ -1,0 +1,52 @@
+//! Which uploads and batches a study accepts.
+
+use std::collections::BTreeSet;
+
+use wardround_identity::{Signed, Time};
+use wardround_planted::{Bug, is_planted};
+use wardround_protocol::{Refusal, Upload};
+
+use super::{Shared, Study};
+use crate::round::require;
+use crate::{Admission, Batch, Outcome, Roster, Verdict};
+
+impl Study {
+    /// Nodes ask this before they take the bytes, and the log asks again when their batch reaches it.
+    pub(crate) fn admit(
+        &self,
+        upload: &Signed<Upload>,
+        roster: &Roster,
+        now: Time,
+    ) -> Result<Admission, Refusal> {
+        let Upload { round, site, hash, .. } = &upload.body;
+        let key = &roster.standing(site, now)?.membership.body.key;
+        upload.verify(key).map_err(|_| Refusal::BadSignature)?;
+        if let Some(last) = self.attendance.of(site).last_acceptance.filter(|last| last.round == *round)
+            && !is_planted(Bug::DuplicateCounted)
+        {
+            return require(last.hash == *hash, Refusal::Duplicate)
+                .map(|()| Admission::Accepted { seq: last.seq });
+        }
+        self.open_round(site, *round)?.check_upload(&upload.body, key)?;
+        Ok(Admission::Welcome)
+    }
+
+    pub(crate) fn take_batch(&mut self, batch: Batch, shared: &mut Shared) -> Outcome {
+        let judge = |upload: &Signed<Upload>| match self.admit(upload, shared.roster, shared.audit.at) {
+            Ok(Admission::Welcome) => Verdict::Again,
+            Ok(Admission::Accepted { seq }) => Verdict::Accepted { seq },
+            Err(reason) => Verdict::Refused(reason),
+        };
+        let verdicts: Vec<_> = batch.uploads.iter().map(judge).collect();
+        let sites: BTreeSet<_> = batch.uploads.iter().map(|upload| &upload.body.site).collect();
+        let whole = verdicts.iter().all(|verdict| *verdict == Verdict::Again)
+            && !sites.is_empty()
+            && sites.len() == batch.uploads.len()
+            && sites.len() == batch.projections.len()
+            && shared.nodes.outlast_minority(&batch.keepers);
+        let round = self.round.as_mut().filter(|round| round.number() == batch.round);
+        let accepted =
+            round.and_then(|round| round.take_batch(batch, whole, &mut self.attendance, shared.audit));
+        Outcome::Judged(accepted.unwrap_or(verdicts))
+    }
+}
