@@ -4,6 +4,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Name, PublicKey, Statement, Time};
 
+/// The generation of the cluster key with which an alliance is created.
+pub const FIRST_GENERATION: u32 = 1;
+
 /// The offline root's word that a key belongs to a party. Only the root can make one, so a coordinator can invent no site.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {

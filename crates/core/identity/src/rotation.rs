@@ -17,9 +17,6 @@ use zeroize::Zeroizing;
 use crate::files::Folder;
 use crate::{BadSignature, ClusterKey, KitError, Membership, PublicKey, Signed, SigningKey, Statement};
 
-/// The generation of the cluster key with which an alliance is created.
-pub const FIRST_GENERATION: u32 = 1;
-
 /// The root's word that there is a new cluster key, with that key encrypted for each node that may have it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rotation {

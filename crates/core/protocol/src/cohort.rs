@@ -6,7 +6,7 @@ use wardround_merkle::{Hash, Tree};
 use wardround_secagg::End;
 use wardround_secagg::encoding::Weights;
 
-use crate::Dealing;
+use crate::{Context, Dealing};
 
 /// A member's index is its *place* on the ring.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +26,15 @@ pub struct Placed {
     pub place: u32,
     pub member: Member,
     pub proof: Vec<Hash>,
+}
+
+/// What a member of the cohort is told of it: its own place on the ring, and its neighbours.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Placement {
+    pub context: Context,
+    pub own: Placed,
+    /// In the order of `Ring::neighbours`.
+    pub neighbours: Vec<Placed>,
 }
 
 impl Cohort {

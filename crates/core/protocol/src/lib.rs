@@ -2,6 +2,7 @@
 
 mod api;
 mod bounded;
+mod checkpoint;
 mod cohort;
 mod event;
 mod inquest;
@@ -15,31 +16,32 @@ mod refusal;
 mod retry;
 mod round;
 mod shares;
+mod site_message;
 mod status;
 mod study;
 mod study_file;
-mod study_limits;
 mod timing;
 
 pub use api::*;
-pub use cohort::{Cohort, Member, Placed, weights_of};
+pub use checkpoint::Checkpoint;
+pub use cohort::{Cohort, Member, Placed, Placement, weights_of};
 pub use event::{Event, Line};
 pub use inquest::*;
 pub use lineup::{ClusterStatus, Lineup, NodeChange, NodeStatus, Recovery};
-pub use news::{Cursor, Holding, KeepUp, News, Notice, Placement, Poll, Stage};
+pub use news::{Cursor, Holding, KeepUp, News, Notice, Poll, Stage};
 pub use offence::{Conviction, Offence, Packed};
 pub use operation::{NewStudy, Operation, Restoration};
-pub use receipt::{BadReceipt, Checkpoint, Receipt};
+pub use receipt::{BadReceipt, Receipt};
 pub use recipe::{ForbiddenChange, Range, Recipe};
 pub use refusal::{AbortReason, Problem, Refusal};
 pub use retry::{RetryWait, RetryWaiver};
 pub use round::*;
 pub use shares::{Complaint, DealtShare, Exhibit, Grievance, WrongSecret, WrongShare};
+pub use site_message::SiteMessage;
 pub use status::{Health, PeerHealth, Progress, SiteStatus, Status, Turnout};
 pub use study::{
     Charter, Graph, InvalidStudy, MAX_COLLUDERS, MAX_INVITED, MAX_MODEL_BYTES, Settings, Target, Version,
     usual_colluders,
 };
-pub use study_file::{Definition, StudyFile, StudyFileError, TargetTable};
-pub use study_limits::{BadLimits, read_clip_norm};
+pub use study_file::{BadLimits, Definition, StudyFile, StudyFileError, TargetTable, read_clip_norm};
 pub use timing::Timing;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::Digest;
 use wardround_secagg::Delivery;
 
-use crate::{Cohort, Committee, Context, Docket, Endorsement, Invitation, Placed, Seal, Version};
+use crate::{Cohort, Committee, Context, Docket, Endorsement, Invitation, Placement, Seal, Version};
 
 /// How far a site has heard. Cursors only grow, so a node that lags has nothing to say rather than something old.
 ///
@@ -100,14 +100,6 @@ pub struct KeepUp {
     pub base: Version,
     /// By then the invited sites have their models, and most are still training.
     pub after_ms: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Placement {
-    pub context: Context,
-    pub own: Placed,
-    /// In the order of `Ring::neighbours`.
-    pub neighbours: Vec<Placed>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

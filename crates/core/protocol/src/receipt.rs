@@ -1,20 +1,13 @@
 //! A site's proof that the audit log holds its acceptance.
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Anchor, Membership, PublicKey, Signed, Statement};
+use wardround_identity::{Membership, PublicKey, Signed};
 use wardround_merkle::Hash;
 
-use crate::{Event, Line, Upload};
+use crate::{Checkpoint, Event, Line, Upload};
 
 /// An `accepted` line is half as long. Sites store it, so a node may not pad it.
 const MAX_LINE_BYTES: usize = 1024;
-
-/// The root of the audit tree over its first `size` lines.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Checkpoint {
-    pub size: u64,
-    pub root: Hash,
-}
 
 /// An `accepted` line, proved to be the last under a signed checkpoint. Every node gives the same one, but for
 /// the signature after a rotation of the cluster key.
@@ -46,16 +39,6 @@ impl Checkpoint {
         let signer = signer.verify(root_key).ok().filter(|signer| signer.role.generation().is_some());
         signer.and_then(|signer| signed.verify(&signer.key).ok()).ok_or(BadReceipt::Signature)
     }
-}
-
-impl From<Checkpoint> for Anchor {
-    fn from(Checkpoint { size, root }: Checkpoint) -> Self {
-        Self { size, root }
-    }
-}
-
-impl Statement for Checkpoint {
-    const DOMAIN: &'static str = "wardround checkpoint v1";
 }
 
 impl Receipt {

@@ -6,7 +6,7 @@ use wardround_model::Layout;
 use wardround_secagg::encoding::{Calibration, Encoding, EncodingError, Weights};
 use wardround_secagg::{DealTerms, KeyProof, MaskKey, Parcel, Ring, Secret, Share, ShareKey};
 
-use crate::{Charter, Complaint, Testimony, Version};
+use crate::{Charter, Version};
 
 /// Asks a site to take part in a round.
 ///
@@ -182,19 +182,6 @@ impl WithdrawalCause {
     }
 }
 
-/// All that a site sends in a round, other than its upload. Sending one twice is harmless.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum SiteMessage {
-    Keys(Signed<Keys>),
-    Deal(Deal),
-    Confirm(Confirm),
-    Release(Signed<Release>),
-    Withdraw(Withdrawal),
-    /// The only kind that belongs to a round that has ended.
-    Testify(Testimony),
-    Complain(Signed<Complaint>),
-}
-
 impl Invitation {
     pub fn digest(&self) -> Digest {
         Digest::of_value("wardround invitation v1", self)
@@ -282,20 +269,6 @@ impl Seal {
 impl SealSummary {
     pub fn digest(&self) -> Digest {
         Digest::of_value("wardround seal v1", self)
-    }
-}
-
-impl SiteMessage {
-    pub fn round(&self) -> u64 {
-        match self {
-            Self::Keys(keys) => keys.body.round,
-            Self::Deal(deal) => deal.dealing.body.round,
-            Self::Confirm(confirm) => confirm.confirmation.body.round,
-            Self::Release(release) => release.body.round,
-            Self::Complain(complaint) => complaint.body.round,
-            Self::Withdraw(withdrawal) => withdrawal.round,
-            Self::Testify(testimony) => testimony.round(),
-        }
     }
 }
 

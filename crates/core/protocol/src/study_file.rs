@@ -1,5 +1,7 @@
 //! `study.toml`, and the defaults for all that it leaves out.
 
+mod limits;
+
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -8,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Time};
 use wardround_model::{Model, ModelError, OptimizerError, OptimizerSettings};
 
-use crate::{BadLimits, Charter, Graph, InvalidStudy, Range, Recipe, Settings, Target, usual_colluders};
+pub use self::limits::{BadLimits, read_clip_norm};
+use crate::{Charter, Graph, InvalidStudy, Range, Recipe, Settings, Target, usual_colluders};
 
 /// Enough to wait out the rush at the end of a time box, and too little to wait for a long tail.
 const DEFAULT_INCLUSION: f64 = 0.5;
@@ -242,7 +245,7 @@ impl TargetTable {
 }
 
 /// The values in a table and in the tables inside it, by names such as `settings.batch`.
-pub(crate) fn dotted_entries(table: &toml::Table) -> Vec<(String, &toml::Value)> {
+fn dotted_entries(table: &toml::Table) -> Vec<(String, &toml::Value)> {
     let mut entries = Vec::new();
     for (key, value) in table {
         match value.as_table() {

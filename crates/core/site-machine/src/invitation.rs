@@ -1,11 +1,10 @@
-//! Phase 1: hold the invitation to the charter, and answer with a fresh key.
+//! Phase 1: hold the invitation to the charter. The site then answers with a fresh key.
 
 use wardround_identity::{Digest, PublicKey};
-use wardround_protocol::{Charter, Invitation, Keys, SiteMessage, Stage};
+use wardround_protocol::{Charter, Invitation};
 
 use super::Misbehaviour;
 use super::misbehaviour::require;
-use super::round::{Round, Turn};
 
 /// An invitation within the limits that the root signed. Only [`check`] makes one.
 pub(super) struct Invited {
@@ -41,20 +40,5 @@ impl Invited {
 
     pub fn study(&self) -> Digest {
         self.study
-    }
-}
-
-impl Round {
-    /// Even once the committee is chosen, keys show the coordinator that a deal is worth waiting for.
-    pub fn announce(&self, turn: &mut Turn) {
-        if turn.stage <= Stage::Deal {
-            let keys = Keys {
-                study: self.invited.study(),
-                round: self.number(),
-                site: turn.me.name.clone(),
-                share_key: turn.pledges.secrets.share_key(),
-            };
-            turn.send(SiteMessage::Keys(turn.me.key.sign(keys)));
-        }
     }
 }

@@ -6,14 +6,11 @@
 //! ```text
 //!                          +-> placement -> update -> summons -> testimony     as a member of the cohort
 //! invitation -> committee -+
-//!                          +-> holding -> seal -> release                      as a holder
+//!                          +-> holder -> seal -> release                       as a holder
 //! ```
 //!
 //! To crash a site, drop it and make another from the last [`Memory`] that it asked to have stored.
 
-mod committee;
-mod context;
-mod holding;
 mod invitation;
 mod io;
 mod mask;
@@ -21,13 +18,10 @@ mod memory;
 mod misbehaviour;
 mod peers;
 mod placement;
-mod release;
 mod round;
-mod seal;
 mod summons;
 mod testimony;
 mod train;
-mod update;
 
 use rand::rngs::StdRng;
 use rand::{CryptoRng, SeedableRng};
@@ -42,8 +36,9 @@ pub use io::{Effect, Input, Outgoing};
 pub use mask::{MaskJob, Masked};
 pub use memory::Memory;
 pub use misbehaviour::Misbehaviour;
+use misbehaviour::SitOut;
 use peers::Peers;
-use round::{Round, SitOut, Turn};
+use round::{Round, Turn};
 use summons::Witness;
 pub use testimony::{Silence, TestimonyJob};
 pub use train::TrainJob;

@@ -1,15 +1,17 @@
 //! The little that a site must remember through a power cut. It holds nothing of a model or an update.
 
+use std::collections::BTreeMap;
+
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, PublicKey, Signed};
 use wardround_protocol::{Confirmation, Cursor, Stage, Upload, Version, Withdrawal, WithdrawalCause};
 use wardround_secagg::Secrets;
+use wardround_secagg::inquest::{Bounds, Shape};
 use zeroize::Zeroizing;
 
 use super::Misbehaviour;
 use super::invitation::Invited;
-use super::summons::Cases;
 
 /// A site's durable state.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -57,6 +59,22 @@ pub(super) enum Contribution {
     Masked { upload: Signed<Upload>, size: u64 },
     Withdrawn(WithdrawalCause),
 }
+
+/// What a site must remember of a round in which it signed an upload.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Case {
+    pub context: Digest,
+    pub threshold: u32,
+    pub secrets: Secrets,
+    pub shape: Shape,
+    /// Its own, since a coordinator that could choose them would learn the update's size.
+    pub bounds: Bounds,
+    /// The digest of the one challenge, scope and residue that it considers.
+    pub question: Option<Digest>,
+}
+
+/// By round.
+pub(super) type Cases = BTreeMap<u64, Case>;
 
 impl Memory {
     /// The secrets of the open round, as a site that sides with the coordinator would hand them over.

@@ -132,3 +132,16 @@ impl Misbehaviour {
 pub(super) fn require(holds: bool, otherwise: Misbehaviour) -> Result<(), Misbehaviour> {
     if holds { Ok(()) } else { Err(otherwise) }
 }
+
+/// Why a site gives up both its roles in a round.
+pub(super) enum SitOut {
+    /// The round holds keys under this site's name, and the site does not have their secrets.
+    KeysLost,
+    Misbehaved(Misbehaviour),
+}
+
+impl From<Misbehaviour> for SitOut {
+    fn from(lie: Misbehaviour) -> Self {
+        Self::Misbehaved(lie)
+    }
+}

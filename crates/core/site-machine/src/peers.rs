@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use wardround_identity::{Membership, Name, PublicKey, Role, Signed, Time};
+use wardround_protocol::{Context, Member};
 
 use super::Misbehaviour;
 use super::misbehaviour::require;
@@ -57,4 +58,20 @@ pub(super) fn distinct<'a>(
     members.into_iter().try_for_each(|Signed { body: Membership { name, key, .. }, .. }| {
         require(names.insert(name) && keys.insert(key), Misbehaviour::RepeatedSite { site: name.clone() })
     })
+}
+
+/// Checks that a real site dealt under its own name and key, for this very round, to this very committee.
+pub(super) fn check_member(
+    peers: &mut Peers,
+    context: &Context,
+    member: &Member,
+) -> Result<(), Misbehaviour> {
+    let site = || member.site().clone();
+    let signer = peers.key_of(member.site(), &member.membership)?;
+    let dealing = (member.dealing.verify(&signer).ok())
+        .filter(|dealing| dealing.is_by(&member.membership.body))
+        .filter(|dealing| (dealing.study, dealing.round) == (context.study, context.round))
+        .ok_or_else(|| Misbehaviour::ForgedDealing { site: site() })?;
+    require(dealing.committee == context.committee, Misbehaviour::DealtElsewhere { site: site() })?;
+    require((1..=context.weights.heaviest).contains(&dealing.weight), Misbehaviour::WrongWeights)
 }

@@ -4,11 +4,10 @@ use wardround_protocol::{Context, Placed, Placement};
 use wardround_secagg::encoding::Encoding;
 use wardround_secagg::{Masks, Secrets};
 
-use super::Misbehaviour;
-use super::context::check_member;
-use super::misbehaviour::require;
-use super::peers::distinct;
-use super::round::{Round, SitOut, Turn};
+use super::memory::Pledges;
+use super::misbehaviour::{SitOut, require};
+use super::peers::{Peers, check_member, distinct};
+use super::{Identity, Misbehaviour};
 
 /// A site's place, with the masks that it has agreed with its real neighbours.
 pub(super) struct CheckedPlace {
@@ -19,14 +18,16 @@ pub(super) struct CheckedPlace {
 /// All the masks of a site with a [`CheckedPlace`]. Nothing else may cover an update.
 pub(super) struct CheckedMasks(Masks);
 
-impl Round {
-    pub fn placement(&mut self, turn: &mut Turn, placement: &Placement) -> Result<(), SitOut> {
+impl CheckedPlace {
+    /// The round must have adopted the placement's context first.
+    pub fn check(
+        placement: &Placement,
+        me: &Identity,
+        peers: &mut Peers,
+        pledges: &Pledges,
+    ) -> Result<Self, SitOut> {
         let Placement { context, own, neighbours } = placement;
-        self.adopt(turn, context)?;
-        require(
-            *own.member.site() == turn.me.name,
-            Misbehaviour::WrongPlace { site: own.member.site().clone() },
-        )?;
+        require(*own.member.site() == me.name, Misbehaviour::WrongPlace { site: own.member.site().clone() })?;
         let places = neighbours.iter().map(|neighbour| neighbour.place);
         require(places.eq(context.ring.neighbours(own.place)), Misbehaviour::WrongNeighbours)?;
 
@@ -35,11 +36,11 @@ impl Round {
         for placed in everyone() {
             let is_in = placed.is_in(&context.cohort, context.ring.size());
             require(is_in, Misbehaviour::NotInCohort { place: placed.place })?;
-            check_member(turn, context, &placed.member)?;
+            check_member(peers, context, &placed.member)?;
         }
-        let (secrets, dealt) = (&turn.pledges.secrets, &own.member.dealing.body);
-        let is_own = turn.me.is(&own.member.membership.body)
-            && (dealt.mask_key, dealt.weight) == (secrets.mask_key(), turn.pledges.weight);
+        let (secrets, dealt) = (&pledges.secrets, &own.member.dealing.body);
+        let is_own = me.is(&own.member.membership.body)
+            && (dealt.mask_key, dealt.weight) == (secrets.mask_key(), pledges.weight);
         if !is_own {
             return Err(SitOut::KeysLost);
         }
@@ -49,12 +50,9 @@ impl Round {
         let pairwise = secrets
             .pairwise_masks(context.digest().as_bytes(), own.place, &keys)
             .map_err(|invalid| Misbehaviour::InvalidMaskKey { place: invalid.place })?;
-        self.placed(CheckedPlace { place: own.place, pairwise });
-        Ok(())
+        Ok(Self { place: own.place, pairwise })
     }
-}
 
-impl CheckedPlace {
     /// Adds the site's own masks. Where one ends and the other begins is known only with the round's encoding.
     pub fn masks(self, secrets: &Secrets, context: &Context, encoding: &Encoding) -> CheckedMasks {
         let own = secrets.own_masks(context.digest().as_bytes(), self.place, encoding.vote_words().start);

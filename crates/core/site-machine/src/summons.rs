@@ -7,32 +7,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Signed};
 use wardround_protocol::{Confirmation, Cursor, Docket, Placed, Question, Stage, Summons};
 use wardround_secagg::Secrets;
-use wardround_secagg::inquest::{Bounds, Claim, Projection, Shape};
+use wardround_secagg::inquest::{Claim, Projection};
 
-use super::memory::only;
+use super::memory::{Case, Cases, only};
 use super::misbehaviour::require;
 use super::testimony::{Task, TestimonyJob};
 use super::{Effect, Identity, Misbehaviour};
-
-/// What a site must remember of a round in which it signed an upload.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Case {
-    pub context: Digest,
-    pub threshold: u32,
-    pub secrets: Secrets,
-    pub shape: Shape,
-    /// Its own, since a coordinator that could choose them would learn the update's size.
-    pub bounds: Bounds,
-    /// The digest of the one challenge, scope and residue that it considers.
-    pub question: Option<Digest>,
-}
-
-/// By round.
-pub(super) type Cases = BTreeMap<u64, Case>;
 
 /// A site's part in inquests since it booted.
 #[derive(Default)]

@@ -2,7 +2,7 @@
 //!
 //! The ledger emits the log as JSON lines and remembers only the right edge of their Merkle tree. A line
 //! without its newline is a leaf, and its `seq` is the leaf's index. Each node keeps the lines in a [`Store`],
-//! and anyone who has the root's public key can [`verify`] an export of them.
+//! and anyone who has the root's public key can [`verify()`] an export of them.
 
 mod line;
 mod store;

@@ -7,10 +7,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::device::{Device, Plain};
 use crate::error::Explain;
-use crate::local::Local;
+use crate::local::{Local, UNFINISHED};
 use crate::{File, Volume};
-
-pub(crate) const UNFINISHED: &str = ".unfinished-";
 
 /// A cheaply cloned handle on a folder of durable files. Names are plain file names, with no `/` and no
 /// leading dot.

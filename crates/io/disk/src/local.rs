@@ -8,9 +8,10 @@ use std::sync::Arc;
 
 use crate::device::{Device, Plain};
 use crate::error::Explain;
-use crate::folder::UNFINISHED;
 use crate::{OpenFile, Volume};
 
+/// How the name of a file begins while it is being written to replace another.
+pub(crate) const UNFINISHED: &str = ".unfinished-";
 const LOCK: &str = ".lock";
 
 #[derive(Debug)]
@@ -125,7 +126,7 @@ fn lock(folder: &Path) -> io::Result<fs::File> {
     }
 }
 
-/// Removes what crashes in [`Disk::write_atomically`] left behind.
+/// Removes what crashes in [`crate::Disk::write_atomically`] left behind.
 fn remove_unfinished(folder: &Path) -> io::Result<()> {
     for entry in fs::read_dir(folder)? {
         let entry = entry?;

@@ -4,6 +4,7 @@
 //! to [`Store::sync`] before each snapshot and to [`Store::rewind`] to that snapshot at the next start. Only
 //! the tree's right edge is kept in memory, and all that is read from disk is checked before it is served.
 
+mod damaged;
 mod files;
 mod index;
 mod read;
@@ -16,9 +17,10 @@ use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
 use wardround_disk::Disk;
 use wardround_protocol::Line;
 
+pub use self::damaged::Damaged;
 use self::files::Files;
 use self::index::{Index, Position};
-pub use self::repair::{Damage, Damaged};
+pub use self::repair::Damage;
 pub use self::rewind::Rewound;
 
 /// The log's lines and hashes on disk, for one writer and any number of readers. Every call may block.

@@ -1,20 +1,24 @@
 //! Phase 3, for a holder: check the whole cohort, on behalf of the members who see only their neighbours.
+//!
+//! The holder's later phases are in [`seal`] and [`release`].
+
+mod release;
+mod seal;
 
 use std::sync::Arc;
 
 use wardround_protocol::{Cohort, Complaint, Confirmation, Context, Holding, Member, Release, SiteMessage};
 use wardround_secagg::{Delivery, Secret, Share};
 
-use super::context::check_member;
-use super::misbehaviour::require;
-use super::peers::distinct;
-use super::release::Endorsed;
-use super::round::{Round, SitOut, Turn};
-use super::seal::CheckedSeal;
-use super::{Effect, Misbehaviour};
+use self::release::Endorsed;
+pub(super) use self::seal::CheckedSeal;
+use crate::misbehaviour::{SitOut, require};
+use crate::peers::{check_member, distinct};
+use crate::round::{Round, Turn};
+use crate::{Effect, Misbehaviour};
 
 /// A cohort of distinct, real sites that all dealt to this committee, with what they dealt to this seat.
-pub(super) struct CheckedCohort {
+pub(crate) struct CheckedCohort {
     context: Context,
     cohort: Arc<Cohort>,
     seat: u32,
@@ -32,7 +36,7 @@ impl Round {
             cohort.members.len() == size && parcels.len() == size && cohort.tree().root() == context.cohort;
         require(matches, Misbehaviour::WrongCohort)?;
         distinct(cohort.members.iter().map(|member| &member.membership))?;
-        cohort.members.iter().try_for_each(|member| check_member(turn, context, member))?;
+        cohort.members.iter().try_for_each(|member| check_member(turn.peers, context, member))?;
         require(cohort.weights() == context.weights, Misbehaviour::WrongWeights)?;
         require(Cohort::arrange(cohort.members.clone()) == **cohort, Misbehaviour::ChosenOrder)?;
         let shares = unpack(turn, &holding, seat)?;

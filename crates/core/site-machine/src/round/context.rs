@@ -1,12 +1,12 @@
-//! The checks on a cohort that members and holders share.
+//! The checks on a round's context that members and holders share.
 
-use wardround_protocol::{Context, MAX_INVITED, Member};
+use wardround_protocol::{Context, MAX_INVITED};
 use wardround_secagg::Ring;
 
-use super::Misbehaviour;
-use super::memory::{Contribution, only};
-use super::misbehaviour::require;
-use super::round::{Round, Turn};
+use crate::Misbehaviour;
+use crate::memory::{Contribution, only};
+use crate::misbehaviour::require;
+use crate::round::{Round, Turn};
 
 impl Round {
     /// Takes `context` as the round's, if it follows from what the site already knows.
@@ -38,16 +38,4 @@ impl Round {
         let is_first = masked_in.is_none_or(|digest| digest == context.digest());
         require(is_first && only(&mut self.context, context), Misbehaviour::SecondContext)
     }
-}
-
-/// Checks that a real site dealt under its own name and key, for this very round, to this very committee.
-pub(super) fn check_member(turn: &mut Turn, context: &Context, member: &Member) -> Result<(), Misbehaviour> {
-    let site = || member.site().clone();
-    let signer = turn.peers.key_of(member.site(), &member.membership)?;
-    let dealing = (member.dealing.verify(&signer).ok())
-        .filter(|dealing| dealing.is_by(&member.membership.body))
-        .filter(|dealing| (dealing.study, dealing.round) == (context.study, context.round))
-        .ok_or_else(|| Misbehaviour::ForgedDealing { site: site() })?;
-    require(dealing.committee == context.committee, Misbehaviour::DealtElsewhere { site: site() })?;
-    require((1..=context.weights.heaviest).contains(&dealing.weight), Misbehaviour::WrongWeights)
 }

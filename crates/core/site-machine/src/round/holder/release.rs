@@ -10,14 +10,14 @@ use wardround_identity::Signed;
 use wardround_protocol::{Endorsement, SiteMessage};
 use wardround_secagg::Secret;
 
-use super::Misbehaviour;
-use super::committee::CheckedCommittee;
-use super::misbehaviour::require;
-use super::round::{Round, SitOut, Turn};
 use super::seal::CheckedSeal;
+use crate::Misbehaviour;
+use crate::misbehaviour::{SitOut, require};
+use crate::round::committee::CheckedCommittee;
+use crate::round::{Round, Turn};
 
 /// The only set that any honest holder will help to unmask. Mask keys and self seeds are released for it alone.
-pub(super) struct Endorsed<'a>(&'a CheckedSeal);
+pub(crate) struct Endorsed<'a>(&'a CheckedSeal);
 
 impl Round {
     pub fn release(

@@ -1,20 +1,24 @@
 //! What a site knows of the open round. All of it can be heard again after a reboot, except the update.
 
+mod committee;
+mod context;
+mod holder;
+mod update;
+
 use std::sync::Arc;
 
-use wardround_protocol::{Context, Endorsement, SiteMessage, Stage};
+use wardround_protocol::{Context, Endorsement, Keys, SiteMessage, Stage};
 
-use super::committee::CheckedCommittee;
-use super::holding::CheckedCohort;
-use super::invitation::Invited;
-use super::memory::Pledges;
-use super::peers::Peers;
-use super::seal::CheckedSeal;
-use super::update::Update;
-use super::{Effect, Identity, Misbehaviour};
+use self::committee::CheckedCommittee;
+use self::holder::{CheckedCohort, CheckedSeal};
+use self::update::Update;
+use crate::invitation::Invited;
+use crate::memory::Pledges;
+use crate::peers::Peers;
+use crate::{Effect, Identity, Misbehaviour};
 
 /// The two roles are independent: a site may play either, or both, and goes on holding after it withdraws.
-pub(super) struct Round {
+pub(crate) struct Round {
     pub invited: Invited,
     pub committee: Option<CheckedCommittee>,
     /// The same for both roles.
@@ -27,20 +31,13 @@ pub(super) struct Round {
 }
 
 /// What a phase may use besides the round.
-pub(super) struct Turn<'a> {
+pub(crate) struct Turn<'a> {
     pub me: &'a Identity,
     pub peers: &'a mut Peers,
     /// Any change is durable before any of `effects` happens.
     pub pledges: &'a mut Pledges,
     pub stage: Stage,
     pub effects: &'a mut Vec<Effect>,
-}
-
-/// Why a site gives up both its roles in a round.
-pub(super) enum SitOut {
-    /// The round holds keys under this site's name, and the site does not have their secrets.
-    KeysLost,
-    Misbehaved(Misbehaviour),
 }
 
 impl Round {
@@ -56,6 +53,19 @@ impl Round {
         }
     }
 
+    /// Answers the invitation. Even once the committee is chosen, keys show the coordinator that a deal is worth waiting for.
+    pub fn announce(&self, turn: &mut Turn) {
+        if turn.stage <= Stage::Deal {
+            let keys = Keys {
+                study: self.invited.study(),
+                round: self.number(),
+                site: turn.me.name.clone(),
+                share_key: turn.pledges.secrets.share_key(),
+            };
+            turn.send(SiteMessage::Keys(turn.me.key.sign(keys)));
+        }
+    }
+
     pub fn number(&self) -> u64 {
         self.invited.invitation().round
     }
@@ -68,11 +78,5 @@ impl Round {
 impl Turn<'_> {
     pub fn send(&mut self, message: SiteMessage) {
         self.effects.push(Effect::Send(message));
-    }
-}
-
-impl From<Misbehaviour> for SitOut {
-    fn from(lie: Misbehaviour) -> Self {
-        Self::Misbehaved(lie)
     }
 }

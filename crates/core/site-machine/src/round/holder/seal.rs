@@ -5,14 +5,14 @@
 use wardround_identity::Signed;
 use wardround_protocol::{Confirm, Confirmation, Member, Seal, SiteMessage, Upload};
 
-use super::Misbehaviour;
-use super::holding::CheckedCohort;
-use super::memory::only;
-use super::misbehaviour::require;
-use super::round::{Round, SitOut, Turn};
+use super::CheckedCohort;
+use crate::Misbehaviour;
+use crate::memory::only;
+use crate::misbehaviour::{SitOut, require};
+use crate::round::{Round, Turn};
 
 /// A set whose sum is safe to reveal, and the only one that this holder has confirmed.
-pub(super) struct CheckedSeal {
+pub(crate) struct CheckedSeal {
     confirmation: Confirmation,
     counted: Vec<bool>,
 }

@@ -6,15 +6,15 @@ use wardround_identity::{Digest, PublicKey};
 use wardround_protocol::{Committee, Deal, Dealing, Holder, SiteMessage, Stage, binding};
 use wardround_secagg::MAX_HOLDERS;
 
-use super::Misbehaviour;
-use super::invitation::Invited;
-use super::memory::only;
-use super::misbehaviour::require;
-use super::peers::{Peers, distinct};
-use super::round::{Round, SitOut, Turn};
+use crate::Misbehaviour;
+use crate::invitation::Invited;
+use crate::memory::only;
+use crate::misbehaviour::{SitOut, require};
+use crate::peers::{Peers, distinct};
+use crate::round::{Round, Turn};
 
 /// A committee of enough distinct, real sites, which all signed their keys for this round.
-pub(super) struct CheckedCommittee {
+pub(crate) struct CheckedCommittee {
     digest: Digest,
     threshold: u32,
     /// Identity keys, by seat.

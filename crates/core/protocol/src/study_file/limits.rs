@@ -6,8 +6,7 @@ use toml::Value;
 use wardround_model::UpdateLimits;
 use wardround_secagg::encoding::ClipNorm;
 
-use crate::StudyFile;
-use crate::study_file::dotted_entries;
+use super::{StudyFile, dotted_entries};
 
 /// A hospital must be able to read them all before it approves.
 const MAX_PATTERNS: usize = 100;

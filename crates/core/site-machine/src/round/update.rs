@@ -7,19 +7,19 @@ use std::mem;
 
 use bytes::Bytes;
 use wardround_model::{Layout, Trained};
-use wardround_protocol::{SiteMessage, Upload, Withdrawal, WithdrawalCause};
+use wardround_protocol::{Placement, SiteMessage, Upload, Withdrawal, WithdrawalCause};
 use wardround_secagg::encoding::Rounding;
 
-use super::mask::rounding_seed;
-use super::memory::Contribution;
-use super::placement::CheckedPlace;
-use super::round::{Round, SitOut, Turn};
-use super::summons::Case;
-use super::{Effect, MaskJob, Masked, Misbehaviour, Outgoing, TrainJob};
+use crate::mask::rounding_seed;
+use crate::memory::{Case, Contribution};
+use crate::misbehaviour::SitOut;
+use crate::placement::CheckedPlace;
+use crate::round::{Round, Turn};
+use crate::{Effect, MaskJob, Masked, Misbehaviour, Outgoing, TrainJob};
 
 /// Training runs while the cohort forms, so the update and its masks may come in either order.
 #[derive(Default)]
-pub(super) struct Update {
+pub(crate) struct Update {
     state: State,
     place: Option<CheckedPlace>,
 }
@@ -49,8 +49,10 @@ impl Round {
         Ok(())
     }
 
-    pub fn placed(&mut self, place: CheckedPlace) {
-        self.update.place = Some(place);
+    pub fn placement(&mut self, turn: &mut Turn, placement: &Placement) -> Result<(), SitOut> {
+        self.adopt(turn, &placement.context)?;
+        self.update.place = Some(CheckedPlace::check(placement, turn.me, turn.peers, turn.pledges)?);
+        Ok(())
     }
 
     pub fn trained(&mut self, turn: &mut Turn, layout: Layout, trained: Trained) -> Result<(), SitOut> {
