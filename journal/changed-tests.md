@@ -49,6 +49,41 @@ It covers the commits after `a74787e`, up to `36ece45`.
 | `36ece45`, the refitted `upload-not-masked` plant | Yes. It removes the only call that masks, as before, and names the same rule. `scripts/planted-bugs upload-not-masked` passed with nothing planted, and caught it by `masks.applied`. |
 | `3cd6f56`, a note on garbage that ignores its moment | Yes. No rule changed. |
 
+## The fourth check
+
+It covers the commits after `875819e`, up to `bef5385`, and the commit "encoding: end every series of repeats, and prove votes exactly" as it stood before it landed.
+Their authors' records are below, from "When the charter took in the settings" to "One deadline for every blocked retry". The check was made by reading, and nothing was run.
+It read the verdicts and assertions, but only parts of the test rigs and of the simulators' fault injection. It could not compare the review's ported tests with their originals, which are not in the repository.
+
+These changes are **not** as strict. None had been mended when this was written.
+
+| Change | The bug that would now pass | The smallest mend |
+|---|---|---|
+| `one_site_that_stays_out_of_every_retry_…` (`ae6716b`) no longer looks at the leader's decision. | A leader that aborts every retry when one site of a fully opened set stays out. The test then invites and seals nine sites by hand, so it does not show that no round is lost. | Assert that the decision is `LeaveOut`, and that round 2 is the one sealed. |
+| The test of seed 2756 no longer reaches an inquest. | A real node or agent that stalls on a wiped site that owes a harmless inquest. The scripted tests run the ledger and the site's state machine only. | Take a seed that reaches `inquest: a silent site was excused`, and assert that it does. |
+| `aborted: BatchLost` left the rare paths of the first 300 seeds. | A real node that waits for ever for a sealed batch that is on no disk. The ledger's tests cover the decision, but they make up what the nodes report. | Add one seed that reaches this abort, and assert that it does. |
+| `a_repeat_that_forged_votes_cause_…` forges ballot 0 in place of ballot 41, the outliers' ballot. This was not recorded. | A repeat that forged outlier votes cause, whose inquest examines other ballots, so that the forger is never named. | Add 16 to the first word of ballot 41, and expect a repeat whose first row is on that ballot. |
+| The field-by-field test lists all three fields of a vote row as harmless. Its reason holds only for empty rows. | A site that answers for other rows than those of the residue that it was given. | Exempt a change only if the row is empty both before and after it. |
+| The flipped-bit tests leave out the ballots altogether. Also, the test of as many liars as may collude now tries class 1 in place of class 0, which was not recorded. | A coordinator that reads a ballot's high bits, which no inquest can prove, or one whose bound falls when a few liars cast no vote. | Flip bit 31 of each ballot word and expect the same verdict. Flip bit 15 and expect garbage. Add liars that only take their votes away. |
+| `bad_input_is_refused` (`d6651b5`) no longer decodes an empty sum. This was not recorded. | `decode` now panics on a sum of the wrong length, as its comment says. A caller that passed one would stop the node, where it used to lose a round. | Return garbage for a wrong length, and put the assertion back. |
+| The review's `two_rounds_on_one_version_…` has its expectation reversed. | The attack itself, which works today. The test records a limit, and checks only that every site warns. | No change to the test can mend it. It needs noise at the sites, or sites that refuse a second upload on one model. |
+
+These are the other verdicts.
+
+| Change | As strict? |
+|---|---|
+| `c321d1e`, the deterministic simulation on the real programs | Yes. Every check is still made, with the same limits, and the checks of the nodes run at least as often. `Agreement`, `Audit`, `Chain`, `FilesKept` and `NoPanic` ask for more. Each earlier planted bug must break the same promises within 1,000 seeds. One weak point is new: a site's accusation is now read from its error log, and no test fails if that line becomes a warning. |
+| The checks of the retry rule, in the deterministic simulation and the checker | Not comparable, since waivers and the deadline replace `allow-retry`. Both believe the list of sites in `retry_deadline_passed`, so only the ledger's tests would catch a leader that exempts too many. The checker also ignores `retry_deadline_restarted`, and should clear its exemptions there. |
+| The deterministic simulation's progress check | Yes, and stricter. No operator helps, no run may end in a wait, and a voided site has 15 s to send again. |
+| Batches that are voided for a site that is left out; the waits in an outage; the removed tests of the stop after eight retries | Not comparable. The behaviour changed on purpose, and the new tests pin it as exactly. |
+| The checker's rules on versions, holders, receipts and stored batches; `sim --random` and `--any` | Yes. The rules on versions are stricter. Earlier seeds keep their faults, and the stall limit for each version is the same. |
+| The simulator's true mean | Yes for flipped bits and for the default limits, which are stricter. Not comparable for clipping, which now follows the charter. |
+| The other tests of the encoding and of inquests, and `values.toml` | Not comparable, since the encoding changed. Three changes were not recorded. The bound under trainers at the limit may be 65 times the usual norm, where it was 50. The norm of the heaviest site counts its elements only. `recalibrating_is_doubted_only_when_it_is_frequent_for_long` was removed. |
+| Two passes of shares; the invitation in the context; approvals; signed restores; revocation by role; anchored rotations | Yes. The tests take the new steps, and assert as much or more. |
+| `887ad19`, planted bugs as fail points | Yes. The ten bugs must break the same ten rules. |
+| `every_attempt.toml` and `planted_bugs.toml` | Yes. Only a comment changed in each, and no other existing scenario changed. The first must now lose no round. |
+| The node that was found by its position, the dashboard's wait, and the simulator's renewals after a rotation | Yes. The tests or the simulator were wrong, and no assertion changed. |
+
 ## Going home
 
 `going_home_does_not_take_an_upload_from_a_healthy_node` failed once in `make test`. The test was wrong: it took the last poll for the long poll, and that may be a probe of the upload's node.
@@ -74,7 +109,7 @@ We did not confirm which condition of `swamped` the first form missed. Recovery 
 
 ## The retry rule without its stop
 
-These changed with [the retry rule](retry-rule.md), and await an independent check.
+These changed with [the retry rule](retry-rule.md).
 
 | Test | Change |
 |---|---|
@@ -88,7 +123,7 @@ These changed with [the retry rule](retry-rule.md), and await an independent che
 
 ## Lost disks, and restarts in the checker
 
-Nobody else has checked these yet. [Losing a disk while a majority is down](lost-disks.md) has the reasons.
+[Losing a disk while a majority is down](lost-disks.md) has the reasons.
 
 | Change | What differs |
 |---|---|
@@ -99,11 +134,9 @@ Nobody else has checked these yet. [Losing a disk while a majority is down](lost
 ## The context names the whole invitation
 
 `Context` lost its field for the model's hash, and gained the invitation's digest. So `it_shows_a_victim_a_different_model` now gives the victim a context with the crafted invitation's digest, and
-`a_context_for_another_model_is_refused` became `a_context_for_another_invitation_is_refused`. Both expect what they did before. This has yet to be checked by someone who did not make the change.
+`a_context_for_another_model_is_refused` became `a_context_for_another_invitation_is_refused`. Both expect what they did before.
 
 ## Revocation by role, and rotation of the cluster key
-
-These have not had an independent check yet.
 
 | Change | Why |
 |---|---|
@@ -112,8 +145,6 @@ These have not had an independent check yet.
 | The simulator's readers and operator | They renew a certificate that is refused as expired. Without that, `scenarios/key_rotation.toml` stalled on its first run. The scenario itself is as it was first written. |
 
 ## Withdrawing instead of cutting, and resting implicated sites
-
-These changes have not had an independent check yet.
 
 | Test | Change |
 |---|---|
@@ -130,7 +161,7 @@ These changes have not had an independent check yet.
 
 ## Stored batches, and when a round is given up
 
-These changed with [storing the batches before the seal](storing-before-the-seal.md) and [the rule for giving up](giving-up.md), and await an independent check.
+These changed with [storing the batches before the seal](storing-before-the-seal.md) and [the rule for giving up](giving-up.md).
 
 | Test | Change |
 |---|---|
@@ -145,7 +176,7 @@ These changed with [storing the batches before the seal](storing-before-the-seal
 ## A node that was found by its position
 
 `only_nodes_in_good_standing_may_use_the_routes_between_nodes` panicked in 24 of 60 runs. It took the leader by its position in a kit's list of nodes, and that list is shorter once a node is revoked.
-It now finds the leader by its id, and expects what it did before. This awaits an independent check.
+It now finds the leader by its id, and expects what it did before.
 
 ## Signed restores, and restores from a backup
 
@@ -158,7 +189,7 @@ It now finds the leader by its id, and expects what it did before. This awaits a
 
 ## Anchored rotations, and other findings of the second review
 
-These changes have not had an independent check yet. [The second review](second-review.md) has the reasons.
+[The second review](second-review.md) has the reasons.
 
 | Test | Change |
 |---|---|
@@ -171,7 +202,7 @@ These changes have not had an independent check yet. [The second review](second-
 | `test_nothing_that_can_be_watched_tells_of_one_sites_update` | It failed once under load, and the test was wrong. The dashboard reads the audit log and the cluster's status separately, and rightly shows "Connecting" until it has the status. The test waited only for the log. It now also waits until the view shows version 2. Its assertions are unchanged. |
 ## Two passes of shares
 
-These changed when [the votes got a pass of their own](votes-first.md). No limit, seed or workload changed. They have yet to be checked by someone else.
+These changed when [the votes got a pass of their own](votes-first.md). No limit, seed or workload changed.
 
 | Change | Why |
 |---|---|
@@ -202,7 +233,7 @@ These changed with the behaviour that they test. [one-promise.md](one-promise.md
 | The field-by-field test | It also records a study that clips to the median, so that the calibration's median is heard. |
 ## The deterministic simulation runs the real programs
 
-These changed when [the models of the node and the agent were deleted](simulating-the-real-node.md). They have yet to be checked by someone else.
+These changed when [the models of the node and the agent were deleted](simulating-the-real-node.md).
 Each seed draws the plan that it drew before, with four additions at its end, but every run is another. The number of seeds, the limits on progress and the list of rare paths are unchanged.
 
 | Change | Why |
@@ -225,7 +256,7 @@ Each seed draws the plan that it drew before, with four additions at its end, bu
 
 `key_rotation.toml` stalled once after its first rotation, and the fault was the simulator's. It renewed the operator's certificate by making one request after the rotation, and that renewal did not happen.
 One node applied the rotation a quarter of a second after the others, so it probably answered that request. The simulator was then refused the audit log for good, never saw round 4 begin, and held all sites back.
-It now renews whenever it is refused. The scenario, its seed and its expectations are unchanged. This has yet to be checked by someone else.
+It now renews whenever it is refused. The scenario, its seed and its expectations are unchanged.
 ## One deadline for every blocked retry
 
 | Test | Change |
