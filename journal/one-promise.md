@@ -76,19 +76,37 @@ The old inquest bounded the norm of all class words together, with a slack of `6
 |---|---|
 | Prove every ballot one-hot | 30,000 range proofs for a ResNet. |
 | Prove one threshold for each tensor, fixed before the round | Exact, but a forger hides between thresholds during an honest rise, and round 1 has none. |
-| Keep each upload's masked votes until the round ends | Exact, but 124 kB for each upload of a ResNet, in the log or beside the batches. |
-| **Log eight random 0/1 sums of every ballot, and prove those of the two most doubtful** | Chosen: 32 bytes for each tensor and upload. Moving other sites' votes passes once in 128 times. The subtlest forgery, which adds a single vote, passes once in 7.5 times. Both were measured over 40,000 challenges. |
+| Log eight random 0/1 sums of every ballot, and prove those of the two most doubtful | Built first, in `d6651b5`: 32 bytes for each tensor and upload, and a lone forger passed once in 128 times. The review below broke it. |
+| **Log the low 16 bits of every pair of classes, and prove the counts that decide a bound** | Chosen: 96 bytes for each tensor and upload, or 31 kB for a ResNet. It is exact, and examines eight ballots. |
 
-An inquest on votes alone needs 3 of the 12 range proofs, and expands no large mask. It must be answered before the next round, so that a forger never gets to use the bound that it lifted.
+An inquest on votes alone needs 3 of the 12 range proofs, and expands no large mask. It must be answered before the next round, so that a forger never gets to use the bound that it lifted itself.
 
 ## Smaller decisions
 
 - **Check words.** 128 words make each of 128 lanes of an upload add up to zero, so a corrupted word shows whatever the bounds. The inquest proves them exactly. The simulator's excuse for a flipped bit in round 1 is gone.
 - **No allowance for a site that understates its size.** The old check on the sum allowed one heavy site to be at the bound without saying so, and a second rule (`swamped`) caught what that let through. Both are gone. Such a lie now fails the round once, and guarded rounds repair it.
 - **The median is the previous version's.** This round's median is known only after the uploads. So a tenfold rise is clipped for one round, and round 1 is run twice. Sending directions alone in round 1 would avoid that, but it scales small updates up, which is not clipping.
-- **Densities are not trusted for learning.** No inquest proves them, and a site that forged a low one could have made every other round too coarse.
+- **Sites no longer report how sparse they are.** No inquest could prove it. The low limbs give enough room to take every tensor for dense.
+
+## What an independent review found
+
+It attacked commit `d6651b5` with working exploits. Its 600 random honest studies found no wrong step. Its cases are in `secagg/tests/encoding/endless.rs` and `dst/tests/inquest/cheats.rs`.
+
+| Finding | Measured | What was done |
+|---|---|---|
+| Colluding neighbours pooled their random rows, and forged one vote more than they had. | Eight of 30 sites repeated 15 rounds in a row, unnamed. | Rows are now counts above a threshold, which pooling cannot change. |
+| A fixed bound with a second outlier was repeated with the same calibration. | 200 repeats and no version, with honest sites alone. | A round is repeated only with a wider bound or a finer scale. The extra clipping is a stated exception. |
+| Two outliers in alternate tensors widened one tensor for each repeat, and saving forgot it. | 39 repeats for every version. | One repeat widens all but one, and they stay wide while they are needed. |
+| A forger walked the median down, or held a bound up. | Steps 19,844 times too small; a bound 512 times too wide. | Falls are measured from the median at the last inquest. Holding a bound by forging the median too remains, until a spot check. |
+| A forged density hid a coarse step. | An error of 24%. | Densities are gone. |
+| A conviction leaves the lifted bound for one round. | No bound in that round. | Not mended; the documents say so. |
+| The calibration's featherweight lets a liar name the votes of a site with an unusual weight. | All six classes of one site. | Not mended, since a liar can get them from two attempts anyway; the threat model says so. |
+| A clipped outlier is most of the saved step. | A cosine of 0.9999. | Not mended; the threat model says so. |
+| Updates below 1e-10 of the limit are coarse where no bound may narrow, and the median is read from a histogram. | 1.6% at 1e-11 with a limit of 4; 12% from the true median. | The promise now states both. |
 
 ## Wrong guesses
 
+- **That a lone forger's chances were the whole story.** The inquest already knew that neighbours can pool their bounds, and we forgot it for the new rows.
+- **That holding a bound could not stall anything.** We argued that repeats end, and did not check that each one changes something.
 - **That this round's mean predicts the next one's.** Where updates have nothing in common, most of the mean is the heaviest site's. A tenfold fall in a round that missed that site was repeated. The estimate now leaves the heaviest site out.
 - **That the opened mean could stop forged votes from lowering a bound.** On paper, a heavy site could then hold the bound up for ever by sending large values. A large fall opens an inquest instead.

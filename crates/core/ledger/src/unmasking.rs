@@ -134,8 +134,8 @@ impl Unmasking {
         match encoding.review_votes(votes, self.counted, self.charter.colluders) {
             Review::Open(held) => Decision::Open(held),
             Review::Repeat(repeat) => self.repeat(repeat, Pass::Votes, encoding),
-            Review::Malformed(ballots) => {
-                self.investigate(Scope { ballots, update: false }, Pass::Votes, encoding)
+            Review::Malformed(votes) => {
+                self.investigate(Scope { votes, update: false }, Pass::Votes, encoding)
             }
         }
     }
@@ -146,14 +146,14 @@ impl Unmasking {
         match encoding.decode(sum, self.counted, self.charter.colluders) {
             Verdict::Good(mean) => self.next_version(mean, &encoding, base, state),
             Verdict::Repeat(repeat) => Err(self.repeat(repeat, Pass::Updates, &encoding)),
-            Verdict::Garbage(ballots) => {
-                Err(self.investigate(Scope { ballots, update: true }, Pass::Updates, &encoding))
+            Verdict::Garbage(votes) => {
+                Err(self.investigate(Scope { votes, update: true }, Pass::Updates, &encoding))
             }
         }
     }
 
-    fn repeat(&self, Repeat { next, ballots }: Repeat, after: Pass, encoding: &Encoding) -> Decision {
-        match self.inquiry(InquestCause::SizeChange, Scope { ballots, update: false }, after, encoding) {
+    fn repeat(&self, Repeat { next, rows: votes }: Repeat, after: Pass, encoding: &Encoding) -> Decision {
+        match self.inquiry(InquestCause::SizeChange, Scope { votes, update: false }, after, encoding) {
             Ok(inquiry) => Decision::Recalibrate(next, inquiry),
             Err(failure) => failure,
         }
@@ -174,7 +174,7 @@ impl Unmasking {
             _ if self.spot_check => InquestCause::SpotCheck,
             _ => return Ok(None),
         };
-        let scope = Scope { ballots: mean.ballots, update: mean.is_repaired || self.spot_check };
+        let scope = Scope { votes: mean.rows, update: mean.is_repaired || self.spot_check };
         self.inquiry(cause, scope, Pass::Updates, encoding).map(Some)
     }
 

@@ -6,7 +6,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use wardround_secagg::encoding::{Calibration, ClipNorm, Encoding, Extent, Rounding, Weights};
-use wardround_secagg::inquest::{Ballots, Challenge, Claim, Edge, Projector, Scope, Smallness};
+use wardround_secagg::inquest::{Challenge, Claim, Edge, Projector, Scope, Smallness};
 use wardround_secagg::{End, Secrets};
 
 const CONTEXT: [u8; 32] = [1; 32];
@@ -36,7 +36,7 @@ fn main() {
     let cancel = masks_with(absent).negated();
     for update in [true, false] {
         println!("an inquest on {}:", if update { "votes and updates" } else { "votes alone" });
-        let probe = projector.probe(Scope { ballots: Ballots([0, 1]), update });
+        let probe = projector.probe(Scope { votes: Default::default(), update });
         let residue = timed("leader and site: one residue", || probe.residue(&upload, &cancel));
         let edge = |&(place, key)| own.edge(&CONTEXT, &probe, 0, End { place, key }).unwrap();
         let edges: Vec<_> = timed("site: project its edges", || counted.iter().map(edge).collect());

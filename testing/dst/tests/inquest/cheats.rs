@@ -149,6 +149,19 @@ fn a_site_that_forges_votes_to_lift_a_bound_is_shut_out_before_the_next_round_an
     }
 }
 
+/// With random rows in place of counts, eight such sites repeated 15 rounds in a row and were never named.
+#[test]
+fn colluders_who_pool_their_vote_rows_cannot_forge_one_vote_more_than_they_have() {
+    for garbage in [Garbage::SpreadHighVotes, Garbage::SpreadNegativeVotes] {
+        let mut alliance = Alliance::new(30, "invite = 30\nquorum = 20\ncolluders = 8\nspot_check_rate = 0");
+        alliance.save(1);
+        alliance.plot = Plot::new(0..8, garbage, Defence::PoolVotes);
+        (alliance.plot.together, alliance.plot.trusts_honest_proofs) = (true, true);
+        alliance.save(1);
+        assert_eq!((alliance.rounds_lost(), alliance.convicted().len()), (1, 1), "{garbage:?}");
+    }
+}
+
 #[test]
 fn a_boost_that_the_sum_hides_is_caught_by_a_spot_check_and_costs_no_round() {
     let mut alliance = Alliance::new(20, "invite = 20\nquorum = 19\nspot_check_rate = 0");

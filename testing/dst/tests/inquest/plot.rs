@@ -34,6 +34,10 @@ pub enum Garbage {
     NegativeVotes,
     /// Moves five votes up by nine classes, so that more sites than may collude seem to have grown.
     LiftedVotes,
+    /// Each votes for a class above the bound, and the first moves one more vote there.
+    SpreadHighVotes,
+    /// The same, but the one more vote comes from a word that has none, so the ballot is malformed.
+    SpreadNegativeVotes,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -48,6 +52,8 @@ pub enum Defence {
     FalseEdge,
     /// Shares it out among hostile neighbours, who sign the same false edges.
     Pool,
+    /// Hostile neighbours move their vote rows along their edges, so that as many as can be have one vote or none in every row.
+    PoolVotes,
 }
 
 #[derive(Default)]
@@ -93,6 +99,9 @@ impl Plot {
                 self.hostile.iter().copied().filter(can_act).take(if self.together { usize::MAX } else { 1 });
             self.spoilers.extend(&*self.attackers.entry(round.number()).or_insert(able.collect()));
         }
+        if self.defence == Defence::PoolVotes {
+            return self.pool_votes(ledger, hospitals, model);
+        }
         for site in self.spoilers.clone() {
             let docket = hospitals[site].news(ledger).and_then(|news| news.docket).unwrap_or_default();
             for summons in docket.summonses {
@@ -131,6 +140,15 @@ impl Plot {
                 [(1, -1), (2, 1)].into_iter().for_each(|(class, by)| add(votes.start + class, by))
             }
             Garbage::LiftedVotes => [(0, -5), (9, 5)].into_iter().for_each(|(up, by)| add(own_vote + up, by)),
+            Garbage::SpreadHighVotes | Garbage::SpreadNegativeVotes => {
+                let rank = self.hostile.range(..site).count();
+                add(own_vote, -1);
+                add(own_vote + 18 + rank / 4, 1);
+                if rank == 0 {
+                    add(if garbage == Garbage::SpreadHighVotes { own_vote } else { votes.start + 4 }, -1);
+                    add(own_vote + 19, 1);
+                }
+            }
         }
         if garbage == Garbage::AdmittedBoost {
             votes.for_each(|index| add(index, at_bound[index] as i32 - honest[index] as i32));
@@ -174,6 +192,45 @@ impl Plot {
         Some(Testimony::Answer(Box::new(hospital.me.key.sign(answer))))
     }
 
+    /// Plans the newest inquest along a spanning tree of the hostile sites that neighbour each other.
+    fn pool_votes(&mut self, ledger: &Ledger, hospitals: &[Hospital], model: &Model) {
+        let summons = |site: usize| {
+            let news = ledger.news(&hospitals[site].me.name, Default::default())?;
+            news.docket?.summonses.pop().map(|summons| (site, summons))
+        };
+        let summonses: Vec<_> = self.hostile.iter().copied().filter_map(summons).collect();
+        let Some((_, first)) = summonses.first() else { return };
+        let round = first.placement.context.round;
+        if !self.planned.insert((round, 0)) {
+            return;
+        }
+        let cases: Vec<_> =
+            summonses.iter().map(|(site, summons)| Case::new(&hospitals[*site], summons, model)).collect();
+        let (mut tree, mut next) = (vec![(0, 0)], 0);
+        while let Some(&(parent, _)) = tree.get(next) {
+            for (child, case) in cases.iter().enumerate() {
+                let is_neighbour = case.neighbours.iter().any(|other| other.place == cases[parent].own.place);
+                if is_neighbour && tree.iter().all(|&(seen, _)| seen != child) {
+                    tree.push((child, parent));
+                }
+            }
+            next += 1;
+        }
+        let mut rows: Vec<_> =
+            cases.iter().map(|case| hidden(case.own, &case.claim, &case.neighbours, &case.edges)).collect();
+        let total = tree.iter().fold(Projection::default(), |total, &(site, _)| total + rows[site]);
+        for (rank, &(child, parent)) in tree.iter().enumerate().skip(1).rev() {
+            let excess = rows[child]
+                - Projection::from_fn(|row| {
+                    u32::from(total.rows()[row].cast_signed() >> 16 > rank as i32) << 16
+                });
+            rows[parent] = rows[parent] + excess;
+            let (from, to) = (cases[child].own.place, cases[parent].own.place);
+            let shift = if from < to { excess } else { Projection::default() - excess };
+            self.shifts.extend([((round, from, to), shift), ((round, to, from), shift)]);
+        }
+    }
+
     fn attacks(&self, site: usize, round: u64) -> bool {
         self.attackers.get(&round).is_some_and(|attackers| attackers.contains(&site))
     }
@@ -183,7 +240,7 @@ impl Plot {
         let number = |placed: &Placed| {
             hospitals.iter().position(|site| site.me.name == *placed.member.site()).unwrap()
         };
-        // A vote row that is in range must stay as it is, since zero is not in the range of all.
+        // A true vote stays where it is, since a neighbour's row has no room for it.
         let (rows, ranges) = (hidden(*own, claim, neighbours, edges), claim.ranges());
         let is_sound_vote = |row: usize| row < 16 && ranges[row].contains(&rows.rows()[row].cast_signed());
         let excess = Projection::from_fn(|row| if is_sound_vote(row) { 0 } else { rows.rows()[row] });

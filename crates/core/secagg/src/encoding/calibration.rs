@@ -31,9 +31,20 @@ pub(super) struct Learned {
     /// An accurate mean needs `half_octaves(fineness)` steps between zero and the signed limit. `None` until the
     /// tensor's size has been seen.
     pub fineness: Option<u8>,
-    /// The size class that the study takes on trust. Votes for a far different one open an inquest.
-    pub trusted: Class,
+    pub trust: Trust,
+    /// The bound was widened because too many sites were outliers, and stays so while they need it.
+    pub is_crowded: bool,
     pub hold: Hold,
+}
+
+/// What a study takes on trust about one ballot. Votes that are far from it open an inquest, because forged ones could
+/// lift a bound for poison, or lower it until honest sites are clipped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Trust {
+    /// Rises are measured from this class. It follows the votes slowly downwards, and never upwards.
+    pub size: Class,
+    /// Falls are measured from this one, which was the median site's class at the last inquest.
+    pub median: Class,
 }
 
 /// How a tensor's bound may change before the next version is saved.
@@ -66,8 +77,7 @@ pub(super) struct Median {
     pub class: Class,
     /// How far the median lies from that class's lower edge to its upper one, in 255ths.
     pub position: u8,
-    /// As [`Learned::trusted`].
-    pub trusted: Class,
+    pub trust: Trust,
 }
 
 /// A size class, which is a bucket of a histogram. Class 0 holds what is all zero. The others are half an octave
@@ -121,7 +131,27 @@ impl Clipping {
 }
 
 impl Learned {
-    const UNKNOWN: Self = Self { bound: TOP_CLASS, fineness: None, trusted: TOP_CLASS, hold: Hold::Free };
+    const UNKNOWN: Self = Self {
+        bound: TOP_CLASS,
+        fineness: None,
+        trust: Trust { size: TOP_CLASS, median: 0 },
+        is_crowded: false,
+        hold: Hold::Free,
+    };
+}
+
+impl Trust {
+    /// How far the votes are from this, if that is at least `large_rise` or `large_fall` classes.
+    pub fn large_change(self, voted: Self, large_rise: Class, large_fall: Class) -> Option<Class> {
+        let rise = Some(voted.size.saturating_sub(self.size)).filter(|&rise| rise >= large_rise);
+        rise.or(Some(self.median.saturating_sub(voted.median)).filter(|&fall| fall >= large_fall))
+    }
+
+    /// What is trusted after votes that opened no inquest. It stays a little above them, so that a size which merely
+    /// swings opens none later.
+    pub fn following(self, voted: Self) -> Self {
+        Self { size: if voted.size + 2 < self.size { self.size - 1 } else { self.size }, ..self }
+    }
 }
 
 impl Median {

@@ -12,7 +12,7 @@ use super::learn::Evidence;
 use super::repair::repair;
 use super::review::Count;
 use super::{Calibration, Encoding, Repeat, Weights};
-use crate::inquest::{Ballots, Bounds};
+use crate::inquest::{Bounds, VoteRows};
 
 /// What the sum of a round's uploads amounts to.
 #[derive(Clone, Debug, PartialEq)]
@@ -22,7 +22,7 @@ pub enum Verdict {
     /// attempt is finer, and clips as this one did.
     Repeat(Repeat),
     /// Sites that follow the protocol cannot have made this sum. Abort the round, and hold an inquest.
-    Garbage(Ballots),
+    Garbage(VoteRows),
 }
 
 /// A step that can be saved.
@@ -40,8 +40,8 @@ pub struct Mean {
     pub is_repaired: bool,
     /// The votes moved a bound far. Hold an inquest on them.
     pub has_large_change: bool,
-    /// The ballots that any inquest on this round should examine.
-    pub ballots: Ballots,
+    /// The votes that any inquest on this round should examine.
+    pub rows: VoteRows,
 }
 
 /// Words that one thread takes at a time. It is fixed, so that sums of floats keep their order.
@@ -64,14 +64,14 @@ impl Encoding {
         let votes = sum.split_off(self.vote_words().start);
         let count = match self.count(&votes, counted, colluders) {
             Ok(count) => count,
-            Err(ballots) => return Verdict::Garbage(ballots),
+            Err(rows) => return Verdict::Garbage(rows),
         };
-        let ballots = count.doubtful_ballots(&[]);
+        let rows = count.doubtful_rows(&[]);
         let mean_norms: Vec<_> =
             count.tensors.par_iter().map(|tensor| sound_mean_norm(tensor, &sum)).collect();
         let is_repaired = mean_norms.contains(&None);
         if !self.check_words_hold(&sum) || is_repaired && !self.can_repair(&sum, counted) {
-            return Verdict::Garbage(ballots);
+            return Verdict::Garbage(rows);
         }
         if let Some(repeat) = finer_repeat(&count, &mean_norms).filter(|_| !is_repaired) {
             return Verdict::Repeat(repeat);
@@ -82,10 +82,10 @@ impl Encoding {
         Verdict::Good(Mean {
             extra: sum[self.extra_range()].to_vec(),
             next: count.after_saving(&mean_norms),
-            clipped_sites: count.votes.outliers,
+            clipped_sites: count.outliers(),
             is_repaired,
             has_large_change: count.has_large_change(),
-            ballots,
+            rows,
             values: self.mean(sum, counted),
         })
     }
@@ -131,14 +131,13 @@ fn finer_repeat(count: &Count, mean_norms: &[Option<f64>]) -> Option<Repeat> {
     let (mut next, mut causes) = (count.after_opening(), Vec::new());
     for (index, (tensor, learned)) in count.tensors.iter().zip(&mut next.tensors).enumerate() {
         let norm = mean_norms[index]?;
-        let mut finer = *learned;
-        finer.fineness = tensor.suitable(Some(norm)).fineness;
-        if tensor.is_too_coarse(norm, finer) {
-            *learned = finer;
+        // Every tensor gets its room back, or one that barely sufficed could spoil the next attempt.
+        learned.fineness = learned.fineness.max(tensor.suitable(Some(norm)).fineness);
+        if tensor.is_too_coarse(norm, *learned) {
             causes.push(index);
         }
     }
-    (!causes.is_empty()).then(|| Repeat { next, ballots: count.doubtful_ballots(&causes) })
+    (!causes.is_empty()).then(|| Repeat { next, rows: count.doubtful_rows(&causes) })
 }
 
 /// A low estimate of the norm that a tensor's mean would have without rounding. `None` if honest sites cannot have

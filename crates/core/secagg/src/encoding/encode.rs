@@ -125,7 +125,7 @@ impl Encoding {
                 factor *= slot.classes().edge(learned.bound) / size;
             }
             factors.push(factor);
-            classes.push((class, survey.nonzero as f64 / slot.len().max(1) as f64));
+            classes.push(class);
         }
         let is_outlier = !clipped.outliers.is_empty();
         (factors, Vote { tensors: classes, whole: self.whole.of(whole_norm), is_outlier }, clipped)
@@ -152,18 +152,16 @@ struct Survey {
     norm: f64,
     /// The largest magnitude. It is not finite if any element is not.
     largest: f32,
-    nonzero: usize,
     squares: [f64; LANES],
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
 fn survey(floats: &[u32]) -> Survey {
-    let (mut squares, mut largest, mut nonzero) = ([0.0; LANES], 0, 0);
+    let (mut squares, mut largest) = ([0.0; LANES], 0);
     for block in floats.chunks(512 * LANES) {
         // Without their signs, floats order as integers do, with NaN above infinity.
         let magnitudes = block.iter().map(|bits| bits.cast_signed() & i32::MAX);
-        largest = magnitudes.clone().fold(largest, i32::max);
-        nonzero += magnitudes.map(|magnitude| u32::from(magnitude != 0)).sum::<u32>() as usize;
+        largest = magnitudes.fold(largest, i32::max);
         let mut add = |row: &[u32]| {
             squares.iter_mut().zip(row).for_each(|(sum, &bits)| *sum += value(bits) * value(bits))
         };
@@ -172,7 +170,7 @@ fn survey(floats: &[u32]) -> Survey {
         add(rest);
     }
     let norm = squares.iter().sum::<f64>().sqrt();
-    Survey { norm, largest: f32::from_bits(largest.cast_unsigned()), nonzero, squares }
+    Survey { norm, largest: f32::from_bits(largest.cast_unsigned()), squares }
 }
 
 /// A random word for each element. Added before rounding, they make it unbiased, so even equal updates have errors

@@ -1,6 +1,6 @@
 //! Learning from a round: what the votes say about one tensor, and the calibration that would suit it.
 
-use super::calibration::{Class, Hold, Learned, TOP_CLASS, half_octaves};
+use super::calibration::{Class, Hold, Learned, TOP_CLASS, Trust, half_octaves};
 use super::grid::{Grid, Setting};
 use super::votes::Histogram;
 use super::{ClipNorm, Weights};
@@ -12,17 +12,15 @@ const TOLERATED_ERROR: f64 = 9.5e-4;
 const OUTLIER_GAP: Class = 4;
 
 /// A site that is no outlier can rise by this many classes, which is sixteen times, without being clipped.
-const LEAST_ROOM_TO_RISE: Class = 8;
+pub(super) const LEAST_ROOM_TO_RISE: Class = 8;
 
 /// Votes this many classes above the trusted one, which is eight times, open an inquest.
-const LARGE_RISE: Class = 6;
+pub(super) const LARGE_RISE: Class = 6;
 
 /// What a round's votes show about one tensor.
 pub(super) struct Evidence<'a> {
     pub grid: &'a Grid,
-    pub sizes: Histogram<'a>,
-    /// As [`Votes::sites_per_element`](super::votes::Votes::sites_per_element).
-    pub sites_per_element: f64,
+    pub sizes: Histogram,
     /// The norm of an ordinary site's whole update, if any moved at all.
     pub whole_norm: Option<f64>,
     pub counted: Weights,
@@ -63,7 +61,7 @@ impl Evidence<'_> {
 
     /// A high estimate of the norm of the rounding errors in the mean.
     pub fn noise(&self) -> f64 {
-        self.noise_in_steps(self.sites_per_element) / self.steps_per_unit()
+        self.noise_in_steps() / self.steps_per_unit()
     }
 
     /// Steps of the sum for each unit of the counted sites' mean.
@@ -71,13 +69,13 @@ impl Evidence<'_> {
         self.grid.scale * self.setting.cohort.share(self.counted.total)
     }
 
-    /// How far the rest is from the trusted class, if that is far enough for an inquest. Forged votes could lift the
-    /// bound for poison, or lower it until honest sites are clipped.
+    /// How far the votes are from what is trusted, if that is far enough for an inquest.
     pub fn large_change(&self) -> Option<Class> {
-        let Learned { trusted, fineness, .. } = self.grid.learned;
+        let Learned { trust, fineness, .. } = self.grid.learned;
         // The norms of a few elements swing widely by themselves.
         let rise = if self.grid.slot.len() < 8 { 2 * LARGE_RISE } else { LARGE_RISE };
-        large_change(trusted, self.rest(), rise, self.room_to_rise())
+        trust
+            .large_change(self.voted(), rise, self.room_to_rise())
             .filter(|_| fineness.is_some() && self.rest() > 0)
     }
 
@@ -91,14 +89,26 @@ impl Evidence<'_> {
         // The few sites that alone move a tensor may be hostile, so it counts as no larger than a whole update.
         let whole = self.whole_norm.filter(|_| self.grid.slot.is_real);
         let whole = whole.map_or(TOP_CLASS, |norm| self.grid.slot.classes().of(norm));
-        let (bound, trusted) = match (rest, largest) {
-            (0, 0) => (whole + self.room_to_rise(), whole),
-            (0, _) => (largest.min(whole) + self.room_to_rise(), whole),
-            _ if previous.fineness.is_none() || self.large_change().is_some() => (self.bound(), rest),
-            _ => (self.bound(), follow_down(previous.trusted, rest)),
+        let (bound, trust) = match (rest, largest) {
+            (0, 0) => (whole + self.room_to_rise(), Trust { size: whole, median: 0 }),
+            (0, _) => (largest.min(whole) + self.room_to_rise(), Trust { size: whole, median: 0 }),
+            _ if previous.fineness.is_none() || self.large_change().is_some() => (self.bound(), self.voted()),
+            _ => (self.bound(), previous.trust.following(self.voted())),
         };
-        let fineness = if largest == 0 { 0 } else { self.fineness(mean_norm) };
-        Learned { bound: bound.min(TOP_CLASS), fineness: Some(fineness), trusted, hold: Hold::Free }
+        let is_crowded = previous.is_crowded && largest > bound;
+        let for_outliers = if is_crowded { previous.bound.min(largest + LEAST_ROOM_TO_RISE) } else { 0 };
+        let fineness = Some(if largest == 0 { 0 } else { self.fineness(mean_norm) });
+        Learned {
+            bound: bound.max(for_outliers).min(TOP_CLASS),
+            fineness,
+            trust,
+            is_crowded,
+            hold: Hold::Free,
+        }
+    }
+
+    fn voted(&self) -> Trust {
+        Trust { size: self.rest(), median: self.sizes.median_of_movers() }
     }
 
     fn bound(&self) -> Class {
@@ -123,13 +133,12 @@ impl Evidence<'_> {
         }
     }
 
-    /// The least fineness at which a round like this one would be accurate. It takes every site that moved the
-    /// tensor to have moved all of it, since densities can be forged.
+    /// The least fineness at which a round like this one would be accurate.
     fn fineness(&self, mean_norm: Option<f64>) -> u8 {
         let cohort = self.setting.cohort;
         // The next grid allows for its own cohort's heaviest site, so leave out what this one's would explain.
         let share = (cohort.share(self.counted.total) / cohort.dependable_share()).min(1.0);
-        let noise = self.noise_in_steps(self.sizes.above(0).into());
+        let noise = self.noise_in_steps();
         let steps = noise * self.grid.slot.limit / (TOLERATED_ERROR * share * self.expected_mean(mean_norm));
         (0..u8::MAX).find(|&fineness| half_octaves(fineness.into()) >= steps).unwrap_or(u8::MAX)
     }
@@ -153,27 +162,12 @@ impl Evidence<'_> {
     }
 
     /// Unbiased rounding has a variance of at most 1/4, and few elements may stray several deviations from that.
-    fn noise_in_steps(&self, sites_per_element: f64) -> f64 {
-        (sites_per_element / 4.0).sqrt() * (self.grid.slot.root() + 3.0)
+    /// Every site that moved the tensor is taken to have moved all of it.
+    fn noise_in_steps(&self) -> f64 {
+        (f64::from(self.sizes.above(0)) / 4.0).sqrt() * (self.grid.slot.root() + 3.0)
     }
 
     fn edge(&self, class: Class) -> f64 {
         self.grid.slot.classes().edge(class)
     }
-}
-
-/// As [`Evidence::large_change`], for the median of the whole updates.
-pub(super) fn large_change_of_median(trusted: Class, median: Class) -> Option<Class> {
-    large_change(trusted, median, LARGE_RISE, 2 * LARGE_RISE)
-}
-
-fn large_change(trusted: Class, voted: Class, large_rise: Class, large_fall: Class) -> Option<Class> {
-    Some(voted.abs_diff(trusted))
-        .filter(|&change| change >= if voted > trusted { large_rise } else { large_fall })
-}
-
-/// The next trusted class. It rises only with an inquest, so forged votes cannot creep upwards. It falls slowly, and
-/// stays a little above the votes, so that a size which merely swings opens none.
-pub(super) fn follow_down(trusted: Class, voted: Class) -> Class {
-    if voted + 2 < trusted { trusted - 1 } else { trusted }
 }

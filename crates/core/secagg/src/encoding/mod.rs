@@ -32,7 +32,7 @@ pub use review::{Repeat, Review};
 pub use weights::Weights;
 
 pub(crate) use checks::{CHECK_WORDS, Lanes, add_to_lanes};
-pub(crate) use votes::BALLOT_WORDS;
+pub(crate) use votes::{BALLOT_WORDS, CELLS};
 
 use crate::inquest::{Bounds, Shape};
 use calibration::{Classes, TOP_CLASS};

@@ -1,16 +1,16 @@
 //! The coordinator's first step: decide from the votes alone whether the updates may be opened.
 //!
-//! A round is repeated only if the votes of many sites call for it. The number of repeats needs no limit of its own.
-//! Each opens an inquest on the votes that caused it, which shuts out a site that forged them. And within one version
-//! a bound that has widened never narrows again, so honest sites cannot make the calibration swing.
+//! A round is repeated only if the votes of many sites call for it, and only with a wider bound or a finer scale.
+//! Within one version a bound that has widened never narrows again, so the repeats come to an end. Each opens an
+//! inquest on the votes that caused it, which shuts out a site that forged them.
 
 use std::cmp::Reverse;
 
-use super::calibration::{Class, Hold, Learned, Median, TOP_CLASS};
-use super::learn::{Evidence, follow_down, large_change_of_median};
-use super::votes::{self, Votes};
+use super::calibration::{Class, Hold, Learned, Median, TOP_CLASS, Trust};
+use super::learn::{Evidence, LARGE_RISE, LEAST_ROOM_TO_RISE};
+use super::votes::{self, Votes, rows_around};
 use super::{Calibration, ClipNorm, Encoding, Weights};
-use crate::inquest::Ballots;
+use crate::inquest::VoteRows;
 
 /// What the sum of a round's votes amounts to.
 #[derive(Clone, Debug, PartialEq)]
@@ -19,7 +19,7 @@ pub enum Review {
     Open(Calibration),
     Repeat(Repeat),
     /// Honest sites cannot have cast these ballots. Abort the round, and hold an inquest on them.
-    Malformed(Ballots),
+    Malformed(VoteRows),
 }
 
 /// The calibration did not suit the updates. Abort the round, and hold an inquest on the ballots that say so.
@@ -27,13 +27,13 @@ pub enum Review {
 pub struct Repeat {
     /// For the next attempt.
     pub next: Calibration,
-    pub ballots: Ballots,
+    pub rows: VoteRows,
 }
 
 /// A round's votes, with what they show about each tensor.
 pub(super) struct Count<'a> {
     encoding: &'a Encoding,
-    pub votes: Votes<'a>,
+    pub votes: Votes,
     pub tensors: Vec<Evidence<'a>>,
     counted: Weights,
     tolerated: u32,
@@ -47,7 +47,7 @@ impl Encoding {
     pub fn review_votes(&self, votes: &[u32], counted: Weights, colluders: u32) -> Review {
         match self.count(votes, counted, colluders) {
             Ok(count) => count.review(),
-            Err(ballots) => Review::Malformed(ballots),
+            Err(rows) => Review::Malformed(rows),
         }
     }
 
@@ -56,16 +56,15 @@ impl Encoding {
         words: &'a [u32],
         counted: Weights,
         colluders: u32,
-    ) -> Result<Count<'a>, Ballots> {
+    ) -> Result<Count<'a>, VoteRows> {
         assert!(words.len() == votes::words(self.grids.len()) && counted.sites > 0);
-        let votes = Votes::read(words, self.grids.len(), counted.sites).map_err(Ballots::first_of)?;
+        let votes = Votes::read(words, counted.sites).map_err(VoteRows::first_of)?;
         let tolerated = self.clip_norm.outliers(colluders);
         let whole_norm =
-            Some(self.whole.edge(votes.whole.largest_without(tolerated))).filter(|&norm| norm > 0.0);
+            Some(self.whole.edge(votes.whole().largest_without(tolerated))).filter(|&norm| norm > 0.0);
         let evidence = |(index, grid)| Evidence {
             grid,
-            sizes: votes.tensors[index],
-            sites_per_element: votes.sites_per_element(index),
+            sizes: votes.histograms[index],
             whole_norm,
             counted,
             setting: self.setting,
@@ -104,9 +103,15 @@ impl Count<'_> {
         self.change_of_median().is_some() || self.tensors.iter().any(|tensor| tensor.large_change().is_some())
     }
 
-    /// The ballots that an inquest should examine: those in `causes` first, then those that changed most, and then those
-    /// in which the largest sites stand furthest above the median one, as forged votes do.
-    pub fn doubtful_ballots(&self, causes: &[usize]) -> Ballots {
+    /// How many sites were clipped as outliers. A site that falsely says so counts only as far as the tensors bear it out.
+    pub fn outliers(&self) -> u32 {
+        let claimed = self.votes.histograms[self.votes.outlier_ballot()].above(0);
+        claimed.min(self.tensors.iter().map(Evidence::clipped).sum())
+    }
+
+    /// The votes that an inquest should examine. Their ballots are those in `causes` first, then those that changed
+    /// most, and then those in which the largest sites stand furthest above the median one, as forged votes do.
+    pub fn doubtful_rows(&self, causes: &[usize]) -> VoteRows {
         let of_tensor = |tensor: &Evidence| {
             (tensor.large_change(), tensor.rest().saturating_sub(tensor.sizes.median_of_movers()))
         };
@@ -115,7 +120,11 @@ impl Count<'_> {
         let doubts: Vec<_> = self.tensors.iter().map(of_tensor).chain([of_whole, (None, 0)]).collect();
         let mut ballots: Vec<usize> = (0..doubts.len()).collect();
         ballots.sort_by_key(|ballot| Reverse((causes.contains(ballot), doubts[*ballot])));
-        Ballots::first_of(ballots)
+        let decisive_class = |ballot: usize| match self.median() {
+            Some(median) if ballot == self.votes.whole_ballot() => median.class,
+            _ => self.votes.histograms[ballot].largest_without(self.tolerated),
+        };
+        VoteRows::first_of(ballots.into_iter().flat_map(|ballot| rows_around(ballot, decisive_class(ballot))))
     }
 
     fn review(&self) -> Review {
@@ -124,13 +133,14 @@ impl Count<'_> {
         let mut tensors = Vec::new();
         for (index, tensor) in self.tensors.iter().enumerate() {
             let next = for_another_attempt(tensor);
-            if tensor.is_too_tight() || tensor.is_too_coarse(tensor.greatest_likely_mean_norm(), next) {
+            let must_widen = tensor.is_too_tight() && next.bound > tensor.grid.learned.bound;
+            if must_widen || tensor.is_too_coarse(tensor.greatest_likely_mean_norm(), next) {
                 causes.push(index);
             }
             tensors.push(next);
         }
-        if causes.is_empty() && self.votes.outliers > self.tolerated {
-            self.make_room_for_some_outliers(&mut tensors);
+        if causes.is_empty() && self.outliers() > self.tolerated && self.make_room_for_outliers(&mut tensors)
+        {
             causes.push(self.votes.outlier_ballot());
         }
         let median = calibration.median.or(self.median());
@@ -143,39 +153,45 @@ impl Count<'_> {
         let is_first = calibration.tensors.is_empty();
         let featherweight = if is_first { self.counted.featherweight() } else { calibration.featherweight };
         let next = Calibration { tensors, median, featherweight, guard: None };
-        Review::Repeat(Repeat { next, ballots: self.doubtful_ballots(&causes) })
+        Review::Repeat(Repeat { next, rows: self.doubtful_rows(&causes) })
     }
 
-    /// Different sites can be outliers in different tensors, and so be more than the charter lets us clip. This widens
-    /// the bounds that were exceeded least, one for each site too many.
-    fn make_room_for_some_outliers(&self, next: &mut [Learned]) {
+    /// Different sites can be outliers in different tensors, and so be more than the charter lets us clip. This leaves
+    /// one tensor to clip them, the one whose bound is exceeded most, and widens all others that may be widened. It
+    /// says whether there were any.
+    fn make_room_for_outliers(&self, next: &mut [Learned]) -> bool {
         let largest = |tensor: &Evidence| tensor.sizes.largest_without(0);
-        let can_widen = |tensor: &Evidence| tensor.clipped() > 0 && tensor.grid.learned.hold != Hold::Fixed;
+        let is_fixed = |tensor: &Evidence| tensor.grid.learned.hold == Hold::Fixed;
         let mut clipping: Vec<_> =
-            self.tensors.iter().zip(next).filter(|(tensor, _)| can_widen(tensor)).collect();
-        clipping.sort_by_key(|(tensor, _)| largest(tensor) - tensor.grid.learned.bound);
-        for (tensor, next) in clipping.into_iter().take((self.votes.outliers - self.tolerated) as usize) {
-            next.bound = next.bound.max(largest(tensor) + 2).min(TOP_CLASS);
-            next.hold = Hold::NoNarrower;
+            self.tensors.iter().zip(next).filter(|(tensor, _)| tensor.clipped() > 0).collect();
+        clipping.sort_by_key(|(tensor, _)| (is_fixed(tensor), largest(tensor) - tensor.grid.learned.bound));
+        clipping.pop();
+        clipping.retain(|(tensor, _)| !is_fixed(tensor));
+        for (tensor, next) in &mut clipping {
+            next.bound = next.bound.max(largest(tensor) + LEAST_ROOM_TO_RISE).min(TOP_CLASS);
+            (next.hold, next.is_crowded) = (Hold::NoNarrower, true);
         }
+        !clipping.is_empty()
     }
 
     /// The median of this round's whole updates, if the study clips to it.
     fn median(&self) -> Option<Median> {
-        let (class, position) = self.votes.whole.median();
-        let trusted = match self.encoding.calibration.median {
-            Some(previous) if self.change_of_median().is_none() => follow_down(previous.trusted, class),
-            _ => class,
+        let (class, position) = self.votes.whole().median();
+        let voted = Trust { size: class, median: class };
+        let trust = match self.encoding.calibration.median {
+            Some(previous) if self.change_of_median().is_none() => previous.trust.following(voted),
+            _ => voted,
         };
         matches!(self.encoding.clip_norm, ClipNorm::Median { .. }).then_some(Median {
             class,
             position,
-            trusted,
+            trust,
         })
     }
 
     fn change_of_median(&self) -> Option<Class> {
-        large_change_of_median(self.encoding.calibration.median?.trusted, self.votes.whole.median().0)
+        let (trust, (class, _)) = (self.encoding.calibration.median?.trust, self.votes.whole().median());
+        trust.large_change(Trust { size: class, median: class }, LARGE_RISE, 2 * LARGE_RISE)
     }
 }
 

@@ -1,95 +1,92 @@
 //! The votes: what each site says about the size of its update, and the histograms that their sum makes.
 //!
 //! A site fills in one *ballot* for each tensor, one for its whole update, and one that says whether it was clipped as
-//! an outlier. A ballot has a word for each size class, and an honest site sets exactly one of them to 1. After the
-//! ballots comes each tensor's *density*, the share of its elements that are not zero.
+//! an outlier. A ballot has a word for each size class above 0, and an honest site sets at most one of them to 1.
+//!
+//! Two neighbouring classes make a *cell*. An inquest can prove only the low 16 bits of each cell's total, so nothing
+//! else is trusted here: higher bits are ignored, and a lie within a cell moves votes by at most one class.
 
 use super::calibration::{Class, TOP_CLASS};
+use crate::inquest::VoteRow;
 
-pub(crate) const BALLOT_WORDS: usize = TOP_CLASS as usize + 1;
-
-/// The density of a tensor that has no zeros.
-const FULL: u32 = 1 << 15;
+pub(crate) const CELLS: usize = 48;
+pub(crate) const BALLOT_WORDS: usize = 2 * CELLS;
 
 /// One site's votes.
 pub(super) struct Vote {
-    /// Each tensor's class and density.
-    pub tensors: Vec<(Class, f64)>,
+    pub tensors: Vec<Class>,
     pub whole: Class,
     pub is_outlier: bool,
 }
 
 /// The sum of the counted sites' votes.
-pub(super) struct Votes<'a> {
-    pub tensors: Vec<Histogram<'a>>,
-    pub whole: Histogram<'a>,
-    /// How many sites had some tensor clipped to its bound.
-    pub outliers: u32,
-    densities: &'a [u32],
+pub(super) struct Votes {
+    /// By ballot: the tensors', then the whole update's, and then the outliers'.
+    pub histograms: Vec<Histogram>,
 }
 
 /// How many sites voted for each class.
 #[derive(Clone, Copy)]
-pub(super) struct Histogram<'a>(&'a [u32; BALLOT_WORDS]);
+pub(super) struct Histogram([u16; TOP_CLASS as usize + 1]);
 
 pub(crate) fn ballots(tensors: usize) -> usize {
     tensors + 2
 }
 
 pub(crate) fn words(tensors: usize) -> usize {
-    ballots(tensors) * BALLOT_WORDS + tensors
+    ballots(tensors) * BALLOT_WORDS
+}
+
+/// The low 16 bits of each cell's total.
+pub(crate) fn cells(ballot: &[u32; BALLOT_WORDS]) -> [u16; CELLS] {
+    std::array::from_fn(|cell| ballot[2 * cell].wrapping_add(ballot[2 * cell + 1]) as u16)
+}
+
+/// The rows that show a ballot to have no forged votes from the cell of `class` upwards, nor above that cell.
+pub(super) fn rows_around(ballot: usize, class: Class) -> [VoteRow; 2] {
+    let cell = usize::from(class.saturating_sub(1) / 2);
+    [VoteRow::new(ballot, cell..CELLS), VoteRow::new(ballot, cell + 1..CELLS)]
 }
 
 impl Vote {
     pub fn append_to(&self, words: &mut Vec<u32>) {
-        let classes = self.tensors.iter().map(|&(class, _)| class);
-        for class in classes.chain([self.whole, self.is_outlier.into()]) {
-            words.extend((0..=TOP_CLASS).map(|word| u32::from(word == class)));
+        for class in self.tensors.iter().copied().chain([self.whole, self.is_outlier.into()]) {
+            words.extend((1..=BALLOT_WORDS).map(|word| u32::from(word == usize::from(class))));
         }
-        words.extend(self.tensors.iter().map(|(_, density)| (density * f64::from(FULL)).ceil() as u32));
     }
 }
 
-impl<'a> Votes<'a> {
-    /// The error lists the ballots that `counted` honest votes cannot add up to.
-    pub fn read(words: &'a [u32], tensors: usize, counted: u32) -> Result<Self, Vec<usize>> {
-        let (ballots, densities) = words.split_at(ballots(tensors) * BALLOT_WORDS);
-        let mut histograms: Vec<_> = ballots.as_chunks().0.iter().map(Histogram).collect();
-        let is_malformed = |&index: &usize| histograms[index].total() != u64::from(counted);
-        let malformed: Vec<_> = (0..histograms.len()).filter(is_malformed).collect();
-        if !malformed.is_empty() {
-            return Err(malformed);
-        }
-        let (whole, outliers) = (histograms[tensors], histograms[tensors + 1].above(0));
-        histograms.truncate(tensors);
-        Ok(Self { tensors: histograms, whole, outliers, densities })
+impl Votes {
+    /// The error has rows that `counted` honest votes cannot add up to.
+    pub fn read(words: &[u32], counted: u32) -> Result<Self, Vec<VoteRow>> {
+        let ballots = words.as_chunks().0.iter().enumerate();
+        let histograms = ballots.map(|(index, ballot)| Histogram::read(index, ballot, counted));
+        Ok(Self { histograms: histograms.collect::<Result<_, _>>()? })
     }
 
     pub fn whole_ballot(&self) -> usize {
-        self.tensors.len()
+        self.histograms.len() - 2
     }
 
     pub fn outlier_ballot(&self) -> usize {
-        self.tensors.len() + 1
+        self.histograms.len() - 1
     }
 
-    /// How many sites had something to round at an average element of this tensor. No inquest proves a density, so a
-    /// false one is cut down to what is possible, and never fails a round.
-    pub fn sites_per_element(&self, tensor: usize) -> f64 {
-        (f64::from(self.densities[tensor]) / f64::from(FULL)).min(self.tensors[tensor].above(0).into())
+    pub fn whole(&self) -> Histogram {
+        self.histograms[self.whole_ballot()]
     }
 }
 
-impl Histogram<'_> {
+impl Histogram {
     /// Each site's class, largest first.
     pub fn descending(self) -> impl Iterator<Item = Class> {
-        let sites = move |class: Class| std::iter::repeat_n(class, self.0[usize::from(class)] as usize);
+        let sites = move |class: Class| std::iter::repeat_n(class, self.0[usize::from(class)].into());
         (0..=TOP_CLASS).rev().flat_map(sites)
     }
 
     /// The number of sites in classes above `class`.
     pub fn above(self, class: Class) -> u32 {
-        self.0[usize::from(class) + 1..].iter().sum()
+        self.0[usize::from(class) + 1..].iter().copied().map(u32::from).sum()
     }
 
     /// The largest class once the `sites` largest are set aside. That many liars cannot raise it above the class of
@@ -110,14 +107,30 @@ impl Histogram<'_> {
 
     /// The median's class among all sites, and its position there in 255ths if that class's sites are spread evenly.
     pub fn median(self) -> (Class, u8) {
-        let sites = self.total();
-        let class = self.largest_without(((sites - 1) / 2) as u32);
-        let (inside, above) = (u64::from(self.0[usize::from(class)]), u64::from(self.above(class)));
-        let below = sites - above - inside;
+        let sites = u32::from(self.0[0]) + self.above(0);
+        let class = self.largest_without((sites - 1) / 2);
+        let inside = u32::from(self.0[usize::from(class)]);
+        let below = sites - self.above(class) - inside;
         (class, (255 * (sites - 2 * below) / (2 * inside)) as u8)
     }
 
-    fn total(self) -> u64 {
-        self.0.iter().copied().map(u64::from).sum()
+    /// A negative total looks like a very large one, so a ballot with one has more votes than sites.
+    fn read(index: usize, ballot: &[u32; BALLOT_WORDS], counted: u32) -> Result<Self, Vec<VoteRow>> {
+        let cells = cells(ballot);
+        let Some(zeros) = counted.checked_sub(cells.into_iter().map(u32::from).sum()) else {
+            let mut fullest_first: Vec<usize> = (0..CELLS).collect();
+            fullest_first.sort_by_key(|&cell| std::cmp::Reverse(cells[cell]));
+            let single_cells = fullest_first.into_iter().map(|cell| cell..cell + 1);
+            let rows = std::iter::once(0..CELLS).chain(single_cells);
+            return Err(rows.map(|cells| VoteRow::new(index, cells)).collect());
+        };
+        let mut sites = [0; TOP_CLASS as usize + 1];
+        sites[0] = zeros as u16;
+        for (cell, total) in cells.into_iter().enumerate() {
+            let upper = (ballot[2 * cell + 1] as u16).min(total);
+            sites[2 * cell + 1] += total - upper;
+            sites[(2 * cell + 2).min(TOP_CLASS.into())] += upper;
+        }
+        Ok(Self(sites))
     }
 }

@@ -60,9 +60,7 @@ impl Edge {
 
     pub(crate) fn of(mask: Mask, probe: &Probe) -> Self {
         // Commitments to two projections of one mask must not share blindings, or their difference would show.
-        let ballots = probe.scope.ballots.0.map(u32::to_le_bytes);
-        let question: [&[u8]; 4] =
-            [mask.seed(), &probe.projector.key, ballots.as_flattened(), &[probe.scope.update.into()]];
+        let question: [&[u8]; 3] = [mask.seed(), &probe.projector.key, &probe.scope.to_bytes()];
         let (blinding_key, adds) = (Label::EdgeBlindings.bytes(&question), mask.is_added());
         let added = if adds { mask } else { mask.negated() };
         Self::new(probe.project_masks(&Masks(vec![added])), blinding_key, adds)

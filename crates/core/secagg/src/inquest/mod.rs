@@ -15,7 +15,7 @@ mod smallness;
 mod tests;
 
 pub use edge::{Commitments, Edge};
-pub use probe::{Ballots, Probe, Scope};
+pub use probe::{Probe, Scope, VoteRow, VoteRows};
 pub use projection::{Bounds, Challenge, Projection, Projections, Projector, ROWS, Shape};
 pub use sketch::{BLOCK_WORDS, Sketch};
 pub use smallness::{Claim, Smallness};

@@ -1,21 +1,34 @@
 //! What one inquest examines. That is chosen when the round has ended, from all that was projected of each upload.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::projection::{ROWS_PER_BALLOT, VOTE_ROWS};
+use super::projection::VOTE_ROWS;
 use super::{Projection, Projections, Projector, Shape};
 use crate::Masks;
-use crate::encoding::BALLOT_WORDS;
+use crate::encoding::{BALLOT_WORDS, CELLS, votes};
 
-/// The two ballots, by index, in which each site must prove that it cast exactly one vote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ballots(pub [u32; 2]);
+/// Some neighbouring cells of one ballot, in which each site must prove that it cast one vote or none.
+///
+/// Neighbours who collude can move any amount between their rows. But `m` of them still cannot hold more than `m` votes
+/// in these cells, or fewer than none, which is just what it takes to move a bound.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoteRow {
+    pub ballot: u32,
+    first_cell: u8,
+    end_cell: u8,
+}
+
+/// The votes that an inquest examines, the most doubtful first. The default examines none.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoteRows(pub [VoteRow; VOTE_ROWS.end]);
 
 /// The words that an inquest asks about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scope {
-    pub ballots: Ballots,
+    pub votes: VoteRows,
     /// Whether it asks about the update too. That costs more, and is possible only if the round's sum was opened.
     pub update: bool,
 }
@@ -27,17 +40,35 @@ pub struct Probe {
     pub(super) scope: Scope,
 }
 
-impl Ballots {
-    /// The first two of `ballots`, or its only one twice.
-    pub(crate) fn first_of(ballots: Vec<usize>) -> Self {
-        Self([0, 1].map(|turn| ballots[turn.min(ballots.len() - 1)] as u32))
+impl VoteRow {
+    pub(crate) fn new(ballot: usize, cells: Range<usize>) -> Self {
+        Self { ballot: ballot as u32, first_cell: cells.start as u8, end_cell: cells.end as u8 }
+    }
+
+    /// The total of these of a ballot's `cells`. Only its low 16 bits are known, so it goes in the row's high ones.
+    fn value(self, cells: &[u16]) -> u32 {
+        let chosen = cells.iter().take(self.end_cell.into()).skip(self.first_cell.into());
+        u32::from(chosen.fold(0, |total: u16, cell| total.wrapping_add(*cell))) << 16
+    }
+}
+
+impl VoteRows {
+    pub(crate) fn first_of(rows: impl IntoIterator<Item = VoteRow>) -> Self {
+        let mut rows = rows.into_iter();
+        Self(std::array::from_fn(|_| rows.next().unwrap_or_default()))
     }
 }
 
 impl Scope {
     /// Whether its ballots exist. An answer about any other words could show something of them.
     pub fn fits(&self, shape: Shape) -> bool {
-        self.ballots.0.iter().all(|&ballot| (ballot as usize) < shape.ballots())
+        self.votes.0.iter().all(|row| (row.ballot as usize) < shape.ballots())
+    }
+
+    pub(super) fn to_bytes(self) -> Vec<u8> {
+        let of_row =
+            |row: VoteRow| row.ballot.to_le_bytes().into_iter().chain([row.first_cell, row.end_cell]);
+        self.votes.0.into_iter().flat_map(of_row).chain([self.update.into()]).collect()
     }
 }
 
@@ -45,9 +76,10 @@ impl Projections {
     /// The rows in `scope`. All others are zero.
     fn select(&self, scope: Scope) -> Projection {
         let mut projection = if scope.update { self.update } else { Projection::default() };
-        let ballots =
-            scope.ballots.0.map(|ballot| self.ballots.get(ballot as usize).copied().unwrap_or_default());
-        projection.rows_mut()[VOTE_ROWS].copy_from_slice(ballots.as_flattened());
+        for (value, row) in projection.rows_mut()[VOTE_ROWS].iter_mut().zip(scope.votes.0) {
+            let cells = self.cells.iter().skip(row.ballot as usize * CELLS).take(CELLS);
+            *value = row.value(&cells.copied().map(u16::from_le_bytes).collect::<Vec<_>>());
+        }
         projection
     }
 }
@@ -95,11 +127,10 @@ impl Probe {
             }
             projection = sketch.update_rows();
         }
-        let rows = projection.rows_mut()[VOTE_ROWS].as_chunks_mut::<ROWS_PER_BALLOT>().0;
-        for (rows, ballot) in rows.iter_mut().zip(self.scope.ballots.0) {
+        for (value, row) in projection.rows_mut()[VOTE_ROWS].iter_mut().zip(self.scope.votes.0) {
             let mut words = Zeroizing::new([0; BALLOT_WORDS]);
-            fill(shape.vote_words().start + ballot as usize * BALLOT_WORDS, &mut *words);
-            *rows = self.projector.ballot_rows(ballot as usize, &words);
+            fill(shape.vote_words().start + row.ballot as usize * BALLOT_WORDS, &mut *words);
+            *value = row.value(&votes::cells(&words));
         }
         projection
     }

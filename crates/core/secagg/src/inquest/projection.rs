@@ -6,26 +6,26 @@ use std::ops::{Add, Range, RangeInclusive, Sub};
 use serde::{Deserialize, Serialize};
 
 use super::{BLOCK_WORDS, Sketch};
-use crate::encoding::{BALLOT_WORDS, CHECK_WORDS, Lanes, votes};
+use crate::encoding::{CHECK_WORDS, Lanes, votes};
 use crate::expand::{Sign, expand};
 use crate::kdf::Label;
 
 pub const ROWS: usize = 64;
 
 /// Each kind of word has rows of its own, or the slack that large ones need would hide a lie in small ones.
-pub(super) const VOTE_ROWS: Range<usize> = 0..2 * ROWS_PER_BALLOT;
+pub(super) const VOTE_ROWS: Range<usize> = 0..16;
 pub(super) const ELEMENT_ROWS: Range<usize> = 16..42;
 pub(super) const LIMB_ROWS: Range<usize> = 42..52;
 pub(super) const CHECK_ROWS: Range<usize> = 52..ROWS;
 
-/// A ballot's first row adds up all its words, and each other row a random half of them.
-pub(super) const ROWS_PER_BALLOT: usize = 8;
+/// What one vote adds to a vote row.
+pub(super) const ONE_VOTE: i32 = 1 << 16;
 
 /// Selects the rows. A site that knew it before uploading could hide anything, so it prints redacted.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Challenge(pub [u8; 32]);
 
-/// Where an upload's kinds of words lie. Its extra words and its densities are not projected.
+/// Where an upload's kinds of words lie. Its extra words are not projected.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Shape {
     pub elements: u32,
@@ -51,8 +51,8 @@ pub struct Projection([[u32; ROWS / 2]; 2]);
 pub struct Projections {
     /// Its vote rows are zero.
     pub(super) update: Projection,
-    /// The rows of every ballot, since nobody knows yet which will be in doubt.
-    pub(super) ballots: Vec<[u32; ROWS_PER_BALLOT]>,
+    /// The masked total of each cell of each ballot, little-endian, since nobody knows yet which will be in doubt.
+    pub(super) cells: Vec<[u8; 2]>,
 }
 
 /// The linear maps that a challenge selects.
@@ -71,7 +71,6 @@ pub(super) enum Coins {
     Scatter,
     Elements,
     Limbs,
-    Ballots,
     Checks,
 }
 
@@ -81,7 +80,7 @@ impl Shape {
         self.vote_words().end
     }
 
-    /// Where the votes lie. They are the last words of an upload, and begin with the ballots.
+    /// Where the votes lie. They are the last words of an upload.
     pub fn vote_words(&self) -> Range<usize> {
         let first = self.update_words() + self.extra_words as usize;
         first..first + votes::words(self.tensors as usize)
@@ -119,15 +118,11 @@ impl Bounds {
             -bound..=bound
         };
         match row {
-            _ if VOTE_ROWS.contains(&row) => Self::of_vote_row(row),
+            _ if VOTE_ROWS.contains(&row) => 0..=ONE_VOTE,
             _ if ELEMENT_ROWS.contains(&row) => either_way(self.elements),
             _ if LIMB_ROWS.contains(&row) => either_way(self.limbs),
             _ => 0..=0,
         }
-    }
-
-    pub(super) fn of_vote_row(row: usize) -> RangeInclusive<i32> {
-        if row.is_multiple_of(ROWS_PER_BALLOT) { 1..=1 } else { 0..=1 }
     }
 }
 
@@ -161,15 +156,6 @@ impl Projector {
         let mut sketch = self.sketch();
         words.chunks(self.block).for_each(|block| sketch.absorb(block));
         sketch.finish()
-    }
-
-    pub(super) fn ballot_rows(&self, ballot: usize, words: &[u32; BALLOT_WORDS]) -> [u32; ROWS_PER_BALLOT] {
-        let mut coins = [0; BALLOT_WORDS];
-        self.draw(Coins::Ballots, ballot * BALLOT_WORDS, &mut coins);
-        std::array::from_fn(|row| {
-            let chosen = words.iter().zip(coins).filter(|(_, coin)| row == 0 || (coin >> row) & 1 == 1);
-            chosen.fold(0, |total: u32, (word, _)| total.wrapping_add(*word))
-        })
     }
 
     /// Random multiples of the lanes' totals, which are all zero in an honest upload.

@@ -9,7 +9,7 @@ use multiversion::multiversion;
 
 use super::projection::{CHECK_ROWS, Coins, ELEMENT_ROWS, LIMB_ROWS};
 use super::{Projection, Projections, Projector};
-use crate::encoding::{BALLOT_WORDS, CHECK_WORDS, Lanes, add_to_lanes};
+use crate::encoding::{BALLOT_WORDS, CHECK_WORDS, Lanes, add_to_lanes, votes};
 
 /// Two errors of 2^31 cancel if they fall in one bucket, which a cheat can make as likely as 1 in twice this.
 pub const BLOCK_WORDS: usize = 1 << 16;
@@ -55,9 +55,8 @@ impl Sketch {
     /// Missing words count as zeros.
     pub fn finish(mut self) -> Projections {
         self.ballots.resize(self.projector.shape.ballots() * BALLOT_WORDS, 0);
-        let ballots = self.ballots.as_chunks().0.iter().enumerate();
-        let ballots = ballots.map(|(ballot, words)| self.projector.ballot_rows(ballot, words)).collect();
-        Projections { update: self.update_rows(), ballots }
+        let cells = self.ballots.as_chunks().0.iter().flat_map(votes::cells).map(u16::to_le_bytes);
+        Projections { update: self.update_rows(), cells: cells.collect() }
     }
 
     pub(super) fn update_rows(&self) -> Projection {

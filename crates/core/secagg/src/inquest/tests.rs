@@ -4,12 +4,11 @@ use rand::prelude::*;
 
 use super::projection::{CHECK_ROWS, ELEMENT_ROWS, VOTE_ROWS};
 use super::*;
-use crate::encoding::{BALLOT_WORDS, CHECK_WORDS};
+use crate::encoding::{BALLOT_WORDS, CELLS, CHECK_WORDS};
 use crate::{End, Masks, Secrets};
 
 const CONTEXT: [u8; 32] = [9; 32];
 const SHAPE: Shape = Shape { elements: 1000, limbs: 10, extra_words: 0, tensors: 0 };
-const SCOPE: Scope = Scope { ballots: Ballots([0, 1]), update: true };
 const FIRST_BALLOT: usize = 1010 + CHECK_WORDS;
 /// The word that the honest site sets in its first ballot.
 const VOTE: usize = FIRST_BALLOT + 40;
@@ -17,6 +16,12 @@ const TOP_BIT: u32 = 1 << 31;
 
 /// Every element is ±1000.
 const NORM: f64 = 31_623.0;
+
+/// All of each ballot, and the first one's cells above the honest vote's.
+fn scope() -> Scope {
+    let rows = [VoteRow::new(0, 0..CELLS), VoteRow::new(1, 0..CELLS), VoteRow::new(0, 21..CELLS)];
+    Scope { votes: VoteRows::first_of(rows), update: true }
+}
 
 fn bounds() -> Bounds {
     Bounds::for_norms(NORM, 65536.0 * 10f64.sqrt())
@@ -39,7 +44,7 @@ fn mend_check_words(words: &mut [u32]) {
 
 /// With blocks of 32 words, so that these few are scattered as a large model's are.
 fn weak_probe(rng: &mut SmallRng) -> Probe {
-    Projector { block: 32, ..Projector::new(&Challenge(rng.random()), SHAPE) }.probe(SCOPE)
+    Projector { block: 32, ..Projector::new(&Challenge(rng.random()), SHAPE) }.probe(scope())
 }
 
 /// The first `count` element rows.
@@ -108,16 +113,16 @@ fn a_projection_is_linear_whether_or_not_its_words_are_scattered() {
         let projector = Projector::new(&Challenge([1; 32]), shape);
         let [a, b]: [Vec<u32>; 2] = [(); 2].map(|()| (0..shape.words()).map(|_| rng.random()).collect());
         let sum: Vec<_> = a.iter().zip(&b).map(|(a, b)| a.wrapping_add(*b)).collect();
-        let rows = |words| projector.probe(SCOPE).residue(&projector.project(words), &Masks::default());
+        let rows = |words| projector.probe(scope()).residue(&projector.project(words), &Masks::default());
         assert_eq!(rows(&a) + rows(&b), rows(&sum));
     }
 }
 
 #[test]
-fn an_error_in_any_one_word_shows() {
+fn an_error_in_any_one_word_of_the_update_shows() {
     let mut rng = SmallRng::seed_from_u64(2);
     let mut words = honest_words(&mut rng);
-    for index in 0..words.len() {
+    for index in 0..FIRST_BALLOT {
         words[index] ^= TOP_BIT;
         assert!(!passes(&weak_probe(&mut rng), &words, 0..ROWS), "word {index}");
         words[index] ^= TOP_BIT;
@@ -166,27 +171,20 @@ fn a_word_that_is_off_by_one_fails_the_check_rows() {
 }
 
 #[test]
-fn a_second_vote_or_none_always_fails() {
+fn a_second_vote_a_negative_one_and_other_sites_votes_moved_upwards_always_fail() {
     assert_eq!(luck(VOTE_ROWS, |words| words[VOTE + 1] = 1), 0.0);
-    assert_eq!(luck(VOTE_ROWS, |words| words[VOTE] = 0), 0.0);
-}
-
-#[test]
-fn moving_other_sites_votes_passes_once_in_128_times_and_the_subtlest_forgery_once_in_seven() {
-    let moving = |votes: u32| {
-        move |words: &mut [u32]| (words[VOTE], words[VOTE + 20]) = (votes.wrapping_neg(), votes + 1)
-    };
-    assert!((luck(VOTE_ROWS, moving(1)) * 128.0 - 1.0).abs() < 0.2);
-    assert!((luck(VOTE_ROWS, moving(15)) * 128.0 - 1.0).abs() < 0.2);
-    let split = |words: &mut [u32]| (words[VOTE], words[VOTE + 20], words[VOTE + 21]) = (u32::MAX, 1, 1);
-    assert!((luck(VOTE_ROWS, split) / 0.75f64.powi(7) - 1.0).abs() < 0.1);
+    assert_eq!(luck(VOTE_ROWS, |words| words[VOTE] = u32::MAX), 0.0);
+    assert_eq!(
+        luck(VOTE_ROWS, |words| (words[VOTE], words[VOTE + 20], words[VOTE + 30]) = (u32::MAX, 1, 1)),
+        0.0
+    );
 }
 
 #[test]
 fn an_inquest_on_votes_alone_ignores_the_update_and_refuses_a_forged_ballot() {
     let mut rng = SmallRng::seed_from_u64(7);
     let (probe, mut words) = (weak_probe(&mut rng), honest_words(&mut rng));
-    let probe = probe.projector.probe(Scope { update: false, ..SCOPE });
+    let probe = probe.projector.probe(Scope { update: false, ..scope() });
     words[3] = 1 << 20;
     let mut witness = Witness::new(&probe, words.clone());
     let proof = witness.prove().unwrap();

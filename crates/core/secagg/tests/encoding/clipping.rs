@@ -54,7 +54,7 @@ fn a_large_rise_of_the_median_opens_an_inquest_on_its_ballot() {
     let mut study = study(ClipNorm::MEDIAN);
     study.save();
     let saved = study.save_tampered(|round| round.ballot(2).rotate_right(6));
-    assert!(saved.mean.has_large_change && saved.mean.ballots.0[0] == 2);
+    assert!(saved.mean.has_large_change && saved.mean.rows.0[0].ballot == 2);
 }
 
 #[test]

@@ -21,7 +21,7 @@ fn forge(round: &mut Round, ballot: usize, votes: u32, to: impl Fn(usize) -> usi
     let classes = round.ballot(ballot);
     let fullest = (0..classes.len()).max_by_key(|&class| classes[class]).unwrap();
     classes[fullest] -= votes;
-    classes[to(fullest).min(95)] += votes;
+    classes[to(fullest).min(94)] += votes;
 }
 
 fn is_garbage(round: &Round) -> bool {
@@ -47,13 +47,13 @@ fn uniform_noise_is_garbage_from_the_first_round_even_with_honest_votes_and_fitt
 }
 
 #[test]
-fn any_flipped_bit_of_any_value_or_ballot_is_garbage_in_the_first_round_too() {
+fn any_flipped_bit_of_any_value_or_check_word_is_garbage_in_the_first_round_too() {
     // Values near the limit, where a flipped top bit gives another legal value.
     let mut study = Study::new(400, &[tensor(Constant, DENSE, 3.2), tensor(Normal, 10, 0.1)], 2);
     for _ in 0..2 {
         let mut round = study.round();
-        let densities = round.sum.len() - 2;
-        for index in (0..densities).step_by(997).chain(densities - 700..densities) {
+        let votes = round.encoding.vote_words().start;
+        for index in (0..votes).step_by(997).chain(votes - 300..votes) {
             let bit = 1 << (31 - index % 2 * (index % 32));
             round.sum[index] ^= bit;
             assert!(is_garbage(&round), "word {index}");
@@ -132,7 +132,7 @@ fn one_more_forged_vote_cannot_lift_a_bound_eightfold_without_an_inquest_on_that
             assert!(bound(&mut study, 17) < 8.0 * honest);
             let saved = study
                 .save_tampered(|round| forge(round, 17, 16, |class| class + version * classes_each_round));
-            saved.mean.has_large_change.then_some(saved.mean.ballots.0[0])
+            saved.mean.has_large_change.then_some(saved.mean.rows.0[0].ballot)
         });
         assert_eq!(noticed, Some(17));
     }
@@ -146,22 +146,22 @@ fn forged_votes_that_would_have_honest_sites_clipped_open_an_inquest_on_that_bal
     let mut round = study.round();
     forge(&mut round, 3, 190, |class| class - 11);
     let ballots = match (round.review(), round.decode()) {
-        (Review::Repeat(repeat), _) => repeat.ballots,
-        (_, Verdict::Good(mean)) if mean.has_large_change => mean.ballots,
+        (Review::Repeat(repeat), _) => repeat.rows,
+        (_, Verdict::Good(mean)) if mean.has_large_change => mean.rows,
         (_, Verdict::Garbage(ballots)) => ballots,
         (_, verdict) => panic!("{verdict:?}"),
     };
-    assert_eq!(ballots.0[0], 3);
+    assert_eq!(ballots.0[0].ballot, 3);
 }
 
 #[test]
 fn a_repeat_that_forged_votes_cause_has_an_inquest_on_their_ballot() {
     let mut study = Study::new(400, &[tensor(Normal, 500, 2e-3); 40], 9);
     study.save();
-    for ballot in [23, 41] {
+    for ballot in [0, 23] {
         let mut round = study.round();
         forge(&mut round, ballot, 16, |_| 95);
-        assert!(matches!(round.review(), Review::Repeat(repeat) if repeat.ballots.0[0] == ballot as u32));
+        assert!(matches!(round.review(), Review::Repeat(repeat) if repeat.rows.0[0].ballot == ballot as u32));
     }
 }
 

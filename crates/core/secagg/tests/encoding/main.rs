@@ -2,6 +2,7 @@
 
 mod accuracy;
 mod clipping;
+mod endless;
 mod full_size;
 mod hostile;
 mod repeats;

@@ -24,7 +24,7 @@ fn encoding(tensors: &[Extent], calibration: &Calibration, cohort: Weights, extr
 
 /// A calibration for [`PAIR`], as a coordinator could send it.
 fn calibration(bound: u8, fineness: Option<u8>, featherweight: u32, guard: Option<u8>) -> Calibration {
-    let (tensors, median) = (vec![(bound, fineness, bound, 0u8); 2], None::<u8>);
+    let (tensors, median) = (vec![(bound, fineness, (bound, bound), false, 0u8); 2], None::<u8>);
     postcard::from_bytes(&postcard::to_stdvec(&(tensors, median, featherweight, guard)).unwrap()).unwrap()
 }
 

@@ -197,9 +197,9 @@ impl Round {
         self.encoding.review_votes(&self.sum[self.encoding.vote_words()], self.counted, self.colluders)
     }
 
-    /// The histogram of one tensor's votes, or of the whole updates' if `index` is the number of tensors.
+    /// The histogram of one tensor's votes from class 1 on, or of the whole updates' if `index` is the number of tensors.
     pub fn ballot(&mut self, index: usize) -> &mut [u32] {
-        &mut self.sum[self.encoding.vote_words()][96 * index..][..96]
+        &mut self.sum[self.encoding.vote_words()][96 * index..][..95]
     }
 
     pub fn decode(&self) -> Verdict {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use wardround_protocol::{Cursor, Docket, News, Notice, Stage, Summons};
-use wardround_secagg::inquest::{Ballots, Challenge, Projection, Scope};
+use wardround_secagg::inquest::{Challenge, Projection, Scope};
 use wardround_site_machine::{Effect, Input, Misbehaviour};
 
 use crate::coordinator::VICTIM;
@@ -53,7 +53,7 @@ fn summons_with_false_residue() -> (Play, Summons) {
         seal: Arc::new(play.seal(&formed, &[]).summary()),
         endorsement: Arc::new(play.endorsement()),
         challenge: Challenge([7; 32]),
-        scope: Scope { ballots: Ballots([0, 1]), update: true },
+        scope: Scope { votes: Default::default(), update: true },
         residue: Projection::from_fn(|_| 0),
         wants_answer: true,
         disputes: Vec::new(),

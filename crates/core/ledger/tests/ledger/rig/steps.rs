@@ -5,7 +5,7 @@ use std::ops::Range;
 use wardround_identity::{Digest, Signed};
 use wardround_ledger::{Batch, Command, Decision, Inquiry, Life, NewVersion, Outcome, Unmasked, Verdict};
 use wardround_protocol::{InquestCause, SiteMessage, Stage, Upload};
-use wardround_secagg::inquest::{Ballots, Scope, Shape};
+use wardround_secagg::inquest::{Scope, Shape};
 use wardround_secagg::{Pass, Secret};
 
 use super::{Rig, lives, name};
@@ -19,7 +19,7 @@ impl Rig {
     /// A decision to repeat the round after this pass, whatever the votes say. It opens no inquest.
     pub fn repeat_after(&self, after: Pass) -> Decision {
         let shape = Shape { elements: 0, limbs: 0, extra_words: 0, tensors: 0 };
-        let scope = Scope { ballots: Ballots([0, 1]), update: false };
+        let scope = Scope { votes: Default::default(), update: false };
         let inquiry =
             Inquiry { cause: InquestCause::SizeChange, after, shape, scope, claims: Default::default() };
         Decision::Recalibrate(Default::default(), inquiry)
