@@ -65,7 +65,8 @@ def run_study(arguments: argparse.Namespace) -> tuple[list[Weights], list[list[i
     # The replay cannot know how far a site got whose time ran out.
     size["expected_training_s"] = 60
     trainer = [sys.executable, Path(__file__).with_name("train_numpy.py"), "--data", arguments.data]
-    with Cluster(folder, study.write(folder, study.DEFAULT | size), sites) as cluster:
+    # The replay takes the plain mean, so the study must too.
+    with Cluster(folder, study.write(folder, study.DEFAULT | study.PLAIN_MEAN | size), sites) as cluster:
         began = time.monotonic()
         facts = suffer(cluster, sites, rounds, [*trainer, "--sites", sites, "--site"])
         facts["seconds"] = round(time.monotonic() - began)

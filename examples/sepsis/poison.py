@@ -23,7 +23,6 @@ from train_hostile import FACTORS
 
 HERE = Path(__file__).parent
 RUNS = ["plain_mean", "no_attacker", *FACTORS]
-PLAIN_MEAN = {"clip_norm": "none", "max_samples": 10**9}
 HOSTILE_SHARE = 0.1
 LEAST_AUROC = 0.81
 MOST_COST = 0.005
@@ -94,7 +93,8 @@ def write_study(folder: Path, run: str, arguments: argparse.Namespace) -> Path:
     # Nobody's training is cut short, however busy the machine is.
     size["expected_training_s"] = 60
     chosen = {"clip_norm": arguments.clip_norm, "max_samples": arguments.max_samples}
-    defences = PLAIN_MEAN if run == "plain_mean" else {key: value for key, value in chosen.items() if value}
+    given = {key: value for key, value in chosen.items() if value}
+    defences = study.PLAIN_MEAN if run == "plain_mean" else given
     return study.write(folder, study.DEFAULT | size | defences)
 
 

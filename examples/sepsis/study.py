@@ -5,6 +5,8 @@ import tomllib
 from pathlib import Path
 
 DEFAULT = tomllib.loads(Path(__file__).with_name("study.toml").read_text())
+PLAIN_MEAN = {"clip_norm": "none", "max_samples": 10**9}
+"""The changes with which every update counts in full, and every site for all its records."""
 
 
 def write(folder: Path, study: dict) -> Path:
