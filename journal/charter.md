@@ -19,7 +19,7 @@ For each setting we asked whether it gives an operator a way to isolate a site t
 |---|---|---|
 | `[settings]` | signed, with ranges | They decide what an update reveals. |
 | `[optimizer]` | signed, with ranges | A tiny learning rate holds the model still, so that sites repeat their updates. |
-| `expected_training_s` | at least the signed `least_training_s` | A short time box silences the trainers that obey it. The floor limits that, and does not end it: see below. A longer one only lets slow sites finish the signed work. |
+| `expected_training_s` | at least the signed `least_training_s`, and once the study has begun, only within a signed range | A short time box silences the trainers that obey it. We first signed only the floor, and a change above it still isolated the slowest site: see below. |
 | `rounds` | at most the signed `max_rounds` | Every further sum is one more equation about each site. A charter also starts only one study, or the limit would mean nothing. |
 | `clip_outliers` | signed | Two sums that differ in how one site was clipped reveal that site. |
 | `quorum` | at least the signed one, as before | |

@@ -16,7 +16,8 @@ pub struct Recipe {
     pub optimizer: Optimizer,
     /// A JSON object that every trainer gets.
     pub trainer_settings: String,
-    /// The numbers that the operator may change, by names such as `settings.batch` and `optimizer.momentum`.
+    /// The numbers that the operator may change, by names such as `settings.batch`, `optimizer.momentum` and
+    /// `expected_training_s`.
     pub amendable: BTreeMap<String, Range>,
 }
 
@@ -44,7 +45,21 @@ pub enum ForbiddenChange {
 /// A name may come from a coordinator that lies, and ends up in a hospital's log.
 const LONGEST_NAME_CHARS: usize = 100;
 
+/// The name of the time box among the amendable settings.
+pub(crate) const TIME_BOX: &str = "expected_training_s";
+
 impl Recipe {
+    /// Two time boxes may cut only the slowest site short, and the difference of two steps is then that site's update.
+    /// So the time box with which a study began can change only within a signed range.
+    pub fn check_time_box(&self, current_ms: u64, wanted_ms: u64) -> Result<(), ForbiddenChange> {
+        match self.amendable.get(TIME_BOX) {
+            _ if wanted_ms == current_ms => Ok(()),
+            Some(range) if range.contains(wanted_ms as f64 / 1e3) => Ok(()),
+            Some(&range) => Err(ForbiddenChange::OutOfRange { name: TIME_BOX.into(), range }),
+            None => Err(ForbiddenChange::NotAmendable { name: TIME_BOX.into() }),
+        }
+    }
+
     pub fn check_optimizer(&self, optimizer: &Optimizer) -> Result<(), ForbiddenChange> {
         if optimizer.name() != self.optimizer.name() {
             return Err(ForbiddenChange::NotAmendable { name: "optimizer.name".into() });

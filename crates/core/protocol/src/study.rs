@@ -151,6 +151,12 @@ impl Statement for Charter {
 }
 
 impl Settings {
+    /// Whether the charter lets these settings take the place of `current` while the study runs.
+    pub fn check_amendment(&self, current: &Self, charter: &Charter) -> Result<(), InvalidStudy> {
+        self.check(charter)?;
+        Ok(charter.recipe.check_time_box(current.expected_training_ms, self.expected_training_ms)?)
+    }
+
     pub fn check(&self, charter: &Charter) -> Result<(), InvalidStudy> {
         let (quorum, least, colluders) = (self.quorum, charter.least_quorum, charter.colluders);
         let (rounds, max, least_ms) = (self.rounds, charter.max_rounds, charter.least_training_ms);

@@ -189,7 +189,9 @@ impl StudyFile {
             return Err(StudyFileError::TooManyAmendable);
         }
         for (name, ends) in entries {
-            match range_of(&name, ends, &recipe) {
+            let time_box = || serde_json::Number::from_f64(self.expected_training_s);
+            let signed = if name == crate::recipe::TIME_BOX { time_box() } else { recipe.number(&name) };
+            match range_of(signed, ends) {
                 Ok(range) => recipe.amendable.insert(name, range),
                 Err(problem) => return Err(StudyFileError::Amendable { name, problem }),
             };
@@ -259,9 +261,9 @@ fn dotted_entries(table: &toml::Table) -> Vec<(String, &toml::Value)> {
 }
 
 /// Reads one entry of `[amendable]`, or says what is wrong with it.
-fn range_of(name: &str, ends: &toml::Value, recipe: &Recipe) -> Result<Range, &'static str> {
-    let signed = recipe.number(name).ok_or(
-        "is no number in [settings] or [optimizer]; name one as in `settings.batch` or `optimizer.momentum`",
+fn range_of(signed: Option<serde_json::Number>, ends: &toml::Value) -> Result<Range, &'static str> {
+    let signed = signed.ok_or(
+        "is no number in [settings] or [optimizer]; name one as in `settings.batch` or `optimizer.momentum`, or name `expected_training_s`",
     )?;
     let [min, max] = (ends.clone().try_into::<Vec<f64>>().ok())
         .and_then(|ends| <[f64; 2]>::try_from(ends).ok())

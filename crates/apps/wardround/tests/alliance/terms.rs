@@ -25,6 +25,7 @@ async fn an_operator_cannot_choose_settings_that_isolate_a_site() {
         ("FedAvgM", "FedAvg", "optimizer.name"),
         ("batch = 128", "batch = 128\ncohort_filter = 'hiv_positive'", "settings.cohort_filter"),
         ("expected_training_s = 1", "expected_training_s = 0.001", "least training time"),
+        ("expected_training_s = 1", "expected_training_s = 0.5", "expected_training_s"),
         ("rounds = 4", "rounds = 4\nclip_norm = 'none'", "clip_norm"),
         ("max_abs_update = 1.0", "max_abs_update = { default = 1.0, w = 9.0 }", "max_abs_update"),
         ("max_samples = 20000", "max_samples = 1", "max_samples"),

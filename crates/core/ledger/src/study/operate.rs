@@ -49,7 +49,7 @@ impl Study {
         if self.finished && self.newest().number - self.first_version >= settings.rounds {
             return Err(Rejection::Finished);
         }
-        settings.check(&self.charter.body).map_err(Rejection::InvalidStudy)?;
+        settings.check_amendment(&self.settings, &self.charter.body).map_err(Rejection::InvalidStudy)?;
         audit.record(Event::Amended { settings: settings.clone(), by: by.clone() });
         (self.amendment, self.finished) = (Some(settings), false);
         if self.round.is_none() {

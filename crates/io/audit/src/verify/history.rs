@@ -35,6 +35,8 @@ pub(super) struct History {
     charter: Option<Charter>,
     /// Set while a study is running.
     quorum: Option<u32>,
+    /// The settings with which the study began.
+    first_settings: Option<Settings>,
     /// The running study's versions.
     models: BTreeMap<u64, Digest>,
     /// The time of the line above.
@@ -191,7 +193,7 @@ impl History {
         settings.check(charter).map_err(Flaw::InvalidStudy)?;
         let is_newer = self.charter.as_ref().is_none_or(|earlier| earlier.signed_at < charter.signed_at);
         ensure(is_newer, Flaw::CharterReused)?;
-        self.charter = Some(charter.clone());
+        (self.charter, self.first_settings) = (Some(charter.clone()), Some(settings.clone()));
         self.quorum = Some(settings.quorum);
         self.models.clear();
         self.retries = Retries::starting_at(self.add_version(charter.first_model));
@@ -199,8 +201,9 @@ impl History {
     }
 
     fn amend(&mut self, settings: &Settings) -> Result<(), Flaw> {
-        let charter = self.charter.as_ref().ok_or(Flaw::NoStudy)?;
-        settings.check(charter).map_err(Flaw::InvalidStudy)?;
+        let (charter, first) =
+            self.charter.as_ref().zip(self.first_settings.as_ref()).ok_or(Flaw::NoStudy)?;
+        settings.check_amendment(first, charter).map_err(Flaw::InvalidStudy)?;
         self.quorum = Some(settings.quorum);
         Ok(())
     }

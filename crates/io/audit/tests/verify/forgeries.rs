@@ -158,6 +158,7 @@ fn no_amendment_leaves_the_signed_terms() {
     for (settings, invalid) in [
         (Settings { optimizer: slow, ..signed() }, fixed("optimizer.learning_rate")),
         (Settings { trainer_settings: "{}".into(), ..signed() }, fixed("settings.note")),
+        (Settings { expected_training_ms: 200_000, ..signed() }, fixed("expected_training_s")),
         (Settings { rounds: 11, ..signed() }, InvalidStudy::RoundsAboveCharter { rounds: 11, max: 10 }),
         (
             Settings { expected_training_ms: 1, ..signed() },

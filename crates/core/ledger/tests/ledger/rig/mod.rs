@@ -13,7 +13,9 @@ use wardround_fixtures::{authority, founding};
 use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Time, codec};
 use wardround_ledger::{Authority, Command, Decision, Entry, Ledger, Life, Outcome};
 use wardround_model::{DType, Model, Optimizer, Tensor, UpdateLimits};
-use wardround_protocol::{Charter, Event, Graph, Line, Operation, Recipe, Settings, SiteMessage, Target};
+use wardround_protocol::{
+    Charter, Event, Graph, Line, Operation, Range, Recipe, Settings, SiteMessage, Target,
+};
 
 pub use self::leader::Leader;
 
@@ -84,7 +86,10 @@ impl Rig {
             limits: UpdateLimits::uniform(1.0),
             max_rounds: 1_000,
             least_training_ms: 250,
-            recipe: Recipe::default(),
+            recipe: Recipe {
+                amendable: [("expected_training_s".into(), Range::new(1.0, 600.0))].into(),
+                ..Default::default()
+            },
             answer_deadline_s: DEADLINE.as_secs(),
         });
         let settings = Settings {
