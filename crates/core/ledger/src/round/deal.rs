@@ -1,5 +1,7 @@
 //! Sites deal their shares to the committee. Those that do so in time are the cohort.
 
+mod parcels;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
@@ -14,8 +16,8 @@ use wardround_secagg::Ring;
 use wardround_secagg::encoding::Calibration;
 use wardround_secagg::inquest::Challenge;
 
-use super::parcels::Parcels;
-use super::{Intake, Phase, Round, require};
+use self::parcels::Parcels;
+use super::{Phase, Round, require};
 use crate::audit::Audit;
 use crate::{Authority, Outcome, Roster};
 
@@ -108,7 +110,7 @@ impl Round {
             threshold: dealt.seated.threshold,
             neighbours: dealt.context.ring.neighbours(0).count() as u32,
         });
-        self.phase = Phase::Upload(Intake::new(dealt));
+        self.phase = Phase::uploading(dealt);
         Outcome::Done
     }
 }

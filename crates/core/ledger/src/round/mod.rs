@@ -5,11 +5,9 @@ mod confirm;
 mod deal;
 mod holders;
 mod keys;
-mod parcels;
 mod progress;
 mod release;
 mod seal;
-mod shares;
 mod upload;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -55,6 +53,18 @@ pub(crate) enum Phase {
     Upload(Intake),
     Confirm(Confirming),
     Unmask(Releasing),
+}
+
+impl Phase {
+    /// The phase that begins when the cohort is formed.
+    fn uploading(dealt: Dealt) -> Self {
+        Self::Upload(Intake::new(dealt))
+    }
+
+    /// The phase that begins with the seal.
+    fn confirming(sealed: Sealed) -> Self {
+        Self::Confirm(Confirming { sealed, signatures: BTreeMap::new() })
+    }
 }
 
 impl Round {

@@ -3,7 +3,8 @@
 //! A holder confirms only one set in a round, so a sealed round cannot do without any of its batches. The leader
 //! therefore first closes the round, the nodes store its batches on disk, and only then is it sealed.
 
-use std::collections::BTreeMap;
+mod shares;
+
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -12,8 +13,8 @@ use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{AbortReason, Confirmation, Event, Seal};
 use wardround_secagg::retry::Rule;
 
-use super::shares::Shares;
-use super::{Confirming, Intake, Phase, Round};
+use self::shares::Shares;
+use super::{Intake, Phase, Round};
 use crate::audit::Audit;
 use crate::nodes::Nodes;
 use crate::{Life, Outcome};
@@ -84,7 +85,7 @@ impl Round {
             Phase::Upload(intake) => {
                 let sealed = Sealed::new(intake);
                 audit.record(Event::Sealed { round: sealed.confirmation.round, sites: sealed.sites() });
-                Phase::Confirm(Confirming { sealed, signatures: BTreeMap::new() })
+                Phase::confirming(sealed)
             }
             other => other,
         });

@@ -7,9 +7,10 @@ use wardround_identity::{Digest, Membership, Signed};
 use wardround_protocol::{Conviction, DealtShare, Offence, Refusal, Release, WrongSecret, WrongShare};
 use wardround_secagg::{Dealer, Pass, Secret, Share};
 
-use super::{Dealt, Sealed, require};
+use super::Sealed;
 use crate::Roster;
 use crate::audit::Audit;
+use crate::round::{Dealt, require};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Shares {
@@ -73,7 +74,7 @@ impl Sealed {
     }
 
     /// Keeps the good shares of a release, and convicts the holder in `seat` if any was never dealt to it.
-    pub(super) fn take_shares(
+    pub(in crate::round) fn take_shares(
         &mut self,
         holder: &Signed<Membership>,
         seat: u32,
@@ -125,7 +126,7 @@ impl Sealed {
     }
 
     /// The evidence against a dealer whose shares in this pass do not give its secret.
-    pub(super) fn wrong_secret(&self, place: u32, pass: Pass) -> Option<WrongSecret> {
+    pub(in crate::round) fn wrong_secret(&self, place: u32, pass: Pass) -> Option<WrongSecret> {
         let dealt = &self.intake.dealt;
         let secret = pass.secret(self.seal.uploads[place as usize].is_some())?;
         let traced = |(seat, share): (u32, Share)| DealtShare {

@@ -41,7 +41,7 @@ impl Dealt {
         Delivery { parcel: *parcels.of(seat), proof: parcels.tree(&self.seated.committee).prove(seat.into()) }
     }
 
-    pub(super) fn exhibit(&self, place: u32, seat: u32) -> Exhibit {
+    pub(in crate::round) fn exhibit(&self, place: u32, seat: u32) -> Exhibit {
         Exhibit {
             context: self.context.clone(),
             dealer: self.placed(place),
