@@ -4,7 +4,7 @@ CARGO_TARGET_DIR ?= $(CURDIR)/target
 # Python code runs straight from the checkout.
 export PYTHONPATH := $(CURDIR)/python
 
-.PHONY: bench demo test lint lint-rust lint-python built tools suites rust-units rust-docs rust-s3 wheel planted-bugs fuzz
+.PHONY: bench demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-units rust-docs rust-s3 wheel planted-bugs fuzz
 
 # `DEMO=--stay` keeps the dashboard up after the study.
 demo: .venv-demo/ready
@@ -21,14 +21,23 @@ bench:
 # Installing overlaps the build. The suites mostly wait for processes, so a large machine runs several at once.
 JOBS ?= $(shell echo $$(( ($$(nproc) + 4) / 5 )))
 test:
-	$(MAKE) --jobs lint-rust built tools
+	$(MAKE) --jobs lint-rust doc built tools
 	$(MAKE) lint-python
 	$(MAKE) --jobs=$(JOBS) --output-sync=target --keep-going --no-print-directory suites
 
-lint: lint-rust lint-python
+# What to run after each small change. The seeds play whole studies with the real nodes and agents, under faults.
+# The first `cargo test` only builds that simulation's program, sharing its work with `make test`.
+quick: lint-rust
+	$(CARGO_TEST) --test seeds --no-run
+	$(CARGO_TARGET_DIR)/debug/wardround-dst --seeds 0..4
+
+lint: lint-rust lint-python doc
+
+lint-structure:
+	$(PYTHON) scripts/check_dependencies.py
 
 # The first line fails if a build without tests would contain the planted bugs.
-lint-rust:
+lint-rust: lint-structure
 	test -z "$$(cargo tree --workspace --locked --edges no-dev --invert wardround-planted --depth 0 --format '{f}' || echo failed)"
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
@@ -37,6 +46,10 @@ lint-python: .venv/ready
 	.venv/bin/ruff format --check
 	.venv/bin/ruff check
 	.venv/bin/mypy
+
+# The reference for people who change the code, in target/doc. A broken link in a comment fails it.
+doc:
+	RUSTDOCFLAGS="-D warnings" cargo doc --workspace --no-deps --document-private-items --locked
 
 # Every suite names the whole workspace, so that all share this one build. It makes both programs too.
 CARGO_TEST = cargo test --workspace --locked

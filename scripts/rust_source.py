@@ -1,0 +1,45 @@
+"""Reads the product's Rust source, for the scripts beside this file.
+
+It uses regular expressions and not a parser, which is enough for code that `cargo fmt` has laid out.
+"""
+
+import re
+import subprocess
+import tarfile
+from io import BytesIO
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+
+# Before the crates were sorted into folders, these test rigs lay in `crates/` beside the product.
+OLD_RIGS = {"checker", "dst", "fixtures", "fuzz", "sim", "yardstick"}
+
+SOURCE_PATH = re.compile(r"crates/(?:[\w-]+/)?([\w-]+)/src/(.+)\.rs")
+INLINE_TESTS = re.compile(r"^#\[cfg\(test\)\]\n(?:pub\S* )?mod \w+ \{$.*?^\}\n", re.M | re.S)
+COMMENT_OR_TEXT = re.compile(r'//[^\n]*|r#".*?"#|\'(?:\\.|[^\\\'])\'|"(?:\\.|[^\\"])*"', re.S)
+
+
+def product_crates(commit: str | None = None) -> dict[str, dict[str, str]]:
+    """Each product crate's source without its tests, by crate and then by file (as in `round/mod`).
+
+    It reads the working tree unless it is given a commit.
+    """
+    crates: dict[str, dict[str, str]] = {}
+    for path, text in sorted(_files(commit).items()):
+        found = SOURCE_PATH.fullmatch(path)
+        if found and found[1] not in OLD_RIGS and "tests" not in found[2].split("/"):
+            crates.setdefault(found[1], {})[found[2]] = INLINE_TESTS.sub("", text)
+    return crates
+
+
+def code_only(text: str) -> str:
+    """The source without its comments, strings and characters."""
+    return COMMENT_OR_TEXT.sub("", text)
+
+
+def _files(commit: str | None) -> dict[str, str]:
+    if commit is None:
+        return {str(path.relative_to(ROOT)): path.read_text() for path in (ROOT / "crates").rglob("*.rs")}
+    archive = subprocess.check_output(["git", "archive", commit, "crates"], cwd=ROOT)
+    with tarfile.open(fileobj=BytesIO(archive)) as tar:
+        return {file.name: tar.extractfile(file).read().decode() for file in tar if file.name.endswith(".rs")}
