@@ -8,6 +8,8 @@
 //!
 //! The masks follow Bonawitz et al. (CCS 2017), and the ring Bell et al. (CCS 2020).
 
+mod ballots;
+mod checks;
 mod committee;
 mod deal;
 pub mod encoding;

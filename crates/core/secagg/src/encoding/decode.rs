@@ -5,13 +5,13 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 
-use super::checks::{CHECK_WORDS, check_words};
 use super::encode::LIMIT_TOLERANCE;
 use super::grid::{Grid, LOW_BITS, signed};
 use super::learn::Evidence;
-use super::repair::repair;
+use super::repair::{Magnitude, repair};
 use super::review::Count;
 use super::{Calibration, Encoding, Repeat, Weights};
+use crate::checks::{CHECK_WORDS, check_words};
 use crate::inquest::{Bounds, VoteRows};
 
 /// What the sum of a round's uploads amounts to.
@@ -46,13 +46,6 @@ pub struct Mean {
 
 /// Words that one thread takes at a time. It is fixed, so that sums of floats keep their order.
 const CHUNK: usize = 1 << 16;
-
-/// The norm and the largest magnitude of one tensor's sum, in steps.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Magnitude {
-    pub norm: f64,
-    pub largest: f64,
-}
 
 impl Encoding {
     /// Judges `sum`, the unmasked sum of the `counted` sites' words, after [`Self::review_votes`] has let it be opened.

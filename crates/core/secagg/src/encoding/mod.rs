@@ -11,7 +11,6 @@
 //! Only operations that IEEE 754 rounds exactly are used, in a fixed order, so all machines agree.
 
 mod calibration;
-mod checks;
 mod clip_norm;
 mod decode;
 mod encode;
@@ -19,7 +18,7 @@ mod grid;
 mod learn;
 mod repair;
 mod review;
-pub(crate) mod votes;
+mod votes;
 mod weights;
 
 use std::ops::Range;
@@ -31,9 +30,8 @@ pub use encode::{Clipped, EncodeError, Encoded, LIMIT_TOLERANCE, Rounding};
 pub use review::{Repeat, Review};
 pub use weights::Weights;
 
-pub(crate) use checks::{CHECK_WORDS, Lanes, add_to_lanes};
-pub(crate) use votes::{BALLOT_WORDS, CELLS};
-
+use crate::ballots;
+use crate::checks::{self, CHECK_WORDS};
 use crate::inquest::{Bounds, Shape};
 use calibration::{Classes, TOP_CLASS};
 use grid::{Grid, LOW_BITS, Setting};
@@ -125,7 +123,7 @@ impl Encoding {
     /// A length that no round's uploads exceed. It is for reserving room before the round's encoding is known.
     pub fn most_words(tensors: &[Extent], extra_words: usize) -> usize {
         let parameters: usize = tensors.iter().map(|tensor| tensor.len).sum();
-        2 * parameters + CHECK_WORDS + extra_words + votes::words(tensors.len())
+        2 * parameters + CHECK_WORDS + extra_words + ballots::words(tensors.len())
     }
 
     /// The last words of an upload, which are unmasked before the rest.

@@ -1,7 +1,13 @@
 //! For a guarded round: cuts a sum that is too large down to one that honest sites could have made.
 
-use super::decode::Magnitude;
 use super::grid::{Grid, LOW_BITS, signed};
+
+/// The norm and the largest magnitude of one tensor's sum, in steps.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Magnitude {
+    pub norm: f64,
+    pub largest: f64,
+}
 
 /// Brings one tensor of the sum within the range of its limbs, and then within `most`.
 pub(super) fn repair(grid: &Grid, sum: &mut [u32], sites: u32, most: Magnitude) {

@@ -8,8 +8,9 @@ use std::cmp::Reverse;
 
 use super::calibration::{Class, Hold, Learned, Median, TOP_CLASS, Trust};
 use super::learn::{Evidence, LARGE_RISE, LEAST_ROOM_TO_RISE};
-use super::votes::{self, Votes, rows_around};
+use super::votes::{Votes, rows_around};
 use super::{Calibration, ClipNorm, Encoding, Weights};
+use crate::ballots;
 use crate::inquest::VoteRows;
 
 /// What the sum of a round's votes amounts to.
@@ -57,7 +58,7 @@ impl Encoding {
         counted: Weights,
         colluders: u32,
     ) -> Result<Count<'a>, VoteRows> {
-        assert!(words.len() == votes::words(self.grids.len()) && counted.sites > 0);
+        assert!(words.len() == ballots::words(self.grids.len()) && counted.sites > 0);
         let votes = Votes::read(words, counted.sites).map_err(VoteRows::first_of)?;
         let tolerated = self.clip_norm.outliers(colluders);
         let whole_norm =

@@ -7,10 +7,8 @@
 //! else is trusted here: higher bits are ignored, and a lie within a cell moves votes by at most one class.
 
 use super::calibration::{Class, TOP_CLASS};
+use crate::ballots::{BALLOT_WORDS, CELLS, cells};
 use crate::inquest::VoteRow;
-
-pub(crate) const CELLS: usize = 48;
-pub(crate) const BALLOT_WORDS: usize = 2 * CELLS;
 
 /// One site's votes.
 pub(super) struct Vote {
@@ -28,19 +26,6 @@ pub(super) struct Votes {
 /// How many sites voted for each class.
 #[derive(Clone, Copy)]
 pub(super) struct Histogram([u16; TOP_CLASS as usize + 1]);
-
-pub(crate) fn ballots(tensors: usize) -> usize {
-    tensors + 2
-}
-
-pub(crate) fn words(tensors: usize) -> usize {
-    ballots(tensors) * BALLOT_WORDS
-}
-
-/// The low 16 bits of each cell's total.
-pub(crate) fn cells(ballot: &[u32; BALLOT_WORDS]) -> [u16; CELLS] {
-    std::array::from_fn(|cell| ballot[2 * cell].wrapping_add(ballot[2 * cell + 1]) as u16)
-}
 
 /// The rows that show a ballot to have no forged votes from the cell of `class` upwards, nor above that cell.
 pub(super) fn rows_around(ballot: usize, class: Class) -> [VoteRow; 2] {

@@ -16,6 +16,6 @@ mod tests;
 
 pub use edge::{Commitments, Edge};
 pub use probe::{Probe, Scope, VoteRow, VoteRows};
-pub use projection::{Bounds, Challenge, Projection, Projections, Projector, ROWS, Shape};
-pub use sketch::{BLOCK_WORDS, Sketch};
+pub use projection::{BLOCK_WORDS, Bounds, Challenge, Projection, Projections, Projector, ROWS, Shape};
+pub use sketch::Sketch;
 pub use smallness::{Claim, Smallness};

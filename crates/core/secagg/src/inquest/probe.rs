@@ -8,7 +8,7 @@ use zeroize::Zeroizing;
 use super::projection::VOTE_ROWS;
 use super::{Projection, Projections, Projector, Shape};
 use crate::Masks;
-use crate::encoding::{BALLOT_WORDS, CELLS, votes};
+use crate::ballots::{self, BALLOT_WORDS, CELLS};
 
 /// Some neighbouring cells of one ballot, in which each site must prove that it cast one vote or none.
 ///
@@ -130,7 +130,7 @@ impl Probe {
         for (value, row) in projection.rows_mut()[VOTE_ROWS].iter_mut().zip(self.scope.votes.0) {
             let mut words = Zeroizing::new([0; BALLOT_WORDS]);
             fill(shape.vote_words().start + row.ballot as usize * BALLOT_WORDS, &mut *words);
-            *value = row.value(&votes::cells(&words));
+            *value = row.value(&ballots::cells(&words));
         }
         projection
     }

@@ -5,8 +5,8 @@ use std::ops::{Add, Range, RangeInclusive, Sub};
 
 use serde::{Deserialize, Serialize};
 
-use super::{BLOCK_WORDS, Sketch};
-use crate::encoding::{CHECK_WORDS, Lanes, votes};
+use crate::ballots;
+use crate::checks::{CHECK_WORDS, Lanes};
 use crate::expand::{Sign, expand};
 use crate::kdf::Label;
 
@@ -20,6 +20,10 @@ pub(super) const CHECK_ROWS: Range<usize> = 52..ROWS;
 
 /// What one vote adds to a vote row.
 pub(super) const ONE_VOTE: i32 = 1 << 16;
+
+/// The words that a sketch takes at a time.
+/// Two errors of 2^31 cancel if they fall in one bucket, which a cheat can make as likely as 1 in twice this.
+pub const BLOCK_WORDS: usize = 1 << 16;
 
 /// Selects the rows. A site that knew it before uploading could hide anything, so it prints redacted.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,7 +87,7 @@ impl Shape {
     /// Where the votes lie. They are the last words of an upload.
     pub fn vote_words(&self) -> Range<usize> {
         let first = self.update_words() + self.extra_words as usize;
-        first..first + votes::words(self.tensors as usize)
+        first..first + ballots::words(self.tensors as usize)
     }
 
     /// Projecting a shape from elsewhere that is not could take all the memory.
@@ -97,7 +101,7 @@ impl Shape {
     }
 
     pub(super) fn ballots(&self) -> usize {
-        votes::ballots(self.tensors as usize)
+        ballots::count(self.tensors as usize)
     }
 }
 
@@ -145,17 +149,6 @@ impl Projector {
         let counts = [shape.elements, shape.limbs, shape.extra_words, shape.tensors].map(u32::to_le_bytes);
         let parts: [&[u8]; 2] = [&challenge.0, counts.as_flattened()];
         Self { key: Label::Projection.bytes(&parts), shape, block: BLOCK_WORDS }
-    }
-
-    /// For words that come a block at a time.
-    pub fn sketch(&self) -> Sketch {
-        Sketch::new(*self)
-    }
-
-    pub fn project(&self, words: &[u32]) -> Projections {
-        let mut sketch = self.sketch();
-        words.chunks(self.block).for_each(|block| sketch.absorb(block));
-        sketch.finish()
     }
 
     /// Random multiples of the lanes' totals, which are all zero in an honest upload.

@@ -9,10 +9,8 @@ use multiversion::multiversion;
 
 use super::projection::{CHECK_ROWS, Coins, ELEMENT_ROWS, LIMB_ROWS};
 use super::{Projection, Projections, Projector};
-use crate::encoding::{BALLOT_WORDS, CHECK_WORDS, Lanes, add_to_lanes, votes};
-
-/// Two errors of 2^31 cancel if they fall in one bucket, which a cheat can make as likely as 1 in twice this.
-pub const BLOCK_WORDS: usize = 1 << 16;
+use crate::ballots::{self, BALLOT_WORDS};
+use crate::checks::{CHECK_WORDS, Lanes, add_to_lanes};
 
 /// One random word has a sign and a side for this many words, one in each stripe of a block.
 const STRIPES: usize = 16;
@@ -31,8 +29,21 @@ pub struct Sketch {
     coins: Vec<u32>,
 }
 
+impl Projector {
+    /// For words that come a block at a time.
+    pub fn sketch(&self) -> Sketch {
+        Sketch::new(*self)
+    }
+
+    pub fn project(&self, words: &[u32]) -> Projections {
+        let mut sketch = self.sketch();
+        words.chunks(self.block).for_each(|block| sketch.absorb(block));
+        sketch.finish()
+    }
+}
+
 impl Sketch {
-    /// Takes the next [`BLOCK_WORDS`] words, or all that are left.
+    /// Takes the next [`BLOCK_WORDS`](super::BLOCK_WORDS) words, or all that are left.
     pub fn absorb(&mut self, block: &[u32]) {
         let (shape, first) = (self.projector.shape, self.absorbed);
         let within = |words: Range<usize>| {
@@ -55,7 +66,7 @@ impl Sketch {
     /// Missing words count as zeros.
     pub fn finish(mut self) -> Projections {
         self.ballots.resize(self.projector.shape.ballots() * BALLOT_WORDS, 0);
-        let cells = self.ballots.as_chunks().0.iter().flat_map(votes::cells).map(u16::to_le_bytes);
+        let cells = self.ballots.as_chunks().0.iter().flat_map(ballots::cells).map(u16::to_le_bytes);
         Projections { update: self.update_rows(), cells: cells.collect() }
     }
 
@@ -67,7 +78,7 @@ impl Sketch {
         projection
     }
 
-    pub(super) fn new(projector: Projector) -> Self {
+    fn new(projector: Projector) -> Self {
         let block = projector.block;
         let scatters = projector.shape.elements as usize > 2 * block;
         let zeros = |len| if scatters { vec![0; len] } else { Vec::new() };

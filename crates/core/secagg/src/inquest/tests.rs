@@ -4,7 +4,8 @@ use rand::prelude::*;
 
 use super::projection::{CHECK_ROWS, ELEMENT_ROWS, VOTE_ROWS};
 use super::*;
-use crate::encoding::{BALLOT_WORDS, CELLS, CHECK_WORDS};
+use crate::ballots::{BALLOT_WORDS, CELLS};
+use crate::checks::CHECK_WORDS;
 use crate::{End, Masks, Secrets};
 
 const CONTEXT: [u8; 32] = [9; 32];

@@ -24,7 +24,7 @@ pub(crate) fn add_to_lanes(lanes: &mut Lanes, first: usize, words: &[u32]) {
 }
 
 /// The check words that follow `values`.
-pub(super) fn check_words(values: &[u32]) -> Lanes {
+pub(crate) fn check_words(values: &[u32]) -> Lanes {
     let mut lanes = [0; CHECK_WORDS];
     add_to_lanes(&mut lanes, 0, values);
     // Check word `k` has the index `values.len() + k`, and belongs to the lane of that index.
