@@ -16,6 +16,7 @@ OLD_RIGS = {"checker", "dst", "fixtures", "fuzz", "sim", "yardstick"}
 
 SOURCE_PATH = re.compile(r"crates/(?:[\w-]+/)?([\w-]+)/src/(.+)\.rs")
 INLINE_TESTS = re.compile(r"^#\[cfg\(test\)\]\n(?:pub\S* )?mod \w+ \{$.*?^\}\n", re.M | re.S)
+TEST_MODULE = re.compile(r"^#\[cfg\(test\)\]\n(?:pub\S* )?mod (\w+);", re.M)
 COMMENT_OR_TEXT = re.compile(r'//[^\n]*|r#".*?"#|\'(?:\\.|[^\\\'])\'|"(?:\\.|[^\\"])*"', re.S)
 
 
@@ -25,9 +26,11 @@ def product_crates(commit: str | None = None) -> dict[str, dict[str, str]]:
     It reads the working tree unless it is given a commit.
     """
     crates: dict[str, dict[str, str]] = {}
-    for path, text in sorted(_files(commit).items()):
+    files = _files(commit)
+    tests = tuple(start for path, text in files.items() for start in _test_modules(path, text))
+    for path, text in sorted(files.items()):
         found = SOURCE_PATH.fullmatch(path)
-        if found and found[1] not in OLD_RIGS and "tests" not in found[2].split("/"):
+        if found and found[1] not in OLD_RIGS and not path.startswith(tests):
             crates.setdefault(found[1], {})[found[2]] = INLINE_TESTS.sub("", text)
     return crates
 
@@ -35,6 +38,12 @@ def product_crates(commit: str | None = None) -> dict[str, dict[str, str]]:
 def code_only(text: str) -> str:
     """The source without its comments, strings and characters."""
     return COMMENT_OR_TEXT.sub("", text)
+
+
+def _test_modules(path: str, text: str) -> list[str]:
+    """The files and folders of the modules that this file declares for tests only."""
+    folder = re.sub(r"(/(lib|main|mod))?\.rs$", "", path)
+    return [f"{folder}/{name}{end}" for name in TEST_MODULE.findall(text) for end in (".rs", "/")]
 
 
 def _files(commit: str | None) -> dict[str, str]:
