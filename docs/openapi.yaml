@@ -530,11 +530,17 @@ components:
         limits: {oneOf: [{$ref: "#/components/schemas/UpdateLimits"}, {type: "null"}]}
         finished: {type: boolean}
         paused: {type: boolean}
+        mode: {description: "`guarded` while a lost round is unexplained", enum: [normal, guarded]}
         retry_blocked: {type: boolean}
         retry_wait: {oneOf: [{$ref: "#/components/schemas/RetryWait"}, {type: "null"}]}
         metrics: {oneOf: [{$ref: "#/components/schemas/Metrics"}, {type: "null"}]}
         sites_enrolled: {$ref: "#/components/schemas/Count"}
         sites_online: {$ref: "#/components/schemas/Count"}
+        standings:
+          description: How many sites have each standing. A standing that no site has is left out.
+          type: object
+          propertyNames: {$ref: "#/components/schemas/Standing"}
+          additionalProperties: {$ref: "#/components/schemas/Count"}
         node: {$ref: "#/components/schemas/Count"}
         leader: {$ref: "#/components/schemas/MaybeCount"}
         in_touch: {type: boolean}
@@ -656,14 +662,14 @@ components:
         dealt: {$ref: "#/components/schemas/Names"}
         accepted: {$ref: "#/components/schemas/Names"}
         withdrawn: {$ref: "#/components/schemas/Names"}
+    Standing:
+      description: Where a site stands in the study. `docs/policy.md` explains each word.
+      enum: [clear, implicated, struck, suspended, suspect, expired, convicted, revoked]
     SiteStatus:
-      description: A suspended site is not invited until it answers an inquest. An implicated one was in every sum that `--validate` held back, and sits out by turns.
       type: object
       properties:
         membership: {$ref: "#/components/schemas/Membership"}
-        barred: {oneOf: [{$ref: "#/components/schemas/Refusal"}, {type: "null"}]}
-        suspended: {type: boolean}
-        implicated: {type: boolean}
+        standing: {$ref: "#/components/schemas/Standing"}
         online: {type: boolean}
         turnout: {$ref: "#/components/schemas/Turnout"}
     Membership:

@@ -193,6 +193,7 @@ impl Node {
             reporter: self.reporter(),
         };
         Leader {
+            timing: wardround_protocol::Timing::of(&config.kit),
             log: log.clone(),
             gossip: gossip.clone(),
             lifecycle: self.lifecycle.clone(),

@@ -72,7 +72,7 @@ function drawArrivals(round, ageMs, timeBoxMs) {
 }
 
 function paint(tile, site, named) {
-  const state = site.state === "barred" ? words(site.barred ?? "suspended") : STATES[site.state];
+  const state = site.state === "barred" ? site.standing : STATES[site.state];
   const title = `${site.name}${site.region ? ` (${site.region})` : ""}: ${state}`;
   const textContent = named ? site.name : "";
   if (tile.title === title && tile.textContent === textContent) return;

@@ -19,7 +19,7 @@ export function drawCredentials({ now, nodes, sites }, member) {
     ["the cluster key", Math.min(...healths.map((health) => health.cluster_key_not_after))],
     [`${member.name} (you)`, member.not_after],
     ...healths.map((health) => [`node ${health.node}`, health.membership_not_after]),
-    ...sites.filter((site) => site.barred !== "revoked").map((site) => [site.name, site.not_after]),
+    ...sites.filter((site) => site.standing !== "revoked").map((site) => [site.name, site.not_after]),
   ].sort(([a, first], [b, second]) => first - second || byName(a, b));
   const left = (end) => (end < now ? dot("critical", "ended") : dot(end - now < RENEWAL_NOTICE_MS ? "warning" : "healthy", duration(end - now)));
   const certificate = Math.min(...healths.map((health) => health.certificate_not_after));
@@ -30,7 +30,7 @@ export function drawCredentials({ now, nodes, sites }, member) {
   );
 }
 
-export function drawInquests({ history, sites }) {
+export function drawInquests({ history, sites, status }) {
   const newest = history.inquests.toSorted((a, b) => b.open - a.open || b.round - a.round).slice(0, MOST_ROWS);
   const outcome = ({ open, convicted }) => {
     if (convicted) return dot("barred", `${convicted} convicted`);
@@ -44,8 +44,11 @@ export function drawInquests({ history, sites }) {
   fill(
     "inquests",
     table(["Round", "Cause", "Answered", "Outcome"], newest.map(row), "None has been held."),
-    ...list("Convicted", sites.filter((site) => site.barred === "convicted")),
-    ...list("Suspended until they answer", sites.filter((site) => site.suspended)),
+    ...list("Convicted", sites.filter((site) => site.standing === "convicted")),
+    ...list("Suspended until they answer", sites.filter((site) => ["suspect", "suspended"].includes(site.standing))),
+    ...list("Resting after strikes", sites.filter((site) => site.standing === "struck")),
+    ...list("In every held-back sum", sites.filter((site) => site.standing === "implicated")),
+    ...(status.mode === "guarded" ? [note("Rounds are guarded, because one was lost and nobody has been convicted for it.")] : []),
   );
 }
 

@@ -4,14 +4,13 @@ use std::collections::BTreeSet;
 
 use serde::Serialize;
 use wardround_identity::{Name, Time};
-use wardround_protocol::{Progress, Refusal, SiteStatus, Stage};
+use wardround_protocol::{Progress, SiteStatus, Stage, Standing};
 
 #[derive(Serialize)]
 pub struct Site {
     pub name: Name,
     pub state: State,
-    pub barred: Option<Refusal>,
-    pub suspended: bool,
+    pub standing: Standing,
     pub not_after: Time,
     region: Option<Name>,
     invited: u64,
@@ -44,22 +43,21 @@ pub fn describe(sites: &[SiteStatus], progress: Option<&Progress>) -> Vec<Site> 
     let (accepted, withdrawn) = (set(|round| &round.accepted), set(|round| &round.withdrawn));
     let setting_up = progress.is_some_and(|round| round.stage < Stage::Upload);
     let state = |site: &SiteStatus| match &site.membership.name {
-        _ if site.barred.is_some() => State::Barred,
+        _ if site.standing.refusal().is_some() => State::Barred,
         name if awaited.contains(name) && site.online => State::Awaited,
         name if awaited.contains(name) => State::Silent,
         name if accepted.contains(name) => State::Accepted,
         name if withdrawn.contains(name) => State::Withdrew,
         name if invited.contains(name) && setting_up => State::Ready,
         name if invited.contains(name) => State::Missed,
-        _ if site.suspended => State::Barred,
+        _ if site.standing.owes_proof() => State::Barred,
         _ if site.online => State::Idle,
         _ => State::Offline,
     };
     let describe = |site: &SiteStatus| Site {
         name: site.membership.name.clone(),
         state: state(site),
-        barred: site.barred,
-        suspended: site.suspended,
+        standing: site.standing,
         not_after: site.membership.not_after,
         region: site.membership.region.clone(),
         invited: site.turnout.invited,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, PublicKey, Role, Signed, Time};
-use wardround_protocol::{Conviction, Event, Refusal};
+use wardround_protocol::{Conviction, Event, Refusal, Standing};
 
 use crate::audit::Audit;
 use crate::{NodeId, Rejection};
@@ -35,7 +35,7 @@ impl Roster {
     pub fn check(&self, member: &Membership, now: Time) -> Result<(), Refusal> {
         match (member.role, self.sites.get(&member.name)) {
             (Role::Site, Some(site)) if site.membership.body.key == member.key => {
-                self.standing(&member.name, now).map(drop)
+                self.authorize(&member.name, now).map(drop)
             }
             (Role::Site, _) if self.keys.contains(&member.key) => Err(Refusal::Revoked),
             (Role::Site, _) if self.revoked.contains(&member.name) => Err(Refusal::Revoked),
@@ -48,14 +48,9 @@ impl Roster {
     }
 
     /// The site's enrolment, if it is in good standing.
-    pub fn standing(&self, site: &Name, now: Time) -> Result<&Enrolment, Refusal> {
-        match self.sites.get(site) {
-            _ if self.revoked.contains(site) => Err(Refusal::Revoked),
-            _ if self.convicted.contains(site) => Err(Refusal::Convicted),
-            None => Err(Refusal::NotEnrolled),
-            Some(site) if site.membership.body.not_after < now => Err(Refusal::MembershipEnded),
-            Some(site) => Ok(site),
-        }
+    pub fn authorize(&self, name: &Name, now: Time) -> Result<&Enrolment, Refusal> {
+        let site = self.sites.get(name).ok_or(Refusal::NotEnrolled)?;
+        self.standing(name, site, now).refusal().map_or(Ok(site), Err)
     }
 
     pub fn convicted(&self) -> &BTreeSet<Name> {
@@ -75,13 +70,26 @@ impl Roster {
         self.sites.iter()
     }
 
+    /// The sites that are not revoked, convicted or expired.
     pub fn in_good_standing(&self, now: Time) -> impl Iterator<Item = (&Name, &Enrolment)> {
-        let stands = move |name, site: &Enrolment| {
-            !self.revoked.contains(name)
-                && !self.convicted.contains(name)
-                && site.membership.body.not_after >= now
-        };
-        self.sites.iter().filter(move |&(name, site)| stands(name, site))
+        self.sites.iter().filter(move |(name, site)| self.standing(name, site, now).refusal().is_none())
+    }
+
+    /// Every site, with the part of its standing that holds in all studies.
+    pub(crate) fn standings(&self, now: Time) -> impl Iterator<Item = (&Name, &Enrolment, Standing)> {
+        self.sites.iter().map(move |(name, site)| (name, site, self.standing(name, site, now)))
+    }
+
+    fn standing(&self, name: &Name, site: &Enrolment, now: Time) -> Standing {
+        if self.revoked.contains(name) {
+            Standing::Revoked
+        } else if self.convicted.contains(name) {
+            Standing::Convicted
+        } else if site.membership.body.not_after < now {
+            Standing::Expired
+        } else {
+            Standing::Clear
+        }
     }
 
     /// Enrols all of the sites or none. A known name with a new key replaces its old key.

@@ -17,6 +17,7 @@ mod retry;
 mod round;
 mod shares;
 mod site_message;
+mod standing;
 mod status;
 mod study;
 mod study_file;
@@ -38,6 +39,7 @@ pub use retry::{RetryWait, RetryWaiver};
 pub use round::*;
 pub use shares::{Complaint, DealtShare, Exhibit, Grievance, WrongSecret, WrongShare};
 pub use site_message::SiteMessage;
+pub use standing::{Mode, Standing};
 pub use status::{Health, PeerHealth, Progress, SiteStatus, Status, Turnout};
 pub use study::{
     Charter, Graph, InvalidStudy, MAX_COLLUDERS, MAX_INVITED, MAX_MODEL_BYTES, Settings, Target, Version,

@@ -1,10 +1,12 @@
 //! What a node tells those who watch a study: how far it has got, who has answered, and how the node is doing.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Time};
 use wardround_model::{Metrics, UpdateLimits};
 
-use crate::{Refusal, RetryWait, Stage};
+use crate::{Mode, RetryWait, Stage, Standing};
 
 /// One node's view, which may be stale.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +28,7 @@ pub struct Status {
     pub limits: Option<UpdateLimits>,
     pub finished: bool,
     pub paused: bool,
+    pub mode: Mode,
     /// A quorum is online, but the retry rule lets no round start, or none finish without a site that keeps failing.
     pub retry_blocked: bool,
     /// What it waits for. This names sites, so only operators and auditors are told.
@@ -34,6 +37,8 @@ pub struct Status {
     pub metrics: Option<Metrics>,
     pub sites_enrolled: u32,
     pub sites_online: u32,
+    /// How many sites have each standing. A standing that no site has is left out.
+    pub standings: BTreeMap<Standing, u32>,
     /// The node that answered.
     pub node: u64,
     pub leader: Option<u64>,
@@ -93,12 +98,7 @@ pub struct Progress {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SiteStatus {
     pub membership: Membership,
-    /// Why it would be refused, if it is not in good standing.
-    pub barred: Option<Refusal>,
-    /// It is not invited until it answers an inquest.
-    pub suspended: bool,
-    /// It was in every sum that `--validate` held back, and takes turns with other such sites to sit out.
-    pub implicated: bool,
+    pub standing: Standing,
     pub online: bool,
     pub turnout: Turnout,
 }

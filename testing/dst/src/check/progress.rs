@@ -60,7 +60,7 @@ fn yet_to_send_again(env: &Env, number: u64) -> BTreeSet<&Name> {
         }
     }
     sites.retain(|site| {
-        !left_out.contains(site) && env.log.ledger.roster().standing(site, env.true_time()).is_ok()
+        !left_out.contains(site) && env.log.ledger.roster().authorize(site, env.true_time()).is_ok()
     });
     sites
 }

@@ -90,7 +90,7 @@ impl Tap {
     fn note_verdict<T>(&self, round: u64, answer: Result<T, Error>) -> Result<T, Error> {
         if let Err(Error::Refused { reason: Refusal::MembershipEnded, .. }) = answer {
             env::with(|env| {
-                let is_member = env.log.ledger.roster().standing(&self.name(env), env.true_time()).is_ok();
+                let is_member = env.log.ledger.roster().authorize(&self.name(env), env.true_time()).is_ok();
                 env.history.round(round).misjudged |= is_member;
             });
         }

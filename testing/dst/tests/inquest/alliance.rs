@@ -11,7 +11,7 @@ use wardround_ledger::{
     Authority, Batch, Command, Conductor, Decision, Entry, Ledger, Life, NewVersion, Outcome, Sight,
 };
 use wardround_model::Model;
-use wardround_protocol::{Event, Line, Operation, SiteMessage, Upload};
+use wardround_protocol::{Event, Line, Operation, SiteMessage, Timing, Upload};
 use wardround_secagg::Pass;
 use wardround_secagg::inquest::Projector;
 
@@ -60,7 +60,7 @@ impl Alliance {
             dropouts: (0.0, 1),
             fails_over: false,
             authority: authority(),
-            conductor: Conductor::new(1, 0),
+            conductor: Conductor::new(1, 0, Timing::default()),
             clock: Duration::ZERO,
             export: String::new(),
             sum: None,
@@ -143,7 +143,7 @@ impl Alliance {
         self.clock += TICK;
         if self.fails_over {
             self.ledger = codec::decode(&codec::encode(&self.ledger)).unwrap();
-            self.conductor = Conductor::new(1, self.rng.random());
+            self.conductor = Conductor::new(1, self.rng.random(), Timing::default());
         }
         self.lead();
         let (ledger, model) = (&self.ledger, &self.model);

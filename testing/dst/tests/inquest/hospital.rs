@@ -72,7 +72,7 @@ impl Hospital {
 
     /// Polls once, and returns all that follows from it.
     pub fn act(&mut self, ledger: &Ledger, model: &Model, plot: &Plot) -> Vec<(usize, Sent)> {
-        let is_heard = self.is_online(ledger) && ledger.roster().standing(&self.me.name, NOW).is_ok();
+        let is_heard = self.is_online(ledger) && ledger.roster().authorize(&self.me.name, NOW).is_ok();
         let Some(mut news) = is_heard.then(|| self.news(ledger)).flatten() else { return Vec::new() };
         self.heard.push(news.clone());
         let mut sent = Vec::new();

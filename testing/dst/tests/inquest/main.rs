@@ -8,6 +8,7 @@ mod hospital;
 mod lying_coordinator;
 mod plot;
 mod silence;
+mod standing;
 mod troubles;
 
 use self::alliance::Alliance;

@@ -92,7 +92,7 @@ impl Plot {
             let can_act = |site: &usize| {
                 let name = &hospitals[*site].me.name;
                 dealt.contains(name)
-                    && ledger.roster().standing(name, NOW).is_ok()
+                    && ledger.roster().authorize(name, NOW).is_ok()
                     && self.garbage != Garbage::None
             };
             let able =

@@ -2,14 +2,13 @@
 //!
 //! A node that is cut off still answers: what it knows may be stale, but is never withdrawn.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
 use wardround_identity::{Role, Time};
-use wardround_ledger::{Ledger, Round, Study};
+use wardround_ledger::{Ledger, Round};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Health, ModelQuery, Progress, Refusal, SiteStatus, Status, Version, VersionQuery};
 
@@ -55,14 +54,10 @@ pub async fn sites(State(presence): State<Arc<Presence>>, call: Call) -> Reply<J
     // An operator expects to see what it has just done. With no majority, a stale list is better than none.
     _ = call.log.replica.barrier().await;
     let (online, ledger, now) = (presence.online(), call.log.ledger(), Time::now());
-    let suspended = ledger.suspended();
-    let implicated: BTreeSet<_> = ledger.study().into_iter().flat_map(Study::implicated).collect();
-    let sites = ledger.roster().sites().map(|(name, site)| SiteStatus {
+    let sites = ledger.standings(now).into_iter().map(|(name, site, standing)| SiteStatus {
         membership: site.membership.body.clone(),
-        barred: ledger.roster().standing(name, now).err(),
+        standing,
         online: online.get(site.number as usize) == Some(&true),
-        suspended: suspended.contains(name),
-        implicated: implicated.contains(name),
         turnout: ledger.study().map(|study| study.turnout(name)).unwrap_or_default(),
     });
     Ok(Json(sites.collect()))

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::info;
 use wardround_identity::Time;
 use wardround_ledger::{Command, Conductor, Outcome, Sight};
-use wardround_protocol::Stage;
+use wardround_protocol::{Stage, Timing};
 
 use self::finish::Finisher;
 use crate::intake::batches::Batches;
@@ -36,6 +36,7 @@ pub struct Leader {
     pub batches: Batches,
     pub finisher: Finisher,
     pub steward: Steward,
+    pub timing: Timing,
 }
 
 impl Leader {
@@ -60,7 +61,7 @@ impl Leader {
         if self.log.ledger().cursor().stage < Stage::Upload {
             sleep_until(sites_back_at).await;
         }
-        let (mut conductor, began) = (Conductor::new(term, rand::random()), Instant::now());
+        let (mut conductor, began) = (Conductor::new(term, rand::random(), self.timing), Instant::now());
         let mut changes = self.log.machine.changes();
         loop {
             changes.mark_unchanged();

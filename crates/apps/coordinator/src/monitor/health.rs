@@ -1,5 +1,6 @@
 //! The study as one node sees it, and that node's own condition.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wardround_disk::Disk;
@@ -30,6 +31,10 @@ impl Monitor {
         let (study, round, cursor) = (ledger.study(), ledger.round(), ledger.cursor());
         let sites = || ledger.roster().in_good_standing(Time::now()).map(|(_, site)| site.number as usize);
         let retry_wait = ledger.retry_wait(Time::now(), |site| online.get(site as usize) == Some(&true));
+        let mut standings = BTreeMap::new();
+        for (_, _, standing) in ledger.standings(Time::now()) {
+            *standings.entry(standing).or_default() += 1;
+        }
         Status {
             study: study.map(|study| study.charter.body.name.clone()),
             charter: study.map(|study| study.charter.body.digest()),
@@ -44,11 +49,13 @@ impl Monitor {
             limits: study.map(|study| study.charter.body.limits.clone()),
             finished: study.is_some_and(|study| study.finished),
             paused: study.is_some_and(|study| study.paused()),
+            mode: study.map(Study::mode).unwrap_or_default(),
             retry_blocked: retry_wait.is_some(),
             retry_wait,
             metrics: study.and_then(|study| study.metrics),
             sites_enrolled: sites().count() as u32,
             sites_online: sites().filter(|&site| online.get(site) == Some(&true)).count() as u32,
+            standings,
             node: self.log.life.node,
             leader: replica.leader.filter(|_| replica.in_touch),
             in_touch: replica.in_touch,

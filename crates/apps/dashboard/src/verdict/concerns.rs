@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wardround_identity::Time;
-use wardround_protocol::{InquestCause, Refusal};
+use wardround_protocol::{InquestCause, Standing};
 
 use super::Level::{Critical, Warning};
 use super::{BLINK, Concern, Level, Scene, names, some};
@@ -94,14 +94,14 @@ impl Scene<'_> {
     }
 
     fn convictions(&self) -> Option<Concern> {
-        let convicted = self.those(|site| site.barred == Some(Refusal::Convicted));
+        let convicted = self.those(|site| site.standing == Standing::Convicted);
         let text = format!("Convicted, and neither reinstated nor revoked: {}.", names(&convicted));
         concern(!convicted.is_empty(), Warning, "SitesShutOut", text)
     }
 
     fn memberships(&self) -> [Option<Concern>; 2] {
         let soon = |end: Time| end < self.look.clock + RENEWAL_NOTICE;
-        let sites = self.those(|site| site.barred.is_none() && soon(site.not_after));
+        let sites = self.those(|site| site.standing.refusal().is_none() && soon(site.not_after));
         let nodes =
             self.look.healths().map(|health| health.membership_not_after.min(health.cluster_key_not_after));
         let own = nodes.chain([self.member.not_after]).any(soon);

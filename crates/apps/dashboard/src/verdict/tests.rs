@@ -2,7 +2,7 @@ use std::time::Instant;
 
 use serde_json::{from_value, json};
 use wardround_identity::{Name, SigningKey, Time};
-use wardround_protocol::{Refusal, SiteStatus};
+use wardround_protocol::{SiteStatus, Standing};
 
 use super::*;
 use crate::look::NodeView;
@@ -15,7 +15,7 @@ const MINUTE: Duration = Duration::from_secs(60);
 fn healthy() -> Look {
     let status = json!({"study": "sepsis", "version": 6, "rounds": 9, "round": 7, "stage": "upload", "invited": 5,
         "accepted": 2, "quorum": 3, "finished": false, "paused": false, "retry_blocked": false, "sites_enrolled": 6,
-        "sites_online": 6, "node": 1, "leader": 1, "in_touch": true});
+        "sites_online": 6, "mode": "normal", "standings": {"clear": 6}, "node": 1, "leader": 1, "in_touch": true});
     let progress = json!({"round": 7, "base_version": 6, "began": 0, "time_box_ms": 600_000, "stage": "upload",
         "arrived": 2, "needed": 3, "awaited": ["c", "d"], "invited": ["a", "b", "c", "d", "e"], "holders": [],
         "dealt": ["a", "b", "c", "d"], "accepted": ["a", "b"], "withdrawn": []});
@@ -25,9 +25,7 @@ fn healthy() -> Look {
         "certificate_not_after": year, "membership_not_after": year, "cluster_key_not_after": year});
     let site = |name| SiteStatus {
         membership: member(name),
-        barred: None,
-        suspended: false,
-        implicated: false,
+        standing: Standing::Clear,
         online: true,
         turnout: Default::default(),
     };
@@ -71,7 +69,7 @@ fn a_healthy_round_names_the_sites_that_it_waits_for() {
 fn each_site_has_the_state_that_its_part_in_the_round_gives_it() {
     use State::*;
     let mut look = healthy();
-    (look.sites[1].barred, look.sites[3].online) = (Some(Refusal::Revoked), false);
+    (look.sites[1].standing, look.sites[3].online) = (Standing::Revoked, false);
     let states: Vec<_> =
         describe(&look.sites, look.progress.as_ref()).iter().map(|site| site.state).collect();
     assert_eq!(states, [Accepted, Barred, Awaited, Silent, Missed, Idle]);
@@ -104,7 +102,7 @@ fn each_trouble_raises_its_own_concern_which_the_runbook_explains() {
             "DiskWillFill",
             Level::Warning,
         ),
-        (|look| look.sites[5].barred = Some(Refusal::Convicted), "SitesShutOut", Level::Warning),
+        (|look| look.sites[5].standing = Standing::Convicted, "SitesShutOut", Level::Warning),
         (|look| look.sites[5].membership.not_after = Time(0) + 29 * DAY, "MembershipEnding", Level::Warning),
     ];
     for (trouble, heading, level) in troubles {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use wardround_identity::{Membership, Name, Role};
 use wardround_program::output::Output;
-use wardround_protocol::{Operation, Refusal, SiteStatus, Turnout};
+use wardround_protocol::{Operation, SiteStatus, Standing, Turnout};
 
 use crate::commands::alliance::Staff;
 use crate::commands::cluster;
@@ -106,19 +106,19 @@ async fn list(session: &Session, output: Output) -> Result<()> {
     let width = sites.iter().map(|site| site.membership.name.as_str().len()).max().unwrap_or(0);
     for SiteStatus {
         membership: Membership { name, key, region, not_after, .. },
-        barred,
-        suspended,
-        implicated,
+        standing,
         online,
         turnout,
     } in &sites
     {
-        let standing = match barred {
-            None if *suspended => "suspended by an inquest".into(),
-            None if *implicated => "in every held-back sum".into(),
-            None => format!("until {not_after}"),
-            Some(Refusal::MembershipEnded) => format!("ended {not_after}"),
-            Some(reason) => serde_json::to_value(reason)?.as_str().unwrap_or_default().to_owned(),
+        let standing = match standing {
+            Standing::Clear => format!("until {not_after}"),
+            Standing::Implicated => "in every held-back sum".into(),
+            Standing::Struck => "resting after strikes".into(),
+            Standing::Suspended => "suspended by an inquest".into(),
+            Standing::Suspect => "suspended as a suspect".into(),
+            Standing::Expired => format!("ended {not_after}"),
+            Standing::Convicted | Standing::Revoked => standing.word().into(),
         };
         let Turnout { invited, counted, wasted_ms, .. } = turnout;
         let (online, wasted_min) = (if *online { "online" } else { "offline" }, wasted_ms / 60_000);

@@ -5,13 +5,9 @@ use std::time::Duration;
 
 use wardround_identity::Digest;
 
-use super::Sight;
+use super::scene::Sight;
+use super::waits::Waits;
 use crate::{Kept, Round};
-
-/// With all its keepers gone: time for a node that copied it from them to say so.
-const GONE: Duration = Duration::from_secs(3);
-/// With a keeper alive that does not list it: time for the slowest report to arrive.
-const UNLISTED: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Custody {
@@ -20,21 +16,23 @@ pub(super) struct Custody {
 
 impl Custody {
     /// Before the seal, losing a batch only makes its sites send again. After it the round is lost too, so a node that
-    /// has the batch on disk gets the `patience` that a site would get to come back.
+    /// has the batch on disk gets the time that a site would get to come back.
     pub fn lost_batch(
         &mut self,
         round: &Round,
         sight: &Sight,
         now: Duration,
-        patience: Duration,
+        waits: &Waits,
     ) -> Option<Digest> {
         let unseen = || round.batches().filter(|(id, _)| !sight.held.contains(id));
         self.unseen_since =
             unseen().map(|(id, _)| (*id, self.unseen_since.get(id).copied().unwrap_or(now))).collect();
         let wait = |kept| match kept {
-            _ if round.is_sealed() && is_on_a_silent_node(kept, sight) => patience.max(UNLISTED),
-            _ if has_live_keeper(kept, sight) => UNLISTED,
-            _ => GONE,
+            _ if round.is_sealed() && is_on_a_silent_node(kept, sight) => {
+                waits.patience.max(waits.unlisted_batch)
+            }
+            _ if has_live_keeper(kept, sight) => waits.unlisted_batch,
+            _ => waits.lost_batch,
         };
         unseen().find(|(id, kept)| now - self.unseen_since[id] >= wait(kept)).map(|(id, _)| *id)
     }

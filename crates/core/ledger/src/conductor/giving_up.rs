@@ -8,15 +8,9 @@ use std::time::Duration;
 
 use wardround_protocol::AbortReason;
 
-use super::Scene;
+use super::scene::Scene;
 use crate::Round;
 use crate::round::Phase;
-
-/// The longest that a deadline stands still, as a multiple of the training time that an abort would waste. There is a
-/// limit because the sites that are gone may never return, and a lower quorum takes effect only between rounds.
-const LONGEST_OUTAGE: u32 = 6;
-/// The same limit for short rounds: time for a router or a server to restart.
-const LONGEST_OUTAGE_AT_LEAST: Duration = Duration::from_secs(90);
 
 impl Scene<'_> {
     /// The reason to abort at once, if the holders could never release enough shares to unmask the sum.
@@ -32,8 +26,7 @@ impl Scene<'_> {
     pub(super) fn wait_out_an_outage(&mut self, round: &Round, since_last_look: Duration) {
         let (arrived, needed) = round.count();
         if arrived < needed && self.is_in_an_outage(round) {
-            let limit = (LONGEST_OUTAGE * self.expected_training()).max(LONGEST_OUTAGE_AT_LEAST);
-            self.pace.stand_still(since_last_look, limit);
+            self.pace.stand_still(since_last_look, self.waits.outage);
         }
     }
 

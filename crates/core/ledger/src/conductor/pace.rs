@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use wardround_protocol::{Cursor, Stage};
 
+use super::waits::Wait;
+
 /// Each moment is by the conductor's clock.
 #[derive(Default)]
 pub(super) struct Pace {
@@ -72,10 +74,10 @@ impl Pace {
         self.now - self.last_arrival
     }
 
-    /// Whether arrivals have stopped for `least`, and for as long as they had been coming. A busy machine or a slow
-    /// network thus stretches the wait by itself.
-    pub fn has_dried_up(&self, least: Duration) -> bool {
-        self.quiet() >= least.max(self.last_arrival - self.phase_began)
+    /// Whether the round is old enough, and arrivals have stopped for long enough, to end this wait.
+    pub fn has_passed(&self, wait: Wait) -> bool {
+        let were_coming_for = self.last_arrival - self.phase_began;
+        self.round_age() >= wait.floor && self.quiet() >= were_coming_for.clamp(wait.quiet, wait.ceiling)
     }
 
     /// For how long `short` has been true at every look.

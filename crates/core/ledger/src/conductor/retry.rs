@@ -10,43 +10,13 @@
 use std::collections::BTreeSet;
 
 use wardround_identity::Name;
-use wardround_protocol::{AbortReason, RetryWait};
+use wardround_protocol::AbortReason;
 
-use super::Scene;
+use super::scene::Scene;
 use crate::round::Intake;
 use crate::{Decision, Round};
 
 impl<'a> Scene<'a> {
-    /// The best set of these sites that has a quorum and that the rule allows. Earlier sites are preferred.
-    pub(super) fn allowed_set(
-        &self,
-        sites: impl IntoIterator<Item = &'a Name>,
-    ) -> Option<BTreeSet<&'a Name>> {
-        self.study.allowed_sets(&self.rule, sites.into_iter().collect()).next()
-    }
-
-    /// The set that the next round is built around, when the sites that would usually be invited contain none: from
-    /// all the `invitable` sites that are online, or else with the help of those that are resting or that owe a proof
-    /// to a harmless inquest.
-    pub(super) fn allowed_set_beyond_the_usual(
-        &self,
-        invitable: Vec<&'a Name>,
-    ) -> Option<BTreeSet<&'a Name>> {
-        self.allowed_set(invitable.iter().copied()).or_else(|| {
-            let reserves = self.ready_sites().into_iter().filter(|site| !invitable.contains(site));
-            self.has_stood_still().then(|| self.allowed_set(invitable.iter().copied().chain(reserves)))?
-        })
-    }
-
-    /// Once the charter's deadline has passed: the sites whose exemption frees the study, if the rule holds it up.
-    pub(super) fn overdue_sites(&self) -> Option<Vec<Name>> {
-        self.study.retry_deadline().filter(|&due| due <= self.sight.wall_clock)?;
-        match self.study.retry_wait(self.roster, self.sight.wall_clock, self.sight.online)? {
-            RetryWait::Sites { exposed, .. } => Some(exposed),
-            RetryWait::WaiverAfterBackup { .. } => None,
-        }
-    }
-
     /// Whether the sites that have dealt their shares could make an allowed set.
     pub(super) fn has_allowed_dealers(&self, round: &Round) -> bool {
         !self.rule.applies() || self.contains_allowed_set(round, |site| round.has_dealt(site))
@@ -70,7 +40,7 @@ impl<'a> Scene<'a> {
     /// An upload cannot be taken out of its batch, so the batch is voided and its other sites send the same bytes
     /// again. That is far cheaper than training again, but waiting for uploads that mend the set is cheaper still.
     pub(super) fn leave_out_extra_sites(&self, round: &Round, intake: &Intake) -> Option<Decision> {
-        if self.allows_all_uploads(round, intake) && self.pace.quiet() <= self.patience() {
+        if self.allows_all_uploads(round, intake) && !self.is_out_of_patience() {
             return None;
         }
         let can_resend =
@@ -91,7 +61,7 @@ impl<'a> Scene<'a> {
 
     /// For a round whose dealers do not contain an allowed set yet.
     pub(super) fn give_up_on_dealers(&self, round: &Round) -> Option<Decision> {
-        (self.pace.quiet() > self.patience() || self.is_ruled_out(round))
+        (self.is_out_of_patience() || self.is_ruled_out(round))
             .then_some(Decision::Abort(AbortReason::RetryRule))
     }
 
@@ -103,19 +73,7 @@ impl<'a> Scene<'a> {
         self.allowed_set(self.named(|site| is_accepted(site) || takes_part(site) && test(site))).is_some()
     }
 
-    /// The online sites that the ledger would let a round invite.
-    fn ready_sites(&self) -> Vec<&'a Name> {
-        let (sites, suspects) = (self.roster.in_good_standing(self.sight.wall_clock), self.study.suspects());
-        let ready = sites.filter(|(name, site)| (self.sight.online)(site.number) && !suspects.contains(name));
-        ready.map(|(name, _)| name).collect()
-    }
-
     fn named(&self, test: impl Fn(&Name) -> bool) -> Vec<&'a Name> {
         self.roster.sites().map(|(name, _)| name).filter(|name| test(name)).collect()
-    }
-
-    /// Whether this leader has wanted a round for long enough that sites which were about to answer have done so.
-    pub(super) fn has_stood_still(&self) -> bool {
-        self.pace.wanted_for() > self.patience()
     }
 }

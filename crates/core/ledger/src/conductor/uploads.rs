@@ -4,17 +4,10 @@ use std::time::Duration;
 
 use wardround_protocol::AbortReason;
 
-use super::Scene;
 use super::closing::Tally;
+use super::scene::Scene;
 use crate::round::Intake;
 use crate::{Decision, Round};
-
-/// The slowest honest site of a few hundred takes about this many times the median.
-const TAIL: u32 = 30;
-const LEAST_WAIT_FOR_TRAINERS: Duration = Duration::from_secs(20);
-/// Of the model, fetched and sent back over a link of 1 Mbit/s.
-const THIN_LINK_BYTES_PER_S: u64 = 62_500;
-const LONGEST_TRANSFERS: Duration = Duration::from_secs(300);
 
 impl Scene<'_> {
     pub(super) fn gather_uploads(&mut self, round: &Round, intake: &Intake) -> Option<Decision> {
@@ -23,7 +16,7 @@ impl Scene<'_> {
         let tally = Tally {
             round: round.number(),
             age: self.pace.round_age(),
-            time_box: self.expected_training(),
+            time_box: Duration::from_millis(self.study.settings.expected_training_ms),
             accepted: intake.accepted.len(),
             awaited: owing.iter().filter(|&&online| online).count(),
         };
@@ -45,8 +38,8 @@ impl Scene<'_> {
         let needed = round.quorum().saturating_sub(tally.accepted).max(1);
         let hopeless = owing.len() < needed
             || shortfall == AbortReason::WindowRule && !self.may_meet_window_rule(round, intake)
-            || self.pace.short_for(tally.awaited < needed).min(self.pace.quiet()) > self.patience()
-            || self.pace.has_dried_up(self.wait_for_trainers());
+            || self.pace.short_for(tally.awaited < needed).min(self.pace.quiet()) > self.waits.patience
+            || self.pace.has_passed(self.waits.trainers);
         hopeless.then_some(Decision::Abort(shortfall))
     }
 
@@ -55,14 +48,5 @@ impl Scene<'_> {
         round.window_rule_holds(|site| {
             intake.accepted.contains_key(site) || self.presence(round, site).is_some()
         })
-    }
-
-    /// For sites that are online and send nothing. A study may understate its training time, so it is at least twice
-    /// what the last round took, and doubles with each attempt that lacked uploads.
-    fn wait_for_trainers(&self) -> Duration {
-        let transfers = Duration::from_secs(self.study.newest().bytes / THIN_LINK_BYTES_PER_S);
-        let training = (self.expected_training() * TAIL).max(LEAST_WAIT_FOR_TRAINERS);
-        let declared = training + transfers.min(LONGEST_TRANSFERS);
-        declared.max(2 * self.pace.last_sealed_at_age) * (1 << self.study.attempts.short_of_uploads.min(7))
     }
 }

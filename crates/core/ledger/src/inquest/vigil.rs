@@ -25,10 +25,6 @@ pub(crate) struct Vigil {
 const FIRST_GUARD_VERSIONS: u64 = 16;
 
 impl Study {
-    pub(crate) fn is_guarded(&self) -> bool {
-        !self.vigil.unexplained.is_empty()
-    }
-
     /// For the round with this challenge, of which its sites know nothing. After the last, they are gone.
     pub(crate) fn wants_spot_check(&self, challenge: &Challenge) -> bool {
         let [a, b, c, d, ..] = *Digest::of_value("wardround spot check v1", challenge).as_bytes();
@@ -42,6 +38,10 @@ impl Study {
 }
 
 impl Vigil {
+    pub fn has_unexplained_rounds(&self) -> bool {
+        !self.unexplained.is_empty()
+    }
+
     /// `version` is the newest.
     pub fn note_failure(&mut self, round: u64, version: u64) {
         self.unexplained.insert(round, version + (FIRST_GUARD_VERSIONS << self.lapsed.min(32)));

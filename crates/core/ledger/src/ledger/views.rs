@@ -3,10 +3,10 @@
 use std::collections::BTreeSet;
 
 use wardround_identity::{Name, Signed, Time};
-use wardround_protocol::{Cursor, News, Poll, Refusal, RetryWait, SiteMessage, Testimony, Upload};
+use wardround_protocol::{Cursor, News, Poll, Refusal, RetryWait, SiteMessage, Standing, Testimony, Upload};
 use wardround_secagg::Pass;
 
-use crate::{Admission, Examination, Ledger, Round, Study, Unmasking};
+use crate::{Admission, Enrolment, Examination, Ledger, Round, Study, Unmasking};
 
 impl Ledger {
     /// What `site` has yet to hear, or `None` if nothing since the poll's cursor and docket concerns it.
@@ -55,6 +55,14 @@ impl Ledger {
     /// See [`Study::disputes_raised`].
     pub fn disputes_raised(&self) -> u64 {
         self.study().map_or(0, Study::disputes_raised)
+    }
+
+    /// Every site that was ever enrolled, with its standing.
+    pub fn standings(&self, now: Time) -> Vec<(&Name, &Enrolment, Standing)> {
+        match self.study() {
+            Some(study) => study.standings(&self.roster, now).collect(),
+            None => self.roster.standings(now).collect(),
+        }
     }
 
     /// See [`Study::suspended`].

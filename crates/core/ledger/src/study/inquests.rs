@@ -1,6 +1,6 @@
 //! How a study opens and closes its inquests, and whom they keep out of its rounds.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use wardround_identity::Name;
@@ -23,9 +23,9 @@ impl Study {
         self.inquests.overdue(self.last_round).flat_map(Record::debtors).collect()
     }
 
-    /// Those of them that owe it to an inquest into sabotage. The others may be excused if the quorum needs them.
-    pub(crate) fn suspects(&self) -> BTreeSet<&Name> {
-        &self.inquests.suspects().collect::<BTreeSet<_>>() & &self.suspended()
+    /// For each site, the number of unexplained rounds in which no neighbour has confirmed one of its masks.
+    pub(crate) fn strikes(&self) -> BTreeMap<&Name, u32> {
+        self.inquests.strikes(|round| self.is_unexplained(round))
     }
 
     /// The slow part of checking a site's answer to an inquest, or `None` if it is not wanted any more.

@@ -7,6 +7,7 @@ mod operate;
 mod retry;
 mod rounds;
 mod screen;
+mod standing;
 mod uploads;
 
 use std::collections::BTreeMap;
@@ -15,9 +16,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signed};
 use wardround_model::Metrics;
-use wardround_protocol::{AbortReason, Charter, Event, Invitation, Settings, Target, Turnout, Version};
+use wardround_protocol::{AbortReason, Charter, Event, Invitation, Mode, Settings, Target, Turnout, Version};
 use wardround_secagg::encoding::Calibration;
 
+pub(crate) use self::standing::STRIKES_TO_REST;
 use crate::attendance::Attendance;
 use crate::audit::Audit;
 use crate::held_back::HeldBack;
@@ -251,7 +253,10 @@ impl Study {
     /// For a round that forms its cohort now.
     pub(crate) fn next_calibration(&self) -> Calibration {
         let calibration = self.calibration.clone();
-        if self.is_guarded() { calibration.guarded(self.charter.body.colluders) } else { calibration }
+        match self.mode() {
+            Mode::Normal => calibration,
+            Mode::Guarded => calibration.guarded(self.charter.body.colluders),
+        }
     }
 
     fn note_abort(&mut self, ended: &Round, reason: AbortReason, audit: &mut Audit) {

@@ -31,10 +31,14 @@ impl Study {
         if let Some(restored_at) = self.opened_sums.restored_at {
             return Some(RetryWait::WaiverAfterBackup { restored_at });
         }
-        let (rule, suspects) = (self.retry_rule(roster), self.suspects());
+        let rule = self.retry_rule(roster);
         let (mut ready, mut away) = (Vec::new(), Vec::new());
-        for (name, site) in roster.in_good_standing(now) {
-            if online(site.number) && !suspects.contains(name) { ready.push(name) } else { away.push(name) }
+        for (name, site, standing) in self.standings(roster, now) {
+            if standing.may_be_invited() && online(site.number) {
+                ready.push(name);
+            } else if standing.refusal().is_none() {
+                away.push(name);
+            }
         }
         let quorum = self.settings.quorum as usize;
         if !rule.applies() || ready.len() < quorum {

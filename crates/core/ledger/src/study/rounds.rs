@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use wardround_identity::{Digest, Name};
-use wardround_protocol::{AbortReason, Event, Refusal, SiteMessage};
+use wardround_protocol::{AbortReason, Event, Mode, Refusal, SiteMessage};
 use wardround_secagg::encoding::Calibration;
 
 use super::{Shared, Study};
@@ -18,7 +18,7 @@ impl Study {
         message: SiteMessage,
         shared: &mut Shared,
     ) -> Result<Outcome, Refusal> {
-        let site = shared.roster.standing(sender, shared.audit.at)?.membership.clone();
+        let site = shared.roster.authorize(sender, shared.audit.at)?.membership.clone();
         match self.round.as_mut().filter(|round| round.number() == message.round()) {
             Some(round) => round.hear(&site, message, shared.roster, shared.audit),
             None => Ok(Outcome::Moot),
@@ -97,10 +97,10 @@ impl Study {
         if !self.wants_round() || self.misdated_wait(audit.at).is_some() {
             return Outcome::Moot;
         }
-        let suspects = self.suspects();
-        let sites: BTreeSet<_> = sites
-            .into_iter()
-            .filter(|site| roster.standing(site, audit.at).is_ok() && !suspects.contains(site))
+        let proposed = BTreeSet::from_iter(sites);
+        let sites: BTreeSet<_> = (self.standings(roster, audit.at))
+            .filter(|(name, _, standing)| standing.may_be_invited() && proposed.contains(*name))
+            .map(|(name, ..)| name.clone())
             .collect();
         let (quorum, base_version) = (self.settings.quorum, self.newest().number);
         if sites.len() < quorum as usize {
@@ -130,7 +130,7 @@ impl Study {
         let (graph, calibration) = (self.settings.graph, self.next_calibration());
         let Some(round) = &mut self.round else { return Outcome::Moot };
         let outcome = round.form_cohort(graph, calibration, shared.authority, shared.audit);
-        if outcome == Outcome::Done && self.is_guarded() {
+        if outcome == Outcome::Done && self.mode() == Mode::Guarded {
             shared.audit.record(Event::Guarded { round: self.last_round });
         }
         outcome

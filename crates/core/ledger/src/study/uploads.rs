@@ -19,7 +19,7 @@ impl Study {
         now: Time,
     ) -> Result<Admission, Refusal> {
         let Upload { round, site, hash, .. } = &upload.body;
-        let key = &roster.standing(site, now)?.membership.body.key;
+        let key = &roster.authorize(site, now)?.membership.body.key;
         upload.verify(key).map_err(|_| Refusal::BadSignature)?;
         if let Some(last) = self.attendance.of(site).last_acceptance.filter(|last| last.round == *round)
             && !is_planted(Bug::DuplicateCounted)

@@ -14,6 +14,7 @@ mod rig;
 mod saving;
 mod sealing;
 mod shares;
+mod standing;
 mod upkeep;
 mod votes;
 mod waits;

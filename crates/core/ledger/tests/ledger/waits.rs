@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wardround_ledger::{Decision, Outcome};
-use wardround_protocol::{AbortReason, Operation, Settings, Stage};
+use wardround_protocol::{AbortReason, Operation, Settings, Stage, Timing};
 
 use crate::rig::*;
 
@@ -81,6 +81,18 @@ fn a_site_that_sent_keys_gets_longer_for_its_deal_when_the_round_has_none_to_spa
 fn when_many_sites_are_missing_they_get_time_to_leave_a_frozen_node() {
     let mut rig = Rig::at(Stage::Keys);
     assert_eq!(Leader::new(0..INVITED).next(rig.send_keys(0..QUORUM)), (3_000, Decision::FormCommittee));
+}
+
+#[test]
+fn a_network_ten_times_as_slow_gets_ten_times_as_long_for_keys_batches_and_confirmations() {
+    let leader = || Leader::with_timing(0..INVITED, Timing::new(1_000.try_into().unwrap()));
+    assert_eq!(leader().next(Rig::at(Stage::Keys).send_keys(1..INVITED)), (500, Decision::FormCommittee));
+    assert_eq!(leader().next(Rig::at(Stage::Keys).send_keys(0..QUORUM)), (30_000, Decision::FormCommittee));
+    assert_eq!(leader().next(&Rig::at(Stage::Confirm)).0, 10 * PATIENCE + LOOK);
+    let (mut rig, mut leader) = (Rig::at(Stage::Upload), leader());
+    let batch = rig.accept([0]);
+    (leader.sees_batches, leader.alive) = (false, lives(&[2]).into_iter().collect());
+    assert_eq!(leader.next(&rig), (30_000, Decision::Void(batch)));
 }
 
 #[test]

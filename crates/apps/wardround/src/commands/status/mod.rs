@@ -9,7 +9,7 @@ use console::Term;
 use serde::Serialize;
 use wardround_client::{Client, Error};
 use wardround_program::output::{self, Output};
-use wardround_protocol::{NodeStatus, Stage, Status};
+use wardround_protocol::{Mode, NodeStatus, Stage, Standing, Status};
 
 use self::waiting::Waiting;
 use crate::commands::cluster;
@@ -40,6 +40,7 @@ struct Look {
     waits_for_operator: Option<Waiting>,
 }
 
+const GUARDED: &str = "guarded, because a round was lost and nobody has been convicted for it";
 const NODES_PATIENCE: Duration = Duration::from_secs(2);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
 
@@ -153,8 +154,9 @@ fn describe(status: &Status) -> String {
     let rows = [
         ("study", Some(study)),
         ("now", status.study.is_some().then(|| activity(status))),
+        ("mode", (status.mode == Mode::Guarded).then(|| GUARDED.into())),
         ("model", quality(status)),
-        ("sites", Some(format!("{} online of {} enrolled", status.sites_online, status.sites_enrolled))),
+        ("sites", Some(sites(status))),
         ("cluster", Some(cluster(status))),
     ];
     let rows = rows.into_iter().filter_map(|(label, text)| Some(format!("{label:<8} {}", text?)));
@@ -178,6 +180,12 @@ fn activity(status: &Status) -> String {
         Stage::Ended if status.paused => "paused; go on with `wardround study resume`".into(),
         Stage::Ended => format!("between rounds; the next needs {quorum} sites online"),
     }
+}
+
+fn sites(status: &Status) -> String {
+    let others = status.standings.iter().filter(|(standing, _)| **standing != Standing::Clear);
+    let others: String = others.map(|(standing, count)| format!("; {count} {}", standing.word())).collect();
+    format!("{} online of {} enrolled{others}", status.sites_online, status.sites_enrolled)
 }
 
 fn quality(status: &Status) -> Option<String> {

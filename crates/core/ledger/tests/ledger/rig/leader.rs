@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use wardround_identity::Time;
 use wardround_ledger::{Command, Conductor, Decision, Ledger, Life, Sight};
+use wardround_protocol::Timing;
 
 use super::{Rig, lives};
 
@@ -24,8 +25,18 @@ const FOR_EVER: Duration = Duration::from_secs(3_600);
 impl Leader {
     /// One that has just taken over, and sees all nodes and the `online` sites.
     pub fn new(online: Range<usize>) -> Self {
+        Self::with_timing(online, Timing::default())
+    }
+
+    pub fn with_timing(online: Range<usize>, timing: Timing) -> Self {
         let alive = lives(&[0, 1, 2]).into_iter().collect();
-        Self { now: Duration::ZERO, online, alive, sees_batches: true, conductor: Conductor::new(1, 0) }
+        Self {
+            now: Duration::ZERO,
+            online,
+            alive,
+            sees_batches: true,
+            conductor: Conductor::new(1, 0, timing),
+        }
     }
 
     pub fn look(&mut self, ledger: &Ledger, wall_clock: Time) -> Option<Decision> {

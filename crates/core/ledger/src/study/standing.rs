@@ -1,0 +1,49 @@
+//! The one place that works out each site's [`Standing`] and the study's [`Mode`].
+//!
+//! Neither is stored. Both follow from the roster, the open inquests and the held-back sums, so they cannot fall out
+//! of step with those.
+
+use std::collections::BTreeSet;
+
+use wardround_identity::{Name, Time};
+use wardround_protocol::{Mode, Standing};
+
+use super::Study;
+use crate::{Enrolment, Roster};
+
+/// The strikes that make a site [`Standing::Struck`]. Any honest site beside an absent one gets a strike, so one
+/// means little.
+pub(crate) const STRIKES_TO_REST: u32 = 2;
+
+impl Study {
+    pub fn mode(&self) -> Mode {
+        if self.vigil.has_unexplained_rounds() { Mode::Guarded } else { Mode::Normal }
+    }
+
+    /// Every site that was ever enrolled, with its standing in this study.
+    pub(crate) fn standings<'a>(
+        &self,
+        roster: &'a Roster,
+        now: Time,
+    ) -> impl Iterator<Item = (&'a Name, &'a Enrolment, Standing)> {
+        let (suspended, strikes) = (self.suspended(), self.strikes());
+        let asked_about_sabotage: BTreeSet<_> = self.inquests.suspects().collect();
+        let implicated: BTreeSet<_> = self.implicated().collect();
+        roster.standings(now).map(move |(name, site, on_roster)| {
+            let standing = if on_roster != Standing::Clear {
+                on_roster
+            } else if suspended.contains(name) && asked_about_sabotage.contains(name) {
+                Standing::Suspect
+            } else if suspended.contains(name) {
+                Standing::Suspended
+            } else if strikes.get(name).is_some_and(|&count| count >= STRIKES_TO_REST) {
+                Standing::Struck
+            } else if implicated.contains(name) {
+                Standing::Implicated
+            } else {
+                Standing::Clear
+            };
+            (name, site, standing)
+        })
+    }
+}

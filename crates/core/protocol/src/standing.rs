@@ -1,0 +1,77 @@
+//! How far a study trusts each of its sites, and its sites as a whole. The ledger works both out.
+
+use serde::{Deserialize, Serialize};
+
+use crate::Refusal;
+
+/// Where an enrolled site stands in a study. If several apply, the site has the last of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// Nothing is held against the site, and it is invited in its turn.
+    Clear,
+    /// It was in every sum that `--validate` held back. It takes turns with other such sites to sit out.
+    Implicated,
+    /// Its proofs for two lost rounds rest on masks that no neighbour has confirmed. It sits out while the study has
+    /// sites to spare.
+    Struck,
+    /// It owes a proof to an inquest that honest sites can bring about. It is invited only if the study cannot go on
+    /// without it.
+    Suspended,
+    /// It owes a proof to an inquest into sabotage, and is not invited until it gives one.
+    Suspect,
+    /// Its membership has ended.
+    Expired,
+    /// Its own signed messages prove that it broke the protocol.
+    Convicted,
+    /// An operator has removed it.
+    Revoked,
+}
+
+/// How a study runs its rounds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Mode {
+    #[default]
+    Normal,
+    /// A round was lost to garbage, and nobody has been convicted for it. Updates are encoded more coarsely, so that
+    /// garbage either convicts its sender or is small enough to repair.
+    Guarded,
+}
+
+impl Standing {
+    /// Why every message of the site is refused. A site with no such reason is said to be in good standing.
+    pub fn refusal(self) -> Option<Refusal> {
+        match self {
+            Self::Expired => Some(Refusal::MembershipEnded),
+            Self::Convicted => Some(Refusal::Convicted),
+            Self::Revoked => Some(Refusal::Revoked),
+            Self::Clear | Self::Implicated | Self::Struck | Self::Suspended | Self::Suspect => None,
+        }
+    }
+
+    /// Whether the site is late with a proof for an inquest.
+    pub fn owes_proof(self) -> bool {
+        matches!(self, Self::Suspended | Self::Suspect)
+    }
+
+    /// Whether the ledger lets a leader invite the site. This is a safety rule. Which of these sites the leader does
+    /// invite is policy.
+    pub fn may_be_invited(self) -> bool {
+        self.refusal().is_none() && self != Self::Suspect
+    }
+
+    /// The same word as in JSON.
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Clear => "clear",
+            Self::Implicated => "implicated",
+            Self::Struck => "struck",
+            Self::Suspended => "suspended",
+            Self::Suspect => "suspect",
+            Self::Expired => "expired",
+            Self::Convicted => "convicted",
+            Self::Revoked => "revoked",
+        }
+    }
+}
