@@ -18,7 +18,7 @@ use wardround_protocol::{Cursor, Stage};
 
 use crate::files::{Files, PARALLEL_RESTORES};
 use crate::lifecycle::Lifecycle;
-use crate::log::{Log, RETRY_PAUSE};
+use crate::log::Log;
 use crate::peers::Peers;
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -59,7 +59,7 @@ impl CatchUp {
         self.join().await;
         // An old version of which every copy is damaged must not keep the study from going on.
         while !self.fetch_missing().await && !self.has_newest() {
-            sleep(RETRY_PAUSE).await;
+            sleep(self.log.timing.retry_pause()).await;
         }
         self.lifecycle.set_caught_up();
         info!("node {} has caught up and is serving", self.log.life.node);
@@ -91,7 +91,7 @@ impl CatchUp {
                 );
                 complaint_due += 60 * CHECK_INTERVAL;
             }
-            sleep(RETRY_PAUSE).await;
+            sleep(self.log.timing.retry_pause()).await;
         }
     }
 
@@ -117,11 +117,18 @@ impl CatchUp {
 
     /// Tells the ledger of a new cluster who formed it. Raft's members change only at the ledger's word, so not before.
     async fn found(&self) {
-        while self.log.ledger().lineup().replicas.is_empty() {
-            let members = self.log.replica.status().borrow().members.clone();
+        let (mut status, mut lineups) = (self.log.replica.status(), self.log.machine.lineups());
+        while lineups.borrow_and_update().replicas.is_empty() {
+            let members = status.borrow_and_update().members.clone();
             let found = Command::Found { replicas: members.voters(), aggregators: members.learners.clone() };
-            if !members.voters().contains(&self.log.life.node) || self.log.propose(found).await.is_err() {
-                sleep(RETRY_PAUSE / 4).await;
+            if members.voters().contains(&self.log.life.node) {
+                // A proposal that fails has already waited for as long as an election takes.
+                _ = self.log.propose(found).await;
+            } else {
+                tokio::select! {
+                    _ = status.changed() => {}
+                    _ = lineups.changed() => {}
+                }
             }
         }
     }
@@ -130,9 +137,7 @@ impl CatchUp {
     async fn join(&self) {
         while !self.log.has_joined() {
             let replaces = self.log.ledger().life_of(self.log.life.node);
-            if self.log.propose(Command::Join { life: self.log.life, replaces }).await.is_err() {
-                sleep(RETRY_PAUSE).await;
-            }
+            _ = self.log.propose(Command::Join { life: self.log.life, replaces }).await;
         }
     }
 

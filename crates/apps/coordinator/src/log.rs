@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use parking_lot::RwLockReadGuard;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use wardround_identity::{Kit, Role, Time};
 use wardround_ledger::{Command, Entry, Ledger, Life, Outcome};
 use wardround_protocol::Timing;
@@ -13,16 +13,12 @@ use wardround_replica::{Replica, Timers, Unavailable};
 
 use crate::machine::Machine;
 
-/// Between two tries at something that failed.
-pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// About as long as an election. A node that is out of touch for longer sends its callers elsewhere.
-const ELECTION: Duration = Duration::from_millis(1500);
-
 pub struct Log {
     /// This node's id, and the random number that tells this start of it from all others.
     pub life: Life,
     pub machine: Arc<Machine>,
     pub replica: Replica<Machine>,
+    pub timing: Timing,
 }
 
 impl Log {
@@ -49,7 +45,7 @@ impl Log {
     pub async fn cut_off(&self) {
         let mut status = self.replica.status();
         while status.wait_for(|status| !status.in_touch).await.is_ok()
-            && self.is_in_touch_within(ELECTION).await
+            && self.is_in_touch_within(self.timing.election()).await
         {}
     }
 
@@ -69,7 +65,7 @@ impl Log {
         loop {
             match self.propose(command.clone()).await {
                 Ok(outcome) => return outcome,
-                Err(_) => sleep(RETRY_PAUSE).await,
+                Err(_) => sleep(self.timing.retry_pause()).await,
             }
         }
     }
@@ -79,18 +75,28 @@ impl Log {
         self.through_election(|| self.replica.barrier()).await
     }
 
+    /// Repeats `attempt` for as long as an election takes, counted from its first failure.
     async fn through_election<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Unavailable>
     where
         F: Future<Output = Result<T, Unavailable>>,
     {
-        const PAUSE: Duration = Duration::from_millis(25);
-        for _ in 0..ELECTION.as_millis() / PAUSE.as_millis() {
-            match attempt().await {
+        let (mut status, mut deadline) = (self.replica.status(), None);
+        loop {
+            status.mark_unchanged();
+            let trouble = match attempt().await {
                 Ok(done) => return Ok(done),
-                Err(_) => sleep(PAUSE).await,
-            }
+                Err(trouble) => trouble,
+            };
+            let now = Instant::now();
+            let deadline = *deadline.get_or_insert(now + self.timing.election());
+            let next_try = match trouble {
+                _ if now >= deadline => return Err(trouble),
+                // Only a change of status can help.
+                Unavailable::NoLeader => deadline,
+                _ => deadline.min(now + self.timing.retry_pause()),
+            };
+            _ = timeout_at(next_try, status.changed()).await;
         }
-        attempt().await
     }
 }
 
@@ -105,4 +111,21 @@ pub fn founding(kit: &Kit, trust_disk: bool) -> Result<wardround_replica::Config
     let ids = |voter| kit.nodes.iter().filter(|node| node.voter == voter).map(|node| node.id).collect();
     let timers = Timers::for_round_trip(Timing::of(kit).round_trip());
     Ok(wardround_replica::Config { id, voters: ids(true), learners: ids(false), trust_disk, timers })
+}
+
+#[cfg(test)]
+mod tests {
+    use wardround_identity::RoundTrip;
+
+    use super::*;
+
+    #[test]
+    fn the_logs_own_timers_agree_with_those_of_nodes_and_sites() {
+        for timing in [RoundTrip::SHORTEST, RoundTrip::LONGEST].map(Timing::new) {
+            let timers = Timers::for_round_trip(timing.round_trip());
+            assert_eq!(timers.election_timeout().end, timing.election_timeout());
+            // A node that notices the leader's death must keep its polls until the next leader serves.
+            assert!(timers.contact() + timing.hold_during_election() >= timing.election());
+        }
+    }
 }

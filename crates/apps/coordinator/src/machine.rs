@@ -10,16 +10,14 @@ use tokio::time::sleep;
 use tracing::warn;
 use wardround_audit::{Damaged, Rewound, Store};
 use wardround_disk::Disk;
-use wardround_identity::{ClusterKey, Kit, Rotation, Signed, codec};
+use wardround_identity::{ClusterKey, Digest, Kit, Rotation, Signed, codec};
 use wardround_ledger::{Applied, Authority, Entry, Ledger, Outcome, Round};
 use wardround_merkle::Frontier;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{Cursor, Stage};
+use wardround_protocol::{Cursor, Lineup, Stage};
 
 use crate::peers::Peers;
-
-const RETRY_PAUSE: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// Is told of every change to a node's ledger, so that the deterministic simulation can compare the nodes.
 pub trait Observer: Send + Sync {
@@ -43,9 +41,27 @@ pub struct Machine {
     changes: watch::Sender<()>,
     cursor: watch::Sender<Cursor>,
     milestones: watch::Sender<(Cursor, u64)>,
-    closings: watch::Sender<bool>,
+    keeping: watch::Sender<Keeping>,
+    lineup: watch::Sender<Lineup>,
     peers: Peers,
     observer: Option<Box<dyn Observer>>,
+}
+
+/// The state of the open round's batches. It changes far less often than the ledger, so their keepers wait on it.
+#[derive(Default, PartialEq)]
+pub struct Keeping {
+    /// The round takes no batch now, but may open again.
+    pub awaits_seal: bool,
+    is_closed: bool,
+    /// Each batch, with the number of disks that the log knows it to be on.
+    batches: Vec<(Digest, usize)>,
+}
+
+impl Keeping {
+    fn of(round: &Round) -> Self {
+        let batches = round.batches().map(|(id, kept)| (*id, kept.stored_by.len())).collect();
+        Self { awaits_seal: round.awaits_seal(), is_closed: round.is_closed(), batches }
+    }
 }
 
 impl Machine {
@@ -60,7 +76,8 @@ impl Machine {
             changes: watch::Sender::default(),
             cursor: watch::Sender::default(),
             milestones: watch::Sender::default(),
-            closings: watch::Sender::default(),
+            keeping: watch::Sender::default(),
+            lineup: watch::Sender::default(),
             peers,
             observer,
         })
@@ -86,9 +103,13 @@ impl Machine {
         self.milestones.subscribe()
     }
 
-    /// Changes when a round is closed, and when it opens again or ends.
-    pub fn closings(&self) -> watch::Receiver<bool> {
-        self.closings.subscribe()
+    /// Changes when the round closes or opens again, and when a batch is accepted, stored or retired.
+    pub fn keeping(&self) -> watch::Receiver<Keeping> {
+        self.keeping.subscribe()
+    }
+
+    pub fn lineups(&self) -> watch::Receiver<Lineup> {
+        self.lineup.subscribe()
     }
 
     pub fn cursor(&self) -> watch::Receiver<Cursor> {
@@ -100,11 +121,9 @@ impl Machine {
         _ = self.cursor().wait_for(|cursor| (cursor.round, cursor.stage) > (round, stage)).await;
     }
 
-    /// Resolves once the ledger's lineup is another.
+    /// Resolves once the ledger's lineup has a later revision.
     pub async fn past_revision(&self, revision: u64) {
-        while self.ledger().lineup().revision == revision {
-            sleep(RETRY_PAUSE).await;
-        }
+        _ = self.lineups().wait_for(|lineup| lineup.revision > revision).await;
     }
 
     /// Reads from the audit log, first mending it from peers if the read meets damage.
@@ -149,7 +168,7 @@ impl Machine {
                     let lines: Vec<_> = String::from_utf8_lossy(&page).lines().map(String::from).collect();
                     self.on_store(move |store| store.append(&lines)).await?;
                 }
-                Err(_) => sleep(RETRY_PAUSE).await,
+                Err(_) => sleep(self.peers.timing().retry_pause()).await,
             }
         }
     }
@@ -169,9 +188,13 @@ impl Machine {
         let finished = ledger.study().is_some_and(|study| study.finished);
         // A revoked node must not get the entries that follow, so this cannot wait for the list of addresses.
         self.peers.forget(&ledger.lineup().removed);
-        let closed = ledger.round().is_some_and(Round::is_closed);
+        if *self.lineup.borrow() != *ledger.lineup() {
+            self.lineup.send_replace(ledger.lineup().clone());
+            self.peers.hear(ledger.lineup());
+        }
+        let keeping = ledger.round().map(Keeping::of).unwrap_or_default();
         drop(ledger);
-        self.closings.send_if_modified(|before| std::mem::replace(before, closed) != closed);
+        self.keeping.send_if_modified(|before| std::mem::replace(before, keeping) != *before);
         self.cursor.send_if_modified(|cursor| std::mem::replace(cursor, now) != now);
         // A study that is stopped between rounds is news to every site, though the cursor stays.
         let now = (now, disputes);

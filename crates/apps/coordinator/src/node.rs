@@ -6,6 +6,7 @@ use anyhow::{Context, Result, anyhow};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use wardround_ledger::Life;
+use wardround_protocol::Timing;
 use wardround_replica::Replica;
 
 use crate::api::{Access, Downloads, Examiners, Services};
@@ -58,21 +59,22 @@ impl Node {
         format::check(disk)?;
         let life = Life { node: raft.id, nonce: rand::random() };
         let (peers, budget) = (Peers::new(kit, life.node), Budget::default());
-        let throttle = Arc::new(Throttle::new());
+        let timing = Timing::of(kit);
+        let throttle = Arc::new(Throttle::new(timing));
         let machine = Arc::new(Machine::open(kit.clone(), disk.sub("audit")?, peers.clone(), observer)?);
         let archive = config.upkeep.archive.as_deref().map(Archive::open).transpose()?;
         let files = Files::open(disk.sub("models")?, peers.clone(), budget.clone())
             .context("cannot open the model store")?;
         let shapes = Shapes::new(machine.clone(), files.clone());
-        let intake = Intake::open(disk, budget, throttle.clone(), shapes)?;
+        let intake = Intake::open(disk, budget, throttle.clone(), shapes, timing)?;
         let replica = Replica::start(raft, disk.sub("log")?, machine.clone(), RaftNetwork(peers.clone()));
         Ok(Self {
-            log: Arc::new(Log { life, machine, replica }),
+            log: Arc::new(Log { life, machine, replica, timing }),
             gossip: Arc::new(Gossip::new(peers)),
             lifecycle: Arc::default(),
             files,
             intake: Arc::new(intake),
-            presence: Arc::default(),
+            presence: Arc::new(Presence::new(timing)),
             throttle,
             archive: Arc::new(OptionalArchive { archive, node: life.node }),
             config,

@@ -3,13 +3,14 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
-
-/// How long a site counts as online after its last poll: time to find another node.
-const LINGER: Duration = Duration::from_secs(4);
+use wardround_protocol::Timing;
 
 /// Sites are known by their enrolment numbers.
-#[derive(Default)]
-pub struct Presence(Mutex<Vec<Seen>>);
+pub struct Presence {
+    sites: Mutex<Vec<Seen>>,
+    /// How long a site counts as online after its last poll.
+    linger: Duration,
+}
 
 /// A site is online for as long as one of its polls is open.
 pub struct Polling<'a> {
@@ -25,6 +26,10 @@ struct Seen {
 }
 
 impl Presence {
+    pub fn new(timing: Timing) -> Self {
+        Self { sites: Mutex::default(), linger: timing.online_after_poll() }
+    }
+
     pub fn polling(&self, site: u32) -> Polling<'_> {
         self.covering(site)[site as usize].open_polls += 1;
         Polling { presence: self, site }
@@ -32,8 +37,9 @@ impl Presence {
 
     /// The sites that poll this node, for telling the others.
     pub fn here(&self) -> Vec<u32> {
-        let (sites, now) = (self.0.lock(), Instant::now());
-        let just_now = |seen: &Seen| seen.open_polls > 0 || seen.here.is_some_and(|at| now - at < LINGER / 4);
+        let (sites, now) = (self.sites.lock(), Instant::now());
+        let just_now =
+            |seen: &Seen| seen.open_polls > 0 || seen.here.is_some_and(|at| now - at < self.linger / 4);
         (0..).zip(sites.iter()).filter(|(_, seen)| just_now(seen)).map(|(site, _)| site).collect()
     }
 
@@ -45,13 +51,13 @@ impl Presence {
 
     /// By enrolment number, for the whole cluster.
     pub fn online(&self) -> Vec<bool> {
-        let (sites, now) = (self.0.lock(), Instant::now());
-        let lately = |seen: &Seen| seen.here.max(seen.elsewhere).is_some_and(|at| now - at < LINGER);
+        let (sites, now) = (self.sites.lock(), Instant::now());
+        let lately = |seen: &Seen| seen.here.max(seen.elsewhere).is_some_and(|at| now - at < self.linger);
         sites.iter().map(|seen| seen.open_polls > 0 || lately(seen)).collect()
     }
 
     fn covering(&self, site: u32) -> MutexGuard<'_, Vec<Seen>> {
-        let mut sites = self.0.lock();
+        let mut sites = self.sites.lock();
         let len = sites.len().max(site as usize + 1);
         sites.resize(len, Seen::default());
         sites
@@ -60,7 +66,7 @@ impl Presence {
 
 impl Drop for Polling<'_> {
     fn drop(&mut self) {
-        let seen = &mut self.presence.0.lock()[self.site as usize];
+        let seen = &mut self.presence.sites.lock()[self.site as usize];
         seen.open_polls -= 1;
         seen.here = Some(Instant::now());
     }

@@ -23,7 +23,6 @@ const PER_LINE: Duration = Duration::from_millis(500);
 const BURST: Duration = Duration::from_secs(32);
 /// Callers choose the round that they name. Past this many lines, it is left out so that requests can share one.
 const WAITING_LINES: usize = 8;
-const PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Refusals {
     log: Arc<Log>,
@@ -69,7 +68,7 @@ impl Refusals {
             queue.add(round, reason)?
         };
         tokio::select! {
-            logged = timeout(PATIENCE, seq.wait_for(Option::is_some)) => *logged.ok()?.ok()?,
+            logged = timeout(2 * self.log.timing.silence(), seq.wait_for(Option::is_some)) => *logged.ok()?.ok()?,
             () = self.log.cut_off() => None,
         }
     }

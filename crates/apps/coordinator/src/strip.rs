@@ -6,20 +6,18 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::{join_all, pending};
 use rand::seq::SliceRandom;
 use rayon::prelude::*;
 use tokio::sync::SetOnce;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep_until};
 use tracing::debug;
 use wardround_identity::Digest;
 use wardround_net::blocking;
 use wardround_secagg::Masks;
 
 use crate::intake::batches::Batches;
-use crate::log::RETRY_PAUSE;
 use crate::peers::gossip::Gossip;
 use crate::peers::spread::spread;
 use crate::peers::{Part, Peer};
@@ -30,7 +28,6 @@ const LEAST_WORK_WORDS: usize = 1 << 28;
 const PIECE_WORDS: usize = 1 << 15;
 /// A peer is late when it has taken this many times as long as the leader did for its own part.
 const LATE: u32 = 3;
-const LEAST_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Adds up and unmasks parts of a sum, for the leader or at its request.
 pub struct Stripper {
@@ -49,7 +46,7 @@ impl Stripper {
         let (began, patience, parts) = (Instant::now(), SetOnce::new(), peers.len() + 1);
         let own = async {
             let stripped = self.strip(whole.slice(0, parts)).await;
-            _ = patience.set(began + LEAST_PATIENCE.max(began.elapsed() * LATE));
+            _ = patience.set(began + self.gossip.peers.timing().suspicion().max(began.elapsed() * LATE));
             stripped
         };
         let others =
@@ -86,9 +83,10 @@ impl Stripper {
             pending().await
         };
         let here = async {
-            let is_late = || patience.get().is_some_and(|due| Instant::now() > *due);
-            while !failed.initialized() && self.gossip.is_alive(peer.id) && !is_late() {
-                sleep(RETRY_PAUSE / 4).await;
+            tokio::select! {
+                _ = failed.wait() => {}
+                () = self.gossip.until(|| !self.gossip.is_alive(peer.id)) => {}
+                () = async { sleep_until(*patience.wait().await).await } => {}
             }
             self.strip(part.clone()).await
         };

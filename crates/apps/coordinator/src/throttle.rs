@@ -12,13 +12,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::{Instant, sleep, timeout_at};
 use tracing::debug;
 use wardround_ledger::NodeId;
+use wardround_protocol::Timing;
 
-/// Beyond a peer's quickest answer. It is far below the time after which a follower stands for election.
-const LATE: Duration = Duration::from_millis(200);
 /// A route may become longer for good, so a peer's quickest answer is forgotten by this much with each answer.
 const FORGETTING: Duration = Duration::from_micros(200);
 const FIRST_BYTES_PER_S: f64 = 4e9;
@@ -31,20 +30,23 @@ const NEAR: Range<f64> = 0.5..1.3;
 const FALL: f64 = 0.7;
 /// Little may have been sent only because little was wanted.
 const STEEPEST_FALL: f64 = 0.25;
-/// Long enough for each prompt peer to answer once.
-const LOOK: Duration = Duration::from_millis(250);
 const REFILL: Duration = Duration::from_millis(10);
 /// How much of its rate an idle node saves up.
 const BURST: Duration = Duration::from_millis(50);
 
 pub struct Throttle {
+    timing: Timing,
     bytes: Semaphore,
+    /// Wakes the refilling, which rests while nothing is downloaded.
+    wanted: Notify,
     seen: Mutex<Seen>,
     quickest: Mutex<BTreeMap<NodeId, Duration>>,
     is_crowded: AtomicBool,
 }
 
 struct Rate {
+    /// An answer is late if it takes this much longer than that peer's quickest.
+    late: Duration,
     bytes_per_s: f64,
     /// What was being sent when answers last began to be late.
     full_at: f64,
@@ -63,9 +65,15 @@ struct Seen {
 }
 
 impl Throttle {
-    pub fn new() -> Self {
-        let (seen, quickest, is_crowded) = Default::default();
-        Self { bytes: Semaphore::new(0), seen, quickest, is_crowded }
+    pub fn new(timing: Timing) -> Self {
+        Self {
+            timing,
+            bytes: Semaphore::new(0),
+            wanted: Notify::new(),
+            seen: Mutex::default(),
+            quickest: Mutex::default(),
+            is_crowded: AtomicBool::new(false),
+        }
     }
 
     /// Waits for this piece's turn.
@@ -73,6 +81,7 @@ impl Throttle {
         let bytes = u32::try_from(piece.len()).unwrap_or(u32::MAX);
         let must_wait = self.bytes.available_permits() < piece.len();
         self.seen.lock().held_back |= must_wait;
+        self.wanted.notify_one();
         self.bytes.acquire_many(bytes).await.expect("it is never closed").forget();
         self.seen.lock().sent_bytes += u64::from(bytes);
     }
@@ -90,16 +99,20 @@ impl Throttle {
     }
 
     pub async fn run(self: Arc<Self>) {
-        let mut rate = Rate::new(FIRST_BYTES_PER_S);
+        let mut rate = Rate::new(FIRST_BYTES_PER_S, self.timing);
+        // It is long enough for each prompt peer to answer once.
+        let look = self.timing.report_interval() + self.timing.round_trip() / 2;
         loop {
             let began = Instant::now();
-            while began.elapsed() < LOOK {
-                self.refill(rate.bytes_per_s).await;
+            while began.elapsed() < look {
+                if self.refill(rate.bytes_per_s).await {
+                    _ = timeout_at(began + look, self.wanted.notified()).await;
+                }
             }
             let seen = mem::take(&mut *self.seen.lock());
             rate.revise(&seen, began.elapsed());
             if let Some(delay) = seen.delay {
-                self.is_crowded.store(delay > LATE, Relaxed);
+                self.is_crowded.store(delay > rate.late, Relaxed);
             }
             if self.is_crowded() {
                 debug!("peers answer late, so downloads get {:.0} MB/s", rate.bytes_per_s / 1e6);
@@ -107,33 +120,40 @@ impl Throttle {
         }
     }
 
-    async fn refill(&self, rate: f64) {
+    /// Returns whether a whole burst is saved up.
+    async fn refill(&self, rate: f64) -> bool {
         let began = Instant::now();
         sleep(REFILL).await;
         let earned = |span: Duration| (rate * span.as_secs_f64()) as usize;
         self.bytes.add_permits(earned(began.elapsed().min(BURST)));
-        self.bytes.forget_permits(self.bytes.available_permits().saturating_sub(earned(BURST)));
+        self.bytes.forget_permits(self.bytes.available_permits().saturating_sub(earned(BURST))) > 0
     }
 }
 
 impl Rate {
-    fn new(bytes_per_s: f64) -> Self {
-        Self { bytes_per_s, full_at: f64::INFINITY, is_falling: false, before_fall: None }
+    fn new(bytes_per_s: f64, timing: Timing) -> Self {
+        Self {
+            late: timing.congestion_delay(),
+            bytes_per_s,
+            full_at: f64::INFINITY,
+            is_falling: false,
+            before_fall: None,
+        }
     }
 
     /// With no answer at all it stays: the peers may be gone, or later than ever.
     fn revise(&mut self, seen: &Seen, span: Duration) {
         let Some(delay) = seen.delay else { return };
         let (rate, sent) = (self.bytes_per_s, seen.sent_bytes as f64 / span.as_secs_f64());
-        if let Some(before) = self.before_fall.take().filter(|_| delay < LATE / 4) {
+        if let Some(before) = self.before_fall.take().filter(|_| delay < self.late / 4) {
             // A link's queue does not drain so fast. It was chance.
             ((self.bytes_per_s, self.full_at), self.is_falling) = (before, false);
-        } else if delay > LATE && sent > LEAST_BYTES_PER_S {
+        } else if delay > self.late && sent > LEAST_BYTES_PER_S {
             if !mem::replace(&mut self.is_falling, true) {
                 self.before_fall = Some((rate, mem::replace(&mut self.full_at, sent.min(rate))));
             }
             self.bytes_per_s = (FALL * sent.min(rate)).max(STEEPEST_FALL * rate).max(LEAST_BYTES_PER_S);
-        } else if delay < LATE / 2 {
+        } else if delay < self.late / 2 {
             self.is_falling = false;
             if seen.held_back && sent > rate / 2.0 {
                 self.bytes_per_s *= if NEAR.contains(&(rate / self.full_at)) { CAREFUL_RISE } else { RISE };
@@ -147,6 +167,7 @@ mod tests {
     use super::*;
 
     const PIECE: &[u8] = &[0; 256 << 10];
+    const LATE: Duration = Duration::from_millis(200);
     const SECOND: Duration = Duration::from_secs(1);
 
     /// A link with an endless queue, which answers share with downloads.
@@ -158,7 +179,7 @@ mod tests {
 
     impl Link {
         fn open(bytes_per_s: f64) -> Arc<Self> {
-            let throttle = Arc::new(Throttle::new());
+            let throttle = Arc::new(Throttle::new(Timing::default()));
             tokio::spawn(throttle.clone().run());
             throttle.note_answer(1, Duration::ZERO);
             let link = Arc::new(Self { throttle, bytes_per_s, free_at: Mutex::new(Instant::now()) });
@@ -217,7 +238,7 @@ mod tests {
 
     #[test]
     fn a_single_hiccup_costs_nothing_afterwards() {
-        let mut rate = Rate::new(1e9);
+        let mut rate = Rate::new(1e9, Timing::default());
         for (delay, is_slowed) in [(SECOND, true), (Duration::ZERO, false)] {
             rate.revise(&Seen { sent_bytes: 1 << 30, held_back: false, delay: Some(delay) }, SECOND);
             assert_eq!(rate.bytes_per_s < 1e9, is_slowed);
@@ -226,7 +247,7 @@ mod tests {
 
     #[test]
     fn a_route_that_has_become_longer_is_not_late_for_ever() {
-        let throttle = Throttle::new();
+        let throttle = Throttle::new(Timing::default());
         throttle.note_answer(1, Duration::ZERO);
         (0..2000).for_each(|_| throttle.note_answer(1, 2 * LATE));
         assert!(throttle.seen.lock().delay < Some(LATE / 2));
@@ -234,12 +255,12 @@ mod tests {
 
     #[test]
     fn one_late_peer_slows_nothing() {
-        let throttle = Throttle::new();
+        let throttle = Throttle::new(Timing::default());
         [1, 2].into_iter().for_each(|peer| throttle.note_answer(peer, SECOND));
         *throttle.seen.lock() = Seen { sent_bytes: 1 << 30, ..Seen::default() };
         throttle.note_answer(1, SECOND);
         throttle.note_answer(2, 3 * SECOND);
-        let mut rate = Rate::new(1e9);
+        let mut rate = Rate::new(1e9, Timing::default());
         rate.revise(&throttle.seen.lock(), SECOND);
         assert_eq!(rate.bytes_per_s, 1e9);
     }

@@ -1,7 +1,6 @@
 //! Studies, the roster, and certificates.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -24,8 +23,6 @@ use crate::upkeep::archive::OptionalArchive;
 use crate::upkeep::report::Reporter;
 
 const MAX_OPERATION_BYTES: usize = 4 << 20;
-/// A node that takes longer to hear of a revocation is out of touch, and accepts nothing anyway.
-const REVOCATION_SPREAD: Duration = Duration::from_secs(2);
 
 pub async fn operate(
     State(gossip): State<Arc<Gossip>>,
@@ -57,7 +54,9 @@ pub async fn operate(
     let OperateQuery { id } = call.query().await?;
     call.propose(Command::Operate { id: id.unwrap_or_else(rand::random), by, operation }).await?;
     if revokes {
-        _ = timeout(REVOCATION_SPREAD, join_all(gossip.peers.all().map(|peer| peer.barrier()))).await;
+        // A node that takes longer to hear of it is out of touch, and accepts nothing anyway.
+        _ = timeout(2 * call.log.timing.suspicion(), join_all(gossip.peers.all().map(|peer| peer.barrier())))
+            .await;
     }
     Ok(codec::encode(&()))
 }

@@ -12,13 +12,11 @@ use wardround_protocol::{News, Poll, SiteMessage};
 use super::call::{Call, answer};
 use super::failure::{Failure, Reply};
 use super::testimony::{self, Examiners};
-use crate::log::{Log, RETRY_PAUSE};
+use crate::log::Log;
 use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
 
 const LONGEST_HOLD: Duration = Duration::from_secs(30);
-/// A site that is sent away during an election may go to the very node that caused it. Sites allow an answer 1 s.
-const REST_OF_AN_ELECTION: Duration = Duration::from_millis(700);
 const MAX_POLL_BYTES: usize = 96;
 /// A release for the largest cohort is the longest, but for answers to inquests.
 const MAX_MESSAGE_BYTES: usize = 512 << 10;
@@ -61,7 +59,7 @@ pub async fn message(State(examiners): State<Examiners>, mut call: Call, body: B
 /// Says whether the node is in touch by then. "Nothing new" from one that would not know would keep the site here.
 async fn hold(log: &Log, poll: Poll) -> bool {
     sleep(Duration::from_millis(poll.hold_ms.into()).min(LONGEST_HOLD)).await;
-    log.is_in_touch_within(REST_OF_AN_ELECTION).await
+    log.is_in_touch_within(log.timing.hold_during_election()).await
 }
 
 async fn next_news(log: &Log, site: &Name, poll: Poll) -> News {
@@ -101,6 +99,6 @@ async fn isolated(log: &Log, gossip: &Gossip) {
     let mut status = log.replica.status();
     // The wait gives the reports time to come back, in case it was this node that stood still.
     while status.wait_for(|status| !status.in_touch).await.is_ok()
-        && (log.is_in_touch_within(2 * RETRY_PAUSE).await || hears_a_majority())
+        && (log.is_in_touch_within(log.timing.report_interval()).await || hears_a_majority())
     {}
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep_until};
 use wardround_identity::{Signed, Time, codec};
 use wardround_ledger::{Admission, Verdict};
 use wardround_net::{Pace, PacedBody};
@@ -16,12 +16,10 @@ use super::failure::{Failure, Reply};
 use crate::intake::Intake;
 use crate::intake::slot::{Interrupted, Slot};
 use crate::intake::staging::Staging;
-use crate::log::{Log, RETRY_PAUSE};
+use crate::log::Log;
 use crate::peers::gossip::Gossip;
 
 const MAX_OFFER_BYTES: usize = 512;
-/// The other node may answer its peers and yet be unable to reach the leader.
-const LOOKS_FOR_A_VERDICT: u32 = 20;
 
 pub async fn offer(
     State(intake): State<Arc<Intake>>,
@@ -98,16 +96,22 @@ async fn make_room(call: &Call, intake: &Intake, gossip: &Gossip, upload: &Signe
 /// it is alive and about to, and the site left it during an election.
 async fn admit_once_settled(call: &Call, gossip: &Gossip, upload: &Signed<Upload>) -> Reply<Admission> {
     let is_elsewhere = || gossip.is_about_to_be_judged(&upload.body.hash);
-    let mut looks_left = LOOKS_FOR_A_VERDICT;
+    // The other node may answer its peers and yet be unable to reach the leader, so the wait has an end.
+    let (mut keeping, mut deadline) = (call.log.machine.keeping(), None);
     loop {
         let was_elsewhere = is_elsewhere();
         call.log.barrier().await?;
         let admission = call.judge(|ledger| ledger.admit(upload, Time::now())).await?;
-        looks_left -= 1;
-        if admission != Admission::Welcome || !(was_elsewhere || is_elsewhere()) || looks_left == 0 {
+        let deadline = *deadline.get_or_insert(Instant::now() + call.log.timing.round_trips(20));
+        if admission != Admission::Welcome || !(was_elsewhere || is_elsewhere()) || Instant::now() >= deadline
+        {
             return Ok(admission);
         }
-        sleep(RETRY_PAUSE).await;
+        tokio::select! {
+            _ = keeping.changed() => {}
+            () = gossip.until(|| !is_elsewhere()) => {}
+            () = sleep_until(deadline) => {}
+        }
     }
 }
 

@@ -4,7 +4,6 @@
 //! does not reach fetches the model when it is asked for it.
 
 use std::io;
-use std::time::Duration;
 
 use axum::body::Body;
 use bytes::Bytes;
@@ -19,9 +18,6 @@ use wardround_protocol::MAX_MODEL_BYTES;
 use super::Files;
 use crate::peers::{Peers, Relay};
 
-/// Sites wait for a model that is on its way, so a chain that stalls is soon given up.
-const PACE: Pace = Pace { min_bytes_per_s: 1 << 20, slack: Duration::from_secs(1) };
-
 /// Returns at once, and the transfer goes on by itself.
 pub fn begin(peers: &Peers, chain: &[NodeId], hash: Digest, model: Bytes) {
     let chain: Vec<_> = chain.iter().map(NodeId::to_string).collect();
@@ -35,7 +31,9 @@ pub async fn receive(files: &Files, relay: Relay, body: Body) -> io::Result<()> 
         // Unbounded, so that a slow successor holds up nobody before it. It takes one model at most.
         let (onward, pieces) = unbounded();
         pass_on(&files.0.peers, &relay, pieces);
-        let (mut body, mut model) = (PacedBody::new(body, length, PACE), Vec::with_capacity(length));
+        // Sites wait for a model that is on its way, so a chain that stalls is soon given up.
+        let pace = Pace { min_bytes_per_s: 1 << 20, slack: files.0.peers.timing().suspicion() };
+        let (mut body, mut model) = (PacedBody::new(body, length, pace), Vec::with_capacity(length));
         while let Some(piece) = body.next().await.map_err(io::Error::other)? {
             model.extend_from_slice(&piece);
             _ = onward.unbounded_send(piece);

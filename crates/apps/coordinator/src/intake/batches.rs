@@ -14,7 +14,7 @@ use crate::peers::BatchLabel;
 #[derive(Clone, Default)]
 pub struct Batches(watch::Sender<BTreeMap<Digest, Held>>);
 
-struct Held {
+pub struct Held {
     sum: Arc<Words>,
     round: u64,
     /// The maker's nonce and serial. Unknown for a copy that was fetched, which the log had already accepted.
@@ -28,6 +28,11 @@ impl Batches {
 
     pub fn get(&self, id: &Digest) -> Option<Arc<Words>> {
         self.0.borrow().get(id).map(|held| held.sum.clone())
+    }
+
+    /// Changes when a batch comes or goes.
+    pub fn changes(&self) -> watch::Receiver<BTreeMap<Digest, Held>> {
+        self.0.subscribe()
     }
 
     pub async fn wait_for(&self, id: &Digest) -> Arc<Words> {
@@ -58,8 +63,9 @@ impl Batches {
         let is_over = |round| (round, Stage::Ended) <= (cursor.round, cursor.stage);
         let is_retired = |id: &Digest| ledger.round().is_some_and(|round| round.has_retired(id));
         self.0.send_if_modified(|batches| {
+            let before = batches.len();
             batches.retain(|id, held| !is_over(held.round) && !is_retired(id));
-            false
+            batches.len() < before
         });
     }
 }

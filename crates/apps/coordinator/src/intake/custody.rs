@@ -3,26 +3,20 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 use tracing::debug;
 use wardround_identity::Digest;
-use wardround_ledger::{Kept, Life, NodeId, Round};
+use wardround_ledger::{Kept, Life, NodeId};
 use wardround_protocol::Stage;
 
 use super::batches::Batches;
 use super::{Intake, store};
 use crate::lifecycle::Lifecycle;
-use crate::log::{Log, RETRY_PAUSE};
+use crate::log::Log;
 use crate::peers::gossip::Gossip;
-
-const TICK: Duration = Duration::from_millis(100);
-/// How long a closed round waits with no node storing anything before the replicas copy the batches that are still not
-/// stored. A keeper may answer its peers and yet be cut off from the log, or have a disk that hangs.
-const STORING_IS_OVERDUE: Duration = Duration::from_secs(2);
 
 /// Sees to this node's share of the copies.
 pub struct Custody {
@@ -39,10 +33,12 @@ struct Lacking {
     source: NodeId,
 }
 
-/// How many copies of the open round's batches are known to be stored, and since when nothing has been under way.
+/// Watches the progress of storing a closed round's batches.
+#[derive(Default)]
 struct Storing {
-    copies: usize,
-    quiet_since: Instant,
+    /// How many copies the log knows to be stored, while this node is waiting for others to store more.
+    copies: Option<usize>,
+    deadline: Option<Instant>,
 }
 
 impl Custody {
@@ -50,15 +46,19 @@ impl Custody {
         let mut cursor = self.log.machine.cursor();
         let mut under_way = BTreeSet::new();
         let mut fetches = FuturesUnordered::new();
-        let mut storing = Storing { copies: 0, quiet_since: Instant::now() };
+        let mut storing = Storing::default();
+        let (mut keeping, mut held) = (self.log.machine.keeping(), self.intake.batches.changes());
+        let mut reports = self.gossip.changes();
         loop {
             self.intake.batches.sweep(&self.log.ledger());
             if cursor.borrow().stage > Stage::Upload {
                 // Unmasking needs several more buffers, which would otherwise come on top of staging's.
                 self.intake.pool.drain();
             }
+            let (deadline, now) = (storing.deadline(&self.log, &self.intake.batches), Instant::now());
+            let is_overdue = deadline.is_some_and(|deadline| deadline <= now);
             fetches.extend(
-                self.lacking(storing.is_overdue(&self.log, &self.intake.batches))
+                self.lacking(is_overdue)
                     .into_iter()
                     .filter(|batch| under_way.insert(batch.id))
                     .map(|batch| self.fetch(batch)),
@@ -66,7 +66,10 @@ impl Custody {
             tokio::select! {
                 Some(id) = fetches.next() => under_way.retain(|other| *other != id),
                 _ = cursor.changed() => {}
-                () = sleep(TICK) => {}
+                _ = keeping.changed() => {}
+                _ = held.changed() => {}
+                _ = reports.changed() => {}
+                () = sleep_until(deadline.unwrap_or(now)), if deadline > Some(now) => {}
             }
         }
     }
@@ -84,6 +87,23 @@ impl Custody {
                 >= needed
         };
         ledger.round().is_none_or(|round| round.batches().all(is_safe))
+    }
+
+    /// Resolves once [`Self::batches_are_safe`] and `also` are both true. It looks again whenever the batches, the
+    /// peers' reports, the lineup or the replica's status change.
+    pub async fn until_safe_and(&self, also: impl Fn() -> bool) {
+        let (mut keeping, mut lineups) = (self.log.machine.keeping(), self.log.machine.lineups());
+        let (mut held, mut reports) = (self.intake.batches.changes(), self.gossip.changes());
+        let mut status = self.log.replica.status();
+        while !(also() && self.batches_are_safe()) {
+            tokio::select! {
+                _ = keeping.changed() => {}
+                _ = lineups.changed() => {}
+                _ = held.changed() => {}
+                _ = reports.changed() => {}
+                _ = status.changed() => {}
+            }
+        }
     }
 
     /// The nodes whose copies will soon be gone.
@@ -126,17 +146,12 @@ impl Custody {
             self.intake.batches.keep_accepted(id, round, Arc::new(sum));
             io::Result::Ok(())
         };
-        let source_gone = async {
-            let has_other_source =
-                || self.gossip.inventories().iter().any(|(_, batches)| batches.contains(&id));
-            while self.gossip.is_alive(source) || !has_other_source() {
-                sleep(TICK).await;
-            }
-        };
+        let has_other_source = || self.gossip.inventories().values().any(|batches| batches.contains(&id));
+        let source_gone = self.gossip.until(|| !self.gossip.is_alive(source) && has_other_source());
         tokio::select! {
             copied = copy => if let Err(error) = copied {
                 debug!("cannot fetch batch {id} from node {source}: {error}");
-                sleep(RETRY_PAUSE).await;
+                sleep(self.log.timing.retry_pause()).await;
             },
             () = source_gone => {}
         }
@@ -145,15 +160,18 @@ impl Custody {
 }
 
 impl Storing {
-    /// The wait starts again while this node is still writing, since other disks are probably as slow as its own.
-    fn is_overdue(&mut self, log: &Log, batches: &Batches) -> bool {
+    /// When the replicas should copy the batches of a closed round that are still not stored. A keeper may answer its
+    /// peers and yet be cut off from the log, or have a disk that hangs.
+    ///
+    /// There is no such time while this node is still writing, since other disks are probably as slow as its own.
+    fn deadline(&mut self, log: &Log, batches: &Batches) -> Option<Instant> {
         let is_writing = !store::unstored(log, batches).is_empty();
         let ledger = log.ledger();
-        let waiting = ledger.round().filter(|round| round.awaits_seal());
-        let copies = waiting.into_iter().flat_map(Round::batches).map(|(_, kept)| kept.stored_by.len()).sum();
-        if waiting.is_none() || is_writing || copies != self.copies {
-            *self = Self { copies, quiet_since: Instant::now() };
+        let waiting = ledger.round().filter(|round| round.awaits_seal() && !is_writing);
+        let copies = waiting.map(|round| round.batches().map(|(_, kept)| kept.stored_by.len()).sum());
+        if copies != self.copies {
+            *self = Self { copies, deadline: copies.map(|_| Instant::now() + log.timing.round_trips(20)) };
         }
-        self.quiet_since.elapsed() > STORING_IS_OVERDUE
+        self.deadline
     }
 }

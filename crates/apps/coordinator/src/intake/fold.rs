@@ -20,7 +20,7 @@ use wardround_secagg::inquest::{BLOCK_WORDS, Projections, Projector};
 use super::Intake;
 use super::slot::{Room, Slot};
 use super::words::Words;
-use crate::log::{Log, RETRY_PAUSE};
+use crate::log::Log;
 use crate::peers::BatchLabel;
 use crate::peers::gossip::Gossip;
 use crate::peers::spread::spread;
@@ -82,8 +82,9 @@ impl Batcher {
         loop {
             let whole = self.intake.staging.whole_uploads(rest_until).await;
             // A closed round takes no batch, but may open again, so the uploads stay staged until the seal.
-            if self.log.ledger().round().is_some_and(Round::awaits_seal) {
-                tokio::time::sleep(RETRY_PAUSE / 4).await;
+            if self.log.machine.keeping().borrow().awaits_seal {
+                drop(whole);
+                _ = self.log.machine.keeping().wait_for(|keeping| !keeping.awaits_seal).await;
                 continue;
             }
             let (ledger, now) = (self.log.ledger(), Time::now());
@@ -153,7 +154,7 @@ impl Batcher {
         let slots = uploads.into_iter().map(|(slot, _)| slot);
         match verdicts {
             Ok(verdicts) if verdicts.iter().all(|verdict| *verdict == Verdict::Again) => {
-                tokio::time::sleep(RETRY_PAUSE).await;
+                tokio::time::sleep(self.log.timing.retry_pause()).await;
             }
             Ok(verdicts) => {
                 let judged = slots.zip(verdicts).filter(|(_, verdict)| *verdict != Verdict::Again);

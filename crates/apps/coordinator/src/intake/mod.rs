@@ -15,6 +15,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use wardround_disk::Disk;
+use wardround_protocol::Timing;
 
 use self::batches::Batches;
 use self::scratch::Scratch;
@@ -36,11 +37,17 @@ pub struct Intake {
 }
 
 impl Intake {
-    pub fn open(disk: &Disk, budget: Budget, throttle: Arc<Throttle>, shapes: Shapes) -> io::Result<Self> {
+    pub fn open(
+        disk: &Disk,
+        budget: Budget,
+        throttle: Arc<Throttle>,
+        shapes: Shapes,
+        timing: Timing,
+    ) -> io::Result<Self> {
         let (pool, batches, spills) = (Pool::new(budget), Batches::default(), disk.sub("scratch")?);
         let store = Arc::new(Store::open(disk.sub("batches")?, &pool, &batches)?);
         let scratch = spills.path().to_owned();
-        let staging = Staging::new(pool.clone(), Scratch::new(spills), throttle);
+        let staging = Staging::new(pool.clone(), Scratch::new(spills), throttle, timing);
         Ok(Self { staging, batches, store, pool, scratch, shapes })
     }
 }

@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use wardround_identity::{Digest, Name, Signed};
 use wardround_ledger::Verdict;
 use wardround_net::blocking;
-use wardround_protocol::{Cursor, OFFER_HOLD_MS, Stage, Upload};
+use wardround_protocol::{Cursor, OFFER_HOLD_MS, Stage, Timing, Upload};
 
 use super::scratch::Scratch;
 use super::slot::{Room, Slot};
@@ -27,8 +27,6 @@ use crate::throttle::Throttle;
 
 /// The rest of the budget is for batches, which come later and cannot wait.
 const MEMORY_KIB: usize = 640 << 10;
-/// An upload that has sent next to nothing for this long gives its memory to one that waits.
-const STALLED: Duration = Duration::from_secs(1);
 /// Full memory that takes in less than this is waiting for its sites' links, not for this node's cores or its own link.
 const BUSY_BYTES_PER_S: u64 = 100 << 20;
 /// About what a disk takes. Beyond it, more scratch files would not bring the uploads in any sooner.
@@ -43,6 +41,8 @@ pub struct Staging {
     pool: Pool,
     scratch: Scratch,
     throttle: Arc<Throttle>,
+    /// An upload that has sent next to nothing for this long gives its memory to one that waits.
+    stalled: Duration,
 }
 
 #[derive(Default)]
@@ -53,7 +53,7 @@ struct Slots {
 }
 
 impl Staging {
-    pub fn new(pool: Pool, scratch: Scratch, throttle: Arc<Throttle>) -> Self {
+    pub fn new(pool: Pool, scratch: Scratch, throttle: Arc<Throttle>, timing: Timing) -> Self {
         let (slots, bytes_to_memory, bytes_to_scratch, completed) = Default::default();
         Self {
             slots,
@@ -64,6 +64,7 @@ impl Staging {
             pool,
             scratch,
             throttle,
+            stalled: timing.round_trips(10),
         }
     }
 
@@ -172,7 +173,7 @@ impl Staging {
     }
 
     async fn evict_stalled(&self) -> io::Result<()> {
-        let Some(slot) = self.all().into_iter().find(|slot| slot.idles_in_memory(STALLED)) else {
+        let Some(slot) = self.all().into_iter().find(|slot| slot.idles_in_memory(self.stalled)) else {
             return Ok(());
         };
         let Some(file) = self.scratch.file(slot.len as u64)? else { return Ok(()) };

@@ -7,11 +7,10 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tracing::warn;
 use wardround_disk::Disk;
 use wardround_identity::Digest;
@@ -22,10 +21,7 @@ use wardround_planted::{Bug, is_planted};
 use super::batches::Batches;
 use super::words::{Pool, Words};
 use crate::files;
-use crate::log::{Log, RETRY_PAUSE};
-
-/// How soon a copy that was fetched from another node is noticed.
-const TICK: Duration = Duration::from_millis(100);
+use crate::log::Log;
 
 pub struct Store {
     disk: Disk,
@@ -42,20 +38,24 @@ pub struct Unstored {
 
 /// Runs until the disk fails. The node must then stop, so that others take its batches over.
 pub async fn run(log: &Log, store: &Arc<Store>, batches: &Batches) -> io::Error {
-    let mut closings = log.machine.closings();
+    let (mut keeping, mut held) = (log.machine.keeping(), batches.changes());
     loop {
-        closings.mark_unchanged();
-        match store_and_tell(log, store, batches).await {
-            Ok(()) => {}
-            Err(error) if files::is_shortage(&error) => sleep(RETRY_PAUSE).await,
-            Err(error) => return error,
+        if let Err(error) = store_and_tell(log, store, batches).await
+            && !files::is_shortage(&error)
+        {
+            return error;
         }
         let unwanted = store.forget_all_but(batches);
         if !unwanted.is_empty() {
             let store = store.clone();
             blocking(move || store.remove(&unwanted)).await;
         }
-        _ = timeout(TICK, closings.changed()).await;
+        let must_retry = !unstored(log, batches).is_empty();
+        tokio::select! {
+            _ = keeping.changed() => {}
+            _ = held.changed() => {}
+            () = sleep(log.timing.retry_pause()), if must_retry => {}
+        }
     }
 }
 

@@ -13,7 +13,7 @@ use super::unmask::Unmasker;
 use super::validate::Validator;
 use crate::files::majority::keep_on_majority;
 use crate::files::{Files, relay};
-use crate::log::{Log, RETRY_PAUSE};
+use crate::log::Log;
 use crate::peers::FileLabel;
 use crate::peers::gossip::Gossip;
 
@@ -36,7 +36,7 @@ impl Finisher {
                 () = self.log.machine.past(round, Stage::Unmask) => {}
                 finished = self.finish(term, round) => if let Err(error) = finished {
                     warn!("cannot finish round {round} yet: {error}");
-                    sleep(10 * RETRY_PAUSE).await;
+                    sleep(10 * self.log.timing.retry_pause()).await;
                 },
             }
         }

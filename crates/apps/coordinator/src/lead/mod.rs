@@ -23,9 +23,8 @@ use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
 use crate::upkeep::steward::Steward;
 
+/// How often the conductor is asked while the ledger does not change, so that its deadlines can pass.
 const TICK: Duration = Duration::from_millis(50);
-/// When every node has just started, none has heard from the sites yet, and a round must not go on without them.
-const RECONNECTING: Duration = Duration::from_secs(2);
 
 /// The task that does the leader's work whenever this node is elected.
 pub struct Leader {
@@ -42,7 +41,9 @@ pub struct Leader {
 impl Leader {
     pub async fn run(self) {
         self.lifecycle.until_caught_up().await;
-        let (mut status, sites_back_at) = (self.log.replica.status(), Instant::now() + RECONNECTING);
+        // When every node has just started, none has heard from the sites yet, and a round must not go on without them.
+        let sites_back_at = Instant::now() + self.log.timing.reconnection();
+        let mut status = self.log.replica.status();
         while let Ok(term) = status.wait_for(|status| status.is_leader).await.map(|status| status.term) {
             info!("node {} leads in term {term}", self.log.life.node);
             tokio::select! {

@@ -44,7 +44,10 @@ async fn starting_point(log: &Log, lifecycle: &Lifecycle) -> (u64, Time) {
             let ledger = log.ledger();
             (ledger.audit_frontier().size(), ledger.round().map_or(Time::now(), |round| round.began()))
         };
-        _ = tokio::time::timeout(INTERVAL, changes.changed()).await;
+        tokio::select! {
+            _ = changes.changed() => {}
+            () = lifecycle.until_caught_up() => {}
+        }
         if lifecycle.is_caught_up() {
             return point;
         }

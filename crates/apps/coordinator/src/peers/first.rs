@@ -9,11 +9,13 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::timeout;
 
-/// All that a frozen peer costs.
-const HEAD_START: Duration = Duration::from_millis(200);
-
-/// Asks each in turn, as soon as the one before has failed or had its head start.
-pub async fn first_to_answer<P, T, F>(peers: Vec<P>, ask: impl Fn(P) -> F) -> io::Result<T>
+/// Asks each in turn, as soon as the one before has failed or had its head start. So a frozen peer costs
+/// only that much.
+pub async fn first_to_answer<P, T, F>(
+    peers: Vec<P>,
+    head_start: Duration,
+    ask: impl Fn(P) -> F,
+) -> io::Result<T>
 where
     F: Future<Output = io::Result<T>>,
 {
@@ -21,7 +23,7 @@ where
     let mut failure = io::Error::new(io::ErrorKind::NotFound, "this node has no peers to ask");
     loop {
         calls.extend(unasked.next().map(&ask));
-        match timeout(HEAD_START, calls.next()).await {
+        match timeout(head_start, calls.next()).await {
             Ok(Some(Ok(answer))) => return Ok(answer),
             Ok(Some(Err(error))) => failure = error,
             Ok(None) => return Err(failure),
@@ -39,7 +41,7 @@ mod tests {
     /// Who answered, and how many were asked.
     async fn ask(peers: &[&'static str]) -> (Option<&'static str>, usize) {
         let asked = Cell::new(0);
-        let answer = first_to_answer(peers.to_vec(), async |peer| {
+        let answer = first_to_answer(peers.to_vec(), Duration::from_millis(200), async |peer| {
             asked.set(asked.get() + 1);
             match peer {
                 "frozen" => std::future::pending().await,

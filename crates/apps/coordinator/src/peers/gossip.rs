@@ -2,13 +2,14 @@
 //! uploads they have.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
+use tracing::warn;
 use wardround_identity::Digest;
 use wardround_ledger::{Life, NodeId};
 use wardround_protocol::NodeStatus;
@@ -17,19 +18,15 @@ use super::{Peer, Peers, Report};
 use crate::presence::Presence;
 use crate::throttle::Throttle;
 
-const INTERVAL: Duration = Duration::from_millis(200);
-/// A peer that takes longer to report is passed over until it does.
-pub const SUSPICION: Duration = Duration::from_secs(1);
-
 /// The latest report of each peer that answers.
 pub struct Gossip {
     pub peers: Peers,
-    reports: Mutex<BTreeMap<NodeId, Report>>,
+    reports: watch::Sender<BTreeMap<NodeId, Report>>,
 }
 
 impl Gossip {
     pub fn new(peers: Peers) -> Self {
-        Self { peers, reports: Mutex::default() }
+        Self { peers, reports: watch::Sender::default() }
     }
 
     /// The peers that answer, by id.
@@ -38,25 +35,39 @@ impl Gossip {
     }
 
     pub fn is_alive(&self, peer: NodeId) -> bool {
-        self.reports.lock().contains_key(&peer)
+        self.reports.borrow().contains_key(&peer)
+    }
+
+    /// Changes with each report, and whenever a peer fails to give one.
+    pub fn changes(&self) -> watch::Receiver<BTreeMap<NodeId, Report>> {
+        self.reports.subscribe()
+    }
+
+    /// Resolves once `holds` is true. It is asked now, and after each change.
+    pub async fn until(&self, holds: impl Fn() -> bool) {
+        let mut changes = self.changes();
+        while !holds() {
+            _ = changes.changed().await;
+        }
     }
 
     pub fn is_about_to_be_judged(&self, upload: &Digest) -> bool {
-        self.reports.lock().values().any(|report| report.uploads.contains(upload))
+        self.reports.borrow().values().any(|report| report.uploads.contains(upload))
     }
 
     pub fn statuses(&self) -> Vec<NodeStatus> {
-        self.reports.lock().values().map(|report| report.status.clone()).collect()
+        self.reports.borrow().values().map(|report| report.status.clone()).collect()
     }
 
     /// Each peer that answers, with the batches that it has.
     pub fn inventories(&self) -> BTreeMap<Life, BTreeSet<Digest>> {
-        self.reports.lock().values().map(|report| (report.life, report.batches.clone())).collect()
+        self.reports.borrow().values().map(|report| (report.life, report.batches.clone())).collect()
     }
 
     /// Keeps asking each peer for its report. The throttle learns how long the answers take, and `presence` which sites
     /// the peers see.
     pub async fn listen(self: Arc<Self>, throttle: Arc<Throttle>, presence: Arc<Presence>) {
+        let mut additions = self.peers.additions();
         let (mut known, mut listening) = (BTreeSet::new(), FuturesUnordered::new());
         loop {
             listening.extend(
@@ -67,32 +78,47 @@ impl Gossip {
             );
             tokio::select! {
                 Some(()) = listening.next() => {}
-                () = sleep(INTERVAL) => {}
+                _ = additions.changed() => {}
             }
         }
     }
 
+    fn pass_over(&self, peer: NodeId) {
+        self.reports.send_modify(|reports| _ = reports.remove(&peer));
+    }
+
     async fn listen_to(&self, peer: &Peer, throttle: &Throttle, presence: &Presence) {
+        let (timing, mut has_warned) = (self.peers.timing(), false);
         while peer.is_in_the_cluster() {
             // A slow report is still awaited, so that a peer on a long or crowded link is not shut out for good.
             let (began, mut asking) = (Instant::now(), std::pin::pin!(peer.report()));
-            let answer = match timeout(SUSPICION, &mut asking).await {
+            let answer = match timeout(timing.suspicion(), &mut asking).await {
                 Ok(answer) => answer,
                 Err(_) => {
-                    self.reports.lock().remove(&peer.id);
+                    self.pass_over(peer.id);
                     asking.await
                 }
             };
             match answer {
                 Ok(report) => {
+                    if report.round_trip.get() != timing.round_trip() && !mem::replace(&mut has_warned, true)
+                    {
+                        warn!(
+                            "node {} expects round trips of {:?}, and this node of {:?}; give every kit's cluster.toml \
+                             the same round_trip_ms",
+                            peer.id,
+                            report.round_trip.get(),
+                            timing.round_trip()
+                        );
+                    }
                     throttle.note_answer(peer.id, began.elapsed());
                     presence.seen_elsewhere(&report.sites);
-                    self.reports.lock().insert(peer.id, report)
+                    self.reports.send_modify(|reports| _ = reports.insert(peer.id, report));
                 }
-                Err(_) => self.reports.lock().remove(&peer.id),
+                Err(_) => self.pass_over(peer.id),
             };
-            sleep(INTERVAL).await;
+            sleep(timing.report_interval()).await;
         }
-        self.reports.lock().remove(&peer.id);
+        self.pass_over(peer.id);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::Digest;
+use wardround_identity::{Digest, RoundTrip};
 use wardround_ledger::Life;
 use wardround_protocol::NodeStatus;
 use wardround_secagg::Masks;
@@ -63,6 +63,8 @@ pub struct Report {
     /// The hashes of the whole uploads that wait here for a verdict.
     pub uploads: BTreeSet<Digest>,
     pub status: NodeStatus,
+    /// The setting in the node's kit, which should be the same on all nodes.
+    pub round_trip: RoundTrip,
 }
 
 /// Announces a model that is being passed down a chain of nodes.

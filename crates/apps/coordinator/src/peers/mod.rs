@@ -19,12 +19,12 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use wardround_identity::{Digest, Kit, NodeAddress, Rotation, Signed, codec};
 use wardround_ledger::{Life, NodeId};
-use wardround_net::reqwest::{Body, Method, RequestBuilder, Response};
-use wardround_protocol::Lineup;
+use wardround_net::reqwest::{Body, Method, RequestBuilder};
+use wardround_protocol::{Lineup, Timing};
 
 use self::first::first_to_answer;
 pub use self::messages::{BatchLabel, FileLabel, Part, Relay, Report, Wanted, WantedWords, route};
-use self::transfer::{SILENCE, decode, read_all, read_words, send, time_to_push};
+use self::transfer::{Answer, decode, read_all, read_words, send, time_to_push};
 
 #[derive(Clone)]
 pub struct Peers(Arc<Directory>);
@@ -37,10 +37,12 @@ struct Directory {
     /// The peer that last had what was wanted.
     helpful: AtomicU64,
     lineup: watch::Sender<Lineup>,
+    added: watch::Sender<()>,
 }
 
 pub struct Peer {
     pub id: NodeId,
+    timing: Timing,
     url: RwLock<String>,
     is_removed: AtomicBool,
     http: wardround_net::Client,
@@ -58,6 +60,7 @@ impl Peers {
             peers: boxcar::Vec::new(),
             helpful: own.into(),
             lineup: watch::Sender::default(),
+            added: watch::Sender::default(),
         }));
         peers.set(kit.nodes.clone());
         peers
@@ -77,8 +80,25 @@ impl Peers {
         }
         for (id, url) in urls {
             let [http, raft_http] = [(); 2].map(|()| wardround_net::client(kit, Some(id)));
-            peers.push(Peer { id, url: url.into(), is_removed: false.into(), http, raft_http });
+            peers.push(Peer {
+                id,
+                timing: self.timing(),
+                url: url.into(),
+                is_removed: false.into(),
+                http,
+                raft_http,
+            });
+            self.0.added.send_replace(());
         }
+    }
+
+    pub fn timing(&self) -> Timing {
+        Timing::of(&self.0.kit)
+    }
+
+    /// Changes when a peer is added.
+    pub fn additions(&self) -> watch::Receiver<()> {
+        self.0.added.subscribe()
     }
 
     /// The latest lineup that this node has heard of, which may be ahead of its ledger.
@@ -139,7 +159,7 @@ impl Peers {
         let mut peers: Vec<_> = self.all().collect();
         peers.sort_by_key(|peer| peer.id != helpful);
         let ask = |peer: &'a Peer| call(peer).map_ok(|answer| (peer.id, answer));
-        let (id, answer) = first_to_answer(peers, ask).await?;
+        let (id, answer) = first_to_answer(peers, self.timing().round_trips(2), ask).await?;
         self.0.helpful.store(id, Ordering::Relaxed);
         Ok(answer)
     }
@@ -164,7 +184,7 @@ impl Peer {
     /// It goes Raft's way, and so keeps a connection open there: an election need not wait for a handshake.
     pub async fn report(&self) -> io::Result<Report> {
         let request = self.raft_http.get(format!("{}{}", self.url.read(), route::REPORT));
-        decode(timeout(SILENCE, send(&self.raft_http, request)).await??).await
+        decode(timeout(self.timing.silence(), self.send(&self.raft_http, request)).await??).await
     }
 
     /// Returns once the peer has applied all that is committed.
@@ -201,7 +221,7 @@ impl Peer {
     /// Waits for as long as the peer works.
     pub async fn strip(&self, part: &Part) -> io::Result<Vec<u32>> {
         let response =
-            send(&self.http, self.request(Method::POST, route::STRIP).body(codec::encode(part))).await?;
+            self.send(&self.http, self.request(Method::POST, route::STRIP).body(codec::encode(part))).await?;
         let mut stripped = vec![0; part.words.len()];
         read_words(response, &mut stripped).await?;
         Ok(stripped)
@@ -209,21 +229,26 @@ impl Peer {
 
     pub async fn relay(&self, relay: &Relay, model: Body) -> io::Result<()> {
         let request = self.request(Method::PUT, route::RELAY).query(relay).body(model);
-        timeout(time_to_push(relay.bytes), send(&self.http, request)).await?.map(drop)
+        timeout(time_to_push(relay.bytes, self.timing), self.send(&self.http, request)).await?.map(drop)
+    }
+
+    async fn send(&self, client: &wardround_net::Client, request: RequestBuilder) -> io::Result<Answer> {
+        send(client, request, self.timing).await
     }
 
     fn request(&self, method: Method, route: &str) -> RequestBuilder {
         self.http.request(method, format!("{}{route}", self.url.read()))
     }
 
-    async fn fetch(&self, route: &str, query: &impl Serialize) -> io::Result<Response> {
-        timeout(SILENCE, send(&self.http, self.request(Method::GET, route).query(query))).await?
+    async fn fetch(&self, route: &str, query: &impl Serialize) -> io::Result<Answer> {
+        timeout(self.timing.silence(), self.send(&self.http, self.request(Method::GET, route).query(query)))
+            .await?
     }
 
     async fn push(&self, route: &str, label: &impl Serialize, bytes: Bytes) -> io::Result<Life> {
-        let limit = time_to_push(bytes.len());
+        let limit = time_to_push(bytes.len(), self.timing);
         decode(
-            timeout(limit, send(&self.http, self.request(Method::PUT, route).query(label).body(bytes)))
+            timeout(limit, self.send(&self.http, self.request(Method::PUT, route).query(label).body(bytes)))
                 .await??,
         )
         .await
@@ -237,7 +262,7 @@ impl wardround_replica::Network for RaftNetwork {
             .get(to)
             .ok_or_else(|| io::Error::other(format!("the address of node {to} is not known yet")))?;
         let url = format!("{}{}", peer.url.read(), route::RAFT);
-        let response = send(&peer.raft_http, peer.raft_http.post(url).body(body)).await?;
-        Ok(response.bytes().await.map_err(io::Error::other)?.into())
+        let answer = peer.send(&peer.raft_http, peer.raft_http.post(url).body(body)).await?;
+        Ok(answer.response.bytes().await.map_err(io::Error::other)?.into())
     }
 }

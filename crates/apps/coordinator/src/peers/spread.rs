@@ -5,14 +5,12 @@ use std::io;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until};
 use tracing::debug;
 use wardround_ledger::NodeId;
 
 use super::Peer;
 use super::gossip::Gossip;
-
-const RETRY_PAUSE: std::time::Duration = std::time::Duration::from_millis(100);
 
 /// Calls `send` on the first of `candidates` that seem alive, until `needed` of them have succeeded.
 ///
@@ -29,34 +27,37 @@ where
 {
     let mut done = BTreeMap::<NodeId, T>::new();
     let mut sending = BTreeSet::<NodeId>::new();
-    let mut failed_at = BTreeMap::<NodeId, Instant>::new();
+    let mut retry_at = BTreeMap::<NodeId, Instant>::new();
     let mut transfers = FuturesUnordered::new();
+    let mut reports = gossip.changes();
     while done.len() < needed {
+        let now = Instant::now();
+        let next_retry = retry_at.values().copied().filter(|at| *at > now).min();
         let promising = sending.iter().filter(|&&peer| gossip.is_alive(peer)).count();
         let mut idle: Vec<_> = (candidates.iter().copied())
             .filter(|peer| gossip.is_alive(peer.id) && !sending.contains(&peer.id))
             .filter(|peer| !done.contains_key(&peer.id))
-            .filter(|peer| failed_at.get(&peer.id).is_none_or(|at| at.elapsed() >= RETRY_PAUSE))
+            .filter(|peer| retry_at.get(&peer.id).is_none_or(|at| *at <= now))
             .collect();
-        idle.sort_by_key(|peer| failed_at.get(&peer.id).copied());
+        idle.sort_by_key(|peer| retry_at.get(&peer.id).copied());
         for peer in idle.into_iter().take(needed.saturating_sub(done.len() + promising)) {
             sending.insert(peer.id);
             let transfer = send(peer);
             transfers.push(async move { (peer.id, transfer.await) });
         }
-        match timeout(RETRY_PAUSE, transfers.next()).await {
-            Ok(Some((peer, result))) => {
+        tokio::select! {
+            Some((peer, result)) = transfers.next() => {
                 sending.remove(&peer);
                 match result {
                     Ok(answer) => _ = done.insert(peer, answer),
                     Err(error) => {
                         debug!("a transfer with node {peer} failed: {error}");
-                        failed_at.insert(peer, Instant::now());
+                        retry_at.insert(peer, Instant::now() + gossip.peers.timing().retry_pause());
                     }
                 }
             }
-            Ok(None) => tokio::time::sleep(RETRY_PAUSE / 4).await,
-            Err(_) => {}
+            _ = reports.changed() => {}
+            () = sleep_until(next_retry.unwrap_or(now)), if next_retry.is_some() => {}
         }
     }
     done.into_values().collect()

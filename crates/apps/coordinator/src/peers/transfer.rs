@@ -10,44 +10,49 @@ use tokio::time::timeout;
 use wardround_identity::codec;
 use wardround_net::Client;
 use wardround_net::reqwest::{RequestBuilder, Response, StatusCode};
+use wardround_protocol::Timing;
 
-/// The longest that a peer may send nothing in the middle of a call.
-pub const SILENCE: Duration = Duration::from_secs(5);
 const SLOW_LINK_BYTES_PER_S: u64 = 2 << 20;
 
-pub fn time_to_push(bytes: usize) -> Duration {
-    2 * SILENCE + Duration::from_secs(bytes as u64 / SLOW_LINK_BYTES_PER_S)
+/// A peer's successful response, whose body is still to be read.
+pub struct Answer {
+    pub response: Response,
+    silence: Duration,
 }
 
-pub async fn send(client: &Client, request: RequestBuilder) -> io::Result<Response> {
+pub fn time_to_push(bytes: usize, timing: Timing) -> Duration {
+    2 * timing.silence() + Duration::from_secs(bytes as u64 / SLOW_LINK_BYTES_PER_S)
+}
+
+pub async fn send(client: &Client, request: RequestBuilder, timing: Timing) -> io::Result<Answer> {
     let response = client.send(request).await?;
     match response.status() {
-        status if status.is_success() => Ok(response),
+        status if status.is_success() => Ok(Answer { response, silence: timing.silence() }),
         StatusCode::NOT_FOUND => Err(io::ErrorKind::NotFound.into()),
         status => Err(io::Error::other(format!("{status}: {}", response.text().await.unwrap_or_default()))),
     }
 }
 
-pub async fn read_words(mut response: Response, words: &mut [u32]) -> io::Result<()> {
+pub async fn read_words(mut answer: Answer, words: &mut [u32]) -> io::Result<()> {
     let mut rest: &mut [u8] = bytemuck::cast_slice_mut(words);
-    while let Some(piece) = next_piece(&mut response).await? {
+    while let Some(piece) = next_piece(&mut answer).await? {
         io::Write::write_all(&mut rest, &piece)?;
     }
     if rest.is_empty() { Ok(()) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
 }
 
-pub async fn read_all(mut response: Response) -> io::Result<Vec<u8>> {
-    let mut bytes = Vec::with_capacity(response.content_length().unwrap_or(0) as usize);
-    while let Some(piece) = next_piece(&mut response).await? {
+pub async fn read_all(mut answer: Answer) -> io::Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(answer.response.content_length().unwrap_or(0) as usize);
+    while let Some(piece) = next_piece(&mut answer).await? {
         bytes.extend_from_slice(&piece);
     }
     Ok(bytes)
 }
 
-pub async fn decode<T: Serialize + DeserializeOwned>(response: Response) -> io::Result<T> {
-    codec::decode(&read_all(response).await?).map_err(io::Error::other)
+pub async fn decode<T: Serialize + DeserializeOwned>(answer: Answer) -> io::Result<T> {
+    codec::decode(&read_all(answer).await?).map_err(io::Error::other)
 }
 
-async fn next_piece(response: &mut Response) -> io::Result<Option<Bytes>> {
-    timeout(SILENCE, response.chunk()).await?.map_err(io::Error::other)
+async fn next_piece(answer: &mut Answer) -> io::Result<Option<Bytes>> {
+    timeout(answer.silence, answer.response.chunk()).await?.map_err(io::Error::other)
 }

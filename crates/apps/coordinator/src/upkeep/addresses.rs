@@ -4,7 +4,6 @@
 //! while it is out of touch, it asks the nodes that it does know.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -14,10 +13,8 @@ use wardround_ledger::NodeId;
 use wardround_net::blocking;
 
 use crate::lifecycle::Lifecycle;
-use crate::log::{Log, RETRY_PAUSE};
+use crate::log::Log;
 use crate::peers::Peers;
-
-const ASKING_INTERVAL: Duration = Duration::from_millis(500);
 
 /// The task that follows the lineup.
 pub struct Addresses {
@@ -29,25 +26,17 @@ pub struct Addresses {
 
 impl Addresses {
     pub async fn run(self) {
-        tokio::join!(self.read_the_ledger(), self.ask_peers(), self.follow());
-    }
-
-    async fn read_the_ledger(&self) {
-        loop {
-            self.peers.hear(self.log.ledger().lineup());
-            sleep(RETRY_PAUSE).await;
-        }
+        tokio::join!(self.ask_peers(), self.follow());
     }
 
     async fn ask_peers(&self) {
-        loop {
-            if !self.log.in_touch() {
-                let mut asking: FuturesUnordered<_> = self.peers.all().map(|peer| peer.lineup()).collect();
-                while let Some(answer) = asking.next().await {
-                    answer.iter().for_each(|lineup| self.peers.hear(lineup));
-                }
+        let mut status = self.log.replica.status();
+        while status.wait_for(|status| !status.in_touch).await.is_ok() {
+            let mut asking: FuturesUnordered<_> = self.peers.all().map(|peer| peer.lineup()).collect();
+            while let Some(answer) = asking.next().await {
+                answer.iter().for_each(|lineup| self.peers.hear(lineup));
             }
-            sleep(ASKING_INTERVAL).await;
+            sleep(self.log.timing.round_trips(5)).await;
         }
     }
 

@@ -7,13 +7,11 @@ use tracing::{debug, info, warn};
 
 use crate::intake::custody::Custody;
 use crate::lifecycle::Lifecycle;
-use crate::log::{Log, RETRY_PAUSE};
+use crate::log::Log;
 use crate::peers::gossip::Gossip;
 
 /// Below the 30 s that container platforms allow before they kill.
 const PATIENCE: Duration = Duration::from_secs(25);
-/// A handover is an election, and a failed one ends in an ordinary election.
-const HANDOVER: Duration = Duration::from_secs(2);
 
 /// Sends clients elsewhere, and returns once the others lead and have copied this node's batches.
 pub async fn gracefully(log: &Log, gossip: &Gossip, custody: &Custody, lifecycle: &Lifecycle) {
@@ -21,7 +19,7 @@ pub async fn gracefully(log: &Log, gossip: &Gossip, custody: &Custody, lifecycle
     lifecycle.set_leaving();
     let unburden = async {
         while log.in_touch() && (hand_over(log, gossip).await || !custody.batches_are_safe()) {
-            sleep(RETRY_PAUSE).await;
+            sleep(log.timing.retry_pause()).await;
         }
     };
     if timeout(PATIENCE, unburden).await.is_err() {
@@ -52,7 +50,21 @@ pub async fn hand_over(log: &Log, gossip: &Gossip) -> bool {
         return false;
     }
     // The heir may need this node's vote, and then its acknowledgement.
-    _ = timeout(HANDOVER, status.wait_for(|status| status.in_touch && status.leader != Some(log.life.node)))
-        .await;
+    _ = timeout(
+        log.timing.handover(),
+        status.wait_for(|status| status.in_touch && status.leader != Some(log.life.node)),
+    )
+    .await;
     true
+}
+
+#[cfg(test)]
+mod tests {
+    use wardround_identity::RoundTrip;
+    use wardround_protocol::Timing;
+
+    #[test]
+    fn a_node_that_is_stopping_has_time_for_a_handover_on_the_slowest_network() {
+        assert!(Timing::new(RoundTrip::LONGEST).handover() < super::PATIENCE);
+    }
 }

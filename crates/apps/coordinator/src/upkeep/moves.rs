@@ -4,25 +4,19 @@
 //! that. Nor is an answer at the new address enough, since a stolen operator's kit could name a relay and switch it
 //! off later. So the node must also have stopped answering at the old one.
 
-use std::time::Duration;
-
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use wardround_identity::Kit;
 use wardround_ledger::{Command, NodeId};
-use wardround_protocol::{Lineup, route};
+use wardround_protocol::{Lineup, Timing, route};
 
 use crate::log::Log;
 
-const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
-/// Long enough that a busy node is not taken to have left its old address.
-const ANSWER_TIME: Duration = Duration::from_secs(5);
-
 pub async fn run(log: &Log, kit: &Kit) {
-    loop {
-        let lineup = log.ledger().lineup().clone();
+    let mut lineups = log.machine.lineups();
+    while let Ok(lineup) = lineups.wait_for(|lineup| !lineup.moves.is_empty()).await.map(|it| it.clone()) {
         join_all(lineup.moves.iter().map(|(&id, url)| finish_if_moved(log, kit, &lineup, id, url))).await;
-        sleep(BETWEEN_LOOKS).await;
+        sleep(log.timing.round_trips(5)).await;
     }
 }
 
@@ -41,9 +35,10 @@ async fn finish_if_moved(log: &Log, kit: &Kit, lineup: &Lineup, id: NodeId, url:
     _ = log.propose(Command::FinishMove { node: id, url: url.into() }).await;
 }
 
-/// The handshake proves that it is that node which answers.
+/// The handshake proves that it is that node which answers. The wait is long, so that a busy node is not taken to
+/// have left its old address.
 async fn answers(kit: &Kit, id: NodeId, url: &str) -> bool {
     let client = wardround_net::client(kit, Some(id));
     let request = client.get(format!("{}{}", url.trim_end_matches('/'), route::NODES));
-    matches!(timeout(ANSWER_TIME, request.send()).await, Ok(Ok(_)))
+    matches!(timeout(Timing::of(kit).silence(), request.send()).await, Ok(Ok(_)))
 }

@@ -2,19 +2,16 @@
 
 use std::sync::Arc;
 
-use tokio::time::sleep;
 use tracing::info;
 
 use crate::intake::custody::Custody;
 use crate::lifecycle::Lifecycle;
-use crate::log::{Log, RETRY_PAUSE};
+use crate::log::Log;
 use crate::peers::gossip::Gossip;
 
 pub async fn settle(log: Arc<Log>, gossip: Arc<Gossip>, custody: Custody, lifecycle: Arc<Lifecycle>) {
     lifecycle.until_caught_up().await;
-    while !(votes_if_it_should(&log) && hears_a_majority(&log, &gossip) && custody.batches_are_safe()) {
-        sleep(RETRY_PAUSE).await;
-    }
+    custody.until_safe_and(|| votes_if_it_should(&log) && hears_a_majority(&log, &gossip)).await;
     lifecycle.set_settled();
     info!("node {} is ready", log.life.node);
     std::future::pending().await

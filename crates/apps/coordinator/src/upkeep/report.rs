@@ -12,7 +12,7 @@ use crate::intake::Intake;
 use crate::lifecycle::Lifecycle;
 use crate::log::Log;
 use crate::peers::Report;
-use crate::peers::gossip::{Gossip, SUSPICION};
+use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
 
 /// Gathers the figures from the parts that know them.
@@ -34,6 +34,7 @@ impl Reporter {
             batches: self.intake.batches.ids(),
             uploads: self.intake.staging.whole_hashes(),
             status: self.status(),
+            round_trip: self.kit.round_trip,
         }
     }
 
@@ -56,7 +57,7 @@ impl Reporter {
     /// which is long enough for a script to stop the next.
     pub async fn statuses(&self) -> Vec<NodeStatus> {
         let peers = self.gossip.live_peers();
-        let reports = join_all(peers.map(|peer| timeout(SUSPICION, peer.report()))).await;
+        let reports = join_all(peers.map(|peer| timeout(self.log.timing.suspicion(), peer.report()))).await;
         let mut all: Vec<_> = reports.into_iter().flatten().flatten().map(|report| report.status).collect();
         all.push(self.status());
         all.sort_by_key(|status| status.id);

@@ -11,16 +11,17 @@ use tracing::warn;
 use wardround_identity::{Kit, Rotation, Signed};
 use wardround_ledger::{Ledger, NodeId};
 use wardround_net::blocking;
+use wardround_protocol::Timing;
 
-use crate::log::RETRY_PAUSE;
 use crate::peers::Peer;
-use crate::peers::gossip::{Gossip, SUSPICION};
+use crate::peers::gossip::Gossip;
 
 pub async fn run(kit: Kit, gossip: Arc<Gossip>) {
     let mut has_warned = false;
+    let silent = || gossip.peers.all().filter(|peer| !gossip.is_alive(peer.id));
     loop {
-        let silent = gossip.peers.all().filter(|peer| !gossip.is_alive(peer.id));
-        let answered = join_all(silent.map(|peer| ask(&kit, peer))).await.contains(&true);
+        gossip.until(|| silent().next().is_some()).await;
+        let answered = join_all(silent().map(|peer| ask(&kit, peer))).await.contains(&true);
         let lacks_key = kit.cluster_key().is_none();
         if lacks_key && answered && !has_warned {
             warn!(
@@ -29,7 +30,7 @@ pub async fn run(kit: Kit, gossip: Arc<Gossip>) {
             );
         }
         has_warned = lacks_key && (has_warned || answered);
-        sleep(RETRY_PAUSE).await;
+        sleep(Timing::of(&kit).retry_pause()).await;
     }
 }
 
@@ -44,7 +45,7 @@ pub fn for_peer(kit: &Kit, ledger: &Ledger, peer: NodeId) -> Option<Signed<Rotat
 
 /// Returns whether the peer answered.
 async fn ask(kit: &Kit, peer: &Peer) -> bool {
-    let Ok(Ok(answer)) = timeout(SUSPICION, peer.rotation()).await else { return false };
+    let Ok(Ok(answer)) = timeout(Timing::of(kit).suspicion(), peer.rotation()).await else { return false };
     let kit = kit.clone();
     if let Some(rotation) = answer
         && let Err(error) = blocking(move || kit.accept_rotation(&rotation)).await

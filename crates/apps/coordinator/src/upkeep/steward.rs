@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::sleep;
@@ -21,8 +20,6 @@ use crate::files::Files;
 use crate::intake::custody::Custody;
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
-
-const TICK: Duration = Duration::from_millis(200);
 
 /// Carries out changes of nodes while this node leads.
 pub struct Steward {
@@ -48,18 +45,19 @@ impl Steward {
                 },
                 () = self.log.machine.past_revision(lineup.revision) => continue,
             }
-            sleep(TICK).await;
+            sleep(self.log.timing.report_interval()).await;
         }
     }
 
     async fn step(&self, term: u64, lineup: &Lineup) -> Result<(), Unavailable> {
         self.log.replica.set_nodes(term, lineup.nodes()).await?;
         if lineup.change.is_none() {
+            self.log.machine.past_revision(lineup.revision).await;
             return Ok(());
         }
         if !lineup.committed {
             while !self.may_commit(lineup).await {
-                sleep(TICK).await;
+                sleep(self.log.timing.report_interval()).await;
             }
         } else if lineup.leaver() == Some(self.log.life.node) {
             leave::hand_over(&self.log, &self.gossip).await;
@@ -69,9 +67,7 @@ impl Steward {
                 self.until_stocked(lineup).await;
                 self.log.replica.set_voters(term, lineup.next_replicas()).await?;
             }
-            while !self.custody.batches_are_safe() {
-                sleep(TICK).await;
-            }
+            self.custody.until_safe_and(|| true).await;
         }
         self.log.propose(Command::AdvanceChange { revision: lineup.revision }).await.map(drop)
     }
@@ -102,7 +98,7 @@ impl Steward {
             if earlier.intersection(&self.saved_files()).all(is_safe) {
                 return;
             }
-            sleep(TICK).await;
+            sleep(self.log.timing.report_interval()).await;
         }
     }
 
