@@ -164,6 +164,8 @@ impl Rate {
 
 #[cfg(test)]
 mod tests {
+    use futures::future::join_all;
+
     use super::*;
 
     const PIECE: &[u8] = &[0; 256 << 10];
@@ -175,6 +177,8 @@ mod tests {
         throttle: Arc<Throttle>,
         bytes_per_s: f64,
         free_at: Mutex<Instant>,
+        /// The next answer is late for a reason other than the link.
+        stall: AtomicBool,
     }
 
     impl Link {
@@ -182,7 +186,12 @@ mod tests {
             let throttle = Arc::new(Throttle::new(Timing::default()));
             tokio::spawn(throttle.clone().run());
             throttle.note_answer(1, Duration::ZERO);
-            let link = Arc::new(Self { throttle, bytes_per_s, free_at: Mutex::new(Instant::now()) });
+            let link = Arc::new(Self {
+                throttle,
+                bytes_per_s,
+                free_at: Mutex::new(Instant::now()),
+                stall: false.into(),
+            });
             tokio::spawn(link.clone().gossip());
             link
         }
@@ -193,7 +202,7 @@ mod tests {
 
         async fn gossip(self: Arc<Self>) {
             loop {
-                let delay = self.delay();
+                let delay = self.delay() + 2 * LATE * self.stall.swap(false, Relaxed).into();
                 sleep(delay).await;
                 self.throttle.note_answer(1, delay);
                 sleep(SECOND / 5).await;
@@ -234,6 +243,25 @@ mod tests {
         let began = Instant::now();
         link.download(320, Duration::ZERO).await;
         assert!(began.elapsed() < 2 * SECOND, "{:?}", began.elapsed());
+    }
+
+    /// A busy machine makes an answer late now and then, though the link has room.
+    #[tokio::test(start_paused = true)]
+    async fn occasional_late_answers_leave_downloads_most_of_a_fast_link() {
+        let link = Link::open(1.2e9);
+        let began = Instant::now();
+        // A hundred sites fetch 400 MiB each, which takes the link 35 s.
+        let downloads = join_all((0..100).map(|_| link.clone().download(1600, Duration::ZERO)));
+        let stalls = async {
+            loop {
+                sleep(3 * SECOND).await;
+                link.stall.store(true, Relaxed);
+            }
+        };
+        tokio::select! {
+            _ = downloads => assert!(began.elapsed() < 36 * SECOND, "{:?}", began.elapsed()),
+            () = stalls => {}
+        }
     }
 
     #[test]
