@@ -30,11 +30,14 @@ paths:
       summary: How far the study has got
       tags: [read]
       x-roles: [site, reader, auditor, operator, node]
+      parameters:
+        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}}
       responses:
         "200":
           description: The status.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
         "403": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Rejected"}
         "503": {$ref: "#/components/responses/Unavailable"}
   /v1/health:
     get:
@@ -85,22 +88,28 @@ paths:
       summary: Who has got how far in the round under way
       tags: [read]
       x-roles: [auditor, operator]
+      parameters:
+        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}}
       responses:
         "200":
           description: Null between rounds.
           content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Progress"}, {type: "null"}]}}}
         "403": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Rejected"}
         "503": {$ref: "#/components/responses/Unavailable"}
   /v1/sites:
     get:
       summary: Every site that was ever enrolled
       tags: [read]
       x-roles: [auditor, operator]
+      parameters:
+        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}}
       responses:
         "200":
           description: By name.
           content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/SiteStatus"}}}}
         "403": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Rejected"}
         "503": {$ref: "#/components/responses/Unavailable"}
   /v1/version:
     get:
@@ -108,12 +117,14 @@ paths:
       tags: [read]
       x-roles: [site, reader, operator]
       parameters:
+        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}}
         - {name: number, in: query, schema: {$ref: "#/components/schemas/Count"}, example: 1}
       responses:
         "200":
           description: Null if it is not saved.
           content: {application/json: {schema: {oneOf: [{$ref: "#/components/schemas/Version"}, {type: "null"}]}}}
         "403": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Rejected"}
         "503": {$ref: "#/components/responses/Unavailable"}
   /v1/model:
     get:
@@ -121,6 +132,7 @@ paths:
       tags: [read]
       x-roles: [site, reader, operator]
       parameters:
+        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}}
         - {name: version, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 1}
         - {name: offset, in: query, schema: {$ref: "#/components/schemas/Count"}, example: 0}
         - {name: compact, in: query, schema: {type: boolean}, example: false}
@@ -202,6 +214,7 @@ paths:
       tags: [site]
       x-roles: [site]
       parameters:
+        - {name: study, in: query, required: true, description: "The digest of its charter.", schema: {$ref: "#/components/schemas/Hash"}}
         - {name: round, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
         - {name: offset, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
       requestBody: {description: "Its bytes from `offset` on.", content: {application/octet-stream: {}}}
@@ -224,7 +237,7 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
   /v1/operate:
     post:
-      summary: Steer the study, change the roster or the nodes, or rotate the cluster key; acts with one id take effect once
+      summary: Steer a study, change the roster or the nodes, or rotate the cluster key; acts with one id take effect once
       tags: [operate]
       x-roles: [operator]
       parameters:
@@ -255,6 +268,8 @@ paths:
       summary: Move some of the versions before this one to the archive
       tags: [operate]
       x-roles: [operator]
+      parameters:
+        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}}
       requestBody: {description: A version's number., content: {application/octet-stream: {}}}
       responses:
         "200":
@@ -270,7 +285,7 @@ paths:
       x-roles: [operator]
       responses:
         "200":
-          description: The ledger without its secrets, and the optimizer's state.
+          description: The ledger without its secrets, and each study's optimizer state.
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -375,6 +390,7 @@ paths:
       x-roles: [node]
       parameters:
         - {name: hash, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: study, in: query, required: true, description: "The digest of its charter.", schema: {$ref: "#/components/schemas/Hash"}}
         - {name: round, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
       requestBody: {description: "Its bytes.", content: {application/octet-stream: {}}}
       responses:
@@ -405,6 +421,7 @@ paths:
       x-roles: [node]
       parameters:
         - {name: id, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: study, in: query, required: true, description: "The digest of its charter.", schema: {$ref: "#/components/schemas/Hash"}}
         - {name: round, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
         - {name: parent, in: query, schema: {$ref: "#/components/schemas/Hash"}}
         - {name: maker_nonce, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
@@ -518,6 +535,7 @@ components:
       type: object
       properties:
         study: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
+        studies: {description: "Every study that has been started", type: array, items: {$ref: "#/components/schemas/Name"}}
         charter: {description: "The digest of the study's charter", oneOf: [{$ref: "#/components/schemas/Hash"}, {type: "null"}]}
         version: {$ref: "#/components/schemas/Count"}
         rounds: {$ref: "#/components/schemas/Count"}
@@ -644,11 +662,12 @@ components:
         lineup: {$ref: "#/components/schemas/Lineup"}
         leader: {$ref: "#/components/schemas/MaybeCount"}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
-        archived_before: {$ref: "#/components/schemas/Count"}
+        archived_before: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}, description: "For each study that has archived versions, the first that is not archived."}
     Progress:
       description: The stage has had `arrived` answers, can end with `needed`, and lacks those of `awaited`.
       type: object
       properties:
+        study: {$ref: "#/components/schemas/Name"}
         round: {$ref: "#/components/schemas/Count"}
         base_version: {$ref: "#/components/schemas/Count"}
         began: {$ref: "#/components/schemas/Time"}
@@ -681,7 +700,7 @@ components:
         region: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
         not_after: {$ref: "#/components/schemas/Time"}
     Turnout:
-      description: A site's part in the rounds that have ended.
+      description: A site's part in the rounds of one study that have ended.
       type: object
       properties:
         invited: {$ref: "#/components/schemas/Count"}

@@ -10,6 +10,7 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [Key-homomorphic masks: measured, and not built](key-homomorphic-masks.md)
 - [Shares and parcels](shares.md)
 - [Binding all that a site is told](binding.md)
+- [Making room for many studies](studies.md)
 - [Only holders see the whole cohort](linear-cohort.md)
 - [The encoding: one word for each parameter, and no calibration round](encoding.md)
 - [One promise for the saved step](one-promise.md)

@@ -268,3 +268,17 @@ It now renews whenever it is refused. The scenario, its seed and its expectation
 | The same review's site that boosts and leaves | It no longer asserts the inquest's cause. It and the review's recalibration would now pass without the deadline if the round opens no sum, so `test_stalls.py` also aborts an opened sum by holding a model back. |
 | After the review of the encoding | The flipped-bit tests no longer cover the ballots, whose high bits are now ignored. The tests of random vote rows are replaced by one in which every forgery always fails. Of the review's cases, the one with a false outlier vote expects one repeat and not none, since that cannot be told from a second outlier. Those for findings that were documented and not mended were not kept. |
 | After the review of the encoding | The flipped-bit tests no longer cover the ballots, whose high bits are now ignored. The tests of random vote rows are replaced by one in which every forgery always fails. Of the review's cases, the one with a false outlier vote expects one repeat and not none, since that cannot be told from a second outlier. Those for findings that were documented and not mended were not kept. The field-by-field test lists the cells of an inquest's vote rows as harmless. |
+
+## Every message names its study
+
+These have yet to be checked by someone else. No limit, timing, seed or amount of load was changed.
+
+| Test | Change |
+|---|---|
+| `floods`: the forged keys | They used to name another study, which only the log noticed, so each cost an entry. A node now refuses that by itself, which would have made the attack weaker. They now name the real study and carry another key's signature, which still only the log checks. |
+| `floods` and the simulator: made-up uploads and polls | They name the real study, so that they get as far as they did before. |
+| `test_approval.py`: an agent for `pilot` while `test` runs | It used to be invited, and then stop with an error. Now it hears nothing of `test`. The test requires its warning, that it does not count as online, and that no round begins. An agent still stops if another charter has its study's name, which `next_study.rs` checks. |
+| The site machine's two tests with a small `max_rounds` | A site used to count versions from the first that it was given, and now counts from 0. The tests begin at version 3, so their limits rose by as much as keeps the same invitations allowed and refused. |
+| `it_tells_all_sites_but_a_victim_not_to_train` | It raised the version's number by a million, which a site now refuses as beyond the charter before any mask is made. It now gives the last number that the charter allows, so that it still tests the binding. |
+| The site machine's test that another study may reuse its memory | Removed, because an agent now refuses another study's state folder. `next_study.rs` checks that. |
+| `next_study.rs`, and the ledger's test of a later study's spot checks | The second study has a name of its own, and its agents have new state folders. |

@@ -4,7 +4,7 @@ import json
 import sys
 
 from alliance import SITES, Alliance
-from cluster import PATIENCE_S
+from cluster import PATIENCE_S, wait_for
 
 RECIPE = {"settings": {"training_s": 0, "batch": 128}, "amendable": {"settings.batch": [64, 256]}}
 AGENT = f"site --kit a --state a.state {{}} -- {sys.executable} train.py"
@@ -79,8 +79,12 @@ def test_an_agent_works_for_one_study_whatever_else_is_approved(alliance):
     assert "choose one with --study" in complaint(alliance, AGENT.format(""))
     assert "has not approved a study called other" in complaint(alliance, AGENT.format("--study other"))
     alliance.start_sites(sites=SITES[1:])
-    assert "invited this site to the study test" in complaint(alliance, AGENT.format("--study pilot"))
-    assert alliance.operate("status")["version"] == 0
+    alliance.start_sites("--study pilot", sites=["a"])
+    wait_for(lambda: "has started test, but not pilot" in alliance.log("a"), "the agent's warning")
+    status = alliance.operate("status")
+    assert (status["version"], status["round"]) == (0, 0) and status["sites_online"] < len(SITES)
+    alliance.processes["a"].kill()
+    alliance.processes["a"].wait()
 
     alliance.start_sites("--study test", sites=["a"])
     alliance.finish()

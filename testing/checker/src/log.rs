@@ -18,6 +18,7 @@ pub struct Line {
     pub seq: usize,
     /// Milliseconds, by the clock of the node that proposed it.
     pub at: u64,
+    pub study: Option<String>,
     #[serde(flatten)]
     pub event: Event,
 }
@@ -39,6 +40,7 @@ pub enum Event {
         site: String,
     },
     StudyStarted {
+        digest: String,
         charter: Signed<Charter>,
     },
     Invited {
@@ -134,7 +136,7 @@ pub struct Saved {
 impl Log {
     pub fn parse(export: &str) -> Self {
         let lines = export.lines().enumerate().map(|(seq, text)| {
-            let unreadable = Line { text: String::new(), seq, at: 0, event: Event::Unreadable };
+            let unreadable = Line { text: String::new(), seq, at: 0, study: None, event: Event::Unreadable };
             Line { text: text.into(), ..serde_json::from_str(text).unwrap_or(unreadable) }
         });
         Self { lines: lines.collect(), tree: Tree::of(export.lines()) }
@@ -142,7 +144,15 @@ impl Log {
 
     pub fn charter(&self) -> Option<&Signed<Charter>> {
         self.lines.iter().find_map(|line| match &line.event {
-            Event::StudyStarted { charter } => Some(charter),
+            Event::StudyStarted { charter, .. } => Some(charter),
+            _ => None,
+        })
+    }
+
+    /// The digest of the charter, by which sites name the study in what they sign.
+    pub fn study_digest(&self) -> Option<&str> {
+        self.lines.iter().find_map(|line| match &line.event {
+            Event::StudyStarted { digest, .. } => Some(digest.as_str()),
             _ => None,
         })
     }

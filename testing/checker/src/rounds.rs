@@ -71,7 +71,7 @@ impl<'a> Round<'a> {
 }
 
 /// A refusal may name any round, real or not, so it belongs to none.
-fn round_of(event: &Event) -> Option<u64> {
+pub fn round_of(event: &Event) -> Option<u64> {
     match event {
         Event::Invited { round, .. }
         | Event::Withdrew { round, .. }

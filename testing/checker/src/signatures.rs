@@ -29,6 +29,7 @@ pub struct Checkpoint {
 
 #[derive(Deserialize)]
 pub struct Charter {
+    pub name: String,
     pub first_model: String,
     pub colluders: usize,
 }
@@ -61,8 +62,9 @@ impl Signed<Checkpoint> {
 }
 
 impl Upload {
-    pub fn is_signed_by(&self, key: &str, signature: &str) -> bool {
-        let encoded = [number(self.round), text(&self.site), bytes(&self.context), bytes(&self.hash)];
+    pub fn is_signed_by(&self, study: &str, key: &str, signature: &str) -> bool {
+        let encoded =
+            [bytes(study), number(self.round), text(&self.site), bytes(&self.context), bytes(&self.hash)];
         verify(key, signature, "wardround upload v1", &encoded)
     }
 }

@@ -11,7 +11,7 @@ use wardround_identity::{
 };
 use wardround_ledger::{Authority, NodeId};
 use wardround_model::{DType, Model, Optimizer, Real, Tensor, UpdateLimits};
-use wardround_protocol::{Charter, Graph, Recipe, Settings, Target};
+use wardround_protocol::{Charter, Graph, Operation, Recipe, Settings, Steering, Target};
 
 use crate::Plan;
 use crate::env::Ms;
@@ -49,6 +49,11 @@ pub struct Hospital {
 }
 
 impl Cast {
+    /// The operator's act on the study.
+    pub fn steer(&self, act: Steering) -> Operation {
+        Operation::Steer { study: self.charter.body.name.clone(), act }
+    }
+
     pub fn draw(plan: &Plan, rng: &mut StdRng) -> Self {
         let address = |id| NodeAddress { id, url: format!("https://node-{id}"), voter: true };
         let root = Root::generate((1..=plan.nodes).map(address).collect());

@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use wardround_ledger::NodeId;
-use wardround_protocol::{Cursor, Operation, Stage};
+use wardround_protocol::{Cursor, Operation, Stage, Steering};
 
 use crate::env::{Ailments, Env, Ms, Party, Phase, TICK};
 use crate::plan::pick;
@@ -184,13 +184,17 @@ impl Env {
             Fault::ClockJump => self.move_a_clock([node, site]),
             Fault::Revocation => return self.revoke(number, aftermath),
             Fault::OperatorAborts => {
-                aftermath.operations.push(Operation::AbortRound { round: self.log.ledger.cursor().round });
+                aftermath
+                    .operations
+                    .push(self.cast.steer(Steering::AbortRound { round: self.log.ledger.cursor().round }));
             }
-            Fault::OperatorPauses => aftermath.operations.push(Operation::Pause { at_version: 0 }),
+            Fault::OperatorPauses => {
+                aftermath.operations.push(self.cast.steer(Steering::Pause { at_version: 0 }))
+            }
             Fault::SpoiledRetry if aftermath.spoiler.is_some() => return false,
             Fault::SpoiledRetry => {
                 let round = self.log.ledger.cursor().round;
-                aftermath.operations.push(Operation::AbortRound { round });
+                aftermath.operations.push(self.cast.steer(Steering::AbortRound { round }));
                 aftermath.spoiler = Some((round, number));
             }
             Fault::CrashInAWrite => {

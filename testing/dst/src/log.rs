@@ -106,7 +106,7 @@ impl Env {
                     Decision::Recalibrate(..) | Decision::Investigate(..) | Decision::Abort(AbortReason::Garbage),
                 ..
             } => ledger.can_review_votes().then_some("round: ended by its votes"),
-            Command::Stored { keeper, batches: stored } => batches
+            Command::Stored { keeper, batches: stored, .. } => batches
                 .filter(|(id, kept)| stored.contains(id) && !ledger.is_stored(kept))
                 .any(|(_, kept)| !kept.keepers.contains(keeper) && kept.keepers.iter().all(is_running))
                 .then_some("node: stored a batch for a slow keeper"),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 use wardround_client::{Client, Download, Error, Node};
 use wardround_identity::Digest;
-use wardround_protocol::{AuditQuery, ModelQuery, NewStudy, Operation, Stage};
+use wardround_protocol::{AuditQuery, ModelQuery, NewStudy, Operation, Stage, Steering};
 
 use crate::env::{self, Phase, STEP};
 use crate::history::Export;
@@ -60,7 +60,7 @@ async fn end_own_pauses() {
     loop {
         sleep(LOOKS_FOR_A_PAUSE).await;
         if env::with(|env| env.log.ledger.study().is_some_and(|study| study.paused())) {
-            operate(Operation::Resume).await;
+            operate(env::with(|env| env.cast.steer(Steering::Resume))).await;
         }
     }
 }

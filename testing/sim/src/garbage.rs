@@ -72,11 +72,11 @@ impl Sender {
     }
 
     /// An upload in `site`'s name that belongs to no cohort.
-    pub fn made_up(&self, round: u64, site: Name) -> Signing {
+    pub fn made_up(&self, study: Digest, round: u64, site: Name) -> Signing {
         let piece = Bytes::from(vec![0; PIECE_BYTES]);
         let hash = Digest::of(&piece);
         Signing {
-            upload: self.kit.key.sign(Upload { round, site, context: hash, hash }),
+            upload: self.kit.key.sign(Upload { study, round, site, context: hash, hash }),
             pieces: vec![piece],
         }
     }
@@ -103,7 +103,7 @@ impl Sender {
         };
         let request = Request::Upload { upload: upload.body.clone(), offset };
         let exchange = self.recorder.begin(&self.party, node.id(), request);
-        let query = UploadQuery { round: upload.body.round, offset };
+        let query = UploadQuery { study: upload.body.study, round: upload.body.round, offset };
         let pieces = body.of(&signing.pieces, offset as usize);
         exchange.end_with(Link::upload(node, query, pieces).await, Reply::of_receipt).is_ok()
     }

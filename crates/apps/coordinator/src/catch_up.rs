@@ -12,9 +12,8 @@ use futures::stream::{self, FuturesUnordered};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 use wardround_identity::Digest;
-use wardround_ledger::{Command, Study};
+use wardround_ledger::{Command, Cursors, Study};
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{Cursor, Stage};
 
 use crate::files::{Files, PARALLEL_RESTORES};
 use crate::lifecycle::Lifecycle;
@@ -145,9 +144,9 @@ impl CatchUp {
         loop {
             sleep(CHECK_INTERVAL).await;
             self.fetch_missing().await;
-            let (wanted, Cursor { round, stage, .. }) = self.wanted_files();
+            let (wanted, cursors) = self.wanted_files();
             if !wanted.is_empty() {
-                self.files.sweep(&wanted, round + u64::from(stage == Stage::Ended)).await;
+                self.files.sweep(&wanted, &cursors).await;
             }
         }
     }
@@ -167,14 +166,16 @@ impl CatchUp {
         }
     }
 
-    /// Replicas keep every version that is not archived, and other nodes only the newest. The cursor is that of the same ledger.
-    fn wanted_files(&self) -> (BTreeSet<Digest>, Cursor) {
+    /// Replicas keep every version that is not archived, and other nodes only the current study's newest. The cursors are those of the same ledger.
+    fn wanted_files(&self) -> (BTreeSet<Digest>, Cursors) {
         let ledger = self.log.ledger();
         let files = match ledger.study() {
-            Some(study) if ledger.lineup().keeps_versions(self.log.life.node) => study.files().collect(),
+            Some(_) if ledger.lineup().keeps_versions(self.log.life.node) => {
+                ledger.studies().files().collect()
+            }
             study => study.map(|study| study.newest().hash).into_iter().collect(),
         };
-        (files, ledger.cursor())
+        (files, ledger.studies().cursors())
     }
 
     fn has_newest(&self) -> bool {

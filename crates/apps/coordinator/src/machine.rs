@@ -11,11 +11,11 @@ use tracing::warn;
 use wardround_audit::{Damaged, Rewound, Store};
 use wardround_disk::Disk;
 use wardround_identity::{ClusterKey, Digest, Kit, Rotation, Signed, codec};
-use wardround_ledger::{Applied, Authority, Entry, Ledger, Outcome, Round};
+use wardround_ledger::{Applied, Authority, Cursors, Entry, Ledger, Outcome, Round};
 use wardround_merkle::Frontier;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{Cursor, Lineup, Stage};
+use wardround_protocol::{Lineup, RoundId, Stage};
 
 use crate::peers::Peers;
 
@@ -39,8 +39,8 @@ pub struct Machine {
     aligned: AtomicBool,
     repairing: Mutex<()>,
     changes: watch::Sender<()>,
-    cursor: watch::Sender<Cursor>,
-    milestones: watch::Sender<(Cursor, u64)>,
+    cursors: watch::Sender<Cursors>,
+    milestones: watch::Sender<(Cursors, u64)>,
     keeping: watch::Sender<Keeping>,
     lineup: watch::Sender<Lineup>,
     peers: Peers,
@@ -74,7 +74,7 @@ impl Machine {
             aligned: AtomicBool::new(false),
             repairing: Mutex::default(),
             changes: watch::Sender::default(),
-            cursor: watch::Sender::default(),
+            cursors: watch::Sender::default(),
             milestones: watch::Sender::default(),
             keeping: watch::Sender::default(),
             lineup: watch::Sender::default(),
@@ -99,7 +99,7 @@ impl Machine {
     }
 
     /// Changes with the cursor and with new disputes. That is a few times a round, so thousands of long polls can wait on it.
-    pub fn milestones(&self) -> watch::Receiver<(Cursor, u64)> {
+    pub fn milestones(&self) -> watch::Receiver<(Cursors, u64)> {
         self.milestones.subscribe()
     }
 
@@ -112,13 +112,13 @@ impl Machine {
         self.lineup.subscribe()
     }
 
-    pub fn cursor(&self) -> watch::Receiver<Cursor> {
-        self.cursor.subscribe()
+    pub fn cursors(&self) -> watch::Receiver<Cursors> {
+        self.cursors.subscribe()
     }
 
     /// Resolves once the ledger has left this stage of this round behind.
-    pub async fn past(&self, round: u64, stage: Stage) {
-        _ = self.cursor().wait_for(|cursor| (cursor.round, cursor.stage) > (round, stage)).await;
+    pub async fn past(&self, round: RoundId, stage: Stage) {
+        _ = self.cursors().wait_for(|cursors| cursors.is_past(round, stage)).await;
     }
 
     /// Resolves once the ledger's lineup has a later revision.
@@ -184,7 +184,7 @@ impl Machine {
 
     fn announce(&self) {
         let ledger = self.ledger();
-        let (now, disputes) = (ledger.cursor(), ledger.disputes_raised());
+        let (now, disputes) = (ledger.studies().cursors(), ledger.disputes_raised());
         let finished = ledger.study().is_some_and(|study| study.finished);
         // A revoked node must not get the entries that follow, so this cannot wait for the list of addresses.
         self.peers.forget(&ledger.lineup().removed);
@@ -195,10 +195,10 @@ impl Machine {
         let keeping = ledger.round().map(Keeping::of).unwrap_or_default();
         drop(ledger);
         self.keeping.send_if_modified(|before| std::mem::replace(before, keeping) != *before);
-        self.cursor.send_if_modified(|cursor| std::mem::replace(cursor, now) != now);
+        self.cursors.send_if_modified(|before| std::mem::replace(before, now.clone()) != now);
         // A study that is stopped between rounds is news to every site, though the cursor stays.
         let now = (now, disputes);
-        self.milestones.send_if_modified(|before| std::mem::replace(before, now) != now || finished);
+        self.milestones.send_if_modified(|before| std::mem::replace(before, now.clone()) != now || finished);
         self.changes.send_replace(());
     }
 }

@@ -13,7 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use wardround_identity::Name;
 use wardround_ledger::{Command, Outcome, Refused};
-use wardround_protocol::{Refusal, SiteMessage};
+use wardround_protocol::{Refusal, RoundId, SiteMessage};
 use wardround_replica::Unavailable;
 
 use crate::log::Log;
@@ -33,7 +33,7 @@ pub struct Refusals {
 
 #[derive(Default)]
 struct Queue {
-    waiting: BTreeMap<(Option<u64>, Refusal), Waiting>,
+    waiting: BTreeMap<(Option<RoundId>, Refusal), Waiting>,
     allowance: Allowance,
     is_draining: bool,
 }
@@ -56,7 +56,7 @@ impl Refusals {
     pub async fn record(
         self: &Arc<Self>,
         caller: Option<Name>,
-        round: Option<u64>,
+        round: Option<RoundId>,
         reason: Refusal,
     ) -> Option<u64> {
         let mut seq = {
@@ -128,7 +128,7 @@ impl Refusals {
 
 impl Queue {
     /// `None` if the line that counts it does not name its round.
-    fn add(&mut self, round: Option<u64>, reason: Refusal) -> Option<watch::Receiver<Option<u64>>> {
+    fn add(&mut self, round: Option<RoundId>, reason: Refusal) -> Option<watch::Receiver<Option<u64>>> {
         let has_room = self.waiting.len() < WAITING_LINES || self.waiting.contains_key(&(round, reason));
         let waiting = self.waiting.entry((round.filter(|_| has_room), reason)).or_default();
         waiting.count += 1;
@@ -136,7 +136,7 @@ impl Queue {
     }
 
     /// The lines to write now, and when the next may be.
-    fn take(&mut self) -> (BTreeMap<(Option<u64>, Refusal), Waiting>, Instant) {
+    fn take(&mut self) -> (BTreeMap<(Option<RoundId>, Refusal), Waiting>, Instant) {
         let waiting = mem::take(&mut self.waiting);
         self.is_draining = !waiting.is_empty();
         self.allowance.pay(waiting.len());
@@ -181,7 +181,11 @@ mod tests {
     #[test]
     fn a_caller_that_names_endless_rounds_gets_few_lines_which_count_every_request() {
         let mut queue = Queue::default();
-        let promised = (0..1000).filter_map(|round| queue.add(Some(round), Refusal::WrongRound)).count();
+        let promised = (0..1000)
+            .filter_map(|number| {
+                queue.add(Some(RoundId { study: Default::default(), number }), Refusal::WrongRound)
+            })
+            .count();
         let (lines, _) = queue.take();
         assert_eq!((promised, lines.len()), (WAITING_LINES, WAITING_LINES + 1));
         assert_eq!(lines.values().map(|line| line.count).sum::<u64>(), 1000);

@@ -71,13 +71,13 @@ export function drawTurnout({ sites }) {
   chart.caption("Sites, by the share of rounds counted").show("Sites by the share of their invitations in which they were counted");
 }
 
-function drawCurve(id, names, { curve, first_version }) {
+function drawCurve(id, names, { curve }) {
   const series = names.map((name) => curve.filter((point) => point[name] !== null).map((point) => [point.version, point[name]]));
   const values = series.flat().map(([, value]) => value);
   if (!values.length) return Chart.empty(id, "Nothing yet. Trainers report it with task.evaluate().");
   const [least, most] = [Math.min(...values), Math.max(...values)];
   const room = Math.max(0.08 * (most - least), 0.005);
-  const chart = new Chart(id, integers(first_version, curve.at(-1).version), numbers(Math.max(0, least - room), most + room));
+  const chart = new Chart(id, integers(0, curve.at(-1).version), numbers(Math.max(0, least - room), most + room));
   names.forEach((name, index) => chart.line(name, series[index]));
   chart.show(`${names.join(" and ")} by version`);
 }

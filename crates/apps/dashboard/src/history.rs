@@ -1,9 +1,9 @@
-//! What the audit log says of the present study, in memory that does not grow with the log.
+//! What the audit log says of each study, in memory that does not grow with the log.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::Serialize;
-use wardround_identity::Time;
+use wardround_identity::{Name, Time};
 use wardround_protocol::{AbortReason, Event, InquestCause, Line, Refusal};
 
 use crate::thinned::Thinned;
@@ -13,10 +13,17 @@ const RECENT_ROUNDS: usize = 60;
 const ROUNDS_WITH_ARRIVALS: usize = 4;
 const MAX_INQUESTS: usize = 32;
 
+#[derive(Default)]
+pub struct Histories {
+    pub lines_read: u64,
+    /// The lines that name no study are under `None`, so that refusals are shown before the first study too.
+    by_study: BTreeMap<Option<Name>, History>,
+}
+
 #[derive(Clone, Default, Serialize)]
 pub struct History {
+    /// How many lines of the whole log had been read when this copy was made.
     pub lines_read: u64,
-    pub first_version: u64,
     pub time_box_ms: u64,
     pub curve: Thinned<Point>,
     /// The last of them may be under way.
@@ -25,8 +32,6 @@ pub struct History {
     pub aborts: BTreeMap<AbortReason, u64>,
     pub refusals: BTreeMap<Refusal, u64>,
     pub aborts_in_a_row: u64,
-    #[serde(skip)]
-    newest_version: Option<u64>,
 }
 
 /// The counted sites' pooled evaluation of one version.
@@ -65,35 +70,37 @@ pub struct Inquest {
     convicted: u64,
 }
 
-impl History {
+impl Histories {
     /// A line of a kind that only a later release knows is counted and passed over.
     pub fn read(&mut self, line: &[u8]) {
         self.lines_read += 1;
-        if let Ok(Line { at, event, .. }) = serde_json::from_slice(line) {
-            self.follow_study(at, &event);
-            self.follow_round(at, &event);
-            self.follow_inquests(&event);
+        if let Ok(Line { at, study, event, .. }) = serde_json::from_slice(line) {
+            self.by_study.entry(study).or_default().follow(at, &event);
         }
+    }
+
+    pub fn of(&self, study: Option<Name>) -> History {
+        History { lines_read: self.lines_read, ..self.by_study.get(&study).cloned().unwrap_or_default() }
+    }
+}
+
+impl History {
+    fn follow(&mut self, at: Time, event: &Event) {
+        self.follow_study(at, event);
+        self.follow_round(at, event);
+        self.follow_inquests(event);
     }
 
     fn follow_study(&mut self, at: Time, event: &Event) {
         match *event {
-            Event::StudyStarted { ref settings, .. } => {
-                let first_version = self.newest_version.map_or(0, |newest| newest + 1);
-                *self = Self {
-                    lines_read: self.lines_read,
-                    first_version,
-                    time_box_ms: settings.expected_training_ms,
-                    newest_version: Some(first_version),
-                    ..Self::default()
-                };
+            Event::StudyStarted { ref settings, .. } | Event::Amended { ref settings, .. } => {
+                self.time_box_ms = settings.expected_training_ms
             }
-            Event::Amended { ref settings, .. } => self.time_box_ms = settings.expected_training_ms,
             Event::Invited { round, quorum, ref sites, .. } => {
                 self.begin(Round { round, began: at, quorum, invited: sites.len(), ..Round::default() })
             }
             Event::Saved { version, metrics, .. } => {
-                (self.newest_version, self.aborts_in_a_row) = (Some(version), 0);
+                self.aborts_in_a_row = 0;
                 let Some(metrics) = metrics else { return };
                 let figure = |millionths: Option<u64>| millionths.map(|value| value as f64 / 1e6);
                 self.curve.push(Point {
@@ -103,9 +110,7 @@ impl History {
                     loss: figure(metrics.loss_millionths),
                 });
             }
-            Event::Restored { version, .. } => {
-                (self.newest_version, self.aborts_in_a_row) = (Some(version), 0)
-            }
+            Event::Restored { .. } => self.aborts_in_a_row = 0,
             Event::Aborted { reason, .. } => {
                 *self.aborts.entry(reason).or_default() += 1;
                 self.aborts_in_a_row += 1;
@@ -177,7 +182,7 @@ mod tests {
 
     use super::*;
 
-    fn play(history: &mut History, round: u64, closes_inquest: bool) {
+    fn play(history: &mut Histories, round: u64, closes_inquest: bool) {
         let (zeros, sites) = ("0".repeat(64), ["a", "b", "c"]);
         let metrics = json!({"sites": 3, "records": 9, "loss_millionths": round});
         let accepted = json!({"kind": "accepted", "site": "a", "weight": 1, "context": zeros, "hash": zeros,
@@ -195,6 +200,7 @@ mod tests {
         ];
         for (step, mut line) in (0..).zip(events) {
             (line["seq"], line["round"]) = (history.lines_read.into(), round.into());
+            line["study"] = "sepsis".into();
             line["at"] = (1000 * round + 10 * step).into();
             history.read(line.to_string().as_bytes());
         }
@@ -202,9 +208,10 @@ mod tests {
 
     #[test]
     fn a_round_is_followed_through_a_voided_batch_and_an_unknown_line() {
-        let mut history = History::default();
+        let mut history = Histories::default();
         play(&mut history, 1, true);
-        let seen = serde_json::to_value(&history).unwrap();
+        let seen = serde_json::to_value(history.of("sepsis".parse().ok())).unwrap();
+        assert!(history.of("stroke".parse().ok()).rounds.is_empty());
         assert_eq!(seen["rounds"][0]["arrivals"], json!([[10, 1], [20, 2], [30, 1]]));
         assert_eq!((&seen["rounds"][0]["ended_ms"], &seen["lines_read"]), (&json!(50), &json!(8)));
         assert_eq!(
@@ -215,13 +222,14 @@ mod tests {
 
     #[test]
     fn thirty_thousand_rounds_take_no_more_room_than_four_hundred_and_lose_no_open_inquest() {
-        let mut history = History::default();
+        let mut history = Histories::default();
         let mut size_after = |rounds: std::ops::Range<u64>| {
             rounds.for_each(|round| play(&mut history, round, round != 7));
-            serde_json::to_vec(&history).unwrap().len()
+            serde_json::to_vec(&history.of("sepsis".parse().ok())).unwrap().len()
         };
         let (early, late) = (size_after(1..400), size_after(400..30_001));
         assert!(late <= early, "{early} bytes, then {late}");
+        let history = history.of("sepsis".parse().ok());
         assert_eq!(history.curve.iter().last().unwrap().version, 29_999);
         assert!(history.inquests.iter().any(|inquest| inquest.round == 7 && inquest.open));
     }

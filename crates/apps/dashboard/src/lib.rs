@@ -25,7 +25,7 @@ use wardround_client::{Client, Error};
 use wardround_identity::{Kit, Membership};
 use wardround_protocol::AuditQuery;
 
-use crate::history::History;
+use crate::history::Histories;
 use crate::look::Look;
 use crate::sign_in::SignIn;
 
@@ -58,7 +58,7 @@ struct Dashboard {
     member: Membership,
     sign_in: SignIn,
     latest: Mutex<Latest>,
-    history: Mutex<History>,
+    history: Mutex<Histories>,
 }
 
 #[derive(Clone, Default)]

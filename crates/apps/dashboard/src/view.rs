@@ -42,8 +42,10 @@ struct Round {
 pub fn of(dashboard: &Dashboard) -> View {
     let (Latest { look, trouble }, member) = (dashboard.latest.lock().clone(), dashboard.member.clone());
     let Some(look) = look else { return View { member, verdict: Verdict::unknown(trouble), cluster: None } };
-    let (sites, history) =
-        (sites::describe(&look.sites, look.progress.as_ref()), dashboard.history.lock().clone());
+    let (sites, history) = (
+        sites::describe(&look.sites, look.progress.as_ref()),
+        dashboard.history.lock().of(look.status.study.clone()),
+    );
     let verdict = Scene { look: &look, sites: &sites, history: &history, member: &member }.verdict(trouble);
     let round = look.progress.as_ref().map(
         |&Progress { round, began, time_box_ms, stage, arrived, needed, .. }| Round {

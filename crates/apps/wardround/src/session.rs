@@ -1,5 +1,6 @@
-//! What every command that talks to the cluster shares: a kit, and a memory of the newest version seen with it.
+//! What every command that talks to the cluster shares: a kit, and a memory of each study's newest version that was seen with it.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
@@ -8,8 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use wardround_client::Client;
-use wardround_identity::Kit;
-use wardround_protocol::Operation;
+use wardround_identity::{Kit, Name};
+use wardround_protocol::{Operation, Status, Steering};
 
 #[derive(clap::Args)]
 pub struct Session {
@@ -22,6 +23,16 @@ pub struct Session {
     /// How long to keep trying while the cluster does not answer
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
     patience: Duration,
+}
+
+/// A session for a command that is about one study.
+#[derive(clap::Args)]
+pub struct StudySession {
+    #[command(flatten)]
+    pub session: Session,
+    /// Which study; not needed while there is only one, or one that is unfinished
+    #[arg(long, value_name = "NAME")]
+    pub study: Option<Name>,
 }
 
 impl Session {
@@ -37,19 +48,14 @@ impl Session {
 
     /// It renews the kit's certificate as needed, and takes no answer older than one that this kit has been given.
     pub fn client(&self) -> Result<Client> {
-        let path = self.kit.join(SEEN);
-        let seen = match fs::read_to_string(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(0),
-            text => text.and_then(|text| parse_seen(&text)),
-        };
-        let kit = self.kit()?;
-        let seen = seen.with_context(|| format!("cannot read {}; delete it", path.display()))?;
+        let (kit, seen) = (self.kit()?, self.seen()?);
         Ok(Client::new(&kit).with_patience(self.patience).having_seen(seen))
     }
 
     /// Call it before showing what `client` saw, so that the next command cannot show anything older.
     pub fn remember(&self, client: &Client) {
-        if let Err(error) = raise_seen(&self.kit.join(SEEN), client.highest_version()) {
+        let raise = |(study, version)| raise_seen(&self.kit.join(format!("{SEEN}{study}")), version);
+        if let Err(error) = client.seen().into_iter().try_for_each(raise) {
             tracing::warn!(%error, "the kit's folder cannot be written, so a later command may show an older version");
         }
     }
@@ -61,9 +67,54 @@ impl Session {
     pub async fn operate(&self, operation: Operation) -> Result<()> {
         Ok(self.client()?.operate(&operation).await?)
     }
+
+    fn seen(&self) -> Result<BTreeMap<Name, u64>> {
+        let mut seen = BTreeMap::new();
+        for entry in fs::read_dir(&self.kit)? {
+            let path = entry?.path();
+            let study = path.file_name().and_then(|name| name.to_str()?.strip_prefix(SEEN)?.parse().ok());
+            if let Some(study) = study {
+                let version = fs::read_to_string(&path).and_then(|text| parse_seen(&text));
+                seen.insert(
+                    study,
+                    version.with_context(|| format!("cannot read {}; delete it", path.display()))?,
+                );
+            }
+        }
+        Ok(seen)
+    }
 }
 
-const SEEN: &str = "seen-version";
+impl StudySession {
+    /// The study that the command is about, and a client that asks about it.
+    pub async fn open(&self) -> Result<(Name, Client)> {
+        let client = self.session.client()?;
+        let study = match &self.study {
+            Some(study) => study.clone(),
+            None => obvious_study(&client.status().await?)?
+                .context("no study has been started; start one first")?,
+        };
+        Ok((study.clone(), client.about(&study)))
+    }
+
+    pub async fn steer(&self, act: Steering) -> Result<()> {
+        let (study, client) = self.open().await?;
+        Ok(client.operate(&Operation::Steer { study, act }).await?)
+    }
+}
+
+/// The study that is meant when none is named, given the status that a node returns in that case.
+pub fn obvious_study(status: &Status) -> Result<Option<Name>> {
+    let names = Vec::from_iter(status.studies.iter().map(Name::as_str)).join(", ");
+    ensure!(
+        !status.finished || status.studies.len() < 2,
+        "the studies {names} have all finished; choose one with --study NAME"
+    );
+    Ok(status.study.clone())
+}
+
+/// The beginning of a file's name in the kit. The study's name follows.
+const SEEN: &str = "seen-version-";
 
 /// Several commands may use one kit at once. The number has a fixed width, so that one small write replaces it.
 fn raise_seen(path: &Path, version: u64) -> io::Result<()> {

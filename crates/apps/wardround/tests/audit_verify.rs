@@ -16,7 +16,7 @@ fn export(root: &Root, refusals: u64) -> String {
             0 => Event::Refused { round: 0, site: None, reason: Refusal::UnknownCredential, count: 1 },
             _ => Event::Checkpoint { checkpoint, signer: root.cluster.membership.clone() },
         };
-        let line = Line { seq, at: Time(1), event }.to_json();
+        let line = Line { seq, at: Time(1), study: None, event }.to_json();
         frontier.push(line.as_bytes());
         text += &(line + "\n");
     }

@@ -1,12 +1,12 @@
 //! Turns what happened into lines of the audit tree.
 
+use std::mem;
+
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, PublicKey, Signed, SigningKey, Time};
 use wardround_merkle::Frontier;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{Checkpoint, Event, Line, Refusal};
-
-use crate::Outcome;
+use wardround_protocol::{Checkpoint, Event, Line, Subject};
 
 /// What all nodes are given alike with an entry. The cluster key is that of [`Ledger::rotation`](crate::Ledger::rotation), or else the first.
 #[derive(Clone, Debug)]
@@ -28,13 +28,23 @@ pub(crate) struct Tail {
 /// Collects one entry's lines.
 pub(crate) struct Audit {
     pub at: Time,
+    /// The study that is acting, which its lines name.
+    study: Option<Name>,
     tail: Tail,
     lines: Vec<String>,
 }
 
 impl Audit {
     pub fn new(tail: Tail, at: Time) -> Self {
-        Self { at, tail, lines: Vec::new() }
+        Self { at, study: None, tail, lines: Vec::new() }
+    }
+
+    /// Has the lines that `act` records name this study.
+    pub fn about<T>(&mut self, study: Option<&Name>, act: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = mem::replace(&mut self.study, study.cloned());
+        let result = act(self);
+        self.study = outer;
+        result
     }
 
     pub fn next_seq(&self) -> u64 {
@@ -55,11 +65,6 @@ impl Audit {
         self.push(event)
     }
 
-    pub fn refuse(&mut self, round: u64, site: &Name, reason: Refusal) -> Outcome {
-        let seq = self.record(Event::Refused { round, site: Some(site.clone()), reason, count: 1 });
-        Outcome::Refused { reason, seq }
-    }
-
     /// Ed25519 is deterministic and all nodes share the key, so all write the same line. It repeats the time of the
     /// line above, because nothing else would vouch for the time on an export's last line.
     pub fn checkpoint(&mut self, authority: &Authority) {
@@ -78,7 +83,14 @@ impl Audit {
 
     fn push(&mut self, event: Event) -> u64 {
         let seq = self.next_seq();
-        let line = Line { seq, at: self.tail.last_at, event }.to_json();
+        let study = match event.subject() {
+            Subject::Alliance => None,
+            Subject::Study => {
+                Some(self.study.clone().expect("a study's lines are recorded inside `Audit::about`"))
+            }
+            Subject::Request => self.study.clone(),
+        };
+        let line = Line { seq, at: self.tail.last_at, study, event }.to_json();
         self.tail.frontier.push(line.as_bytes());
         self.lines.push(line);
         seq

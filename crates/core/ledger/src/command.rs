@@ -1,6 +1,7 @@
 //! What can be written in the log.
 //!
 //! A proposer that hears nothing proposes again, so every command may be applied twice, or long after it was meant.
+//! A command about a study names it by the digest of its charter, so that it cannot take effect in another.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -8,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Signed, Time};
 use wardround_model::Metrics;
 use wardround_protocol::{
-    AbortReason, Attestation, Charter, Conviction, InquestCause, Operation, Refusal, Settings, SiteMessage,
-    Upload, Version,
+    AbortReason, Attestation, Charter, Conviction, InquestCause, Operation, Refusal, RoundId, Settings,
+    SiteMessage, Upload, Version,
 };
 use wardround_secagg::Pass;
 use wardround_secagg::encoding::Calibration;
@@ -54,11 +55,13 @@ pub enum Command {
     Batch(Batch),
     /// `keeper` has these batches of the open round on its disk.
     Stored {
+        study: Digest,
         keeper: Life,
         batches: Vec<Digest>,
     },
     /// See [`Examination`](crate::Examination).
     Examined {
+        study: Digest,
         round: u64,
         finding: Finding,
     },
@@ -70,6 +73,7 @@ pub enum Command {
     /// A leader's decision. It is void once a leader of a later term has made one.
     Decide {
         term: u64,
+        study: Digest,
         round: u64,
         decision: Decision,
     },
@@ -92,11 +96,13 @@ pub enum Command {
     /// All versions before this one were read back from the archive.
     Archive {
         by: Membership,
+        study: Digest,
         before: u64,
         location: String,
     },
     /// `keepers` have an archived version on disk again, and keep it until that round.
     Recall {
+        study: Digest,
         version: u64,
         keepers: Vec<Life>,
         until_round: u64,
@@ -108,6 +114,7 @@ pub enum Command {
 /// A sum cannot be split, so all the uploads are accepted or none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Batch {
+    pub study: Digest,
     pub round: u64,
     /// Who made it, and how many it had made before. Uploads that are sent again thus make a new batch.
     pub maker: Life,
@@ -123,7 +130,7 @@ pub struct Batch {
 pub struct Refused {
     pub caller: Option<Name>,
     /// The round that the request named, if any.
-    pub round: Option<u64>,
+    pub round: Option<RoundId>,
     pub reason: Refusal,
     pub count: u64,
 }

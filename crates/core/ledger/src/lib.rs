@@ -22,6 +22,7 @@ mod rejection;
 mod retry;
 mod roster;
 mod round;
+mod studies;
 mod study;
 mod unmasking;
 
@@ -35,5 +36,6 @@ pub use outcome::{Outcome, Verdict};
 pub use rejection::Rejection;
 pub use roster::{Enrolment, Roster};
 pub use round::{Admission, Kept, Round};
+pub use studies::{Cursors, Studies};
 pub use study::Study;
 pub use unmasking::{Unmasked, Unmasking};

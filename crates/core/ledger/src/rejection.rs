@@ -21,8 +21,14 @@ pub enum Rejection {
     InvalidStudy(InvalidStudy),
     #[error("the study {0} is still running; stop it, or wait until it has finished")]
     AnotherStudy(Name),
-    #[error("no study has been started; start one first")]
+    #[error("no study is called {0}; `wardround status` lists those that have been started")]
+    UnknownStudy(Name),
+    #[error("the study has not been started")]
     NoStudy,
+    #[error(
+        "a study called {0} has been started before; give the new one a name of its own, and sign it again"
+    )]
+    NameTaken(Name),
     #[error(
         "the study has finished; amend it with more rounds if its charter allows them, or sign and start another"
     )]

@@ -69,7 +69,7 @@ impl OpenedSums {
         }
     }
 
-    /// `version` counts from the study's first model. Returns the calibration with which to go on from it.
+    /// Returns the calibration with which to go on from this version.
     pub fn note_restored(&mut self, version: u64) -> Calibration {
         self.lineage.push(self.lineage[version as usize]);
         self.generations[self.newest()].clipping.calibration()

@@ -3,8 +3,9 @@
 //! `POST` bodies and their replies are in the canonical binary encoding. `GET` replies are JSON, or raw bytes.
 
 use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Name};
 
-use crate::Receipt;
+use crate::{Receipt, RoundId};
 
 pub mod route {
     /// `POST` a `Poll`, get `News`.
@@ -62,10 +63,26 @@ pub enum Offer {
 
 pub const OFFER_HOLD_MS: u64 = 2_000;
 
+/// Says which study a request for a model, a version, the status, the round, the sites or archiving is about.
+///
+/// Without a name, it is about the study that is unfinished, or else the one that was started last.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StudyQuery {
+    pub study: Option<Name>,
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct UploadQuery {
+    /// The digest of the study's charter.
+    pub study: Digest,
     pub round: u64,
     pub offset: u64,
+}
+
+impl UploadQuery {
+    pub fn round_id(&self) -> RoundId {
+        RoundId { study: self.study, number: self.round }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

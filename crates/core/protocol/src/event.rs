@@ -1,6 +1,6 @@
 //! The lines of the audit log. They hold no shares, no bodies and nothing about one site's update.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Role, Rotation, Signature, Signed, Time};
@@ -18,6 +18,9 @@ pub struct Line {
     pub seq: u64,
     /// By the proposing node's clock, so only `seq` gives the order.
     pub at: Time,
+    /// The study that the line is about, if its [`Subject`] is one. Its round and version numbers are that study's.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub study: Option<Name>,
     #[serde(flatten)]
     pub event: Event,
 }
@@ -57,8 +60,10 @@ pub enum Event {
         site: Name,
         by: Name,
     },
-    /// The charter's first model is version 0, or the next version if there was a study before.
+    /// The charter's first model is the study's version 0. `digest` is the charter's, by which sites name the study in
+    /// all that they sign.
     StudyStarted {
+        digest: Digest,
         charter: Signed<Charter>,
         settings: Settings,
         by: Name,
@@ -242,7 +247,8 @@ pub enum Event {
     },
     /// A new cluster goes on from a backup of the lines above. Whatever followed them in the old one is lost.
     ClusterRestored {
-        version: Option<u64>,
+        /// The newest version of each study.
+        versions: BTreeMap<Name, u64>,
     },
     /// The restored cluster has formed. The root's waiver must name the time of this line.
     RestoredClusterFormed,
@@ -256,6 +262,70 @@ pub enum Event {
         checkpoint: Signed<Checkpoint>,
         signer: Signed<Membership>,
     },
+}
+
+/// What a kind of line is about, and so whether it names a study.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Subject {
+    /// The roster, the nodes or the log itself. The line names no study.
+    Alliance,
+    /// One study, which the line names.
+    Study,
+    /// A refused request. The line names a study unless there is none yet, or the request was for an unknown one.
+    Request,
+}
+
+impl Event {
+    pub fn subject(&self) -> Subject {
+        match self {
+            Self::Enrolled { .. }
+            | Self::Revoked { .. }
+            | Self::StaffRevoked { .. }
+            | Self::NodeRevoked { .. }
+            | Self::Reinstated { .. }
+            | Self::NodeChangeOrdered { .. }
+            | Self::NodeChangeCancelled { .. }
+            | Self::NodesChanged { .. }
+            | Self::NodeMoveOrdered { .. }
+            | Self::NodeMoved { .. }
+            | Self::BackedUp { .. }
+            | Self::ClusterRestored { .. }
+            | Self::RestoredClusterFormed
+            | Self::KeyRotated { .. }
+            | Self::Checkpoint { .. } => Subject::Alliance,
+            Self::Refused { .. } => Subject::Request,
+            Self::Convicted { .. }
+            | Self::StudyStarted { .. }
+            | Self::Amended { .. }
+            | Self::Restored { .. }
+            | Self::Stopped { .. }
+            | Self::Paused { .. }
+            | Self::Resumed { .. }
+            | Self::RetryAllowed { .. }
+            | Self::RetryDeadlinePassed { .. }
+            | Self::RetryDeadlineRestarted
+            | Self::Invited { .. }
+            | Self::CohortFormed { .. }
+            | Self::Withdrew { .. }
+            | Self::Accepted { .. }
+            | Self::LeftOut { .. }
+            | Self::Voided { .. }
+            | Self::Sealed { .. }
+            | Self::Confirmed { .. }
+            | Self::Opened { .. }
+            | Self::Saved { .. }
+            | Self::Aborted { .. }
+            | Self::Guarded { .. }
+            | Self::SpotCheckRequested { .. }
+            | Self::InquestOpened { .. }
+            | Self::Answered { .. }
+            | Self::Suspended { .. }
+            | Self::Excused { .. }
+            | Self::InquestClosed { .. }
+            | Self::StudyFinished { .. }
+            | Self::Archived { .. } => Subject::Study,
+        }
+    }
 }
 
 impl Line {

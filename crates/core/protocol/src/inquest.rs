@@ -109,6 +109,7 @@ pub struct AnsweredEdge {
 /// Makes one disputed mask public, so that anyone can see which end lied.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EdgeOpening {
+    pub study: Digest,
     pub round: u64,
     pub other: u32,
     pub disclosure: Disclosure,
@@ -131,6 +132,13 @@ impl InquestCause {
 }
 
 impl Testimony {
+    pub fn study(&self) -> Digest {
+        match self {
+            Self::Answer(answer) => answer.body.question.study,
+            Self::Opening(opening) => opening.study,
+        }
+    }
+
     pub fn round(&self) -> u64 {
         match self {
             Self::Answer(answer) => answer.body.question.round,

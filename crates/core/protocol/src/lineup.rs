@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::NodeAddress;
+use wardround_identity::{Name, NodeAddress};
 use wardround_planted::{Bug, is_planted};
 
 /// The nodes, as the log has them. It is empty until the cluster has formed.
@@ -66,8 +66,8 @@ pub struct ClusterStatus {
     pub leader: Option<u64>,
     /// Those that answer.
     pub nodes: Vec<NodeStatus>,
-    /// Earlier versions are in the archive, and on no node.
-    pub archived_before: u64,
+    /// For each study that has archived versions, the first version that is not archived.
+    pub archived_before: BTreeMap<Name, u64>,
 }
 
 impl Lineup {

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::Digest;
+use wardround_identity::{Digest, Name};
 use wardround_secagg::Delivery;
 
 use crate::{Cohort, Committee, Context, Docket, Endorsement, Invitation, Placement, Seal, Version};
 
-/// How far a site has heard. Cursors only grow, so a node that lags has nothing to say rather than something old.
+/// How far a site has heard of its study. Cursors only grow, so a node that lags has nothing to say rather than something old.
 ///
 /// The default cursor is before everything: a site that reboots hears its whole round again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -64,12 +64,23 @@ pub struct News {
     pub docket: Option<Docket>,
     /// When it grows, the nodes have changed, and the site should ask for the [`Lineup`](crate::Lineup).
     pub lineup_revision: u64,
+    /// Empty unless the poll names a study that has not been started. Then these are the studies that have been, each
+    /// with the digest of its charter.
+    pub other_studies: Vec<(Name, Digest)>,
 }
 
 impl News {
     /// For a poll that has been held for long enough.
     pub fn nothing(cursor: Cursor) -> Self {
-        Self { cursor, notices: Vec::new(), finished: false, behind: false, docket: None, lineup_revision: 0 }
+        Self {
+            cursor,
+            notices: Vec::new(),
+            finished: false,
+            behind: false,
+            docket: None,
+            lineup_revision: 0,
+            other_studies: Vec::new(),
+        }
     }
 }
 

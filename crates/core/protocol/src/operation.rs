@@ -12,26 +12,13 @@ pub enum Operation {
     Enrol(Vec<Signed<Membership>>),
     /// Shut a site out. It can return only with a new key.
     Revoke(Name),
-    /// Start no round once this version is saved. The round under way goes on.
-    Pause {
-        at_version: u64,
+    /// An act on one study.
+    Steer {
+        study: Name,
+        act: Steering,
     },
-    Resume,
-    AbortRound {
-        round: u64,
-    },
-    /// Waive the retry rule as far as the root has signed.
-    AllowRetry(Signed<RetryWaiver>),
-    /// End the study now, aborting the round under way.
-    Stop,
-    /// For the rounds after the one under way, within the same charter.
-    Amend(Settings),
-    /// Make an earlier version's model the next version, aborting the round under way.
-    Restore(Signed<Restoration>),
     /// Invite this site again, whatever it was convicted of or owes to an inquest.
     Reinstate(Name),
-    /// Hold an inquest on the next round that is saved.
-    SpotCheck,
     /// The leader carries it out, once the newcomer runs and has caught up.
     ChangeNodes(NodeChange),
     CancelChange(NodeChange),
@@ -53,6 +40,29 @@ pub enum Operation {
     RotateKey(Box<Signed<Rotation>>),
 }
 
+/// An operator's act on one study.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Steering {
+    /// Start no round once this version is saved. The round under way goes on.
+    Pause {
+        at_version: u64,
+    },
+    Resume,
+    AbortRound {
+        round: u64,
+    },
+    /// Waive the retry rule as far as the root has signed.
+    AllowRetry(Signed<RetryWaiver>),
+    /// End the study now, aborting the round under way.
+    Stop,
+    /// For the rounds after the one under way, within the same charter.
+    Amend(Settings),
+    /// Make an earlier version's model the next version, aborting the round under way.
+    Restore(Signed<Restoration>),
+    /// Hold an inquest on the next round that is saved.
+    SpotCheck,
+}
+
 /// The root's permission to go on from an earlier version's model, once. The versions in between stay as they were.
 ///
 /// It needs the root because two saved steps from one model can be subtracted. Whoever can shorten the time box or
@@ -70,7 +80,7 @@ impl Statement for Restoration {
     const DOMAIN: &'static str = "wardround restoration v1";
 }
 
-/// It may follow a finished study. Version numbers then go on, and its first model takes the next.
+/// A study to start. Its name must be new to the cluster, and its first model becomes its version 0.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NewStudy {
     pub charter: Signed<Charter>,

@@ -52,9 +52,10 @@ impl Receipt {
         if !wardround_merkle::verify_inclusion(self.line.as_bytes(), seq, *size, &self.proof, root) {
             return Err(BadReceipt::Proof);
         }
+        // The context is a hash over the study too, so a line of another study has another context.
         match serde_json::from_str(&self.line) {
             Ok(Line { event: Event::Accepted { round, ref site, context, hash, .. }, .. })
-                if *upload == (Upload { round, site: site.clone(), context, hash }) =>
+                if *upload == (Upload { study: upload.study, round, site: site.clone(), context, hash }) =>
             {
                 Ok(checkpoint)
             }

@@ -1,4 +1,6 @@
 //! What the parties of a round sign, in the order in which they sign it. `docs/protocol.md` is the specification.
+//!
+//! Each of them has a field `study`, which is the [digest of the study's charter](Charter::digest).
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Signature, Signed, Statement};
@@ -7,6 +9,14 @@ use wardround_secagg::encoding::{Calibration, Encoding, EncodingError, Weights};
 use wardround_secagg::{DealTerms, KeyProof, MaskKey, Parcel, Ring, Secret, Share, ShareKey};
 
 use crate::{Charter, Version};
+
+/// One round of one study. Each study numbers its rounds from 1, so a number alone names no round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RoundId {
+    /// The digest of the study's charter.
+    pub study: Digest,
+    pub number: u64,
+}
 
 /// Asks a site to take part in a round.
 ///
@@ -91,6 +101,7 @@ pub struct Context {
 /// A site's word that the bytes with this hash are its masked update in this context.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Upload {
+    pub study: Digest,
     pub round: u64,
     pub site: Name,
     pub context: Digest,
@@ -116,6 +127,7 @@ pub struct SealSummary {
 /// A holder's word that this is the only counted set that it will help to unmask.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Confirmation {
+    pub study: Digest,
     pub round: u64,
     pub context: Digest,
     pub seal: Digest,
@@ -140,6 +152,7 @@ pub struct Endorsement {
 /// A holder's shares of one kind of secret: a seed of each counted site, or the mask key of each absent one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Release {
+    pub study: Digest,
     pub round: u64,
     pub context: Digest,
     /// Says which of each dealer's parcels the holder answers for.
@@ -154,6 +167,7 @@ pub struct Release {
 /// [erases its secrets](WithdrawalCause::erases_secrets).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Withdrawal {
+    pub study: Digest,
     pub round: u64,
     pub cause: WithdrawalCause,
 }
@@ -269,6 +283,12 @@ impl Seal {
 impl SealSummary {
     pub fn digest(&self) -> Digest {
         Digest::of_value("wardround seal v1", self)
+    }
+}
+
+impl Upload {
+    pub fn round_id(&self) -> RoundId {
+        RoundId { study: self.study, number: self.round }
     }
 }
 

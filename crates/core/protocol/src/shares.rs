@@ -10,6 +10,7 @@ use crate::{Context, Dealing, Placed, Release};
 /// A holder's word that the parcel which the dealer at `place` made for it does not open.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Complaint {
+    pub study: Digest,
     pub round: u64,
     pub context: Digest,
     pub seat: u32,

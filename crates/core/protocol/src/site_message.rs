@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use wardround_identity::Signed;
 
-use crate::{Complaint, Confirm, Deal, Keys, Release, Testimony, Withdrawal};
+use crate::{Complaint, Confirm, Deal, Keys, Release, RoundId, Testimony, Withdrawal};
 
 /// All that a site sends in a round, other than its upload. Sending one twice is harmless.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -19,6 +19,19 @@ pub enum SiteMessage {
 }
 
 impl SiteMessage {
+    pub fn round_id(&self) -> RoundId {
+        let study = match self {
+            Self::Keys(keys) => keys.body.study,
+            Self::Deal(deal) => deal.dealing.body.study,
+            Self::Confirm(confirm) => confirm.confirmation.body.study,
+            Self::Release(release) => release.body.study,
+            Self::Complain(complaint) => complaint.body.study,
+            Self::Withdraw(withdrawal) => withdrawal.study,
+            Self::Testify(testimony) => testimony.study(),
+        };
+        RoundId { study, number: self.round() }
+    }
+
     pub fn round(&self) -> u64 {
         match self {
             Self::Keys(keys) => keys.body.round,

@@ -11,7 +11,10 @@ use crate::{Mode, RetryWait, Stage, Standing};
 /// One node's view, which may be stale.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
+    /// The study that the fields from `charter` to `metrics` are about. There is none before the first is started.
     pub study: Option<Name>,
+    /// Every study that has been started, finished or not.
+    pub studies: Vec<Name>,
     /// The digest of the study's charter, which is what a hospital approves.
     pub charter: Option<Digest>,
     /// The newest saved version; 0 before any study too.
@@ -77,6 +80,7 @@ pub struct PeerHealth {
 /// Who has got how far in a round.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
+    pub study: Name,
     pub round: u64,
     pub base_version: u64,
     pub began: Time,
@@ -103,7 +107,7 @@ pub struct SiteStatus {
     pub turnout: Turnout,
 }
 
-/// A site's part in the rounds that have ended.
+/// A site's part in the rounds of one study that have ended.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Turnout {
     pub invited: u64,

@@ -18,8 +18,9 @@ pub const MAX_COLLUDERS: u32 = wardround_secagg::MAX_HOLDERS / 2;
 /// The terms of a study, signed by the offline root. The ledger, the sites and `audit verify` all enforce them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Charter {
+    /// A cluster takes each name once.
     pub name: Name,
-    /// Tells two studies of one name apart.
+    /// Tells two charters with the same terms apart.
     pub signed_at: Time,
     pub first_model: Digest,
     /// The length of the first model's file, and so of every version's. No site fetches more on a node's word.

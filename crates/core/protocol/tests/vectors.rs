@@ -83,8 +83,12 @@ fn vectors() -> BTreeMap<&'static str, String> {
     let by_place = || cohort.members.iter().map(|member| committee.seat_of(member.site()).unwrap() as usize);
     let seal = Seal { uploads: by_place().map(|index| Some(sites[index].upload(&context))).collect() };
     let first = &sites[0];
-    let confirmation =
-        first.key.sign(Confirmation { round: ROUND, context: context.digest(), seal: seal.digest() });
+    let confirmation = first.key.sign(Confirmation {
+        study: context.study,
+        round: ROUND,
+        context: context.digest(),
+        seal: seal.digest(),
+    });
     BTreeMap::from([
         ("membership", hex(&first.membership)),
         ("rotation", hex(&rotation(&root))),
@@ -151,6 +155,7 @@ impl Site {
 
     fn upload(&self, context: &Context) -> Signed<Upload> {
         self.key.sign(Upload {
+            study: context.study,
             round: ROUND,
             site: self.name(),
             context: context.digest(),
@@ -161,7 +166,14 @@ impl Site {
     /// As the holder in seat 0, of the dealer at place 1. It is false, since the parcel opens.
     fn complaint(&self, context: &Context, dealing: &Dealing) -> Signed<Complaint> {
         let disclosure = self.secrets.complain(dealing.binding().as_bytes(), &dealing.terms);
-        self.key.sign(Complaint { round: ROUND, context: context.digest(), seat: 0, place: 1, disclosure })
+        self.key.sign(Complaint {
+            study: context.study,
+            round: ROUND,
+            context: context.digest(),
+            seat: 0,
+            place: 1,
+            disclosure,
+        })
     }
 
     /// As the holder in seat 0, with every site counted.
@@ -171,6 +183,7 @@ impl Site {
             Some(self.secrets.open(binding.as_bytes(), terms, 0, &parcels[0], Secret::SelfSeed).unwrap())
         };
         self.key.sign(Release {
+            study: context.study,
             round: ROUND,
             context: context.digest(),
             seat: 0,

@@ -54,7 +54,7 @@ pub enum Effect {
     /// The coordinator lied. The site's answer to that is among the other effects.
     Caught { round: u64, lie: Misbehaviour },
     /// The site was invited under a charter that the root signed and its hospital did not approve, and has ignored that.
-    /// It is no proof of a lie, since the alliance may have gone on to its next study.
+    /// An honest node sends a site only the news of the study that it polls for.
     NotApproved { study: Name, charter: Digest },
     /// The study has saved its last version.
     Finished,

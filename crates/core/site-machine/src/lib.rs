@@ -77,9 +77,10 @@ impl Identity {
 impl Site {
     /// A site that has just booted. One that has never run starts from [`Memory::default`].
     ///
-    /// `approved` is the digest of the charter that its hospital approved.
+    /// `approved` is the digest of the charter that its hospital approved. `memory` must be that study's, since each
+    /// study numbers its rounds and versions for itself.
     pub fn new(me: Identity, approved: Digest, mut memory: Memory, samples: u64) -> Self {
-        memory.forget_secrets_unless_under(me.key.public());
+        memory.forget_secrets_unless_under(me.key.public(), approved);
         let (peers, cursor, unsent) = (Peers::new(me.root), memory.cursor_at_boot(), memory.sat_out());
         Self {
             me,
@@ -282,7 +283,7 @@ impl Site {
                 WithdrawalCause::CoordinatorMisbehaved
             }
         };
-        let withdrawal = Withdrawal { round, cause };
+        let withdrawal = Withdrawal { study: self.approved, round, cause };
         self.memory.sit_out(withdrawal.clone());
         effects.extend([Effect::StopWork, Effect::Send(SiteMessage::Withdraw(withdrawal))]);
     }

@@ -13,7 +13,7 @@ use zeroize::Zeroizing;
 use super::Misbehaviour;
 use super::invitation::Invited;
 
-/// A site's durable state.
+/// A site's durable state in one study.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Memory {
     /// The newest round that the site joined. It joins no round up to that one again.
@@ -34,9 +34,6 @@ pub struct Memory {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 struct Joined {
     round: u64,
-    study: Digest,
-    /// The number of the first version of this study that the site was given.
-    first_version: u64,
     base: Version,
     /// The digest of the whole invitation.
     invitation: Digest,
@@ -86,10 +83,10 @@ impl Memory {
     ///
     /// Secrets are dealt under one key only. Otherwise, whoever stole the old key could have the self seed released from
     /// the old dealing, while the site masks with it under the new one.
-    pub(super) fn forget_secrets_unless_under(&mut self, signer: PublicKey) {
+    pub(super) fn forget_secrets_unless_under(&mut self, signer: PublicKey, study: Digest) {
         if self.signer.is_some_and(|before| before != signer) {
             if let Some(round) = self.open_round() {
-                self.sit_out(Withdrawal { round, cause: WithdrawalCause::KeysLost });
+                self.sit_out(Withdrawal { study, round, cause: WithdrawalCause::KeysLost });
             }
             self.erase_pledges();
             self.cases.clear();
@@ -111,11 +108,15 @@ impl Memory {
         samples: u64,
         rng: &mut impl CryptoRng,
     ) -> Result<(), Misbehaviour> {
-        let joined = Joined::by(invited, self.joined);
+        let joined = Joined::by(invited);
         match self.joined {
             Some(last) if last == joined => return Ok(()),
-            Some(last) => joined.follows(&last, invited.charter().max_rounds)?,
+            Some(last) => joined.follows(&last)?,
             None => {}
+        }
+        let max = invited.charter().max_rounds;
+        if joined.base.number >= max {
+            return Err(Misbehaviour::TooManyVersions { max });
         }
         let mut seed = Zeroizing::new([0; 32]);
         rng.fill_bytes(&mut *seed);
@@ -174,31 +175,19 @@ impl Memory {
 }
 
 impl Joined {
-    fn by(invited: &Invited, last: Option<Self>) -> Self {
+    fn by(invited: &Invited) -> Self {
         let invitation = invited.invitation();
-        let same_study = last.filter(|last| last.study == invited.study());
-        Self {
-            round: invitation.round,
-            study: invited.study(),
-            first_version: same_study.map_or(invitation.base.number, |last| last.first_version),
-            base: invitation.base,
-            invitation: invitation.digest(),
-        }
+        Self { round: invitation.round, base: invitation.base, invitation: invitation.digest() }
     }
 
-    fn follows(&self, last: &Self, max_rounds: u64) -> Result<(), Misbehaviour> {
+    fn follows(&self, last: &Self) -> Result<(), Misbehaviour> {
         let (seen, told) = (last.base, self.base);
         if self.round == last.round {
             Err(Misbehaviour::SecondInvitation)
-        } else if self.study != last.study {
-            // Only the hospital can bring this about, by starting its agent for another approved study.
-            Ok(())
         } else if told.number < seen.number {
             Err(Misbehaviour::VersionWentBack { seen, told })
         } else if told.number == seen.number && told != seen {
             Err(Misbehaviour::VersionChanged { seen, told })
-        } else if told.number - self.first_version >= max_rounds {
-            Err(Misbehaviour::TooManyVersions { max: max_rounds })
         } else {
             Ok(())
         }

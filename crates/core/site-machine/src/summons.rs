@@ -160,7 +160,12 @@ fn check(me: &Identity, case: &Case, summons: &Summons) -> Result<(), Misbehavio
         )?;
     }
 
-    let confirmation = Confirmation { round: context.round, context: case.context, seal: seal.digest() };
+    let confirmation = Confirmation {
+        study: context.study,
+        round: context.round,
+        context: case.context,
+        seal: seal.digest(),
+    };
     let by_seat: BTreeMap<_, _> = endorsement.signatures.iter().copied().collect();
     let (signed, threshold) = (by_seat.len(), case.threshold);
     require(signed >= threshold as usize, Misbehaviour::TooFewConfirmations { signed, threshold })?;

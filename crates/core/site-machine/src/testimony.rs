@@ -70,7 +70,12 @@ impl TestimonyJob {
             .then(|| self.secrets.open_edge(self.question.context.as_bytes(), &other.key))
             .flatten()
             .ok_or(Misbehaviour::FalseDispute { place: other.place })?;
-        Ok(Testimony::Opening(EdgeOpening { round: self.round(), other: other.place, disclosure }))
+        Ok(Testimony::Opening(EdgeOpening {
+            study: self.question.study,
+            round: self.round(),
+            other: other.place,
+            disclosure,
+        }))
     }
 
     fn edge(&self, other: End) -> Result<Edge, Misbehaviour> {

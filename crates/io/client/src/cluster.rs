@@ -1,13 +1,15 @@
 //! The cluster as one thing, for readers and operators.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
-use wardround_identity::{Digest, Kit, Time};
+use wardround_identity::{Digest, Kit, Name, Time};
 
 use crate::{Error, Node};
 use wardround_protocol::{
@@ -27,7 +29,8 @@ pub struct Client {
     nodes: Vec<Node>,
     patience: Duration,
     preferred: AtomicUsize,
-    highest_version: AtomicU64,
+    /// The highest version seen of each study.
+    seen: Mutex<BTreeMap<Name, u64>>,
     has_asked_for_addresses: AtomicBool,
 }
 
@@ -39,7 +42,7 @@ impl Client {
             nodes,
             patience,
             preferred: 0.into(),
-            highest_version: 0.into(),
+            seen: Mutex::default(),
             has_asked_for_addresses: false.into(),
         }
     }
@@ -49,13 +52,19 @@ impl Client {
         Self { patience, ..self }
     }
 
-    /// Carries over what an earlier client saw.
-    pub fn having_seen(self, version: u64) -> Self {
-        Self { highest_version: version.into(), ..self }
+    /// Has it ask about this study. Otherwise it asks about the unfinished one, or else the one that was started last.
+    pub fn about(self, study: &Name) -> Self {
+        Self { nodes: self.nodes.into_iter().map(|node| node.about(study.clone())).collect(), ..self }
     }
 
-    pub fn highest_version(&self) -> u64 {
-        self.highest_version.load(Relaxed)
+    /// Carries over what an earlier client [saw](Self::seen).
+    pub fn having_seen(self, seen: BTreeMap<Name, u64>) -> Self {
+        Self { seen: Mutex::new(seen), ..self }
+    }
+
+    /// The highest version that it has seen of each study.
+    pub fn seen(&self) -> BTreeMap<Name, u64> {
+        self.seen.lock().expect("nothing panics under this lock").clone()
     }
 
     pub fn nodes(&self) -> &[Node] {
@@ -219,7 +228,7 @@ impl Client {
         let mut wait = SILENCE;
         while let Ok(Some(answer)) = timeout(wait, answers.next()).await {
             match (answer, &best) {
-                (Err(verdict @ Error::Refused { .. }), _) => return Err(verdict),
+                (Err(verdict @ (Error::Refused { .. } | Error::Rejected(_))), _) => return Err(verdict),
                 (Err(trouble), Err(_)) => best = Err(trouble),
                 (Ok(status), _) if status.in_touch && status.leader == Some(status.node) => {
                     best = Ok(status);
@@ -235,12 +244,21 @@ impl Client {
         if best.as_ref().is_ok_and(|status| !status.in_touch) {
             self.try_another_behind_a_balancer();
         }
-        best.inspect(|status| _ = self.highest_version.fetch_max(status.version, Relaxed))
+        if let Ok(Status { study: Some(study), version, .. }) = &best {
+            let mut seen = self.seen.lock().expect("nothing panics under this lock");
+            let highest = seen.entry(study.clone()).or_default();
+            *highest = (*highest).max(*version);
+        }
+        best
     }
 
     async fn current_status(&self, node: &Node) -> Result<Status, Error> {
         let status = node.status().await?;
-        let seen = self.highest_version();
+        let seen = self.seen();
+        if let Some(study) = seen.keys().find(|study| !status.studies.contains(study)) {
+            return Err(node.unavailable(format_args!("it lacks the study {study}, which this kit has seen")));
+        }
+        let seen = status.study.as_ref().and_then(|study| seen.get(study)).copied().unwrap_or(0);
         if status.version < seen {
             return Err(
                 node.unavailable(format_args!("it is behind version {seen}, which this kit has seen"))
@@ -250,8 +268,8 @@ impl Client {
     }
 }
 
-fn rank(status: &Status) -> (u64, bool, u64) {
-    (status.version, status.in_touch, status.round)
+fn rank(status: &Status) -> (usize, u64, bool, u64) {
+    (status.studies.len(), status.version, status.in_touch, status.round)
 }
 
 async fn download(

@@ -7,15 +7,15 @@ use bytes::Bytes;
 use futures::stream;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use wardround_identity::{Certificate, Kit, NodeAddress, Signed, codec};
+use wardround_identity::{Certificate, Kit, Name, NodeAddress, Signed, codec};
 use wardround_merkle::Hash;
 use wardround_net::reqwest::{Body, RequestBuilder, Response, StatusCode};
 
 use crate::Error;
 use wardround_protocol::{
     AuditQuery, ClusterStatus, ConsistencyQuery, Health, Lineup, ModelQuery, NewStudy, News, Offer,
-    Operation, Poll, Problem, Progress, Receipt, Recovery, SiteMessage, SiteStatus, Status, Upload,
-    UploadQuery, Version, VersionQuery, route,
+    Operation, Poll, Problem, Progress, Receipt, Recovery, SiteMessage, SiteStatus, Status, StudyQuery,
+    Upload, UploadQuery, Version, VersionQuery, route,
 };
 
 /// Bounds what a lying node can make a client hold. The largest honest reply is the news of a huge cohort.
@@ -25,6 +25,7 @@ const MAX_REPLY_BYTES: usize = 64 << 20;
 pub struct Node {
     address: NodeAddress,
     http: wardround_net::Client,
+    about: StudyQuery,
 }
 
 /// A long reply, read piece by piece.
@@ -37,13 +38,27 @@ impl Node {
     /// One for each address in the kit. Any node of the alliance may answer there, as behind a load balancer.
     pub fn all(kit: &Kit) -> Vec<Self> {
         let http = wardround_net::client(kit, None);
-        kit.nodes.iter().map(|address| Self { address: address.clone(), http: http.clone() }).collect()
+        kit.nodes
+            .iter()
+            .map(|address| Self {
+                address: address.clone(),
+                http: http.clone(),
+                about: StudyQuery::default(),
+            })
+            .collect()
     }
 
     /// Like [`Self::all`], but each keeps to one node even if the kit has a single address, which may be a balancer's.
     pub fn distinct(kit: &Kit) -> Vec<Self> {
         let [address] = &kit.nodes[..] else { return Self::all(kit) };
-        wardround_net::lanes(kit).map(|http| Self { address: address.clone(), http }).into()
+        wardround_net::lanes(kit)
+            .map(|http| Self { address: address.clone(), http, about: StudyQuery::default() })
+            .into()
+    }
+
+    /// Has requests for models, versions, the status, the round, the sites and archiving name this study.
+    pub fn about(self, study: Name) -> Self {
+        Self { about: StudyQuery { study: Some(study) }, ..self }
     }
 
     pub fn connections(&self) -> &wardround_net::Client {
@@ -52,7 +67,7 @@ impl Node {
 
     /// Another node, by the same connections.
     pub fn beside(&self, address: NodeAddress) -> Self {
-        Self { address, http: self.http.clone() }
+        Self { address, ..self.clone() }
     }
 
     pub fn id(&self) -> u64 {
@@ -83,16 +98,17 @@ impl Node {
     }
 
     pub async fn model(&self, query: ModelQuery) -> Result<Download, Error> {
-        self.start(self.http.get(self.at(route::MODEL)).query(&query)).await
+        self.start(self.http.get(self.at(route::MODEL)).query(&self.about).query(&query)).await
     }
 
     /// Without a number, the newest that this node knows.
     pub async fn version(&self, number: Option<u64>) -> Result<Option<Version>, Error> {
-        self.get(route::VERSION, &VersionQuery { number }).await
+        self.json(self.http.get(self.at(route::VERSION)).query(&self.about).query(&VersionQuery { number }))
+            .await
     }
 
     pub async fn status(&self) -> Result<Status, Error> {
-        self.get(route::STATUS, &()).await
+        self.get(route::STATUS, &self.about).await
     }
 
     pub async fn health(&self) -> Result<Health, Error> {
@@ -104,11 +120,11 @@ impl Node {
     }
 
     pub async fn progress(&self) -> Result<Option<Progress>, Error> {
-        self.get(route::ROUND, &()).await
+        self.get(route::ROUND, &self.about).await
     }
 
     pub async fn sites(&self) -> Result<Vec<SiteStatus>, Error> {
-        self.get(route::SITES, &()).await
+        self.get(route::SITES, &self.about).await
     }
 
     pub async fn audit(&self, query: AuditQuery) -> Result<Download, Error> {
@@ -139,7 +155,8 @@ impl Node {
 
     /// Archives a few of the versions before this one, and returns the first that is not archived.
     pub async fn archive(&self, before: u64) -> Result<u64, Error> {
-        self.post(route::ARCHIVE, &before).await
+        let request = self.http.post(self.at(route::ARCHIVE)).query(&self.about).body(codec::encode(&before));
+        codec::decode(&self.start(request).await?.whole().await?).map_err(|error| self.unavailable(error))
     }
 
     pub async fn backup(&self) -> Result<Download, Error> {
@@ -200,7 +217,10 @@ impl Node {
     }
 
     async fn get<T: DeserializeOwned>(&self, route: &str, query: &impl Serialize) -> Result<T, Error> {
-        let request = self.http.get(self.at(route)).query(query);
+        self.json(self.http.get(self.at(route)).query(query)).await
+    }
+
+    async fn json<T: DeserializeOwned>(&self, request: RequestBuilder) -> Result<T, Error> {
         serde_json::from_slice(&self.start(request).await?.whole().await?)
             .map_err(|error| self.unavailable(error))
     }

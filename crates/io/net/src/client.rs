@@ -13,7 +13,7 @@ use crate::lanes::{LANES, Lane, MOST_MISSES};
 use crate::tls::{self, Target};
 
 /// The version of all that goes over the wire. Raise it with any change that the release before would misread.
-pub const PROTOCOL: &str = "3";
+pub const PROTOCOL: &str = "4";
 /// Sent with every request.
 pub const PROTOCOL_HEADER: HeaderName = HeaderName::from_static("wardround-protocol");
 

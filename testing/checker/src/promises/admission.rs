@@ -18,6 +18,7 @@ struct Roster<'a> {
 
 pub fn check(run: &Run, found: &mut Findings) {
     let (rounds, mut roster) = (rounds::of(&run.log), Roster::default());
+    let study = run.log.study_digest().unwrap_or_default();
     for line in &run.log.lines {
         match &line.event {
             Event::Enrolled { site, membership } => {
@@ -33,7 +34,7 @@ pub fn check(run: &Run, found: &mut Findings) {
             Event::Convicted { site } => _ = roster.convicted.insert(site),
             Event::Reinstated { site } => _ = roster.convicted.remove(site.as_str()),
             Event::Accepted(acceptance) => {
-                authorized(&roster, line, acceptance, found);
+                authorized(&roster, study, line, acceptance, found);
                 timely(&rounds[&acceptance.upload.round], line.seq, acceptance, found);
             }
             _ => {}
@@ -41,7 +42,7 @@ pub fn check(run: &Run, found: &mut Findings) {
     }
 }
 
-fn authorized(roster: &Roster, line: &Line, acceptance: &Acceptance, found: &mut Findings) {
+fn authorized(roster: &Roster, study: &str, line: &Line, acceptance: &Acceptance, found: &mut Findings) {
     let (site, seq) = (acceptance.upload.site.as_str(), line.seq);
     let Some(member) = roster.members.get(site).filter(|member| line.at <= member.not_after) else {
         return found.add("admission.enrolled", format!("line {seq} accepts {site}, which is not a member"));
@@ -50,7 +51,7 @@ fn authorized(roster: &Roster, line: &Line, acceptance: &Acceptance, found: &mut
     require!(found, "admission.unrevoked", !revoked, "line {seq} accepts {site}, which was revoked");
     let convicted = roster.convicted.contains(site);
     require!(found, "admission.unconvicted", !convicted, "line {seq} accepts {site}, which was convicted");
-    let signed = acceptance.upload.is_signed_by(&member.key, &acceptance.signature);
+    let signed = acceptance.upload.is_signed_by(study, &member.key, &acceptance.signature);
     require!(found, "admission.site_signed", signed, "line {seq} does not bear {site}'s signature");
 }
 

@@ -4,11 +4,13 @@ use crate::Run;
 use crate::findings::{Findings, require};
 use crate::log::Event;
 use crate::record::{Reply, Request};
+use crate::rounds;
 
 pub fn check(run: &Run, found: &mut Findings) {
     identical(run, found);
     signed(run, found);
     append_only(run, found);
+    names_the_study(run, found);
 }
 
 fn identical(run: &Run, found: &mut Findings) {
@@ -45,6 +47,24 @@ fn signed(run: &Run, found: &mut Findings) {
     }
     let ends_signed = run.log.lines.last().is_none_or(|line| matches!(line.event, Event::Checkpoint { .. }));
     require!(found, "one_log.signed", ends_signed, "the export does not end on a checkpoint");
+}
+
+/// A run has one study. Every line about it or its rounds names it, and no line names another.
+fn names_the_study(run: &Run, found: &mut Findings) {
+    let name = run.log.charter().map(|charter| &charter.body.name);
+    for line in &run.log.lines {
+        let is_about_it = rounds::round_of(&line.event).is_some()
+            || matches!(line.event, Event::StudyStarted { .. } | Event::StudyFinished);
+        let is_right = line.study.as_ref() == name || line.study.is_none() && !is_about_it;
+        require!(
+            found,
+            "one_log.names_study",
+            is_right,
+            "line {} names the study {:?}",
+            line.seq,
+            line.study
+        );
+    }
 }
 
 /// Whatever any node showed during the run is still there at the end.

@@ -112,3 +112,12 @@ fn a_receipt_that_proves_nothing_is_caught() {
 fn two_receipts_for_the_same_bytes_are_caught() {
     breaks("receipts.same_bytes", |story| receipt(story, 2)["checkpoint"]["body"]["size"] = json!(30));
 }
+
+#[test]
+fn a_line_about_a_round_that_names_no_study_or_another() {
+    for study in [json!(null), json!("stroke")] {
+        breaks("one_log.names_study", |story| {
+            story.line(json!({"kind": "aborted"}))["study"] = study.clone()
+        });
+    }
+}

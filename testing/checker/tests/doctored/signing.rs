@@ -26,7 +26,9 @@ pub fn membership(name: &str, role: &str) -> Value {
 }
 
 pub fn upload_signature(round: u64, site: &str, context: &str, hash: &str) -> String {
-    let encoded = [number(round), text(site), hex::decode(context).unwrap(), hex::decode(hash).unwrap()];
+    let study = hex::decode(hash_of("charter")).unwrap();
+    let encoded =
+        [study, number(round), text(site), hex::decode(context).unwrap(), hex::decode(hash).unwrap()];
     sign(site, "wardround upload v1", &encoded)
 }
 

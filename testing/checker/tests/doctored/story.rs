@@ -62,6 +62,10 @@ impl Story {
     pub fn append(&mut self, mut line: Value) {
         self.now_us += STEP_US;
         (line["seq"], line["at"]) = (self.log.len().into(), (self.now_us / 1000).into());
+        if line.get("round").is_some() || line["kind"].as_str().is_some_and(|kind| kind.starts_with("study_"))
+        {
+            line["study"] = "sepsis".into();
+        }
         self.log.push(line);
     }
 
@@ -85,8 +89,9 @@ impl Story {
         }
         self.append(json!({"kind": "revoked", "site": "y"}));
         self.operate(json!({"Revoke": "y"}));
-        let charter = json!({"body": {"first_model": model(0), "colluders": 1}, "signature": ""});
-        self.append(json!({"kind": "study_started", "charter": charter}));
+        let charter =
+            json!({"body": {"name": "sepsis", "first_model": model(0), "colluders": 1}, "signature": ""});
+        self.append(json!({"kind": "study_started", "digest": hash_of("charter"), "charter": charter}));
     }
 
     fn operate(&mut self, operation: Value) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use wardround_fixtures::zeros;
 use wardround_identity::Digest;
 use wardround_model::UpdateLimits;
-use wardround_protocol::{KeepUp, News, Notice, Operation, Stage};
+use wardround_protocol::{KeepUp, News, Notice, Stage, Steering};
 use wardround_secagg::encoding::Weights;
 use wardround_site::machine::{Effect, Input, TrainJob};
 
@@ -61,7 +61,7 @@ impl Recording {
         // Only a study that clips to the median tells its sites one.
         let mut with_median = Alliance::new(5, &format!("{STUDY}clip_norm = 'median'"));
         with_median.plot.trusts_honest_proofs = true;
-        with_median.operate(Operation::SpotCheck);
+        with_median.steer(Steering::SpotCheck);
         with_median.save(2);
         [alliance, with_median].into_iter().flat_map(Self::of).collect()
     }

@@ -11,7 +11,7 @@ use wardround_ledger::{
     Authority, Batch, Command, Conductor, Decision, Entry, Ledger, Life, NewVersion, Outcome, Sight,
 };
 use wardround_model::Model;
-use wardround_protocol::{Event, Line, Operation, SiteMessage, Timing, Upload};
+use wardround_protocol::{Event, Line, Operation, SiteMessage, Steering, Timing, Upload};
 use wardround_secagg::Pass;
 use wardround_secagg::inquest::Projector;
 
@@ -74,6 +74,15 @@ impl Alliance {
             assert_eq!(alliance.apply(command), Outcome::Done);
         }
         alliance
+    }
+
+    pub fn steer(&mut self, act: Steering) {
+        self.operate(Operation::Steer { study: self.ledger.study().unwrap().name().clone(), act });
+    }
+
+    /// The digest of the study's charter.
+    pub fn study(&self) -> Digest {
+        self.ledger.study().unwrap().digest
     }
 
     pub fn operate(&mut self, operation: Operation) {
@@ -170,12 +179,19 @@ impl Alliance {
         let command = self.conductor.decide(&self.ledger, &sight);
         command.into_iter().for_each(|command| _ = self.apply(command));
         if self.ledger.round().is_some_and(|round| round.awaits_seal()) {
-            self.apply(Command::Stored { keeper: NODE, batches: held.into_iter().collect() });
+            self.apply(Command::Stored {
+                study: self.study(),
+                keeper: NODE,
+                batches: held.into_iter().collect(),
+            });
         }
         if self.ledger.can_review_votes() {
             let unmasking = self.ledger.unmasking_after(Pass::Votes).unwrap();
             let decision = unmasking.run_votes(&[&self.sum.as_ref().unwrap().1], &self.model);
-            assert_eq!(self.apply(Command::Decide { term: 1, round, decision }), Outcome::Done);
+            assert_eq!(
+                self.apply(Command::Decide { term: 1, study: self.study(), round, decision }),
+                Outcome::Done
+            );
         }
         let Some(unmasking) = self.ledger.unmasking() else { return };
         let decision = match unmasking.run(&[&self.sum.take().unwrap().1], &self.model, None) {
@@ -185,7 +201,10 @@ impl Alliance {
             }
             Err(failure) => failure,
         };
-        assert_eq!(self.apply(Command::Decide { term: 1, round, decision }), Outcome::Done);
+        assert_eq!(
+            self.apply(Command::Decide { term: 1, study: self.study(), round, decision }),
+            Outcome::Done
+        );
     }
 
     fn command(&self, site: usize, sent: &Sent) -> Option<Command> {
@@ -223,6 +242,7 @@ impl Alliance {
         let shape = round.encoding(self.model.layout()).unwrap().shape();
         let projector = Projector::new(&round.challenge().unwrap(), shape);
         let mut batch = Batch {
+            study: self.study(),
             round: round.number(),
             maker: NODE,
             serial: round.number(),

@@ -1,7 +1,7 @@
 //! Each kind of garbage, and each way of denying it.
 
 use wardround_fixtures::{admit, root};
-use wardround_protocol::{Conviction, Event, InquestCause, Offence, Operation, RetryWait, RetryWaiver};
+use wardround_protocol::{Conviction, Event, InquestCause, Offence, RetryWait, RetryWaiver, Steering};
 use wardround_site::machine::Input;
 
 use crate::alliance::Alliance;
@@ -169,7 +169,7 @@ fn a_boost_that_the_sum_hides_is_caught_by_a_spot_check_and_costs_no_round() {
     alliance.hospitals[..2].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(5000)));
     alliance.save(1);
     alliance.plot = Plot::new([3], Garbage::AdmittedBoost, Defence::Bluff);
-    alliance.operate(Operation::SpotCheck);
+    alliance.steer(Steering::SpotCheck);
     alliance.save(2);
     assert_eq!((alliance.rounds_lost(), alliance.convicted()), (0, vec![3]));
     assert_eq!(
@@ -207,7 +207,7 @@ fn a_boost_that_costs_a_round_convicts_its_sender() {
     };
     assert_eq!(sites.len(), 1);
     let study = alliance.ledger.study().unwrap().charter.body.digest();
-    alliance.operate(Operation::AllowRetry(root().sign(RetryWaiver {
+    alliance.steer(Steering::AllowRetry(root().sign(RetryWaiver {
         study,
         version: 1,
         sites,

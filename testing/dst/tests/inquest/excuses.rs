@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wardround_protocol::{Event, InquestCause, Operation};
+use wardround_protocol::{Event, InquestCause, Steering};
 
 use crate::alliance::Alliance;
 use crate::cheats::{ALL_NEIGHBOURS, spoil_with_one_away};
@@ -48,9 +48,9 @@ fn a_pause_is_no_standstill_and_excuses_nobody() {
     let mut alliance = small([], Garbage::None, Defence::Bluff);
     ignore_a_spot_check(&mut alliance);
     make_it_needed(&mut alliance);
-    alliance.operate(Operation::Pause { at_version: 0 });
+    alliance.steer(Steering::Pause { at_version: 0 });
     alliance.run_for(LONG);
-    alliance.operate(Operation::Resume);
+    alliance.steer(Steering::Resume);
     alliance.run_for(Duration::from_secs(10));
     assert_eq!(excuses(&alliance), 0);
 
@@ -65,7 +65,7 @@ fn excuses(alliance: &Alliance) -> usize {
 fn ignore_a_spot_check(alliance: &mut Alliance) {
     alliance.plot = Plot::new([SILENT], Garbage::None, Defence::Bluff);
     alliance.plot.ignored_round = Some(alliance.ledger.cursor().round + 1);
-    alliance.operate(Operation::SpotCheck);
+    alliance.steer(Steering::SpotCheck);
     alliance.save(1);
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use wardround_fixtures::{admit, root};
 use wardround_identity::{Digest, Role};
-use wardround_protocol::{Answer, Attestation, Conviction, FalseEdge, Offence, Summons, Testimony};
+use wardround_protocol::{Answer, Attestation, Conviction, FalseEdge, Offence, Poll, Summons, Testimony};
 use wardround_secagg::End;
 use wardround_secagg::inquest::Projection;
 use wardround_site::machine::{Effect, Input, Misbehaviour, Silence};
@@ -20,7 +20,10 @@ type Reaction = Result<Vec<Testimony>, Silence>;
 /// What the site makes of its summons, once `tamper` has been at it.
 fn summon(alliance: &mut Alliance, site: usize, tamper: impl FnOnce(&mut Summons)) -> Reaction {
     let hospital = &mut alliance.hospitals[site];
-    let mut news = alliance.ledger.news(&hospital.me.name, Default::default()).unwrap();
+    let mut news = alliance
+        .ledger
+        .news(&hospital.me.name, Poll { study: alliance.ledger.study().unwrap().digest, ..Poll::default() })
+        .unwrap();
     tamper(&mut news.docket.as_mut().unwrap().summonses[0]);
     let react = |effect| match effect {
         Effect::Testify(job) => Some(job.run(&mut rand::rng())),

@@ -285,7 +285,7 @@ pub fn vouch(hospital: &Hospital, summons: &Summons, model: &Model) -> Command {
     };
     let finding =
         Finding::Sound { place: own.place, edges: neighbours.iter().zip(edges).map(attest).collect() };
-    Command::Examined { round: question.round, finding }
+    Command::Examined { study: question.study, round: question.round, finding }
 }
 
 /// What a site works out from its summons.

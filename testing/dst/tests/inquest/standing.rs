@@ -11,7 +11,8 @@ const CHEAT: usize = 3;
 
 fn standing_and_mode(alliance: &Alliance) -> (Standing, Mode) {
     let (ledger, cheat) = (&alliance.ledger, &alliance.hospitals[CHEAT].me.name);
-    let (.., standing) = ledger.standings(NOW).into_iter().find(|(name, ..)| *name == cheat).unwrap();
+    let (.., standing) =
+        ledger.standings(ledger.study(), NOW).into_iter().find(|(name, ..)| *name == cheat).unwrap();
     (standing, ledger.study().unwrap().mode())
 }
 

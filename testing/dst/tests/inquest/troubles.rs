@@ -1,6 +1,6 @@
 //! Honest sites and honest coordinators that fail in the middle of an inquest.
 
-use wardround_protocol::{Event, Operation};
+use wardround_protocol::{Event, Operation, Steering};
 use wardround_site::machine::Memory;
 
 use crate::alliance::Alliance;
@@ -10,7 +10,7 @@ use crate::{assert_clean, small};
 /// The counted sites of a spot check that has just opened, and of which no site has heard.
 pub fn spot_checked() -> (Alliance, Vec<usize>) {
     let mut alliance = small([], Garbage::None, Defence::Bluff);
-    alliance.operate(Operation::SpotCheck);
+    alliance.steer(Steering::SpotCheck);
     alliance.run_until(|alliance| alliance.ledger.can_unmask());
     let accepted = alliance.ledger.round().unwrap().progress().accepted;
     alliance.lead();

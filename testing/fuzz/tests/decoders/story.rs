@@ -88,6 +88,7 @@ impl Story {
         }
         let uploads = story.uploads.iter().map(|outgoing| outgoing.upload.clone()).collect();
         let batch = Batch {
+            study: story.study.charter.body.digest(),
             round: 1,
             maker: LIFE,
             serial: 0,
@@ -99,7 +100,7 @@ impl Story {
         let batches = vec![batch.id()];
         story.apply(Command::Batch(batch));
         story.decide(Decision::Close);
-        story.apply(Command::Stored { keeper: LIFE, batches });
+        story.apply(Command::Stored { study: story.study.charter.body.digest(), keeper: LIFE, batches });
         story.tell(&mut sites, &mut rng);
         story.decide(Decision::Open(Default::default()));
         story.tell(&mut sites, &mut rng);
@@ -134,7 +135,10 @@ impl Story {
         for (index, (site, stored)) in sites.iter_mut().enumerate() {
             let sender = format!("site-{index}").parse().unwrap();
             if index == 0 {
-                self.news.push((stored.clone(), ledger.news(&sender, Poll::default()).unwrap()));
+                self.news.push((
+                    stored.clone(),
+                    ledger.news(&sender, Poll { study: site.poll().study, ..Poll::default() }).unwrap(),
+                ));
             }
             let news = ledger.news(&sender, site.poll()).unwrap();
             for effect in step(site, Input::News(news), rng) {
@@ -163,7 +167,7 @@ impl Story {
     }
 
     fn decide(&mut self, decision: Decision) {
-        self.apply(Command::Decide { term: 1, round: 1, decision });
+        self.apply(Command::Decide { term: 1, study: self.study.charter.body.digest(), round: 1, decision });
     }
 
     fn apply(&mut self, command: Command) {

@@ -8,6 +8,7 @@ use serde::de::DeserializeOwned;
 use wardround_fuzz::{Shape, fuzz};
 use wardround_identity::codec;
 use wardround_ledger::Command;
+use wardround_protocol::Steering;
 use wardround_protocol::*;
 use wardround_site::machine::Input;
 
@@ -29,9 +30,13 @@ fn no_message_from_a_site_upsets_a_node_at_any_stage() {
             STORY.ledgers.iter().rev().step_by(4).any(|ledger| ledger.admit(&upload, NOW).is_ok());
         assert!(!is_welcome || uploads.contains(&upload));
     });
-    fuzz_value("poll", &[Poll { hold_ms: 1000, ..Poll::default() }], |poll| {
-        STORY.ledgers.iter().for_each(|ledger| _ = ledger.news(&sender, poll));
-    });
+    fuzz_value(
+        "poll",
+        &[Poll { study: STORY.study.charter.body.digest(), hold_ms: 1000, ..Poll::default() }],
+        |poll| {
+            STORY.ledgers.iter().for_each(|ledger| _ = ledger.news(&sender, poll));
+        },
+    );
 }
 
 #[test]
@@ -66,7 +71,13 @@ fn no_request_from_an_operator_upsets_a_node() {
         Command::Operate { operation, .. } => Some(operation.clone()),
         _ => None,
     });
-    operations.extend([Operation::Revoke("site-1".parse().unwrap()), Operation::Pause { at_version: 3 }]);
+    operations.extend([
+        Operation::Revoke("site-1".parse().unwrap()),
+        Operation::Steer {
+            study: STORY.study.charter.body.name.clone(),
+            act: Steering::Pause { at_version: 3 },
+        },
+    ]);
     fuzz_value("operation", &operations, drop);
     fuzz_value("new study", std::slice::from_ref(&STORY.study), |study| {
         _ = study.settings.check(&study.charter.body)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tokio::sync::watch;
 use wardround_client::Error;
-use wardround_identity::{Certificate, Kit, Name, Signed, Time};
+use wardround_identity::{Certificate, Digest, Kit, Name, Signed, Time};
 use wardround_protocol::{Committee, Context, Keys, Refusal, Upload};
 
 use super::Host;
@@ -25,6 +25,8 @@ pub struct Actor {
 
 #[derive(Default)]
 pub struct State {
+    /// The digest of the charter that the agent works for.
+    pub study: Digest,
     pub silent: bool,
     /// For the round that the site was last invited to.
     pub part: Part,

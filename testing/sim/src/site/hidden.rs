@@ -25,7 +25,7 @@ use crate::world::words_of;
 
 /// `honest`, with garbage of this kind under its masks.
 pub fn spoil(actor: &Actor, kit: &Kit, honest: &Signing, kind: GarbageKind) -> Option<Signing> {
-    let Upload { round, site, context, .. } = honest.upload.body.clone();
+    let Upload { study, round, site, context, .. } = honest.upload.body.clone();
     let mut words: Vec<_> =
         honest.pieces.concat().as_chunks().0.iter().copied().map(u32::from_le_bytes).collect();
     let (world, encoding) = (&actor.host.world, encoding(actor, round)?);
@@ -48,7 +48,7 @@ pub fn spoil(actor: &Actor, kit: &Kit, honest: &Signing, kind: GarbageKind) -> O
         actor.host.recorder.note(Fact::Boosted { hash });
     }
     actor.state.send_modify(|state| state.spoiled.push(round));
-    Some(Signing { upload: kit.key.sign(Upload { round, site, context, hash }), pieces: vec![bytes] })
+    Some(Signing { upload: kit.key.sign(Upload { study, round, site, context, hash }), pieces: vec![bytes] })
 }
 
 /// Takes the summonses about spoiled rounds out of the agent's news, and answers them.

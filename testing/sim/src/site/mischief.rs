@@ -58,7 +58,8 @@ fn needs_the_update(deed: Deed) -> bool {
 /// What is to be sent. A site that the round has left without a masked update makes one up.
 async fn signings(actor: &Arc<Actor>, sender: &Sender, round: u64, deed: Deed) -> Vec<Signing> {
     use GarbageKind::{BoostedUpdate, OneMaskedElementCorruptedBeforeSigning, RandomMaskedPayload};
-    let made_up = |round| sender.made_up(round, actor.name.clone());
+    let study = actor.state.borrow().study;
+    let made_up = |round| sender.made_up(study, round, actor.name.clone());
     let (own, earlier) = {
         let state = actor.state.borrow();
         (state.masked_in(round).cloned(), state.newest.masked_before.clone())
@@ -135,7 +136,7 @@ async fn act(actor: &Actor, sender: &Sender, deed: Deed, signings: &[Signing], t
 
 /// A second upload that is just as valid: the negated update under the same masks.
 fn opposite(actor: &Actor, kit: &Kit, first: &Signing) -> Option<Signing> {
-    let Upload { round, site, context, .. } = first.upload.body.clone();
+    let Upload { study, round, site, context, .. } = first.upload.body.clone();
     let (encoding, update) = (encoding(actor, round)?, actor.state.borrow().newest.update.clone()?);
     let weight = actor.host.world.samples(actor.site) as u32;
     let words = |sign: f32| {
@@ -147,7 +148,7 @@ fn opposite(actor: &Actor, kit: &Kit, first: &Signing) -> Option<Signing> {
     let changes = words(1.0)?.into_iter().zip(words(-1.0)?).map(|(old, new)| new.wrapping_sub(old));
     let bytes: Bytes =
         masked.zip(changes).flat_map(|(word, by)| word.wrapping_add(by).to_le_bytes()).collect();
-    let upload = Upload { round, site, context, hash: Digest::of(&bytes) };
+    let upload = Upload { study, round, site, context, hash: Digest::of(&bytes) };
     note_encoded(actor, &upload, -1.0);
     Some(Signing { upload: kit.key.sign(upload), pieces: vec![bytes] })
 }

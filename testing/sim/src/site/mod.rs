@@ -136,6 +136,7 @@ async fn run_agent(actor: Arc<Actor>) {
         let _last_mile = LastMile::lay(&host.world, actor.site, &mut kit.nodes)?;
         actor.state.send_modify(|state| state.kit = Some(kit.clone()));
         let approval = Approvals::in_kit(host.folder.kit(&actor.name)).choose(None)?;
+        actor.state.send_modify(|state| state.study = approval.charter);
         let agent = Agent::new(kit, approval, host.open_disk(&actor)?, Sleeper(actor.clone()));
         anyhow::Ok(agent.map_links(|node| Watched { node, actor: actor.clone() }).run().await?)
     };

@@ -10,11 +10,11 @@ use axum::http::Uri;
 use axum::http::request::Parts;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use wardround_identity::{Caller, Kit, Membership, Name, Role, Signed, Time, codec};
-use wardround_ledger::{Command, Ledger, Outcome};
+use wardround_identity::{Caller, Digest, Kit, Membership, Name, Role, Signed, Time, codec};
+use wardround_ledger::{Command, Ledger, Outcome, Rejection};
 use wardround_net::{BodyError, Pace};
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::Refusal;
+use wardround_protocol::{Refusal, RoundId, StudyQuery};
 
 use super::failure::{Failure, Reply};
 use crate::lifecycle::Lifecycle;
@@ -37,7 +37,7 @@ pub struct Call {
     pub log: Arc<Log>,
     pub access: Arc<Access>,
     /// The round that the request names, once it is known, for the audit log.
-    pub round: Option<u64>,
+    pub round: Option<RoundId>,
     caller: Caller,
     uri: Uri,
 }
@@ -151,6 +151,18 @@ impl Call {
         }
     }
 
+    /// The digest of the study that the query names, or else of the current one. It is `None` before the first study.
+    pub async fn study(&self) -> Reply<Option<Digest>> {
+        let StudyQuery { study } = self.query().await?;
+        let Some(name) = study else { return Ok(self.log.ledger().study().map(|study| study.digest)) };
+        let look = || self.log.ledger().studies().named(&name).map(|study| study.digest);
+        // The caller may have heard of the study from a node that is a moment ahead of this one.
+        if look().is_none() {
+            self.log.barrier().await?;
+        }
+        look().map(Some).ok_or_else(|| Failure::Rejected(Rejection::UnknownStudy(name.clone()).to_string()))
+    }
+
     pub async fn read<T: Serialize + DeserializeOwned>(&self, body: Body, max_bytes: usize) -> Reply<T> {
         self.or_refuse(decode(body, max_bytes).await).await
     }
@@ -160,7 +172,7 @@ impl Call {
         &mut self,
         body: Body,
         max_bytes: usize,
-        round_of: fn(&T) -> u64,
+        round_of: fn(&T) -> RoundId,
     ) -> Reply<(Name, T)> {
         let is_a_site = self.caller.membership().is_some_and(|member| member.role == Role::Site);
         let message = if is_a_site { decode(body, max_bytes).await } else { Err(None) };
@@ -169,7 +181,10 @@ impl Call {
     }
 
     /// Like [`Self::site_saying`], for a query.
-    pub async fn site_asking<T: DeserializeOwned>(&mut self, round_of: fn(&T) -> u64) -> Reply<(Name, T)> {
+    pub async fn site_asking<T: DeserializeOwned>(
+        &mut self,
+        round_of: fn(&T) -> RoundId,
+    ) -> Reply<(Name, T)> {
         let query = Query::try_from_uri(&self.uri).map(|Query(query)| query);
         // Strangers share one queue of lines, in which each round would need its own.
         self.round = query.as_ref().ok().map(round_of).filter(|_| self.caller.membership().is_some());

@@ -7,7 +7,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use futures::future::join_all;
-use wardround_identity::{Digest, Role, codec};
+use wardround_identity::{Digest, Name, Role, codec};
 use wardround_ledger::{Backup, Command, NodeId, Rejection};
 use wardround_net::blocking;
 use wardround_protocol::{ClusterStatus, Lineup, Operation, Recovery, Version};
@@ -52,7 +52,9 @@ pub async fn status(State(reporter): State<Arc<Reporter>>, call: Call) -> Reply<
         lineup: ledger.lineup().clone(),
         leader: replica.leader.filter(|_| replica.in_touch),
         nodes,
-        archived_before: ledger.study().map_or(0, |study| study.archived_before),
+        archived_before: (ledger.studies().iter().filter(|study| study.archived_before > 0))
+            .map(|study| (study.name().clone(), study.archived_before))
+            .collect(),
     }))
 }
 
@@ -66,7 +68,9 @@ pub async fn archive(
     let by = call.member(|role| role == Role::Operator).await?;
     let before: u64 = call.read(body, MAX_NUMBER_BYTES).await?;
     call.log.barrier().await?;
-    let (archive, versions) = (archive.get().map_err(Failure::Rejected)?, next_to_archive(&call, before)?);
+    let study = call.study().await?.ok_or_else(|| Failure::Rejected(Rejection::NoStudy.to_string()))?;
+    let (archive, versions) =
+        (archive.get().map_err(Failure::Rejected)?, next_to_archive(&call, study, before)?);
     for version in &versions {
         let bytes = files.load_uncached(version.hash).await?;
         archive.put(version.hash, bytes).await.map_err(|error| {
@@ -78,21 +82,26 @@ pub async fn archive(
     }
     if let Some(last) = versions.last() {
         check_that_it_is_shared(&gossip, last.hash).await?;
-        call.propose(Command::Archive { by, before: last.number + 1, location: archive.location.clone() })
-            .await?;
+        call.propose(Command::Archive {
+            by,
+            study,
+            before: last.number + 1,
+            location: archive.location.clone(),
+        })
+        .await?;
     }
-    Ok(codec::encode(&call.log.ledger().study().map_or(0, |study| study.archived_before)))
+    Ok(codec::encode(&call.log.ledger().studies().get(study).map_or(0, |study| study.archived_before)))
 }
 
 pub async fn backup(State(files): State<Files>, call: Call) -> Reply<Vec<u8>> {
     let by = call.member(|role| role == Role::Operator).await?;
     call.propose(Command::Operate { id: rand::random(), by, operation: Operation::NoteBackup }).await?;
     let backup = Backup::of(&call.log.ledger());
-    let optimizer_state = match backup.study().and_then(|study| study.optimizer_state) {
-        Some(hash) => Some(files.load(hash).await?),
-        None => None,
-    };
-    Ok(blocking(move || Snapshot { backup, optimizer_state }.to_bytes()).await)
+    let mut optimizer_states = Vec::new();
+    for hash in Vec::from_iter(backup.studies().iter().filter_map(|study| study.optimizer_state)) {
+        optimizer_states.push(files.load_uncached(hash).await?);
+    }
+    Ok(blocking(move || Snapshot { backup, optimizer_states }.to_bytes()).await)
 }
 
 /// Brings a version back to the replicas if it is archived, so that the study can go on from it.
@@ -101,23 +110,22 @@ pub async fn recall(
     gossip: &Gossip,
     files: &Files,
     archive: &OptionalArchive,
+    study: &Name,
     number: u64,
 ) -> Reply<()> {
     call.log.barrier().await?;
-    let archived = call
-        .log
-        .ledger()
-        .study()
-        .and_then(|study| study.version(number).filter(|&old| study.is_archived(old)));
-    let Some(Version { hash, .. }) = archived else { return Ok(()) };
+    let archived = call.log.ledger().studies().named(study).and_then(|study| {
+        let version = study.version(number).filter(|&old| study.is_archived(old))?;
+        Some((study.digest, version.hash, study.cursor().round + RECALL_ROUNDS))
+    });
+    let Some((study, hash, until_round)) = archived else { return Ok(()) };
     let bytes = archive.get().map_err(Failure::Unavailable)?.get(hash).await.map_err(unreadable)?;
-    let until_round = call.log.ledger().cursor().round + RECALL_ROUNDS;
-    let recalled = [(FileLabel { hash, round: until_round }, bytes)];
+    let recalled = [(FileLabel { hash, study, round: until_round }, bytes)];
     let keepers = tokio::select! {
         keepers = keep_on_majority(&call.log, gossip, files, &recalled) => keepers?,
         () = call.log.cut_off() => return Err(Failure::cut_off()),
     };
-    call.propose(Command::Recall { version: number, keepers, until_round }).await
+    call.propose(Command::Recall { study, version: number, keepers, until_round }).await
 }
 
 /// Rejects the revocation of a replica unless a majority is ready without it. The ledger checks only that there are
@@ -137,9 +145,9 @@ pub fn unreadable(error: io::Error) -> Failure {
     Failure::unavailable(format_args!("that version is archived, and the archive cannot be read: {error}"))
 }
 
-fn next_to_archive(call: &Call, before: u64) -> Reply<Vec<Version>> {
+fn next_to_archive(call: &Call, study: Digest, before: u64) -> Reply<Vec<Version>> {
     let ledger = call.log.ledger();
-    let Some(study) = ledger.study().filter(|study| before <= study.newest().number) else {
+    let Some(study) = ledger.studies().get(study).filter(|study| before <= study.newest().number) else {
         return Err(Failure::Rejected(format!(
             "version {before} is not saved yet, and the newest stays on the nodes"
         )));

@@ -13,6 +13,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt, stream};
 use wardround_identity::Digest;
+use wardround_ledger::Study;
 use wardround_protocol::Version;
 
 use super::cluster::unreadable;
@@ -31,9 +32,12 @@ pub struct Downloads {
 }
 
 impl Downloads {
-    pub async fn send(&self, version: Version, offset: u64) -> Reply<Response> {
-        let is_newest = self.log.ledger().study().is_some_and(|study| study.newest() == version);
-        if offset < version.bytes && self.log.ledger().study().is_some_and(|study| study.is_archived(version))
+    pub async fn send(&self, study: Digest, version: Version, offset: u64) -> Reply<Response> {
+        // Only the model that sites train on earns a place in memory.
+        let is_newest =
+            self.log.ledger().study().is_some_and(|current| current.newest().hash == version.hash);
+        if offset < version.bytes
+            && self.log.ledger().studies().get(study).is_some_and(|study| study.is_archived(version))
         {
             let archive = self.archive.get().map_err(Failure::Unavailable)?;
             let pieces = archive.stream(version.hash, offset).await.map_err(unreadable)?;
@@ -51,14 +55,10 @@ impl Downloads {
     }
 
     /// Steps live only in memory, so there may be none to be had. The site then fetches the whole model.
-    pub async fn send_compact_step(&self, version: Version, offset: u64) -> Reply<Response> {
+    pub async fn send_compact_step(&self, study: Digest, version: Version, offset: u64) -> Reply<Response> {
         let none = || Failure::Rejected(format!("there is no compact step to version {}", version.number));
-        let hash = self
-            .log
-            .ledger()
-            .study()
-            .filter(|study| study.newest() == version)
-            .and_then(|study| study.compact_step);
+        let step = |study: &Study| study.compact_step.filter(|_| study.newest() == version);
+        let hash = self.log.ledger().studies().get(study).and_then(step);
         let hash = hash.ok_or_else(none)?;
         let len = self.files.load(hash).await.map_err(|_| none())?.len() as u64;
         Ok(respond(len.saturating_sub(offset), self.throttled(self.pieces(hash, offset.min(len)..len))))

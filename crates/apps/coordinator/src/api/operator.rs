@@ -10,7 +10,7 @@ use wardround_identity::{Role, Time, codec};
 use wardround_ledger::Command;
 use wardround_model::Model;
 use wardround_net::blocking;
-use wardround_protocol::{MAX_MODEL_BYTES, NewStudy, OperateQuery, Operation, Refusal};
+use wardround_protocol::{MAX_MODEL_BYTES, NewStudy, OperateQuery, Operation, Refusal, Steering};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
@@ -35,8 +35,8 @@ pub async fn operate(
     let by = call.member(|role| role == Role::Operator).await?;
     let operation = call.read(body, MAX_OPERATION_BYTES).await?;
     match &operation {
-        Operation::Restore(restoration) => {
-            cluster::recall(&call, &gossip, &files, &archive, restoration.body.from_version).await?
+        Operation::Steer { study, act: Steering::Restore(restoration) } => {
+            cluster::recall(&call, &gossip, &files, &archive, study, restoration.body.from_version).await?
         }
         Operation::RevokeNode(id) => cluster::check_that_it_can_be_spared(&call, &reporter, *id).await?,
         Operation::RotateKey(rotation) => {
@@ -81,8 +81,11 @@ pub async fn start_study(
         ))
     })?;
     call.log.barrier().await?;
-    let round = call.log.ledger().cursor().round + 1;
-    let (bytes, first) = (model.len() as u64, [(FileLabel { hash, round }, model)]);
+    // The nodes would keep the model of a study that never starts until they are restarted.
+    let checked = call.log.ledger().check_new_study(&charter, &settings, &call.access.kit.root);
+    checked.map_err(|rejection| Failure::Rejected(rejection.to_string()))?;
+    let (bytes, first) =
+        (model.len() as u64, [(FileLabel { hash, study: charter.body.digest(), round: 1 }, model)]);
     let keepers = tokio::select! {
         keepers = keep_on_majority(&call.log, &gossip, &files, &first) => keepers?,
         () = call.log.cut_off() => return Err(Failure::cut_off()),

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
-use wardround_identity::{Role, Time};
-use wardround_ledger::{Ledger, Round};
+use wardround_identity::{Digest, Role, Time};
+use wardround_ledger::{Round, Study};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Health, ModelQuery, Progress, Refusal, SiteStatus, Status, Version, VersionQuery};
 
@@ -22,50 +22,53 @@ pub async fn model(State(downloads): State<Arc<Downloads>>, call: Call) -> Reply
     call.member(may_read_models).await?;
     let ModelQuery { version, compact, offset } = call.query().await?;
     if is_planted(Bug::ModelServedBeforeSaved) {
-        let open =
-            call.log.ledger().round().map(Round::progress).filter(|open| open.base_version + 1 == version);
-        if let Some(draft) = open.and_then(|open| downloads.files.draft(open.round)) {
+        let is_next = |open: &&Round| open.invitation().base.number + 1 == version;
+        let open = call.log.ledger().round().filter(is_next).map(Round::id);
+        if let Some(draft) = open.and_then(|open| downloads.files.draft(open)) {
             return Ok(Response::new(draft.into()));
         }
     }
     let saved = find(&call, Some(version)).await?;
-    let saved = saved.ok_or_else(|| Failure::Rejected(format!("version {version} is not saved")))?;
+    let (study, saved) = saved.ok_or_else(|| Failure::Rejected(format!("version {version} is not saved")))?;
     call.insist_on(offset <= saved.bytes, Refusal::Malformed).await?;
     if compact {
-        downloads.send_compact_step(saved, offset).await
+        downloads.send_compact_step(study, saved, offset).await
     } else {
-        downloads.send(saved, offset).await
+        downloads.send(study, saved, offset).await
     }
 }
 
 pub async fn version(call: Call) -> Reply<Json<Option<Version>>> {
     call.member(may_read_models).await?;
     let VersionQuery { number } = call.query().await?;
-    Ok(Json(find(&call, number).await?))
+    Ok(Json(find(&call, number).await?.map(|(_, version)| version)))
 }
 
 pub async fn round(call: Call) -> Reply<Json<Option<Progress>>> {
     call.member(|role| matches!(role, Role::Operator | Role::Auditor)).await?;
-    Ok(Json(call.log.ledger().round().map(Round::progress)))
+    let study = call.study().await?;
+    Ok(Json(study.and_then(|digest| call.log.ledger().studies().get(digest)?.round().map(Round::progress))))
 }
 
 pub async fn sites(State(presence): State<Arc<Presence>>, call: Call) -> Reply<Json<Vec<SiteStatus>>> {
     call.member(|role| matches!(role, Role::Operator | Role::Auditor)).await?;
     // An operator expects to see what it has just done. With no majority, a stale list is better than none.
     _ = call.log.replica.barrier().await;
+    let study = call.study().await?;
     let (online, ledger, now) = (presence.online(), call.log.ledger(), Time::now());
-    let sites = ledger.standings(now).into_iter().map(|(name, site, standing)| SiteStatus {
+    let study = study.and_then(|digest| ledger.studies().get(digest));
+    let sites = ledger.standings(study, now).into_iter().map(|(name, site, standing)| SiteStatus {
         membership: site.membership.body.clone(),
         standing,
         online: online.get(site.number as usize) == Some(&true),
-        turnout: ledger.study().map(|study| study.turnout(name)).unwrap_or_default(),
+        turnout: study.map(|study| study.turnout(name)).unwrap_or_default(),
     });
     Ok(Json(sites.collect()))
 }
 
 pub async fn status(State(monitor): State<Arc<Monitor>>, call: Call) -> Reply<Json<Status>> {
     let member = call.member(|_| true).await?;
-    let mut status = monitor.status();
+    let mut status = monitor.status(call.study().await?);
     status.retry_wait.take_if(|_| !matches!(member.role, Role::Operator | Role::Auditor));
     Ok(Json(status))
 }
@@ -79,13 +82,17 @@ fn may_read_models(role: Role) -> bool {
     matches!(role, Role::Site | Role::Reader | Role::Operator)
 }
 
-/// A caller may have heard of a version from a node that is a moment ahead of this one.
-async fn find(call: &Call, number: Option<u64>) -> Reply<Option<Version>> {
-    let look = |ledger: &Ledger| {
-        ledger.study().and_then(|study| study.version(number.unwrap_or(study.newest().number)))
+/// A version, with the digest of its study. A caller may have heard of a version from a node that is a moment ahead of this one.
+async fn find(call: &Call, number: Option<u64>) -> Reply<Option<(Digest, Version)>> {
+    let look = |study: Option<Digest>| {
+        let ledger = call.log.ledger();
+        let version =
+            |study: &Study| Some((study.digest, study.version(number.unwrap_or(study.newest().number))?));
+        ledger.studies().get(study?).and_then(version)
     };
-    if look(&call.log.ledger()).is_none() {
-        call.log.barrier().await?;
+    if let Some(found) = look(call.study().await?) {
+        return Ok(Some(found));
     }
-    Ok(look(&call.log.ledger()))
+    call.log.barrier().await?;
+    Ok(look(call.study().await?))
 }

@@ -7,6 +7,7 @@ use axum::body::Body;
 use axum::extract::State;
 use tokio::time::sleep;
 use wardround_identity::{Name, codec};
+use wardround_ledger::Study;
 use wardround_protocol::{News, Poll, SiteMessage};
 
 use super::call::{Call, answer};
@@ -30,9 +31,16 @@ pub async fn poll(
     let site = call.site().await?.name;
     let poll: Poll = call.read(body, MAX_POLL_BYTES).await?;
     let number = call.log.ledger().roster().get(&site).map(|enrolment| enrolment.number);
-    let _online = number.map(|number| presence.polling(number));
+    let mut online = None;
+    // A site that waits for another study would never answer the running one's invitation, so it is not online for that.
+    let mut note_presence = || {
+        let counts = call.log.ledger().studies().running().is_none_or(|study| study.digest == poll.study);
+        online =
+            number.filter(|_| counts).map(|number| online.take().unwrap_or_else(|| presence.polling(number)));
+    };
+    note_presence();
     let news = tokio::select! {
-        news = next_news(&call.log, &site, poll) => news,
+        news = next_news(&call.log, &site, poll, note_presence) => news,
         () = call.log.cut_off() => return Err(Failure::cut_off()),
         () = isolated(&call.log, &gossip) => return Err(Failure::cut_off()),
         () = call.access.lifecycle.until_leaving() => return Err(Failure::leaving()),
@@ -47,7 +55,7 @@ pub async fn poll(
 
 pub async fn message(State(examiners): State<Examiners>, mut call: Call, body: Body) -> Reply<Vec<u8>> {
     let max_bytes = MAX_MESSAGE_BYTES + call.log.ledger().answer_allowance();
-    let (sender, message) = call.site_saying(body, max_bytes, SiteMessage::round).await?;
+    let (sender, message) = call.site_saying(body, max_bytes, SiteMessage::round_id).await?;
     if let SiteMessage::Testify(testimony) = message {
         testimony::hear(&call, &examiners, sender, testimony).await?;
     } else if call.judge(|ledger| ledger.screen(&sender, &message)).await? {
@@ -62,29 +70,36 @@ async fn hold(log: &Log, poll: Poll) -> bool {
     log.is_in_touch_within(log.timing.hold_during_election()).await
 }
 
-async fn next_news(log: &Log, site: &Name, poll: Poll) -> News {
+async fn next_news(log: &Log, site: &Name, poll: Poll, mut at_each_milestone: impl FnMut()) -> News {
     let mut milestones = log.machine.milestones();
     loop {
         if let Some(news) = log.ledger().news(site, poll) {
             return news;
         }
         _ = milestones.changed().await;
+        at_each_milestone();
     }
 }
 
 fn latest(log: &Log, site: &Name, poll: Poll) -> News {
     let ledger = log.ledger();
-    let nothing = || News::nothing(poll.after.max(ledger.cursor()));
+    let Some(study) = ledger.studies().get(poll.study) else {
+        let other_studies =
+            ledger.studies().iter().map(|study| (study.name().clone(), study.digest)).collect();
+        return News { other_studies, ..News::nothing(poll.after) };
+    };
+    let nothing = || News::nothing(poll.after.max(study.cursor()));
     ledger.news(site, poll).unwrap_or_else(nothing)
 }
 
 /// A site that has heard of a later round than the cluster's has it from a false node, and would wait here for ever.
 async fn unless_behind(log: &Log, poll: Poll, news: News) -> Reply<News> {
-    if news.finished || poll.after.round <= log.ledger().cursor().round {
+    let cursor = || log.ledger().studies().get(poll.study).map(Study::cursor).unwrap_or_default();
+    if news.finished || poll.after.round <= cursor().round {
         return Ok(news);
     }
     log.barrier().await?;
-    let cursor = log.ledger().cursor();
+    let cursor = cursor();
     Ok(if cursor.round < poll.after.round { News { behind: true, ..News::nothing(cursor) } } else { news })
 }
 

@@ -28,7 +28,7 @@ pub async fn offer(
     body: Body,
 ) -> Reply<Vec<u8>> {
     let (site, upload) =
-        call.site_saying(body, MAX_OFFER_BYTES, |upload: &Signed<Upload>| upload.body.round).await?;
+        call.site_saying(body, MAX_OFFER_BYTES, |upload: &Signed<Upload>| upload.body.round_id()).await?;
     call.insist_on(upload.body.site == site, Refusal::WrongSender).await?;
     let offer = match admit(&call, &upload).await? {
         Admission::Accepted { seq } => Offer::Accepted(receipt(&call.log, seq).await?.into()),
@@ -42,7 +42,8 @@ pub async fn offer(
 }
 
 pub async fn receive(State(intake): State<Arc<Intake>>, mut call: Call, body: Body) -> Reply<Vec<u8>> {
-    let (site, UploadQuery { round, offset }) = call.site_asking(|query: &UploadQuery| query.round).await?;
+    let (site, query) = call.site_asking(UploadQuery::round_id).await?;
+    let (round, offset) = (query.round_id(), query.offset);
     let Some(slot) = intake.staging.slot(&site, round) else {
         call.judge(|ledger| ledger.screen_upload(&site, round)).await?;
         return Err(offer_again());
@@ -78,7 +79,7 @@ async fn admit(call: &Call, upload: &Signed<Upload>) -> Reply<Admission> {
 
 async fn make_room(call: &Call, intake: &Intake, gossip: &Gossip, upload: &Signed<Upload>) -> Reply<Offer> {
     let staging = &intake.staging;
-    let words = intake.shapes.of_round(upload.body.round).await?.words();
+    let words = intake.shapes.of_round(upload.body.round_id()).await?.words();
     let Some(slot) = unless_cut_off(&call.log, staging.open(upload, words)).await?? else {
         return Ok(Offer::Wait);
     };

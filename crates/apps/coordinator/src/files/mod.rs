@@ -19,8 +19,10 @@ use tokio::time::Instant;
 use tracing::warn;
 use wardround_disk::Disk;
 use wardround_identity::Digest;
+use wardround_ledger::Cursors;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
+use wardround_protocol::RoundId;
 
 use self::cache::Cache;
 use crate::budget::Budget;
@@ -52,8 +54,8 @@ type Turn = tokio::sync::Mutex<Option<Instant>>;
 #[derive(Default)]
 struct Index {
     on_disk: BTreeSet<Digest>,
-    /// Files that the log may yet name, each with the last round that made it.
-    promised: BTreeMap<Digest, u64>,
+    /// Files that the log may yet name, each with a round that made it.
+    promised: BTreeSet<(Digest, RoundId)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,8 +83,8 @@ impl Files {
     }
 
     /// A file that this round has made. Only [`Bug::ModelServedBeforeSaved`] uses it.
-    pub fn draft(&self, round: u64) -> Option<Bytes> {
-        let hash = *self.0.index.lock().promised.iter().find(|(_, made_in)| **made_in == round)?.0;
+    pub fn draft(&self, round: RoundId) -> Option<Bytes> {
+        let hash = self.0.index.lock().promised.iter().find(|(_, made_in)| *made_in == round)?.0;
         self.0.cache.get(hash)
     }
 
@@ -94,8 +96,8 @@ impl Files {
     }
 
     /// Returns once the file is durable. It stays until its round is over, and then if the log names it.
-    pub async fn keep(&self, FileLabel { hash, round }: FileLabel, bytes: Bytes) -> io::Result<()> {
-        self.0.index.lock().promised.entry(hash).and_modify(|last| *last = round.max(*last)).or_insert(round);
+    pub async fn keep(&self, FileLabel { hash, study, round }: FileLabel, bytes: Bytes) -> io::Result<()> {
+        self.0.index.lock().promised.insert((hash, RoundId { study, number: round }));
         self.0.cache.insert(hash, bytes.clone());
         self.write(hash, bytes).await
     }
@@ -208,9 +210,9 @@ impl Files {
         self.0.turns.lock().get(&(hash, Work::Disk)).is_some_and(|lock| lock.strong_count() > 0)
     }
 
-    /// Removes all but `wanted` and the files of rounds from `open_round` on.
-    pub async fn sweep(&self, wanted: &BTreeSet<Digest>, open_round: u64) {
-        self.0.index.lock().promised.retain(|_, round| *round >= open_round);
+    /// Removes all but `wanted` and the files of rounds that have not ended.
+    pub async fn sweep(&self, wanted: &BTreeSet<Digest>, cursors: &Cursors) {
+        self.0.index.lock().promised.retain(|&(_, round)| !cursors.has_ended(round));
         for &hash in self.on_disk().difference(wanted) {
             let _turn = self.turn(hash, Work::Disk).await;
             if self.0.index.lock().strike_unless_promised(&hash) {
@@ -290,7 +292,7 @@ impl Files {
 
 impl Index {
     fn strike_unless_promised(&mut self, hash: &Digest) -> bool {
-        !self.promised.contains_key(hash) && self.on_disk.remove(hash)
+        self.promised.iter().all(|(promised, _)| promised != hash) && self.on_disk.remove(hash)
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tokio::sync::watch;
 use wardround_identity::Digest;
 use wardround_ledger::Ledger;
-use wardround_protocol::Stage;
+use wardround_protocol::RoundId;
 
 use super::words::Words;
 use crate::peers::BatchLabel;
@@ -16,7 +16,7 @@ pub struct Batches(watch::Sender<BTreeMap<Digest, Held>>);
 
 pub struct Held {
     sum: Arc<Words>,
-    round: u64,
+    round: RoundId,
     /// The maker's nonce and serial. Unknown for a copy that was fetched, which the log had already accepted.
     made: Option<(u64, u64)>,
 }
@@ -49,22 +49,25 @@ impl Batches {
             |held: &Held| held.made.is_some_and(|(maker, serial)| maker == made.0 && serial < made.1);
         self.0.send_modify(|batches| {
             batches.retain(|id, held| !is_earlier(held) || Some(*id) == label.parent);
-            batches.insert(label.id, Held { sum, round: label.round, made: Some(made) });
+            batches.insert(
+                label.id,
+                Held { sum, round: RoundId { study: label.study, number: label.round }, made: Some(made) },
+            );
         });
     }
 
-    pub fn keep_accepted(&self, id: Digest, round: u64, sum: Arc<Words>) {
+    pub fn keep_accepted(&self, id: Digest, round: RoundId, sum: Arc<Words>) {
         self.0.send_modify(|batches| _ = batches.insert(id, Held { sum, round, made: None }));
     }
 
     /// Drops those that the log has superseded or voided, and all of rounds that have ended.
     pub fn sweep(&self, ledger: &Ledger) {
-        let cursor = ledger.cursor();
-        let is_over = |round| (round, Stage::Ended) <= (cursor.round, cursor.stage);
-        let is_retired = |id: &Digest| ledger.round().is_some_and(|round| round.has_retired(id));
+        let cursors = ledger.studies().cursors();
+        let is_retired =
+            |id: &Digest, round| ledger.open_round(round).is_some_and(|round| round.has_retired(id));
         self.0.send_if_modified(|batches| {
             let before = batches.len();
-            batches.retain(|id, held| !is_over(held.round) && !is_retired(id));
+            batches.retain(|id, held| !cursors.has_ended(held.round) && !is_retired(id, held.round));
             batches.len() < before
         });
     }

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tracing::debug;
 use wardround_identity::Digest;
 use wardround_ledger::{Kept, Life, NodeId};
-use wardround_protocol::Stage;
+use wardround_protocol::{RoundId, Stage};
 
 use super::batches::Batches;
 use super::{Intake, store};
@@ -29,7 +29,7 @@ pub struct Custody {
 /// A batch that this node should have and does not.
 struct Lacking {
     id: Digest,
-    round: u64,
+    round: RoundId,
     source: NodeId,
 }
 
@@ -43,7 +43,7 @@ struct Storing {
 
 impl Custody {
     pub async fn run(self) {
-        let mut cursor = self.log.machine.cursor();
+        let mut cursors = self.log.machine.cursors();
         let mut under_way = BTreeSet::new();
         let mut fetches = FuturesUnordered::new();
         let mut storing = Storing::default();
@@ -51,7 +51,7 @@ impl Custody {
         let mut reports = self.gossip.changes();
         loop {
             self.intake.batches.sweep(&self.log.ledger());
-            if cursor.borrow().stage > Stage::Upload {
+            if cursors.borrow().open_rounds().all(|(_, stage)| stage > Stage::Upload) {
                 // Unmasking needs several more buffers, which would otherwise come on top of staging's.
                 self.intake.pool.drain();
             }
@@ -65,7 +65,7 @@ impl Custody {
             );
             tokio::select! {
                 Some(id) = fetches.next() => under_way.retain(|other| *other != id),
-                _ = cursor.changed() => {}
+                _ = cursors.changed() => {}
                 _ = keeping.changed() => {}
                 _ = held.changed() => {}
                 _ = reports.changed() => {}
@@ -133,7 +133,7 @@ impl Custody {
                 && ledger.lineup().keeps_versions(self.log.life.node)
                 && !ledger.is_stored(kept);
             let source = holders.get(rand::random_range(0..holders.len().max(1)))?.0.node;
-            (is_short || must_step_in).then_some(Lacking { id, round: round.number(), source })
+            (is_short || must_step_in).then_some(Lacking { id, round: round.id(), source })
         };
         round.batches().filter(|(id, _)| !own.contains(*id)).filter_map(lacks).collect()
     }

@@ -50,10 +50,11 @@ impl Batcher {
         let mut rest = Rest::default();
         for serial in 0.. {
             let (uploads, began) = (self.welcome_uploads(rest_until).await, Instant::now());
-            let round = uploads[0].0.upload.body.round;
+            let round = uploads[0].0.upload.body.round_id();
             let parent = last_accepted.and_then(|id| Some((id, self.standing_sum(&id)?)));
             let batch = Batch {
-                round,
+                study: round.study,
+                round: round.number,
                 maker: self.log.life,
                 serial,
                 parent: parent.as_ref().map(|(id, _)| *id),
@@ -111,23 +112,26 @@ impl Batcher {
     ) -> io::Result<Vec<Verdict>> {
         let words = uploads[0].0.len / 4;
         let rooms: Vec<_> = uploads.iter().map(|(_, room)| room.clone()).collect();
-        let challenge = self
-            .log
-            .ledger()
-            .round()
-            .filter(|round| round.number() == batch.round)
-            .and_then(Round::challenge);
+        let round = uploads[0].0.upload.body.round_id();
+        let challenge = self.log.ledger().open_round(round).and_then(Round::challenge);
         let Some(challenge) = challenge else { return Ok(vec![Verdict::Again; uploads.len()]) };
         let (projector, whole) =
-            (Projector::new(&challenge, self.intake.shapes.of_round(batch.round).await?), rooms.clone());
+            (Projector::new(&challenge, self.intake.shapes.of_round(round).await?), rooms.clone());
         let projecting = blocking(move || {
             whole.par_iter().map(|upload| project(&projector, upload, words)).collect::<io::Result<_>>()
         });
         let sum = self.intake.pool.take(words);
         let sum = Arc::new(blocking(move || add_up(sum, parent.as_deref(), &rooms)).await?);
-        let Batch { round, parent, serial, .. } = batch;
-        let label =
-            BatchLabel { id: batch.id(), round, parent, maker_nonce: self.log.life.nonce, serial, words };
+        let Batch { study, round, parent, serial, .. } = batch;
+        let label = BatchLabel {
+            id: batch.id(),
+            study,
+            round,
+            parent,
+            maker_nonce: self.log.life.nonce,
+            serial,
+            words,
+        };
         // Copying waits for the network, so projecting meanwhile delays nothing.
         let (keepers, projections) = tokio::join!(self.keep(label, sum), projecting);
         (batch.keepers, batch.projections) = (keepers, projections?);

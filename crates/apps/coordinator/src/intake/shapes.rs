@@ -4,7 +4,9 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use wardround_identity::Digest;
 use wardround_model::{Layout, Model};
+use wardround_protocol::RoundId;
 use wardround_secagg::inquest::Shape;
 
 use crate::files::Files;
@@ -13,10 +15,10 @@ use crate::machine::Machine;
 pub struct Shapes {
     machine: Arc<Machine>,
     files: Files,
-    /// The layout of a study's model, with the number of that study's first version.
-    layout: Mutex<Option<(u64, Layout)>>,
-    /// The shape of a round's uploads, with that round's number.
-    shape: Mutex<Option<(u64, Shape)>>,
+    /// The layout of a study's model, with that study's digest.
+    layout: Mutex<Option<(Digest, Layout)>>,
+    /// The shape of a round's uploads, with that round.
+    shape: Mutex<Option<(RoundId, Shape)>>,
 }
 
 impl Shapes {
@@ -26,27 +28,23 @@ impl Shapes {
 
     /// The shape of every upload and every sum of this round, which gives their length. It is an error if the round is not
     /// under way or has no cohort yet.
-    pub async fn of_round(&self, round: u64) -> io::Result<Shape> {
+    pub async fn of_round(&self, round: RoundId) -> io::Result<Shape> {
         if let Some((_, shape)) = self.shape.lock().filter(|&(known, _)| known == round) {
             return Ok(shape);
         }
-        let layout = self.layout().await?;
-        let encoding = self
-            .machine
-            .ledger()
-            .round()
-            .filter(|open| open.number() == round)
-            .and_then(|it| it.encoding(&layout));
-        let shape =
-            encoding.ok_or_else(|| io::Error::other(format!("round {round} takes no uploads")))?.shape();
+        let layout = self.layout(round.study).await?;
+        let encoding = self.machine.ledger().open_round(round).and_then(|it| it.encoding(&layout));
+        let shape = encoding
+            .ok_or_else(|| io::Error::other(format!("round {} takes no uploads", round.number)))?
+            .shape();
         *self.shape.lock() = Some((round, shape));
         Ok(shape)
     }
 
     /// The layout of the study's model. All its versions have the same, so a node reads a model for it only once.
-    async fn layout(&self) -> io::Result<Layout> {
-        let versions = self.machine.ledger().study().map(|study| (study.first_version, study.newest()));
-        let (study, newest) = versions.ok_or_else(|| io::Error::other("no study has started"))?;
+    async fn layout(&self, study: Digest) -> io::Result<Layout> {
+        let newest = self.machine.ledger().studies().get(study).map(|study| study.newest());
+        let newest = newest.ok_or_else(|| io::Error::other("the study has not started"))?;
         if let Some((_, layout)) = self.layout.lock().as_ref().filter(|(known, _)| *known == study) {
             return Ok(layout.clone());
         }

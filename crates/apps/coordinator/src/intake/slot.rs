@@ -220,7 +220,7 @@ mod tests {
     #[test]
     fn a_trickle_of_bytes_and_offers_counts_as_idle() {
         let hash = Digest::of(b"");
-        let upload = Upload { round: 1, site: "site".parse().unwrap(), context: hash, hash };
+        let upload = Upload { study: hash, round: 1, site: "site".parse().unwrap(), context: hash, hash };
         let permit = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
         let slot = Slot::new(
             SigningKey::generate().sign(upload),

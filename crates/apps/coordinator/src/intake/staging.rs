@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use wardround_identity::{Digest, Name, Signed};
 use wardround_ledger::Verdict;
 use wardround_net::blocking;
-use wardround_protocol::{Cursor, OFFER_HOLD_MS, Stage, Timing, Upload};
+use wardround_protocol::{Cursor, OFFER_HOLD_MS, RoundId, Stage, Timing, Upload};
 
 use super::scratch::Scratch;
 use super::slot::{Room, Slot};
@@ -47,9 +47,10 @@ pub struct Staging {
 
 #[derive(Default)]
 struct Slots {
-    by_site: BTreeMap<Name, Arc<Slot>>,
-    /// Uploads for rounds before this one can no longer count.
-    first_open_round: u64,
+    /// By study and site.
+    by_site: BTreeMap<(Digest, Name), Arc<Slot>>,
+    /// By study. Uploads for rounds before this one can no longer count.
+    first_open_rounds: BTreeMap<Digest, u64>,
 }
 
 impl Staging {
@@ -68,24 +69,29 @@ impl Staging {
         }
     }
 
-    pub fn slot(&self, site: &Name, round: u64) -> Option<Arc<Slot>> {
-        self.slots.lock().by_site.get(site).filter(|slot| slot.upload.body.round == round).cloned()
+    pub fn slot(&self, site: &Name, round: RoundId) -> Option<Arc<Slot>> {
+        self.slots
+            .lock()
+            .by_site
+            .get(&(round.study, site.clone()))
+            .filter(|slot| slot.upload.body.round_id() == round)
+            .cloned()
     }
 
     /// The site's slot for this round, which may be for other bytes. `None` if there is no room yet.
     pub async fn open(&self, upload: &Signed<Upload>, words: usize) -> io::Result<Option<Arc<Slot>>> {
-        let Upload { site, round, .. } = &upload.body;
-        if let Some(slot) = self.slot(site, *round) {
+        let (site, round) = (&upload.body.site, upload.body.round_id());
+        if let Some(slot) = self.slot(site, round) {
             return Ok(Some(slot));
         }
         let Some(room) = self.find_room(words).await? else { return Ok(None) };
         let mut slots = self.slots.lock();
-        if *round < slots.first_open_round {
+        if slots.first_open_rounds.get(&round.study).is_some_and(|&first| round.number < first) {
             return Ok(None);
         }
-        slots.close_before(*round);
+        slots.close_before(round);
         let new = || Arc::new(Slot::new(upload.clone(), words * 4, room));
-        Ok(Some(slots.by_site.entry(site.clone()).or_insert_with(new).clone()))
+        Ok(Some(slots.by_site.entry((round.study, site.clone())).or_insert_with(new).clone()))
     }
 
     pub fn note_received(&self, slot: &Slot, bytes: usize) {
@@ -122,15 +128,17 @@ impl Staging {
 
     /// Lets the site begin again, and tells nobody.
     pub fn forget(&self, slot: &Arc<Slot>) {
-        let (mut slots, site) = (self.slots.lock(), &slot.upload.body.site);
+        let (mut slots, site) = (self.slots.lock(), &(slot.upload.body.study, slot.upload.body.site.clone()));
         if slots.by_site.get(site).is_some_and(|current| Arc::ptr_eq(current, slot)) {
             slots.by_site.remove(site);
         }
     }
 
-    /// Drops every upload that is too late at this point.
-    pub fn close_before(&self, cursor: Cursor) {
-        self.slots.lock().close_before(cursor.round + u64::from(cursor.stage > Stage::Upload));
+    /// Drops every upload of this study that is too late at this point.
+    pub fn close_before(&self, study: Digest, cursor: Cursor) {
+        self.slots
+            .lock()
+            .close_before(RoundId { study, number: cursor.round + u64::from(cursor.stage > Stage::Upload) });
     }
 
     fn all(&self) -> Vec<Arc<Slot>> {
@@ -182,10 +190,12 @@ impl Staging {
 }
 
 impl Slots {
-    fn close_before(&mut self, round: u64) {
-        if round > self.first_open_round {
-            self.first_open_round = round;
-            let late = self.by_site.extract_if(.., |_, slot| slot.upload.body.round < round);
+    fn close_before(&mut self, RoundId { study, number }: RoundId) {
+        let first_open = self.first_open_rounds.entry(study).or_default();
+        if number > *first_open {
+            *first_open = number;
+            let is_late = |upload: &Upload| upload.study == study && upload.round < number;
+            let late = self.by_site.extract_if(.., |_, slot| is_late(&slot.upload.body));
             late.for_each(|(_, slot)| slot.close(Verdict::Again));
         }
     }

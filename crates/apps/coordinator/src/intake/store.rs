@@ -17,6 +17,7 @@ use wardround_identity::Digest;
 use wardround_ledger::Command;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
+use wardround_protocol::RoundId;
 
 use super::batches::Batches;
 use super::words::{Pool, Words};
@@ -32,7 +33,7 @@ pub struct Store {
 /// A batch of a closed round that this node has, and that the log does not know to be on this node's disk.
 pub struct Unstored {
     id: Digest,
-    round: u64,
+    round: RoundId,
     sum: Arc<Words>,
 }
 
@@ -63,20 +64,20 @@ pub fn unstored(log: &Log, batches: &Batches) -> Vec<Unstored> {
     let ledger = log.ledger();
     let Some(round) = ledger.round().filter(|round| round.is_closed()) else { return Vec::new() };
     let untold = round.batches().filter(|(_, kept)| !kept.stored_by.contains(&log.life));
-    let at_hand = |id| Some(Unstored { id, round: round.number(), sum: batches.get(&id)? });
+    let at_hand = |id| Some(Unstored { id, round: round.id(), sum: batches.get(&id)? });
     untold.filter_map(|(id, _)| at_hand(*id)).collect()
 }
 
 async fn store_and_tell(log: &Log, store: &Arc<Store>, batches: &Batches) -> io::Result<()> {
-    let writes = unstored(log, batches).into_iter().map(|Unstored { id, round, sum }| {
+    let unstored = unstored(log, batches);
+    let Some(study) = unstored.first().map(|batch| batch.round.study) else { return Ok(()) };
+    let writes = unstored.into_iter().map(|Unstored { id, round, sum }| {
         let store = store.clone();
         blocking(move || store.write(round, id, sum.bytes()).map(|()| id))
     });
     let batches = try_join_all(writes).await?;
-    if !batches.is_empty() {
-        // If this does not reach the log, the batches are still unstored at the next look.
-        _ = log.propose(Command::Stored { keeper: log.life, batches }).await;
-    }
+    // If this does not reach the log, the batches are still unstored at the next look.
+    _ = log.propose(Command::Stored { study, keeper: log.life, batches }).await;
     Ok(())
 }
 
@@ -107,12 +108,12 @@ impl Store {
 
     /// Makes the batch durable, unless it is so already. The file's name holds a hash of the sum, because a batch's id
     /// says nothing of its bytes and a flipped low bit would pass for a sound mean.
-    fn write(&self, round: u64, id: Digest, sum: &[u8]) -> io::Result<()> {
+    fn write(&self, round: RoundId, id: Digest, sum: &[u8]) -> io::Result<()> {
         if is_planted(Bug::BatchNotWritten) {
             return Ok(());
         }
         if !self.names.lock().contains_key(&id) {
-            let name = format!("{round}-{id}-{}", Digest::of_large(sum));
+            let name = format!("{}-{}-{id}-{}", round.study, round.number, Digest::of_large(sum));
             self.disk.write_atomically(&name, sum)?;
             self.names.lock().insert(id, name);
         }
@@ -131,10 +132,11 @@ impl Store {
     }
 }
 
-fn parse(name: &str) -> Option<(u64, Digest, Digest)> {
-    let (round, digests) = name.split_once('-')?;
-    let (id, hash) = digests.split_once('-')?;
-    Some((round.parse().ok()?, id.parse().ok()?, hash.parse().ok()?))
+/// The round, the batch's id and the hash of its sum, from a file's name.
+fn parse(name: &str) -> Option<(RoundId, Digest, Digest)> {
+    let [study, number, id, hash] = name.split('-').collect::<Vec<_>>().try_into().ok()?;
+    let round = RoundId { study: study.parse().ok()?, number: number.parse().ok()? };
+    Some((round, id.parse().ok()?, hash.parse().ok()?))
 }
 
 #[cfg(test)]
@@ -147,7 +149,9 @@ mod tests {
         let open = |batches| Store::open(Disk::open(folder.path()).unwrap(), &Pool::default(), batches);
         let ([sound, damaged], [before, after]) = ([b"a", b"b"].map(|id| Digest::of(id)), Default::default());
         let store = open(&before).unwrap();
-        [sound, damaged].into_iter().for_each(|id| store.write(1, id, &[0; 8]).unwrap());
+        [sound, damaged]
+            .into_iter()
+            .for_each(|id| store.write(RoundId { study: id, number: 1 }, id, &[0; 8]).unwrap());
         std::fs::write(folder.path().join(&store.names.lock()[&damaged]), [1, 0, 0, 0, 0, 0, 0, 0]).unwrap();
         drop(store);
         open(&after).unwrap();

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::time::sleep;
 use tracing::warn;
-use wardround_ledger::{Command, Decision, NodeId, Outcome, Unmasked};
-use wardround_protocol::{AbortReason, Cursor, Stage};
+use wardround_ledger::{Command, Cursors, Decision, NodeId, Outcome, Unmasked};
+use wardround_protocol::{AbortReason, RoundId, Stage};
 
 use super::unmask::Unmasker;
 use super::validate::Validator;
@@ -28,22 +28,25 @@ pub struct Finisher {
 
 impl Finisher {
     pub async fn run(&self, term: u64) {
-        let mut cursors = self.log.machine.cursor();
-        let is_sealed = |cursor: &Cursor| (Stage::Confirm..Stage::Ended).contains(&cursor.stage);
-        while let Ok(round) = cursors.wait_for(is_sealed).await.map(|cursor| cursor.round) {
+        let mut cursors = self.log.machine.cursors();
+        let sealed = |cursors: &Cursors| cursors.open_rounds().find(|&(_, stage)| stage >= Stage::Confirm);
+        while let Ok(Some((round, _))) =
+            cursors.wait_for(|now| sealed(now).is_some()).await.map(|now| sealed(&now))
+        {
             tokio::select! {
                 biased;
                 () = self.log.machine.past(round, Stage::Unmask) => {}
                 finished = self.finish(term, round) => if let Err(error) = finished {
-                    warn!("cannot finish round {round} yet: {error}");
+                    warn!("cannot finish round {} yet: {error}", round.number);
                     sleep(10 * self.log.timing.retry_pause()).await;
                 },
             }
         }
     }
 
-    async fn finish(&self, term: u64, round: u64) -> io::Result<()> {
-        let decide = |decision| self.log.insist(Command::Decide { term, round, decision });
+    async fn finish(&self, term: u64, round: RoundId) -> io::Result<()> {
+        let RoundId { study, number } = round;
+        let decide = |decision| self.log.insist(Command::Decide { term, study, round: number, decision });
         let outcome = match self.unmasker.run(term, round).await? {
             Ok(Unmasked { files, compact_step, mut new }) => {
                 if let Some((hash, step)) = new.compact_step.zip(compact_step.map(Bytes::from)) {
@@ -61,8 +64,9 @@ impl Finisher {
                     );
                     let state = new.optimizer_state.zip(files.state.map(Bytes::from));
                     let files = [(new.version.hash, model)].into_iter().chain(state);
-                    let files: Vec<_> =
-                        files.map(|(hash, bytes)| (FileLabel { hash, round }, bytes)).collect();
+                    let files: Vec<_> = files
+                        .map(|(hash, bytes)| (FileLabel { hash, study, round: number }, bytes))
+                        .collect();
                     new.keepers = keep_on_majority(&self.log, &self.gossip, &self.files, &files).await?;
                     decide(Decision::Save(new)).await
                 } else {

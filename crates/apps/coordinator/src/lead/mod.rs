@@ -64,8 +64,14 @@ impl Leader {
         }
         let (mut conductor, began) = (Conductor::new(term, rand::random(), self.timing), Instant::now());
         let mut changes = self.log.machine.changes();
+        let mut conducted = None;
         loop {
             changes.mark_unchanged();
+            // A conductor's clocks and guesses are about one study's rounds.
+            let study = self.log.ledger().study().map(|study| study.digest);
+            if std::mem::replace(&mut conducted, study).is_some_and(|before| Some(before) != study) {
+                conductor = Conductor::new(term, rand::random(), self.timing);
+            }
             let looked = Instant::now();
             let command = if self.log.in_touch() {
                 self.look(&mut conductor, began.elapsed(), looked < sites_back_at)

@@ -9,10 +9,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use wardround_ledger::{Command, Decision, Ledger, Round, Unmasked, Unmasking};
+use wardround_ledger::{Command, Decision, Study, Unmasked, Unmasking};
 use wardround_model::Model;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
+use wardround_protocol::RoundId;
 use wardround_secagg::encoding::Encoding;
 use wardround_secagg::{Masks, Pass};
 
@@ -42,33 +43,38 @@ struct Base {
 impl Unmasker {
     /// The inner error is the decision that ends the round without a version. It waits for as long as shares or batches
     /// are missing, so drop it when the round is over.
-    pub async fn run(&self, term: u64, round: u64) -> io::Result<Result<Unmasked, Decision>> {
+    pub async fn run(&self, term: u64, round: RoundId) -> io::Result<Result<Unmasked, Decision>> {
         let base = Arc::new(self.load_base(round).await?);
         Ok(self.open(term, round, base).await)
     }
 
-    async fn load_base(&self, round: u64) -> io::Result<Base> {
+    async fn load_base(&self, round: RoundId) -> io::Result<Base> {
         let over = || io::Error::other("the round is over");
-        let files = self.log.ledger().study().map(|study| (study.newest().hash, study.optimizer_state));
+        let files = self
+            .log
+            .ledger()
+            .studies()
+            .get(round.study)
+            .map(|study| (study.newest().hash, study.optimizer_state));
         let (mut model, state) = files.ok_or_else(over)?;
         if is_planted(Bug::StaleBase) {
-            model = self.log.ledger().study().ok_or_else(over)?.charter.body.first_model;
+            model = self.log.ledger().studies().get(round.study).ok_or_else(over)?.charter.body.first_model;
         }
         let model = Model::parse(self.files.load(model).await?).map_err(io::Error::other)?;
         let optimizer_state = match state {
             Some(hash) => Some(self.files.load(hash).await?),
             None => None,
         };
-        let encoding = under_way(&self.log.ledger(), round).and_then(|round| round.encoding(model.layout()));
+        let encoding = self.log.ledger().open_round(round).and_then(|round| round.encoding(model.layout()));
         Ok(Base { encoding: encoding.ok_or_else(over)?, model, optimizer_state })
     }
 
-    async fn open(&self, term: u64, round: u64, base: Arc<Base>) -> Result<Unmasked, Decision> {
+    async fn open(&self, term: u64, round: RoundId, base: Arc<Base>) -> Result<Unmasked, Decision> {
         let votes = base.encoding.vote_words();
         let split = votes.end.saturating_sub(LAST_WORDS).min(votes.start);
         let (first_words, last_words) = (0..split, split..votes.end);
         let batches =
-            self.until(round, |ledger| Some(ledger.round()?.batches().map(|(id, _)| *id).collect())).await;
+            self.until(round, |study| Some(study.round()?.batches().map(|(id, _)| *id).collect())).await;
         let part = |words: Range<usize>, masks: Masks| Part {
             round,
             batches: Vec::clone(&batches),
@@ -80,7 +86,7 @@ impl Unmasker {
         let (last, (unmasking, first_pass)) =
             tokio::try_join!(adding_up, self.masks_of(round, Pass::Votes, &base))?;
         // A new leader may find that its predecessor has reviewed the votes already.
-        let needs_review = self.log.ledger().can_review_votes();
+        let needs_review = self.log.ledger().studies().get(round.study).is_some_and(Study::can_review_votes);
         let opening = match needs_review {
             true => Some(review(unmasking, &first_pass, last[votes.start - split..].to_vec(), &base).await?),
             false => None,
@@ -89,7 +95,9 @@ impl Unmasker {
         let second_pass = async {
             if let Some(decision) = opening {
                 // The ledger takes this unless a later leader has spoken, and this task is then about to be dropped.
-                self.log.insist(Command::Decide { term, round, decision }).await;
+                self.log
+                    .insist(Command::Decide { term, study: round.study, round: round.number, decision })
+                    .await;
             }
             self.masks_of(round, Pass::Updates, &base).await
         };
@@ -108,22 +116,21 @@ impl Unmasker {
     /// Waits for the shares of a pass, and rebuilds its masks.
     async fn masks_of(
         &self,
-        round: u64,
+        round: RoundId,
         pass: Pass,
         base: &Arc<Base>,
     ) -> Result<(Unmasking, Masks), Decision> {
-        let (unmasking, base) =
-            (self.until(round, |ledger| ledger.unmasking_after(pass)).await, base.clone());
+        let (unmasking, base) = (self.until(round, |study| study.unmasking_after(pass)).await, base.clone());
         blocking(move || unmasking.masks(pass, &base.encoding).map(|masks| (unmasking, masks))).await
     }
 
-    /// Waits until `look` finds something in the ledger while this round is under way.
-    async fn until<T>(&self, round: u64, look: impl Fn(&Ledger) -> Option<T>) -> T {
+    /// Waits until `look` finds something in the study while this round is under way.
+    async fn until<T>(&self, round: RoundId, look: impl Fn(&Study) -> Option<T>) -> T {
         let mut changes = self.log.machine.changes();
         loop {
             let found = {
                 let ledger = self.log.ledger();
-                under_way(&ledger, round).and_then(|_| look(&ledger))
+                ledger.open_round(round).and(ledger.studies().get(round.study)).and_then(&look)
             };
             if let Some(found) = found {
                 return found;
@@ -149,8 +156,4 @@ async fn review(
         opening @ Decision::Open(_) => Ok(opening),
         ending => Err(ending),
     }
-}
-
-fn under_way(ledger: &Ledger, round: u64) -> Option<&Round> {
-    ledger.round().filter(|open| open.number() == round)
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use tracing::{info, warn};
-use wardround_identity::Time;
+use wardround_identity::{Name, Time};
 use wardround_protocol::{Event, Line};
 
 use super::metrics::{Tallies, name_of};
@@ -54,7 +54,8 @@ async fn starting_point(log: &Log, lifecycle: &Lifecycle) -> (u64, Time) {
     }
 }
 
-fn tell(Line { seq, at, event }: Line, began: &mut Time, tallies: &Tallies) {
+fn tell(Line { seq, at, study, event }: Line, began: &mut Time, tallies: &Tallies) {
+    let study = study.as_ref().map(Name::as_str);
     let seconds = at.since(*began).as_secs_f64();
     match event {
         Event::Invited { .. } => *began = at,
@@ -63,23 +64,28 @@ fn tell(Line { seq, at, event }: Line, began: &mut Time, tallies: &Tallies) {
         Event::Withdrew { cause, .. } => tallies.withdrawals.add(&cause, 1),
         Event::Saved { round, version, hash, sites, .. } => {
             tallies.note_saved(seconds, sites.len());
-            info!(seq, round, version, sites = sites.len(), seconds, %hash, "saved a version");
+            info!(seq, study, round, version, sites = sites.len(), seconds, %hash, "saved a version");
         }
         Event::Aborted { round, reason } => {
             tallies.aborts.add(&reason, 1);
-            warn!(seq, round, reason = name_of(&reason), seconds, "aborted a round");
+            warn!(seq, study, round, reason = name_of(&reason), seconds, "aborted a round");
         }
         Event::InquestOpened { round, cause } => {
             tallies.inquests.add(&cause, 1);
-            info!(seq, round, cause = name_of(&cause), "opened an inquest");
+            info!(seq, study, round, cause = name_of(&cause), "opened an inquest");
         }
         Event::Convicted { site, conviction } => {
-            warn!(seq, round = conviction.round, %site, "convicted a site")
+            warn!(seq, study, round = conviction.round, %site, "convicted a site")
         }
         Event::RetryDeadlinePassed { sites } => {
-            warn!(seq, ?sites, "the retry rule no longer protects these sites, since its deadline has passed")
+            warn!(
+                seq,
+                study,
+                ?sites,
+                "the retry rule no longer protects these sites, since its deadline has passed"
+            )
         }
-        Event::StudyFinished { version } => info!(seq, version, "finished the study"),
+        Event::StudyFinished { version } => info!(seq, study, version, "finished the study"),
         Event::StudyStarted { .. } | Event::Resumed { .. } | Event::RetryAllowed { .. } => {
             tallies.restart_wait()
         }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wardround_disk::Disk;
-use wardround_identity::{Kit, Time};
+use wardround_identity::{Digest, Kit, Time};
 use wardround_ledger::{Round, Study};
 use wardround_protocol::{Health, PeerHealth, Status};
 
@@ -25,21 +25,26 @@ pub struct Monitor {
 }
 
 impl Monitor {
-    pub fn status(&self) -> Status {
+    /// `study` is the digest of the study to tell of.
+    pub fn status(&self, study: Option<Digest>) -> Status {
         let (replica, online) = (self.log.replica.status().borrow().clone(), self.presence.online());
         let ledger = self.log.ledger();
-        let (study, round, cursor) = (ledger.study(), ledger.round(), ledger.cursor());
+        let study = study.and_then(|digest| ledger.studies().get(digest));
+        let (round, cursor) = (study.and_then(Study::round), study.map(Study::cursor).unwrap_or_default());
         let sites = || ledger.roster().in_good_standing(Time::now()).map(|(_, site)| site.number as usize);
-        let retry_wait = ledger.retry_wait(Time::now(), |site| online.get(site as usize) == Some(&true));
+        let retry_wait = study.and_then(|study| {
+            study.retry_wait(ledger.roster(), Time::now(), |site| online.get(site as usize) == Some(&true))
+        });
         let mut standings = BTreeMap::new();
-        for (_, _, standing) in ledger.standings(Time::now()) {
+        for (_, _, standing) in ledger.standings(study, Time::now()) {
             *standings.entry(standing).or_default() += 1;
         }
         Status {
-            study: study.map(|study| study.charter.body.name.clone()),
-            charter: study.map(|study| study.charter.body.digest()),
+            study: study.map(|study| study.name().clone()),
+            studies: ledger.studies().iter().map(|study| study.name().clone()).collect(),
+            charter: study.map(|study| study.digest),
             version: study.map_or(0, |study| study.newest().number),
-            rounds: study.map_or(0, Study::last_version),
+            rounds: study.map_or(0, |study| study.settings.rounds),
             round: cursor.round,
             stage: cursor.stage,
             invited: round.map_or(0, Round::invited) as u32,
@@ -92,7 +97,7 @@ impl Monitor {
     fn bytes_to_come(&self) -> u64 {
         let keeps_all = self.log.keeps_versions();
         self.log.ledger().study().filter(|study| keeps_all && !study.finished).map_or(0, |study| {
-            study.last_version().saturating_sub(study.newest().number).saturating_mul(study.newest().bytes)
+            study.settings.rounds.saturating_sub(study.newest().number).saturating_mul(study.newest().bytes)
         })
     }
 }

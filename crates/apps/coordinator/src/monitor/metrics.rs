@@ -35,7 +35,8 @@ pub struct ByReason(Family<[(&'static str, String); 1], Counter>);
 
 pub fn encode(monitor: &Monitor, tallies: &Tallies) -> String {
     let mut registry = Registry::with_prefix("wardround");
-    let status = monitor.status();
+    let study = monitor.log.ledger().study().map(|study| study.digest);
+    let status = monitor.status(study);
     let mut gauges = of_node(monitor, &monitor.health());
     // Until then its ledger is from the past, and would set off alerts about the study.
     if monitor.lifecycle.is_caught_up() {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, RoundTrip};
 use wardround_ledger::Life;
-use wardround_protocol::NodeStatus;
+use wardround_protocol::{NodeStatus, RoundId};
 use wardround_secagg::Masks;
 
 pub mod route {
@@ -40,6 +40,7 @@ pub struct WantedWords {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct FileLabel {
     pub hash: Digest,
+    pub study: Digest,
     /// The round that made it, or the first that could train on it.
     pub round: u64,
 }
@@ -47,6 +48,7 @@ pub struct FileLabel {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct BatchLabel {
     pub id: Digest,
+    pub study: Digest,
     pub round: u64,
     pub parent: Option<Digest>,
     pub maker_nonce: u64,
@@ -79,7 +81,7 @@ pub struct Relay {
 /// A range of a sealed round's sum, for one node to add up and unmask.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Part {
-    pub round: u64,
+    pub round: RoundId,
     pub batches: Vec<Digest>,
     pub masks: Masks,
     pub words: Range<usize>,

@@ -3,6 +3,7 @@
 //! Models are only added to the folder, the audit log only grows, and the ledger is replaced last. So a backup that is
 //! cut short leaves the one before it whole.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
 use std::path::Path;
@@ -12,8 +13,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use wardround_audit::Store;
 use wardround_disk::Disk;
-use wardround_identity::{Digest, Kit, codec};
-use wardround_ledger::Backup;
+use wardround_identity::{Digest, Kit, Name, codec};
+use wardround_ledger::{Backup, Study};
 use wardround_merkle::Frontier;
 use wardround_protocol::Version;
 
@@ -28,7 +29,7 @@ pub const MODELS: &str = "models";
 #[derive(Serialize, Deserialize)]
 pub struct Snapshot {
     pub(crate) backup: Backup,
-    pub(crate) optimizer_state: Option<Bytes>,
+    pub(crate) optimizer_states: Vec<Bytes>,
 }
 
 impl Snapshot {
@@ -55,20 +56,26 @@ impl Snapshot {
         self.backup.audit_frontier().size()
     }
 
-    /// Those that the replicas keep. The rest are in the archive.
-    pub fn versions(&self) -> Vec<Version> {
-        let Some(study) = self.backup.study() else { return Vec::new() };
-        study.versions.iter().copied().filter(|version| version.number >= study.archived_before).collect()
+    /// By study, the versions that the replicas keep, oldest first. The rest are in the archive.
+    pub fn versions(&self) -> BTreeMap<Name, Vec<Version>> {
+        let kept =
+            |study: &Study| study.versions.iter().skip(study.archived_before as usize).copied().collect();
+        self.backup.studies().iter().map(|study| (study.name().clone(), kept(study))).collect()
+    }
+
+    /// The number of each study's newest version.
+    pub fn newest(&self) -> BTreeMap<Name, u64> {
+        self.backup.studies().iter().map(|study| (study.name().clone(), study.newest().number)).collect()
     }
 }
 
-/// Checks the backup in `folder`, and makes of it the data of the node whose kit this is. Returns its newest version.
-pub async fn restore(folder: &Path, kit: &Kit, disk: Disk) -> Result<Option<Version>> {
+/// Checks the backup in `folder`, and makes of it the data of the node whose kit this is. Returns each study's newest version.
+pub async fn restore(folder: &Path, kit: &Kit, disk: Disk) -> Result<BTreeMap<Name, u64>> {
     ensure!(disk.list()?.is_empty(), "{} is not empty; restore into a new folder", disk.path().display());
     let path = folder.join(LEDGER);
     let read = fs::read(&path).map_err(Into::into).and_then(|bytes| Snapshot::from_bytes(&bytes));
     let snapshot = read.with_context(|| format!("cannot use {}", path.display()))?;
-    let is_ours = snapshot.backup.study().is_none_or(|study| study.charter.verify(&kit.root).is_ok());
+    let is_ours = snapshot.backup.studies().iter().all(|study| study.charter.verify(&kit.root).is_ok());
     ensure!(is_ours, "the backup is another alliance's; use a kit from the same root");
     let removed = snapshot.backup.removed_nodes();
     if let Some(node) = kit.nodes.iter().find(|node| removed.contains(&node.id)) {
@@ -84,18 +91,19 @@ pub async fn restore(folder: &Path, kit: &Kit, disk: Disk) -> Result<Option<Vers
     copy_models(&snapshot, &folder.join(MODELS), &disk.sub("models")?)?;
     let audit = Store::open(disk.sub("audit")?)?;
     copy_audit(snapshot.backup.audit_frontier(), &folder.join(AUDIT), &audit)?;
+    let newest = snapshot.newest();
     let (ledger, lines) = snapshot.backup.restore(&authority);
     audit.append(&lines)?;
     audit.sync()?;
     wardround_replica::seed(&raft, disk.sub("log")?, codec::encode(&ledger), audit.len()).await?;
-    Ok(ledger.study().map(|study| study.newest()))
+    Ok(newest)
 }
 
 fn copy_models(snapshot: &Snapshot, from: &Path, to: &Disk) -> Result<()> {
-    if let Some(state) = &snapshot.optimizer_state {
+    for state in &snapshot.optimizer_states {
         to.write_atomically(&Digest::of(state).to_string(), state)?;
     }
-    for Version { number, hash, .. } in snapshot.versions() {
+    for Version { number, hash, .. } in snapshot.versions().into_values().flatten() {
         let path = from.join(hash.to_string());
         let model = fs::read(&path).and_then(|bytes| files::checked(hash, bytes));
         let model =

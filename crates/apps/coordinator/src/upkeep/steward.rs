@@ -103,7 +103,7 @@ impl Steward {
     }
 
     fn saved_files(&self) -> BTreeSet<Digest> {
-        self.log.ledger().study().into_iter().flat_map(|study| study.files()).collect()
+        self.log.ledger().studies().files().collect()
     }
 
     /// The files of this node, and of those among `nodes` that answer.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wardround_ledger::Ledger;
+use wardround_ledger::{Cursors, Ledger};
 use wardround_protocol::Stage;
 
 use crate::files::Files;
@@ -11,16 +11,18 @@ use crate::log::Log;
 
 /// Erases a round's uploads when they can no longer count, and its shares when it ends.
 pub async fn run(log: Arc<Log>, intake: Arc<Intake>, files: Files) {
-    let mut cursors = log.machine.cursor();
-    let mut round = 0;
+    let mut cursors = log.machine.cursors();
+    let mut before = Cursors::default();
     while cursors.changed().await.is_ok() {
-        let cursor = *cursors.borrow_and_update();
-        intake.staging.close_before(cursor);
+        let now = cursors.borrow_and_update().clone();
+        now.iter().for_each(|(study, cursor)| intake.staging.close_before(study, cursor));
         forget_earlier_versions(&log.ledger(), &files);
-        if cursor.stage == Stage::Ended || cursor.round != round {
+        // A whole round may have passed between two looks, so any other round or an end calls for compaction.
+        let rounds = |cursors: &Cursors| Vec::from_iter(cursors.open_rounds().map(|(round, _)| round));
+        if now.open_rounds().next().is_none() || rounds(&now) != rounds(&before) {
             log.replica.compact();
         }
-        round = cursor.round;
+        before = now;
     }
 }
 

@@ -43,6 +43,8 @@ pub(super) struct Driver<T, L> {
     tasks: JoinSet<TaskResult>,
     round: RoundTasks,
     study_over: CancellationToken,
+    /// Whether the log has said that the coordinator has started other studies, and not this one.
+    has_told_of_other_studies: bool,
     hold: Duration,
 }
 
@@ -85,6 +87,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             tasks: JoinSet::new(),
             round: RoundTasks::default(),
             study_over: CancellationToken::new(),
+            has_told_of_other_studies: false,
             hold: pace::FIRST_HOLD,
         }
     }
@@ -109,6 +112,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         while let Some(input) = next_input(&mut self.tasks).await? {
             let was_news = matches!(input, Input::News(_));
             if let Input::News(news) = &input {
+                self.check_other_studies(news)?;
                 self.check_approval(news).await?;
             }
             if let Input::Trained { layout, .. } = &input {
@@ -132,6 +136,22 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             }
         }
         unreachable!("a poll is always under way")
+    }
+
+    /// An agent waits for a study that has not been started. But a name is used only once, so if another charter has
+    /// this study's name, the approved one will never start.
+    fn check_other_studies(&mut self, news: &News) -> Result<(), Stopped> {
+        let approved = self.approval.study.clone();
+        let takes_its_name =
+            |(name, charter): &&(_, _)| *name == approved && *charter != self.approval.charter;
+        if let Some((study, charter)) = news.other_studies.iter().find(takes_its_name).cloned() {
+            return Err(Stopped::NotApproved { study, charter, approved });
+        }
+        if !news.other_studies.is_empty() && !mem::replace(&mut self.has_told_of_other_studies, true) {
+            let started: Vec<_> = news.other_studies.iter().map(|(name, _)| name.as_str()).collect();
+            warn!("the coordinator has started {}, but not {approved}; waiting for it", started.join(", "));
+        }
+        Ok(())
     }
 
     /// Reads the kit again at each invitation, so that a hospital can withdraw its approval while the agent runs.

@@ -47,7 +47,8 @@ impl<T: Trainer> Agent<T> {
     /// It works only for the charter in `approval`. `disk` is the site's state folder, which it must find again after a
     /// reboot.
     pub fn new(kit: Kit, approval: Approval, disk: Disk, trainer: T) -> Self {
-        Self { links: Node::distinct(&kit), kit, approval, disk, trainer, longest_hold: pace::LONGEST_HOLD }
+        let links = Node::distinct(&kit).into_iter().map(|node| node.about(approval.study.clone())).collect();
+        Self { links, kit, approval, disk, trainer, longest_hold: pace::LONGEST_HOLD }
     }
 }
 
@@ -72,7 +73,7 @@ impl<T: Trainer, L: Link> Agent<T, L> {
         let me = Identity { name: kit.name(), key: kit.key.clone(), root: kit.root };
         let nodes = Nodes::new(kit, links, longest_hold)?;
         let evidence = Evidence::open(disk.clone())?;
-        let (store, memory) = Store::open(&disk, &me)?;
+        let (store, memory) = Store::open(&disk, &me, approval.charter)?;
         let (receipts, witness) = Receipts::open(disk, me.root)?;
 
         // A site that polls counts as online, and would be invited to rounds that it cannot train for.

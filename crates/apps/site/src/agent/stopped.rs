@@ -13,7 +13,7 @@ pub enum Stopped {
     #[error("the kit lists no nodes; add the coordinator's addresses to its cluster.toml")]
     NoNodes,
     #[error(
-        "the coordinator invited this site to the study {study} with the charter {charter}, but this agent works only \
+        "the coordinator has the study {study} with the charter {charter}, but this agent works only \
          for {approved} with the charter that the hospital approved. To take part, get that charter from the alliance, \
          run `wardround approve CHARTER`, and start the agent with `--study {study}`. If the alliance announced no such \
          study, tell it"
@@ -30,7 +30,7 @@ pub enum Stopped {
     ShutOut(Refusal),
     #[error("the site cannot keep its state, and may not go on without: {0}")]
     Disk(#[from] io::Error),
-    #[error("{0} belongs to another site or alliance; give each kit a state folder of its own")]
+    #[error("{0} belongs to another site, study or alliance; give each agent a state folder of its own")]
     ForeignState(PathBuf),
     #[error("{0} is damaged; remove it, and the site will sit out the round under way")]
     DamagedState(PathBuf),

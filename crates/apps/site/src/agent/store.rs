@@ -22,11 +22,13 @@ pub(super) struct Store {
     owner: Owner,
 }
 
-/// Rounds are numbered by each alliance for itself, so another's memory would make the site refuse them.
+/// Whose memory it is. Each study numbers its rounds for itself, so another's memory would make the site refuse them.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Owner {
     root: PublicKey,
     site: Name,
+    /// The digest of the charter.
+    study: Digest,
 }
 
 pub(super) const FILE: &str = "memory";
@@ -44,8 +46,8 @@ pub fn memory_on(disk: &Disk) -> Option<Memory> {
 }
 
 impl Store {
-    pub fn open(disk: &Disk, me: &Identity) -> Result<(Self, Memory), Stopped> {
-        let owner = Owner { root: me.root, site: me.name.clone() };
+    pub fn open(disk: &Disk, me: &Identity, study: Digest) -> Result<(Self, Memory), Stopped> {
+        let owner = Owner { root: me.root, site: me.name.clone(), study };
         let bytes = match disk.read(FILE) {
             Err(error) if error.kind() == ErrorKind::NotFound => {
                 let empty = encode(&owner, &Memory::default()).repeat(2);

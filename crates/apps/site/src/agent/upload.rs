@@ -121,7 +121,7 @@ impl<L: Link> Uploader<L> {
             return Ok(Some(Ending::BytesLost));
         };
         route.activity().reached(offset);
-        let query = UploadQuery { round: upload.body.round, offset };
+        let query = UploadQuery { study: upload.body.study, round: upload.body.round, offset };
         Ok(match route.attempt(|link, activity| link.upload(query, self.pieces(rest, activity))).await? {
             Outcome::Answered(receipt) => Some(Ending::Accepted(receipt.into())),
             Outcome::Refused(reason) => Some(Ending::Refused(reason)),

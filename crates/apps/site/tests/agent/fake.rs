@@ -88,12 +88,12 @@ impl Cluster {
 
     fn accept(
         &self,
-        Signed { body: Upload { round, site, context, hash }, signature }: Signed<Upload>,
+        Signed { body: Upload { round, site, context, hash, .. }, signature }: Signed<Upload>,
     ) -> Receipt {
         let mut state = self.state();
         let seq = state.audit.len() as u64;
         let event = Event::Accepted { round, site, weight: 10, context, hash, signature };
-        let line = Line { seq, at: Time(0), event }.to_json();
+        let line = Line { seq, at: Time(0), study: "sepsis".parse().ok(), event }.to_json();
         state.audit.push(line.clone());
         let tree = Tree::new(&state.audit);
         let checkpoint = self.key.key.sign(Checkpoint { size: tree.size(), root: tree.root() });
@@ -166,6 +166,7 @@ impl Link for FakeNode {
             behind: false,
             docket: Some(Default::default()),
             lineup_revision: 0,
+            other_studies: Vec::new(),
         })
     }
 

@@ -7,14 +7,14 @@ use serde_json::json;
 use wardround_program::files;
 use wardround_program::output::{self, Output};
 
-use crate::session::Session;
+use crate::session::StudySession;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Download a saved version as a safetensors file, checked against its logged hash
     Get {
         #[command(flatten)]
-        session: Session,
+        session: StudySession,
         /// Version 0 is the first model [default: the newest]
         #[arg(long, value_name = "N")]
         version: Option<u64>,
@@ -24,17 +24,25 @@ pub enum Command {
 }
 
 pub async fn run(Command::Get { session, version, out }: Command, output: Output) -> Result<()> {
-    let client = session.client()?;
+    let (study, client) = session.open().await?;
     let version = client.version(version).await?;
-    session.remember(&client);
+    session.session.remember(&client);
     let bar = output::progress(format!("version {}", version.number), Some(version.bytes));
     files::write(&out, &client.model_with_progress(version, |bytes| bar.set_position(bytes)).await?)?;
     drop(bar);
     if output.json {
-        println!("{}", json!({ "version": version.number, "hash": version.hash, "file": out }));
+        println!(
+            "{}",
+            json!({ "study": study, "version": version.number, "hash": version.hash, "file": out })
+        );
     } else {
         // The model itself may have gone to /dev/stdout.
-        eprintln!("Wrote version {} to {} (BLAKE3 {}).", version.number, out.display(), version.hash);
+        eprintln!(
+            "Wrote version {} of {study} to {} (BLAKE3 {}).",
+            version.number,
+            out.display(),
+            version.hash
+        );
     }
     Ok(())
 }

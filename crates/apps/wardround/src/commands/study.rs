@@ -7,11 +7,13 @@ use serde_json::json;
 use wardround_identity::{Name, Root, Signed, Time};
 use wardround_program::files;
 use wardround_program::output::{self, Output};
-use wardround_protocol::{Charter, Definition, NewStudy, Operation, Restoration, RetryWaiver, StudyFile};
+use wardround_protocol::{
+    Charter, Definition, NewStudy, Operation, Restoration, RetryWaiver, Steering, StudyFile,
+};
 
 use crate::commands::approve;
 use crate::commands::weight_cap::TypicalSite;
-use crate::session::Session;
+use crate::session::{Session, StudySession};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -28,7 +30,7 @@ pub enum Command {
         #[command(flatten)]
         typical_site: TypicalSite,
     },
-    /// Start a signed study, or the next once one has finished
+    /// Start a signed study, or the next once one has finished; each needs a name of its own
     Start {
         study: PathBuf,
         /// Made by `wardround study sign`
@@ -43,18 +45,18 @@ pub enum Command {
         #[arg(long, default_value_t = 0, hide_default_value = true, value_name = "N")]
         at_version: u64,
         #[command(flatten)]
-        session: Session,
+        session: StudySession,
     },
     /// End a pause
-    Resume(Session),
+    Resume(StudySession),
     /// End the study now; its versions stay, and another study can follow with the same sites
-    Stop(Session),
+    Stop(StudySession),
     /// Change the settings of later rounds to those in a study file
     ///
     /// You may change invite, inclusion, compact_steps, spot_check_rate, graph and `[target]`. Within the charter's limits
     /// you may change rounds, quorum, and the numbers that it names under `[amendable]`. Any other
     /// change to `[settings]` or `[optimizer]` is refused, and so is one to max_samples, max_abs_update or clip_norm. The
-    /// rest of the file is not read.
+    /// name says which study to amend, and the rest of the file is not read.
     ///
     /// A study that has finished goes on if the file leaves it rounds to do; sites must then start their agents again.
     Amend {
@@ -73,13 +75,13 @@ pub enum Command {
         /// Made by `wardround study sign-restore`
         restoration: PathBuf,
         #[command(flatten)]
-        session: Session,
+        session: StudySession,
     },
     /// Abort a round; the next starts by itself
     AbortRound {
         round: u64,
         #[command(flatten)]
-        session: Session,
+        session: StudySession,
     },
     /// On the offline machine: sign a waiver of the retry rule, for `study allow-retry`
     ///
@@ -93,10 +95,10 @@ pub enum Command {
         /// Made by `wardround study sign-waiver`
         waiver: PathBuf,
         #[command(flatten)]
-        session: Session,
+        session: StudySession,
     },
     /// Have the sites of the next saved round prove that they kept to their bounds
-    SpotCheck(Session),
+    SpotCheck(StudySession),
 }
 
 #[derive(clap::Args)]
@@ -140,32 +142,32 @@ pub struct WaiverArgs {
 }
 
 pub async fn run(command: Command, output: Output) -> Result<()> {
-    let (session, operation, done) = match command {
+    let (session, act, done) = match command {
         Command::Sign { study, root, out, typical_site } => {
             return sign(&study, &root, &out, typical_site, output);
         }
         Command::Start { study, charter, session } => return start(&study, &charter, &session, output).await,
         Command::Pause { at_version, session } => {
-            (session, Operation::Pause { at_version }, "The pause is set.")
+            (session, Steering::Pause { at_version }, "The pause is set.")
         }
-        Command::Resume(session) => (session, Operation::Resume, "The study goes on."),
-        Command::Stop(session) => (session, Operation::Stop, "The study has ended."),
+        Command::Resume(session) => (session, Steering::Resume, "The study goes on."),
+        Command::Stop(session) => (session, Steering::Stop, "The study has ended."),
         Command::Amend { study, session } => return amend(&study, &session, output).await,
         Command::SignRestore(args) => return sign_restore(args, output),
         Command::Restore { restoration, session } => return restore(&restoration, &session, output).await,
         Command::AbortRound { round, session } => {
-            (session, Operation::AbortRound { round }, "That round is over.")
+            (session, Steering::AbortRound { round }, "That round is over.")
         }
         Command::SpotCheck(session) => {
-            (session, Operation::SpotCheck, "The next saved round will be checked.")
+            (session, Steering::SpotCheck, "The next saved round will be checked.")
         }
         Command::SignWaiver(args) => return sign_waiver(args, output),
         Command::AllowRetry { waiver, session } => {
             let waiver = files::read_json(&waiver, "a waiver from `wardround study sign-waiver`")?;
-            (session, Operation::AllowRetry(waiver), "The waiver is in force, and in the audit log.")
+            (session, Steering::AllowRetry(waiver), "The waiver is in force, and in the audit log.")
         }
     };
-    session.operate(operation).await?;
+    session.steer(act).await?;
     output.print(json!({ "done": true }), done)
 }
 
@@ -244,21 +246,22 @@ async fn amend(study: &Path, session: &Session, output: Output) -> Result<()> {
     let file = StudyFile::load(study)?;
     let (settings, limits) = (file.operator_settings()?, file.limits()?);
     // An amendment does not carry the limits, so a change to them would be ignored without a word.
-    let signed = session.client()?.status().await?;
+    let client = session.client()?.about(&file.name);
+    let signed = client.status().await?;
     ensure!(
-        signed.limits.is_none() || (signed.limits, signed.max_samples) == (Some(limits), file.max_samples),
+        (signed.limits, signed.max_samples) == (Some(limits), file.max_samples),
         "max_samples, max_abs_update or clip_norm in {} is not as the root signed it; undo the change, or sign a new study",
         study.display()
     );
-    session.operate(Operation::Amend(settings)).await?;
+    client.operate(&Operation::Steer { study: file.name.clone(), act: Steering::Amend(settings) }).await?;
     output.print(json!({ "done": true }), "The next round has the new settings.")
 }
 
-async fn restore(path: &Path, session: &Session, output: Output) -> Result<()> {
+async fn restore(path: &Path, session: &StudySession, output: Output) -> Result<()> {
     let restoration: Signed<Restoration> =
         files::read_json(path, "the root's permission from `wardround study sign-restore`")?;
     let Restoration { from_version, version, .. } = restoration.body;
-    session.operate(Operation::Restore(restoration)).await?;
+    session.steer(Steering::Restore(restoration)).await?;
     let text =
         format!("Version {version} is the model of version {from_version}, and the study goes on from it.");
     output.print(json!({ "version": version, "from_version": from_version }), text)

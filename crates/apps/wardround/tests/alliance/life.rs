@@ -58,9 +58,9 @@ async fn check_the_model(cluster: &Cluster) {
     }
 
     // The next command with this kit takes nothing older: here, from a cluster that seems to have gone backwards.
-    let seen: u64 = cluster.office.read("reader/seen-version").trim().parse().unwrap();
+    let seen: u64 = cluster.office.read("reader/seen-version-sepsis").trim().parse().unwrap();
     assert_eq!(seen, 4);
-    cluster.office.write("reader/seen-version", "5");
+    cluster.office.write("reader/seen-version-sepsis", "5");
     let stale = cluster.office.attempt("model get --kit reader --out stale --patience 1s").await;
     assert!(stale.is_err() && !cluster.office.path("stale").exists());
 }

@@ -21,6 +21,6 @@ pub fn agent(cluster: &Cluster, name: &str) -> Agent<Steady> {
     let charter: Signed<Charter> = serde_json::from_str(&cluster.office.read("charter.json")).unwrap();
     let approvals = Approvals::in_kit(cluster.office.path(name));
     approvals.add(&charter.body.name, charter.body.digest()).unwrap();
-    let approval = approvals.choose(None).unwrap();
+    let approval = approvals.choose(Some(&charter.body.name)).unwrap();
     Agent::new(cluster.office.kit(name), approval, disk, Steady { samples: 100, step: STEP })
 }

@@ -11,10 +11,10 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use wardround_client::{Error, Node};
-use wardround_identity::{Digest, Kit, Name, Role, Root, Terms};
+use wardround_identity::{Digest, Kit, Name, Role, Root, Signed, SigningKey, Terms};
 use wardround_local::LocalAlliance;
 use wardround_net::reqwest::Body;
-use wardround_protocol::{Cursor, Keys, ModelQuery, Poll, Refusal, SiteMessage, Upload, route};
+use wardround_protocol::{Charter, Cursor, Keys, ModelQuery, Poll, Refusal, SiteMessage, Upload, route};
 use wardround_secagg::Secrets;
 
 /// How often each caller was given each verdict. Strangers have no name.
@@ -40,6 +40,7 @@ enum Attack {
 
 #[derive(Clone)]
 struct Caller {
+    study: Digest,
     kit: Kit,
     name: Option<Name>,
     node: Node,
@@ -70,8 +71,11 @@ impl Flood {
         let foreign = Root::generate(alliance.root.nodes.clone());
         let mut stranger = foreign.kit(members[0].name(), Role::Site, &Terms::default());
         stranger.root = alliance.root.public();
-        flood.add(&stranger, None);
-        members.iter().for_each(|kit| flood.add(kit, Some(kit.name())));
+        let charter: Signed<Charter> =
+            serde_json::from_slice(&std::fs::read(alliance.charter_file()).unwrap()).unwrap();
+        let study = charter.body.digest();
+        flood.add(study, &stranger, None);
+        members.iter().for_each(|kit| flood.add(study, kit, Some(kit.name())));
         for address in alliance.replicas.iter().flat_map(|replica| [replica.listen; SILENT_SOCKETS]) {
             flood.callers.spawn(async move {
                 while let Ok(mut socket) = TcpStream::connect(address).await {
@@ -93,10 +97,15 @@ impl Flood {
         self.told.send_replace(Told::new())
     }
 
-    fn add(&mut self, kit: &Kit, name: Option<Name>) {
+    fn add(&mut self, study: Digest, kit: &Kit, name: Option<Name>) {
         for node in Node::all(kit) {
-            let caller =
-                Caller { kit: kit.clone(), name: name.clone(), node, http: wardround_net::client(kit, None) };
+            let caller = Caller {
+                study,
+                kit: kit.clone(),
+                name: name.clone(),
+                node,
+                http: wardround_net::client(kit, None),
+            };
             for attack in ATTACKS.repeat(CALLERS_OF_EACH) {
                 self.callers.spawn(caller.clone().repeat(attack, self.told.clone()));
             }
@@ -123,7 +132,13 @@ impl Caller {
             BytePerSecond => self.post(Body::wrap_stream(pieces(1).then(slowly))).await,
             Noise => self.post(vec![255; 100].into()).await,
             EveryRound => {
-                let upload = Upload { round: 100 + turn, site: self.kit.name(), context: hash, hash };
+                let upload = Upload {
+                    study: self.study,
+                    round: 100 + turn,
+                    site: self.kit.name(),
+                    context: hash,
+                    hash,
+                };
                 node.offer(&self.kit.key.sign(upload)).await.map(drop)
             }
             ForgedKeys => node.send(&self.forged_keys().await?).await,
@@ -133,7 +148,9 @@ impl Caller {
             }
             LongPoll => {
                 let after = Cursor { round: u64::MAX, ..Cursor::default() };
-                node.poll(&Poll { after, hold_ms: u32::MAX, ..Poll::default() }).await.map(drop)
+                node.poll(&Poll { study: self.study, after, hold_ms: u32::MAX, ..Poll::default() })
+                    .await
+                    .map(drop)
             }
             UnreadDownload => {
                 let _unread = node.model(ModelQuery { version: 0, offset: 0, compact: false }).await?;
@@ -149,9 +166,10 @@ impl Caller {
             .map(drop)
     }
 
+    /// Only the log checks the signature, so each of these costs an entry.
     async fn forged_keys(&self) -> Result<SiteMessage, Error> {
         let (round, share_key) = (self.node.status().await?.round, Secrets::from_seed([0; 32]).share_key());
-        let keys = Keys { study: Digest::of(b"another"), round, site: self.kit.name(), share_key };
-        Ok(SiteMessage::Keys(self.kit.key.sign(keys)))
+        let keys = Keys { study: self.study, round, site: self.kit.name(), share_key };
+        Ok(SiteMessage::Keys(SigningKey::from_seed([1; 32]).sign(keys)))
     }
 }

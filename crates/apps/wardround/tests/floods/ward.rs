@@ -12,7 +12,7 @@ use wardround_disk::Disk;
 use wardround_fixtures::{Steady, define, zeros};
 use wardround_identity::{Approvals, Kit, Time};
 use wardround_local::{LocalAlliance, Plan};
-use wardround_protocol::{AuditQuery, Line, Operation};
+use wardround_protocol::{AuditQuery, Line, Operation, Steering};
 use wardround_site::Agent;
 
 const HONEST: usize = 4;
@@ -64,7 +64,10 @@ impl Ward {
     /// With all that was committed before the call.
     pub async fn audit(&self) -> Vec<Line> {
         let client = self.alliance.client();
-        client.operate(&Operation::Resume).await.unwrap();
+        client
+            .operate(&Operation::Steer { study: "flood".parse().unwrap(), act: Steering::Resume })
+            .await
+            .unwrap();
         let export = client.retry(STALL, |node| async {
             let (mut download, mut text) =
                 (node.audit(AuditQuery { from: 0, unsigned: false }).await?, Vec::new());

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use wardround_fixtures::{define, zeros};
 use wardround_identity::{Approvals, Time};
 use wardround_local::{LocalAlliance, Plan};
-use wardround_protocol::Operation;
+use wardround_protocol::{Operation, Steering};
 
 use crate::plants::{self, Found, PARAMETERS, RECORD, SITES};
 use crate::tap::Tap;
@@ -132,7 +132,8 @@ impl Trial {
     }
 
     async fn allow(&self, version: u64) {
-        self.alliance.client().operate(&Operation::Pause { at_version: version }).await.unwrap();
+        let (study, act) = ("planted".parse().unwrap(), Steering::Pause { at_version: version });
+        self.alliance.client().operate(&Operation::Steer { study, act }).await.unwrap();
     }
 
     /// Lets one more version be made, and returns the first site to upload for it.

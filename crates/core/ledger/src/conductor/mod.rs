@@ -89,7 +89,7 @@ impl Conductor {
                 (round.number(), lost.or_else(|| scene.conduct(round))?)
             }
         };
-        Some(Command::Decide { term: self.term, round, decision })
+        Some(Command::Decide { term: self.term, study: study.digest, round, decision })
     }
 }
 

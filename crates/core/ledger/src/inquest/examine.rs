@@ -100,7 +100,7 @@ fn judge_answer(signed: &Signed<Answer>, membership: Signed<Membership>) -> Resu
             offence: Offence::FailedProof(signed.clone().into()),
         }])
     };
-    Ok(Command::Examined { round, finding })
+    Ok(Command::Examined { study: answer.question.study, round, finding })
 }
 
 /// The two claims differ, so at least one is false.
@@ -115,5 +115,9 @@ fn judge_opening(
         let evidence = FalseEdge { by_signer: claim.body.own == own, claim, disclosure };
         Conviction { round: question.round, membership, offence: Offence::FalseEdge(evidence.into()) }
     });
-    Ok(Command::Examined { round: question.round, finding: Finding::Guilty(convictions.collect()) })
+    Ok(Command::Examined {
+        study: question.study,
+        round: question.round,
+        finding: Finding::Guilty(convictions.collect()),
+    })
 }

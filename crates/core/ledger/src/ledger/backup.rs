@@ -1,30 +1,33 @@
 //! The ledger without its secrets, and a new cluster's ledger made from that.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Rotation, Signed};
+use wardround_identity::{Digest, Rotation, Signed};
 use wardround_merkle::Frontier;
 use wardround_protocol::Event;
 
-use crate::{Applied, Authority, Ledger, NodeId, Outcome, Study};
+use crate::audit::Audit;
+use crate::{Applied, Authority, Ledger, NodeId, Outcome, Studies, Study};
 
-/// The round under way and the open inquests are left out, since they hold shares and what came of shares.
+/// The rounds under way and the open inquests are left out, since they hold shares and what came of shares.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Backup {
     ledger: Ledger,
-    open_round: Option<u64>,
+    /// By study, the number of the round that was under way.
+    open_rounds: BTreeMap<Digest, u64>,
 }
 
 impl Backup {
     pub fn of(ledger: &Ledger) -> Self {
         let mut ledger = ledger.clone();
-        let open_round = ledger.study.as_mut().and_then(Study::strip_for_backup);
-        Self { ledger, open_round }
+        let strip = |study: &mut Study| Some((study.digest, study.strip_for_backup()?));
+        let open_rounds = ledger.studies.iter_mut().filter_map(strip).collect();
+        Self { ledger, open_rounds }
     }
 
-    pub fn study(&self) -> Option<&Study> {
-        self.ledger.study()
+    pub fn studies(&self) -> &Studies {
+        self.ledger.studies()
     }
 
     pub fn rotation(&self) -> Option<&Signed<Rotation>> {
@@ -42,19 +45,34 @@ impl Backup {
 
     /// The same on any machine and at any time, so its lines repeat the time of the backup's last.
     pub fn restore(self, authority: &Authority) -> (Ledger, Vec<String>) {
-        let Self { mut ledger, open_round } = self;
+        let Self { mut ledger, open_rounds } = self;
         let at = ledger.audit.last_at;
         let Applied { lines, .. } = ledger.audited(at, |ledger, audit| {
-            let version = ledger.study().map(|study| study.newest().number);
-            audit.record(Event::ClusterRestored { version });
+            let versions = ledger.studies.iter().map(|study| (study.name().clone(), study.newest().number));
+            audit.record(Event::ClusterRestored { versions: versions.collect() });
             // The new cluster's terms start afresh.
             (ledger.nodes, ledger.term) = (ledger.nodes.of_a_new_cluster(), 0);
-            if let Some(study) = &mut ledger.study {
-                study.resume_from_backup(open_round, audit);
-            }
+            ledger.in_each_study(authority, audit, |study, shared| {
+                study.resume_from_backup(open_rounds.get(&study.digest).copied(), shared.audit);
+            });
             audit.checkpoint(authority);
             Outcome::Done
         });
         (ledger, lines)
+    }
+}
+
+impl Ledger {
+    /// Records when a restored cluster formed. One backup can be restored twice, to the same state, and this time tells
+    /// the two apart for the root's waiver.
+    pub(super) fn note_cluster_formed(&mut self, audit: &mut Audit) {
+        let mut was_restored = false;
+        for restored_at in self.studies.iter_mut().filter_map(|study| study.opened_sums.restored_at.as_mut())
+        {
+            (*restored_at, was_restored) = (audit.at, true);
+        }
+        if was_restored {
+            audit.record(Event::RestoredClusterFormed);
+        }
     }
 }

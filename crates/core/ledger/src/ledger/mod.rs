@@ -1,6 +1,7 @@
 //! The ledger: what all studies share, and the one function that changes anything.
 
 mod backup;
+mod current;
 mod operate;
 mod rotation;
 mod views;
@@ -8,23 +9,26 @@ mod views;
 use std::mem;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Rotation, Signed, Time};
+use wardround_identity::{Digest, Name, Rotation, Signed, Time};
 use wardround_merkle::Frontier;
-use wardround_protocol::{Event, Lineup};
+use wardround_protocol::{Event, Lineup, Refusal, RoundId, SiteMessage};
 
 pub use self::backup::Backup;
 use crate::audit::{Audit, Tail};
 use crate::nodes::Nodes;
 use crate::once::Once;
 use crate::study::Shared;
-use crate::{Authority, Command, Entry, Kept, Life, NodeId, Outcome, Refused, Roster, Study};
+use crate::{
+    Authority, Batch, Command, Entry, Kept, Life, NodeId, Outcome, Refused, Rejection, Roster, Studies,
+    Study, Verdict,
+};
 
 /// Its canonical encoding is the snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
     roster: Roster,
     nodes: Nodes,
-    study: Option<Study>,
+    studies: Studies,
     rotation: Option<Signed<Rotation>>,
     /// The latest term in which a leader decided anything.
     term: u64,
@@ -45,7 +49,7 @@ impl Ledger {
         self.audited(entry.at, |ledger, audit| {
             let outcome = ledger.execute(entry.command, authority, audit);
             // Usually a node's word that it has stored a batch is the last thing missing, but a change of nodes can be.
-            ledger.in_study(authority, audit, Study::seal_if_stored);
+            ledger.in_each_study(authority, audit, Study::seal_if_stored);
             outcome
         })
     }
@@ -54,8 +58,8 @@ impl Ledger {
         &self.roster
     }
 
-    pub fn study(&self) -> Option<&Study> {
-        self.study.as_ref()
+    pub fn studies(&self) -> &Studies {
+        &self.studies
     }
 
     pub fn lineup(&self) -> &Lineup {
@@ -88,15 +92,28 @@ impl Ledger {
         Applied { outcome, lines }
     }
 
-    /// Lets the study make a change. Returns `None` if there is no study.
+    /// Lets one study make a change. Returns `None` if no study has this digest.
     fn in_study<T>(
         &mut self,
+        digest: Digest,
         authority: &Authority,
         audit: &mut Audit,
         change: impl FnOnce(&mut Study, &mut Shared) -> T,
     ) -> Option<T> {
-        let mut shared = Shared { roster: &mut self.roster, nodes: &self.nodes, authority, audit };
-        Some(change(self.study.as_mut()?, &mut shared))
+        let study = self.studies.iter_mut().find(|study| study.digest == digest)?;
+        let (name, roster, nodes) = (study.name().clone(), &mut self.roster, &self.nodes);
+        Some(audit.about(Some(&name), |audit| change(study, &mut Shared { roster, nodes, authority, audit })))
+    }
+
+    fn in_each_study(
+        &mut self,
+        authority: &Authority,
+        audit: &mut Audit,
+        mut change: impl FnMut(&mut Study, &mut Shared),
+    ) {
+        for digest in Vec::from_iter(self.studies.iter().map(|study| study.digest)) {
+            self.in_study(digest, authority, audit, &mut change);
+        }
     }
 
     fn execute(&mut self, command: Command, authority: &Authority, audit: &mut Audit) -> Outcome {
@@ -116,22 +133,15 @@ impl Ledger {
                 let outcome = self.as_operator(&by, audit, act);
                 self.operations.remember(id, outcome)
             }),
-            Command::Site { id, sender, message } => self.refusals.recall(id).unwrap_or_else(|| {
-                let round = message.round();
-                let heard =
-                    self.in_study(authority, audit, |study, shared| study.hear(&sender, message, shared));
-                let heard = heard.unwrap_or(Ok(Outcome::Moot));
-                heard
-                    .unwrap_or_else(|reason| self.refusals.remember(id, audit.refuse(round, &sender, reason)))
-            }),
-            Command::Batch(batch) => self
-                .in_study(authority, audit, |study, shared| study.take_batch(batch, shared))
+            Command::Site { id, sender, message } => {
+                self.refusals.recall(id).unwrap_or_else(|| self.hear(id, &sender, message, authority, audit))
+            }
+            Command::Batch(batch) => self.take_batch(batch, authority, audit),
+            Command::Stored { study, keeper, batches } => self
+                .in_study(study, authority, audit, |study, _| study.note_stored(keeper, &batches))
                 .unwrap_or(Outcome::Moot),
-            Command::Stored { keeper, batches } => self
-                .in_study(authority, audit, |study, _| study.note_stored(keeper, &batches))
-                .unwrap_or(Outcome::Moot),
-            Command::Examined { round, finding } => self
-                .in_study(authority, audit, |study, shared| {
+            Command::Examined { study, round, finding } => self
+                .in_study(study, authority, audit, |study, shared| {
                     study.take_finding(round, finding, shared.roster, shared.audit)
                 })
                 .unwrap_or(Outcome::Moot),
@@ -139,27 +149,30 @@ impl Ledger {
                 self.refusals.recall(id).unwrap_or_else(|| self.record_refusals(id, refusals, audit))
             }
             Command::Decide { term, .. } if term < self.term => Outcome::Moot,
-            Command::Decide { term, round, decision } => {
+            Command::Decide { term, study, round, decision } => {
                 self.term = term;
-                self.in_study(authority, audit, |study, shared| study.decide(round, decision, shared))
+                self.in_study(study, authority, audit, |study, shared| study.decide(round, decision, shared))
                     .unwrap_or(Outcome::Moot)
             }
             Command::Found { replicas, aggregators } => {
                 let outcome = self.nodes.found(replicas, aggregators);
                 if outcome == Outcome::Done {
-                    self.in_study(authority, audit, |study, shared| study.note_cluster_formed(shared.audit));
+                    self.note_cluster_formed(audit);
                 }
                 outcome
             }
             Command::AdvanceChange { revision } => self.nodes.advance_change(revision, audit),
             Command::FinishMove { node, url } => self.nodes.finish_move(node, url, audit),
-            Command::Archive { by, before, location } => self.as_operator(&by, audit, |ledger, audit| {
-                ledger.steer(authority, audit, |study, shared| {
-                    study.archive(before, location, &by.name, shared.audit)
-                })?
-            }),
-            Command::Recall { version, keepers, until_round } => self
-                .in_study(authority, audit, |study, shared| {
+            Command::Archive { by, study, before, location } => {
+                self.as_operator(&by, audit, |ledger, audit| {
+                    let archive = |study: &mut Study, shared: &mut Shared| {
+                        study.archive(before, location, &by.name, shared.audit)
+                    };
+                    ledger.in_study(study, authority, audit, archive).ok_or(Rejection::NoStudy)?
+                })
+            }
+            Command::Recall { study, version, keepers, until_round } => self
+                .in_study(study, authority, audit, |study, shared| {
                     study.recall(version, &keepers, until_round, shared.nodes)
                 })
                 .unwrap_or(Outcome::NotKept),
@@ -170,16 +183,51 @@ impl Ledger {
         }
     }
 
+    fn hear(
+        &mut self,
+        id: u64,
+        sender: &Name,
+        message: SiteMessage,
+        authority: &Authority,
+        audit: &mut Audit,
+    ) -> Outcome {
+        let round = message.round_id();
+        let heard =
+            self.in_study(round.study, authority, audit, |study, shared| study.hear(sender, message, shared));
+        heard.unwrap_or(Err(Refusal::WrongContext)).unwrap_or_else(|reason| {
+            let outcome = self.refuse(sender, Some(round), reason, audit);
+            self.refusals.remember(id, outcome)
+        })
+    }
+
+    fn take_batch(&mut self, batch: Batch, authority: &Authority, audit: &mut Audit) -> Outcome {
+        let uploads = batch.uploads.len();
+        self.in_study(batch.study, authority, audit, |study, shared| study.take_batch(batch, shared))
+            .unwrap_or_else(|| Outcome::Judged(vec![Verdict::Refused(Refusal::WrongContext); uploads]))
+    }
+
     fn record_refusals(&mut self, id: u64, refusals: Vec<Refused>, audit: &mut Audit) -> Outcome {
         let first_seq = audit.next_seq();
-        for Refused { caller, round, reason, count } in refusals {
-            audit.record(Event::Refused {
-                round: round.unwrap_or(self.cursor().round),
-                site: caller,
-                reason,
-                count,
-            });
+        for refused in refusals {
+            self.record_refusal(refused, audit);
         }
         self.refusals.remember(id, Outcome::Recorded { first_seq })
+    }
+
+    fn refuse(&self, caller: &Name, round: Option<RoundId>, reason: Refusal, audit: &mut Audit) -> Outcome {
+        let seq =
+            self.record_refusal(Refused { caller: Some(caller.clone()), round, reason, count: 1 }, audit);
+        Outcome::Refused { reason, seq }
+    }
+
+    /// Returns the line's `seq`. A request that names no round is filed under the current study's latest round.
+    fn record_refusal(&self, Refused { caller, round, reason, count }: Refused, audit: &mut Audit) -> u64 {
+        let (study, round) = match round {
+            Some(round) => (self.studies.get(round.study), round.number),
+            None => (self.study(), self.cursor().round),
+        };
+        audit.about(study.map(Study::name), |audit| {
+            audit.record(Event::Refused { round, site: caller, reason, count })
+        })
     }
 }

@@ -1,13 +1,30 @@
 //! The operator's acts. Each is passed on to the roster, the nodes or a study.
 
-use wardround_identity::{Membership, Name};
-use wardround_protocol::{AbortReason, Event, Operation};
+use wardround_identity::{Membership, Name, PublicKey, Signed};
+use wardround_protocol::{Charter, Event, Operation, Settings, Steering};
 
 use crate::audit::Audit;
-use crate::study::Shared;
 use crate::{Authority, Ledger, Outcome, Rejection, Study};
 
 impl Ledger {
+    /// Whether this study may be started now, or has been already. A node asks before it stores the first model.
+    pub fn check_new_study(
+        &self,
+        charter: &Signed<Charter>,
+        settings: &Settings,
+        root: &PublicKey,
+    ) -> Result<(), Rejection> {
+        let terms = charter.verify(root).map_err(|_| Rejection::ForeignCharter)?;
+        settings.check(terms).map_err(Rejection::InvalidStudy)?;
+        match (self.studies.named(&terms.name), self.studies.running()) {
+            (Some(same), _) if (&same.charter, &same.settings) == (charter, settings) => Ok(()),
+            (_, Some(running)) => Err(Rejection::AnotherStudy(running.name().clone())),
+            // This also keeps a charter from being used twice, which would give it more rounds than the root signed.
+            (Some(_), None) => Err(Rejection::NameTaken(terms.name.clone())),
+            (None, None) => Ok(()),
+        }
+    }
+
     pub(super) fn start_study(
         &mut self,
         by: &Name,
@@ -15,28 +32,13 @@ impl Ledger {
         authority: &Authority,
         audit: &mut Audit,
     ) -> Result<(), Rejection> {
-        let limits = new.charter.verify(&authority.root).map_err(|_| Rejection::ForeignCharter)?;
-        new.settings.check(limits).map_err(Rejection::InvalidStudy)?;
-        match &self.study {
-            Some(study) if study.charter == new.charter && study.settings == new.settings => return Ok(()),
-            Some(study) if !study.finished => {
-                return Err(Rejection::AnotherStudy(study.charter.body.name.clone()));
-            }
-            // A charter is good for one study. Starting it again would give it more rounds than the root signed.
-            Some(study) if limits.signed_at <= study.charter.body.signed_at => {
-                return Err(Rejection::Finished);
-            }
-            _ => {}
+        self.check_new_study(&new.charter, &new.settings, &authority.root)?;
+        if self.studies.named(new.name()).is_none() {
+            let (charter, settings) = (new.charter.clone(), new.settings.clone());
+            let started = Event::StudyStarted { digest: new.digest, charter, settings, by: by.clone() };
+            audit.about(Some(new.name()), |audit| audit.record(started));
+            self.studies.add(new);
         }
-        audit.record(Event::StudyStarted {
-            charter: new.charter.clone(),
-            settings: new.settings.clone(),
-            by: by.clone(),
-        });
-        self.study = Some(match self.study.take() {
-            Some(earlier) => new.after(earlier),
-            None => new,
-        });
         Ok(())
     }
 
@@ -51,7 +53,7 @@ impl Ledger {
         match operation {
             Operation::Enrol(memberships) => {
                 for site in roster.enrol(memberships, &authority.root, by, audit)? {
-                    self.study.iter_mut().for_each(|study| study.attendance.note_new_membership(&site));
+                    self.studies.iter_mut().for_each(|study| study.attendance.note_new_membership(&site));
                 }
             }
             Operation::Revoke(site) => roster.revoke(site, by, audit)?,
@@ -62,36 +64,15 @@ impl Ledger {
             Operation::CancelChange(change) => nodes.cancel_change(&change, by, audit)?,
             Operation::MoveNode { node, url } => nodes.move_node(node, url, by, audit)?,
             Operation::RotateKey(rotation) => self.rotate_key(*rotation, &authority.root, by, audit)?,
-            Operation::Pause { at_version } => {
-                self.steer(authority, audit, |study, shared| study.pause(at_version, by, shared.audit))?
-            }
-            Operation::Resume => {
-                self.steer(authority, audit, |study, shared| study.resume(by, shared.audit))?
-            }
-            Operation::SpotCheck => {
-                self.steer(authority, audit, |study, shared| study.request_spot_check(by, shared.audit))?
-            }
-            Operation::AllowRetry(waiver) => {
-                self.steer(authority, audit, |study, shared| study.allow_retry(waiver, by, shared))??
-            }
-            Operation::AbortRound { round } => {
-                _ = self.in_study(authority, audit, |study, shared| {
-                    study.abort(round, AbortReason::Operator, shared)
-                })
-            }
-            Operation::Stop => self.steer(authority, audit, |study, shared| study.stop(by, shared))?,
-            Operation::Amend(settings) => {
-                self.steer(authority, audit, |study, shared| study.amend(settings, by, shared.audit))??
-            }
-            Operation::Restore(restoration) => {
-                self.steer(authority, audit, |study, shared| study.restore(restoration, by, shared))??
-            }
+            Operation::Steer { study, act } => self.steer(study, act, by, authority, audit)?,
             Operation::NoteBackup => {
                 audit.record(Event::BackedUp { by: by.clone() });
                 audit.checkpoint(authority);
             }
         }
-        self.in_study(authority, audit, |study, shared| study.settle_inquests(shared.roster, shared.audit));
+        self.in_each_study(authority, audit, |study, shared| {
+            study.settle_inquests(shared.roster, shared.audit)
+        });
         Ok(())
     }
 
@@ -104,24 +85,40 @@ impl Ledger {
     ) -> Outcome {
         match self.roster.check(operator, audit.at) {
             Ok(()) => act(self, audit).map_or_else(Outcome::Rejected, |()| Outcome::Done),
-            Err(reason) => audit.refuse(self.cursor().round, &operator.name, reason),
+            Err(reason) => self.refuse(&operator.name, None, reason, audit),
         }
     }
 
-    pub(super) fn steer<T>(
+    fn steer(
         &mut self,
+        name: Name,
+        act: Steering,
+        by: &Name,
         authority: &Authority,
         audit: &mut Audit,
-        act: impl FnOnce(&mut Study, &mut Shared) -> T,
-    ) -> Result<T, Rejection> {
-        self.in_study(authority, audit, act).ok_or(Rejection::NoStudy)
+    ) -> Result<(), Rejection> {
+        let Some(digest) = self.studies.named(&name).map(|study| study.digest) else {
+            return Err(Rejection::UnknownStudy(name));
+        };
+        // An amendment lets a finished study go on, and only one may be unfinished.
+        if let (Steering::Amend(_), Some(running)) = (&act, self.studies.running())
+            && running.digest != digest
+        {
+            return Err(Rejection::AnotherStudy(running.name().clone()));
+        }
+        self.in_study(digest, authority, audit, |study, shared| study.steer(act, by, shared))
+            .ok_or(Rejection::NoStudy)?
     }
 
     fn reinstate(&mut self, site: Name, by: &Name, audit: &mut Audit) -> Result<(), Rejection> {
         if self.roster.get(&site).is_none() {
             return Err(Rejection::UnknownSite(site));
         }
-        if self.roster.pardon(&site) | self.study.as_mut().is_some_and(|study| study.inquests.excuse(&site)) {
+        let mut has_changed = self.roster.pardon(&site);
+        for study in self.studies.iter_mut() {
+            has_changed |= study.inquests.excuse(&site);
+        }
+        if has_changed {
             audit.record(Event::Reinstated { site, by: by.clone() });
         }
         Ok(())

@@ -25,7 +25,7 @@ impl Round {
             return require(before.keys == keys, Refusal::Duplicate).map(|()| Outcome::Done);
         }
         let body = keys.verify(&sender.body.key).map_err(|_| Refusal::BadSignature)?;
-        require(body.study == self.invitation.charter.body.digest(), Refusal::WrongContext)?;
+        require(body.study == self.study, Refusal::WrongContext)?;
         require(body.share_key.is_valid(), Refusal::Malformed)?;
         self.answered.insert(site.clone(), Holder { membership: sender.clone(), keys });
         Ok(Outcome::Done)

@@ -16,7 +16,9 @@ use std::mem;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Signed, Time};
 use wardround_model::Layout;
-use wardround_protocol::{Context, Event, Holder, Invitation, Refusal, SiteMessage, Stage, WithdrawalCause};
+use wardround_protocol::{
+    Context, Event, Holder, Invitation, Refusal, RoundId, SiteMessage, Stage, WithdrawalCause,
+};
 use wardround_secagg::Pass;
 use wardround_secagg::encoding::Encoding;
 use wardround_secagg::inquest::Challenge;
@@ -32,6 +34,8 @@ use crate::{Outcome, Roster};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Round {
+    /// The digest of the study's charter.
+    study: Digest,
     pub(crate) invitation: Invitation,
     pub(crate) began: Time,
     pub(crate) invited: BTreeSet<Name>,
@@ -68,6 +72,10 @@ impl Phase {
 }
 
 impl Round {
+    pub fn id(&self) -> RoundId {
+        RoundId { study: self.study, number: self.number() }
+    }
+
     pub fn number(&self) -> u64 {
         self.invitation.round
     }
@@ -137,6 +145,7 @@ impl Round {
 
     pub(crate) fn new(invitation: Invitation, invited: BTreeSet<Name>, began: Time) -> Self {
         Self {
+            study: invitation.charter.body.digest(),
             invitation,
             began,
             invited,

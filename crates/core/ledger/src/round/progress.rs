@@ -9,6 +9,7 @@ impl Round {
     pub fn progress(&self) -> Progress {
         let (arrived, needed) = self.count();
         Progress {
+            study: self.invitation.charter.body.name.clone(),
             round: self.number(),
             base_version: self.invitation.base.number,
             began: self.began,

@@ -102,8 +102,12 @@ impl Sealed {
         let seal = Seal {
             uploads: dealt.cohort.members.iter().map(|member| accepted.get(member.site()).cloned()).collect(),
         };
-        let confirmation =
-            Confirmation { round: dealt.context.round, context: dealt.context_digest, seal: seal.digest() };
+        let confirmation = Confirmation {
+            study: dealt.context.study,
+            round: dealt.context.round,
+            context: dealt.context_digest,
+            seal: seal.digest(),
+        };
         let shares = Shares::new(dealt, &seal.counted());
         Self { intake, seal: Arc::new(seal), confirmation, shares }
     }

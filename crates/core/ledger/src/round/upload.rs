@@ -173,7 +173,7 @@ impl Intake {
         attendance: &mut Attendance,
         audit: &mut Audit,
     ) -> Verdict {
-        let Upload { round, site, context, hash } = upload.body.clone();
+        let Upload { round, site, context, hash, .. } = upload.body.clone();
         let weight = self.dealt.member(&site).map_or(0, |member| member.dealing.body.weight);
         let signature = upload.signature;
         let seq =

@@ -63,13 +63,4 @@ impl Study {
         self.opened_sums.restored_at = Some(audit.at);
         self.last_round += ROUNDS_SKIPPED;
     }
-
-    /// Records when a restored cluster formed. One backup can be restored twice, to the same state, and this time tells
-    /// the two apart for the root's waiver.
-    pub(crate) fn note_cluster_formed(&mut self, audit: &mut Audit) {
-        if let Some(restored_at) = &mut self.opened_sums.restored_at {
-            *restored_at = audit.at;
-            audit.record(Event::RestoredClusterFormed);
-        }
-    }
 }

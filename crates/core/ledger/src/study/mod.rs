@@ -32,10 +32,10 @@ use crate::{Authority, NewVersion, Roster, Round};
 pub struct Study {
     pub charter: Signed<Charter>,
     pub settings: Settings,
-    /// By number, those of earlier studies included.
+    /// The digest of the charter, by which sites and log entries name the study.
+    pub digest: Digest,
+    /// By number. Version 0 is the charter's first model.
     pub versions: Vec<Version>,
-    /// The number of the charter's first model.
-    pub first_version: u64,
     /// Earlier versions are in the archive, and the nodes need not keep them.
     pub archived_before: u64,
     /// An archived model that the nodes keep again, so that the study can go on from it.
@@ -83,6 +83,10 @@ pub(crate) struct Attempts {
 }
 
 impl Study {
+    pub fn name(&self) -> &Name {
+        &self.charter.body.name
+    }
+
     /// The round under way.
     pub fn round(&self) -> Option<&Round> {
         self.round.as_ref()
@@ -111,11 +115,6 @@ impl Study {
         version.number < self.archived_before && self.files().all(|hash| hash != version.hash)
     }
 
-    /// The version with which the study ends, unless it reaches its target sooner.
-    pub fn last_version(&self) -> u64 {
-        self.first_version.saturating_add(self.settings.rounds)
-    }
-
     pub fn paused(&self) -> bool {
         self.pause_at_version.is_some_and(|version| self.newest().number >= version)
     }
@@ -132,7 +131,7 @@ impl Study {
     pub(crate) fn new(charter: Signed<Charter>, settings: Settings, bytes: u64, _: OnMajority) -> Self {
         Self {
             versions: vec![Version { number: 0, hash: charter.body.first_model, bytes }],
-            first_version: 0,
+            digest: charter.body.digest(),
             archived_before: 0,
             recalled: None,
             amendment: None,
@@ -154,14 +153,6 @@ impl Study {
             inquests: Inquests::default(),
             attendance: Attendance::default(),
         }
-    }
-
-    /// Keeps the versions of an `earlier` study, and numbers a new one's on from them.
-    pub(crate) fn after(self, earlier: Self) -> Self {
-        let Self { mut versions, archived_before, last_round, attendance, .. } = earlier;
-        let first_version = versions.len() as u64;
-        versions.push(Version { number: first_version, ..self.newest() });
-        Self { versions, first_version, archived_before, last_round, attendance, ..self }
     }
 
     fn invitation(&self, round: u64) -> Invitation {
@@ -227,7 +218,7 @@ impl Study {
 
     /// The optimizer starts from rest, and the scales are learned anew.
     fn go_on_from(&mut self, earlier: Version) {
-        self.calibration = self.opened_sums.note_restored(earlier.number - self.first_version);
+        self.calibration = self.opened_sums.note_restored(earlier.number);
         self.versions.push(Version { number: self.newest().number + 1, ..earlier });
         self.recalled = None;
         (self.optimizer_state, self.compact_step, self.metrics) = Default::default();
@@ -239,7 +230,7 @@ impl Study {
         if let Some(settings) = self.amendment.take() {
             self.settings = settings;
         }
-        if self.newest().number >= self.last_version() {
+        if self.newest().number >= self.settings.rounds {
             self.finish(audit);
         }
     }

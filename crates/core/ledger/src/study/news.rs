@@ -23,10 +23,10 @@ impl Study {
         &self,
         roster: &Roster,
         site: &Name,
-        Poll { study: own, after, docket: heard, .. }: Poll,
+        Poll { after, docket: heard, .. }: Poll,
     ) -> Option<News> {
         let cursor = self.cursor();
-        let finished = self.finished && self.charter.body.digest() == own;
+        let finished = self.finished;
         let docket = self.inquests.docket(site, heard);
         let is_summoned =
             docket.digest != heard && (cursor.round, cursor.stage) >= (after.round, after.stage);

@@ -3,32 +3,46 @@
 use std::mem;
 
 use wardround_identity::{Name, Signed};
-use wardround_protocol::{AbortReason, Event, Restoration, Settings};
+use wardround_protocol::{AbortReason, Event, Restoration, Settings, Steering};
 
 use super::{Shared, Study};
 use crate::Rejection;
 use crate::audit::Audit;
 
 impl Study {
-    pub(crate) fn pause(&mut self, at_version: u64, by: &Name, audit: &mut Audit) {
+    pub(crate) fn steer(&mut self, act: Steering, by: &Name, shared: &mut Shared) -> Result<(), Rejection> {
+        match act {
+            Steering::Pause { at_version } => self.pause(at_version, by, shared.audit),
+            Steering::Resume => self.resume(by, shared.audit),
+            Steering::SpotCheck => self.request_spot_check(by, shared.audit),
+            Steering::AbortRound { round } => _ = self.abort(round, AbortReason::Operator, shared),
+            Steering::Stop => self.stop(by, shared),
+            Steering::AllowRetry(waiver) => self.allow_retry(waiver, by, shared)?,
+            Steering::Amend(settings) => self.amend(settings, by, shared.audit)?,
+            Steering::Restore(restoration) => self.restore(restoration, by, shared)?,
+        }
+        Ok(())
+    }
+
+    fn pause(&mut self, at_version: u64, by: &Name, audit: &mut Audit) {
         if self.pause_at_version.replace(at_version) != Some(at_version) {
             audit.record(Event::Paused { at_version, by: by.clone() });
         }
     }
 
-    pub(crate) fn resume(&mut self, by: &Name, audit: &mut Audit) {
+    fn resume(&mut self, by: &Name, audit: &mut Audit) {
         if self.pause_at_version.take().is_some() {
             audit.record(Event::Resumed { by: by.clone() });
         }
     }
 
-    pub(crate) fn request_spot_check(&mut self, by: &Name, audit: &mut Audit) {
+    fn request_spot_check(&mut self, by: &Name, audit: &mut Audit) {
         if !mem::replace(&mut self.vigil.spot_check_requested, true) {
             audit.record(Event::SpotCheckRequested { by: by.clone() });
         }
     }
 
-    pub(crate) fn stop(&mut self, by: &Name, shared: &mut Shared) {
+    fn stop(&mut self, by: &Name, shared: &mut Shared) {
         if !self.finished {
             shared.audit.record(Event::Stopped { by: by.clone() });
             self.abort(self.last_round, AbortReason::Operator, shared);
@@ -36,17 +50,12 @@ impl Study {
         }
     }
 
-    pub(crate) fn amend(
-        &mut self,
-        settings: Settings,
-        by: &Name,
-        audit: &mut Audit,
-    ) -> Result<(), Rejection> {
+    fn amend(&mut self, settings: Settings, by: &Name, audit: &mut Audit) -> Result<(), Rejection> {
         if *self.amendment.as_ref().unwrap_or(&self.settings) == settings {
             return Ok(());
         }
         // Any site can forge the evaluation that reaches a target, so that must not be the last word.
-        if self.finished && self.newest().number - self.first_version >= settings.rounds {
+        if self.finished && self.newest().number >= settings.rounds {
             return Err(Rejection::Finished);
         }
         settings.check_amendment(&self.settings, &self.charter.body).map_err(Rejection::InvalidStudy)?;
@@ -58,18 +67,17 @@ impl Study {
         Ok(())
     }
 
-    pub(crate) fn restore(
+    fn restore(
         &mut self,
         signed: Signed<Restoration>,
         by: &Name,
         shared: &mut Shared,
     ) -> Result<(), Rejection> {
-        let is_for_this_study = |body: &&Restoration| body.study == self.charter.body.digest();
+        let is_for_this_study = |body: &&Restoration| body.study == self.digest;
         let &Restoration { from_version, version, .. } = (signed.verify(&shared.authority.root).ok())
             .filter(is_for_this_study)
             .ok_or(Rejection::ForeignRestoration)?;
-        let earlier = self.version(from_version).filter(|_| from_version >= self.first_version);
-        let earlier = earlier.ok_or(Rejection::NoSuchVersion(from_version))?;
+        let earlier = self.version(from_version).ok_or(Rejection::NoSuchVersion(from_version))?;
         if from_version < version && self.version(version).is_some_and(|made| made.hash == earlier.hash) {
             return Ok(());
         }

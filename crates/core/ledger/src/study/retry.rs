@@ -19,12 +19,7 @@ const LETDOWNS_OF_A_FAILING_SITE: u32 = 2;
 
 impl Study {
     /// Why the retry rule holds the study up, if it does. `online` takes an enrolment number.
-    pub(crate) fn retry_wait(
-        &self,
-        roster: &Roster,
-        now: Time,
-        online: impl Fn(u32) -> bool,
-    ) -> Option<RetryWait> {
+    pub fn retry_wait(&self, roster: &Roster, now: Time, online: impl Fn(u32) -> bool) -> Option<RetryWait> {
         if self.finished || self.paused() {
             return None;
         }
@@ -104,7 +99,7 @@ impl Study {
     ) -> Result<(), Rejection> {
         let Shared { roster, authority, audit, .. } = shared;
         let waiver = signed.verify(&authority.root).map_err(|_| Rejection::ForeignWaiver)?;
-        if (waiver.study, waiver.version) != (self.charter.body.digest(), self.newest().number) {
+        if (waiver.study, waiver.version) != (self.digest, self.newest().number) {
             return Err(Rejection::StaleWaiver { newest: self.newest().number });
         }
         if waiver.after_backup.zip(self.opened_sums.restored_at).is_some_and(|(signed, own)| signed != own) {

@@ -18,7 +18,8 @@ impl Study {
         roster: &Roster,
         now: Time,
     ) -> Result<Admission, Refusal> {
-        let Upload { round, site, hash, .. } = &upload.body;
+        let Upload { study, round, site, hash, .. } = &upload.body;
+        require(*study == self.digest, Refusal::WrongContext)?;
         let key = &roster.authorize(site, now)?.membership.body.key;
         upload.verify(key).map_err(|_| Refusal::BadSignature)?;
         if let Some(last) = self.attendance.of(site).last_acceptance.filter(|last| last.round == *round)

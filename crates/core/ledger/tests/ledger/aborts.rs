@@ -1,7 +1,7 @@
 //! Each way in which a round can fail. All leave the version as it was.
 
 use wardround_ledger::{Decision, Outcome};
-use wardround_protocol::{AbortReason, Event, InquestCause, Operation, Stage};
+use wardround_protocol::{AbortReason, Event, InquestCause, Stage, Steering};
 
 use crate::rig::*;
 
@@ -106,9 +106,9 @@ fn held_back_leaves_nothing_to_save() {
 #[test]
 fn operator_aborts_only_the_round_that_it_names() {
     let mut rig = Rig::at(Stage::Upload);
-    rig.operate(Operation::AbortRound { round: 2 });
+    rig.steer(Steering::AbortRound { round: 2 });
     assert!(rig.ledger.round().is_some());
-    rig.operate(Operation::AbortRound { round: 1 });
+    rig.steer(Steering::AbortRound { round: 1 });
     rig.has_aborted(AbortReason::Operator);
 }
 

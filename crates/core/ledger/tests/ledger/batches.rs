@@ -68,10 +68,7 @@ fn voiding_names_its_sites_wakes_them_and_lets_them_send_again() {
     let (lost, _, heard) = (rig.accept(0..2), rig.accept([2]), rig.ledger.cursor());
     rig.order(Decision::Void(lost));
     assert_eq!(*rig.last_event(), Event::Voided { round: 1, sites: vec![name(0), name(1)] });
-    assert_eq!(
-        rig.ledger.news(&name(0), Poll { after: heard, ..Poll::default() }).unwrap().cursor.voidings,
-        1
-    );
+    assert_eq!(rig.ledger.news(&name(0), Poll { after: heard, ..rig.poll() }).unwrap().cursor.voidings, 1);
     rig.accept(0..2);
     assert_eq!(rig.accepted(), 3);
 }

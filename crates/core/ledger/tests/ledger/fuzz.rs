@@ -74,7 +74,7 @@ impl Noise {
             Self::Arbitrary(bytes) => (0..=bytes.len()).find_map(|len| codec::decode(&bytes[..len]).ok())?,
             Self::Decision(decision) => {
                 let round = ledger.cursor().round + u64::from(ledger.round().is_none());
-                Command::Decide { term: 1, round, decision: decision.clone() }
+                Command::Decide { term: 1, study: ledger.study()?.digest, round, decision: decision.clone() }
             }
             Self::OutOfOrder(index) => index.get(&STUDY.entries).command.clone(),
             Self::AtAnotherTime(at) => return Some(Entry { at: Time(*at), ..next.clone() }),
@@ -118,13 +118,14 @@ fn signed_again(mut command: Command) -> Command {
 
 fn screen(ledger: &Ledger, entry: &Entry) {
     if let Command::Site { sender, message, .. } = &entry.command {
-        _ = (ledger.screen(sender, message), ledger.screen_upload(sender, message.round()));
+        _ = (ledger.screen(sender, message), ledger.screen_upload(sender, message.round_id()));
     }
 }
 
 fn read_everything(ledger: &Ledger) {
     codec::decode::<Ledger>(&codec::encode(ledger)).expect("a snapshot restores");
-    (0..INVITED).for_each(|site| _ = ledger.news(&name(site), Poll::default()));
+    let study = ledger.study().map(|study| study.digest).unwrap_or_default();
+    (0..INVITED).for_each(|site| _ = ledger.news(&name(site), Poll { study, ..Poll::default() }));
     _ = ledger.round().map(|round| round.progress());
     if let Some(unmasking) = ledger.unmasking_after(Pass::Votes) {
         let words = unmasking.encoding(&STUDY.model).map_or(0, |encoding| encoding.words());

@@ -115,6 +115,7 @@ fn first_look(rig: &Rig) -> Option<Decision> {
 }
 
 fn fail_trainer(rig: &mut Rig, site: usize) {
-    let withdrawal = Withdrawal { round: rig.round(), cause: WithdrawalCause::TrainerFailed };
+    let withdrawal =
+        Withdrawal { study: rig.study(), round: rig.round(), cause: WithdrawalCause::TrainerFailed };
     rig.send(site, SiteMessage::Withdraw(withdrawal));
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use wardround_identity::{Digest, Name};
 use wardround_ledger::{Decision, NewVersion};
-use wardround_protocol::{AbortReason, Operation, Settings, Stage, Version};
+use wardround_protocol::{AbortReason, Operation, Settings, Stage, Steering, Version};
 
 use crate::rig::*;
 
@@ -32,7 +32,7 @@ fn among_seven_sites_the_retry_rule_may_protect_the_last_implicated_one_until_th
         let is_rejected = |sites: &[usize], _| sites.contains(&culprit);
         if !study.try_to_save(7, is_rejected) {
             assert_eq!(study.implicated(), [name(culprit)]);
-            study.rig.operate(Operation::AllowRetry(study.rig.waiver(&[culprit])));
+            study.rig.steer(Steering::AllowRetry(study.rig.waiver(&[culprit])));
             assert!(study.try_to_save(1, is_rejected));
             (waivers, study.held_back) = (waivers + 1, 0);
         }
@@ -91,7 +91,7 @@ struct Study {
 impl Study {
     fn new(online: usize, invite: usize, quorum: usize) -> Self {
         let mut rig = Rig::sized(invite, quorum);
-        rig.operate(Operation::Amend(Settings {
+        rig.steer(Steering::Amend(Settings {
             rounds: 1_000,
             ..rig.ledger.study().unwrap().settings.clone()
         }));

@@ -16,7 +16,7 @@ fn second_round(compact_step: Option<Digest>) -> Rig {
 }
 
 fn advice(rig: &Rig, site: usize, after: Cursor) -> Option<KeepUp> {
-    let news = rig.ledger.news(&name(site), Poll { after, docket: Digest::of(b""), ..Poll::default() })?;
+    let news = rig.ledger.news(&name(site), Poll { after, docket: Digest::of(b""), ..rig.poll() })?;
     news.notices.into_iter().find_map(|notice| match notice {
         Notice::KeepUp(advice) => Some(advice),
         _ => None,

@@ -15,6 +15,7 @@ mod saving;
 mod sealing;
 mod shares;
 mod standing;
+mod studies;
 mod upkeep;
 mod votes;
 mod waits;

@@ -2,7 +2,7 @@
 
 use wardround_identity::Role;
 use wardround_ledger::{Command, Decision, Outcome, Rejection};
-use wardround_protocol::{Charter, Event, InvalidStudy, Operation, Refusal, Settings, Stage};
+use wardround_protocol::{Charter, Event, InvalidStudy, Operation, Refusal, Settings, Stage, Steering};
 
 use crate::rig::*;
 
@@ -54,7 +54,7 @@ fn only_another_operator_can_revoke_one_and_its_acts_are_then_refused() {
         by: admit("deputy", Role::Operator, &key(200)).body,
         operation: revoke,
     });
-    assert!(matches!(rig.operate(Operation::Resume), Outcome::Refused { reason: Refusal::Revoked, .. }));
+    assert!(matches!(rig.steer(Steering::Resume), Outcome::Refused { reason: Refusal::Revoked, .. }));
 }
 
 #[test]
@@ -80,17 +80,20 @@ fn a_study_must_be_the_roots_within_its_charter_and_the_only_one() {
 #[test]
 fn there_is_nothing_to_pause_without_a_study() {
     let mut rig = Rig::without_study(INVITED, QUORUM);
-    assert_eq!(rig.operate(Operation::Pause { at_version: 0 }), Outcome::Rejected(Rejection::NoStudy));
+    assert_eq!(
+        rig.steer(Steering::Pause { at_version: 0 }),
+        Outcome::Rejected(Rejection::UnknownStudy("sepsis".parse().unwrap()))
+    );
 }
 
 #[test]
 fn a_pause_lets_the_round_finish_and_starts_no_other() {
     let mut rig = Rig::at(Stage::Upload);
-    rig.operate(Operation::Pause { at_version: 0 });
+    rig.steer(Steering::Pause { at_version: 0 });
     rig.play_until(Stage::Ended);
     assert!(Leader::new(0..INVITED).never_decides(&rig));
     assert_eq!(rig.decide(Decision::Invite((0..INVITED).map(name).collect())), Outcome::Moot);
-    rig.operate(Operation::Resume);
+    rig.steer(Steering::Resume);
     rig.play_until(Stage::Keys);
 }
 
@@ -100,12 +103,8 @@ fn a_later_study_has_its_spot_checks_too() {
     for stage in [Stage::Keys, Stage::Ended].repeat(VERSIONS as usize) {
         rig.play_until(stage);
     }
-    let mut next = rig.start_study(&[0, 1]);
-    if let Command::StartStudy { charter, .. } = &mut next {
-        *charter = root().sign(Charter { signed_at: MEMBERSHIPS_END, ..charter.body.clone() });
-    }
-    assert_eq!(rig.apply(next), Outcome::Done);
-    rig.operate(Operation::SpotCheck);
+    assert_eq!(rig.start_another("stroke"), Outcome::Done);
+    rig.steer(Steering::SpotCheck);
     rig.play_until(Stage::Keys);
     rig.play_until(Stage::Ended);
     assert!(rig.events.iter().any(|event| matches!(event, Event::InquestOpened { .. })));
@@ -114,9 +113,9 @@ fn a_later_study_has_its_spot_checks_too() {
 #[test]
 fn a_study_that_ended_early_goes_on_when_it_is_amended() {
     let mut rig = Rig::new();
-    rig.operate(Operation::Stop);
+    rig.steer(Steering::Stop);
     let settings = rig.ledger.study().unwrap().settings.clone();
-    assert_eq!(rig.operate(Operation::Amend(Settings { rounds: VERSIONS + 1, ..settings })), Outcome::Done);
+    assert_eq!(rig.steer(Steering::Amend(Settings { rounds: VERSIONS + 1, ..settings })), Outcome::Done);
     rig.play_until(Stage::Keys);
     rig.play_until(Stage::Ended);
     assert_eq!(rig.version(), 1);

@@ -5,7 +5,7 @@ use std::mem::discriminant;
 
 use wardround_identity::codec;
 use wardround_ledger::{Command, Decision, Entry, Ledger, Outcome, Refused, Verdict};
-use wardround_protocol::{AbortReason, Operation, Refusal, Settings, Stage};
+use wardround_protocol::{AbortReason, Operation, Refusal, Settings, Stage, Steering};
 use wardround_secagg::Pass;
 
 use crate::rig::*;
@@ -17,7 +17,14 @@ fn the_eventful_study_has_every_kind_of_command_decision_operation_and_message()
         kinds.0.insert(discriminant(&command));
         match command {
             Command::Decide { decision, .. } => _ = kinds.1.insert(discriminant(&decision)),
-            Command::Operate { operation, .. } => _ = kinds.2.insert(discriminant(&operation)),
+            Command::Operate { operation, .. } => {
+                let act = if let Operation::Steer { act, .. } = &operation {
+                    Some(discriminant(act))
+                } else {
+                    None
+                };
+                kinds.2.insert((discriminant(&operation), act));
+            }
             Command::Site { message, .. } => _ = kinds.3.insert(discriminant(&message)),
             _ => {}
         }
@@ -93,10 +100,10 @@ pub fn eventful_study() -> Rig {
     rig.send_withdrawals(QUORUM..QUORUM + 2).restart(2);
     rig.order(Decision::Void(lost));
     rig.play_until(Stage::Ended);
-    rig.operate(Operation::Pause { at_version: 1 });
+    rig.steer(Steering::Pause { at_version: 1 });
     rig.operate(Operation::Revoke(name(INVITED)));
     rig.operate(Operation::Reinstate(name(0)));
-    rig.operate(Operation::Resume);
+    rig.steer(Steering::Resume);
     rig.apply(Command::Refuse {
         id: 0,
         refusals: vec![Refused { caller: None, round: None, reason: Refusal::TooSlow, count: 1 }],
@@ -111,13 +118,13 @@ pub fn eventful_study() -> Rig {
         rig.play_until(Stage::Keys);
         rig.order(ending);
     }
-    rig.operate(Operation::AllowRetry(rig.waiver(&[0])));
+    rig.steer(Steering::AllowRetry(rig.waiver(&[0])));
     rig.play_until(Stage::Keys);
-    rig.operate(Operation::AbortRound { round: rig.round() });
+    rig.steer(Steering::AbortRound { round: rig.round() });
     let settings = Settings { rounds: VERSIONS + 5, ..rig.ledger.study().unwrap().settings.clone() };
     let restoration = rig.restoration(0);
-    for operation in [Operation::Amend(settings), Operation::Restore(restoration), Operation::Stop] {
-        assert_eq!(rig.operate(operation), Outcome::Done);
+    for act in [Steering::Amend(settings), Steering::Restore(restoration), Steering::Stop] {
+        assert_eq!(rig.steer(act), Outcome::Done);
     }
     rig
 }

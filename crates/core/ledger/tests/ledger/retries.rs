@@ -6,7 +6,7 @@ use std::time::Duration;
 use wardround_identity::{Digest, Name, Signed};
 use wardround_ledger::{Backup, Command, Decision, Outcome, Rejection};
 use wardround_protocol::{
-    AbortReason, Event, Operation, Refusal, Restoration, RetryWait, RetryWaiver, Settings, Stage,
+    AbortReason, Event, Operation, Refusal, Restoration, RetryWait, RetryWaiver, Settings, Stage, Steering,
 };
 
 use crate::rig::*;
@@ -196,7 +196,7 @@ fn a_restore_must_be_the_roots_and_for_this_study_and_these_versions() {
         (root().sign(Restoration { version: 3, ..body }), Rejection::Overtaken { newest: 1 }),
     ];
     for (restoration, rejection) in cases {
-        assert_eq!(rig.operate(Operation::Restore(restoration)), Outcome::Rejected(rejection));
+        assert_eq!(rig.steer(Steering::Restore(restoration)), Outcome::Rejected(rejection));
     }
     assert_eq!(rig.version(), 1);
 }
@@ -205,10 +205,10 @@ fn a_restore_must_be_the_roots_and_for_this_study_and_these_versions() {
 fn the_roots_permission_restores_only_once() {
     let mut rig = Rig::new();
     save_a_version(&mut rig);
-    let restore = Operation::Restore(rig.restoration(0));
-    rig.operate(restore.clone());
+    let restore = Steering::Restore(rig.restoration(0));
+    rig.steer(restore.clone());
     save_a_version(&mut rig);
-    rig.operate(restore);
+    rig.steer(restore);
     assert_eq!(rig.version(), 3);
 }
 
@@ -346,7 +346,7 @@ fn a_waiver_must_be_the_roots_and_for_this_study_and_version() {
         (rig.waiver(&[11, 99]), Rejection::UnknownSite(name(99))),
     ];
     for (waiver, rejection) in cases {
-        assert_eq!(rig.operate(Operation::AllowRetry(waiver)), Outcome::Rejected(rejection));
+        assert_eq!(rig.steer(Steering::AllowRetry(waiver)), Outcome::Rejected(rejection));
     }
     assert!(!seals(&mut rig, 0..11));
 }
@@ -355,7 +355,7 @@ fn a_waiver_must_be_the_roots_and_for_this_study_and_version() {
 fn a_waiver_exposes_only_the_sites_that_it_names() {
     for (sites, is_allowed) in [(0..11, true), (1..12, false), (0..10, false)] {
         let mut rig = opened_and_aborted(0..12);
-        assert_eq!(rig.operate(Operation::AllowRetry(rig.waiver(&[11]))), Outcome::Done);
+        assert_eq!(rig.steer(Steering::AllowRetry(rig.waiver(&[11]))), Outcome::Done);
         assert_eq!(wait(&rig, 0..11), None);
         assert_eq!(seals(&mut rig, sites.clone()), is_allowed, "{sites:?}");
     }
@@ -365,7 +365,7 @@ fn a_waiver_exposes_only_the_sites_that_it_names() {
 fn a_waiver_does_not_reach_the_next_version() {
     let mut rig = Rig::new();
     open_and_abort(&mut rig, 0..QUORUM + 1);
-    rig.operate(Operation::AllowRetry(rig.waiver(&[QUORUM])));
+    rig.steer(Steering::AllowRetry(rig.waiver(&[QUORUM])));
     save_a_version(&mut rig);
     open_and_abort(&mut rig, 0..QUORUM + 1);
     assert!(!seals(&mut rig, 0..QUORUM));
@@ -375,7 +375,7 @@ fn a_waiver_does_not_reach_the_next_version() {
 fn the_waiver_that_the_status_asks_for_is_enough_when_another_site_must_stand_in() {
     let mut rig = opened_and_aborted(0..10);
     assert_eq!(wait(&rig, 1..11), waiting_for(&[0], &[0, 10]));
-    rig.operate(Operation::AllowRetry(rig.waiver(&[0, 10])));
+    rig.steer(Steering::AllowRetry(rig.waiver(&[0, 10])));
     assert!(seals(&mut rig, 1..11));
 }
 
@@ -383,12 +383,12 @@ fn the_waiver_that_the_status_asks_for_is_enough_when_another_site_must_stand_in
 fn a_cluster_restored_from_a_backup_keeps_its_record_and_waits_for_the_roots_waiver() {
     let mut rig = opened_and_aborted(0..12);
     rig.ledger = Backup::of(&rig.ledger).restore(&rig.authority).0;
-    rig.operate(Operation::AllowRetry(rig.waiver(&[])));
+    rig.steer(Steering::AllowRetry(rig.waiver(&[])));
     restore(&mut rig, 0);
     let waiver = waiver_after_backup(&rig);
     assert_eq!(rig.decide(Decision::Invite((0..12).map(name).collect())), Outcome::Moot);
 
-    assert_eq!(rig.operate(Operation::AllowRetry(waiver)), Outcome::Done);
+    assert_eq!(rig.steer(Steering::AllowRetry(waiver)), Outcome::Done);
     assert_eq!(wait(&rig, 0..11), waiting_for(&[11], &[11]));
     rig.order(Leader::new(0..12).next(&rig).1);
 }
@@ -403,10 +403,10 @@ fn a_waiver_after_a_backup_is_no_good_when_that_backup_is_restored_again() {
         rig.apply(Command::Found { replicas: [0, 1, 2].into(), aggregators: [].into() });
     };
     restore(&mut rig);
-    let allow = Operation::AllowRetry(waiver_after_backup(&rig));
-    assert_eq!(rig.operate(allow.clone()), Outcome::Done);
+    let allow = Steering::AllowRetry(waiver_after_backup(&rig));
+    assert_eq!(rig.steer(allow.clone()), Outcome::Done);
     restore(&mut rig);
-    assert_eq!(rig.operate(allow), Outcome::Rejected(Rejection::WaiverForAnotherRestore));
+    assert_eq!(rig.steer(allow), Outcome::Rejected(Rejection::WaiverForAnotherRestore));
     assert!(Leader::new(0..12).never_decides(&rig));
 }
 
@@ -445,7 +445,7 @@ fn seals(rig: &mut Rig, sites: Range<usize>) -> bool {
 
 /// From the first quorum.
 fn save_a_version(rig: &mut Rig) {
-    rig.operate(Operation::Amend(Settings {
+    rig.steer(Steering::Amend(Settings {
         rounds: VERSIONS + 5,
         ..rig.ledger.study().unwrap().settings.clone()
     }));
@@ -455,7 +455,7 @@ fn save_a_version(rig: &mut Rig) {
 
 fn restore(rig: &mut Rig, from_version: u64) {
     let restoration = rig.restoration(from_version);
-    assert_eq!(rig.operate(Operation::Restore(restoration)), Outcome::Done);
+    assert_eq!(rig.steer(Steering::Restore(restoration)), Outcome::Done);
 }
 
 fn waiver_after_backup(rig: &Rig) -> Signed<RetryWaiver> {

@@ -90,7 +90,10 @@ fn a_decision_about_another_round_is_moot() {
     let mut rig = Rig::at(Stage::Upload);
     for round in [0, 2] {
         let decision = Decision::Abort(AbortReason::TooFewKeys);
-        assert_eq!(rig.apply(Command::Decide { term: rig.term, round, decision }), Outcome::Moot);
+        assert_eq!(
+            rig.apply(Command::Decide { term: rig.term, study: rig.study(), round, decision }),
+            Outcome::Moot
+        );
     }
     assert_eq!(rig.decide(Decision::Invite((0..INVITED).map(name).collect())), Outcome::Moot);
 }

@@ -13,7 +13,7 @@ fn no_site_hears_of_a_seal_before_every_batch_is_on_more_disks_than_may_be_lost(
     for (node, batches) in [(0, vec![first, second]), (0, vec![second]), (1, vec![first]), (2, vec![second])]
     {
         assert_eq!(notices(&rig, heard), []);
-        rig.apply(Command::Stored { keeper: life(node), batches });
+        rig.apply(Command::Stored { study: rig.study(), keeper: life(node), batches });
     }
     assert_eq!(*rig.last_event(), Event::Sealed { round: 1, sites: (0..QUORUM).map(name).collect() });
     assert!(matches!(notices(&rig, heard)[..], [Notice::Closed, Notice::Sealed(_)]));
@@ -77,7 +77,5 @@ fn life(node: u64) -> Life {
 }
 
 fn notices(rig: &Rig, heard: Cursor) -> Vec<Notice> {
-    rig.ledger
-        .news(&name(0), Poll { after: heard, ..Poll::default() })
-        .map_or_else(Vec::new, |news| news.notices)
+    rig.ledger.news(&name(0), Poll { after: heard, ..rig.poll() }).map_or_else(Vec::new, |news| news.notices)
 }

@@ -223,7 +223,14 @@ impl Rig {
         let (dealing, place) = (&exhibit.dealing().body, exhibit.dealer.place);
         let disclosure = self.secrets(site).complain(dealing.binding().as_bytes(), &dealing.terms);
         let (round, context) = (self.round(), exhibit.context.digest());
-        key(site).sign(Complaint { round, context, seat: site as u32, place, disclosure })
+        key(site).sign(Complaint {
+            study: self.study(),
+            round,
+            context,
+            seat: site as u32,
+            place,
+            disclosure,
+        })
     }
 
     fn exhibit(&self, dealer: usize, seat: usize) -> Exhibit {

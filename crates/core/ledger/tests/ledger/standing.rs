@@ -2,18 +2,23 @@
 
 use wardround_identity::Time;
 use wardround_ledger::Decision;
-use wardround_protocol::{AbortReason, Operation, Stage, Standing};
+use wardround_protocol::{AbortReason, Operation, Stage, Standing, Steering};
 
 use crate::rig::*;
 
 fn standing(rig: &Rig, site: usize, now: Time) -> Standing {
-    rig.ledger.standings(now).into_iter().find(|(other, ..)| **other == name(site)).unwrap().2
+    rig.ledger
+        .standings(rig.ledger.study(), now)
+        .into_iter()
+        .find(|(other, ..)| **other == name(site))
+        .unwrap()
+        .2
 }
 
 #[test]
 fn a_site_has_the_gravest_standing_that_applies() {
     let mut rig = Rig::new();
-    rig.operate(Operation::SpotCheck);
+    rig.steer(Steering::SpotCheck);
     rig.play_until(Stage::Keys);
     rig.play_until(Stage::Ended);
     // A proof for a spot check is due after two more rounds.

@@ -2,7 +2,7 @@
 
 use wardround_identity::{NodeAddress, codec};
 use wardround_ledger::{Backup, Command, Decision, NewVersion, Outcome, Rejection};
-use wardround_protocol::{NodeChange, Operation, RetryWait, Stage};
+use wardround_protocol::{NodeChange, Operation, RetryWait, Stage, Steering};
 
 use crate::rig::*;
 
@@ -104,18 +104,20 @@ fn a_new_address_is_used_only_once_the_leader_has_found_the_node_there() {
 fn an_archived_version_is_restored_only_once_a_majority_has_it_again() {
     let mut rig = Rig::at(Stage::Unmask);
     rig.play_until(Stage::Ended);
-    let archive = |before| Command::Archive { by: operator(), before, location: "s3://models".into() };
+    let study = rig.study();
+    let archive = |before| Command::Archive { by: operator(), study, before, location: "s3://models".into() };
     assert_eq!(rig.apply(archive(2)), Outcome::Rejected(Rejection::NoSuchVersion(2)));
     assert_eq!(rig.apply(archive(1)), Outcome::Done);
     assert_eq!(rig.ledger.study().unwrap().files().count(), 1);
 
-    let restore = Operation::Restore(rig.restoration(0));
-    let recall = |keepers, until_round| Command::Recall { version: 0, keepers: lives(keepers), until_round };
+    let restore = Steering::Restore(rig.restoration(0));
+    let recall =
+        |keepers, until_round| Command::Recall { study, version: 0, keepers: lives(keepers), until_round };
     assert_eq!(rig.apply(recall(&[0], 9)), Outcome::NotKept);
     assert_eq!(rig.apply(recall(&[0, 1], 1)), Outcome::NotKept);
-    assert_eq!(rig.operate(restore.clone()), Outcome::Rejected(Rejection::Archived(0)));
+    assert_eq!(rig.steer(restore.clone()), Outcome::Rejected(Rejection::Archived(0)));
     assert_eq!(rig.apply(recall(&[0, 1], 9)), Outcome::Done);
-    assert_eq!(rig.operate(restore), Outcome::Done);
+    assert_eq!(rig.steer(restore), Outcome::Done);
 }
 
 #[test]

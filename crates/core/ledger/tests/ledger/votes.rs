@@ -70,7 +70,7 @@ fn with_no_site_absent_the_confirmations_are_the_whole_first_pass() {
     rig.seal();
     let heard = rig.ledger.cursor();
     assert!(rig.send_confirmations(0..THRESHOLD).ledger.can_review_votes());
-    assert_eq!(rig.ledger.news(&name(0), Poll { after: heard, ..Poll::default() }), None);
+    assert_eq!(rig.ledger.news(&name(0), Poll { after: heard, ..rig.poll() }), None);
 }
 
 #[test]

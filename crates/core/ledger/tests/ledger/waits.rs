@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wardround_ledger::{Decision, Outcome};
-use wardround_protocol::{AbortReason, Operation, Settings, Stage, Timing};
+use wardround_protocol::{AbortReason, Operation, Settings, Stage, Steering, Timing};
 
 use crate::rig::*;
 
@@ -118,7 +118,7 @@ fn an_outage_that_never_ends_adds_ninety_seconds_to_each_wait() {
 fn a_round_of_ten_minutes_waits_out_an_outage_of_an_hour() {
     let mut rig = Rig::new();
     let settings = Settings { expected_training_ms: 600_000, ..rig.ledger.study().unwrap().settings.clone() };
-    assert_eq!(rig.operate(Operation::Amend(settings)), Outcome::Done);
+    assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
     rig.play_until(Stage::Confirm);
     let mut leader = Leader::new(0..0);
     assert_eq!(leader.within(Duration::from_secs(3_600), &rig), None);
@@ -193,7 +193,7 @@ fn a_batch_that_a_living_keeper_does_not_list_is_voided_only_much_later() {
 #[test]
 fn sites_that_owe_a_spot_check_are_taken_back_when_a_bare_quorum_keeps_failing() {
     let mut rig = Rig::new();
-    rig.operate(Operation::SpotCheck);
+    rig.steer(Steering::SpotCheck);
     rig.play_until(Stage::Keys);
     rig.play_until(Stage::Ended);
     let others = || Decision::Invite((QUORUM..=INVITED).map(name).collect());

@@ -71,7 +71,7 @@ impl Round {
             Case { context, threshold, secrets, shape: masked.shape, bounds: masked.bounds, question: None };
         let (hash, bytes) = masked.into_result().inspect_err(|&cause| self.withdraw(turn, cause)).ok()?;
         let (round, site, size) = (self.number(), turn.me.name.clone(), bytes.len() as u64);
-        let upload = turn.me.key.sign(Upload { round, site, context, hash });
+        let upload = turn.me.key.sign(Upload { study: self.invited.study(), round, site, context, hash });
         turn.pledges.contribution = Some(Contribution::Masked { upload: upload.clone(), size });
         self.update.state = offer(turn, Outgoing { upload, size, bytes: Some(bytes.clone()) });
         Some((case, bytes))
@@ -89,7 +89,11 @@ impl Round {
         if !matches!(self.update.state, State::Done) {
             turn.pledges.contribution = Some(Contribution::Withdrawn(cause));
             self.stop(turn);
-            turn.send(SiteMessage::Withdraw(Withdrawal { round: self.number(), cause }));
+            turn.send(SiteMessage::Withdraw(Withdrawal {
+                study: self.invited.study(),
+                round: self.number(),
+                cause,
+            }));
         }
     }
 
@@ -116,7 +120,11 @@ impl Round {
                 offer(turn, Outgoing { upload, size, bytes: None })
             }
             Some(Contribution::Withdrawn(cause)) => {
-                turn.send(SiteMessage::Withdraw(Withdrawal { round: self.number(), cause }));
+                turn.send(SiteMessage::Withdraw(Withdrawal {
+                    study: self.invited.study(),
+                    round: self.number(),
+                    cause,
+                }));
                 State::Done
             }
         }

@@ -127,7 +127,12 @@ impl Coordinator {
     /// The colluder's signature, and every other that was ever given for this seal.
     pub fn endorsement(&self, seal: &Seal) -> Endorsement {
         let upload = &seal.uploads.iter().flatten().next().unwrap().body;
-        let wanted = Confirmation { round: upload.round, context: upload.context, seal: seal.digest() };
+        let wanted = Confirmation {
+            study: upload.study,
+            round: upload.round,
+            context: upload.context,
+            seal: seal.digest(),
+        };
         let given = self.confirmations.iter().filter(|(_, signed)| signed.body == wanted);
         let given = given.map(|(seat, signed)| (*seat as u32, signed.signature));
         let colluders = (COLLUDER as u32, self.play.kits[COLLUDER].key.sign(wanted.clone()).signature);

@@ -153,7 +153,8 @@ fn it_tells_all_sites_but_a_victim_not_to_train() {
     let changes: [fn(&mut Invitation); 3] = [
         |invitation| invitation.expected_training_ms = 1,
         |invitation| invitation.trainer_settings = r#"{"steps":0}"#.into(),
-        |invitation| invitation.base.number += 1_000_000,
+        // The last version that the charter allows. A site refuses a later one at once.
+        |invitation| invitation.base.number = invitation.charter.body.max_rounds - 1,
     ];
     for change in changes {
         let (mut liar, usual) = Coordinator::after_other_invitation(0..VICTIM, change);

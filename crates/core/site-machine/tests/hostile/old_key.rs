@@ -87,8 +87,13 @@ fn count_impostor(liar: &mut Coordinator, old: &Kit, shown: &Formed) {
     liar.hold(HONEST_HOLDERS, shown);
     let upload = |site| liar.play.sent.uploads.get(&site).map(|outgoing| outgoing.upload.clone());
     let mut uploads: Vec<_> = (0..SITES).map(|place| upload(liar.play.site_at(shown, place))).collect();
-    let forged =
-        Upload { round: ROUND, site: old.name(), context: shown.context.digest(), hash: Default::default() };
+    let forged = Upload {
+        study: shown.context.study,
+        round: ROUND,
+        site: old.name(),
+        context: shown.context.digest(),
+        hash: Default::default(),
+    };
     uploads[liar.play.place_of(shown, VICTIM)] = Some(old.key.sign(forged));
     let seal = Seal { uploads };
     liar.seal(HONEST_HOLDERS, &seal);

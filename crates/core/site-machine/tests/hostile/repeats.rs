@@ -12,7 +12,8 @@ use crate::sums;
 /// holders release.
 #[test]
 fn two_rounds_on_one_version_give_a_liar_a_sites_update_and_every_site_warns() {
-    let mut liar = Coordinator::new(Play::under(|charter| charter.max_rounds = 1));
+    // The play is at version 3, so the charter leaves room for one more.
+    let mut liar = Coordinator::new(Play::under(|charter| charter.max_rounds = 4));
     let mut opened = Vec::new();
     for counts_victim in [true, false] {
         liar = Coordinator::new(liar.play);

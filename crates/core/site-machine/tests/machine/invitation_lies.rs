@@ -52,17 +52,9 @@ fn a_site_that_approves_a_study_after_it_was_invited_can_still_join_that_round()
 }
 
 #[test]
-fn another_approved_study_may_start_again_from_version_0() {
-    let mut play = Play::invited();
-    let first_model = play.invitation.base.hash;
-    play.sign_charter(|charter| charter.first_model = first_model);
-    let effects = invite(&mut play, |invitation| (invitation.round, invitation.base.number) = (ROUND + 1, 0));
-    assert_eq!(kinds(&effects), ["persist", "keys", "train"]);
-}
-
-#[test]
 fn a_site_trains_on_no_more_versions_than_the_charter_allows_even_across_reboots() {
-    let mut play = Play::under(|charter| charter.max_rounds = 2);
+    // The site is invited to train on versions 4, 5 and 6.
+    let mut play = Play::under(|charter| charter.max_rounds = 6);
     let next_version = |invitation: &mut Invitation| {
         invitation.round += 1;
         invitation.base.number += 1;
@@ -71,7 +63,7 @@ fn a_site_trains_on_no_more_versions_than_the_charter_allows_even_across_reboots
         assert!(kinds(&invite(&mut play, next_version)).contains(&"train"));
         play.reboot(0);
     }
-    assert_caught(&invite(&mut play, next_version), Misbehaviour::TooManyVersions { max: 2 });
+    assert_caught(&invite(&mut play, next_version), Misbehaviour::TooManyVersions { max: 6 });
 }
 
 #[test]

@@ -188,6 +188,7 @@ impl Play {
         self.step(
             site,
             Input::News(News {
+                other_studies: Vec::new(),
                 cursor,
                 notices: notices.into(),
                 finished: false,

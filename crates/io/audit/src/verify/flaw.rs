@@ -95,13 +95,15 @@ pub enum Flaw {
     // The study and its versions.
     #[error("the root did not sign this charter")]
     ForgedCharter,
-    #[error("the charter is not newer than that of the study before, so it may have been used already")]
-    CharterReused,
+    #[error("a study called {0} was started before, so this charter may have been used already")]
+    NameReused(Name),
+    #[error("the line does not name the study that it is about, or names one although it is about none")]
+    WrongStudy,
     #[error("a round begins although the study has the {0} versions that its charter allows")]
     TooManyVersions(u64),
     #[error("the study breaks its charter: {0}")]
     InvalidStudy(InvalidStudy),
-    #[error("no study is running")]
+    #[error("the study that the line names is not running")]
     NoStudy,
     #[error("a study starts while another is still running")]
     SecondStudy,

@@ -1,6 +1,6 @@
 //! Checking an export offline, trusting nothing but the alliance's root key.
 //!
-//! One pass does it, remembering only the tree's right edge, its checkpoints, the roster, the opened sets and the open round.
+//! One pass does it, remembering only the tree's right edge, its checkpoints, the roster, and each study's opened sets and open round.
 //! The signatures show that the coordinator wrote these lines; the rules show that what it wrote keeps its promises.
 
 mod evidence;
@@ -10,6 +10,7 @@ mod inquests;
 mod retries;
 mod roster;
 mod round;
+mod study;
 
 use std::fmt;
 use std::io::BufRead;
@@ -23,7 +24,7 @@ use self::evidence::Signer;
 use self::flaw::ensure;
 pub use self::flaw::{Flaw, VerifyError};
 use self::history::History;
-pub use self::history::Tally;
+pub use self::study::Tally;
 use crate::line::read_line;
 
 /// Checks a whole export, from `seq` 0 to a checkpoint.
@@ -164,8 +165,8 @@ impl fmt::Display for Report {
         writeln!(f, "root      {root} over the first {size}")?;
         writeln!(f, "signed    by the cluster key of generation {generation}")?;
         writeln!(f, "rounds    {saved} saved, {aborted} aborted")?;
-        if let Some((version, hash)) = newest {
-            writeln!(f, "newest    version {version}, {hash}")?;
+        for (study, (version, hash)) in newest {
+            writeln!(f, "newest    version {version} of {study}, {hash}")?;
         }
         writeln!(
             f,

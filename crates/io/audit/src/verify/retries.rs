@@ -38,8 +38,8 @@ struct Generation {
 }
 
 impl Retries {
-    pub fn starting_at(version: u64) -> Self {
-        Self { lineage: [(version, 0)].into(), ..Self::default() }
+    pub fn new() -> Self {
+        Self { lineage: [(0, 0)].into(), ..Self::default() }
     }
 
     pub fn seal(&mut self, round: u64, sites: &[Name], convicted: &BTreeSet<Name>) -> Result<(), Flaw> {

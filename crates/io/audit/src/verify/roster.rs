@@ -10,8 +10,8 @@ use super::flaw::{Flaw, ensure};
 #[derive(Default)]
 pub(super) struct Roster {
     sites: BTreeMap<Name, Membership>,
-    /// The keys that were revoked or replaced, each with the last round that had begun by then.
-    retired: BTreeMap<PublicKey, Option<u64>>,
+    /// The keys that were revoked or replaced, each with the `seq` of the line that says so.
+    retired: BTreeMap<PublicKey, u64>,
     pub convicted: BTreeSet<Name>,
 }
 
@@ -21,26 +21,26 @@ impl Roster {
         site: Name,
         signed: &Signed<Membership>,
         root_key: &PublicKey,
-        last_round: Option<u64>,
+        seq: u64,
     ) -> Result<(), Flaw> {
         let membership =
             signed.verify(root_key).ok().filter(|body| body.name == site && body.role == Role::Site);
         let membership = membership.ok_or(Flaw::ForgedMembership(site.clone()))?;
         ensure(!self.retired.contains_key(&membership.key), Flaw::RevokedKey(site.clone()))?;
         let replaced = self.sites.insert(site, membership.clone()).filter(|old| old.key != membership.key);
-        self.retired.extend(replaced.map(|old| (old.key, last_round)));
+        self.retired.extend(replaced.map(|old| (old.key, seq)));
         Ok(())
     }
 
-    pub fn revoke(&mut self, site: &Name, key: Option<PublicKey>, last_round: Option<u64>) {
+    pub fn revoke(&mut self, site: &Name, key: Option<PublicKey>, seq: u64) {
         for key in self.sites.remove(site).map(|membership| membership.key).into_iter().chain(key) {
-            self.retired.entry(key).or_insert(last_round);
+            self.retired.entry(key).or_insert(seq);
         }
     }
 
-    /// Whether the key was still in use when `round` began, and has been revoked or replaced since.
-    pub fn was_retired_since(&self, key: &PublicKey, round: u64) -> bool {
-        self.retired.get(key).is_some_and(|&last_round| last_round >= Some(round))
+    /// Whether the key was still in use at line `seq`, and has been revoked or replaced since.
+    pub fn was_retired_since(&self, key: &PublicKey, seq: u64) -> bool {
+        self.retired.get(key).is_some_and(|&retired| retired > seq)
     }
 
     pub fn key_of(&self, site: &Name) -> Option<PublicKey> {

@@ -174,9 +174,9 @@ fn no_amendment_leaves_the_signed_terms() {
 #[test]
 fn a_charter_gives_no_more_versions_than_it_says() {
     rejected("4 invite", Flaw::TooManyVersions(2), |story| {
-        *story.event("start") = started(story.root.sign(Charter { max_rounds: 2, ..charter() }), 3);
+        story.start_under(Charter { max_rounds: 2, ..charter() });
     });
-    rejected("2 invite", Flaw::CharterReused, |story| {
+    rejected("2 invite", Flaw::NameReused(name("sepsis")), |story| {
         story.insert_before("2 invite", Event::StudyFinished { version: 1 });
         *story.event("2 invite") = started(story.root.sign(charter()), 3);
     });

@@ -2,7 +2,7 @@
 
 use wardround_identity::{Membership, Role, Time};
 use wardround_ledger::{Authority, Command, Decision, Entry, Ledger, Life, Refused};
-use wardround_protocol::{AbortReason, Event, Operation, Refusal};
+use wardround_protocol::{AbortReason, Event, Operation, Refusal, Steering};
 
 use crate::story::*;
 
@@ -30,7 +30,9 @@ fn two_aborted_rounds(story: &mut Story) -> Vec<Command> {
     let operator = || Membership { role: Role::Operator, ..membership("operator") };
     let ids = std::cell::Cell::new(0);
     let operate = |operation| Command::Operate { id: ids.replace(ids.get() + 1), by: operator(), operation };
-    let decide = |round, decision| Command::Decide { term: 1, round, decision };
+    let steer = |act| operate(Operation::Steer { study: name("sepsis"), act });
+    let study = charter.body.digest();
+    let decide = |round, decision| Command::Decide { term: 1, study, round, decision };
     let enrol = |memberships: Vec<_>| {
         Operation::Enrol(memberships.into_iter().map(|body| story.root.sign(body)).collect())
     };
@@ -51,10 +53,10 @@ fn two_aborted_rounds(story: &mut Story) -> Vec<Command> {
         decide(1, Decision::Invite(names("a b c d"))),
         operate(Operation::Revoke(name("d"))),
         decide(1, Decision::Abort(AbortReason::TooFewKeys)),
-        operate(Operation::Pause { at_version: 0 }),
+        steer(Steering::Pause { at_version: 0 }),
         operate(enrol(vec![Membership { key: key("d2").public(), ..membership("d") }])),
-        operate(Operation::Resume),
+        steer(Steering::Resume),
         decide(2, Decision::Invite(names("a b d"))),
-        operate(Operation::AbortRound { round: 2 }),
+        steer(Steering::AbortRound { round: 2 }),
     ]
 }

@@ -8,4 +8,5 @@ mod retries;
 mod rotation;
 mod scale;
 mod story;
+mod studies;
 mod tampering;

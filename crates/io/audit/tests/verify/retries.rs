@@ -108,7 +108,7 @@ fn a_restored_cluster_starts_no_round_without_a_waiver_for_that() {
     let missing = Some(Flaw::WaiverMissing);
     for (after_backup, expected) in [(None, missing.clone()), (Some(earlier), missing), (Some(formed), None)]
     {
-        let restored = Event::ClusterRestored { version: Some(1) };
+        let restored = Event::ClusterRestored { versions: [(name("sepsis"), 1)].into() };
         let waiver = RetryWaiver { after_backup, ..waiver("a") };
         let story =
             retry("a b c e", |story| vec![restored, Event::RestoredClusterFormed, allowed(story, waiver)]);
@@ -125,7 +125,7 @@ fn a_restored_cluster_starts_no_round_without_a_waiver_for_that() {
 fn the_deadline_exempts_a_site_only_once_it_has_passed_and_only_from_aborted_sums() {
     for (waited_ms, expected) in [(2_000, None), (1_000, Some(Flaw::BeforeDeadline))] {
         let mut story = retry("a b c d e", |_| vec![overdue("d")]);
-        *story.event("start") = started(story.root.sign(Charter { answer_deadline_s: 2, ..charter() }), 3);
+        story.start_under(Charter { answer_deadline_s: 2, ..charter() });
         let exemption = story.line_of("3 invite") - 2;
         assert_eq!(flaw_with_later(&story, |line| line.seq >= exemption, waited_ms), expected);
     }

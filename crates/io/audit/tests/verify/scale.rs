@@ -8,7 +8,7 @@ use wardround_audit::{Evidence, Rewound, Store, verify};
 use wardround_disk::Disk;
 use wardround_identity::{Root, Time};
 use wardround_merkle::{Frontier, verify_inclusion};
-use wardround_protocol::{Checkpoint, Event, Line};
+use wardround_protocol::{Checkpoint, Event};
 
 use crate::story::*;
 
@@ -45,7 +45,7 @@ fn write_study(store: &Store, root: &Root) -> Frontier {
     let opening = sites.iter().map(enrol).chain([started(root.sign(charter()), 3)]).collect();
     let (mut frontier, mut appending) = (Frontier::default(), std::time::Duration::ZERO);
     let mut record = |frontier: &mut Frontier, event| {
-        let line = Line { seq: frontier.size(), at: Time(START), event }.to_json();
+        let line = line(frontier.size(), Time(START), event).to_json();
         frontier.push(line.as_bytes());
         let began = Instant::now();
         store.append(&[line]).unwrap();

@@ -5,7 +5,7 @@ use wardround_identity::{Digest, Membership, Name, Role, Root, Signed, SigningKe
 use wardround_merkle::Frontier;
 use wardround_model::UpdateLimits;
 use wardround_protocol::{
-    AbortReason, Charter, Checkpoint, Event, Graph, Line, Recipe, Refusal, Settings, Target, Upload,
+    AbortReason, Charter, Checkpoint, Event, Graph, Line, Recipe, Refusal, Settings, Subject, Target, Upload,
 };
 
 pub const START: u64 = 1_000;
@@ -58,6 +58,21 @@ impl Story {
         event
     }
 
+    /// Starts the study under another charter, for which the sites sign their uploads again.
+    pub fn start_under(&mut self, charter: Charter) {
+        let study = charter.digest();
+        *self.event("start") = started(self.root.sign(charter), 3);
+        for (_, step) in &mut self.events {
+            if let Step::Record(event) = step
+                && let Event::Accepted { round, ref site, context, hash, ref mut signature, .. } = **event
+            {
+                *signature = key(site.as_str())
+                    .sign(Upload { study, round, site: site.clone(), context, hash })
+                    .signature;
+            }
+        }
+    }
+
     /// Adds an event labelled "new".
     pub fn insert_before(&mut self, label: &str, event: Event) {
         self.events.insert(self.position(label), ("new".into(), Step::Record(Box::new(event))));
@@ -85,7 +100,7 @@ impl Story {
                     signer: cluster.membership.clone(),
                 },
             };
-            let mut line = Line { seq: frontier.size(), at, event };
+            let mut line = self::line(frontier.size(), at, event);
             edit(&mut line);
             let text = line.to_json();
             frontier.push(text.as_bytes());
@@ -124,6 +139,11 @@ impl Story {
         self.add(format!("{round} open"), Event::Opened { round });
         self.add(format!("{round} save"), saved(round, version, sites));
     }
+}
+
+/// A line that names the study, unless its kind is about the whole alliance.
+pub fn line(seq: u64, at: Time, event: Event) -> Line {
+    Line { seq, at, study: (event.subject() != Subject::Alliance).then(|| charter().name), event }
 }
 
 pub fn rejection<T>(result: Result<T, VerifyError>) -> Result<T, (u64, Flaw)> {
@@ -206,7 +226,7 @@ pub fn started(charter: Signed<Charter>, quorum: u32) -> Event {
         target: Target::default(),
         trainer_settings: charter.body.recipe.trainer_settings.clone(),
     };
-    Event::StudyStarted { charter, settings, by: name("operator") }
+    Event::StudyStarted { digest: charter.body.digest(), charter, settings, by: name("operator") }
 }
 
 pub fn invited(round: u64, base_version: u64, quorum: u32) -> Event {
@@ -219,7 +239,8 @@ pub fn accepted(round: u64, site: &str) -> Event {
 
 pub fn accepted_with(round: u64, site: &str, context: Digest, key: &SigningKey) -> Event {
     let (site, hash) = (name(site), Digest::of_value("upload", &(round, site)));
-    let signature = key.sign(Upload { round, site: site.clone(), context, hash }).signature;
+    let signature =
+        key.sign(Upload { study: charter().digest(), round, site: site.clone(), context, hash }).signature;
     Event::Accepted { round, site, weight: 100, context, hash, signature }
 }
 

@@ -20,7 +20,7 @@ fn a_true_log_passes_and_accounts_for_every_accepted_update() {
         voided: 2,
         pending: 1,
         refused: 2,
-        newest: Some((2, model(2))),
+        newest: [("sepsis".parse().unwrap(), (2, model(2)))].into(),
     };
     assert_eq!(report.tally, tally);
     assert_eq!(report.checkpoint.size + 1, story.events.len() as u64);

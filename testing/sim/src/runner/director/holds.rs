@@ -1,6 +1,6 @@
 //! `wait_healthy` and `wait_all_sites_online`, done as an operator would: by pausing the study.
 
-use wardround_protocol::Operation;
+use wardround_protocol::Steering;
 
 use crate::scenario::Scenario;
 
@@ -26,9 +26,9 @@ impl Hold {
     }
 
     /// Lets the study run on to the next hold. It is one operation, so no round can slip through in between.
-    pub fn release(self, scenario: &Scenario) -> Operation {
+    pub fn release(self, scenario: &Scenario) -> Steering {
         let next =
             (self.version + 1..=scenario.study.rounds).find_map(|version| Self::before(scenario, version));
-        next.map_or(Operation::Resume, |next| Operation::Pause { at_version: next.version - 1 })
+        next.map_or(Steering::Resume, |next| Steering::Pause { at_version: next.version - 1 })
     }
 }

@@ -317,9 +317,9 @@ impl Director {
         {
             return Ok(());
         }
-        let (stage, operation) = (self.stage.clone(), hold.release(&self.stage.world.scenario));
+        let (stage, act) = (self.stage.clone(), hold.release(&self.stage.world.scenario));
         stage.recorder.note(Fact::Started { version: hold.version });
-        self.chores.spawn(async move { stage.operate(operation).await });
+        self.chores.spawn(async move { stage.steer(act).await });
         self.hold = None;
         Ok(())
     }

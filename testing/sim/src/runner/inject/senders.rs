@@ -129,6 +129,6 @@ async fn stranger(stage: Arc<Stage>, number: usize, round: u64, per_s: Option<f6
     kit.root = stage.root.public();
     let party = format!("stranger-{number}").parse().expect("a letter, then letters, digits and a dash");
     let sender = Sender::new(party, kit, stage.recorder.clone());
-    let signing = sender.made_up(round, site_name(number));
+    let signing = sender.made_up(stage.study.charter.body.digest(), round, site_name(number));
     repeat(per_s, over.cancelled(), |turn| sender.deliver(number + turn, &signing, Body::Whole)).await;
 }

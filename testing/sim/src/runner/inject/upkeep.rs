@@ -80,7 +80,8 @@ async fn back_up(stage: &Stage) -> anyhow::Result<()> {
         Ok(bytes)
     });
     let snapshot = Snapshot::from_bytes(&fetching.await?)?;
-    let newest = *snapshot.versions().last().context("the backup has no version")?;
+    let newest =
+        snapshot.versions().into_values().flatten().next_back().context("the backup has no version")?;
     stage.recorder.note(Fact::BackedUp { audit_lines: snapshot.audit_lines(), newest });
     Ok(())
 }

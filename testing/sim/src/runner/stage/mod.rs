@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Context;
 use wardround_client::Client;
 use wardround_identity::{Approvals, Kit, Membership, Name, NodeAddress, Role, Root, Signed, Terms, Time};
-use wardround_protocol::{Definition, NewStudy, Operation, StudyFile};
+use wardround_protocol::{Definition, NewStudy, Operation, Steering, StudyFile};
 use wardround_secagg::encoding::ClipNorm;
 
 use self::venue::Venue;
@@ -28,7 +28,7 @@ pub struct Stage {
     /// It reaches the nodes past every proxy, and never gives up.
     pub operator: Client,
     pub operator_name: Name,
-    study: NewStudy,
+    pub study: NewStudy,
 }
 
 /// Sites enrolled by one operation.
@@ -89,7 +89,7 @@ impl Stage {
             self.operate(Operation::Enrol(batch.to_vec())).await?;
         }
         self.operator.start_study(&self.study, |_| {}).await?;
-        self.operate(Operation::Pause { at_version: 0 }).await
+        self.steer(Steering::Pause { at_version: 0 }).await
     }
 
     /// Writes a site's kit, with the study approved.
@@ -112,6 +112,10 @@ impl Stage {
         let mut kit = self.root.kit(format!("reader-{reader}").parse()?, Role::Reader, &Terms::default());
         kit.nodes = self.replicas();
         Ok(kit)
+    }
+
+    pub async fn steer(&self, act: Steering) -> anyhow::Result<()> {
+        self.operate(Operation::Steer { study: self.study.charter.body.name.clone(), act }).await
     }
 
     pub async fn operate(&self, operation: Operation) -> anyhow::Result<()> {

@@ -28,29 +28,31 @@ pub async fn make(session: &Session, folder: &Path, output: Output) -> Result<()
     let bytes = fetch_snapshot(&client).await?;
     let snapshot = Snapshot::from_bytes(&bytes).context("cannot use the cluster's snapshot")?;
     let (versions, lines) = (snapshot.versions(), snapshot.audit_lines());
-    copy_models(&client, &versions, &models).await?;
+    for (study, versions) in &versions {
+        copy_models(&session.client()?.about(study), versions, &models).await?;
+    }
     copy_audit(&client, lines, folder).await?;
     File::open(models)?.sync_all()?;
     File::open(folder)?.sync_all()?;
     files::write(&folder.join(LEDGER), &bytes)?;
     File::open(folder)?.sync_all()?;
 
-    let newest = versions.last().map(|version| version.number);
-    let text = format!("{} has {} versions and {lines} audit lines.", folder.display(), versions.len());
-    output.print(json!({ "version": newest, "versions": versions.len(), "audit_lines": lines }), text)
+    let count: usize = versions.values().map(Vec::len).sum();
+    let text = format!("{} has {count} versions and {lines} audit lines.", folder.display());
+    output.print(json!({ "newest": snapshot.newest(), "versions": count, "audit_lines": lines }), text)
 }
 
 pub async fn restore(folder: &Path, kit: &Path, data: &Path, output: Output) -> Result<()> {
     let disk = Disk::open(data).with_context(|| format!("cannot use {} for --data", data.display()))?;
-    let newest = backup::restore(folder, &Kit::load(kit)?, disk).await?.map(|version| version.number);
+    let newest = backup::restore(folder, &Kit::load(kit)?, disk).await?;
     let text = format!(
         "{} is restored{}. Start this node with it, and the others with empty folders.\n\
          No round starts until the root has signed a waiver. Read \"Restore\" in docs/operations.md first: every site \
          that saw more than this backup will stop, until its hospital accepts the restore.",
         data.display(),
-        newest.map(|number| format!(" up to version {number}")).unwrap_or_default(),
+        newest.iter().map(|(study, number)| format!(", {study} up to version {number}")).collect::<String>(),
     );
-    output.print(json!({ "version": newest }), text)
+    output.print(json!({ "newest": newest }), text)
 }
 
 async fn fetch_snapshot(client: &Client) -> Result<Vec<u8>> {

@@ -14,7 +14,7 @@ use wardround_program::output::Output;
 use wardround_protocol::{ClusterStatus, NodeChange, NodeStatus, Operation};
 
 use crate::commands::alliance::read_rotation;
-use crate::session::Session;
+use crate::session::{Session, StudySession};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -77,7 +77,7 @@ pub enum Command {
         #[arg(long, value_name = "N")]
         before: u64,
         #[command(flatten)]
-        session: Session,
+        session: StudySession,
     },
     /// Copy the ledger, the audit log and the models into a folder, while the study runs
     Backup {
@@ -243,8 +243,8 @@ fn what_is_not_ready(status: &ClusterStatus) -> Option<String> {
     what_is_changing(status).or(late.map(|id| format!("waiting for node {id}")))
 }
 
-async fn archive(session: &Session, before: u64, output: Output) -> Result<()> {
-    let client = session.client()?;
+async fn archive(session: &StudySession, before: u64, output: Output) -> Result<()> {
+    let (_, client) = session.open().await?;
     loop {
         let reached = client.retry(ARCHIVE_STEP, |node| node.archive(before)).await?;
         let text = format!("The versions before {reached} are in the archive.");
@@ -282,8 +282,10 @@ fn describe(status: &ClusterStatus) -> String {
         )
     };
     let no_leader = status.leader.is_none().then(|| "no leader is heard, so this may be out of date".into());
-    let archived = (status.archived_before > 0)
-        .then(|| format!("the versions before {} are archived", status.archived_before));
+    let archived = status
+        .archived_before
+        .iter()
+        .map(|(study, before)| format!("the versions of {study} before {before} are archived"));
     let moves = (lineup.moves.iter()).map(|(id, url)| {
         format!("node {id} moves to {url} once it answers there, and not at its old address")
     });

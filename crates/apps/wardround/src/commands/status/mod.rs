@@ -8,17 +8,18 @@ use anyhow::{Result, bail};
 use console::Term;
 use serde::Serialize;
 use wardround_client::{Client, Error};
+use wardround_identity::Name;
 use wardround_program::output::{self, Output};
 use wardround_protocol::{Mode, NodeStatus, Stage, Standing, Status};
 
 use self::waiting::Waiting;
 use crate::commands::cluster;
-use crate::session::Session;
+use crate::session::{Session, StudySession, obvious_study};
 
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
-    session: Session,
+    session: StudySession,
     /// Show each change until the study ends, through any outage
     #[arg(long)]
     watch: bool,
@@ -45,15 +46,19 @@ const NODES_PATIENCE: Duration = Duration::from_secs(2);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
 
 pub async fn run(Args { session, watch }: Args, output: Output) -> Result<()> {
+    let StudySession { session, study } = session;
     if watch {
-        return output::until_reader_leaves(follow(&session, output).await);
+        return output::until_reader_leaves(follow(&session, study, output).await);
     }
-    let client = session.client()?;
+    let client = study.iter().fold(session.client()?, Client::about);
     let look = Look::take(&session, &client).await?;
     let Some(status) = &look.status else {
         output.print(&look, look.describe())?;
         bail!("no node can show the study while the cluster waits for an operator");
     };
+    if study.is_none() {
+        obvious_study(status)?;
+    }
     let nodes = node_statuses(&client, status).await;
     let disks =
         nodes.iter().map(|node| format!("\n{:<8} {}", format!("node {}", node.id), cluster::space(node)));
@@ -93,9 +98,9 @@ async fn node_statuses(client: &Client, status: &Status) -> Vec<NodeStatus> {
     answer.ok().and_then(Result::ok).map(|cluster| cluster.nodes).unwrap_or_default()
 }
 
-async fn follow(session: &Session, output: Output) -> Result<()> {
+async fn follow(session: &Session, mut study: Option<Name>, output: Output) -> Result<()> {
     // An outage should show at once, and not leave the last good news standing.
-    let client = session.client()?.with_patience(Duration::ZERO);
+    let mut client = study.iter().fold(session.client()?, Client::about).with_patience(Duration::ZERO);
     let mut screen = Screen::new(output);
     loop {
         match Look::take(session, &client).await {
@@ -104,6 +109,11 @@ async fn follow(session: &Session, output: Output) -> Result<()> {
                 tracing::warn!("{}", waiting.advice);
             }
             Ok(look) => {
+                // It keeps to the first study that it sees, even if the next starts between two looks.
+                if let (None, Some(status)) = (&study, &look.status) {
+                    study = obvious_study(status)?;
+                    client = study.iter().fold(client, Client::about);
+                }
                 screen.show(if output.json { serde_json::to_string(&look)? } else { look.describe() })?;
                 if look.status.is_some_and(|status| status.finished) {
                     return Ok(());
@@ -151,12 +161,15 @@ fn describe(status: &Status) -> String {
         Some(name) => format!("{name}, version {} of {}", status.version, status.rounds),
         None => "none yet; start one with `wardround study start`".into(),
     };
+    let others = status.studies.iter().filter(|&name| status.study.as_ref() != Some(name));
+    let others = Vec::from_iter(others.map(Name::as_str));
     let rows = [
         ("study", Some(study)),
         ("now", status.study.is_some().then(|| activity(status))),
         ("mode", (status.mode == Mode::Guarded).then(|| GUARDED.into())),
         ("model", quality(status)),
         ("sites", Some(sites(status))),
+        ("others", (!others.is_empty()).then(|| others.join(", "))),
         ("cluster", Some(cluster(status))),
     ];
     let rows = rows.into_iter().filter_map(|(label, text)| Some(format!("{label:<8} {}", text?)));

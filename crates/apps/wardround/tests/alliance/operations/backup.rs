@@ -14,7 +14,8 @@ async fn a_backup_is_restored_and_sites_that_saw_more_stop_until_their_hospitals
     let agents = start_study(&cluster, "[optimizer]\nname = \"FedAdam\"\n").await;
     cluster.run("cluster backup backup --kit operator").await;
     let made = cluster.run("cluster backup backup --json --kit operator").await;
-    let version = serde_json::from_str::<serde_json::Value>(&made).unwrap()["version"].as_u64().unwrap();
+    let version =
+        serde_json::from_str::<serde_json::Value>(&made).unwrap()["newest"]["sepsis"].as_u64().unwrap();
     let at_the_backup = weight(&cluster, &format!("--version {version}")).await;
     cluster.office.run("audit verify backup/audit.jsonl --kit auditor").await;
     goes_on(&cluster).await;
@@ -27,7 +28,7 @@ async fn a_backup_is_restored_and_sites_that_saw_more_stop_until_their_hospitals
     cluster.office.run("cluster restore backup --kit node-2 --data data-2").await;
     (1..=3).for_each(|id| cluster.start_node(id));
     for kit in ["operator", "reader"] {
-        fs::remove_file(cluster.office.path(&format!("{kit}/seen-version"))).unwrap();
+        fs::remove_file(cluster.office.path(&format!("{kit}/seen-version-sepsis"))).unwrap();
     }
     cluster.run("cluster wait --kit operator").await;
     let status = cluster.status("").await;
@@ -48,7 +49,7 @@ async fn a_backup_is_restored_and_sites_that_saw_more_stop_until_their_hospitals
     cluster.office.fails("enrol accept-restore --state a.state", "nothing to accept").await;
     let _agents = SITES.map(|name| run_site(&cluster, name));
     goes_on(&cluster).await;
-    assert_eq!(cluster.audit("--kind cluster_restored").await[0]["version"], version);
+    assert_eq!(cluster.audit("--kind cluster_restored").await[0]["versions"]["sepsis"], version);
     log_verifies(&cluster).await;
 }
 

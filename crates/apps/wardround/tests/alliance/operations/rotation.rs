@@ -94,7 +94,8 @@ async fn one_invitation_from_a_stolen_node_does_not_end_a_sites_part_in_the_stud
     // The thief takes a true invitation, and gives it a round number that the cluster will never reach.
     let node = &Node::all(&cluster.office.kit("a"))[0];
     let mut invitation = eventually("the site is invited", async || {
-        let notices = node.poll(&Poll { hold_ms: 1_000, ..Poll::default() }).await.ok()?.notices;
+        let study = node.status().await.ok()?.charter?;
+        let notices = node.poll(&Poll { study, hold_ms: 1_000, ..Poll::default() }).await.ok()?.notices;
         notices.into_iter().find_map(|notice| match notice {
             Notice::Invited(invitation) => Some(invitation),
             _ => None,
@@ -364,7 +365,7 @@ async fn rotate(cluster: &Cluster, nodes: &str) -> Signed<Rotation> {
 /// Serves at the stolen node's address. It says yes to every operation, and describes a cluster with the new key.
 fn impersonate(stolen: &Kit) -> JoinHandle<std::io::Result<()>> {
     let status = serde_json::json!({
-        "lineup": wardround_protocol::Lineup::default(), "leader": 3, "nodes": [], "archived_before": 0,
+        "lineup": wardround_protocol::Lineup::default(), "leader": 3, "nodes": [], "archived_before": {},
     });
     let router = Router::new()
         .route(route::OPERATE, post(async || ()))

@@ -84,7 +84,8 @@ impl Sealed {
     ) -> Result<(), Refusal> {
         let dealt = &self.intake.dealt;
         let body = release.verify(&holder.body.key).map_err(|_| Refusal::BadSignature)?;
-        require((body.context, body.seat) == (dealt.context_digest, seat), Refusal::WrongContext)?;
+        let expected = (dealt.context.study, dealt.context_digest, seat);
+        require((body.study, body.context, body.seat) == expected, Refusal::WrongContext)?;
         require(body.shares.len() == dealt.parcels.len(), Refusal::Malformed)?;
         let opening = &mut self.shares.openings[body.secret as usize];
         opening.released.insert(seat);

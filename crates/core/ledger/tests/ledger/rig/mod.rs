@@ -14,7 +14,7 @@ use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Tim
 use wardround_ledger::{Authority, Command, Decision, Entry, Ledger, Life, Outcome};
 use wardround_model::{DType, Model, Optimizer, Tensor, UpdateLimits};
 use wardround_protocol::{
-    Charter, Event, Graph, Line, Operation, Range, Recipe, Settings, SiteMessage, Target,
+    Charter, Event, Graph, Line, Operation, Range, Recipe, Settings, SiteMessage, Steering, Target,
 };
 
 pub use self::leader::Leader;
@@ -38,6 +38,8 @@ pub struct Rig {
     pub update: f32,
     pub entries: Vec<Entry>,
     pub events: Vec<Event>,
+    /// The study that each of those lines names.
+    pub named: Vec<Option<Name>>,
     invited: usize,
     quorum: usize,
     serial: u64,
@@ -65,6 +67,7 @@ impl Rig {
             update: 0.25,
             entries: Vec::new(),
             events: Vec::new(),
+            named: Vec::new(),
             invited,
             quorum,
             serial: 0,
@@ -113,13 +116,38 @@ impl Rig {
         let entry = Entry { at: self.now, command };
         self.entries.push(entry.clone());
         let applied = self.ledger.apply(&self.authority, entry);
-        self.events
-            .extend(applied.lines.iter().map(|text| serde_json::from_str::<Line>(text).unwrap().event));
+        for text in applied.lines {
+            assert_names_its_study(&text);
+            let Line { study, event, .. } = serde_json::from_str(&text).unwrap();
+            self.events.push(event);
+            self.named.push(study);
+        }
         applied.outcome
     }
 
     pub fn operate(&mut self, operation: Operation) -> Outcome {
         self.apply(Command::Operate { id: self.entries.len() as u64, by: operator(), operation })
+    }
+
+    /// Acts on the current study.
+    pub fn steer(&mut self, act: Steering) -> Outcome {
+        let study =
+            self.ledger.study().map_or_else(|| "sepsis".parse().unwrap(), |study| study.name().clone());
+        self.operate(Operation::Steer { study, act })
+    }
+
+    /// The digest of the current study's charter.
+    pub fn study(&self) -> Digest {
+        self.ledger.study().map(|study| study.digest).unwrap_or_default()
+    }
+
+    /// Starts a study with the first one's terms and model, under another name.
+    pub fn start_another(&mut self, name: &str) -> Outcome {
+        let mut start = self.start_study(&[0, 1]);
+        if let Command::StartStudy { charter, .. } = &mut start {
+            *charter = root().sign(Charter { name: name.parse().unwrap(), ..charter.body.clone() });
+        }
+        self.apply(start)
     }
 
     pub fn send(&mut self, site: usize, message: SiteMessage) -> Outcome {
@@ -130,7 +158,7 @@ impl Rig {
         let is_between_rounds =
             matches!(decision, Decision::Invite(_) | Decision::Exempt(_) | Decision::RestartDeadline(_));
         let round = self.round() + u64::from(is_between_rounds);
-        self.apply(Command::Decide { term: self.term, round, decision })
+        self.apply(Command::Decide { term: self.term, study: self.study(), round, decision })
     }
 
     /// The node comes back in a new life.
@@ -160,6 +188,19 @@ impl Rig {
     /// Checkpoints aside.
     pub fn last_event(&self) -> &Event {
         self.events.iter().rfind(|event| !matches!(event, Event::Checkpoint { .. })).unwrap()
+    }
+}
+
+/// Checks every audit line that any of these tests brings about. The list is written out here, apart from the ledger's
+/// own, so that a new kind of line must either name a study or be added to it.
+fn assert_names_its_study(text: &str) {
+    const ABOUT_NO_STUDY: &str = "enrolled revoked reinstated staff_revoked node_revoked node_change_ordered \
+        node_change_cancelled nodes_changed node_move_ordered node_moved backed_up cluster_restored \
+        restored_cluster_formed key_rotated checkpoint";
+    let line: serde_json::Value = serde_json::from_str(text).unwrap();
+    if line["kind"] != "refused" {
+        let is_about_a_study = ABOUT_NO_STUDY.split_whitespace().all(|kind| line["kind"] != kind);
+        assert_eq!(line["study"].is_string(), is_about_a_study, "{text}");
     }
 }
 

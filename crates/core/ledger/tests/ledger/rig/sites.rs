@@ -26,7 +26,7 @@ const WEIGHT: u32 = 10;
 
 impl Rig {
     pub fn notices(&self, site: usize) -> Vec<Notice> {
-        self.ledger.news(&name(site), Poll::default()).map_or_else(Vec::new, |news| news.notices)
+        self.ledger.news(&name(site), self.poll()).map_or_else(Vec::new, |news| news.notices)
     }
 
     pub fn placement(&self, site: usize) -> Placement {
@@ -78,10 +78,20 @@ impl Rig {
     pub fn upload(&self, site: usize, edit: impl FnOnce(&mut Upload)) -> Signed<Upload> {
         let context = self.ledger.round().and_then(|round| round.context());
         let context = context.map_or(Digest::of(b"none"), |context| context.digest());
-        let mut upload =
-            Upload { round: self.round(), site: name(site), context, hash: Digest::of(&[site as u8]) };
+        let mut upload = Upload {
+            study: self.study(),
+            round: self.round(),
+            site: name(site),
+            context,
+            hash: Digest::of(&[site as u8]),
+        };
         edit(&mut upload);
         key(site).sign(upload)
+    }
+
+    /// The first poll of a site in the current study.
+    pub fn poll(&self) -> Poll {
+        Poll { study: self.study(), ..Poll::default() }
     }
 
     pub fn masked_update(&self, site: usize) -> Vec<u32> {
@@ -114,8 +124,12 @@ impl Rig {
             .unwrap();
         let (context, seal) =
             (heard!(self, holder, Notice::Holding).context, heard!(self, holder, Notice::Sealed));
-        let mut confirmation =
-            Confirmation { round: self.round(), context: context.digest(), seal: seal.digest() };
+        let mut confirmation = Confirmation {
+            study: self.study(),
+            round: self.round(),
+            context: context.digest(),
+            seal: seal.digest(),
+        };
         edit(&mut confirmation);
         // A site without a seat has no shares of its own, and sends that holder's.
         let holder = if heard!(self, holder, Notice::Committee).seat_of(&name(site)).is_some() {
@@ -149,6 +163,7 @@ impl Rig {
                 .filter(|_| secret.may_open(counted))
         });
         let mut release = Release {
+            study: self.study(),
             round: self.round(),
             context: holding.context.digest(),
             seat,
@@ -160,10 +175,10 @@ impl Rig {
     }
 
     pub fn withdrawal(&self) -> SiteMessage {
-        SiteMessage::Withdraw(Withdrawal { round: self.round(), cause: WithdrawalCause::KeysLost })
-    }
-
-    fn study(&self) -> Digest {
-        self.ledger.study().unwrap().charter.body.digest()
+        SiteMessage::Withdraw(Withdrawal {
+            study: self.study(),
+            round: self.round(),
+            cause: WithdrawalCause::KeysLost,
+        })
     }
 }

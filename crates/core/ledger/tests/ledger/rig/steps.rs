@@ -71,7 +71,7 @@ impl Rig {
     /// The node says that it has all of the round's batches on disk.
     pub fn store(&mut self, keeper: Life) -> Outcome {
         let batches = self.ledger.round().unwrap().batches().map(|(id, _)| *id).collect();
-        self.apply(Command::Stored { keeper, batches })
+        self.apply(Command::Stored { study: self.study(), keeper, batches })
     }
 
     pub fn send_keys(&mut self, sites: Range<usize>) -> &mut Self {
@@ -103,7 +103,16 @@ impl Rig {
         let (round, keepers) = (self.round(), lives(&[0, 1]));
         self.serial += 1;
         let projections = vec![Default::default(); uploads.len()];
-        Batch { round, maker: keepers[0], serial: self.serial, parent: None, uploads, projections, keepers }
+        Batch {
+            study: self.study(),
+            round,
+            maker: keepers[0],
+            serial: self.serial,
+            parent: None,
+            uploads,
+            projections,
+            keepers,
+        }
     }
 
     pub fn batch(&mut self, sites: impl IntoIterator<Item = usize>) -> Batch {

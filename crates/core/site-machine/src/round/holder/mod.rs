@@ -69,9 +69,9 @@ impl CheckedCohort {
         let pick = |(shares, &counted): (&Option<[Share; 3]>, _)| {
             shares.as_ref().filter(|_| secret.may_open(counted)).map(|shares| shares[secret as usize].clone())
         };
-        let Confirmation { round, context, .. } = *seal.confirmation();
+        let Confirmation { study, round, context, .. } = *seal.confirmation();
         let shares = self.shares.iter().zip(seal.counted()).map(pick).collect();
-        Release { round, context, seat: self.seat, secret, shares }
+        Release { study, round, context, seat: self.seat, secret, shares }
     }
 }
 
@@ -91,7 +91,14 @@ fn unpack(turn: &mut Turn, holding: &Holding, seat: u32) -> Result<Vec<Option<[S
         let shares = secrets.unpack(binding.as_bytes(), terms, seat, &delivery.parcel).ok();
         if shares.is_none() {
             let disclosure = secrets.complain(binding.as_bytes(), terms);
-            let complaint = turn.me.key.sign(Complaint { round, context, seat, place, disclosure });
+            let complaint = turn.me.key.sign(Complaint {
+                study: holding.context.study,
+                round,
+                context,
+                seat,
+                place,
+                disclosure,
+            });
             turn.effects.push(Effect::Send(SiteMessage::Complain(complaint)));
         }
         shares

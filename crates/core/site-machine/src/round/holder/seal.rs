@@ -20,8 +20,12 @@ pub(crate) struct CheckedSeal {
 impl Round {
     pub fn sealed(&mut self, turn: &mut Turn, seal: &Seal) -> Result<(), SitOut> {
         let cohort = self.cohort.as_ref().ok_or(Misbehaviour::OutOfOrder)?;
-        let confirmation =
-            Confirmation { round: self.number(), context: cohort.context().digest(), seal: seal.digest() };
+        let confirmation = Confirmation {
+            study: self.invited.study(),
+            round: self.number(),
+            context: cohort.context().digest(),
+            seal: seal.digest(),
+        };
         require(only(&mut turn.pledges.confirmation, &confirmation), Misbehaviour::SecondSeal)?;
         let counted = seal.counted();
         check_set(&counted, cohort, self.invited.charter().colluders)?;

@@ -1,0 +1,188 @@
+//! One study follows another. Each has its own rounds and versions, and nothing of one counts in the other.
+
+use wardround_identity::{Digest, Name, codec};
+use wardround_ledger::{Backup, Batch, Command, Outcome, Rejection, Study, Verdict};
+use wardround_protocol::{Cursor, Event, Operation, Poll, Refusal, Settings, SiteMessage, Stage, Steering};
+
+use crate::rig::*;
+
+const STAGES: [Stage; 6] =
+    [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Votes, Stage::Unmask];
+
+#[test]
+fn each_study_numbers_its_versions_from_0_and_its_rounds_from_1() {
+    let mut rig = stroke_after_sepsis();
+    assert_eq!((rig.version(), rig.round(), study(&rig, "stroke").turnout(&name(0)).invited), (0, 0, 0));
+    rig.update = 0.5;
+    save_a_version(&mut rig);
+    assert!(matches!(rig.last_event(), Event::Saved { round: 1, version: 1, .. }));
+    let [sepsis, stroke] = ["sepsis", "stroke"].map(|name| study(&rig, name));
+    assert_ne!(sepsis.version(1), stroke.version(1));
+    assert_eq!([sepsis, stroke].map(|study| study.turnout(&name(0)).counted), [1, 1]);
+}
+
+#[test]
+fn the_replicas_and_a_backup_keep_a_finished_studys_models() {
+    let rig = stroke_after_sepsis();
+    let saved = study(&rig, "sepsis").version(1).unwrap().hash;
+    let (restored, lines) = Backup::of(&rig.ledger).restore(&rig.authority);
+    assert!([&rig.ledger, &restored].iter().all(|ledger| ledger.studies().files().any(|hash| hash == saved)));
+    assert!(lines[0].contains(r#""versions":{"sepsis":1,"stroke":0}"#), "{lines:?}");
+}
+
+#[test]
+fn a_name_is_used_once_and_only_one_study_is_unfinished() {
+    let mut rig = stroke_after_sepsis();
+    let settings = Settings { rounds: 5, ..study(&rig, "sepsis").settings.clone() };
+    let amend = Operation::Steer { study: called("sepsis"), act: Steering::Amend(settings) };
+    assert_eq!(rig.operate(amend.clone()), Outcome::Rejected(Rejection::AnotherStudy(called("stroke"))));
+    assert_eq!(rig.start_another("third"), Outcome::Rejected(Rejection::AnotherStudy(called("stroke"))));
+
+    rig.steer(Steering::Stop);
+    let mut again = rig.start_study(&[0, 1]);
+    if let Command::StartStudy { settings, .. } = &mut again {
+        settings.rounds += 1;
+    }
+    assert_eq!(rig.apply(again), Outcome::Rejected(Rejection::NameTaken(called("sepsis"))));
+
+    // The earlier study may go on now, from its own round and version.
+    assert_eq!(rig.operate(amend), Outcome::Done);
+    save_a_version(&mut rig);
+    assert!(matches!(rig.last_event(), Event::Saved { round: 2, version: 2, .. }));
+}
+
+/// The two studies have the same sites, keys, secrets, model and round number, so only the study tells them apart.
+#[test]
+fn no_entry_of_one_study_takes_effect_in_another_at_any_stage() {
+    let mut rig = stroke_after_sepsis();
+    let first = rig.entries.iter().position(|entry| matches!(entry.command, Command::Decide { .. })).unwrap();
+    let sepsis: Vec<_> =
+        rig.entries[first..rig.entries.len() - 1].iter().map(|entry| entry.command.clone()).collect();
+    for stage in [Stage::Ended].into_iter().chain(STAGES) {
+        rig.play_until(stage);
+        let before = codec::encode(study(&rig, "stroke"));
+        for mut command in sepsis.clone() {
+            // A new id gets it past the ledger's memory of repeated commands.
+            if let Command::Operate { id, .. } | Command::Site { id, .. } = &mut command {
+                *id = rig.entries.len() as u64;
+            }
+            rig.apply(command.clone());
+            assert!(codec::encode(study(&rig, "stroke")) == before, "at {stage:?}: {command:?}");
+        }
+    }
+}
+
+#[test]
+fn a_sites_message_is_refused_if_it_is_relabelled_for_another_study() {
+    let mut rig = stroke_after_sepsis();
+    let sent = rig.entries.iter().filter_map(|entry| match &entry.command {
+        Command::Site { sender, message, .. } if *sender == name(0) => Some(message.clone()),
+        _ => None,
+    });
+    let (sent, stroke) = (Vec::from_iter(sent), rig.study());
+    assert!(sent.len() >= 4, "site 0 sent its keys, its deal, its confirmation and its shares");
+    for mut message in sent {
+        let (stage, label) = match &mut message {
+            SiteMessage::Keys(keys) => (Stage::Keys, &mut keys.body.study),
+            SiteMessage::Deal(deal) => (Stage::Deal, &mut deal.dealing.body.study),
+            SiteMessage::Confirm(confirm) => (Stage::Confirm, &mut confirm.confirmation.body.study),
+            SiteMessage::Release(release) if release.body.secret.pass() == wardround_secagg::Pass::Votes => {
+                (Stage::Votes, &mut release.body.study)
+            }
+            SiteMessage::Release(release) => (Stage::Unmask, &mut release.body.study),
+            other => panic!("an honest round has no {other:?}"),
+        };
+        *label = stroke;
+        rig.play_until(stage);
+        let outcome = rig.send(0, message);
+        let is_refused =
+            matches!(outcome, Outcome::Refused { reason: Refusal::BadSignature | Refusal::WrongContext, .. });
+        assert!(is_refused, "at {stage:?}: {outcome:?}");
+        assert_eq!(rig.named.last(), Some(&Some(called("stroke"))));
+    }
+}
+
+#[test]
+fn an_upload_that_one_study_accepted_gets_neither_a_place_nor_a_receipt_in_another() {
+    let mut rig = stroke_after_sepsis();
+    let accepted = rig.entries.iter().find_map(|entry| match &entry.command {
+        Command::Batch(batch) => Some(batch.uploads[0].clone()),
+        _ => None,
+    });
+    let (accepted, stroke) = (accepted.unwrap(), rig.study());
+    rig.play_until(Stage::Upload);
+    let mut relabelled = accepted.clone();
+    relabelled.body.study = stroke;
+    let signed_again = key(0).sign(relabelled.body.clone());
+    let cases = [
+        (accepted, Refusal::WrongContext),
+        (relabelled, Refusal::BadSignature),
+        (signed_again, Refusal::WrongContext),
+    ];
+    for (upload, reason) in cases {
+        let batch = Batch { study: stroke, ..rig.batch_of(vec![upload]) };
+        assert_eq!(rig.apply(Command::Batch(batch)), Outcome::Judged(vec![Verdict::Refused(reason)]));
+    }
+    assert_eq!(rig.accepted(), 0);
+}
+
+#[test]
+fn what_the_root_signed_for_one_study_is_rejected_in_another() {
+    let mut rig = Rig::new();
+    let (restoration, waiver) = (rig.restoration(0), rig.waiver(&[0]));
+    rig.steer(Steering::Stop);
+    rig.start_another("stroke");
+    assert_eq!(rig.steer(Steering::Restore(restoration)), Outcome::Rejected(Rejection::ForeignRestoration));
+    assert_eq!(
+        rig.steer(Steering::AllowRetry(waiver)),
+        Outcome::Rejected(Rejection::StaleWaiver { newest: 0 })
+    );
+}
+
+#[test]
+fn a_site_hears_only_of_the_study_that_it_polls_for() {
+    let mut rig = stroke_after_sepsis();
+    rig.play_until(Stage::Keys);
+    let news = |study| rig.ledger.news(&name(0), Poll { study, after: Cursor::default(), ..Poll::default() });
+    let [sepsis, stroke] = ["sepsis", "stroke"].map(|name| news(study(&rig, name).digest).unwrap());
+    assert!(sepsis.finished && sepsis.notices.is_empty());
+    assert!(!stroke.finished && !stroke.notices.is_empty());
+    assert_eq!(news(Digest::of(b"a study that has not been started")), None);
+}
+
+/// The rig checks for every test that each line about a study names one. This checks that it is the right one.
+#[test]
+fn each_audit_line_names_the_study_that_it_is_about() {
+    let mut rig = stroke_after_sepsis();
+    let started = rig.events.len() - 1;
+    save_a_version(&mut rig);
+    let named = |lines: &[Option<Name>], study| lines.iter().flatten().all(|name| *name == called(study));
+    assert!(named(&rig.named[..started], "sepsis") && named(&rig.named[started..], "stroke"));
+
+    let sepsis = study(&rig, "sepsis").digest;
+    rig.apply(Command::Archive { by: operator(), study: sepsis, before: 1, location: "s3://models".into() });
+    assert_eq!(rig.named.last(), Some(&Some(called("sepsis"))));
+    assert_eq!(["sepsis", "stroke"].map(|name| study(&rig, name).archived_before), [1, 0]);
+}
+
+/// The study sepsis has saved one version and was stopped, and the study stroke has just started.
+fn stroke_after_sepsis() -> Rig {
+    let mut rig = Rig::new();
+    save_a_version(&mut rig);
+    rig.steer(Steering::Stop);
+    assert_eq!(rig.start_another("stroke"), Outcome::Done);
+    rig
+}
+
+fn save_a_version(rig: &mut Rig) {
+    rig.play_until(Stage::Keys);
+    rig.play_until(Stage::Ended);
+}
+
+fn study<'a>(rig: &'a Rig, name: &str) -> &'a Study {
+    rig.ledger.studies().named(&called(name)).unwrap()
+}
+
+fn called(name: &str) -> Name {
+    name.parse().unwrap()
+}

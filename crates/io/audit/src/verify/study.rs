@@ -1,0 +1,281 @@
+//! One study's lines, replayed against the promises.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use wardround_identity::{Digest, Name, PublicKey, Signature, Signed, Time};
+use wardround_protocol::{Charter, Conviction, Event, Line, Restoration, RetryWaiver, Settings, Upload};
+
+use super::flaw::{Flaw, ensure};
+use super::inquests::Inquests;
+use super::retries::Retries;
+use super::roster::Roster;
+use super::round::Round;
+
+/// What became of the rounds and the updates of all studies. `accepted` is the sum of the four counts that follow it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize)]
+pub struct Tally {
+    pub saved: u64,
+    pub aborted: u64,
+    pub accepted: u64,
+    pub counted: u64,
+    pub in_aborted_rounds: u64,
+    pub voided: u64,
+    /// Accepted in a round that was still open at the end of the export.
+    pub pending: u64,
+    pub refused: u64,
+    /// The number and the hash of each study's newest version.
+    pub newest: BTreeMap<Name, (u64, Digest)>,
+}
+
+pub(super) struct Study {
+    charter: Charter,
+    digest: Digest,
+    /// The settings with which the study began.
+    first_settings: Settings,
+    /// Set while the study is running.
+    quorum: Option<u32>,
+    /// The versions' hashes, by number.
+    models: Vec<Digest>,
+    /// For each round, the `seq` of the line that began it.
+    rounds: BTreeMap<u64, u64>,
+    open: Option<Round>,
+    pub inquests: Inquests,
+    pub retries: Retries,
+}
+
+/// What all studies share, as of the line being read.
+pub(super) struct Shared<'a> {
+    pub root_key: &'a PublicKey,
+    pub roster: &'a mut Roster,
+    pub tally: &'a mut Tally,
+    /// When a deadline begins that this line starts.
+    pub deadline_start: Time,
+}
+
+impl Study {
+    pub fn new(charter: Charter, settings: &Settings) -> Self {
+        Self {
+            digest: charter.digest(),
+            first_settings: settings.clone(),
+            quorum: Some(settings.quorum),
+            models: vec![charter.first_model],
+            charter,
+            rounds: BTreeMap::new(),
+            open: None,
+            inquests: Inquests::default(),
+            retries: Retries::new(),
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.quorum.is_some()
+    }
+
+    /// The number and the hash of the newest version.
+    pub fn newest(&self) -> (u64, Digest) {
+        (self.models.len() as u64 - 1, *self.models.last().expect("a study starts with version 0"))
+    }
+
+    pub fn record(&mut self, line: Line, shared: Shared) -> Result<(), Flaw> {
+        let Shared { root_key, roster, tally, deadline_start } = shared;
+        match line.event {
+            Event::Convicted { site, conviction } => self.convict(site, &conviction, roster, root_key)?,
+            Event::Amended { settings, .. } => self.amend(&settings)?,
+            Event::Restored { version, from_version, hash, signature, .. } => {
+                self.restore(version, from_version, hash, signature, root_key)?
+            }
+            Event::Invited { round, base_version, quorum, sites } => {
+                self.retries.invite(line.at)?;
+                self.invite(round, base_version, quorum, sites, line.seq, roster)?
+            }
+            Event::CohortFormed { round, context, .. } => self.round(round)?.form(context)?,
+            Event::Accepted { round, site, context, hash, signature, .. } => {
+                let upload =
+                    Signed { body: Upload { study: self.digest, round, site, context, hash }, signature };
+                roster.authorize(&upload, line.at)?;
+                self.round(round)?.accept(&upload.body)?;
+                tally.accepted += 1;
+            }
+            Event::Voided { round, sites } => {
+                self.round(round)?.void(&sites)?;
+                tally.voided += sites.len() as u64;
+            }
+            Event::Sealed { round, sites } => {
+                self.round(round)?.seal(&sites)?;
+                self.retries.seal(round, &sites, &roster.convicted)?;
+            }
+            Event::Confirmed { round } => self.round(round)?.confirm()?,
+            Event::Opened { round } => {
+                self.round(round)?.open()?;
+                self.retries.open(deadline_start);
+            }
+            Event::RetryDeadlineRestarted => self.retries.restart_deadline(deadline_start),
+            Event::RetryAllowed { waiver, .. } => self.waive(&waiver, root_key)?,
+            Event::RetryDeadlinePassed { sites } => {
+                let deadline_s = self.charter.answer_deadline_s;
+                self.open.as_ref().map_or(Ok(()), |round| Err(Flaw::RoundAbandoned(round.number)))?;
+                self.retries.exempt_overdue(&sites, Duration::from_secs(deadline_s), line.at)?;
+                self.retries.start_deadline(deadline_start);
+            }
+            Event::Saved { round, version, hash, parent, sites, .. } => {
+                self.round(round)?.save(&sites)?;
+                self.extend_chain(version, hash, parent)?;
+                tally.saved += 1;
+                tally.counted += self.close_round();
+            }
+            Event::Aborted { round, reason } => {
+                self.round(round)?.abort(reason)?;
+                tally.aborted += 1;
+                tally.in_aborted_rounds += self.close_round();
+            }
+            Event::InquestOpened { round, cause } => self.inquests.open(round, cause, &roster.convicted)?,
+            Event::Excused { site } => self.inquests.let_off(site)?,
+            Event::Answered { round, site } => self.inquests.answer(round, site)?,
+            Event::Suspended { round, site } => self.inquests.suspend(round, site)?,
+            Event::InquestClosed { round } => self.inquests.close(round)?,
+            Event::StudyFinished { version } => {
+                self.between_rounds(version)?;
+                self.quorum = None;
+                self.inquests = Inquests::default();
+            }
+            // These change neither who may be counted nor who was.
+            Event::Paused { .. }
+            | Event::Resumed { .. }
+            | Event::Stopped { .. }
+            | Event::Guarded { .. }
+            | Event::SpotCheckRequested { .. }
+            | Event::LeftOut { .. }
+            | Event::Withdrew { .. }
+            | Event::Archived { .. } => {}
+            _ => return Err(Flaw::WrongStudy),
+        }
+        Ok(())
+    }
+
+    fn convict(
+        &mut self,
+        site: Name,
+        conviction: &Conviction,
+        roster: &mut Roster,
+        root_key: &PublicKey,
+    ) -> Result<(), Flaw> {
+        let charter = &self.charter;
+        let (accused, round) = (&conviction.membership.body, conviction.round);
+        // Whoever stole a key that the site has given up can sign any offence with it. Such a key answers only for a
+        // round in which it was still in use, and only while that round is being judged.
+        let is_being_judged = self.last_round() == Some(round) || self.inquests.is_open(round);
+        let is_own_key = roster.key_of(&site) == Some(accused.key)
+            || is_being_judged
+                && self
+                    .rounds
+                    .get(&round)
+                    .is_some_and(|&began| roster.was_retired_since(&accused.key, began));
+        let proved = accused.name == site && is_own_key && conviction.is_proved(root_key, charter);
+        ensure(proved, Flaw::Framed(site.clone()))?;
+        roster.convicted.insert(site);
+        Ok(())
+    }
+
+    fn amend(&mut self, settings: &Settings) -> Result<(), Flaw> {
+        settings.check_amendment(&self.first_settings, &self.charter).map_err(Flaw::InvalidStudy)?;
+        self.quorum = Some(settings.quorum);
+        Ok(())
+    }
+
+    fn restore(
+        &mut self,
+        version: u64,
+        from_version: u64,
+        hash: Digest,
+        signature: Signature,
+        root_key: &PublicKey,
+    ) -> Result<(), Flaw> {
+        self.between_rounds(version.wrapping_sub(1))?;
+        let study = self.digest;
+        let signed = Signed { body: Restoration { study, from_version, version }, signature };
+        signed.verify(root_key).or(Err(Flaw::ForgedRestoration))?;
+        ensure(
+            usize::try_from(from_version).ok().and_then(|index| self.models.get(index)) == Some(&hash),
+            Flaw::NeverSaved(hash),
+        )?;
+        self.models.push(hash);
+        self.retries.restore(version, from_version);
+        Ok(())
+    }
+
+    fn waive(&mut self, waiver: &Signed<RetryWaiver>, root_key: &PublicKey) -> Result<(), Flaw> {
+        let (newest, _) = self.newest();
+        let waiver = waiver.verify(root_key).or(Err(Flaw::ForgedWaiver))?;
+        ensure((waiver.study, waiver.version) == (self.digest, newest), Flaw::ForgedWaiver)?;
+        self.retries.exempt(&waiver.sites);
+        self.retries.restored_at.take_if(|restored_at| waiver.after_backup == Some(*restored_at));
+        Ok(())
+    }
+
+    fn invite(
+        &mut self,
+        round: u64,
+        base_version: u64,
+        quorum: u32,
+        sites: Vec<Name>,
+        seq: u64,
+        roster: &Roster,
+    ) -> Result<(), Flaw> {
+        let least = self.between_rounds(base_version)?;
+        ensure(quorum >= least, Flaw::QuorumLowered { least, found: quorum })?;
+        let max_rounds = self.charter.max_rounds;
+        // The charter's first model is among the models, and does not count.
+        ensure(self.models.len() as u64 <= max_rounds, Flaw::TooManyVersions(max_rounds))?;
+        ensure(self.retries.restored_at.is_none(), Flaw::WaiverMissing)?;
+        // A number used twice would let the first round's signatures be replayed in the second.
+        ensure(self.last_round() < Some(round), Flaw::RoundReused(round))?;
+        sites.iter().try_for_each(|site| roster.is_innocent(site))?;
+        sites.iter().try_for_each(|site| self.inquests.may_invite(site))?;
+        self.inquests.just_ended = None;
+        self.rounds.insert(round, seq);
+        self.open = Some(Round::new(round, quorum, sites));
+        Ok(())
+    }
+
+    /// A site that has lost its key can answer neither for past rounds nor for the open one.
+    pub fn excuse(&mut self, site: &Name) {
+        self.inquests.excuse(site);
+        self.open.iter_mut().for_each(|round| round.excuse(site));
+    }
+
+    fn extend_chain(&mut self, version: u64, hash: Digest, parent: Digest) -> Result<(), Flaw> {
+        let (newest, newest_hash) = self.newest();
+        ensure(version == newest + 1, Flaw::WrongVersion { expected: newest + 1, found: version })?;
+        ensure(parent == newest_hash, Flaw::WrongParent)?;
+        self.models.push(hash);
+        self.retries.save(version);
+        Ok(())
+    }
+
+    /// Checks that a study is running, at this version, with no round open. Returns its quorum.
+    fn between_rounds(&self, version: u64) -> Result<u32, Flaw> {
+        let (quorum, (newest, _)) = (self.quorum.ok_or(Flaw::NoStudy)?, self.newest());
+        if let Some(round) = &self.open {
+            return Err(Flaw::RoundAbandoned(round.number));
+        }
+        ensure(version == newest, Flaw::WrongVersion { expected: newest, found: version })?;
+        Ok(quorum)
+    }
+
+    fn last_round(&self) -> Option<u64> {
+        self.rounds.keys().next_back().copied()
+    }
+
+    fn round(&mut self, number: u64) -> Result<&mut Round, Flaw> {
+        self.open.as_mut().filter(|round| round.number == number).ok_or(Flaw::RoundNotOpen(number))
+    }
+
+    /// Returns the number of acceptances that stood.
+    pub fn close_round(&mut self) -> u64 {
+        let Some(round) = self.open.take() else { return 0 };
+        let standing = round.standing();
+        self.inquests.just_ended = round.into_witnesses();
+        standing
+    }
+}
