@@ -11,7 +11,6 @@ mod attendance;
 mod audit;
 mod command;
 mod conductor;
-mod held_back;
 mod inquest;
 mod ledger;
 mod lineup;

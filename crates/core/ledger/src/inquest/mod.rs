@@ -3,7 +3,6 @@
 mod docket;
 mod examine;
 mod record;
-mod vigil;
 
 use std::collections::BTreeMap;
 
@@ -12,7 +11,6 @@ use wardround_identity::Name;
 
 pub use self::examine::Examination;
 pub(crate) use self::record::Record;
-pub(crate) use self::vigil::Vigil;
 use crate::audit::Audit;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -1,6 +1,7 @@
 //! All that belongs to one study: its terms, its versions, its rounds and what it has learned about its sites.
 
 mod archive;
+mod held_back;
 mod inquests;
 mod news;
 mod operate;
@@ -9,6 +10,7 @@ mod rounds;
 mod screen;
 mod standing;
 mod uploads;
+mod vigil;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -19,11 +21,12 @@ use wardround_model::Metrics;
 use wardround_protocol::{AbortReason, Charter, Event, Invitation, Mode, Settings, Target, Turnout, Version};
 use wardround_secagg::encoding::Calibration;
 
+use self::held_back::HeldBack;
 pub(crate) use self::standing::STRIKES_TO_REST;
+use self::vigil::Vigil;
 use crate::attendance::Attendance;
 use crate::audit::Audit;
-use crate::held_back::HeldBack;
-use crate::inquest::{Inquests, Vigil};
+use crate::inquest::Inquests;
 use crate::nodes::{Nodes, OnMajority};
 use crate::retry::OpenedSums;
 use crate::{Authority, NewVersion, Roster, Round};

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::Digest;
 use wardround_secagg::inquest::Challenge;
 
-use crate::Study;
+use super::Study;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Vigil {

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 
-use crate::Study;
+use super::Study;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct HeldBack {
