@@ -85,9 +85,10 @@ pytest/%: built tools
 wheel: .venv-wheel/ready
 	.venv-wheel/bin/maturin build --release --locked --out dist
 
-# First by deterministic simulation, as `test` does too, and then with real processes, which takes some minutes.
+# First by deterministic simulation and model checking, as `test` does too, and then with real processes, which takes some minutes.
 planted-bugs:
 	$(CARGO_TEST) --test seeds planted:: -- --nocapture
+	$(CARGO_TEST) --lib model::planted -- --nocapture
 	scripts/planted-bugs
 
 # `test` tries a few thousand inputs on each decoder. This gives each a minute.

@@ -67,6 +67,26 @@ pub enum Bug {
     AllVoteSeeds,
     /// Holders release the self seeds without waiting for the second pass.
     EarlySelfSeeds,
+
+    // These are mistakes in the recovery gate, which its model checker catches (docs/model-checking.md).
+    /// A restarted voter hears one voter fewer than it must.
+    OneAnswerTooFew,
+    /// A restarted voter relies on peers that have not caught up themselves.
+    RecoveringPeersCount,
+    /// A restarted voter insists on hearing every other voter.
+    EveryAnswerNeeded,
+    /// A restarted voter does not enter the highest term that it heard of.
+    TermNotEntered,
+    /// A voter that is behind votes for a candidate whose log is below its floor.
+    VoteBelowFloor,
+    /// A voter that is behind stands for election.
+    StandBelowFloor,
+    /// A voter that is behind keeps its first floor, even when nobody holds that entry any more.
+    FloorNeverFalls,
+    /// A candidate or leader goes on counting a voter that has restarted since it replied.
+    RestartedVoterCounted,
+    /// A candidate or leader accepts a reply that was sent before a restart which it knows of.
+    StaleReplyAccepted,
 }
 
 /// This build cannot have that bug.

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::BoxFuture;
 use openraft::LogIdOptionExt;
+use wardround_planted::{Bug, is_planted};
 
 use super::wire::{self, Reply, Request};
 use crate::recovery::lives::Lives;
@@ -32,9 +33,9 @@ pub(crate) struct Link {
 }
 
 /// Under one lock, so that no reply is counted between learning of a restart and acting on it.
-struct Known {
-    lives: Lives,
-    tally: Tally,
+pub(crate) struct Known {
+    pub lives: Lives,
+    pub tally: Tally,
 }
 
 impl Link {
@@ -72,21 +73,33 @@ impl Link {
         let bytes = tokio::time::timeout(patience, self.network.call(to, body)).await??;
         let (lives, reply) = wire::unpack(&bytes)?;
 
-        let mut known = lock(&self.known);
-        known.learn(self.me, &lives);
-        if lives.of(to) < known.lives.of(to) {
-            return Err(io::Error::other("the reply is from the peer's earlier life"));
-        }
-        if let Some(term) = term_at_stake(request, &reply) {
-            let tally = known.tally_of(term).filter(|tally| !tally.given_up);
-            count(tally.ok_or_else(|| io::Error::other("the term was given up"))?, to, &reply);
-        }
+        lock(&self.known).accept_reply(self.me, to, &lives, request, &reply)?;
         Ok((lives, reply))
     }
 }
 
 impl Known {
-    fn learn(&mut self, me: NodeId, heard: &Lives) {
+    /// Learns the `lives` that came with a peer's reply, and counts the reply. Fails if Raft must not see it.
+    pub fn accept_reply(
+        &mut self,
+        me: NodeId,
+        peer: NodeId,
+        lives: &Lives,
+        request: &Request,
+        reply: &Reply,
+    ) -> io::Result<()> {
+        self.learn(me, lives);
+        if lives.of(peer) < self.lives.of(peer) && !is_planted(Bug::StaleReplyAccepted) {
+            return Err(io::Error::other("the reply is from the peer's earlier life"));
+        }
+        if let Some(term) = term_at_stake(request, reply) {
+            let tally = self.tally_of(term).filter(|tally| !tally.given_up);
+            count(tally.ok_or_else(|| io::Error::other("the term was given up"))?, peer, reply);
+        }
+        Ok(())
+    }
+
+    pub fn learn(&mut self, me: NodeId, heard: &Lives) {
         for voter in self.lives.learn(me, heard) {
             self.tally.voter_restarted(voter);
         }

@@ -18,6 +18,7 @@ use openraft::EntryPayload;
 use wardround_planted::{Bug, is_planted};
 
 use super::lives::{Life, Lives};
+use super::standing::{Standing, term_to_enter};
 use super::survey::Survey;
 use crate::peers::link::Link;
 use crate::peers::wire::{Answer, Reply, Request};
@@ -41,16 +42,6 @@ struct State {
     /// By the best log that the latest probes found.
     members: Members,
     voting_allowed: bool,
-}
-
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Standing {
-    #[default]
-    Probing,
-    Behind {
-        floor: Option<LogId>,
-    },
-    CaughtUp,
 }
 
 /// What came of one round of probes.
@@ -97,7 +88,7 @@ impl Gate {
         waiting_for(Vec::new());
         self.prepare(store, best).await?;
         let mut state = lock(&self.state);
-        state.standing = Standing::Behind { floor: best.last };
+        state.standing.note_survey(best);
         (state.announced, state.members) = (life, members);
         Ok(())
     }
@@ -111,9 +102,7 @@ impl Gate {
             if !settled && let Round::Enough { best, life, members } = self.probe(link, store).await {
                 let mut state = lock(&self.state);
                 (state.announced, state.members) = (life, members);
-                if let Standing::Behind { floor } = &mut state.standing {
-                    *floor = best.last.min(*floor);
-                }
+                state.standing.note_survey(best);
             }
         }
     }
@@ -135,17 +124,12 @@ impl Gate {
     }
 
     pub fn may_stand(&self, store: &Store) -> bool {
-        self.has_caught_up(store) && lock(&self.state).voting_allowed
+        self.standing(store).may_stand() && lock(&self.state).voting_allowed
     }
 
     pub fn may_vote_for(&self, candidate_last: Option<LogId>) -> bool {
         let state = lock(&self.state);
-        state.voting_allowed
-            && match state.standing {
-                Standing::Probing => false,
-                Standing::Behind { floor } => candidate_last >= floor,
-                Standing::CaughtUp => true,
-            }
+        state.voting_allowed && state.standing.may_vote_for(candidate_last)
     }
 
     pub fn has_announced(&self, lives: &Lives) -> bool {
@@ -153,12 +137,14 @@ impl Gate {
     }
 
     fn has_caught_up(&self, store: &Store) -> bool {
+        self.standing(store) == Standing::CaughtUp
+    }
+
+    fn standing(&self, store: &Store) -> Standing {
         let last = store.durable().last;
         let standing = &mut lock(&self.state).standing;
-        if matches!(*standing, Standing::Behind { floor } if last >= floor) {
-            *standing = Standing::CaughtUp;
-        }
-        *standing == Standing::CaughtUp
+        standing.note_log(last);
+        *standing
     }
 
     fn describe(&self, store: &Store, caught_up: bool) -> Answer {
@@ -217,8 +203,8 @@ impl Gate {
                 payload: EntryPayload::Membership(self.config.membership()),
             }]);
         }
-        if store.vote().is_none_or(|vote| term_of(&vote) < best.term) {
-            store.set_vote(Vote::new(best.term, NOBODY));
+        if let Some(term) = term_to_enter(store.vote().as_ref().map(term_of), best) {
+            store.set_vote(Vote::new(term, NOBODY));
         }
         store.flush().await
     }

@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use wardround_planted::{Bug, is_planted};
+
 use crate::peers::wire::Answer;
 use crate::store::Position;
 use crate::types::{LogId, first_log_id};
@@ -58,6 +60,11 @@ impl Survey {
         let others = || voters.iter().filter(|&&voter| voter != self.me).map(|voter| self.answers.get(voter));
         let silent = others().filter(Option::is_none).count();
         let doubtful = others().flatten().filter(|answer| !answer.caught_up).count();
+        let silent = silent.saturating_sub(usize::from(is_planted(Bug::OneAnswerTooFew)));
+        let doubtful = if is_planted(Bug::RecoveringPeersCount) { 0 } else { doubtful };
+        if is_planted(Bug::EveryAnswerNeeded) {
+            return silent == 0;
+        }
         let (own, minority) = (usize::from(voters.contains(&self.me)), voters.len().saturating_sub(1) / 2);
         silent == 0 || silent + own + doubtful.min(minority.saturating_sub(own)) <= voters.len() / 2
     }

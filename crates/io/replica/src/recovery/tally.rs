@@ -7,6 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use wardround_planted::{Bug, is_planted};
+
 use crate::{Members, NodeId};
 
 pub(crate) struct Tally {
@@ -17,13 +19,13 @@ pub(crate) struct Tally {
     me: NodeId,
     leading_since: Option<Instant>,
     committed: Option<u64>,
-    support: BTreeMap<NodeId, Support>,
+    pub(super) support: BTreeMap<NodeId, Support>,
 }
 
 /// A vote, and any acknowledgements after it.
 #[derive(Default)]
-struct Support {
-    index: Option<u64>,
+pub(super) struct Support {
+    pub index: Option<u64>,
     heard_at: Option<Instant>,
 }
 
@@ -65,7 +67,9 @@ impl Tally {
     /// meets it. One that is still forming must not include the earlier life, even a learner's,
     /// which may be made a voter meanwhile.
     pub fn voter_restarted(&mut self, voter: NodeId) {
-        if let Some(support) = self.support.remove(&voter) {
+        if let Some(support) = self.support.remove(&voter)
+            && !is_planted(Bug::RestartedVoterCounted)
+        {
             self.given_up |= self.leading_since.is_none() || support.index > self.committed;
         }
     }

@@ -1,0 +1,102 @@
+//! Checks the recovery gate in every order of events on small clusters, with the Stateright model checker.
+//!
+//! Raft, the disks and the network are modelled in [`steps`]. The gate's decisions are made by the product's own code,
+//! which [`real`] calls. `docs/model-checking.md` lists the bounds, and says what the model leaves out.
+
+mod planted;
+mod properties;
+mod real;
+mod search;
+mod state;
+mod steps;
+mod symmetry;
+
+use stateright::{Checker, HasDiscoveries, Model};
+
+use self::search::Search;
+
+/// The most steps that a search in `make test` may try. Reaching it fails the test, since the search is then not
+/// exhaustive. It keeps a mistake from using up the machine's memory.
+const MAX_STEPS: usize = 60_000_000;
+const MAX_STEPS_IN_DEEP_SEARCH: usize = 400_000_000;
+const THREADS: usize = 2;
+
+const THREE: Search = Search::without_leader(3);
+const THREE_WITH_LEADER: Search = Search::with_leader(3);
+const FIVE: Search = Search::without_leader(5);
+const FIVE_WITH_LEADER: Search = Search::with_leader(5);
+
+#[test]
+fn the_gate_holds_for_three_voters() {
+    check_all(
+        MAX_STEPS,
+        &[
+            Search { elections: 3, restarts: 1, ..THREE },
+            Search { elections: 2, restarts: 2, ..THREE },
+            Search { elections: 2, restarts: 1, delays: 1, ..THREE },
+            Search { restarts: 2, delays: 1, ..THREE_WITH_LEADER },
+            Search { restarts: 3, ..THREE_WITH_LEADER },
+        ],
+    );
+}
+
+#[test]
+fn the_gate_holds_for_five_voters() {
+    check_all(
+        MAX_STEPS,
+        &[
+            Search { elections: 1, restarts: 1, ..FIVE },
+            Search { restarts: 1, delays: 1, ..FIVE_WITH_LEADER },
+            Search { restarts: 2, ..FIVE_WITH_LEADER },
+        ],
+    );
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn the_gate_holds_for_three_voters_in_longer_runs() {
+    check_all(
+        MAX_STEPS_IN_DEEP_SEARCH,
+        &[
+            Search { elections: 1, restarts: 2, delays: 1, ..THREE_WITH_LEADER },
+            Search { elections: 1, restarts: 3, ..THREE_WITH_LEADER },
+        ],
+    );
+}
+
+#[test]
+#[ignore = "takes several minutes"]
+fn the_gate_holds_for_five_voters_in_longer_runs() {
+    check_all(
+        MAX_STEPS_IN_DEEP_SEARCH,
+        &[
+            Search { elections: 1, restarts: 1, ..FIVE_WITH_LEADER },
+            Search { elections: 2, restarts: 1, ends_runs: false, ..FIVE },
+        ],
+    );
+}
+
+fn check_all(max_steps: usize, searches: &[Search]) {
+    for &search in searches {
+        let checker = run(search, max_steps, HasDiscoveries::AnyFailures);
+        println!("{search:?}: {} states, {} steps", checker.unique_state_count(), checker.state_count());
+        for name in [properties::NO_ENTRY_LOST, properties::ONE_LEADER, properties::WAITS_AS_LISTED] {
+            if let Some(path) = checker.discovery(name) {
+                panic!("\"{name}\" is false after these steps: {:#?}", path.into_actions());
+            }
+        }
+        assert!(checker.state_count() < max_steps, "the search was cut short, so it proves nothing");
+        checker.assert_properties();
+    }
+}
+
+/// The search is breadth first, so that a counterexample is short.
+fn run(search: Search, max_steps: usize, finish_when: HasDiscoveries) -> impl Checker<Search> {
+    search
+        .checker()
+        .threads(THREADS)
+        .target_state_count(max_steps)
+        .finish_when(finish_when)
+        .spawn_bfs()
+        .join()
+}

@@ -1,0 +1,147 @@
+//! What must be true in every state, and what must be true in some, so that the check cannot pass by doing nothing.
+
+use stateright::Property;
+
+use super::search::Search;
+use super::state::{Cluster, History, Id, Log, MAX_TERM, Recovery, Role};
+use super::steps::{Fate, Step};
+
+pub const NO_ENTRY_LOST: &str = "no committed entry is lost";
+pub const ONE_LEADER: &str = "no term has two leaders";
+pub const WAITS_AS_LISTED: &str = "the cluster waits for an operator exactly when the runbook says";
+
+pub fn all(search: &Search) -> Vec<Property<Search>> {
+    let mut properties = vec![
+        Property::always(NO_ENTRY_LOST, |_, cluster: &Cluster| cluster.keeps_committed_entries()),
+        Property::always(ONE_LEADER, |_, cluster: &Cluster| !cluster.history.a_term_was_won_twice),
+        Property::sometimes("a restarted voter catches up with a leader's entry", |_, cluster: &Cluster| {
+            cluster.each().any(|own| {
+                own.restarts > 0 && own.recovery == Recovery::CaughtUp && own.disk.log > Log::FOUNDED
+            })
+        }),
+        Property::sometimes("a restart makes a voter give its term up", |search: &Search, cluster| {
+            // With three voters, the first reply completes a majority, so there is nothing to give up.
+            search.voters == 3 || cluster.each().any(|own| own.given_up)
+        }),
+    ];
+    if search.ends_runs {
+        properties.extend([
+            Property::always(WAITS_AS_LISTED, |_, cluster: &Cluster| {
+                !cluster.history.ended || cluster.waits_as_listed()
+            }),
+            Property::sometimes("a voter waits at the gate", |_, cluster: &Cluster| {
+                cluster.history.ended && cluster.is_listed_in_the_runbook() && !cluster.survivors_all_run()
+            }),
+            Property::sometimes(
+                "the cluster waits though Raft runs on a majority",
+                |_, cluster: &Cluster| {
+                    cluster.history.ended && cluster.is_listed_in_the_runbook() && cluster.survivors_all_run()
+                },
+            ),
+        ]);
+    }
+    properties
+}
+
+impl Cluster {
+    /// Each committed entry is on some disk, in the log of every leader of a term after its commit, and in the log of every voter that could
+    /// be elected next. Looking ahead in this way covers one election more than the search's bound.
+    fn keeps_committed_entries(&self) -> bool {
+        let History { leader_logs, has_committed, ended, .. } = self.history;
+        ended
+            || (1..=MAX_TERM).filter(|term| has_committed >> term & 1 == 1).all(|term| {
+                let committed = leader_logs[term];
+                let holds_it = |id: Id| self.voter(id).own.disk.log.contains(committed);
+                self.ids().any(holds_it)
+                    && leader_logs[term..].iter().all(|&log| log == Log::EMPTY || log.contains(committed))
+                    && self.ids().all(|id| holds_it(id) || !self.could_win(id))
+            })
+    }
+
+    fn could_win(&self, candidate: Id) -> bool {
+        let own = self.voter(candidate).own;
+        let would_vote = |&id: &Id| id != candidate && self.voter(id).approves_of(own.disk.log);
+        own.recovery.may_stand() && self.ids().filter(would_vote).count() >= self.minority()
+    }
+
+    /// The table under "When restarted replicas wait for an operator" in `docs/runbook.md`.
+    fn is_listed_in_the_runbook(&self) -> bool {
+        let caught_up = self.each().filter(|own| own.recovery == Recovery::CaughtUp);
+        let best_log = caught_up.map(|own| own.disk.log).max();
+        let gone = self.each().filter(|own| own.is_gone).count();
+        let is_recovering = |&id: &Id| {
+            let own = self.voter(id).own;
+            // A peer knows of a start of this voter that the voter's own probes did not reveal.
+            let must_probe_again =
+                self.ids().any(|peer| self.voter(peer).lives[usize::from(id)] > own.announced_life);
+            match own.recovery {
+                Recovery::Probing => true,
+                Recovery::Behind(floor) => must_probe_again || best_log < Some(floor),
+                Recovery::CaughtUp => {
+                    must_probe_again && gone == self.minority() && best_log > Some(own.disk.log)
+                }
+            }
+        };
+        let recovering = self.survivors().filter(is_recovering).count();
+        matches!((self.size, gone, recovering), (3, 1, 1..) | (5, 1, 2..) | (5, 2, 1..))
+    }
+
+    /// Where the runbook lists a wait, no leader can commit. Elsewhere one does, and all survivors catch up.
+    fn waits_as_listed(&self) -> bool {
+        match self.after_committing_again() {
+            None => self.is_listed_in_the_runbook(),
+            Some((leader, mut cluster)) => {
+                cluster.probe_until_nothing_changes();
+                cluster.ask_survivors(leader);
+                let has_caught_up = |id| cluster.voter(id).own.recovery == Recovery::CaughtUp;
+                !self.is_listed_in_the_runbook() && self.survivors().all(has_caught_up)
+            }
+        }
+    }
+
+    /// Lets the survivors probe, and then lets each in turn try to be elected and to commit. No message is lost.
+    fn after_committing_again(mut self) -> Option<(Id, Self)> {
+        self.probe_until_nothing_changes();
+        let highest_term = self.each().map(|own| own.disk.term).max().unwrap_or(0);
+        self.survivors().filter(|&id| self.voter(id).own.recovery.may_stand()).find_map(|from| {
+            let mut cluster = self;
+            while cluster.voter(from).own.disk.term <= highest_term {
+                cluster.take(Step::Stand(from));
+            }
+            // It asks first for votes, and then for acknowledgements.
+            cluster.ask_survivors(from);
+            cluster.ask_survivors(from);
+            (cluster.voter(from).own.role == Role::CommittedLeader).then_some((from, cluster))
+        })
+    }
+
+    fn ask_survivors(&mut self, from: Id) {
+        let before = *self;
+        for to in before.survivors().filter(|&to| to != from) {
+            self.take(Step::Ask { from, to, reply: Fate::Arrives });
+        }
+    }
+
+    fn probe_until_nothing_changes(&mut self) {
+        let mut before = Self::default();
+        while *self != before {
+            before = *self;
+            for from in before.survivors() {
+                for to in before.survivors().filter(|&to| to != from) {
+                    if self.voter(from).is_probing(from) {
+                        self.take(Step::Probe { from, to });
+                    }
+                }
+                self.take(Step::AbandonProbes(from));
+            }
+        }
+    }
+
+    fn survivors(&self) -> impl Iterator<Item = Id> {
+        self.ids().filter(|&id| !self.voter(id).own.is_gone)
+    }
+
+    fn survivors_all_run(&self) -> bool {
+        self.survivors().all(|id| self.voter(id).own.recovery != Recovery::Probing)
+    }
+}

@@ -1,0 +1,218 @@
+//! The model's calls into the product's own code.
+//!
+//! Each function builds the real value from the model's plain data, lets it decide, and stores the result. No rule of
+//! the gate is written in this file.
+
+use std::time::Instant;
+
+use openraft::LogIdOptionExt;
+use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
+
+use super::state::{
+    Answered, Cluster, Disk, FIRST_LIFE, History, Id, KnownLives, Log, Message, Recovery, Role, Subject,
+    Tallied, Term, Voter,
+};
+use crate::peers::link::Known;
+use crate::peers::wire::{Answer, Reply, Request};
+use crate::recovery::lives::Lives;
+use crate::recovery::standing::{Standing, term_to_enter};
+use crate::recovery::survey::Survey;
+use crate::recovery::tally::Tally;
+use crate::store::Position;
+use crate::types::{LogId, Vote};
+use crate::{Members, NodeId};
+
+impl Recovery {
+    pub fn may_stand(self) -> bool {
+        self.real().may_stand()
+    }
+
+    pub fn may_vote_for(self, candidate: Log) -> bool {
+        self.real().may_vote_for(candidate.last_id())
+    }
+
+    pub fn after_survey(self, best: Disk, history: &History) -> Self {
+        let mut standing = self.real();
+        standing.note_survey(best.position());
+        Self::of(standing, history)
+    }
+
+    pub fn with_log(self, log: Log, history: &History) -> Self {
+        let mut standing = self.real();
+        standing.note_log(log.last_id());
+        Self::of(standing, history)
+    }
+
+    fn real(self) -> Standing {
+        match self {
+            Self::Probing => Standing::Probing,
+            Self::Behind(floor) => Standing::Behind { floor: floor.last_id() },
+            Self::CaughtUp => Standing::CaughtUp,
+        }
+    }
+
+    fn of(standing: Standing, history: &History) -> Self {
+        match standing {
+            Standing::Probing => Self::Probing,
+            Standing::Behind { floor } => Self::Behind(Log::ending_at(floor, history)),
+            Standing::CaughtUp => Self::CaughtUp,
+        }
+    }
+}
+
+impl Disk {
+    /// The term in which a voter with this disk leaves the gate.
+    pub fn term_after_survey(self, best: Disk) -> Term {
+        term_to_enter(Some(self.term.into()), best.position()).map_or(self.term, |term| term as Term)
+    }
+
+    fn position(self) -> Position {
+        Position { term: self.term.into(), last: self.log.last_id() }
+    }
+}
+
+impl Cluster {
+    /// Adds `peer`'s answer to the survey that `me` is making, and returns whether the survey is complete.
+    pub fn note_answer(&mut self, me: Id, peer: Id) -> bool {
+        let answer = |disk: Disk, caught_up| Answer {
+            position: disk.position(),
+            caught_up,
+            members: Members {
+                electorates: vec![self.ids().map(NodeId::from).collect()],
+                ..Members::default()
+            },
+        };
+        let (voter, theirs) = (self.voter(me), self.voter(peer).own);
+        let caught_up = theirs.recovery == Recovery::CaughtUp;
+        let mut survey = Survey::new(me.into(), answer(voter.own.disk, false));
+        let mut note = |id: Id, answer| survey.note(id.into(), answer).expect("all have the same voters");
+        // Of the earlier answers' positions only the best is kept, which spares the checker many states.
+        for (id, earlier) in self.ids().zip(voter.peers) {
+            if earlier.answer != Answered::NotYet {
+                note(id, answer(voter.own.best_heard, earlier.answer == Answered::CaughtUp));
+            }
+        }
+        note(peer, answer(theirs.disk, caught_up));
+
+        let best = survey.best();
+        let best = Disk { term: best.term as Term, log: Log::ending_at(best.last, &self.history) };
+        let voter = self.voter_mut(me);
+        voter.own.best_heard = best;
+        voter.peers[usize::from(peer)].answer =
+            if caught_up { Answered::CaughtUp } else { Answered::Recovering };
+        survey.is_complete()
+    }
+}
+
+impl Voter {
+    /// Learns the lives that came with a message.
+    pub fn learn(&mut self, me: Id, heard: KnownLives) {
+        // Most messages tell nothing new, and building the real values is most of the checker's work.
+        if heard != self.lives {
+            self.with_known(me, heard, |known| known.learn(me.into(), &real_lives(heard)));
+        }
+    }
+
+    /// Takes in a granted vote or an acknowledgement, and returns whether Raft gets to see it.
+    pub fn accept_reply(&mut self, me: Id, message: Message) -> bool {
+        let (request, reply) = match message.subject {
+            Subject::Vote(asked) => {
+                let vote = Vote::new(asked.term.into(), me.into());
+                let request = Request::Vote(VoteRequest::new(vote, asked.log.last_id()));
+                (request, Reply::Voted(VoteResponse::new(vote, None, true)))
+            }
+            Subject::Append(sent) => {
+                let append = AppendEntriesRequest {
+                    vote: Vote::new_committed(sent.term.into(), me.into()),
+                    prev_log_id: sent.log.last_id(),
+                    entries: Vec::new(),
+                    leader_commit: None,
+                };
+                (Request::Append { append, heard_ago: None }, Reply::Appended(sent.log.last_id()))
+            }
+            Subject::Probe => unreachable!("answers to probes go to the survey"),
+        };
+        let lives = real_lives(message.lives);
+        self.with_known(me, message.lives, |known| {
+            known.accept_reply(me.into(), message.from.into(), &lives, &request, &reply).is_ok()
+        })
+    }
+
+    fn with_known<T>(&mut self, me: Id, heard: KnownLives, work: impl FnOnce(&mut Known) -> T) -> T {
+        let mut known = Known { lives: real_lives(self.lives), tally: self.tally(me) };
+        let result = work(&mut known);
+        self.store_lives(me, &known.lives, heard[usize::from(me)]);
+        if matches!(self.own.role, Role::Candidate | Role::Leader) {
+            self.own.given_up = known.tally.given_up;
+            for (id, peer) in (0..).zip(&mut self.peers) {
+                peer.tallied = match known.tally.support.get(&id).map(|support| support.index) {
+                    None => Tallied::Nothing,
+                    // A leader no longer needs its votes, and keeping them would multiply the states.
+                    Some(None) if self.own.role == Role::Leader => Tallied::Nothing,
+                    Some(None) => Tallied::Vote,
+                    Some(Some(_)) => Tallied::Acknowledgement,
+                };
+            }
+        }
+        result
+    }
+
+    fn tally(&self, me: Id) -> Tally {
+        let mut tally = Tally::new(me.into(), Members::default());
+        (tally.term, tally.given_up) = (self.own.disk.term.into(), self.own.given_up);
+        let last_index = self.own.disk.log.last_id().index();
+        if self.own.role == Role::Leader {
+            // All but the leader's own entry count as committed, which gives the tally the least cause to give up.
+            tally.lead(last_index.map(|index| index - 1), Instant::now());
+        }
+        for (id, peer) in (0..).zip(self.peers) {
+            match peer.tallied {
+                Tallied::Nothing => {}
+                Tallied::Vote => tally.count_vote(id),
+                Tallied::Acknowledgement => tally.count_ack(id, last_index, Instant::now()),
+            }
+        }
+        tally
+    }
+
+    /// When a voter moves past an earlier life of its own, the real code takes a random step. The model needs the same
+    /// step every time. It is short at first, so that the new life can still be below another earlier one.
+    fn store_lives(&mut self, me: Id, lives: &Lives, own_life_heard: u8) {
+        let before = self.lives;
+        for (id, life) in (0..).zip(&mut self.lives) {
+            let learned = lives.of(id);
+            if id != NodeId::from(me) {
+                *life = learned as u8;
+            } else if learned != u64::from(*life) {
+                let short_step = 2 * FIRST_LIFE - self.own.restarts;
+                *life =
+                    if own_life_heard < short_step { short_step } else { highest_life(self.own.restarts) };
+            }
+        }
+        // A round of probes counts only if the prober learned of no new life during it.
+        if self.lives != before {
+            self.forget_answers();
+        }
+    }
+}
+
+/// A life above all of a voter's earlier ones.
+pub fn highest_life(restarts: u8) -> u8 {
+    if restarts == 1 { 2 * FIRST_LIFE - 1 } else { 2 * FIRST_LIFE + restarts }
+}
+
+impl Log {
+    fn last_id(self) -> Option<LogId> {
+        Some(LogId::new_term_index(self.last_term()?.into(), u64::from(self.0.count_ones() - 1)))
+    }
+
+    fn ending_at(last: Option<LogId>, history: &History) -> Self {
+        last.map_or(Self::EMPTY, |last| history.leader_logs[last.leader_id.term as usize])
+    }
+}
+
+fn real_lives(lives: KnownLives) -> Lives {
+    let mut real = Lives(Default::default());
+    real.0.extend((0..).zip(lives.map(u64::from)).filter(|&(_, life)| life > 0));
+    real
+}

@@ -1,0 +1,124 @@
+//! The bounds of one search, and the steps that they allow in each state.
+
+use stateright::{Model, Property};
+
+use super::properties;
+use super::state::{Cluster, Id, Message, Subject};
+use super::steps::{Fate, Step};
+
+/// Every run within these bounds is explored. Lost messages, repeated requests and rounds of probes have no bound.
+#[derive(Clone, Copy, Debug)]
+pub struct Search {
+    pub voters: u8,
+    /// Whether runs begin with a leader that all have voted for, and that has sent its entry to nobody.
+    pub begins_with_leader: bool,
+    /// How many times in all a voter may stand, after that beginning.
+    pub elections: u8,
+    pub restarts: u8,
+    /// How many messages may be held back, one at a time.
+    pub delays: u8,
+    /// Whether a run may also end in any state with any minority gone, to see whether the rest wait for an operator.
+    pub ends_runs: bool,
+}
+
+/// The two beginnings: a new cluster, and one whose first leader has just been elected.
+impl Search {
+    pub const fn without_leader(voters: u8) -> Self {
+        Self { voters, begins_with_leader: false, elections: 0, restarts: 0, delays: 0, ends_runs: true }
+    }
+
+    pub const fn with_leader(voters: u8) -> Self {
+        Self { begins_with_leader: true, ..Self::without_leader(voters) }
+    }
+}
+
+impl Model for Search {
+    type State = Cluster;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<Cluster> {
+        let mut cluster = Cluster::founded(self.voters);
+        if self.begins_with_leader {
+            cluster.take(Step::Stand(0));
+            for to in (1..self.voters).rev() {
+                let reply = if usize::from(to) <= cluster.minority() { Fate::Arrives } else { Fate::Lost };
+                cluster.take(Step::Ask { from: 0, to, reply });
+            }
+            cluster.history.elections = 0;
+        }
+        vec![cluster]
+    }
+
+    fn actions(&self, cluster: &Cluster, steps: &mut Vec<Step>) {
+        if cluster.history.ended {
+            return;
+        }
+        let may_delay = cluster.history.delays < self.delays;
+        let fates = [Fate::Arrives, Fate::Lost, Fate::Delayed];
+        match cluster.delayed {
+            Some(Message { reply_to: Some(to), .. }) => {
+                steps.push(Step::DeliverDelayed { to, reply: Fate::Lost })
+            }
+            Some(Message { from, .. }) => {
+                for to in cluster.ids().filter(|&to| to != from) {
+                    let fates = fates.into_iter().filter(|&fate| may_delay || fate != Fate::Delayed);
+                    steps.extend(fates.map(|reply| Step::DeliverDelayed { to, reply }));
+                }
+            }
+            None => {}
+        }
+        for id in cluster.ids() {
+            self.steps_of(cluster, id, may_delay && cluster.delayed.is_none(), steps);
+            self.restarts_of(cluster, id, steps);
+        }
+        if self.ends_runs {
+            let minorities =
+                (0..1u8 << self.voters).filter(|set| set.count_ones() as usize <= cluster.minority());
+            steps.extend(minorities.map(|gone| Step::End { gone }));
+        }
+    }
+
+    fn next_state(&self, cluster: &Cluster, step: Step) -> Option<Cluster> {
+        let mut next = *cluster;
+        next.take(step);
+        (next != *cluster).then_some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        properties::all(self)
+    }
+}
+
+impl Search {
+    fn steps_of(&self, cluster: &Cluster, from: Id, may_delay: bool, steps: &mut Vec<Step>) {
+        let voter = cluster.voter(from);
+        let peers = cluster.ids().filter(|&to| to != from);
+        if cluster.history.elections < self.elections && voter.own.recovery.may_stand() {
+            steps.push(Step::Stand(from));
+        }
+        if let Some(subject) = voter.request() {
+            for to in peers.clone() {
+                steps.extend([Fate::Arrives, Fate::Lost].map(|reply| Step::Ask { from, to, reply }));
+                steps.extend(may_delay.then_some(Step::Ask { from, to, reply: Fate::Delayed }));
+            }
+            steps.extend(may_delay.then_some(Step::Delay { from, subject }));
+        }
+        if voter.is_probing(from) {
+            steps.extend(peers.filter(|&to| !voter.has_heard(to)).map(|to| Step::Probe { from, to }));
+            steps.push(Step::AbandonProbes(from));
+            steps.extend(may_delay.then_some(Step::Delay { from, subject: Subject::Probe }));
+        }
+    }
+
+    fn restarts_of(&self, cluster: &Cluster, voter: Id, steps: &mut Vec<Step>) {
+        if cluster.each().map(|own| own.restarts).sum::<u8>() == self.restarts {
+            return;
+        }
+        let own = cluster.voter(voter).own;
+        let may_lose_data =
+            own.has_lost_data || cluster.each().filter(|own| own.has_lost_data).count() < cluster.minority();
+        for disk in cluster.disks_of(voter).into_iter().filter(|&disk| may_lose_data || disk == own.disk) {
+            steps.extend([true, false].map(|life_is_higher| Step::Restart { voter, disk, life_is_higher }));
+        }
+    }
+}

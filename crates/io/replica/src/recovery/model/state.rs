@@ -1,0 +1,204 @@
+//! The state of the modelled cluster. It is plain data, because the checker copies and hashes it millions of times.
+
+pub const MAX_VOTERS: usize = 5;
+pub const MAX_TERM: usize = 7;
+
+/// A voter's place in [`Cluster::voters`]. It is also its node id.
+pub type Id = u8;
+pub type Term = u8;
+/// The latest life that a voter knows of for each voter. Zero means that it knows of none.
+pub type KnownLives = [u8; MAX_VOTERS];
+
+/// The life in which every voter begins.
+pub const FIRST_LIFE: u8 = 10;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Cluster {
+    pub size: u8,
+    pub voters: [Voter; MAX_VOTERS],
+    /// The message that the network is holding back, if any.
+    pub delayed: Option<Message>,
+    pub history: History,
+}
+
+/// What has happened so far. The properties and the bounds read it, and no voter does.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub struct History {
+    /// The log of each term's leader, or an empty log if nobody has won that term.
+    pub leader_logs: [Log; MAX_TERM + 1],
+    /// The terms whose leader has committed its log, with one bit for each.
+    pub has_committed: u8,
+    pub a_term_was_won_twice: bool,
+    /// The run is over, and it remains to see whether the voters that are not gone can elect a leader.
+    pub ended: bool,
+    pub elections: u8,
+    pub delays: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Voter {
+    pub own: Own,
+    pub lives: KnownLives,
+    pub peers: [Peer; MAX_VOTERS],
+}
+
+/// The part of a voter's state that names no other voter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub struct Own {
+    pub disk: Disk,
+    pub role: Role,
+    pub given_up: bool,
+    pub recovery: Recovery,
+    pub announced_life: u8,
+    /// The highest term and the best log that the current round of probes has found.
+    pub best_heard: Disk,
+    pub restarts: u8,
+    /// It lost data and has not caught up. The gate assumes that this is only ever true of a minority.
+    pub has_lost_data: bool,
+    pub is_gone: bool,
+}
+
+/// What a voter remembers about one peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub struct Peer {
+    pub answer: Answered,
+    /// What the gate's tally has from this peer.
+    pub tallied: Tallied,
+    /// Whether Raft has counted this peer's vote or, once it leads, its acknowledgement. Raft never forgets one.
+    pub counted: bool,
+}
+
+/// A voter spends its vote as it enters a term, so the term alone says in which elections it can still vote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub struct Disk {
+    pub term: Term,
+    pub log: Log,
+}
+
+/// A log, as the set of its entries' terms, with one bit for each. Each leader writes exactly one entry, so comparing
+/// two of these numbers gives the order in which Raft ranks logs.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Log(pub u8);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub enum Role {
+    #[default]
+    Follower,
+    Candidate,
+    /// A leader that is waiting for a majority to acknowledge its entry.
+    Leader,
+    /// A leader that has committed its entry, and still sends it to the others.
+    CommittedLeader,
+}
+
+/// The gate's `Standing`, with a [`Log`] as the floor.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub enum Recovery {
+    #[default]
+    Probing,
+    Behind(Log),
+    CaughtUp,
+}
+
+/// How a peer has answered in the current round of probes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub enum Answered {
+    #[default]
+    NotYet,
+    Recovering,
+    CaughtUp,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+pub enum Tallied {
+    #[default]
+    Nothing,
+    Vote,
+    Acknowledgement,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Message {
+    pub from: Id,
+    /// Who a reply is for. A request has no addressee, and may reach any voter.
+    pub reply_to: Option<Id>,
+    pub subject: Subject,
+    pub lives: KnownLives,
+}
+
+/// What a request asks for, with the sender's term and log. A reply carries the subject that it agrees to.
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+pub enum Subject {
+    Probe,
+    Vote(Disk),
+    Append(Disk),
+}
+
+impl Cluster {
+    /// A cluster whose voters all run and hold the founding entry, before any election.
+    pub fn founded(size: u8) -> Self {
+        let mut cluster = Self { size, ..Self::default() };
+        cluster.history.leader_logs[0] = Log::FOUNDED;
+        for voter in &mut cluster.voters[..size.into()] {
+            voter.own.disk.log = Log::FOUNDED;
+            voter.own.recovery = Recovery::CaughtUp;
+            voter.own.announced_life = FIRST_LIFE;
+            voter.lives[..size.into()].fill(FIRST_LIFE);
+        }
+        cluster
+    }
+
+    pub fn ids(&self) -> std::ops::Range<Id> {
+        0..self.size
+    }
+
+    pub fn minority(&self) -> usize {
+        usize::from(self.size - 1) / 2
+    }
+
+    pub fn voter(&self, id: Id) -> &Voter {
+        &self.voters[usize::from(id)]
+    }
+
+    pub fn voter_mut(&mut self, id: Id) -> &mut Voter {
+        &mut self.voters[usize::from(id)]
+    }
+
+    pub fn each(&self) -> impl Iterator<Item = &Own> {
+        self.voters[..self.size.into()].iter().map(|voter| &voter.own)
+    }
+}
+
+impl Voter {
+    pub fn has_announced(&self, me: Id) -> bool {
+        self.own.announced_life == self.lives[usize::from(me)]
+    }
+
+    pub fn forget_answers(&mut self) {
+        self.own.best_heard = Disk::default();
+        self.peers.iter_mut().for_each(|peer| peer.answer = Answered::NotYet);
+    }
+
+    /// Takes a role in which nothing has been counted yet.
+    pub fn begin(&mut self, role: Role) {
+        (self.own.role, self.own.given_up) = (role, false);
+        self.peers.iter_mut().for_each(|peer| *peer = Peer { answer: peer.answer, ..Peer::default() });
+    }
+}
+
+impl Log {
+    pub const EMPTY: Self = Self(0);
+    pub const FOUNDED: Self = Self(1);
+
+    pub fn with_entry_of(self, term: Term) -> Self {
+        Self(self.0 | 1 << term)
+    }
+
+    pub fn contains(self, other: Self) -> bool {
+        self.0 & other.0 == other.0
+    }
+
+    pub fn last_term(self) -> Option<Term> {
+        self.0.checked_ilog2().map(|term| term as Term)
+    }
+}
