@@ -67,6 +67,7 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [Random worlds and long studies](long-runs.md)
 - [The first deterministic simulation modelled the shells, and kept the cryptography real](deterministic-simulation.md)
 - [The deterministic simulation runs the real node and the real agent](simulating-the-real-node.md)
+- [Model checking the recovery gate](model-checking.md)
 - [The promise checker](promise-checker.md)
 - [Losing a disk while a majority is down](lost-disks.md)
 - [Testing privacy](privacy-tests.md)

@@ -59,7 +59,8 @@ Ten bugs were planted, one at a time, and `cargo test -p wardround-replica --tes
 | Answers before applying locally | 12 tests |
 
 The random tests caught only three of the ten, so the scripted ones matter. Rule 5, the last sentence of rule 6, and
-a ghost's *vote* (beyond a unit test) rest on the argument alone.
+a ghost's *vote* (beyond a unit test) rested on the argument alone.
+A [model checker](model-checking.md) has since covered the vote.
 
 ## Limits
 

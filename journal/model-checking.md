@@ -1,0 +1,65 @@
+# Model checking the recovery gate
+
+**The problem.** The gate's safety rested on an argument and on scripted tests, and random tests had caught only three of ten bugs planted in it ([the recovery gate](recovery-gate.md)).
+Nothing showed that a vote from a voter's earlier life is handled, or that the runbook's list of waits is complete.
+An earlier experiment with Stateright checked a copy of the gate's logic with five voters and one restart. It took 2.4 million states, and gave no verdict for two restarts.
+
+[The document](../docs/model-checking.md) has the properties, the bounds and what is left out.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A specification in TLA+, or a copy in Rust | Not built. A copy can drift from the product, as the first deterministic simulation did. |
+| The whole replica, with `openraft`, under the checker | Not built. Its state is spread over tasks, and cannot be copied or hashed. |
+| The real `Survey`, `Lives` and `Tally` as the checker's state | Not built. They hold maps and instants, and symmetry reduction would have to renumber the voters inside them. |
+| Plain data as the state, and the real values built from it for each step | Chosen. It tries about 400,000 steps a second on one core. |
+
+The product changed in two places. `Standing` moved out of the asynchronous gate into a file of its own, and the handling of a reply moved from `Link::call` into `Known::accept_reply`.
+
+## Making five voters fit
+
+The first search of five voters with a leader, one more election and one restart passed 1.5 million states at depth 10, and was stopped. These steps made the bounds reachable:
+
+- States that differ only in the numbering of voters share a hash. This was there from the start, and its gain was not measured.
+- A leader forgets its votes, which it no longer needs. That search then ended at 957,341 states.
+- The first property looks one election ahead: it asks the real gate whether a voter that lacks a committed entry could win. So two restarts, which is the real claim for five voters,
+  need no second election to be played out. That search ends at 1.7 million states.
+
+## What it found
+
+It found no run that loses a committed entry or gives a term two leaders.
+
+The runbook's list of waits was incomplete. It spoke only of restarts that come after a replica is gone, but the cluster also waits in two cases in which Raft runs on a majority:
+
+1. A replica restarts, and hears of an entry that only one peer holds. That peer is then lost for good. The replica cannot tell whether the entry was committed with its own forgotten help, so it must not vote.
+   This was noticed while the property was being written, and the searches now require such a state to be reached.
+2. A replica of five restarts twice. Only one peer hears of the first start, and the second draws a lower life without hearing that peer. Two others are then lost for good.
+   When the replica learns of the higher life it must announce a new one, and too few are left to hear it. The checker found this one.
+
+Both waits are safe, and the runbook now lists them. `wardround status` does not name either, because it asks only which nodes have yet to start Raft. That remains to be done.
+
+## Planted bugs
+
+Each is a fail point in the product's code. The steps are those of one run's counterexample. With two threads it is not always the shortest.
+
+| Bug | Voters | Broken property | Steps |
+|---|---|---|---|
+| One answer too few is enough | 3 | An entry is lost | 6 |
+| A voter votes below its floor | 3 | An entry is lost | 7 |
+| A voter stands below its floor | 3 | An entry is lost | 7 |
+| The term that was heard is not entered | 3 | A term has two leaders | 8 |
+| The floor never falls | 3 | A wait that is not listed | 10 |
+| Every peer must answer | 5 | A wait that is not listed | 5 |
+| A restarted voter's acknowledgement still counts | 5 | An entry is lost | 7 |
+| The same bug, with its vote | 5 | A term has two leaders | 11 |
+| A delayed reply from an earlier life counts | 5 | An entry is lost | 8 |
+| Peers that have not caught up count in full | 5 | An entry is lost | 9 |
+
+## Wrong guesses
+
+- The first property at first demanded an entry of every leader after the entry's own term. The checker answered with the case of figure 8 in the Raft paper, in which an old entry is committed by a later leader. The term of the commit is what counts.
+- The third property at first asked only whether a leader can commit. It missed the bug in which every peer must answer, since four voters of five commit without the fifth. It now also demands that every remaining voter catches up.
+- That demand then failed on the correct gate, because the fault-free ending let the last voter pass the gate and never sent it the log. The ending now does.
+- The model's stand-in for the random step between lives could land below the life that it was meant to pass. A counterexample showed it.
+- The bug in which the floor never falls needs three restarts. With two, the other voters commit without the one that is stuck, and it catches up from them.
