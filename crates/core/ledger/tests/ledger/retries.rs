@@ -157,8 +157,14 @@ fn one_site_that_stays_out_of_every_retry_cannot_block_a_study_with_sites_to_spa
     open_and_abort(&mut rig, 0..12);
     rig.play_until(Stage::Upload);
     rig.send_withdrawals(11..12).accept(0..11);
-    rig.order(Leader::new(0..12).next(&rig).1);
-    assert!(seals(&mut rig, 0..9));
+    let mut leader = Leader::new(0..12);
+    let (_, decision) = leader.next(&rig);
+    assert_eq!(decision, Decision::LeaveOut(names(&[9, 10])));
+    rig.order(decision);
+    rig.accept(0..9);
+    assert_eq!(leader.next(&rig).1, Decision::Close);
+    rig.seal();
+    assert_eq!(*rig.last_event(), Event::Sealed { round: 2, sites: (0..9).map(name).collect() });
 }
 
 #[test]
