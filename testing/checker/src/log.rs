@@ -85,6 +85,7 @@ pub enum Event {
     RetryDeadlinePassed {
         sites: Vec<String>,
     },
+    RetryDeadlineRestarted,
     LeftOut {
         round: u64,
         sites: Vec<String>,

@@ -22,20 +22,35 @@ struct Span<'a>(BTreeMap<&'a str, Vector<'a>>);
 pub fn check<'a>(run: &'a Run, found: &mut Findings) {
     let rounds = rounds::of(&run.log);
     let mut opened: BTreeMap<u64, Vec<&[String]>> = BTreeMap::new();
-    let (mut convicted, mut exempt) = (BTreeSet::new(), BTreeSet::new());
+    let (mut enrolled, mut last_opened) = (BTreeSet::new(), None);
+    // The sites that the rule does not protect: by a conviction, by the root's waiver, and by the deadline.
+    let (mut convicted, mut waived, mut overdue) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     for line in &run.log.lines {
+        let is_protected =
+            |site: &&String| [&convicted, &waived, &overdue].iter().all(|sites| !sites.contains(site));
         match &line.event {
-            Event::RetryAllowed { waiver } => exempt.extend(&waiver.body.sites),
-            Event::RetryDeadlinePassed { sites } => exempt.extend(sites),
-            Event::Saved(_) => exempt.clear(),
+            Event::Enrolled { site, .. } => _ = enrolled.insert(site),
+            Event::RetryAllowed { waiver } => waived.extend(&waiver.body.sites),
+            Event::RetryDeadlinePassed { sites } => {
+                let may_need =
+                    |last| can_need(sites, last, is_protected, enrolled.len(), run.alliance.quorum);
+                require!(
+                    found,
+                    "retry.exempts_few",
+                    last_opened.is_some_and(may_need),
+                    "line {} exempts {sites:?}, which is more than a retry can need",
+                    line.seq
+                );
+                overdue.extend(sites);
+            }
+            Event::RetryDeadlineRestarted => overdue.clear(),
+            Event::Saved(_) => (waived, overdue, last_opened) = Default::default(),
             Event::Convicted { site } => _ = convicted.insert(site),
             Event::Reinstated { site } => _ = convicted.remove(site),
             Event::Sealed { round: number, sites } => {
                 let round = &rounds[number];
                 let earlier = opened.entry(round.base_version).or_default();
-                let innocent = |set: &'a [String]| {
-                    set.iter().filter(|site| !convicted.contains(site) && !exempt.contains(site))
-                };
+                let innocent = |set: &'a [String]| set.iter().filter(is_protected);
                 let before = earlier.iter().fold(Span::default(), |span, set| span.with(innocent(set)));
                 let after = before.with(innocent(sites));
                 let isolated = if before.0.is_empty() { None } else { after.isolates_anew(&before) };
@@ -48,11 +63,26 @@ pub fn check<'a>(run: &'a Run, found: &mut Findings) {
                 );
                 if round.opened.is_some() {
                     earlier.push(sites);
+                    last_opened = Some(&sites[..]);
                 }
             }
             _ => {}
         }
     }
+}
+
+/// The deadline may exempt only the absent sites of the `last` opened set, and the stand-ins that the quorum then lacks.
+/// It applies only while a quorum is online, which limits how many can be absent.
+fn can_need(
+    named: &[String],
+    last: &[String],
+    is_protected: impl Fn(&&String) -> bool,
+    enrolled: usize,
+    quorum: usize,
+) -> bool {
+    let (absent, stand_ins): (Vec<_>, Vec<_>) = named.iter().partition(|site| last.contains(site));
+    let staying = last.iter().filter(is_protected).filter(|site| !named.contains(site)).count();
+    absent.len() + quorum <= enrolled && stand_ins.len() <= quorum.saturating_sub(staying)
 }
 
 impl<'a> Span<'a> {

@@ -139,6 +139,46 @@ fn a_retry_may_isolate_only_the_sites_that_a_waiver_names() {
 }
 
 #[test]
+fn a_restart_of_the_deadline_ends_its_exemptions_but_no_waiver() {
+    let passed = json!({"kind": "retry_deadline_passed", "sites": ["e"]});
+    let waived = json!({"kind": "retry_allowed", "waiver": {"body": {"sites": ["e"]}, "signature": ""}});
+    let restarted = json!({"kind": "retry_deadline_restarted"});
+    let isolates_after = |lines: &[&Value]| {
+        let broken = broken_by(|story| {
+            retry_without_one_site(story);
+            for &line in lines {
+                story.insert_above(json!({"kind": "invited", "round": 3}), line.clone());
+            }
+        });
+        broken.contains(&"retry.isolates_nobody")
+    };
+    assert!(!isolates_after(&[&passed]));
+    assert!(isolates_after(&[&passed, &restarted]));
+    assert!(!isolates_after(&[&passed, &restarted, &passed]));
+    assert!(!isolates_after(&[&waived, &restarted]));
+}
+
+/// Ten sites are enrolled, and round 2 opens `a` to `e`. Each letter is a site.
+#[test]
+fn a_deadline_that_exempts_more_sites_than_a_retry_can_need_is_caught() {
+    let is_caught = |before_round: u64, quorum: usize, sites: &str| {
+        let broken = broken_by(|story| {
+            story.entry(json!({"fact": "founded"}))["quorum"] = quorum.into();
+            let sites: Vec<_> = sites.chars().collect();
+            let line = json!({"kind": "retry_deadline_passed", "sites": sites});
+            story.insert_above(json!({"kind": "invited", "round": before_round}), line);
+        });
+        broken.contains(&"retry.exempts_few")
+    };
+    // A stand-in is needed only where the quorum would be missed without it.
+    assert_eq!(["e", "ef", "def", "defg"].map(|sites| is_caught(3, 4, sites)), [false, true, false, true]);
+    // With a quorum of eight online, no more than two sites are absent.
+    assert_eq!(["de", "cde"].map(|sites| is_caught(3, 8, sites)), [false, true]);
+    // Before round 2, the only opened sum was saved.
+    assert!(is_caught(2, 4, "e"));
+}
+
+#[test]
 fn a_retry_may_isolate_a_convicted_site_but_no_other_and_not_once_it_is_reinstated() {
     let isolates_after = |lines: &[(&str, &str)]| {
         let broken = broken_by(|story| {

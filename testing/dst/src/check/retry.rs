@@ -2,6 +2,7 @@
 //!
 //! Some combination of the sets weighs only two sites exactly if hiding those two lowers the sets' rank.
 
+use wardround_identity::Name;
 use wardround_protocol::Event;
 
 use super::pool::Pool;
@@ -11,7 +12,7 @@ use crate::env::Env;
 /// A set that the log calls opened binds later retries even if nothing was released.
 pub fn check(env: &Env) -> Finding {
     let mut exempt = Vec::new();
-    let mut opened = Vec::new();
+    let mut opened: Vec<&Vec<Name>> = Vec::new();
     let is_open = |round: &u64| {
         Pool::of(&env.history.rounds[round]).has_self_seeds()
             || env.history.events().any(|event| *event == Event::Opened { round: *round })
@@ -20,7 +21,11 @@ pub fn check(env: &Env) -> Finding {
         match event {
             Event::Saved { .. } => (opened, exempt) = Default::default(),
             // `audit verify` checks that the deadline had passed.
-            Event::RetryDeadlinePassed { sites } => exempt.extend(sites),
+            Event::RetryDeadlinePassed { sites } => {
+                exempt.extend(sites);
+                let last = opened.last().ok_or("the deadline exempted sites though no sum was opened")?;
+                exempts_few_enough(sites, last, &exempt, env)?;
+            }
             Event::RetryDeadlineRestarted => exempt.clear(),
             Event::Sealed { round, sites } if is_open(round) => {
                 opened.push(sites);
@@ -36,6 +41,19 @@ pub fn check(env: &Env) -> Finding {
             _ => {}
         }
     }
+    Ok(())
+}
+
+/// The deadline may exempt only the absent sites of the `last` opened set, and the stand-ins that the quorum then lacks.
+/// It applies only while a quorum is online, which limits how many can be absent.
+fn exempts_few_enough(named: &[Name], last: &[Name], exempt: &[&Name], env: &Env) -> Finding {
+    let (absent, stand_ins): (Vec<_>, Vec<_>) = named.iter().partition(|site| last.contains(site));
+    let (staying, quorum) =
+        (last.iter().filter(|site| !exempt.contains(site)).count(), env.plan.quorum as usize);
+    ensure!(
+        absent.len() + quorum <= env.plan.sites && stand_ins.len() <= quorum.saturating_sub(staying),
+        "the deadline exempted {named:?}, which is more than a retry of {last:?} can need"
+    );
     Ok(())
 }
 
