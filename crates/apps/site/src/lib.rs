@@ -5,5 +5,7 @@
 
 mod agent;
 
-pub use agent::{Agent, Link, ModelPieces, Stopped, UploadPieces, accept_restore, memory_on, stored_memory};
+pub use agent::{
+    ACCUSATION, Agent, Link, ModelPieces, Stopped, UploadPieces, accept_restore, memory_on, stored_memory,
+};
 pub use wardround_site_machine as machine;

@@ -7,10 +7,11 @@ use tracing::field::Field;
 use tracing::level_filters::LevelFilter;
 use tracing::span::{Attributes, Id, Record};
 use tracing::{Event, Level, Metadata, Subscriber};
+use wardround_site::ACCUSATION;
 
 use crate::env::{self, Party};
 
-/// Adds log lines to the story, and takes a site's errors as its accusations against the coordinator.
+/// Adds log lines to the story, and passes on the sites' accusations against the coordinator.
 ///
 /// `tracing-subscriber` would make hash maps. Each draws on the thread's entropy, so telling a story would change it.
 struct Listener(LevelFilter);
@@ -34,13 +35,16 @@ pub fn take_panic() -> Option<String> {
     PANIC.take()
 }
 
+/// An agent names its accusations, at whatever level it logs them. Any other error of an agent counts as one too,
+/// since an honest run gives it no cause for any.
+fn is_accusation(metadata: &Metadata) -> bool {
+    metadata.name() == ACCUSATION || *metadata.level() == Level::ERROR
+}
+
 impl Subscriber for Listener {
     fn enabled(&self, metadata: &Metadata) -> bool {
-        metadata.is_event() && *metadata.level() <= self.0 && metadata.target().starts_with("wardround")
-    }
-
-    fn max_level_hint(&self) -> Option<LevelFilter> {
-        Some(self.0)
+        let is_wanted = *metadata.level() <= self.0 || is_accusation(metadata);
+        metadata.is_event() && is_wanted && metadata.target().starts_with("wardround")
     }
 
     fn event(&self, event: &Event) {
@@ -52,7 +56,9 @@ impl Subscriber for Listener {
         env::with(|env| {
             let party = env.running;
             env.tell(|| format!("{party}: {text}"));
-            if let (Party::Site(site), Level::ERROR) = (party, *event.metadata().level()) {
+            if let Party::Site(site) = party
+                && is_accusation(event.metadata())
+            {
                 env.hear_accusation(site, text);
             }
         });

@@ -43,7 +43,7 @@ pub fn start(site: usize) {
 }
 
 impl Env {
-    /// An agent logs an error only when it has caught the coordinator at a lie. A wrong clock can make it think so.
+    /// The agent has logged that it caught the coordinator at a lie. A wrong clock can make it think so.
     pub fn hear_accusation(&mut self, site: usize, lie: String) {
         self.coverage.reach("site: sat a round out");
         if self.now >= self.ailments_of(Party::Site(site)).misled_by_clock {

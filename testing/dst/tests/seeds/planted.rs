@@ -108,6 +108,14 @@ fn a_seal_below_the_quorum_fails_verification() {
     assert_caught(Bug::SealedBelowQuorum, Promise::Audit);
 }
 
+/// The simulation learns of an accusation from the agent's log, so this fails if it stops listening there.
+#[test]
+fn a_site_that_refuses_a_seal_below_the_quorum_is_heard() {
+    let summary = runner(Some(Bug::SealedBelowQuorum)).sweep(0..16, threads());
+    let mut of_honesty = summary.failures.values().flatten().filter(|it| it.promise == Promise::Honesty);
+    assert!(of_honesty.any(|it| it.detail.contains("the coordinator broke the protocol")), "{summary}");
+}
+
 #[test]
 fn a_version_on_one_disk_is_missed() {
     assert_caught(Bug::OneCopy, Promise::FilesKept);

@@ -18,7 +18,7 @@ use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{KeepUp, News, Notice, SiteMessage, WithdrawalCause};
 use wardround_trainer::Trainer;
 
-use super::evidence::Evidence;
+use super::evidence::{ACCUSATION, Evidence};
 use super::network::nodes::Nodes;
 use super::network::pace;
 use super::network::route::Route;
@@ -281,7 +281,9 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                     let verdict = Route::new(&nodes).insist(|link| link.send(&message)).await?;
                     verdict.unwrap_or_else(|reason| warn!(round, "the inquest refused the answer: {reason}"));
                 }
-                Err(silence) => error!(round, "the site does not answer the inquest, because {silence}"),
+                Err(silence) => {
+                    error!(name: ACCUSATION, round, "the site does not answer the inquest, because {silence}")
+                }
             }
             Ok(None)
         });
@@ -294,6 +296,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 .keep(lie.to_string(), serde_json::json!({ "round": round, "lie": lie })));
         }
         error!(
+            name: ACCUSATION,
             round,
             "the coordinator broke the protocol: {lie}. The site sits the round out; tell the alliance"
         );

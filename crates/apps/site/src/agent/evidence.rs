@@ -10,6 +10,10 @@ use wardround_identity::Time;
 
 use super::{Stopped, receipts, store};
 
+/// The name of each log event in which an agent says that the coordinator broke the protocol, and goes on running.
+/// A subscriber can find these by it, whatever their level and wording.
+pub const ACCUSATION: &str = "accusation";
+
 #[derive(Clone)]
 pub(super) struct Evidence(Disk);
 

@@ -23,7 +23,7 @@ use wardround_trainer::Trainer;
 
 use self::driver::Driver;
 use self::evidence::Evidence;
-pub use self::evidence::accept_restore;
+pub use self::evidence::{ACCUSATION, accept_restore};
 pub use self::network::link::{Link, ModelPieces, UploadPieces};
 use self::network::nodes::Nodes;
 use self::network::pace::{self, Backoff};
