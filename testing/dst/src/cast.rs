@@ -116,7 +116,7 @@ fn settings(plan: &Plan) -> Settings {
         expected_training_ms: TRAINING_MS,
         inclusion_hundredths: plan.inclusion_hundredths,
         compact_steps: true,
-        spot_check_millionths: 0,
+        spot_check_millionths: plan.spot_check_millionths,
         graph: Graph::Ring,
         optimizer: if plan.momentum > 0.0 { with_momentum } else { Optimizer::default() },
         target: Target::default(),

@@ -156,7 +156,7 @@ impl Env {
     }
 
     /// Says whether the fault was possible.
-    fn strike(&mut self, fault: Fault, aftermath: &mut Aftermath) -> bool {
+    pub(crate) fn strike(&mut self, fault: Fault, aftermath: &mut Aftermath) -> bool {
         let (id, number) = (self.some_node(), self.rng.random_range(0..self.sites.len()));
         let (node, site) = (Party::Node(id), Party::Site(number));
         self.tell(|| format!("FAULT {fault:?}, drawn with {node} and {site}"));
@@ -226,7 +226,7 @@ impl Env {
 
     /// Sometimes only the program dies, and the kernel still has what it did not sync. In any case the machine gets a
     /// copy of its disk, so that nothing is written as the program's values are dropped.
-    fn crash(&mut self, party: Party, aftermath: &mut Aftermath) {
+    pub(crate) fn crash(&mut self, party: Party, aftermath: &mut Aftermath) {
         let disk = std::mem::take(self.disk_of(party));
         *self.disk_of(party) = match self.draw(0..3) {
             0 => disk.copy(),
@@ -246,7 +246,7 @@ impl Env {
         }
     }
 
-    fn wipe_site(&mut self, number: usize, aftermath: &mut Aftermath) {
+    pub(crate) fn wipe_site(&mut self, number: usize, aftermath: &mut Aftermath) {
         self.sites[number].disk = MemoryDisk::default();
         self.crash(Party::Site(number), aftermath);
     }

@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use clap::Parser;
 use rlimit::Resource;
-use wardround_dst::{Plan, Run, Runner, simulate};
+use wardround_dst::{Plan, Run, Runner, Script, simulate};
 use wardround_planted::Bug;
 
 /// A seed that takes this much processor time has a task that spins, so that virtual time stands still.
@@ -35,16 +35,20 @@ struct Arguments {
     /// Switch a planted bug on, to see the checkers catch it. It needs `--features planted-bugs`
     #[arg(long)]
     plant: Option<Bug>,
+    /// Play this one fault in place of each seed's storm
+    #[arg(long)]
+    script: Option<Script>,
     /// [default: one for each core]
     #[arg(long)]
     threads: Option<NonZero<usize>>,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, replay, json, no_story, plant, threads } = Arguments::parse();
+    let Arguments { seeds, replay, json, no_story, plant, script, threads } = Arguments::parse();
     let passed = if let Some(seed) = replay {
         _ = Resource::CPU.set(MOST_CPU_S, MOST_CPU_S);
-        let plan = Plan { bug: plant, narrate: !no_story, ..Plan::draw(seed) };
+        let plan = script.map_or_else(|| Plan::draw(seed), |script| script.plan(seed));
+        let plan = Plan { bug: plant, narrate: !no_story, ..plan };
         let run = simulate(plan.clone());
         if json {
             println!("{}", serde_json::to_string(&run).expect("a run is only text and numbers"));
@@ -56,7 +60,7 @@ fn main() -> ExitCode {
         let threads = threads.or(available_parallelism().ok()).map_or(1, NonZero::get);
         let began = Instant::now();
         let program = std::env::current_exe().expect("this program knows its path");
-        let summary = Runner { program, bug: plant }.sweep(seeds, threads);
+        let summary = Runner { program, bug: plant, script }.sweep(seeds, threads);
         println!("{summary}, in {:.1?} on {threads} threads", began.elapsed());
         summary.failures.is_empty()
     };

@@ -20,7 +20,7 @@ pub struct Node {
     pub backups: Vec<MemoryDisk>,
     /// From losing the disk's contents until the node has made that good. The node itself cannot tell.
     pub is_damaged: bool,
-    /// How often the disk was wiped or rolled back.
+    /// How often the disk was wiped or rolled back, or lost a file.
     pub losses: u32,
     /// `None` while it is down.
     pub process: Option<Process>,

@@ -9,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 use wardround_planted::Bug;
 use wardround_protocol::Stage;
 
+use crate::Script;
 use crate::env::Ms;
 use crate::faults::Fault;
 
@@ -28,6 +29,10 @@ pub struct Plan {
     /// When the last site's membership ends, if it does so anywhere near the study.
     pub membership_ends: Option<Ms>,
     pub storm: Storm,
+    /// The one fault of a scripted run, until it has struck.
+    pub script: Option<Script>,
+    /// The share of rounds that get a spot check.
+    pub spot_check_millionths: u32,
     /// How long the closing rule waits beyond the quorum.
     pub inclusion_hundredths: u32,
     pub bug: Option<Bug>,
@@ -78,6 +83,8 @@ impl Plan {
             membership_ends: rng.random_bool(0.15).then(|| pick(rng, &[2_000, 5_000, 10_000, 3_600_000])),
             storm: Storm::draw(rng),
             inclusion_hundredths: pick(rng, &[0, 50, 500]),
+            script: None,
+            spot_check_millionths: 0,
             bug: None,
             narrate: false,
         };

@@ -7,16 +7,18 @@ use std::process::Command;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{fmt, thread};
 
+use clap::ValueEnum;
 use parking_lot::Mutex;
 use wardround_planted::Bug;
 
 use crate::env::Ms;
-use crate::{Coverage, Promise, Run, Violation};
+use crate::{Coverage, Promise, Run, Script, Violation};
 
 /// Runs seeds by starting the program `wardround-dst`.
 pub struct Runner {
     pub program: PathBuf,
     pub bug: Option<Bug>,
+    pub script: Option<Script>,
 }
 
 /// The same for any number of threads.
@@ -38,6 +40,9 @@ impl Runner {
         command.args(["--json", "--replay", &seed.to_string()]).args((!narrate).then_some("--no-story"));
         if let Ok(serde_json::Value::String(name)) = serde_json::to_value(self.bug) {
             command.args(["--plant", &name]);
+        }
+        if let Some(script) = self.script.and_then(|script| script.to_possible_value()) {
+            command.args(["--script", script.get_name()]);
         }
         let output = command.output().expect("the program can be started");
         serde_json::from_slice(&output.stdout).unwrap_or_else(|_| {

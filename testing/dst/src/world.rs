@@ -112,6 +112,7 @@ impl World {
 
     fn let_faults_strike(&mut self) {
         env::with(|env| env.crash_where_disks_failed(&mut self.aftermath));
+        env::with(|env| env.follow_script(&mut self.aftermath));
         env::with(|env| match env.phase {
             Phase::Storm { until } if env.now >= until || env.has_had_enough_rounds() => env.heal(),
             Phase::Storm { .. } if env.is_on_a_tick() => env.rage(&mut self.aftermath),

@@ -90,6 +90,14 @@ impl MemoryDisk {
         self.0.lock().has_failed
     }
 
+    /// Removes for good every file that has this digest in its name.
+    pub fn lose_file(&self, id: &Digest) {
+        let (Cached { current, durable }, id) = (&mut self.0.lock().names, id.to_string());
+        for names in [current, durable] {
+            names.retain(|path, _| !path.to_string_lossy().contains(&id));
+        }
+    }
+
     /// What a power cut would leave of the file that has this digest in its name.
     pub fn durable_file(&self, id: &Digest) -> Option<Vec<u8>> {
         let (contents, id) = (self.0.lock(), id.to_string());

@@ -3,6 +3,7 @@
 #![cfg(target_os = "linux")]
 
 mod planted;
+mod scripted;
 
 use std::num::NonZero;
 use std::thread::available_parallelism;
@@ -10,8 +11,9 @@ use std::thread::available_parallelism;
 use wardround_dst::Runner;
 use wardround_planted::Bug;
 
+/// It no longer reaches the inquest at which it stalled. `scripted.rs` does.
 #[test]
-fn a_wiped_site_that_owes_a_harmless_inquest_does_not_stall_a_study_that_needs_it() {
+fn seed_2756_which_once_stalled_keeps_every_promise() {
     let summary = runner(None).sweep(2756..2757, 1);
     assert!(summary.failures.is_empty(), "{summary}");
 }
@@ -62,7 +64,7 @@ fn a_failure_found_in_a_sweep_replays_exactly() {
 }
 
 fn runner(bug: Option<Bug>) -> Runner {
-    Runner { program: env!("CARGO_BIN_EXE_wardround-dst").into(), bug }
+    Runner { program: env!("CARGO_BIN_EXE_wardround-dst").into(), bug, script: None }
 }
 
 fn threads() -> usize {

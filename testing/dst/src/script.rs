@@ -1,0 +1,106 @@
+//! Scripted runs, for paths that random storms reach in one seed of thousands.
+//!
+//! Any change to a timer gives a seed another run, so a pinned seed soon stops reaching its path. A script waits for
+//! the log to show its moment, and then strikes once. The seed still draws the rest, such as the number of nodes.
+
+use clap::ValueEnum;
+use wardround_protocol::{Event, Operation, Stage};
+
+use crate::Plan;
+use crate::env::{Env, Ms, Party};
+use crate::faults::{Aftermath, Fault};
+use crate::plan::{Storm, Weather};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Script {
+    /// A site that the quorum needs loses its state while a spot check asks it for a proof.
+    WipedDebtor,
+    /// Just after the seal, every node crashes and comes back without one of the sealed batches.
+    LostSealedBatch,
+    /// A round is aborted after its sum was opened, and a site of that sum is revoked.
+    RevokedAfterOpening,
+}
+
+/// Long enough for the operator's abort to be logged before the holders' last shares.
+const HOLDERS_CUT_OFF: Ms = 3_000;
+
+impl Script {
+    /// The seed's plan with four sites, and with this script in place of its storm.
+    pub fn plan(self, seed: u64) -> Plan {
+        let (drawn, calm) = (Plan::draw(seed), Weather::default());
+        let storm = Storm {
+            longest: 30_000,
+            faults: Vec::new(),
+            to_sites: calm,
+            to_log: calm,
+            between_nodes: calm,
+            trainer_failure: 0.0,
+            slow_work: 0.0,
+            ..drawn.storm
+        };
+        let plan = Plan {
+            sites: 4,
+            invite: 4,
+            quorum: 3,
+            colluders: 1,
+            drift: false,
+            membership_ends: None,
+            script: Some(self),
+            storm,
+            ..drawn
+        };
+        match self {
+            // A site has some rounds to answer a spot check, so the study must outlast them.
+            Self::WipedDebtor => Plan { quorum: 4, versions: 5, spot_check_millionths: 1_000_000, ..plan },
+            Self::LostSealedBatch | Self::RevokedAfterOpening => plan,
+        }
+    }
+}
+
+impl Env {
+    pub(crate) fn follow_script(&mut self, aftermath: &mut Aftermath) {
+        let struck = match self.plan.script {
+            Some(Script::WipedDebtor) => self.wipe_a_debtor(aftermath),
+            Some(Script::LostSealedBatch) => self.lose_a_sealed_batch(aftermath),
+            Some(Script::RevokedAfterOpening) => self.revoke_after_opening(aftermath),
+            None => None,
+        };
+        if let Some(script) = self.plan.script.take_if(|_| struck.is_some()) {
+            self.tell(|| format!("FAULT {script:?}"));
+        }
+    }
+
+    // Each of these gives `None` until its moment has come.
+
+    fn wipe_a_debtor(&mut self, aftermath: &mut Aftermath) -> Option<()> {
+        self.history.events().find(|event| matches!(event, Event::InquestOpened { .. }))?;
+        self.wipe_site(0, aftermath);
+        Some(())
+    }
+
+    fn lose_a_sealed_batch(&mut self, aftermath: &mut Aftermath) -> Option<()> {
+        let sealed = self.log.ledger.round().filter(|round| round.stage() > Stage::Upload)?;
+        let batch = *sealed.batches().next()?.0;
+        for id in 1..=self.plan.nodes {
+            self.crash(Party::Node(id), aftermath);
+            let node = self.node(id);
+            node.disk.lose_file(&batch);
+            node.losses += 1;
+        }
+        Some(())
+    }
+
+    fn revoke_after_opening(&mut self, aftermath: &mut Aftermath) -> Option<()> {
+        self.log.ledger.round().filter(|round| round.stage() == Stage::Unmask)?;
+        let counted = self.history.lines.iter().rev().find_map(|line| match &line.event {
+            Event::Sealed { sites, .. } => sites.first().cloned(),
+            _ => None,
+        })?;
+        for site in 0..self.sites.len() {
+            self.ailments_mut(Party::Site(site)).cut_off = self.now + HOLDERS_CUT_OFF;
+        }
+        self.strike(Fault::OperatorAborts, aftermath);
+        aftermath.operations.push(Operation::Revoke(counted));
+        Some(())
+    }
+}
