@@ -6,7 +6,10 @@ use rand::RngExt;
 use rand::rngs::Xoshiro256PlusPlus;
 
 use super::world::Outline;
-use super::{Blow, COORDINATOR_MOMENTS, lost_disk, majority_down_and_disk_lost, moment, one_of};
+use super::{
+    Blow, COORDINATOR_MOMENTS, FIRST_BLACKOUT_SEED, FIRST_TIMELY_DELAY_SEED, lost_disk,
+    majority_down_and_disk_lost, moment, one_of,
+};
 
 pub struct Events<'a> {
     pub toml: String,
@@ -14,6 +17,7 @@ pub struct Events<'a> {
     pub absent: u64,
     rng: Xoshiro256PlusPlus,
     outline: &'a Outline,
+    seed: u64,
 }
 
 const GARBAGE: [&str; 20] = [
@@ -40,10 +44,10 @@ const GARBAGE: [&str; 20] = [
 ];
 
 impl<'a> Events<'a> {
-    pub fn draw(rng: Xoshiro256PlusPlus, outline: &'a Outline, with_blackouts: bool) -> Self {
-        let mut events = Self { toml: String::new(), absent: 0, rng, outline };
+    pub fn draw(rng: Xoshiro256PlusPlus, outline: &'a Outline, seed: u64) -> Self {
+        let mut events = Self { toml: String::new(), absent: 0, rng, outline, seed };
         if events.rng.random_bool(0.3) {
-            events.faults_that_lose_disks(with_blackouts && outline.replicas >= 3);
+            events.faults_that_lose_disks(seed >= FIRST_BLACKOUT_SEED && outline.replicas >= 3);
         } else if outline.replicas >= 3 && events.is_rare() {
             events.lasting_fault();
         } else {
@@ -159,7 +163,12 @@ impl<'a> Events<'a> {
             3 => format!("\"reboot\"\n{}", lost_disk(&mut self.rng, 1)),
             4 if self.is_rare() => "\"slow_training\"\nfactor = 50\n".into(),
             4 => "\"slow_training\"\nfactor = 5\n".into(),
-            _ if self.is_rare() => format!("\"delay_upload\"\nuntil = {:?}\n", self.moment()),
+            _ if self.is_rare() => {
+                while self.seed >= FIRST_TIMELY_DELAY_SEED && is_after_uploading(&at) {
+                    at = self.moment();
+                }
+                format!("\"delay_upload\"\nuntil = {:?}\n", self.moment())
+            }
             _ => {
                 at = one_of(&mut self.rng, &["invited", "after_sharing_keys", "mid_upload"]).into();
                 let untils = [&COORDINATOR_MOMENTS[2..], &["next_version_invited"]].concat();
@@ -178,8 +187,7 @@ impl<'a> Events<'a> {
             vec!["count = 1", "count = 2", "fraction = 0.25", "among = \"enrolled\"\nfraction = 0.4"];
         picks.extend(self.outline.has_regions.then_some("region = \"Far North\""));
         picks.extend(self.outline.has_giants.then_some("among = \"giants\""));
-        let has_uploads = at == "after_upload" || COORDINATOR_MOMENTS[2..].contains(&at);
-        picks.extend(has_uploads.then_some("among = \"uploaded\"\ncount = 2"));
+        picks.extend(is_after_uploading(at).then_some("among = \"uploaded\"\ncount = 2"));
         let pick = one_of(&mut self.rng, &picks);
         // The events of one round pick different sites, so only one can have a whole group.
         let is_a_group = !pick.contains("count") && !pick.contains("fraction");
@@ -228,4 +236,9 @@ impl<'a> Events<'a> {
     fn add(&mut self, table: &str, keys: String) {
         let _ = writeln!(self.toml, "\n[[{table}]]\n{keys}");
     }
+}
+
+/// Whether the site's own upload, or the round's taking of uploads, is over at this moment.
+fn is_after_uploading(at: &str) -> bool {
+    at == "after_upload" || COORDINATOR_MOMENTS[2..].contains(&at)
 }

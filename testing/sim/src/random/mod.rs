@@ -18,12 +18,14 @@ const FIRST_WIDE_SEED: u64 = 10_000;
 const FIRST_BLACKOUT_SEED: u64 = 20_000;
 /// Seeds from this one on may also declare a `clip_norm`.
 const FIRST_CLIP_NORM_SEED: u64 = 30_000;
+/// Seeds from this one on draw no `delay_upload` for a moment at which its upload is over.
+const FIRST_TIMELY_DELAY_SEED: u64 = 50_000;
 
 /// A small world and its events, drawn from the whole vocabulary. Its quorum may be tight, but can be reached.
 pub fn any_scenario(seed: u64) -> String {
     let draws = Draws::new(seed).of("any scenario");
     let outline = Outline::draw(&mut draws.of("outline").rng(), seed >= FIRST_WIDE_SEED);
-    let events = Events::draw(draws.of("events").rng(), &outline, seed >= FIRST_BLACKOUT_SEED);
+    let events = Events::draw(draws.of("events").rng(), &outline, seed);
     let clip_norms = if seed >= FIRST_CLIP_NORM_SEED { &CLIP_NORMS[..] } else { &CLIP_NORMS[..1] };
     let clip_norm = one_of(&mut draws.of("clip norm").rng(), clip_norms);
     let world = outline.to_toml(&mut draws.of("world").rng(), events.absent, clip_norm);
@@ -104,7 +106,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
-    use crate::scenario::Scenario;
+    use crate::scenario::{Moment, Scenario, SiteAction};
 
     #[test]
     fn any_scenario_is_repeatable_and_known_and_together_they_send_every_kind_of_garbage() {
@@ -117,6 +119,25 @@ mod tests {
             kinds.extend(scenario.garbage_kinds());
         }
         assert_eq!(kinds.len(), 20);
+    }
+
+    #[test]
+    fn only_earlier_seeds_delay_an_upload_that_is_over() {
+        let moments_of_delays = |first: u64| -> BTreeSet<Moment> {
+            let scenarios = (first..first + 2_000).map(|seed| Scenario::parse(&any_scenario(seed)).unwrap());
+            let events = scenarios.flat_map(|scenario| scenario.site_events);
+            let delays = events.filter(|event| matches!(event.action, SiteAction::DelayUpload(_)));
+            delays.map(|event| event.when.at).filter(|at| !matches!(at, Moment::Uploads(_))).collect()
+        };
+        assert_eq!(moments_of_delays(FIRST_TIMELY_DELAY_SEED - 2_000).last(), Some(&Moment::Saved));
+        let timely = [
+            Moment::Invited,
+            Moment::BeforeKeys,
+            Moment::AfterSharingKeys,
+            Moment::KeysShared,
+            Moment::MidUpload,
+        ];
+        assert_eq!(moments_of_delays(FIRST_TIMELY_DELAY_SEED), timely.into());
     }
 
     #[test]
