@@ -68,7 +68,21 @@ These changes are **not** as strict. None had been mended when this was written.
 | `bad_input_is_refused` (`d6651b5`) no longer decodes an empty sum. This was not recorded. | `decode` now panics on a sum of the wrong length, as its comment says. A caller that passed one would stop the node, where it used to lose a round. | Return garbage for a wrong length, and put the assertion back. |
 | The review's `two_rounds_on_one_version_…` has its expectation reversed. | The attack itself, which works today. The test records a limit, and checks only that every site warns. | No change to the test can mend it. It needs noise at the sites, or sites that refuse a second upload on one model. |
 
-These are the other verdicts.
+### What was mended in the simulations and the retry test
+
+Each bug in the last column was put into the code for one run, and then taken out. These mends have not had their own independent check yet.
+
+| Finding | The mend | With the bug put in |
+|---|---|---|
+| `one_site_that_stays_out_of_every_retry_…` | It asserts that the leader leaves out sites 9 and 10, that it then closes the round, and that round 2 is sealed with the other nine. | A leader that aborts in place of leaving sites out fails it. |
+| Seed 2756 | The test's name moved to the [script](../docs/dst.md#scripted-runs) `wiped-debtor`, and each of four seeds must reach `inquest: a silent site was excused`. Its inquest is a spot check, where the seed's was opened by an outlier. Seed 2756 still runs, under a name that claims less. | A node that never proposes to invite a suspended site breaks `Progress` in all four seeds. Seed 2756 still passes. |
+| `aborted: BatchLost` | Each of four seeds of the script `lost-sealed-batch` must reach it. The script takes one file from every disk, which is more than a storm may do. | A node that never proposes to void a sealed batch breaks `Progress` in all four. |
+| Accusations are read from a site's error log | The agent names those log events, and the simulation listens for that name at every level, as well as for any error. `a_site_that_refuses_a_seal_below_the_quorum_is_heard` fails if it hears none. | As a named warning the accusation is still heard. As a warning without the name it is not, and that test fails. |
+| The checker ignores `retry_deadline_restarted` | That line ends the deadline's exemptions, and no waiver. | A checker that ignores the line fails `a_restart_of_the_deadline_ends_its_exemptions_but_no_waiver`. |
+| Both believe the list in `retry_deadline_passed` | Both bound it from the log. A sum must have been opened. Of its sites, at most the enrolled less the quorum may be named, and of other sites only as many as the quorum then lacks. The script `revoked-after-opening` reaches that line. Neither checks that the named sites were the absent ones, and the bound is loose where far more sites are enrolled than the quorum. | A leader that exempts every site breaks `RetryRule` in all four seeds. A checker without the bound fails `a_deadline_that_exempts_more_sites_than_a_retry_can_need_is_caught`. |
+| Some `--any` worlds [draw a delay that has no upload to delay](../docs/simulator.md#worlds-that-cannot-end) | From seed 50000 on, such a delay gets another moment. Earlier seeds and `not_run` are unchanged, and so are the worlds 78200 to 78211, which the journal cites. | A generator that keeps the moment fails `only_earlier_seeds_delay_an_upload_that_is_over`. |
+
+### The other verdicts
 
 | Change | As strict? |
 |---|---|
