@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
-use tempfile::TempDir;
 use wardround_identity::{
     Approval, Approvals, Digest, Kit, Name, NodeAddress, Role, Root, Signed, Terms, Time,
 };
@@ -34,8 +33,6 @@ pub struct Cast {
     pub charter: Signed<Charter>,
     /// Every hospital's approval of the charter.
     pub approval: Approval,
-    /// An agent reads its approval again and again, from a real folder.
-    pub approval_folder: Option<TempDir>,
     pub settings: Settings,
     pub first_model: Model,
     /// By base version: the limit on the elements of a usual update.
@@ -54,7 +51,8 @@ impl Cast {
         Operation::Steer { study: self.charter.body.name.clone(), act }
     }
 
-    pub fn draw(plan: &Plan, rng: &mut StdRng) -> Self {
+    /// `approvals` are in an empty folder on the real disk, since an agent reads its approval from there at each round.
+    pub fn draw(plan: &Plan, approvals: &Approvals, rng: &mut StdRng) -> Self {
         let address = |id| NodeAddress { id, url: format!("https://node-{id}"), voter: true };
         let root = Root::generate((1..=plan.nodes).map(address).collect());
         let first_model = tiny_model(rng);
@@ -75,8 +73,6 @@ impl Cast {
             // Short enough for the progress check to see the study go on after it.
             answer_deadline_s: 60,
         });
-        let folder = tempfile::tempdir().expect("there is a folder for temporary files");
-        let approvals = Approvals::in_kit(folder.path());
         approvals.add_unsynced(&charter.body.name, charter.body.digest()).expect("it can be written");
         Self {
             operator: root.kit(name("operator"), Role::Operator, &terms()),
@@ -84,7 +80,6 @@ impl Cast {
             hospitals: (0..plan.sites).map(|number| Hospital::draw(number, plan, &root, rng)).collect(),
             charter,
             approval: approvals.choose(None).expect("it was just written"),
-            approval_folder: Some(folder),
             settings,
             first_model,
             update_sizes: (0..plan.versions).map(|_| pick(rng, sizes)).collect(),

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use wardround_identity::Time;
+use wardround_identity::{Approvals, Time};
 use wardround_ledger::NodeId;
 
 use crate::cast::{Cast, EPOCH};
@@ -93,11 +93,11 @@ pub fn with<T>(work: impl FnOnce(&mut Env) -> T) -> T {
     ENV.with(|env| work(&mut env.get().expect("a run has started").borrow_mut()))
 }
 
-pub fn start(plan: Plan) {
+pub fn start(plan: Plan, approvals: &Approvals) {
     let mut rng = StdRng::seed_from_u64(plan.seed);
     let env = Env {
         now: 0,
-        cast: Cast::draw(&plan, &mut rng),
+        cast: Cast::draw(&plan, approvals, &mut rng),
         rng,
         running: Party::Operator,
         phase: Phase::SettingUp,

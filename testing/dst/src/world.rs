@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use rayon::ThreadPoolBuilder;
 use serde::{Deserialize, Serialize};
-use wardround_identity::Digest;
+use wardround_identity::{Approvals, Digest};
 
 use crate::check::{self, Watch};
 use crate::env::{self, Env, Ms, Party, Phase, STEP, TICK};
@@ -17,7 +17,7 @@ use crate::{Coverage, Plan, Promise, Violation, node, operator, site};
 pub struct Run {
     pub violations: Vec<Violation>,
     pub coverage: Coverage,
-    /// Of every entry of the log, and of how many random numbers the simulation drew.
+    /// Of every entry of the log, and of how many random numbers the simulation and the programs drew.
     pub fingerprint: Digest,
     pub virtual_ms: Ms,
     /// Empty unless the plan asks for it.
@@ -39,9 +39,12 @@ const MOST_STORMY_ROUNDS: u64 = 8;
 /// Runs one seed. The same plan gives the same run only in a fresh process, since Tokio seeds each runtime from a
 /// count of those before it. [`crate::Runner`] starts such processes.
 pub fn simulate(plan: Plan) -> Run {
+    // Made on this thread, since drawing a free name depends on what other processes have taken.
+    let folder = tempfile::tempdir().expect("there is a folder for temporary files");
+    let approvals = Approvals::in_kit(folder.path());
     let run = move || {
         take_over_this_thread(&plan);
-        env::start(plan);
+        env::start(plan, &approvals);
         let mut world = World::default();
         world.run();
         // Ending the programs would only take time.
@@ -192,13 +195,17 @@ impl Env {
     }
 
     fn verdict(&mut self) -> Run {
-        self.cast.approval_folder = None;
         self.sign_audit_log();
+        let mut next_entropy = [0; 8];
+        system::fill_with_entropy(&mut next_entropy);
         let entries: Vec<_> = self.log.entries.values().map(|committed| committed.entry).collect();
         Run {
             violations: [self.history.violations.clone(), check::judge(self)].concat(),
             coverage: std::mem::take(&mut self.coverage),
-            fingerprint: Digest::of_value("wardround simulated log", &(entries, self.draw(0..u64::MAX))),
+            fingerprint: Digest::of_value(
+                "wardround simulated log",
+                &(entries, self.draw(0..u64::MAX), next_entropy),
+            ),
             virtual_ms: self.now,
             story: std::mem::take(&mut self.story),
         }

@@ -6,6 +6,7 @@ mod planted;
 mod scripted;
 
 use std::num::NonZero;
+use std::process::{Child, Command, Stdio};
 use std::thread::available_parallelism;
 
 use wardround_dst::Runner;
@@ -51,6 +52,19 @@ fn a_seed_replays_exactly_and_no_two_seeds_are_alike() {
     assert_ne!(runs[0].fingerprint, runs[1].fingerprint);
     // A sweep tells no story, and a replay does.
     assert_eq!(runs.map(|run| run.fingerprint), [0, 1, 2].map(|seed| run(seed, false).fingerprint));
+}
+
+#[test]
+fn a_seed_runs_alike_alone_and_beside_others() {
+    let folder = tempfile::tempdir().unwrap();
+    let start = || {
+        let mut command = Command::new(runner(None).program);
+        command.args(["--json", "--replay", "3"]).env("TMPDIR", folder.path());
+        command.stdout(Stdio::piped()).spawn().unwrap()
+    };
+    let output = |child: Child| child.wait_with_output().unwrap().stdout;
+    let alone = output(start());
+    assert!(!alone.is_empty() && [(); 8].map(|()| start()).map(output).iter().all(|run| *run == alone));
 }
 
 #[test]
