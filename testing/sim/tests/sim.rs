@@ -121,6 +121,11 @@ fn a_coordinator_that_has_just_started_waits_for_its_sites_to_reconnect() {
 }
 
 #[test]
+fn one_setting_lets_a_study_outlive_its_leader_on_a_network_with_round_trips_of_800_ms() {
+    assert_eq!(pass("slow_network.toml")["saved_versions"], 2);
+}
+
+#[test]
 fn events_are_played_however_few_their_sites_but_a_delay_that_the_close_overtakes_is_not_run() {
     let run = tempfile::tempdir().unwrap();
     let (output, report) =
