@@ -195,7 +195,6 @@ impl Node {
             reporter: self.reporter(),
         };
         Leader {
-            timing: wardround_protocol::Timing::of(&config.kit),
             log: log.clone(),
             gossip: gossip.clone(),
             lifecycle: self.lifecycle.clone(),

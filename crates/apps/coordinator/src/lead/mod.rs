@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::info;
 use wardround_identity::Time;
 use wardround_ledger::{Command, Conductor, Outcome, Sight};
-use wardround_protocol::{Stage, Timing};
+use wardround_protocol::Stage;
 
 use self::finish::Finisher;
 use crate::intake::batches::Batches;
@@ -35,7 +35,6 @@ pub struct Leader {
     pub batches: Batches,
     pub finisher: Finisher,
     pub steward: Steward,
-    pub timing: Timing,
 }
 
 impl Leader {
@@ -62,7 +61,7 @@ impl Leader {
         if self.log.ledger().cursor().stage < Stage::Upload {
             sleep_until(sites_back_at).await;
         }
-        let (mut conductor, began) = (Conductor::new(term, rand::random(), self.timing), Instant::now());
+        let (mut conductor, began) = (Conductor::new(term, rand::random(), self.log.timing), Instant::now());
         let mut changes = self.log.machine.changes();
         let mut conducted = None;
         loop {
@@ -70,14 +69,10 @@ impl Leader {
             // A conductor's clocks and guesses are about one study's rounds.
             let study = self.log.ledger().study().map(|study| study.digest);
             if std::mem::replace(&mut conducted, study).is_some_and(|before| Some(before) != study) {
-                conductor = Conductor::new(term, rand::random(), self.timing);
+                conductor = Conductor::new(term, rand::random(), self.log.timing);
             }
             let looked = Instant::now();
-            let command = if self.log.in_touch() {
-                self.look(&mut conductor, began.elapsed(), looked < sites_back_at)
-            } else {
-                None
-            };
+            let command = if self.log.in_touch() { self.look(&mut conductor, began.elapsed()) } else { None };
             match command {
                 Some(command) => {
                     if self.log.propose(command).await != Ok(Outcome::Done) {
@@ -85,7 +80,8 @@ impl Leader {
                     }
                 }
                 None => {
-                    // A look costs time in proportion to the sites, and so would each of their thousands of entries.
+                    // A look takes time in proportion to the number of sites, and each site adds entries that wake
+                    // this loop. Resting after a costly look keeps that work from growing with the square.
                     let cost = looked.elapsed();
                     if cost > Duration::from_micros(250) {
                         sleep((cost * 8).min(TICK)).await;
@@ -96,15 +92,14 @@ impl Leader {
         }
     }
 
-    fn look(&self, conductor: &mut Conductor, now: Duration, has_just_started: bool) -> Option<Command> {
+    fn look(&self, conductor: &mut Conductor, now: Duration) -> Option<Command> {
         let mut inventories = self.gossip.inventories();
         inventories.insert(self.log.life, self.batches.ids());
         let online = self.presence.online();
-        let all_may_be_back = has_just_started && self.log.ledger().round().is_some();
         let sight = Sight {
             now,
             wall_clock: Time::now(),
-            online: &|site| all_may_be_back || online.get(site as usize) == Some(&true),
+            online: &|site| online.get(site as usize) == Some(&true),
             alive: &inventories.keys().copied().collect(),
             held: &inventories.into_values().flatten().collect(),
         };
