@@ -8,9 +8,9 @@ use futures::future::BoxFuture;
 use openraft::LogIdOptionExt;
 use wardround_planted::{Bug, is_planted};
 
+use super::lives::Lives;
+use super::tally::Tally;
 use super::wire::{self, Reply, Request};
-use crate::recovery::lives::Lives;
-use crate::recovery::tally::Tally;
 use crate::types::{lock, term_of};
 use crate::{Members, NodeId};
 

@@ -10,9 +10,9 @@ use openraft::raft::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::lives::Lives;
 use crate::Members;
 use crate::codec::{decode, encode};
-use crate::recovery::lives::Lives;
 use crate::store::Position;
 use crate::types::{Commands, LogId, SnapshotMeta, Types, Vote};
 

@@ -17,10 +17,10 @@ use futures::stream::FuturesUnordered;
 use openraft::EntryPayload;
 use wardround_planted::{Bug, is_planted};
 
-use super::lives::{Life, Lives};
 use super::standing::{Standing, term_to_enter};
 use super::survey::Survey;
 use crate::peers::link::Link;
+use crate::peers::lives::{Life, Lives};
 use crate::peers::wire::{Answer, Reply, Request};
 use crate::store::{Position, Store};
 use crate::types::{Entry, LogId, NOBODY, Vote, first_log_id, lock, term_of};

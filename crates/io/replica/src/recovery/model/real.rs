@@ -13,11 +13,11 @@ use super::state::{
     Tallied, Term, Voter,
 };
 use crate::peers::link::Known;
+use crate::peers::lives::Lives;
+use crate::peers::tally::Tally;
 use crate::peers::wire::{Answer, Reply, Request};
-use crate::recovery::lives::Lives;
 use crate::recovery::standing::{Standing, term_to_enter};
 use crate::recovery::survey::Survey;
-use crate::recovery::tally::Tally;
 use crate::store::Position;
 use crate::types::{LogId, Vote};
 use crate::{Members, NodeId};

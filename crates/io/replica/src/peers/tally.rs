@@ -19,12 +19,12 @@ pub(crate) struct Tally {
     me: NodeId,
     leading_since: Option<Instant>,
     committed: Option<u64>,
-    pub(super) support: BTreeMap<NodeId, Support>,
+    pub(crate) support: BTreeMap<NodeId, Support>,
 }
 
 /// A vote, and any acknowledgements after it.
 #[derive(Default)]
-pub(super) struct Support {
+pub(crate) struct Support {
     pub index: Option<u64>,
     heard_at: Option<Instant>,
 }

@@ -15,7 +15,7 @@ use crate::NodeId;
 pub(crate) type Life = u64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Lives(pub(super) BTreeMap<NodeId, Life>);
+pub(crate) struct Lives(pub(crate) BTreeMap<NodeId, Life>);
 
 impl Lives {
     pub fn at_start(me: NodeId) -> Self {
