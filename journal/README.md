@@ -37,6 +37,8 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [The transport](transport.md)
 - [Floods and bad input](floods.md)
 - [What a node may spend](node-bounds.md)
+- [One setting for a slow network, and fewer timers in the node](timing.md)
+- [The parts of a node](node-parts.md)
 
 ## The site
 
