@@ -31,7 +31,7 @@ paths:
       tags: [read]
       x-roles: [site, reader, auditor, operator, node]
       parameters:
-        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}}
+        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
       responses:
         "200":
           description: The status.
@@ -89,7 +89,7 @@ paths:
       tags: [read]
       x-roles: [auditor, operator]
       parameters:
-        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}}
+        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
       responses:
         "200":
           description: Null between rounds.
@@ -103,7 +103,7 @@ paths:
       tags: [read]
       x-roles: [auditor, operator]
       parameters:
-        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}}
+        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
       responses:
         "200":
           description: By name.
@@ -117,7 +117,7 @@ paths:
       tags: [read]
       x-roles: [site, reader, operator]
       parameters:
-        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}}
+        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
         - {name: number, in: query, schema: {$ref: "#/components/schemas/Count"}, example: 1}
       responses:
         "200":
@@ -132,7 +132,7 @@ paths:
       tags: [read]
       x-roles: [site, reader, operator]
       parameters:
-        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}}
+        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
         - {name: version, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 1}
         - {name: offset, in: query, schema: {$ref: "#/components/schemas/Count"}, example: 0}
         - {name: compact, in: query, schema: {type: boolean}, example: false}
@@ -269,7 +269,7 @@ paths:
       tags: [operate]
       x-roles: [operator]
       parameters:
-        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}}
+        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
       requestBody: {description: A version's number., content: {application/octet-stream: {}}}
       responses:
         "200":

@@ -13,7 +13,7 @@ import yaml
 
 from agent import ROOT
 from cluster import Cluster, wait_for
-from watched import Reply, advance, ask, watched
+from watched import STUDY, Reply, advance, ask, watched
 
 SPEC = yaml.safe_load((ROOT / "docs/openapi.yaml").read_text())
 OPERATIONS = {
@@ -107,6 +107,8 @@ def test_a_reading_route_answers_its_example_as_described_and_needs_what_is_requ
     operation = OPERATIONS["GET", path]
     parameters = operation.get("parameters", [])
     query = {parameter["name"]: json.dumps(parameter["example"]) for parameter in parameters}
+    if "study" in query:
+        query["study"] = STUDY["name"]
     reply = answer(cluster, "operator", "GET", f"{path}?{urlencode(query)}")
     assert reply.status == 200 and conforming(operation, reply) is not None
     for parameter in parameters:

@@ -13,12 +13,13 @@ const MINUTE: Duration = Duration::from_secs(60);
 
 /// Five minutes into a box of ten, `a` and `b` are accepted, and one of `c` and `d` must follow. `e` did not deal.
 fn healthy() -> Look {
-    let status = json!({"study": "sepsis", "version": 6, "rounds": 9, "round": 7, "stage": "upload", "invited": 5,
-        "accepted": 2, "quorum": 3, "finished": false, "paused": false, "retry_blocked": false, "sites_enrolled": 6,
+    let status = json!({"study": "sepsis", "studies": ["sepsis"], "version": 6, "rounds": 9, "round": 7,
+        "stage": "upload", "invited": 5, "accepted": 2, "quorum": 3, "finished": false, "paused": false,
+        "retry_blocked": false, "sites_enrolled": 6,
         "sites_online": 6, "mode": "normal", "standings": {"clear": 6}, "node": 1, "leader": 1, "in_touch": true});
-    let progress = json!({"round": 7, "base_version": 6, "began": 0, "time_box_ms": 600_000, "stage": "upload",
-        "arrived": 2, "needed": 3, "awaited": ["c", "d"], "invited": ["a", "b", "c", "d", "e"], "holders": [],
-        "dealt": ["a", "b", "c", "d"], "accepted": ["a", "b"], "withdrawn": []});
+    let progress = json!({"study": "sepsis", "round": 7, "base_version": 6, "began": 0, "time_box_ms": 600_000,
+        "stage": "upload", "arrived": 2, "needed": 3, "awaited": ["c", "d"], "invited": ["a", "b", "c", "d", "e"],
+        "holders": [], "dealt": ["a", "b", "c", "d"], "accepted": ["a", "b"], "withdrawn": []});
     let year = Time(0) + 365 * DAY;
     let health = json!({"node": 1, "release": "", "voter": true, "leads": true, "in_touch": true, "term": 1,
         "clock": 0, "audit_lines": 0, "disk_free_bytes": 1u64 << 40, "bytes_to_come": 0, "peers": [],

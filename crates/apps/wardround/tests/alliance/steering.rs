@@ -33,7 +33,10 @@ async fn a_study_is_amended_restored_stopped_and_followed_by_another() {
     run_until(&cluster, 6).await;
     reach(&cluster, 6).await;
     for (version, steps) in [(3, 3.0), (4, 1.0), (6, 3.0)] {
-        assert!((first_weight(&cluster, version).await - steps * STEP).abs() < 1e-4, "version {version}");
+        assert!(
+            (first_weight(&cluster, "sepsis", version).await - steps * STEP).abs() < 1e-4,
+            "version {version}"
+        );
     }
 
     cluster.run("study stop --kit operator").await;
@@ -44,8 +47,8 @@ async fn a_study_is_amended_restored_stopped_and_followed_by_another() {
     for agent in SITES.map(|name| run_site(&cluster, name)) {
         timeout(GIVE_UP, agent).await.unwrap().unwrap().unwrap();
     }
-    assert!((first_weight(&cluster, 11).await - (1.0 + 4.0 * STEP)).abs() < 1e-4);
-    assert!((first_weight(&cluster, 2).await - 2.0 * STEP).abs() < 1e-4);
+    assert!((first_weight(&cluster, "stroke", 4).await - (1.0 + 4.0 * STEP)).abs() < 1e-4);
+    assert!((first_weight(&cluster, "sepsis", 2).await - 2.0 * STEP).abs() < 1e-4);
 
     for kind in ["amended", "restored", "stopped"] {
         assert_eq!(cluster.audit(&format!("--kind {kind}")).await[0]["by"], "operator");
@@ -78,8 +81,12 @@ async fn reach(cluster: &Cluster, version: u64) {
         .await;
 }
 
-async fn first_weight(cluster: &Cluster, version: u64) -> f32 {
-    cluster.run(&format!("model get --version {version} --kit reader --out {version}.safetensors")).await;
+async fn first_weight(cluster: &Cluster, study: &str, version: u64) -> f32 {
+    cluster
+        .run(&format!(
+            "model get --study {study} --version {version} --kit reader --out {version}.safetensors"
+        ))
+        .await;
     let model =
         Model::parse(std::fs::read(cluster.office.path(&format!("{version}.safetensors"))).unwrap()).unwrap();
     f32::from_le_bytes(model.tensors().next().unwrap().1.as_chunks().0[0])
@@ -90,5 +97,9 @@ async fn start_with_another_model(cluster: &Cluster) {
     let tensor = |name, len| (Tensor::new(name, [len], DType::F32), 1f32.to_le_bytes().repeat(len));
     let model = Model::from_tensors([tensor("u", 1), tensor("v", PARAMETERS - 1)]).unwrap();
     std::fs::write(cluster.office.path("first.safetensors"), model.bytes()).unwrap();
+    cluster.office.write("study.toml", cluster.office.read("study.toml").replace("sepsis", "stroke"));
+    for name in SITES {
+        std::fs::remove_dir_all(cluster.office.path(&format!("{name}.state"))).unwrap();
+    }
     cluster.start_study().await;
 }
