@@ -13,8 +13,6 @@ pub(crate) struct Attendance(BTreeMap<Name, SiteRecord>);
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct SiteRecord {
     pub turnout: Turnout,
-    /// The last ended round in which the site was heard from.
-    pub last_answered: Option<u64>,
     pub last_acceptance: Option<Acceptance>,
 }
 
@@ -45,21 +43,13 @@ impl Attendance {
     }
 
     pub fn note_round_end(&mut self, site: &Name, round: u64, part: Part, lasted: Duration) {
-        let SiteRecord { turnout, last_answered, .. } = self.0.entry(site.clone()).or_default();
+        let turnout = &mut self.0.entry(site.clone()).or_default().turnout;
         turnout.invited += 1;
         turnout.last_invited = round;
         match part {
-            Part::Silent => return,
+            Part::Silent => {}
             Part::Answered => turnout.wasted_ms = turnout.wasted_ms.saturating_add(lasted.as_millis() as u64),
             Part::Counted => turnout.counted += 1,
-        }
-        *last_answered = Some(round);
-    }
-
-    /// Forgets that the site has answered. Its agent has yet to come back with its new membership.
-    pub fn note_new_membership(&mut self, site: &Name) {
-        if let Some(record) = self.0.get_mut(site) {
-            record.last_answered = None;
         }
     }
 }

@@ -93,15 +93,13 @@ impl Roster {
     }
 
     /// Enrols all of the sites or none. A known name with a new key replaces its old key.
-    ///
-    /// Returns the sites that are new, or whose membership has changed.
     pub(crate) fn enrol(
         &mut self,
         memberships: Vec<Signed<Membership>>,
         root: &PublicKey,
         by: &Name,
         audit: &mut Audit,
-    ) -> Result<Vec<Name>, Rejection> {
+    ) -> Result<(), Rejection> {
         let (mut names, mut keys) = (BTreeSet::new(), BTreeSet::new());
         for membership in &memberships {
             let name = || membership.body.name.clone();
@@ -116,7 +114,10 @@ impl Roster {
                 return Err(Rejection::KeyUsedBefore(name()));
             }
         }
-        Ok(memberships.into_iter().filter_map(|membership| self.enrol_one(membership, by, audit)).collect())
+        for membership in memberships {
+            self.enrol_one(membership, by, audit);
+        }
+        Ok(())
     }
 
     pub(crate) fn revoke(&mut self, site: Name, by: &Name, audit: &mut Audit) -> Result<(), Rejection> {
@@ -176,17 +177,16 @@ impl Roster {
             && self.sites.get(&member.name).is_some_and(|site| site.membership.body.key == member.key)
     }
 
-    fn enrol_one(&mut self, membership: Signed<Membership>, by: &Name, audit: &mut Audit) -> Option<Name> {
+    fn enrol_one(&mut self, membership: Signed<Membership>, by: &Name, audit: &mut Audit) {
         let name = membership.body.name.clone();
         let before = self.sites.get(&name);
         if before.is_some_and(|site| site.membership == membership) {
-            return None;
+            return;
         }
         let number = before.map_or(self.sites.len() as u32, |site| site.number);
         self.keys.insert(membership.body.key);
         self.revoked.remove(&name);
         audit.record(Event::Enrolled { site: name.clone(), membership: membership.clone(), by: by.clone() });
-        self.sites.insert(name.clone(), Enrolment { number, membership });
-        Some(name)
+        self.sites.insert(name, Enrolment { number, membership });
     }
 }

@@ -38,11 +38,8 @@ impl<'a> Scene<'a> {
     /// For a round that has its quorum, in a set that the rule forbids.
     ///
     /// An upload cannot be taken out of its batch, so the batch is voided and its other sites send the same bytes
-    /// again. That is far cheaper than training again, but waiting for uploads that mend the set is cheaper still.
+    /// again. That is far cheaper than training again.
     pub(super) fn leave_out_extra_sites(&self, round: &Round, intake: &Intake) -> Option<Decision> {
-        if self.allows_all_uploads(round, intake) && !self.is_out_of_patience() {
-            return None;
-        }
         let can_resend =
             |site: &Name| self.presence(round, site) == Some(true) && !intake.leaving.contains_key(site);
         let mut accepted = self.named(|site| intake.accepted.contains_key(site));

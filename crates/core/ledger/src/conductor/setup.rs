@@ -15,7 +15,7 @@ struct Answers {
     done: usize,
     /// Online, and heard from in this round.
     under_way: usize,
-    /// Not heard from, but online or likely to be.
+    /// Online, but not heard from in this round.
     expected: usize,
     offline: usize,
 }
@@ -65,12 +65,6 @@ impl Scene<'_> {
             && self.pace.round_age() < self.waits.site_failover
     }
 
-    /// A site that dropped out of the last round has not been seen since, though its link may well be up again.
-    fn may_be_back(&self, round: &Round, site: &Name) -> bool {
-        let last_answered = self.study.attendance.of(site).last_answered;
-        last_answered == Some(round.number() - 1) && !round.answered.contains_key(site)
-    }
-
     fn answers(&self, round: &Round, is_done: impl Fn(&Name) -> bool) -> Answers {
         let mut answers = Answers { done: 0, under_way: 0, expected: 0, offline: 0 };
         for site in &round.invited {
@@ -79,7 +73,6 @@ impl Scene<'_> {
                 Some(_) if is_done(site) => answers.done += 1,
                 Some(true) if round.answered.contains_key(site) => answers.under_way += 1,
                 Some(true) => answers.expected += 1,
-                Some(false) if self.may_be_back(round, site) => answers.expected += 1,
                 Some(false) => answers.offline += 1,
             }
         }

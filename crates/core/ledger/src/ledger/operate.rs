@@ -51,11 +51,7 @@ impl Ledger {
     ) -> Result<(), Rejection> {
         let (roster, nodes) = (&mut self.roster, &mut self.nodes);
         match operation {
-            Operation::Enrol(memberships) => {
-                for site in roster.enrol(memberships, &authority.root, by, audit)? {
-                    self.studies.iter_mut().for_each(|study| study.attendance.note_new_membership(&site));
-                }
-            }
+            Operation::Enrol(memberships) => roster.enrol(memberships, &authority.root, by, audit)?,
             Operation::Revoke(site) => roster.revoke(site, by, audit)?,
             Operation::RevokeStaff { role, name } => roster.revoke_staff(role, name, by, audit)?,
             Operation::Reinstate(site) => self.reinstate(site, by, audit)?,
