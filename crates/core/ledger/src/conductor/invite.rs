@@ -49,11 +49,6 @@ impl<'a> Scene<'a> {
         Some(invited)
     }
 
-    /// Whether a round would have less than half of its usual margin without the sites that owe a proof.
-    pub(super) fn is_short_without_debtors(&self) -> bool {
-        online_and_free(&self.candidates()) < self.half_margin()
-    }
-
     fn candidates(&self) -> Vec<Candidate<'a>> {
         let sites = self.study.standings(self.roster, self.sight.wall_clock);
         sites
@@ -69,7 +64,8 @@ impl<'a> Scene<'a> {
     /// Leaves out the suspended sites, except as few online ones as the study needs to go on. It takes those back
     /// because a site that has lost its state can never give its proof, and mere chance can open an inquest.
     fn leave_out_suspended(&self, sites: &mut Vec<Candidate>) {
-        let mut lacking = self.sites_needed().saturating_sub(online_and_free(sites));
+        let free = sites.iter().filter(|site| site.online && !site.standing.owes_proof()).count();
+        let mut lacking = self.sites_needed().saturating_sub(free);
         sites.retain(|site| {
             if site.standing != Standing::Suspended {
                 return true;
@@ -197,9 +193,4 @@ impl<'a> Scene<'a> {
 
 fn online<'a>(sites: &[Candidate<'a>]) -> Vec<&'a Name> {
     sites.iter().filter(|site| site.online).map(|site| site.name).collect()
-}
-
-/// How many of the sites are online and owe no proof.
-fn online_and_free(sites: &[Candidate]) -> usize {
-    sites.iter().filter(|site| site.online && !site.standing.owes_proof()).count()
 }

@@ -31,11 +31,8 @@ impl Scene<'_> {
     /// Whether online sites that the next round would have to go without are still sending their proofs.
     fn awaits_proofs(&self) -> bool {
         let is_online = |site| self.roster.get(site).is_some_and(|site| (self.sight.online)(site.number));
-        if !self.study.inquests.newly_overdue(self.study.last_round).any(is_online) {
-            return false;
-        }
-        let wait = if self.is_short_without_debtors() { self.waits.needed_proofs } else { self.waits.proofs };
-        !self.pace.has_passed(wait)
+        self.study.inquests.newly_overdue(self.study.last_round).any(is_online)
+            && !self.pace.has_passed(self.waits.proofs)
     }
 
     /// Whether the round has places to fill, and more sites are still coming online.

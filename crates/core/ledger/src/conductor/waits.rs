@@ -2,6 +2,7 @@
 //!
 //! A wait for messages is a multiple of the network's round trip, which [`Timing`] holds. A wait for training is a
 //! multiple of the study's training time. The figures in the comments are for the default round trip of 100 ms.
+//! `journal/heuristics.md` records what happened when each rule was taken out.
 
 use std::time::Duration;
 
@@ -33,8 +34,6 @@ pub(super) struct Waits {
     /// For the proofs that online sites owe to an inquest. Without this wait, a site that answers at once with a false
     /// proof could spoil a second round.
     pub proofs: Wait,
-    /// The same, if the next round would be short of sites without those that owe them.
-    pub needed_proofs: Wait,
     /// For the keys of further sites, once a quorum has sent them. A site that misses this can still deal.
     pub keys: Wait,
     /// The round's age until which further keys are awaited although every holder's seat is taken. They spread the
@@ -86,7 +85,6 @@ impl Waits {
             gathering: timing.reconnection(),
             backoff: backoff(study.attempts.aborts).min(seconds(30)),
             proofs: Wait::after_silence(timing.silence()),
-            needed_proofs: Wait::after_silence(patience),
             // The ceiling keeps a node's freeze from being paid for twice: once as the freeze, and once as a silence.
             keys: Wait {
                 floor: Duration::ZERO,
