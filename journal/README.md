@@ -31,6 +31,7 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [Storing the batches before the seal](storing-before-the-seal.md)
 - [Deadlines live in the leader's memory](deadlines.md)
 - [When a round is given up](giving-up.md)
+- [Taking out each of the leader's heuristics](heuristics.md)
 - [What a frozen node costs](frozen-nodes.md)
 - [When a round closes](closing-rule.md)
 - [The audit log: whole through compaction, and checkable offline](audit-log.md)

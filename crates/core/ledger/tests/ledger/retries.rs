@@ -58,6 +58,23 @@ fn a_retry_invites_spare_sites_and_favours_those_that_no_opened_sum_holds() {
     assert!((QUORUM..=INVITED).all(|site| sites.contains(&name(site))), "{sites:?}");
 }
 
+/// Sites 0 to 3 owe a spot check their proofs. The other four are a quorum, but differ from the opened set in two sites.
+#[test]
+fn a_retry_that_needs_a_suspended_site_takes_it_back_once_the_study_has_stood_still() {
+    let mut rig = Rig::new();
+    rig.steer(Steering::SpotCheck);
+    rig.play_until(Stage::Keys);
+    rig.play_until(Stage::Ended);
+    open_and_abort(&mut rig, 3..7);
+    rig.play_until(Stage::Keys);
+    rig.order(Decision::Abort(AbortReason::TooFewShares));
+    let (waited_ms, Decision::Invite(sites)) = Leader::new(0..INVITED + 1).next(&rig) else { panic!() };
+    assert!(
+        waited_ms > 15_000 && sites.iter().any(|site| rig.ledger.suspended().contains(site)),
+        "{sites:?}"
+    );
+}
+
 #[test]
 fn a_retry_with_no_place_to_spare_invites_the_opened_set_again() {
     let mut rig = Rig::sized(QUORUM, QUORUM);
