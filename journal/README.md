@@ -44,6 +44,7 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 ## The site
 
 - [The site agent](site-agent.md)
+- [One way to fail over, and which of the agent's heuristics are needed](failover.md)
 - [Cancelling a trainer that does not cooperate](trainer-process.md)
 - [Balancers, proxies and firewalls](hospital-networks.md)
 - [Fewer bytes for thin links](compact-steps.md)

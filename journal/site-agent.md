@@ -38,6 +38,8 @@ Keeping the masked bytes on disk, so that a rebooted site need not withdraw, was
 - Back-off is a 32nd of the time that the trouble has lasted (a quarter after a refusal, and at first always: see [bugs.md](bugs.md)), from 20 ms to 10 s. Doubling would add up to a whole election's length to each election.
 - Sites rank nodes by a hash and return to their first choice, or each failure would leave the load more uneven.
 
+These rules were later removed one at a time, and the backoff was replaced by a library's: see [failover.md](failover.md).
+
 The tests run in virtual time, so their limits are exact. Removing the sync from the memory's write fails six of them.
 
 ## The budget: 0.6 CPU-seconds a round and 300 MB

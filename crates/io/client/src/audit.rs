@@ -1,14 +1,12 @@
 //! The audit log, a line at a time.
 
 use std::ops::ControlFlow;
-use std::time::Duration;
 
 use tokio::time::timeout;
 
 use crate::{Client, Error};
 use wardround_protocol::{AuditQuery, Line};
 
-const SILENCE: Duration = Duration::from_secs(10);
 const MAX_BREAKS_WITHOUT_A_LINE: u32 = 10;
 
 impl Client {
@@ -21,11 +19,12 @@ impl Client {
         mut visit: impl FnMut(&[u8]) -> ControlFlow<B>,
     ) -> Result<ControlFlow<B>, Error> {
         let trouble = |what, seq| Error::Unavailable(format!("{what} line {seq}; try another --replica"));
+        let silence = 2 * self.timing().silence();
         let mut breaks = 0;
         while breaks < MAX_BREAKS_WITHOUT_A_LINE {
-            let mut download = self.retry(SILENCE, |node| node.audit(query)).await?;
+            let mut download = self.retry(silence, |node| node.audit(query)).await?;
             let mut line = Vec::new();
-            while let Ok(Ok(piece)) = timeout(SILENCE, download.next()).await {
+            while let Ok(Ok(piece)) = timeout(silence, download.next()).await {
                 let piece = match piece {
                     Some(piece) => piece,
                     None if line.is_empty() => return Ok(ControlFlow::Continue(())),

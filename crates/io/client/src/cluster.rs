@@ -1,26 +1,21 @@
 //! The cluster as one thing, for readers and operators.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::select_ok;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use wardround_identity::{Digest, Kit, Name, Time};
 
+use crate::failover::{Backoff, Picker};
 use crate::{Error, Node};
 use wardround_protocol::{
-    ClusterStatus, ModelQuery, NewStudy, Operation, Refusal, SiteStatus, Status, Version,
+    ClusterStatus, ModelQuery, NewStudy, Operation, Refusal, SiteStatus, Status, Timing, Version,
 };
-
-/// How long a node may be silent before the next is tried.
-const SILENCE: Duration = Duration::from_secs(5);
-/// How long a cut-off node's view is held back in the hope of a current one.
-const BETTER_VIEW: Duration = Duration::from_secs(1);
-const PAUSE: Duration = Duration::from_millis(100);
 
 /// Tries node after node until one answers, renews its certificate as needed, and never reads a version older than
 /// one that it has seen.
@@ -28,7 +23,8 @@ pub struct Client {
     kit: Kit,
     nodes: Vec<Node>,
     patience: Duration,
-    preferred: AtomicUsize,
+    /// `None` if the kit lists no nodes.
+    picker: Option<Mutex<Picker>>,
     /// The highest version seen of each study.
     seen: Mutex<BTreeMap<Name, u64>>,
     has_asked_for_addresses: AtomicBool,
@@ -36,18 +32,18 @@ pub struct Client {
 
 impl Client {
     pub fn new(kit: &Kit) -> Self {
-        let (nodes, patience) = (Node::all(kit), Duration::from_secs(30));
+        let nodes = Node::all(kit);
         Self {
             kit: kit.clone(),
+            picker: Picker::new((0..nodes.len()).collect()).map(Mutex::new),
             nodes,
-            patience,
-            preferred: 0.into(),
+            patience: Timing::of(kit).round_trips(300),
             seen: Mutex::default(),
             has_asked_for_addresses: false.into(),
         }
     }
 
-    /// How long to go on trying while no node answers.
+    /// How long to go on trying while no node answers. The default is 300 round trips, which is usually 30 s.
     pub fn with_patience(self, patience: Duration) -> Self {
         Self { patience, ..self }
     }
@@ -64,7 +60,11 @@ impl Client {
 
     /// The highest version that it has seen of each study.
     pub fn seen(&self) -> BTreeMap<Name, u64> {
-        self.seen.lock().expect("nothing panics under this lock").clone()
+        self.seen.lock().clone()
+    }
+
+    pub fn timing(&self) -> Timing {
+        Timing::of(&self.kit)
     }
 
     pub fn nodes(&self) -> &[Node] {
@@ -74,12 +74,12 @@ impl Client {
     /// Has later requests try this node first, and returns it. Behind a load balancer there is only one to return.
     pub fn prefer(&self, id: u64) -> Option<&Node> {
         let index = self.nodes.iter().position(|node| node.id() == id).unwrap_or(0);
-        self.preferred.store(index, Relaxed);
+        self.picker.as_ref()?.lock().prefer(index);
         self.nodes.get(index)
     }
 
     pub async fn status(&self) -> Result<Status, Error> {
-        self.retry(SILENCE, |_| self.best_status()).await
+        self.retry(self.silence(), |_| self.best_status()).await
     }
 
     /// Without a number, the newest.
@@ -95,7 +95,7 @@ impl Client {
                 "version {number} is not saved yet; the newest is {newest}"
             )));
         }
-        self.retry(SILENCE, |node| async move {
+        self.retry(self.silence(), |node| async move {
             node.version(Some(number)).await?.ok_or_else(|| node.unavailable("it has not caught up yet"))
         })
         .await
@@ -115,7 +115,7 @@ impl Client {
         let (bytes, progress) = (&tokio::sync::Mutex::new(Vec::new()), &progress);
         self.retry(Duration::MAX, |node| async move {
             let mut bytes = bytes.lock().await;
-            download(node, version, &mut bytes, progress).await?;
+            download(node, version, &mut bytes, self.silence(), progress).await?;
             if Digest::of(&bytes) != version.hash {
                 bytes.clear();
                 return Err(node.unavailable("the model does not match its hash"));
@@ -126,16 +126,16 @@ impl Client {
     }
 
     pub async fn sites(&self) -> Result<Vec<SiteStatus>, Error> {
-        self.retry(SILENCE, Node::sites).await
+        self.retry(self.silence(), Node::sites).await
     }
 
     pub async fn cluster(&self) -> Result<ClusterStatus, Error> {
-        self.retry(SILENCE, Node::cluster).await
+        self.retry(self.silence(), Node::cluster).await
     }
 
     pub async fn operate(&self, operation: &Operation) -> Result<(), Error> {
         let id = rand::random();
-        self.retry(2 * SILENCE, |node| node.operate(id, operation)).await
+        self.retry(2 * self.silence(), |node| node.operate(id, operation)).await
     }
 
     /// `progress` is told how many bytes have gone out.
@@ -146,7 +146,7 @@ impl Client {
     ) -> Result<(), Error> {
         const SLOW_LINK_BYTES_PER_S: usize = 1 << 20;
         let sending = Duration::from_secs((study.first_model.len() / SLOW_LINK_BYTES_PER_S) as u64);
-        self.retry(2 * SILENCE + sending, |node| node.start_study(study, progress.clone())).await
+        self.retry(2 * self.silence() + sending, |node| node.start_study(study, progress.clone())).await
     }
 
     /// Makes `attempt` at each node in turn, each for at most `limit`, until there is a verdict or patience runs out.
@@ -158,36 +158,47 @@ impl Client {
     where
         F: Future<Output = Result<T, Error>>,
     {
+        let Some(picker) = &self.picker else {
+            return Err(Error::Rejected("the kit lists no nodes; add them to its cluster.toml".into()));
+        };
         let deadline = Instant::now() + self.patience;
+        let mut backoff = Backoff::new(self.timing());
         let mut renew = self.kit.renewal_due(Time::now());
-        for (tries, index) in (0..self.nodes.len()).cycle().skip(self.preferred.load(Relaxed)).enumerate() {
-            let node = &self.nodes[index];
-            renew = renew && !self.renew(node).await?;
-            let trouble = match within(limit, node, attempt(node)).await {
-                Err(Error::Unavailable(trouble)) => trouble,
-                Err(expired @ Error::Refused { reason: Refusal::CertificateExpired, .. }) => {
-                    renew = true;
-                    expired.to_string()
-                }
-                verdict => {
-                    self.preferred.store(index, Relaxed);
-                    if verdict.is_ok() && !self.has_asked_for_addresses.swap(true, Relaxed) {
-                        self.learn_addresses().await;
+        let mut trouble = String::new();
+        loop {
+            let candidates = picker.lock().candidates();
+            for index in candidates {
+                let node = &self.nodes[index];
+                renew = renew && !self.renew(node).await?;
+                trouble = match within(limit, node, attempt(node)).await {
+                    Err(Error::Unavailable(trouble)) => trouble,
+                    Err(expired @ Error::Refused { reason: Refusal::CertificateExpired, .. }) => {
+                        renew = true;
+                        expired.to_string()
                     }
-                    return verdict;
-                }
-            };
-            self.try_another_behind_a_balancer();
-            if (tries + 1) % self.nodes.len() == 0 {
-                if Instant::now() >= deadline {
-                    return Err(Error::Unavailable(format!(
-                        "the coordinator is unavailable ({trouble}); check that a majority of its replicas is running"
-                    )));
-                }
-                sleep(PAUSE.mul_f64(0.5 + rand::random::<f64>())).await;
+                    verdict => {
+                        picker.lock().prefer(index);
+                        if verdict.is_ok() && !self.has_asked_for_addresses.swap(true, Relaxed) {
+                            self.learn_addresses().await;
+                        }
+                        return verdict;
+                    }
+                };
+                picker.lock().failed(index);
+                self.try_another_behind_a_balancer();
             }
+            if Instant::now() >= deadline {
+                return Err(Error::Unavailable(format!(
+                    "the coordinator is unavailable ({trouble}); check that a majority of its replicas is running"
+                )));
+            }
+            sleep(backoff.after_trouble()).await;
         }
-        Err(Error::Rejected("the kit lists no nodes; add them to its cluster.toml".into()))
+    }
+
+    /// How long a node may be silent before the next is tried.
+    fn silence(&self) -> Duration {
+        self.timing().silence()
     }
 
     /// An open connection would lead to the same node again.
@@ -203,7 +214,7 @@ impl Client {
             return;
         }
         let asking = select_ok(self.nodes.iter().map(|node| Box::pin(node.lineup())));
-        if let Ok(Ok((lineup, _))) = timeout(BETTER_VIEW, asking).await {
+        if let Ok(Ok((lineup, _))) = timeout(self.timing().answer_allowance(), asking).await {
             self.kit.store_addresses(|known| lineup.update(known));
         }
     }
@@ -213,7 +224,7 @@ impl Client {
         if self.kit.cluster.is_some() {
             return Ok(self.kit.renew_with_cluster_key(Time::now()).is_ok());
         }
-        match within(SILENCE, node, node.renew()).await {
+        match within(self.silence(), node, node.renew()).await {
             Ok(certificate) => Ok(self.kit.renewed(certificate).is_ok()),
             Err(Error::Unavailable(_)) => Ok(false),
             Err(verdict) => Err(verdict),
@@ -225,7 +236,7 @@ impl Client {
         let mut answers: FuturesUnordered<_> =
             self.nodes.iter().map(|node| self.current_status(node)).collect();
         let mut best = Err(Error::Unavailable("no node answered".into()));
-        let mut wait = SILENCE;
+        let mut wait = self.silence();
         while let Ok(Some(answer)) = timeout(wait, answers.next()).await {
             match (answer, &best) {
                 (Err(verdict @ (Error::Refused { .. } | Error::Rejected(_))), _) => return Err(verdict),
@@ -236,7 +247,10 @@ impl Client {
                 }
                 (Ok(status), Ok(other)) if rank(&status) <= rank(other) => {}
                 (Ok(status), _) => {
-                    (wait, best) = (if status.in_touch { PAUSE } else { BETTER_VIEW }, Ok(status))
+                    // A cut-off node's view is held back for longer, in the hope of a current one.
+                    let timing = self.timing();
+                    wait = if status.in_touch { timing.round_trip() } else { timing.answer_allowance() };
+                    best = Ok(status);
                 }
                 (Err(_), Ok(_)) => {}
             }
@@ -245,7 +259,7 @@ impl Client {
             self.try_another_behind_a_balancer();
         }
         if let Ok(Status { study: Some(study), version, .. }) = &best {
-            let mut seen = self.seen.lock().expect("nothing panics under this lock");
+            let mut seen = self.seen.lock();
             let highest = seen.entry(study.clone()).or_default();
             *highest = (*highest).max(*version);
         }
@@ -276,11 +290,12 @@ async fn download(
     node: &Node,
     version: Version,
     bytes: &mut Vec<u8>,
+    silence: Duration,
     progress: impl Fn(u64),
 ) -> Result<(), Error> {
     let query = ModelQuery { version: version.number, offset: bytes.len() as u64, compact: false };
-    let mut download = within(SILENCE, node, node.model(query)).await?;
-    while let Some(piece) = within(SILENCE, node, download.next()).await? {
+    let mut download = within(silence, node, node.model(query)).await?;
+    while let Some(piece) = within(silence, node, download.next()).await? {
         bytes.extend_from_slice(&piece);
         progress(bytes.len() as u64);
         if bytes.len() as u64 > version.bytes {

@@ -2,6 +2,7 @@
 
 mod audit;
 mod cluster;
+pub mod failover;
 mod node;
 
 pub use self::cluster::Client;

@@ -19,16 +19,17 @@ use wardround_protocol::{KeepUp, News, Notice, SiteMessage, WithdrawalCause};
 use wardround_trainer::Trainer;
 
 use super::evidence::{ACCUSATION, Evidence};
+use super::network::link::Link;
 use super::network::nodes::Nodes;
-use super::network::pace;
 use super::network::route::Route;
+use super::network::upkeep;
 use super::receipts::{Receipts, Witness};
+use super::stopped::Stopped;
 use super::store::Store;
 use super::terms_log::TermsLog;
 use super::training::time_box::TimeBox;
 use super::training::{self, Bench};
 use super::upload::Uploader;
-use super::{Link, Stopped};
 use crate::machine::{Effect, Input, MaskJob, Misbehaviour, Outgoing, Site, TestimonyJob, TrainJob};
 
 pub(super) struct Driver<T, L> {
@@ -62,9 +63,6 @@ struct RoundTasks {
     layout: Layout,
 }
 
-/// How long the last receipt and its proof are waited for. The coordinator may be shutting down too.
-const WIND_UP: Duration = Duration::from_secs(2);
-
 impl<T: Trainer, L: Link> Driver<T, L> {
     pub fn new(
         nodes: Nodes<L>,
@@ -76,6 +74,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     ) -> Self {
         let time_box = TimeBox::default();
         Self {
+            hold: nodes.timers.first_hold(),
             nodes: Arc::new(nodes),
             approval,
             terms_log: TermsLog::default(),
@@ -88,7 +87,6 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             round: RoundTasks::default(),
             study_over: CancellationToken::new(),
             has_told_of_other_studies: false,
-            hold: pace::FIRST_HOLD,
         }
     }
 
@@ -98,10 +96,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         let nodes = self.nodes.clone();
         tokio::select! {
             result = self.take_part(site) => result?,
-            stopped = nodes.keep_renewing() => return Err(stopped),
-            never = nodes.keep_going_home() => never,
-            never = nodes.keep_learning() => never,
-            never = nodes.keep_greeting() => never,
+            stopped = upkeep::run(&nodes) => return Err(stopped),
         }
         info!("the study has ended");
         self.wind_up().await
@@ -239,7 +234,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         let invitation = job.invitation();
         self.terms_log.note(invitation);
         info!(round = invitation.round, version = invitation.base.number, "invited; training");
-        self.hold = pace::hold_for(Duration::from_millis(invitation.expected_training_ms));
+        self.hold = self.nodes.timers.hold(Duration::from_millis(invitation.expected_training_ms));
         let (nodes, bench) = (self.nodes.clone(), self.bench.clone());
         self.spawn_until(self.round.work_stopped.clone(), async move {
             bench.lock().await.train(&nodes, job).await.map(Some)
@@ -305,10 +300,10 @@ impl<T: Trainer, L: Link> Driver<T, L> {
 
     async fn wind_up(self) -> Result<(), Stopped> {
         self.study_over.cancel();
-        let Self { mut tasks, round, bench, receipts, .. } = self;
+        let Self { nodes, mut tasks, round, bench, receipts, .. } = self;
         round.cancel();
         drop(receipts);
-        let last_checks = timeout(WIND_UP, async {
+        let last_checks = timeout(nodes.timers.wind_up(), async {
             while next_input(&mut tasks).await?.is_some() {}
             Ok(())
         });

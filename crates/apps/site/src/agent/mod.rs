@@ -7,27 +7,31 @@ mod driver;
 mod evidence;
 mod network;
 mod receipts;
+mod restore;
 mod stopped;
 mod store;
 mod terms_log;
+mod timers;
 mod training;
 mod upload;
 
 use std::time::Duration;
 
+use tokio::time::sleep;
 use tracing::info;
 use wardround_client::Node;
+use wardround_client::failover::Backoff;
 use wardround_disk::Disk;
 use wardround_identity::{Approval, Kit, Role};
 use wardround_trainer::Trainer;
 
 use self::driver::Driver;
+pub use self::evidence::ACCUSATION;
 use self::evidence::Evidence;
-pub use self::evidence::{ACCUSATION, accept_restore};
 pub use self::network::link::{Link, ModelPieces, UploadPieces};
 use self::network::nodes::Nodes;
-use self::network::pace::{self, Backoff};
 use self::receipts::Receipts;
+pub use self::restore::accept_restore;
 pub use self::stopped::Stopped;
 use self::store::Store;
 pub use self::store::{memory_on, stored_memory};
@@ -48,7 +52,7 @@ impl<T: Trainer> Agent<T> {
     /// reboot.
     pub fn new(kit: Kit, approval: Approval, disk: Disk, trainer: T) -> Self {
         let links = Node::distinct(&kit).into_iter().map(|node| node.about(approval.study.clone())).collect();
-        Self { links, kit, approval, disk, trainer, longest_hold: pace::LONGEST_HOLD }
+        Self { links, kit, approval, disk, trainer, longest_hold: timers::LONGEST_HOLD }
     }
 }
 
@@ -77,7 +81,7 @@ impl<T: Trainer, L: Link> Agent<T, L> {
         let (receipts, witness) = Receipts::open(disk, me.root)?;
 
         // A site that polls counts as online, and would be invited to rounds that it cannot train for.
-        let samples = samples(&mut trainer).await;
+        let samples = samples(&mut trainer, nodes.backoff()).await;
         let (study, charter) = (&approval.study, approval.charter);
         info!(site = %me.name, %study, %charter, "the trainer is ready; waiting for an invitation");
         Driver::new(nodes, approval, store, receipts, evidence, trainer)
@@ -87,12 +91,11 @@ impl<T: Trainer, L: Link> Agent<T, L> {
 }
 
 /// The trainer reports its own failures to start.
-async fn samples(trainer: &mut impl Trainer) -> u64 {
-    let mut backoff = Backoff::default();
+async fn samples(trainer: &mut impl Trainer, mut backoff: Backoff) -> u64 {
     loop {
         match trainer.samples().await {
             Ok(samples) => return samples,
-            Err(_) => backoff.wait().await,
+            Err(_) => sleep(backoff.after_trouble()).await,
         }
     }
 }

@@ -16,9 +16,10 @@ use wardround_net::blocking;
 use wardround_protocol::{BadReceipt, Checkpoint, ConsistencyQuery, Receipt, Upload};
 
 use super::evidence::Evidence;
+use super::network::link::Link;
 use super::network::nodes::Nodes;
 use super::network::route::{Outcome, Route};
-use super::{Link, Stopped};
+use super::stopped::Stopped;
 
 /// `receipts.jsonl` in the state folder: one receipt a line, in the order in which they came.
 #[derive(Clone)]

@@ -13,7 +13,7 @@ use wardround_disk::{Disk, File};
 use wardround_identity::{Digest, Name, PublicKey, codec};
 use zeroize::Zeroizing;
 
-use super::Stopped;
+use super::stopped::Stopped;
 use crate::machine::{Identity, Memory};
 
 #[derive(Clone)]

@@ -12,11 +12,12 @@ use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 use wardround_protocol::{OFFER_HOLD_MS, Offer, Receipt, Refusal, UploadQuery, WithdrawalCause};
 
+use super::network::link::{Link, UploadPieces};
 use super::network::nodes::Nodes;
 use super::network::route::{Activity, Outcome, Route};
 use super::receipts::Receipts;
+use super::stopped::Stopped;
 use super::training::time_box::Stopwatch;
-use super::{Link, Stopped, UploadPieces};
 use crate::machine::{Input, Outgoing};
 
 pub(super) struct Uploader<L> {
@@ -35,8 +36,6 @@ enum Ending {
 
 /// Small enough to show progress on a thin link.
 const PIECE_BYTES: usize = 64 * 1024;
-/// How long a receipt is waited for once its round has closed.
-const LAST_ANSWER: Duration = Duration::from_secs(10);
 
 impl<L: Link> Uploader<L> {
     pub fn new(nodes: Arc<Nodes<L>>, receipts: Receipts, outgoing: Outgoing) -> Self {
@@ -54,7 +53,9 @@ impl<L: Link> Uploader<L> {
         let mut delivery = pin!(self.deliver(&closed, stopwatch));
         match closed.run_until_cancelled(&mut delivery).await {
             Some(result) => result,
-            None if self.all_sent.load(Relaxed) => timeout(LAST_ANSWER, delivery).await.unwrap_or(Ok(None)),
+            None if self.all_sent.load(Relaxed) => {
+                timeout(self.nodes.timers.late_receipt(), delivery).await.unwrap_or(Ok(None))
+            }
             None => Ok(None),
         }
     }

@@ -39,3 +39,12 @@ async fn a_model_larger_than_any_is_not_fetched() {
     rig.until(|state| withdrew(state, WithdrawalCause::CoordinatorMisbehaved)).await;
     assert_eq!(rig.transfers(), []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_answers_every_poll_at_once_does_not_make_the_site_spin() {
+    let (rig, home) = Rig::running().await;
+    rig.state().nodes[home].never_holds_polls = true;
+    rig.state().latency = TICK;
+    sleep(10 * SECOND).await;
+    assert!(rig.state().requests.len() <= 50);
+}

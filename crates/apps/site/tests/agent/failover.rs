@@ -119,3 +119,48 @@ async fn a_site_whose_link_was_broken_for_half_a_minute_is_back_within_two_secon
         assert!(rig.invite().await < 2 * SECOND);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn in_short_rounds_a_stuck_message_costs_little_more_than_an_election() {
+    let (mut rig, home) = Rig::running().await;
+    rig.invite().await;
+    rig.state().swallows = Some(Request::Send);
+    rig.announce(Stage::Deal, [Notice::Committee(rig.play.committee().into())]);
+    rig.until(|state| state.swallows.is_none()).await;
+    rig.state().nodes[home].paused = true;
+    let took = rig.until(|state| state.messages.len() == 2).await;
+    assert!(took < 3 * SECOND / 2, "{took:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_on_a_connection_that_died_unnoticed_is_sent_again() {
+    let (mut rig, _) = Rig::running().await;
+    rig.state().swallows = Some(Request::Send);
+    assert!(rig.invite().await < 32 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn on_a_network_declared_slow_a_site_stays_with_its_first_node() {
+    let mut rig = Rig::new();
+    rig.play.kits[0].round_trip = 1000.try_into().unwrap();
+    rig.state().latency = 3 * SECOND;
+    rig.boot();
+    sleep(SECOND).await;
+    rig.invite().await;
+    let first = rig.state().requests[0].0;
+    rig.state().latency = 9 * SECOND;
+    sleep(60 * SECOND).await;
+    assert!(rig.state().requests.iter().all(|(node, _)| *node == first));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_site_on_a_slow_machine_settles_on_one_node() {
+    let (mut rig, _) = Rig::running().await;
+    rig.invite().await;
+    rig.state().latency = 3 * SECOND;
+    sleep(120 * SECOND).await;
+    rig.state().requests.clear();
+    sleep(120 * SECOND).await;
+    let last = last_polled(&rig);
+    assert!(rig.state().requests.iter().all(|(node, _)| *node == last));
+}

@@ -48,6 +48,8 @@ pub struct State {
     pub receipt_time: Duration,
     /// The next transfer breaks at this offset.
     pub cut_at: Option<usize>,
+    /// The next such request is never answered, as on a connection that died unnoticed.
+    pub swallows: Option<Request>,
 }
 
 #[derive(Default)]
@@ -55,6 +57,7 @@ pub struct NodeState {
     pub dead: bool,
     pub paused: bool,
     pub drops_polls: bool,
+    pub never_holds_polls: bool,
     pub corrupts: bool,
     pub has_no_room: bool,
     pub staged: Vec<u8>,
@@ -107,6 +110,9 @@ impl FakeNode {
     async fn arrive(&self, request: Request) -> Result<(), Error> {
         let latency = self.cluster.state().latency;
         self.spend(latency).await?;
+        if self.cluster.state().swallows.take_if(|next| *next == request).is_some() {
+            std::future::pending().await
+        }
         let mut state = self.cluster.state();
         state.requests.push((self.id, request));
         if request == Request::Renew {
@@ -150,6 +156,7 @@ impl Link for FakeNode {
         if hold_ms > 0 {
             self.cluster.state().last_held = Some(self.id);
         }
+        let hold_ms = if self.is(|node| node.never_holds_polls) { 0 } else { hold_ms };
         let until = Instant::now() + Duration::from_millis(hold_ms.into());
         let has_news = |state: MutexGuard<State>| state.cursor > after || state.finished;
         while self.is(|node| node.drops_polls) || (Instant::now() < until && !has_news(self.cluster.state()))

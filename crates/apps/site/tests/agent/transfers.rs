@@ -3,7 +3,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 use wardround_protocol::{Notice, Stage};
 
-use crate::fake::{PIECE, Request};
+use crate::fake::{PIECE, Request, TICK};
 use crate::rig::*;
 
 /// The agent has sent one piece of its upload to its home node, at a piece in `piece_time`.
@@ -123,4 +123,48 @@ async fn a_model_that_fails_its_hash_is_fetched_elsewhere_and_never_trained_on()
     rig.invite().await;
     rig.until(|_| rig.script.borrow().begun == 1).await;
     assert_eq!(rig.state().bytes_out, 2 * rig.play.model.bytes().len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_upload_resumes_after_the_sites_own_link_was_down_however_briefly() {
+    for outage in 1..=12 {
+        let (rig, _) = uploading(2 * SECOND).await;
+        // The fake notices a dead link when a piece ends, so the outage starts just before that.
+        sleep(2 * SECOND - 2 * TICK).await;
+        rig.state().nodes.iter_mut().for_each(|node| node.dead = true);
+        sleep(2 * TICK + outage * TICK).await;
+        rig.state().nodes.iter_mut().for_each(|node| node.dead = false);
+        accepted(&rig).await;
+        assert_eq!(rig.state().bytes_in, rig.upload_bytes());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_upload_waits_for_a_node_that_is_paused_for_less_than_it_would_take_to_start_over() {
+    let (rig, home) = uploading(10 * SECOND).await;
+    rig.state().nodes[home].paused = true;
+    sleep(9 * SECOND).await;
+    rig.state().nodes[home].paused = false;
+    accepted(&rig).await;
+    assert_eq!(rig.transfers()[1..], [(home, Request::Upload { offset: 0 })]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_upload_goes_to_a_node_that_has_room() {
+    let (mut rig, home) = Rig::running().await;
+    rig.state().nodes[home].has_no_room = true;
+    let formed = rig.form_cohort().await;
+    rig.open_uploads(&formed);
+    assert!(accepted(&rig).await < 2 * SECOND);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_answers_an_upload_promptly_is_not_probed_as_well() {
+    let (mut rig, home) = Rig::running().await;
+    rig.state().nodes[home].has_no_room = true;
+    rig.state().receipt_time = SECOND / 10;
+    let formed = rig.form_cohort().await;
+    rig.open_uploads(&formed);
+    accepted(&rig).await;
+    assert!(!rig.state().requests.iter().any(|&(node, request)| node != home && request == Request::Poll));
 }

@@ -1,85 +1,83 @@
-//! Finds a working node. The long poll is the failure detector, and other requests follow it.
+//! Finds a working node. The long poll is the failure detector, and other requests go to the node that answers it.
 
 use std::time::Duration;
 
-use futures::future::join_all;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{debug, info, warn};
 use wardround_client::Error;
+use wardround_client::failover::{Backoff, Picker};
 use wardround_identity::Kit;
-use wardround_protocol::{News, Poll, Refusal};
+use wardround_protocol::{Lineup, News, Poll, Refusal, Timing};
 
 use super::addresses::Addresses;
-use super::pace::{Backoff, Slack, jittered};
+use super::allowance::Allowance;
+use super::link::Link;
 use super::renewal::Renewal;
 use super::silence::Silence;
-use crate::agent::{Link, Stopped};
+use crate::agent::stopped::Stopped;
+use crate::agent::timers::Timers;
 
+/// The cluster as one site sees it. All of the agent's tasks share this value.
 pub struct Nodes<L> {
-    addresses: Addresses<L>,
-    polled: watch::Sender<usize>,
-    /// As the last news named it.
+    pub timers: Timers,
+    pub(super) addresses: Addresses<L>,
+    pub(super) renewal: Renewal,
+    pub(super) longest_hold: Duration,
+    /// Its current node is the one that gets the long poll.
+    picker: watch::Sender<Picker>,
+    /// The revision of the list of nodes, as the last news named it.
     lineup_revision: watch::Sender<u64>,
     learned: Mutex<Learned>,
-    longest_hold: Duration,
-    pub renewal: Renewal,
 }
 
 /// What a failed request calls for, unless it is the end for this site.
 pub enum Setback {
-    /// No verdict. Another node may do better.
+    /// There was no verdict. Another node may do better.
     Trouble(String),
     /// The site's credential was at fault, and may not be any more.
     Again,
-    /// A verdict on the request itself.
+    /// There was a verdict on the request itself.
     Refused(Refusal),
 }
 
+/// What the polls so far have shown.
 struct Learned {
     silence: Silence,
-    slack: Slack,
-    /// Says how far the site has heard.
+    allowance: Allowance,
+    /// The last long poll, which a probe repeats without the hold.
     last_poll: Poll,
-    /// The poll last moved because its home node was back, and not because anything failed.
-    went_home: bool,
+    /// Whether the poll last moved because the site's first choice was back, and not because a node failed.
+    failed_back: bool,
 }
-
-const LEAST_BETWEEN_LINEUPS: Duration = Duration::from_millis(250);
-const HOMESICK: Duration = Duration::from_secs(10);
-/// Ten minutes by default. Connections are dropped after one idle hold, so each greeting makes a new handshake.
-const HOLDS_BETWEEN_GREETINGS: u32 = 30;
-const GREETING_PATIENCE: Duration = Duration::from_secs(30);
-/// An election is over sooner, and is not worth a hospital's attention.
-const WORTH_A_WARNING: Duration = Duration::from_secs(10);
 
 impl<L: Link> Nodes<L> {
     pub fn new(kit: Kit, links: Vec<L>, longest_hold: Duration) -> Result<Self, Stopped> {
-        if links.is_empty() {
-            return Err(Stopped::NoNodes);
-        }
+        let ranking = Picker::rank_for(&kit.name(), (0..links.len()).collect());
+        let picker = Picker::new(ranking).ok_or(Stopped::NoNodes)?;
         links.iter().for_each(|link| link.limit_idleness(longest_hold));
-        let addresses = Addresses::new(kit.clone(), links);
+        let timing = Timing::of(&kit);
         Ok(Self {
-            polled: watch::Sender::new(addresses.home()),
-            addresses,
+            timers: Timers(timing),
+            addresses: Addresses::new(kit.clone(), links),
+            renewal: Renewal::new(kit),
+            longest_hold,
+            picker: watch::Sender::new(picker),
             lineup_revision: watch::Sender::default(),
             learned: Mutex::new(Learned {
                 silence: Silence::new(longest_hold),
-                slack: Slack::default(),
+                allowance: Allowance::new(timing.answer_allowance()),
                 last_poll: Poll::default(),
-                went_home: false,
+                failed_back: false,
             }),
-            longest_hold,
-            renewal: Renewal::new(kit),
         })
     }
 
     /// Polls until some node answers.
     pub async fn news(&self, poll: Poll, hold: Duration) -> Result<News, Stopped> {
         self.learned().last_poll = poll;
-        let (mut backoff, mut outage) = (Backoff::default(), Outage::default());
+        let (mut backoff, mut outage) = (self.backoff(), Outage::new(self.timers.outage_warning()));
         loop {
             let (node, hold, began) = (self.polled(), self.learned().silence.hold(hold), Instant::now());
             let error = match self.poll(node, poll, hold).await {
@@ -91,128 +89,120 @@ impl<L: Link> Nodes<L> {
                 }
                 Err(error) => error,
             };
-            match self.judge(node, error, &mut backoff).await? {
-                Setback::Again => {}
-                Setback::Refused(reason) => {
-                    outage.note(&reason.to_string());
-                    self.leave(node);
-                    backoff.wait_after_refusal().await;
-                }
+            let (trouble, pause) = match self.judge(node, error, &mut backoff).await? {
+                Setback::Again => continue,
+                Setback::Refused(reason) => (reason.to_string(), backoff.after_refusal()),
                 Setback::Trouble(trouble) => {
-                    outage.note(&trouble);
                     self.learned().silence.failed(hold, began.elapsed());
-                    self.leave(node);
-                    backoff.wait().await;
+                    (trouble, backoff.after_trouble())
                 }
-            }
+            };
+            outage.note(&trouble);
+            self.leave(node);
+            sleep(pause).await;
         }
     }
 
-    /// Returns to the home node once it answers again. Otherwise each failure would leave the load more uneven.
-    pub async fn keep_going_home(&self) -> ! {
-        let mut ranking = self.addresses.ranking();
-        loop {
-            let home = ranking.borrow_and_update()[0];
-            tokio::select! {
-                () = self.until_away_from(home) => sleep(jittered(HOMESICK)).await,
-                _ = ranking.changed() => continue,
-            }
-            if self.is_alive(home).await {
-                self.learned().went_home = true;
-                self.polled.send_replace(home);
-            }
-        }
+    /// The pauses for a new request.
+    pub fn backoff(&self) -> Backoff {
+        Backoff::new(self.timers.0)
     }
 
-    /// Asks who the nodes are, when the news says that they have changed or the site has to leave one. Even a node that
-    /// was removed answers that.
-    pub async fn keep_learning(&self) -> ! {
-        if self.addresses.are_pinned() {
-            std::future::pending().await
-        }
-        let (mut polled, mut revision) = (self.polled.subscribe(), self.lineup_revision.subscribe());
-        loop {
-            tokio::select! {
-                _ = polled.changed() => {}
-                () = async { _ = revision.wait_for(|&named| named > self.addresses.revision()).await } => {}
-            }
-            let (first, ranking) = (*polled.borrow_and_update(), self.addresses.ranking().borrow().clone());
-            for node in [first].into_iter().chain(ranking.into_iter().filter(|&node| node != first)) {
-                if let Ok(Some(lineup)) = timeout(self.slack(), self.link(node).lineup()).await {
-                    self.addresses.learn(lineup).await;
-                    break;
-                }
-            }
-            sleep(LEAST_BETWEEN_LINEUPS).await;
-        }
-    }
-
-    /// Connects to every other node now and then, since the handshake tells the kit of a new cluster key. A stolen node
-    /// could otherwise keep the site to itself for ever, just by answering its polls.
-    pub async fn keep_greeting(&self) -> ! {
-        loop {
-            sleep(jittered(self.longest_hold * HOLDS_BETWEEN_GREETINGS)).await;
-            let others = self.addresses.links().enumerate().filter(|(node, _)| *node != self.polled());
-            join_all(others.map(|(_, link)| timeout(GREETING_PATIENCE, link.lineup()))).await;
-        }
-    }
-
-    /// Deals with refusals of the site itself, which any request may meet.
-    pub async fn judge(&self, node: usize, error: Error, backoff: &mut Backoff) -> Result<Setback, Stopped> {
-        match error {
-            Error::Unavailable(trouble) | Error::Rejected(trouble) => Ok(Setback::Trouble(trouble)),
-            Error::Refused { reason: Refusal::CertificateExpired, .. } => {
-                self.mend_expiry(node, backoff).await
-            }
-            Error::Refused { reason: reason @ (Refusal::NotEnrolled | Refusal::Convicted), .. } => {
+    /// Sorts a failed request's error, and deals with refusals of the site itself, which any request may meet.
+    pub(super) async fn judge(
+        &self,
+        node: usize,
+        error: Error,
+        backoff: &mut Backoff,
+    ) -> Result<Setback, Stopped> {
+        let pause = match setback(error)? {
+            Setback::Refused(Refusal::CertificateExpired) => match self.renew(node).await? {
+                Setback::Trouble(trouble) => return Ok(Setback::Trouble(trouble)),
+                Setback::Refused(_) => backoff.after_refusal(),
+                Setback::Again => backoff.after_trouble(),
+            },
+            Setback::Refused(reason @ (Refusal::NotEnrolled | Refusal::Convicted)) => {
                 warn!("{reason}");
-                backoff.wait_after_refusal().await;
-                Ok(Setback::Again)
+                backoff.after_refusal()
             }
-            Error::Refused { reason, .. } => Stopped::unless_welcome(reason).map(Setback::Refused),
+            other => return Ok(other),
+        };
+        sleep(pause).await;
+        Ok(Setback::Again)
+    }
+
+    /// Tries once to renew the certificate. [`Setback::Again`] means that it is fresh.
+    pub(super) async fn renew(&self, node: usize) -> Result<Setback, Stopped> {
+        match self.renewal.renew(self.link(node), 2 * self.allowance()).await {
+            Ok(()) => Ok(Setback::Again),
+            Err(error) => setback(error),
         }
     }
 
-    pub async fn is_alive(&self, node: usize) -> bool {
+    /// Probes a node with a poll that it must answer at once.
+    pub(super) async fn is_alive(&self, node: usize) -> bool {
         let poll = Poll { hold_ms: 0, ..self.learned().last_poll };
-        let answer = timeout(self.slack(), self.link(node).poll(&poll)).await;
+        let answer = timeout(self.allowance(), self.link(node).poll(&poll)).await;
         matches!(answer, Ok(Ok(_) | Err(Error::Refused { .. })))
     }
 
-    pub async fn until_away_from(&self, node: usize) {
-        // The sender lives in `self`, so this cannot fail.
-        let _ = self.polled.subscribe().wait_for(|&polled| polled != node).await;
+    /// Takes a new list of the cluster's nodes, and stores their addresses in the kit for the next start.
+    pub(super) async fn learn(&self, lineup: Lineup) {
+        let Some(ranking) = self.addresses.link_up(&lineup) else { return };
+        let count = ranking.len();
+        if self.picker.send_if_modified(|picker| picker.rerank(ranking)) {
+            info!("the coordinator's nodes have changed; there are {count} now");
+            self.addresses.store(lineup).await;
+        }
     }
 
-    pub fn link(&self, node: usize) -> &L {
+    pub(super) fn fail_back_to(&self, node: usize) {
+        self.learned().failed_back = true;
+        self.picker.send_modify(|picker| picker.prefer(node));
+    }
+
+    pub(super) fn failed_back(&self) -> bool {
+        self.learned().failed_back
+    }
+
+    /// Waits until the choice of nodes meets a condition.
+    pub(super) async fn until(&self, condition: impl Fn(&Picker) -> bool) {
+        // The sender lives in `self`, so this cannot fail.
+        _ = self.picker.subscribe().wait_for(condition).await;
+    }
+
+    /// Watches the choice of nodes, and the revision of their list that the news names.
+    pub(super) fn subscribe(&self) -> (watch::Receiver<Picker>, watch::Receiver<u64>) {
+        (self.picker.subscribe(), self.lineup_revision.subscribe())
+    }
+
+    pub(super) fn picker(&self) -> watch::Ref<'_, Picker> {
+        self.picker.borrow()
+    }
+
+    /// The node that gets the long poll.
+    pub(super) fn polled(&self) -> usize {
+        self.picker().current()
+    }
+
+    pub(super) fn link(&self, node: usize) -> &L {
         self.addresses.link(node)
     }
 
-    pub fn polled(&self) -> usize {
-        *self.polled.borrow()
-    }
-
-    pub fn went_home(&self) -> bool {
-        self.learned().went_home
-    }
-
-    pub fn after(&self, node: usize) -> usize {
-        self.addresses.after(node)
-    }
-
-    pub fn slack(&self) -> Duration {
-        self.learned().slack.get()
+    /// How late an answer may be at present.
+    pub(super) fn allowance(&self) -> Duration {
+        self.learned().allowance.get()
     }
 
     async fn poll(&self, node: usize, poll: Poll, hold: Duration) -> Result<News, Error> {
         let poll = Poll { hold_ms: hold.as_millis().try_into().unwrap_or(u32::MAX), ..poll };
-        let (began, limit) = (Instant::now(), hold + self.slack().max(hold / 4));
+        let (began, limit) = (Instant::now(), hold + self.allowance());
         let Ok(answer) = timeout(limit, self.link(node).poll(&poll)).await else {
-            self.learned().slack.missed();
+            self.learned().allowance.timed_out();
             return Err(Error::Unavailable(format!("a node was silent for {limit:.1?}")));
         };
         let news = answer?;
-        self.learned().slack.answered(began.elapsed().saturating_sub(hold));
+        self.learned().allowance.answered(began.elapsed().saturating_sub(hold));
         // A node that keeps answering at once, with nothing new, must not make the site spin.
         let is_summoned = news.docket.as_ref().is_some_and(|new| new.digest != poll.docket);
         if news.cursor <= poll.after && !news.finished && !is_summoned && began.elapsed() < hold / 10 {
@@ -231,10 +221,9 @@ impl<L: Link> Nodes<L> {
     }
 
     fn leave(&self, node: usize) {
-        self.polled.send_modify(|polled| {
-            if *polled == node {
-                self.learned().went_home = false;
-                *polled = self.after(node);
+        self.picker.send_modify(|picker| {
+            if picker.failed(node) {
+                self.learned().failed_back = false;
             }
         });
     }
@@ -244,17 +233,28 @@ impl<L: Link> Nodes<L> {
     }
 }
 
+fn setback(error: Error) -> Result<Setback, Stopped> {
+    match error {
+        Error::Unavailable(trouble) | Error::Rejected(trouble) => Ok(Setback::Trouble(trouble)),
+        Error::Refused { reason, .. } => Stopped::unless_welcome(reason).map(Setback::Refused),
+    }
+}
+
 /// Tells the hospital about a lasting outage, once.
-#[derive(Default)]
 struct Outage {
+    warn_after: Duration,
     since: Option<Instant>,
     reported: bool,
 }
 
 impl Outage {
+    fn new(warn_after: Duration) -> Self {
+        Self { warn_after, since: None, reported: false }
+    }
+
     fn note(&mut self, trouble: &str) {
         debug!("trying the next node: {trouble}");
-        if self.since.get_or_insert_with(Instant::now).elapsed() >= WORTH_A_WARNING && !self.reported {
+        if self.since.get_or_insert_with(Instant::now).elapsed() >= self.warn_after && !self.reported {
             warn!("no node of the coordinator answers ({trouble}); the site keeps trying");
             self.reported = true;
         }

@@ -1,27 +1,25 @@
-//! Keeps the site's short-lived certificate fresh.
+//! Renews the site's short-lived certificate.
 
 use std::time::Duration;
 
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use tracing::{debug, info};
+use tracing::info;
 use wardround_client::Error;
 use wardround_identity::{Kit, Time};
 use wardround_net::blocking;
 
-use super::nodes::{Nodes, Setback};
-use super::pace::Backoff;
-use crate::agent::{Link, Stopped};
+use super::link::Link;
 
 pub struct Renewal {
     kit: Kit,
-    /// Held during a renewal, so that requests which are refused together renew once.
+    /// When the last renewal ended. It is locked during a renewal, so that requests which are refused together renew once.
     last: Mutex<Option<Instant>>,
 }
 
-/// The wall clock may jump while a timer runs, so long waits are taken in pieces.
+/// The longest sleep before the wall clock is read again, since it may jump while a timer runs.
 const LOOK_AGAIN: Duration = Duration::from_secs(60);
-/// Even if the site's clock is so far ahead that every certificate seems due.
+/// The least time between two renewals, even if the site's clock is so far ahead that every certificate seems due.
 const LEAST_GAP: Duration = Duration::from_millis(250);
 
 impl Renewal {
@@ -29,64 +27,32 @@ impl Renewal {
         Self { kit, last: Mutex::new(None) }
     }
 
-    fn until_half_life(&self) -> Duration {
-        let certificate = self.kit.certificate();
-        (certificate.issued_at() + certificate.lifetime() / 2).since(Time::now())
+    /// Whether half of the certificate's life has passed.
+    pub fn is_due(&self) -> bool {
+        self.kit.renewal_due(Time::now())
     }
-}
 
-impl<L: Link> Nodes<L> {
-    /// Renews at half-life. Returns only if the site is shut out.
-    pub async fn keep_renewing(&self) -> Stopped {
-        let (kit, mut backoff) = (&self.renewal.kit, Backoff::default());
-        loop {
-            if !kit.renewal_due(Time::now()) {
-                backoff = Backoff::default();
-                sleep(self.renewal.until_half_life().clamp(LEAST_GAP, LOOK_AGAIN)).await;
-                continue;
-            }
-            match self.renew(self.polled()).await {
-                Err(stopped) => return stopped,
-                Ok(Setback::Again) if !kit.renewal_due(Time::now()) => {}
-                Ok(Setback::Trouble(trouble)) => {
-                    debug!("the certificate is not renewed yet: {trouble}");
-                    backoff.wait().await;
-                }
-                Ok(_) => backoff.wait_after_refusal().await,
-            }
+    pub async fn until_due(&self) {
+        while !self.is_due() {
+            let certificate = self.kit.certificate();
+            let half_life = certificate.issued_at() + certificate.lifetime() / 2;
+            sleep(half_life.since(Time::now()).clamp(LEAST_GAP, LOOK_AGAIN)).await;
         }
     }
 
-    /// Renews at a node that has just called the certificate expired.
-    pub async fn mend_expiry(&self, node: usize, backoff: &mut Backoff) -> Result<Setback, Stopped> {
-        match self.renew(node).await? {
-            Setback::Trouble(trouble) => return Ok(Setback::Trouble(trouble)),
-            Setback::Refused(_) => backoff.wait_after_refusal().await,
-            Setback::Again => backoff.wait().await,
-        }
-        Ok(Setback::Again)
-    }
-
-    /// One attempt. [`Setback::Again`] means that the certificate is fresh.
-    async fn renew(&self, node: usize) -> Result<Setback, Stopped> {
-        let mut last = self.renewal.last.lock().await;
+    /// Makes one try at one node, for at most `limit`.
+    pub async fn renew(&self, link: &impl Link, limit: Duration) -> Result<(), Error> {
+        let mut last = self.last.lock().await;
         if last.is_some_and(|last| last.elapsed() < LEAST_GAP) {
-            return Ok(Setback::Again);
+            return Ok(());
         }
-        let certificate = match timeout(2 * self.slack(), self.link(node).renew()).await {
-            Ok(Ok(certificate)) => certificate,
-            Ok(Err(Error::Refused { reason, .. })) => {
-                return Stopped::unless_welcome(reason).map(Setback::Refused);
-            }
-            Ok(Err(trouble)) => return Ok(Setback::Trouble(trouble.to_string())),
-            Err(silence) => return Ok(Setback::Trouble(silence.to_string())),
-        };
-        let (kit, until) = (self.renewal.kit.clone(), certificate.not_after());
-        if let Err(unfit) = blocking(move || kit.renewed(certificate)).await {
-            return Ok(Setback::Trouble(unfit.to_string()));
-        }
+        let answer = timeout(limit, link.renew()).await;
+        let certificate = answer.map_err(|silence| Error::Unavailable(silence.to_string()))??;
+        let (kit, until) = (self.kit.clone(), certificate.not_after());
+        let stored = blocking(move || kit.renewed(certificate)).await;
+        stored.map_err(|unfit| Error::Unavailable(unfit.to_string()))?;
         info!("renewed the certificate until {until}");
         *last = Some(Instant::now());
-        Ok(Setback::Again)
+        Ok(())
     }
 }

@@ -1,32 +1,36 @@
-//! The way of one request or transfer from node to node, until it is answered.
+//! Takes one request or transfer from node to node, until it is answered.
 //!
-//! Leaving a node forfeits the bytes that it has staged. So a transfer waits for a silent node as long again as it
-//! has already spent on it, and then asks once more: waiting never costs much more than starting over would have.
+//! A request starts at the node that answers the site's long poll, and moves to the next when that node fails. An upload
+//! that leaves a node loses the bytes that the node has received. So it waits for a silent node as long again as it has
+//! already spent sending there, which we call its *stake*. Waiting then never costs much more than starting over would.
 
 use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tracing::debug;
 use wardround_client::Error;
+use wardround_client::failover::Backoff;
 use wardround_protocol::Refusal;
 
+use super::link::Link;
 use super::nodes::{Nodes, Setback};
-use super::pace::Backoff;
-use crate::agent::{Link, Stopped};
+use crate::agent::stopped::Stopped;
 
+/// The state of one request between its tries.
 pub struct Route<'a, L> {
     nodes: &'a Nodes<L>,
     here: Visit,
     /// A node that was left with some of an upload's bytes.
     left_behind: Option<Visit>,
-    /// Nodes that failed since the last progress.
+    /// How many nodes have failed since the last progress.
     failures: u32,
     backoff: Backoff,
 }
 
+/// How one try ended.
 pub enum Outcome<T> {
     Answered(T),
     Refused(Refusal),
@@ -38,32 +42,27 @@ pub enum Outcome<T> {
 #[derive(Clone)]
 pub struct Activity(Arc<Mutex<Signs>>);
 
+/// A request's stay at one node, which may take several tries.
 struct Visit {
     node: usize,
     activity: Activity,
 }
 
 struct Signs {
+    /// When anything last moved.
     last: Instant,
     /// The time that it would take to send the same bytes elsewhere.
     at_stake: Duration,
+    /// The highest offset that the transfer has reached at this node.
     furthest: Option<u64>,
-    /// Broken connections to forgive this node before any further progress.
-    credit: u8,
+    /// Whether the transfer has got further since its last failure. If so, the same node gets another try.
+    has_progressed: bool,
 }
-
-/// Enough to tell a transfer that has stalled from one that is between two pieces.
-const QUIET: Duration = Duration::from_millis(500);
-/// A connection can die unnoticed while its node answers on others.
-const STALL: Duration = Duration::from_secs(30);
-/// Below this, starting over is cheaper than asking whether the node is still there.
-const SMALL_STAKE: Duration = Duration::from_millis(100);
-const FULL_CREDIT: u8 = 2;
 
 impl<'a, L: Link> Route<'a, L> {
     pub fn new(nodes: &'a Nodes<L>) -> Self {
         let here = Visit::to(nodes.polled());
-        Self { nodes, here, left_behind: None, failures: 0, backoff: Backoff::default() }
+        Self { nodes, here, left_behind: None, failures: 0, backoff: nodes.backoff() }
     }
 
     /// Repeats a small request until it has a verdict.
@@ -81,6 +80,7 @@ impl<'a, L: Link> Route<'a, L> {
         }
     }
 
+    /// Makes one try at the current node.
     pub async fn attempt<T, F>(
         &mut self,
         request: impl FnOnce(&'a L, Activity) -> F,
@@ -97,7 +97,7 @@ impl<'a, L: Link> Route<'a, L> {
                 activity.distrust();
                 Err(Error::Unavailable("the node went silent".into()))
             }
-            () = activity.quiet_for(STALL + self.nodes.slack()) => {
+            () = activity.quiet_for(self.nodes.timers.dead_connection() + self.nodes.allowance()) => {
                 Err(Error::Unavailable("the connection stalled".into()))
             }
         };
@@ -113,15 +113,15 @@ impl<'a, L: Link> Route<'a, L> {
         Ok(Outcome::Again)
     }
 
-    /// For a refusal that another try may overcome.
+    /// Moves to the next node after a refusal that another try may overcome.
     pub async fn try_elsewhere(&mut self) {
         self.here = Visit::to(self.next_node());
-        self.backoff.wait_after_refusal().await;
+        sleep(self.backoff.after_refusal()).await;
     }
 
-    /// For a node that is full. Sites fall unevenly on nodes of uneven speed, and the fullest would set a round's pace.
+    /// Moves on from a node that is full, since the fullest node would otherwise set a round's pace.
     pub fn look_for_room(&mut self) {
-        self.here = Visit::to(self.nodes.after(self.here.node));
+        self.here = Visit::to(self.nodes.picker().after(self.here.node));
     }
 
     pub fn activity(&self) -> &Activity {
@@ -132,7 +132,8 @@ impl<'a, L: Link> Route<'a, L> {
     ///
     /// When other nodes failed too, it was probably the site's own link that was down.
     pub fn turn_back(&mut self) -> bool {
-        let is_worth_it = |visit: &Visit| self.failures > 1 || visit.activity.at_stake() > self.nodes.slack();
+        let is_worth_it =
+            |visit: &Visit| self.failures > 1 || visit.activity.at_stake() > self.nodes.allowance();
         let Some(visit) = self.left_behind.take().filter(is_worth_it) else { return false };
         self.here = Visit::to(visit.node);
         true
@@ -140,12 +141,12 @@ impl<'a, L: Link> Route<'a, L> {
 
     async fn recover(&mut self, trouble: &str) {
         debug!("trying again: {trouble}");
-        match self.here.activity.spend_credit() {
-            FULL_CREDIT => (self.backoff, self.failures) = (Backoff::default(), 0),
-            0 => self.move_on(),
-            _ => {}
+        if mem::take(&mut self.here.activity.signs().has_progressed) {
+            (self.backoff, self.failures) = (self.nodes.backoff(), 0);
+        } else {
+            self.move_on();
         }
-        self.backoff.wait().await;
+        sleep(self.backoff.after_trouble()).await;
     }
 
     fn move_on(&mut self) {
@@ -159,24 +160,26 @@ impl<'a, L: Link> Route<'a, L> {
 
     /// The node that answers polls comes first, but a request that fails there too goes round them all.
     fn next_node(&self) -> usize {
-        let (here, polled) = (self.here.node, self.nodes.polled());
-        if here != polled && self.failures == 0 { polled } else { self.nodes.after(here) }
+        let (here, picker) = (self.here.node, self.nodes.picker());
+        if here != picker.current() && self.failures == 0 { picker.current() } else { picker.after(here) }
     }
 
-    /// While a node answers the long poll, requests to it are left to take their time.
+    /// Returns once the request's node should be taken for dead. That is never so while it answers the long poll, or
+    /// while bytes move. Otherwise the node is probed, and probed again for as long as it answers.
     async fn node_is_gone(&self) {
-        let Visit { node, activity } = &self.here;
+        let (Visit { node, activity }, timers) = (&self.here, self.nodes.timers);
         let was_polled = self.nodes.polled() == *node;
         loop {
-            self.nodes.until_away_from(*node).await;
-            activity.quiet_for(QUIET).await;
-            let poll_has_just_failed = was_polled && !self.nodes.went_home();
-            if poll_has_just_failed && activity.at_stake() < SMALL_STAKE {
+            self.nodes.until(|picker| picker.current() != *node).await;
+            activity.quiet_for(timers.transfer_gap()).await;
+            // The failed poll was probe enough, if starting over is quicker than another probe.
+            let poll_has_just_failed = was_polled && !self.nodes.failed_back();
+            if poll_has_just_failed && activity.at_stake() < timers.0.round_trip() {
                 return;
             }
             let last = activity.signs().last;
             if self.nodes.is_alive(*node).await {
-                tokio::time::sleep(self.nodes.slack()).await;
+                sleep(self.nodes.allowance()).await;
             } else if activity.signs().last == last {
                 return;
             }
@@ -186,7 +189,8 @@ impl<'a, L: Link> Route<'a, L> {
 
 impl Visit {
     fn to(node: usize) -> Self {
-        let signs = Signs { last: Instant::now(), at_stake: Duration::ZERO, furthest: None, credit: 0 };
+        let signs =
+            Signs { last: Instant::now(), at_stake: Duration::ZERO, furthest: None, has_progressed: false };
         Self { node, activity: Activity(Arc::new(Mutex::new(signs))) }
     }
 }
@@ -197,7 +201,7 @@ impl Activity {
         let mut signs = self.signs();
         signs.last = Instant::now();
         if Some(offset) > signs.furthest {
-            (signs.furthest, signs.credit) = (Some(offset), FULL_CREDIT);
+            (signs.furthest, signs.has_progressed) = (Some(offset), true);
         }
     }
 
@@ -210,15 +214,7 @@ impl Activity {
 
     /// The next try should be at another node, whatever progress this one made.
     pub fn distrust(&self) {
-        self.signs().credit = 0;
-    }
-
-    /// Returns the credit as it was.
-    fn spend_credit(&self) -> u8 {
-        let mut signs = self.signs();
-        let credit = signs.credit;
-        signs.credit = credit.saturating_sub(1);
-        credit
+        self.signs().has_progressed = false;
     }
 
     fn at_stake(&self) -> Duration {

@@ -17,10 +17,11 @@ pub struct Silence {
     died_before: bool,
 }
 
+/// The shortest limit that is ever learned.
 const LEAST: Duration = Duration::from_secs(1);
-/// A later answer shows only that an outage has ended.
+/// How soon an answer must follow a dead poll to count. A later one shows only that an outage has ended.
 const PROMPTLY: Duration = Duration::from_secs(10);
-/// It may have been chance, or the firewall may have been mended.
+/// How long a learned limit holds before it is doubled again. It may have been chance, or the firewall may have changed.
 const SECOND_CHANCE: Duration = Duration::from_secs(3600);
 
 impl Silence {

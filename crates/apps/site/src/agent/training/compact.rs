@@ -8,7 +8,7 @@ use wardround_model::Model;
 use wardround_net::blocking;
 use wardround_protocol::{ModelQuery, Version};
 
-use crate::agent::Link;
+use crate::agent::network::link::Link;
 use crate::agent::network::route::Activity;
 
 pub struct CompactDownload {

@@ -11,9 +11,10 @@ use wardround_identity::Digest;
 use wardround_protocol::{ModelQuery, Version};
 
 use super::compact::CompactDownload;
+use crate::agent::network::link::Link;
 use crate::agent::network::nodes::Nodes;
 use crate::agent::network::route::{Activity, Outcome, Route};
-use crate::agent::{Link, Stopped};
+use crate::agent::stopped::Stopped;
 
 /// BLAKE3 is several times faster on whole, aligned runs than on pieces as the network cuts them.
 const HASH_STRIDE: usize = 128 << 10;

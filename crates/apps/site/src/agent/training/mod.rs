@@ -15,8 +15,9 @@ use wardround_trainer::{Failure, Trainer};
 
 use self::download::Download;
 use self::time_box::TimeBox;
+use crate::agent::network::link::Link;
 use crate::agent::network::nodes::Nodes;
-use crate::agent::{Link, Stopped};
+use crate::agent::stopped::Stopped;
 use crate::machine::{Input, Masked, TrainJob};
 
 /// The trainer, and the model that it was last given.

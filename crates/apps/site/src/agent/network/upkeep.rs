@@ -1,0 +1,88 @@
+//! The background tasks that keep a site able to reach the cluster.
+
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+use tracing::debug;
+use wardround_client::failover::jittered;
+
+use super::link::Link;
+use super::nodes::{Nodes, Setback};
+use crate::agent::stopped::Stopped;
+
+/// The time between two greetings, in longest holds: ten minutes by default. An idle connection is dropped after one
+/// such hold, so each greeting makes a new handshake.
+const HOLDS_BETWEEN_GREETINGS: u32 = 30;
+
+/// Runs all the tasks. It returns only if the site is shut out.
+pub async fn run(nodes: &Nodes<impl Link>) -> Stopped {
+    tokio::select! {
+        stopped = renew_at_half_life(nodes) => stopped,
+        never = fail_back(nodes) => never,
+        never = follow_the_lineup(nodes) => never,
+        never = greet_other_nodes(nodes) => never,
+    }
+}
+
+async fn renew_at_half_life(nodes: &Nodes<impl Link>) -> Stopped {
+    loop {
+        nodes.renewal.until_due().await;
+        let mut backoff = nodes.backoff();
+        while nodes.renewal.is_due() {
+            match nodes.renew(nodes.polled()).await {
+                Err(stopped) => return stopped,
+                Ok(Setback::Again) if !nodes.renewal.is_due() => {}
+                Ok(Setback::Trouble(trouble)) => {
+                    debug!("the certificate is not renewed yet: {trouble}");
+                    sleep(backoff.after_trouble()).await;
+                }
+                Ok(_) => sleep(backoff.after_refusal()).await,
+            }
+        }
+    }
+}
+
+/// Returns to the site's first choice of node once that answers again. Otherwise each failure would leave the nodes'
+/// load more uneven.
+async fn fail_back(nodes: &Nodes<impl Link>) -> ! {
+    loop {
+        nodes.until(|picker| picker.current() != picker.first_choice()).await;
+        sleep(jittered(nodes.timers.failback_delay())).await;
+        let first_choice = nodes.picker().first_choice();
+        if nodes.is_alive(first_choice).await {
+            nodes.fail_back_to(first_choice);
+        }
+    }
+}
+
+/// Asks who the nodes are, when the news says that they have changed or the site has to leave one. Even a node that was
+/// removed answers that.
+async fn follow_the_lineup(nodes: &Nodes<impl Link>) -> ! {
+    if nodes.addresses.are_pinned() {
+        std::future::pending().await
+    }
+    let (mut picker, mut revision) = nodes.subscribe();
+    loop {
+        tokio::select! {
+            _ = picker.changed() => {}
+            () = async { _ = revision.wait_for(|&named| named > nodes.addresses.revision()).await } => {}
+        }
+        let candidates = picker.borrow_and_update().candidates();
+        for node in candidates {
+            if let Ok(Some(lineup)) = timeout(nodes.allowance(), nodes.link(node).lineup()).await {
+                nodes.learn(lineup).await;
+                break;
+            }
+        }
+        sleep(nodes.timers.between_lineups()).await;
+    }
+}
+
+/// Connects to every other node now and then, since the handshake tells the kit of a new cluster key. A stolen node could
+/// otherwise keep the site to itself for ever, just by answering its polls.
+async fn greet_other_nodes(nodes: &Nodes<impl Link>) -> ! {
+    loop {
+        sleep(jittered(nodes.longest_hold * HOLDS_BETWEEN_GREETINGS)).await;
+        let others = nodes.addresses.links().enumerate().filter(|(node, _)| *node != nodes.polled());
+        join_all(others.map(|(_, link)| timeout(nodes.timers.dead_connection(), link.lineup()))).await;
+    }
+}
