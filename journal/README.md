@@ -67,6 +67,7 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 
 ## Testing
 
+- [Folders that show the architecture, and the checks that keep them](layout.md)
 - [The simulator: making a fault hit its moment](simulator.md)
 - [Random worlds and long studies](long-runs.md)
 - [The first deterministic simulation modelled the shells, and kept the cryptography real](deterministic-simulation.md)
