@@ -35,6 +35,7 @@ lint: lint-rust lint-python doc
 
 lint-structure:
 	$(PYTHON) scripts/check_dependencies.py
+	$(PYTHON) scripts/check_imports.py
 
 # The first line fails if a build without tests would contain the planted bugs.
 lint-rust: lint-structure
