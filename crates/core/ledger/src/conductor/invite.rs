@@ -108,7 +108,7 @@ impl<'a> Scene<'a> {
         });
     }
 
-    /// Rests half of the implicated sites, by turns, and returns the online ones that it rested. [`crate::held_back`]
+    /// Rests half of the implicated sites, by turns, and returns the online ones that it rested. `study::held_back`
     /// explains how this finds a site that spoils sums.
     fn rest_implicated(&self, sites: &mut Vec<Candidate<'a>>, seed: u64) -> Vec<&'a Name> {
         let implicated: BTreeSet<&Name> = self.study.implicated().collect();
