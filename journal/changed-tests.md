@@ -283,6 +283,14 @@ It now renews whenever it is refused. The scenario, its seed and its expectation
 | After the review of the encoding | The flipped-bit tests no longer cover the ballots, whose high bits are now ignored. The tests of random vote rows are replaced by one in which every forgery always fails. Of the review's cases, the one with a false outlier vote expects one repeat and not none, since that cannot be told from a second outlier. Those for findings that were documented and not mended were not kept. |
 | After the review of the encoding | The flipped-bit tests no longer cover the ballots, whose high bits are now ignored. The tests of random vote rows are replaced by one in which every forgery always fails. Of the review's cases, the one with a false outlier vote expects one repeat and not none, since that cannot be told from a second outlier. Those for findings that were documented and not mended were not kept. The field-by-field test lists the cells of an inquest's vote rows as harmless. |
 
+## A broken upload behind a balancer
+
+This has yet to be checked by someone else. The workload and the fault are unchanged.
+
+| Test | Change |
+|---|---|
+| `test_networks.py`: a broken upload goes on at the node that has its start | It allowed 24 MB of uploads and 12 MB of waste. Since a tensor may get [a second word](one-promise.md) for each element, the uploads themselves are 48 MB, and the test failed even when no connection broke (48.1 MB). It now allows the same 12 MB beyond 48 MB, and also fails below 48 MB. The agent sends 48.7 MB. With its rules for resuming switched off it sent 139 MB, and the test failed. |
+
 ## Every message names its study
 
 These have yet to be checked by someone else. No limit, timing, seed or amount of load was changed.
