@@ -6,7 +6,10 @@ import sys
 from alliance import SITES, Alliance
 from cluster import PATIENCE_S, wait_for
 
-RECIPE = {"settings": {"training_s": 0, "batch": 128}, "amendable": {"settings.batch": [64, 256]}}
+RECIPE = {
+    "settings": {"training_s": 0, "batch": 128},
+    "amendable": {"settings.batch": [64, 256], "expected_training_s": [300, 600]},
+}
 AGENT = f"site --kit a --state a.state {{}} -- {sys.executable} train.py"
 
 
