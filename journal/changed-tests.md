@@ -302,5 +302,6 @@ These have yet to be checked by someone else. No limit, timing, seed or amount o
 | `test_approval.py`: an agent for `pilot` while `test` runs | It used to be invited, and then stop with an error. Now it hears nothing of `test`. The test requires its warning, that it does not count as online, and that no round begins. An agent still stops if another charter has its study's name, which `next_study.rs` checks. |
 | The site machine's two tests with a small `max_rounds` | A site used to count versions from the first that it was given, and now counts from 0. The tests begin at version 3, so their limits rose by as much as keeps the same invitations allowed and refused. |
 | `it_tells_all_sites_but_a_victim_not_to_train` | It raised the version's number by a million, which a site now refuses as beyond the charter before any mask is made. It now gives the last number that the charter allows, so that it still tests the binding. |
+| `binding` | Its recording has the news' new list of other studies, whose two fields are now among the harmless ones. The site's state machine never reads them. |
 | The site machine's test that another study may reuse its memory | Removed, because an agent now refuses another study's state folder. `next_study.rs` checks that. |
 | `next_study.rs`, `steering.rs`, and the ledger's test of a later study's spot checks | The second study has a name of its own, its versions count from 0, and its agents have new state folders. |

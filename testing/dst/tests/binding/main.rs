@@ -41,6 +41,9 @@ const HARMLESS: &[&str] = &[
     ".notices[]",
     // This only makes the agent ask which nodes there are. It trusts none of them.
     ".lineup_revision",
+    // The state machine never reads these. They can only make the agent warn, or stop.
+    ".other_studies",
+    ".other_studies[][]",
     // These name a model to fetch early. The trainer is only ever given the file with the invitation's hash.
     ".notices[].KeepUp.after_ms",
     ".notices[].KeepUp.base.bytes",

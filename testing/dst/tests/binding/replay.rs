@@ -74,6 +74,8 @@ impl Recording {
             let mut news = hospital.heard;
             let first = news.iter_mut().find(|news| news.cursor.stage == Stage::Upload).unwrap();
             first.notices.push(Notice::KeepUp(advice));
+            // A node lists these only to a site whose own study has not been started.
+            first.other_studies.push(("stroke".parse().unwrap(), Default::default()));
             let truth = run(number, approved, news.iter().cloned().map(Input::News).collect(), |_| true);
             assert!(!truth.has_caught_a_lie && truth.uploads.keys().eq(hospital.secrets.keys()));
             Self { news, number, approved, truth }
