@@ -38,6 +38,8 @@ A test that only repeats a rule's numbers is no evidence for the rule. The table
 
 The first had a replicated field, `last_answered`, which is gone too.
 
+With all three rules gone, 300 seeds passed on the real node, and so did the inquest's tests. `smoke.toml` and `cold_restarts.toml` lost no round. We did not run the full-size scenarios.
+
 ## Kept, because something got worse
 
 | Rule | Seeds | Lost rounds | Seconds | Updates counted | Other evidence |
