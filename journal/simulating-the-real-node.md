@@ -43,7 +43,7 @@ Cargo unites features across a workspace, so only a dev-dependency asks for that
 | `model-served-before-saved` | 0 | `Chain` |
 
 The simulator's trials run in real time, and one depends on a race. In the first run of `scripts/planted-bugs`, `no-gate` under `--random 1 --faults 1` broke eight rules, but not `versions.restart_catches_up`, which the script expects:
-the node with the old disk stopped on one of `openraft`'s debug assertions. The script rightly called that a miss. The other eleven trials were caught. The second run, made because the code had changed, caught this one by its rule.
+the node with the old disk stopped on one of `openraft`'s debug assertions. The script rightly called that a miss. The other eleven trials were caught. The second run, made because the code had changed, caught all twelve.
 
 ## Results
 
@@ -53,8 +53,9 @@ All times are from a machine with far more work than cores.
 |---|---|---|---|
 | Debug, before `SpoiledRetry` and `CrashInAWrite` were added | 0..2300 | 0 | 1.0 s |
 | Release, shortly before `c321d1e` | 0..3000 | 1, by a mistake in a new check (below) | 0.79 s |
+| Release, at `c321d1e` | 0..10000 | 0 | 0.82 s |
 
-So 100,000 seeds should take about 22 core-hours. We have not run that many. The suite `seeds` took 385 s on two busy cores.
+So 100,000 seeds should take about 23 core-hours. We have not run that many. The suite `seeds` took 385 s on two busy cores.
 A seed covers about 64 s of virtual time. Its profile is flat: no function has more than 4% of it.
 
 The seeds have found no bug in the node or the agent so far.
