@@ -83,6 +83,9 @@ Each bug in the last column was put into the code for one run, and then taken ou
 | Some `--any` worlds [draw a delay that has no upload to delay](../docs/simulator.md#worlds-that-cannot-end) | From seed 50000 on, such a delay gets another moment. Earlier seeds and `not_run` are unchanged, and so are the worlds 78200 to 78211, which the journal cites. | A generator that keeps the moment fails `only_earlier_seeds_delay_an_upload_that_is_over`. |
 
 ### The other verdicts
+The four rows about forged outlier votes, the field-by-field test, flipped bits and the empty sum were then mended as proposed. Vote rows are no longer empty, so none of their fields is exempt.
+
+These are the other verdicts.
 
 | Change | As strict? |
 |---|---|
@@ -305,3 +308,5 @@ These have yet to be checked by someone else. No limit, timing, seed or amount o
 | `binding` | Its recording has the news' new list of other studies, whose two fields are now among the harmless ones. The site's state machine never reads them. |
 | The site machine's test that another study may reuse its memory | Removed, because an agent now refuses another study's state folder. `next_study.rs` checks that. |
 | `next_study.rs`, `steering.rs`, and the ledger's test of a later study's spot checks | The second study has a name of its own, its versions count from 0, and its agents have new state folders. |
+| `next_study.rs`, and the ledger's test of a later study's spot checks | The second study has a name of its own, and its agents have new state folders. |
+| After the review of the encoding | The flipped-bit tests no longer cover the ballots, whose high bits are now ignored. The tests of random vote rows are replaced by one in which every forgery always fails. Of the review's cases, the one with a false outlier vote expects one repeat and not none, since that cannot be told from a second outlier. Those for findings that were documented and not mended were not kept. |

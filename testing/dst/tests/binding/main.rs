@@ -53,10 +53,6 @@ const HARMLESS: &[&str] = &[
     ".notices[].Endorsed.signatures",
     ".notices[].Opened.signatures",
     ".docket.summonses[].endorsement.signatures",
-    // A row that is still empty after the change has the same residue. Any row shows only that the site voted at most once.
-    ".docket.summonses[].scope.votes[].ballot",
-    ".docket.summonses[].scope.votes[].end_cell",
-    ".docket.summonses[].scope.votes[].first_cell",
     // These say which secrets of earlier rounds to keep, and which checked questions to answer now.
     ".docket",
     ".docket.digest",

@@ -52,8 +52,11 @@ impl Encoding {
     /// The verdict does not depend on the number of threads.
     ///
     /// # Panics
-    /// If there are too few or too many words, or `counted` is empty.
+    /// If `counted` is empty.
     pub fn decode(&self, mut sum: Vec<u32>, counted: Weights, colluders: u32) -> Verdict {
+        if sum.len() != self.words() {
+            return Verdict::Garbage(VoteRows::default());
+        }
         let votes = sum.split_off(self.vote_words().start);
         let count = match self.count(&votes, counted, colluders) {
             Ok(count) => count,

@@ -30,7 +30,7 @@ pub(super) struct Histogram([u16; TOP_CLASS as usize + 1]);
 /// The rows that show a ballot to have no forged votes from the cell of `class` upwards, nor above that cell.
 pub(super) fn rows_around(ballot: usize, class: Class) -> [VoteRow; 2] {
     let cell = usize::from(class.saturating_sub(1) / 2);
-    [VoteRow::new(ballot, cell..CELLS), VoteRow::new(ballot, cell + 1..CELLS)]
+    [VoteRow::new(ballot, cell..CELLS), VoteRow::new(ballot, (cell + 1).min(CELLS - 1)..CELLS)]
 }
 
 impl Vote {

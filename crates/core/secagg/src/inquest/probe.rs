@@ -53,16 +53,21 @@ impl VoteRow {
 }
 
 impl VoteRows {
+    /// If there are too few, they repeat.
     pub(crate) fn first_of(rows: impl IntoIterator<Item = VoteRow>) -> Self {
-        let mut rows = rows.into_iter();
+        let rows: Vec<_> = rows.into_iter().take(VOTE_ROWS.end).collect();
+        let mut rows = rows.into_iter().cycle();
         Self(std::array::from_fn(|_| rows.next().unwrap_or_default()))
     }
 }
 
 impl Scope {
-    /// Whether its ballots exist. An answer about any other words could show something of them.
+    /// Whether its ballots and cells exist. An answer about any other words could show something of them.
     pub fn fits(&self, shape: Shape) -> bool {
-        self.votes.0.iter().all(|row| (row.ballot as usize) < shape.ballots())
+        self.votes
+            .0
+            .iter()
+            .all(|row| (row.ballot as usize) < shape.ballots() && usize::from(row.end_cell) <= CELLS)
     }
 
     pub(super) fn to_bytes(self) -> Vec<u8> {

@@ -64,6 +64,21 @@ fn any_flipped_bit_of_any_value_or_check_word_is_garbage_in_the_first_round_too(
 }
 
 #[test]
+fn a_ballots_high_bits_are_ignored_since_no_inquest_can_prove_them_and_a_huge_count_is_garbage() {
+    let mut study = Study::new(40, &[tensor(Normal, 100, 2e-3)], 2);
+    study.save();
+    let mut round = study.round();
+    let honest = round.decode();
+    for index in round.encoding.vote_words() {
+        round.sum[index] ^= 1 << 31;
+        assert_eq!(round.decode(), honest, "word {index}");
+        round.sum[index] ^= 1 << 31 | 1 << 15;
+        assert!(is_garbage(&round), "word {index}");
+        round.sum[index] ^= 1 << 15;
+    }
+}
+
+#[test]
 fn a_flipped_top_bit_with_fitting_check_words_is_garbage_once_there_are_bounds() {
     let mut study = Study::new(400, &[tensor(Normal, DENSE, 2e-3), tensor(Normal, 10, 0.1)], 2);
     study.save();
@@ -100,11 +115,15 @@ fn trainers_at_the_signed_limit_are_clipped_from_the_second_round_and_cost_none(
 
 #[test]
 fn as_many_liars_as_may_collude_neither_loosen_nor_tighten_the_bound() {
-    for class in [0, 1, 95] {
+    for class in [None, Some(0), Some(1), Some(95)] {
         let (mut honest, mut forged) = (study(5), study(5));
         for _ in 0..3 {
             honest.save();
-            let saved = forged.save_tampered(|round| forge(round, 0, 15, |_| class));
+            let saved = forged.save_tampered(|round| match class {
+                Some(class) => forge(round, 0, 15, |_| class),
+                // They cast no vote.
+                None => *round.ballot(0).iter_mut().max().unwrap() -= 15,
+            });
             assert!(saved.aborts == 0 && saved.error < 1e-3, "{saved:?}");
         }
         assert_eq!(bound(&mut forged, 0), bound(&mut honest, 0));
@@ -163,6 +182,17 @@ fn a_repeat_that_forged_votes_cause_has_an_inquest_on_their_ballot() {
         forge(&mut round, ballot, 16, |_| 95);
         assert!(matches!(round.review(), Review::Repeat(repeat) if repeat.rows.0[0].ballot == ballot as u32));
     }
+}
+
+#[test]
+fn a_repeat_that_forged_outlier_votes_cause_has_an_inquest_on_the_outliers_ballot() {
+    let mut study = Study::new(400, &[tensor(Normal, 500, 2e-3); 40], 9);
+    study.save();
+    study.exaggerate = (1, 1e3);
+    let mut round = study.round();
+    assert!(matches!(round.review(), Review::Open(_)));
+    round.ballot(41)[0] += 16;
+    assert!(matches!(round.review(), Review::Repeat(repeat) if repeat.rows.0[0].ballot == 41));
 }
 
 /// A calibrated study whose next round is guarded.

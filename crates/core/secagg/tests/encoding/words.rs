@@ -85,6 +85,7 @@ fn bad_input_is_refused() {
     assert!(matches!(encode(vec![], 5, &[]), Err(EncodeError::Length { .. })));
     assert!(matches!(encode(vec![0.0], 6, &[]), Err(EncodeError::Weight { .. })));
     assert!(matches!(encode(vec![0.0], 5, &[1]), Err(EncodeError::ExtraWords { .. })));
+    assert!(matches!(encoding.decode(vec![], Weights::of([5]), 0), Verdict::Garbage(_)));
 }
 
 #[test]

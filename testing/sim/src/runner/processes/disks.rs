@@ -9,8 +9,9 @@ use wardround_faulty_disk as faulty;
 
 use crate::scenario::DiskOnReturn;
 
-/// Copies a folder aside, for a later `disk = "old"`.
+/// Copies a folder aside, for a later `disk = "old"`. A site that has not made its folder yet had an empty disk.
 pub fn remember(disk: &Path, version: u64) -> io::Result<()> {
+    fs::create_dir_all(aside(disk, version))?;
     copy(disk, &aside(disk, version))
 }
 
