@@ -55,7 +55,7 @@ It covers the commits after `875819e`, up to `bef5385`, and the commit "encoding
 Their authors' records are below, from "When the charter took in the settings" to "One deadline for every blocked retry". The check was made by reading, and nothing was run.
 It read the verdicts and assertions, but only parts of the test rigs and of the simulators' fault injection. It could not compare the review's ported tests with their originals, which are not in the repository.
 
-These changes are **not** as strict. None had been mended when this was written.
+These changes were **not** as strict. The first seven have since been mended, and [the fifth check](#the-fifth-check) read those mends. The eighth records a limit that still stands.
 
 | Change | The bug that would now pass | The smallest mend |
 |---|---|---|
@@ -70,7 +70,7 @@ These changes are **not** as strict. None had been mended when this was written.
 
 ### What was mended in the simulations and the retry test
 
-Each bug in the last column was put into the code for one run, and then taken out. These mends have not had their own independent check yet.
+Each bug in the last column was put into the code for one run, and then taken out. [The fifth check](#the-fifth-check) read these mends.
 
 | Finding | The mend | With the bug put in |
 |---|---|---|
@@ -100,6 +100,40 @@ These are the other verdicts.
 | `887ad19`, planted bugs as fail points | Yes. The ten bugs must break the same ten rules. |
 | `every_attempt.toml` and `planted_bugs.toml` | Yes. Only a comment changed in each, and no other existing scenario changed. The first must now lose no round. |
 | The node that was found by its position, the dashboard's wait, and the simulator's renewals after a rotation | Yes. The tests or the simulator were wrong, and no assertion changed. |
+
+## The fifth check
+
+This independent check covers the commits after `bef5385`, up to `f1a100b`, and it looked again at `c321d1e`. It was made by reading, and nothing was built or run.
+So it does not confirm the byte counts or the trials with bugs put in that the authors report. It read the changes to assertions, limits, seeds and faults, but only parts of the rigs, of the simulated platform and of the model of Raft.
+
+One change is **not** as strict, and one mend has no effect. Both were open at `f1a100b`.
+
+| Change | What is wrong | The smallest mend |
+|---|---|---|
+| The model checker (`6ba51fd`, `06b29ab`) allows a wait after a replica has restarted twice. | The checker found a run that broke the runbook's list of waits. The list and the property were then widened, and the gate was left as it was. The wait is safe, but nothing shows that safety needs it: it arises from the way in which lives are drawn and announced. So a cluster with a running majority may wait for an operator in a case that the earlier promise excluded. `wardround status` does not name that wait, although the README says without exception that it names such waits. | Change the gate and take `must_probe_again` out of the property, or show that no safe gate can go on there. Until then, count it as an open defect, and make `status` name it. |
+| The simulator's copy of a site's old disk (`f1a100b`) | The commit says that a run failed because a site had not yet made its state folder. The added line makes the copy's folder, which `copy` already did, even for a missing source. So no test is weaker, but that failure is not mended. A site that is enrolled after the copies were made still has none, which may be the cause. | Replay the run that failed, and find its cause. |
+
+These are the other verdicts.
+
+| Change | As strict? |
+|---|---|
+| The model checker allows a wait for an entry that only a lost replica holds. | Yes, because the runbook was wrong. The restarted replica cannot tell whether it helped to commit that entry, so going on could lose it. The property also fails if a leader commits in a listed case, and neither wait weakens the two properties of safety. But the property reads the floor and the lives from the gate's own state, so it would accept a wrong floor where enough replicas are gone. No test tries the runbook's advice to restart once more. |
+| `8d912a9`, the site that stays out of every retry | Yes. It asserts whom the leader leaves out, that the leader closes the round, and that round 2 is sealed with nine sites. |
+| `0de680b`, the sites that a deadline exempts | Yes, and stricter. It adds a bound to both checks, and the checker now ends the exemptions when the deadline restarts. Neither shows that the named sites were absent. |
+| `75f37b5`, accusations at any log level | Yes, and stricter. Every error still counts. The new test covers only one of the two named events, so a refusal to answer an inquest could still become an unnamed warning unnoticed. |
+| `8282dc6`, three scripted paths | Yes. Each of four seeds must reach its path and keep every promise, and seed 2756 still runs. The scripts have no storm, so they do not try these paths together with other faults. |
+| `a474c3e`, delays of uploads that are over | Yes. Seeds below 50000 draw what they drew before, and an event that was not played still fails a run. |
+| `f1a100b`, the four mends of the encoding's tests | Yes. Forged outlier votes must lead to ballot 41, and no field of a vote row is exempt. Every ballot word has bits 31 and 15 flipped, liars that cast no vote are tried, and an empty sum is garbage again. |
+| `a39c518`, the encoding as it landed | The fourth check's verdicts stand, with the mends above. |
+| `c321d1e` and `1fca919`, the deterministic simulation on the real programs | Yes. The 300 seeds, the 14 rare paths, the limits on progress and the chances of the earlier faults are the same. Each earlier planted bug must break the same promises within 1,000 seeds. A wrong clock excuses an accusation for 50 ms longer, as its author recorded. |
+| `90577e9`, the broken upload's limit | Yes. The test was wrong, since [the encoding](../docs/encoding.md) gives each parameter of such a model two words in round 1. The workload, the fault and the 12 MB of allowed waste are the same, and a lower limit is new. Those uploads have really doubled, which this test now accepts. |
+| `c0b7586`, the floods and the simulator's made-up uploads | Yes. They name the real study, and a node still leaves the signature of forged keys to the log. |
+| `c0b7586`, the site machine's tests | Yes. The test of `max_rounds` allows versions 4 and 5 and refuses 6, as before. The lie about a version's number must still be caught by the context. The removed test described a reuse of memory that an agent now refuses, and `next_study.rs` asserts that refusal. |
+| `c0b7586`, the agent for `pilot` in `test_approval.py` | Yes, for behaviour that changed on purpose. The agent must warn, and no round may begin. That an agent stops when it is invited to another study is still asserted in `site/tests/agent/terms.rs`. |
+| The rest of `c0b7586`, with `d857462`, `87ed7d9` and `0513f30` | Yes. The tests name their study and expect the same, and the checker has one more rule. The state machine never reads the two new harmless fields. |
+| `5ceb537` and `0db4f67`, a signed range for the time box | Yes. The tests sign the range that they amend within, and two new cases require a refusal without one. |
+| `123ccfa`, `88d773a`, `9656545`, `f2f2270`, `fa12d54` and the changes to `make` | Yes. They rename things or add tests. No existing scenario changed, and no existing test was removed or skipped by them. |
+| `53129bf`, `026dc1f` and `5dfe250`, which remove rules from the leader | They change no test. |
 
 ## Going home
 
@@ -288,7 +322,7 @@ It now renews whenever it is refused. The scenario, its seed and its expectation
 
 ## A broken upload behind a balancer
 
-This has yet to be checked by someone else. The workload and the fault are unchanged.
+[The fifth check](#the-fifth-check) read this change. The workload and the fault are unchanged.
 
 | Test | Change |
 |---|---|
@@ -296,7 +330,7 @@ This has yet to be checked by someone else. The workload and the fault are uncha
 
 ## Every message names its study
 
-These have yet to be checked by someone else. No limit, timing, seed or amount of load was changed.
+[The fifth check](#the-fifth-check) read these changes. No limit, timing, seed or amount of load was changed.
 
 | Test | Change |
 |---|---|
