@@ -35,6 +35,7 @@ pub struct Unmasking {
     /// By counted place: the site's weight, and its upload's projection.
     uploads: Vec<(u32, u32, Projections)>,
     spot_check: bool,
+    allows_repair: bool,
 }
 
 /// A model that is not saved yet, and that nobody may see.
@@ -74,6 +75,7 @@ impl Study {
             challenge: dealt.challenge,
             uploads: dealt.places.iter().filter_map(upload).collect(),
             spot_check: self.wants_spot_check(&dealt.challenge),
+            allows_repair: self.allows_repair(),
             round: round.number(),
             base: self.newest(),
             optimizer_state: self.optimizer_state,
@@ -144,6 +146,9 @@ impl Unmasking {
     pub fn finish(&self, sum: Vec<u32>, base: &Model, state: Option<&[u8]>) -> Result<Unmasked, Decision> {
         let encoding = self.encoding(base)?;
         match encoding.decode(sum, self.counted, self.charter.colluders) {
+            Verdict::Good(Mean { is_repaired: true, rows: votes, .. }) if !self.allows_repair => {
+                Err(self.investigate(Scope { votes, update: true }, Pass::Updates, &encoding))
+            }
             Verdict::Good(mean) => self.next_version(mean, &encoding, base, state),
             Verdict::Repeat(repeat) => Err(self.repeat(repeat, Pass::Updates, &encoding)),
             Verdict::Garbage(votes) => {

@@ -250,3 +250,18 @@ fn a_site_that_hides_behind_neighbours_who_never_return_is_rested() {
     assert_eq!((alliance.rounds_lost(), alliance.convicted()), (2, vec![]));
     assert_clean(&mut alliance);
 }
+
+/// Round 1 has no learned bounds, so its words fill the ring and its inquest cannot show who boosted.
+#[test]
+fn a_boost_that_the_first_inquest_could_not_prove_is_convicted_and_never_saved() {
+    let mut alliance = Alliance::new(24, "invite = 24\nquorum = 19\nspot_check_rate = 0");
+    alliance.hospitals[4..12].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(200)));
+    alliance.plot = Plot::new([3], Garbage::Boost, Defence::Bluff);
+    alliance.save(2);
+    assert_eq!(
+        alliance.count(|event| matches!(event, Event::InquestOpened { cause: InquestCause::Repaired, .. })),
+        0
+    );
+    assert_eq!((alliance.rounds_lost(), alliance.convicted()), (2, vec![3]));
+    assert_clean(&mut alliance);
+}

@@ -54,10 +54,12 @@ impl Study {
         }
         let cause = inquiry.cause;
         let (number, asks_about_update) = (round.number(), inquiry.scope.update);
+        let has_tight_bounds =
+            inquiry.claims.values().all(|claim| claim.bounds.is_some_and(|bounds| bounds.is_tight()));
         let Some(record) = Record::new(round, inquiry) else { return };
         if cause == InquestCause::Garbage {
             let version = self.newest().number;
-            self.vigil.note_failure(number, version);
+            self.vigil.note_failure(number, version, has_tight_bounds);
         } else if asks_about_update {
             self.vigil.spot_check_requested = false;
         }

@@ -115,6 +115,11 @@ impl Bounds {
         Self { elements: bound(elements), limbs: bound(limbs) }
     }
 
+    /// Whether the elements' rows may cover at most half of the ring, so that words of noise cannot meet the bounds.
+    pub fn is_tight(&self) -> bool {
+        self.elements <= 1 << 30
+    }
+
     /// The values that an honest site's row can have.
     pub fn of_row(&self, row: usize) -> RangeInclusive<i32> {
         let either_way = |bound: u32| {
