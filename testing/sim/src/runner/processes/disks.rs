@@ -9,10 +9,14 @@ use wardround_faulty_disk as faulty;
 
 use crate::scenario::DiskOnReturn;
 
-/// Copies a folder aside, for a later `disk = "old"`. A site that has not made its folder yet had an empty disk.
+/// Copies a folder aside, for a later `disk = "old"`.
 pub fn remember(disk: &Path, version: u64) -> io::Result<()> {
-    fs::create_dir_all(aside(disk, version))?;
     copy(disk, &aside(disk, version))
+}
+
+/// Gives a site an empty old disk if it has none because it was enrolled after `other`'s was copied aside.
+pub fn remember_as_empty(disk: &Path, other: &Path, version: u64) -> io::Result<()> {
+    if aside(other, version).exists() { fs::create_dir_all(aside(disk, version)) } else { Ok(()) }
 }
 
 /// No process may be using the folder.

@@ -124,6 +124,9 @@ impl Sites {
     pub fn power_on(&mut self, site: usize, disk: DiskOnReturn) -> anyhow::Result<()> {
         let state = self.stage.folder.site_state(&site_name(site));
         faulty::lose_power(&state)?;
+        if let DiskOnReturn::Old(version) = disk {
+            disks::remember_as_empty(&state, &self.stage.folder.site_state(&site_name(0)), version)?;
+        }
         disks::swap(&state, disk)?;
         let down = &mut self.troubles.entry(site).or_default().down;
         *down -= 1;
