@@ -143,6 +143,8 @@ def run_the_study(reader: Reader) -> None:
     wait_for(lambda: reader.version() == 2, "the pause")
     reader.run("operator")
     reader.run("operator")
+    wait_for(lambda: reader.version() >= 3, "a version after the pause")
+    reader.run("operator")
     reader.finish(until_the_end)
     assert reader.version() >= 3
     reader.run("operator")
