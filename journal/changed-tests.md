@@ -318,7 +318,6 @@ It now renews whenever it is refused. The scenario, its seed and its expectation
 | An independent review's two forged logs | The backdated line is now tried in four places. The log without `opened` also lacks `confirmed` when the reason is garbage: since the votes are opened first, a true log can have garbage with `confirmed` alone. |
 | The same review's site that boosts and leaves | It no longer asserts the inquest's cause. It and the review's recalibration would now pass without the deadline if the round opens no sum, so `test_stalls.py` also aborts an opened sum by holding a model back. |
 | After the review of the encoding | The flipped-bit tests no longer cover the ballots, whose high bits are now ignored. The tests of random vote rows are replaced by one in which every forgery always fails. Of the review's cases, the one with a false outlier vote expects one repeat and not none, since that cannot be told from a second outlier. Those for findings that were documented and not mended were not kept. |
-| After the review of the encoding | The flipped-bit tests no longer cover the ballots, whose high bits are now ignored. The tests of random vote rows are replaced by one in which every forgery always fails. Of the review's cases, the one with a false outlier vote expects one repeat and not none, since that cannot be told from a second outlier. Those for findings that were documented and not mended were not kept. The field-by-field test lists the cells of an inquest's vote rows as harmless. |
 
 ## A broken upload behind a balancer
 
@@ -342,5 +341,3 @@ It now renews whenever it is refused. The scenario, its seed and its expectation
 | `binding` | Its recording has the news' new list of other studies, whose two fields are now among the harmless ones. The site's state machine never reads them. |
 | The site machine's test that another study may reuse its memory | Removed, because an agent now refuses another study's state folder. `next_study.rs` checks that. |
 | `next_study.rs`, `steering.rs`, and the ledger's test of a later study's spot checks | The second study has a name of its own, its versions count from 0, and its agents have new state folders. |
-| `next_study.rs`, and the ledger's test of a later study's spot checks | The second study has a name of its own, and its agents have new state folders. |
-| After the review of the encoding | The flipped-bit tests no longer cover the ballots, whose high bits are now ignored. The tests of random vote rows are replaced by one in which every forgery always fails. Of the review's cases, the one with a false outlier vote expects one repeat and not none, since that cannot be told from a second outlier. Those for findings that were documented and not mended were not kept. |

@@ -36,3 +36,18 @@ A cell is the worst of three seeds. The plain mean scored 0.845 to 0.847.
 
 Every row meets both targets, so the example's other settings stay as they were. We chose 5,000. Its worst attack does a little better than with the median site's count, and it still lets
 the smallest quarter of the sites weigh less. The median norm ended near 0.33, and no honest weight moved by more than 0.18 in a round. These runs were scored on the held-out tenth, as the experiment is.
+
+## On the real system
+
+`python examples/sepsis/poison.py FOLDER results` ran once for each row on commit `5ceb537`, with the real stays, 100 sites and 80 rounds.
+
+| Run | AUROC | Share of the counted updates that were hostile |
+|---|---|---|
+| The plain mean, no attacker | 0.8441 | |
+| `"median"` and the cap, no attacker | 0.8451 | |
+| Flipped signs | 0.8441 | 10.0% |
+| Flipped labels | 0.8413 | 10.1% |
+| Flipped and multiplied by 20 | 0.8417 | 9.8% |
+
+Both targets are met: 0.81 or more under each attack, and a cost of at most 0.005 without one. Each run with `"median"` repeated its first round, which measures the median, and lost no other.
+The attacks did less harm than in the replay above, and we have not looked into why. These attackers do not adapt to the defence.

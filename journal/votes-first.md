@@ -50,7 +50,21 @@ Later the load fell to between 50 and 90, and these ran one after the other:
 A second pair of `time_boxed.toml` gave 563 / 702 from seal to save, but the load tripled during its second run.
 
 So we did not win all the time back. Where cores are short, the cheaper checks and the earlier work pay for the second pass. Where they are not, a round of `time_boxed.toml` is about 0.1 s longer, or 3%,
-because some site is always absent and the mask keys take one more exchange with the holders. With no site absent, the cost is one log entry. We have no figures from an idle machine.
+because some site is always absent and the mask keys take one more exchange with the holders. With no site absent, the cost is one log entry.
+
+### On an idle machine
+
+These are whole runs in seconds on 32 cores that ran nothing else, three of each commit in turn, with `wardround sim scenarios/NAME.toml --report FILE`.
+"After" is `5ceb537`, which has all of the new encoding.
+
+| Scenario | `875819e` | After | Notes |
+|---|---|---|---|
+| `time_boxed.toml` | 77.6, 74.1, 74.3 | 77.0, 77.5, 76.8 | The median is 3.7% slower, which **misses** the aim of no slowdown. The nodes wrote 6.6 to 7.0 GB to disk, against 2.1 to 2.2. |
+| `flat_out.toml` | 68.0 (one round lost), 31.9, 31.6 | 34.4, 35.1, 34.0 | About 8% slower. From the close to the saved version takes 1.10 to 1.16 s, against 0.87 to 0.91. An upload is 80.04 MB, against 80.03. |
+| `hostile.toml` | 13.4, 13.6, 13.4 | 12.8, 13.2, 13.1 | Both lose two rounds. |
+| `small_rounds.toml` | 6.8, 7.9, 7.1 | 6.8, 7.6, 7.7 | The ranges overlap. |
+
+The extra writes are the batches that are now stored before the seal.
 
 ## What it does not cure
 
