@@ -386,3 +386,11 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 [The model checker](../docs/model-checking.md) found that a replica of five waits for an operator if it restarts twice, only one peer knew of its first start, and two others are then lost.
 We added that case to the runbook and to the checked property. An independent check judged this a weakening: the wait is safe, but nothing shows that it is needed.
 Either mend the gate and remove the case from the property, or show that it cannot be avoided. `wardround status` does not yet name this wait, nor the other one that the model checker found.
+## Accepted bytes were refused as a duplicate
+
+- **Found by** `--any 41014` on a very busy machine, as `verdicts.one_verdict`. A site sent two different updates to all nodes, and then every node was killed.
+- **Cause.** A node decides on a refusal first, and queues it for its audit line afterwards. Node 2 refused six offers of the second update while the first stood accepted. Before their line was written (165),
+  the first was voided (157) and node 4 had the second accepted (164). The same can happen with no fault, at a node that was offered the other update first. Nothing was counted twice.
+- **Fix.** Once the line is written, the node asks its ledger again, and answers 503 if those bytes are now accepted. The next offer gets the receipt. The line stays, as for any refusal that ends in a 503.
+  Test: `bytes_that_are_accepted_while_their_refusal_waits_for_its_line_are_not_refused`, which failed before the fix. It takes the way with no fault. No test forces the way through a voiding.
+- **What remains.** If the new acceptance is itself voided just after the line, and before the node looks, the refusal is still given. To close that, the log would have to judge each such refusal by the upload's hash.

@@ -30,13 +30,14 @@ pub async fn offer(
     let (site, upload) =
         call.site_saying(body, MAX_OFFER_BYTES, |upload: &Signed<Upload>| upload.body.round_id()).await?;
     call.insist_on(upload.body.site == site, Refusal::WrongSender).await?;
-    let offer = match admit(&call, &upload).await? {
+    let rechecked = |failure| unless_accepted_meanwhile(&call.log, &upload, failure);
+    let offer = match admit(&call, &upload).await.map_err(rechecked)? {
         Admission::Accepted { seq } => Offer::Accepted(receipt(&call.log, seq).await?.into()),
         Admission::Welcome if is_planted(Bug::EarlyReceipt) => {
             let last_line = call.log.ledger().audit_frontier().size() - 1;
             Offer::Accepted(receipt(&call.log, last_line).await?.into())
         }
-        Admission::Welcome => make_room(&call, &intake, &gossip, &upload).await?,
+        Admission::Welcome => make_room(&call, &intake, &gossip, &upload).await.map_err(rechecked)?,
     };
     Ok(codec::encode(&offer))
 }
@@ -54,15 +55,30 @@ pub async fn receive(State(intake): State<Arc<Intake>>, mut call: Call, body: Bo
         Err(failure) = fill(&call, &intake.staging, &slot, offset, body) => return Err(failure),
         () = call.log.cut_off() => return Err(Failure::cut_off()),
     };
+    let rechecked = |failure| unless_accepted_meanwhile(&call.log, &slot.upload, failure);
     let seq = match verdict {
         Verdict::Accepted { seq } => seq,
-        Verdict::Refused(reason) => return Err(call.refuse(reason).await),
-        Verdict::Again => match admit(&call, &slot.upload).await? {
+        Verdict::Refused(reason) => return Err(rechecked(call.refuse(reason).await)),
+        Verdict::Again => match admit(&call, &slot.upload).await.map_err(rechecked)? {
             Admission::Accepted { seq } => seq,
             Admission::Welcome => return Err(offer_again()),
         },
     };
     Ok(codec::encode(&receipt(&call.log, seq).await?))
+}
+
+/// Takes back a refusal as `duplicate` if these bytes are accepted now that its audit line has been written.
+///
+/// A refusal can wait a while for its line, and the site's other bytes can give way to these in that time. They may only
+/// have been offered, or their batch may be voided. The site gets its receipt when it offers again.
+fn unless_accepted_meanwhile(log: &Log, upload: &Signed<Upload>, failure: Failure) -> Failure {
+    let is_accepted = || matches!(log.ledger().admit(upload, Time::now()), Ok(Admission::Accepted { .. }));
+    match failure {
+        Failure::Refused { reason: Refusal::Duplicate, .. } if is_accepted() => {
+            Failure::unavailable("these bytes were accepted meanwhile; offer them again")
+        }
+        other => other,
+    }
 }
 
 /// A node that lags might give a receipt for an acceptance that has been voided, and the site would not send again.

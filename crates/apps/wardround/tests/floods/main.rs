@@ -1,6 +1,7 @@
 //! Floods against real nodes. They stall no round, fill neither disk nor memory, and no refusal goes uncounted.
 
 mod attacks;
+mod duplicates;
 mod ward;
 
 use std::collections::BTreeMap;

@@ -4,21 +4,24 @@ use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::try_join_all;
 use tempfile::TempDir;
 use tokio::process::Child;
+use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use wardround_disk::Disk;
 use wardround_fixtures::{Steady, define, zeros};
-use wardround_identity::{Approvals, Kit, Time};
+use wardround_identity::{Approvals, Kit, Signed, Time};
 use wardround_local::{LocalAlliance, Plan};
-use wardround_protocol::{AuditQuery, Line, Operation, Steering};
+use wardround_protocol::{AuditQuery, Charter, Line, Operation, Steering};
 use wardround_site::Agent;
+use wardround_trainer::Trainer;
 
 const HONEST: usize = 4;
 const HOSTILE: usize = 2;
 /// Only to tell a stall from a slow machine.
-const STALL: Duration = Duration::from_secs(600);
+pub const STALL: Duration = Duration::from_secs(600);
 
 pub struct Ward {
     pub alliance: LocalAlliance,
@@ -46,19 +49,24 @@ impl Ward {
         &self.alliance.sites[HONEST..]
     }
 
-    pub async fn run_study(&self) {
+    pub fn charter(&self) -> Charter {
+        let file = fs::read(self.alliance.charter_file()).unwrap();
+        serde_json::from_slice::<Signed<Charter>>(&file).unwrap().body
+    }
+
+    /// Starts the honest sites' agents. Each task panics if its agent fails.
+    pub fn start_agents<T: Trainer>(&self, trainer: fn() -> T) -> Vec<JoinHandle<()>> {
         let run = |kit: &Kit| {
             let disk = Disk::open(self.alliance.kit_dir(kit).join("state")).unwrap();
             let approval = Approvals::in_kit(self.alliance.kit_dir(kit)).choose(None).unwrap();
-            tokio::spawn(Agent::new(kit.clone(), approval, disk, Steady { samples: 10, step: 0.25 }).run())
+            tokio::spawn(Agent::new(kit.clone(), approval, disk, trainer()).run().map(Result::unwrap))
         };
-        let agents = try_join_all(self.alliance.sites[..HONEST].iter().map(run));
-        timeout(STALL, agents)
-            .await
-            .expect("the study stalled")
-            .unwrap()
-            .into_iter()
-            .for_each(Result::unwrap);
+        self.alliance.sites[..HONEST].iter().map(run).collect()
+    }
+
+    pub async fn run_study(&self) {
+        let agents = try_join_all(self.start_agents(|| Steady { samples: 10, step: 0.25 }));
+        timeout(STALL, agents).await.expect("the study stalled").unwrap();
     }
 
     /// With all that was committed before the call.
