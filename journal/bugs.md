@@ -394,3 +394,13 @@ Either mend the gate and remove the case from the property, or show that it cann
 - **Fix.** Once the line is written, the node asks its ledger again, and answers 503 if those bytes are now accepted. The next offer gets the receipt. The line stays, as for any refusal that ends in a 503.
   Test: `bytes_that_are_accepted_while_their_refusal_waits_for_its_line_are_not_refused`, which failed before the fix. It takes the way with no fault. No test forces the way through a voiding.
 - **What remains.** If the new acceptance is itself voided just after the line, and before the node looks, the refusal is still given. To close that, the log would have to judge each such refusal by the upload's hash.
+
+## The deterministic simulation held an old exposure against a repeated set
+
+- **Found by** seed 65 of a build that was never committed, as `RetryRule`. Five sites were opened. The deadline exempted a revoked one, and the other four were opened. A wrong clock restarted the deadline,
+  which ends exemptions, and the same four were opened again.
+- **Cause.** The check was wrong, not the system. [The rule](../docs/protocol.md#the-retry-rule) always allows an opened set again, since it reveals nothing new. With nobody exempt, the check
+  assumed that the earlier sets isolate nobody, which is untrue once an exemption has ended.
+- **Fix.** It always asks what the newest set adds, as the promise checker does. Test: `a_site_that_was_isolated_while_exempt_excuses_no_other`. The seed was not replayed with the new check.
+- **Open** until someone else has [checked the change](changed-tests.md#an-exemption-that-has-ended).
+- **Seen in the same run.** A clock that jumped by 34 hours ended the deadline of 60 s only 12.5 s after its last restart. [The threat model](../docs/threat-model.md) already lists that limit.

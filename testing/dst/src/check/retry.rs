@@ -34,8 +34,7 @@ pub fn check(env: &Env) -> Finding {
                     names().map(|site| (set.contains(site) && !exempt.contains(&site)).into()).collect()
                 };
                 let sets: Vec<Vec<i64>> = opened.iter().map(row).collect();
-                // Without the exempt sites, the earlier sets may isolate a pair by themselves.
-                let pair = isolated_pair(&sets, if exempt.is_empty() { 0 } else { sets.len() - 1 });
+                let pair = newly_isolated_pair(&sets);
                 ensure!(pair.is_none(), "round {round} and those before it isolate sites among {pair:?}");
             }
             _ => {}
@@ -57,9 +56,11 @@ fn exempts_few_enough(named: &[Name], last: &[Name], exempt: &[&Name], env: &Env
     Ok(())
 }
 
-/// A pair of which the sets reveal more than the first `known` of them do. Each set has a 1 or a 0 for each site.
-fn isolated_pair(sets: &[Vec<i64>], known: usize) -> Option<[usize; 2]> {
-    let sites = sets[0].len();
+/// A pair of which the last set reveals more than the earlier sets did. Each set has a 1 or a 0 for each site.
+///
+/// The earlier sets can isolate a pair by themselves, both while a site is exempt and after its exemption has ended.
+fn newly_isolated_pair(sets: &[Vec<i64>]) -> Option<[usize; 2]> {
+    let (sites, known) = (sets[0].len(), sets.len() - 1);
     let revealed = |sets: &[Vec<i64>], pair: &[usize; 2]| {
         rank(sets, 0..sites) - rank(sets, (0..sites).filter(|site| !pair.contains(site)))
     };
@@ -86,9 +87,7 @@ fn rank(sets: &[Vec<i64>], columns: impl Iterator<Item = usize>) -> usize {
 
 #[cfg(test)]
 mod tests {
-    fn isolated_pair(sets: &[Vec<i64>]) -> Option<[usize; 2]> {
-        super::isolated_pair(sets, 0)
-    }
+    use super::newly_isolated_pair as isolated_pair;
 
     #[test]
     fn sets_that_differ_by_one_or_two_sites_isolate_them() {
@@ -106,5 +105,12 @@ mod tests {
     #[test]
     fn the_same_set_again_isolates_nobody() {
         assert_eq!(isolated_pair(&[vec![1, 1, 1, 0], vec![1, 1, 1, 0]]), None);
+    }
+
+    #[test]
+    fn a_site_that_was_isolated_while_exempt_excuses_no_other() {
+        let after_the_exemption = |set| isolated_pair(&[vec![1, 1, 1, 1, 1], vec![0, 1, 1, 1, 1], set]);
+        assert_eq!(after_the_exemption(vec![0, 1, 1, 1, 1]), None);
+        assert_eq!(after_the_exemption(vec![0, 1, 1, 1, 0]), Some([0, 4]));
     }
 }
