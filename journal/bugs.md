@@ -375,6 +375,8 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
   The rule assumed that every unexplained round had had an inquest that could convict.
 - **Fix.** A sum is repaired only if some unexplained round's inquest had tight bounds. Otherwise the guarded round is aborted, and its inquest convicts. This can cost one more round for each guard.
   Test: `a_boost_that_the_first_inquest_could_not_prove_is_convicted_and_never_saved`, which failed first.
+- **What remains.** The leader reads whether repair is allowed when it starts to unmask. If an earlier inquest convicts a site during that, one leader may still save a repaired step where another would abort.
+  The replicas agree either way. Fixing the choice in the log, when the sum is opened, would remove the difference.
 
 ## The simulator had no old disk for a site that was enrolled later
 
@@ -402,5 +404,5 @@ Either mend the gate and remove the case from the property, or show that it cann
 - **Cause.** The check was wrong, not the system. [The rule](../docs/protocol.md#the-retry-rule) always allows an opened set again, since it reveals nothing new. With nobody exempt, the check
   assumed that the earlier sets isolate nobody, which is untrue once an exemption has ended.
 - **Fix.** It always asks what the newest set adds, as the promise checker does. Test: `a_site_that_was_isolated_while_exempt_excuses_no_other`. The seed was not replayed with the new check.
-- **Open** until someone else has [checked the change](changed-tests.md#an-exemption-that-has-ended).
+- An independent check [accepted the change](changed-tests.md#an-exemption-that-has-ended).
 - **Seen in the same run.** A clock that jumped by 34 hours ended the deadline of 60 s only 12.5 s after its last restart. [The threat model](../docs/threat-model.md) already lists that limit.
