@@ -81,4 +81,5 @@ Each tells how things stood when it was written. [The documents](../docs/archite
 - [The final check](final-check.md)
 - [The second review](second-review.md)
 - [Fault tests that were changed](changed-tests.md)
+- [An independent check of the promises, on real processes](promise-check.md)
 - [Bugs](bugs.md)
