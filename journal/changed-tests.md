@@ -351,3 +351,9 @@ No limit, timing, seed or workload was changed.
 | Test | Change |
 |---|---|
 | The deterministic simulation's check of the retry rule | It now always looks for what the newest set exposes beyond the earlier ones. It used to do so only while a site was exempt. If no site has been exempt on this version, the two agree, because the earlier sets passed and so expose nothing. They differ only after `retry_deadline_restarted` has ended an exemption, where the old check [refused a set that the rule allows](bugs.md#the-deterministic-simulation-held-an-old-exposure-against-a-repeated-set). |
+
+## Readers stop before the last export
+
+`key_rotation.toml` failed once in `make test`, and in one of eight further runs, with `verdicts.refusal_logged`. In the run that was kept, the refusal named line 491 and the export had lines 0 to 490.
+The simulator's readers went on asking after the audit log had been exported, so a refusal could name a line that the checker never saw. The test was wrong, not the node.
+The readers now stop just before the export, after all faults have healed and the models have been fetched. No limit, seed, rule or fault was changed.

@@ -60,13 +60,13 @@ pub async fn play(folder: RunFolder, venue: Venue, settings: toml::Table) -> any
     let (mut sites, mut asks) = Sites::gather(stage.clone()).await?;
     (0..scenario.study.enrolled).try_for_each(|site| sites.start(site))?;
     let (lookout, mut lines) = Lookout::start(&stage);
-    let mut onlookers = JoinSet::new();
+    let mut reading = JoinSet::new();
     for reader in 0..scenario.readers.count {
-        onlookers.spawn(readers::read(stage.clone(), stage.reader_kit(reader)?, reader, lookout.hurrier()));
+        reading.spawn(readers::read(stage.clone(), stage.reader_kit(reader)?, reader, lookout.hurrier()));
     }
     for replica in (0..stage.replicas().len()).filter(|_| scenario.readers.count > 0) {
         let kit = stage.reader_kit(scenario.readers.count + replica)?;
-        onlookers.spawn(readers::pry(stage.clone(), kit, replica));
+        reading.spawn(readers::pry(stage.clone(), kit, replica));
     }
 
     let mut director = Director::new(stage.clone(), cluster.clone(), sites, lookout);
@@ -74,13 +74,13 @@ pub async fn play(folder: RunFolder, venue: Venue, settings: toml::Table) -> any
     let played = timeout(seconds(limit_s), director.run(&mut asks, &mut lines)).await;
     let played =
         played.unwrap_or_else(|_| Err(anyhow!("stalled: the study had not finished after {limit_s} s")));
-    onlookers.spawn(async move {
+    let releasing = tokio::spawn(async move {
         while let Some(ask) = asks.recv().await {
             ask.proceed();
         }
     });
-    let outcome = wind_up(&stage, director, played).await;
-    onlookers.shutdown().await;
+    let outcome = wind_up(&stage, director, reading, played).await;
+    releasing.abort();
     cluster.stop().await;
     Ok(outcome)
 }
@@ -98,7 +98,12 @@ async fn open_study(stage: &Stage, cluster: &Cluster) -> anyhow::Result<()> {
     }
 }
 
-async fn wind_up(stage: &Stage, mut director: Director, played: anyhow::Result<()>) -> Outcome {
+async fn wind_up(
+    stage: &Stage,
+    mut director: Director,
+    mut reading: JoinSet<()>,
+    played: anyhow::Result<()>,
+) -> Outcome {
     let (cluster, scenario) = (director.cluster.clone(), &stage.world.scenario);
     let coordinator = cluster.usage().await;
     let finished = played.is_ok();
@@ -110,6 +115,8 @@ async fn wind_up(stage: &Stage, mut director: Director, played: anyhow::Result<(
     // A study that broke off may go on, and a line seen after the export would seem lost from it.
     drop(director.lookout);
     results.push(aftermath::fetch_models(stage, &members, director.saved, patience).await);
+    // A reader that was refused after the export would name a line that the export lacks.
+    reading.shutdown().await;
     results.push(aftermath::export_audits(stage, &members, Instant::now() + patience).await);
     results.push(cluster.check_alive().await);
     let mut violations: Vec<_> =
