@@ -357,3 +357,4 @@ No limit, timing, seed or workload was changed.
 `key_rotation.toml` failed once in `make test`, and in one of eight further runs, with `verdicts.refusal_logged`. In the run that was kept, the refusal named line 491 and the export had lines 0 to 490.
 The simulator's readers went on asking after the audit log had been exported, so a refusal could name a line that the checker never saw. The test was wrong, not the node.
 The readers now stop just before the export, after all faults have healed and the models have been fetched. No limit, seed, rule or fault was changed.
+An independent check found the refused request 6 ms after the export, and its line on the disks of all three replicas, and judged the replacement as strict. The scenario then passed 48 runs of 48.

@@ -57,3 +57,14 @@ The last misses the target of a minute. We did not measure it on a quiet machine
 `scripts/count.py COMMIT...` counts the product's lines, its time constants and its policy fields. For `875819e` it gives the review's figures exactly:
 33,750 lines, 120 named time constants, 18 replicated policy fields and 16 in the leader's memory. It also counts literal durations and timers that derive
 from the round trip, so that a constant cannot vanish by losing its name. Policy fields come from a list of types in the script, to which a new one must be added.
+
+## Speed before and after the restructuring
+
+These are whole runs in seconds on an idle 32-core machine, three of each commit in turn, with `wardround sim scenarios/NAME.toml`. The ranges overlap in every scenario.
+Commit `5ceb537` already has the new folders, the derived timers and the first split of the node, so this compares only the later half of the work.
+
+| Scenario | `5ceb537` | `7144319` |
+|---|---|---|
+| `flat_out.toml` | 44.5, 34.4, 34.1 | 33.4, 35.9, 32.5 |
+| `hostile.toml` | 13.1, 12.6, 13.2 | 13.0, 13.1, 12.7 |
+| `small_rounds.toml` | 6.5, 6.9, 8.7 | 7.1, 8.3, 7.3 |
