@@ -58,7 +58,7 @@ paths:
       responses:
         "200":
           description: Even from a node that is starting or was removed, and for an expired certificate.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Lineup"}}}
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterConfig"}}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
   /v1/recovery:
@@ -174,13 +174,13 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
   /v1/poll:
     post:
-      summary: Wait for news of the round
+      summary: Wait for site events of the round
       tags: [site]
       x-roles: [site]
       requestBody: {description: "A `Poll`.", content: {application/octet-stream: {}}}
       responses:
         "200":
-          description: "`News`."
+          description: "`SiteEvents`."
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -395,7 +395,7 @@ paths:
       requestBody: {description: "Its bytes.", content: {application/octet-stream: {}}}
       responses:
         "200":
-          description: The `Life` that promises to.
+          description: The `BootId` that promises to.
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -430,11 +430,11 @@ paths:
       requestBody: {description: "Its words.", content: {application/octet-stream: {}}}
       responses:
         "200":
-          description: The `Life` that promises to.
+          description: The `BootId` that promises to.
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
-  /peer/strip:
+  /peer/unmask_range:
     post:
       summary: Have the node add up a range of the sealed batches, and strip its masks
       tags: [peer]
@@ -548,7 +548,7 @@ components:
         limits: {oneOf: [{$ref: "#/components/schemas/UpdateLimits"}, {type: "null"}]}
         finished: {type: boolean}
         paused: {type: boolean}
-        mode: {description: "`guarded` while a lost round is unexplained", enum: [normal, guarded]}
+        mode: {description: "`strict` while a lost round is unexplained", enum: [normal, strict]}
         retry_blocked: {type: boolean}
         retry_wait: {oneOf: [{$ref: "#/components/schemas/RetryWait"}, {type: "null"}]}
         metrics: {oneOf: [{$ref: "#/components/schemas/Metrics"}, {type: "null"}]}
@@ -634,7 +634,7 @@ components:
       properties:
         add: {oneOf: [{$ref: "#/components/schemas/NodeAddress"}, {type: "null"}]}
         remove: {$ref: "#/components/schemas/MaybeCount"}
-    Lineup:
+    ClusterConfig:
       type: object
       properties:
         revision: {$ref: "#/components/schemas/Count"}
@@ -650,7 +650,7 @@ components:
       properties:
         id: {$ref: "#/components/schemas/Count"}
         release: {type: string}
-        key_generation: {type: integer, minimum: 1, description: Of the cluster key that the node uses.}
+        key_epoch: {type: integer, minimum: 1, description: Of the cluster key that the node uses.}
         ready: {type: boolean}
         leaving: {type: boolean}
         free_bytes: {$ref: "#/components/schemas/MaybeCount"}
@@ -659,7 +659,7 @@ components:
     ClusterStatus:
       type: object
       properties:
-        lineup: {$ref: "#/components/schemas/Lineup"}
+        cluster_config: {$ref: "#/components/schemas/ClusterConfig"}
         leader: {$ref: "#/components/schemas/MaybeCount"}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}
         archived_before: {type: object, additionalProperties: {$ref: "#/components/schemas/Count"}, description: "For each study that has archived versions, the first that is not archived."}
@@ -683,14 +683,14 @@ components:
         withdrawn: {$ref: "#/components/schemas/Names"}
     Standing:
       description: Where a site stands in the study. `docs/policy.md` explains each word.
-      enum: [clear, implicated, struck, suspended, suspect, expired, convicted, revoked]
+      enum: [clear, benched_for_validation, benched_for_strikes, suspended, suspect, expired, convicted, revoked]
     SiteStatus:
       type: object
       properties:
         membership: {$ref: "#/components/schemas/Membership"}
         standing: {$ref: "#/components/schemas/Standing"}
         online: {type: boolean}
-        turnout: {$ref: "#/components/schemas/Turnout"}
+        participation: {$ref: "#/components/schemas/Participation"}
     Membership:
       type: object
       properties:
@@ -699,7 +699,7 @@ components:
         key: {$ref: "#/components/schemas/Hash"}
         region: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
         not_after: {$ref: "#/components/schemas/Time"}
-    Turnout:
+    Participation:
       description: A site's part in the rounds of one study that have ended.
       type: object
       properties:

@@ -22,17 +22,17 @@ MULTIPLE_OF_ROUND_TRIP = re.compile(r"round_trips\(\d+\)")
 # can tell that, so they are named here, under every name that they have had. `Type` means all its fields.
 REPLICATED_POLICY = [
     "Attempts",
-    "Vigil",
+    "StrictMode",
     "OpenedSums",
-    "HeldBack",
+    "RejectedSums",
     "Calibration.truce",
     "Calibration.streak",
-    "Calibration.guard",
+    "Calibration.strict_mode",
     "Study.recent_rounds_ms",
     "Enrolment.last_answered",
     "SiteRecord.last_answered",
 ]
-LEADER_POLICY = ["Pace", "Closing", "Custody"]
+LEADER_POLICY = ["Pace", "Closing", "LostBatches"]
 POLICY_CRATES = ["ledger", "secagg"]
 
 

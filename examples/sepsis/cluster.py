@@ -114,7 +114,7 @@ class Cluster:
     def wait_for_sites(self) -> None:
         """Every running site should exit 0 by itself once the study has ended."""
         for number, site in self.sites.items():
-            if site.wait(PATIENCE_S) != 0:
+            if site.wait(TIMEOUT_S) != 0:
                 raise RuntimeError(f"site-{number} failed:\n{self.log(f'site-{number}')}")
 
     def replica(self, number: int) -> dict:
@@ -135,19 +135,19 @@ class Cluster:
 
     def ask(self, *words: str) -> str:
         command = [self._program, *words, "--kit", self._layout["operator_kit"]]
-        run = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+        run = subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_S)
         if run.returncode != 0:
             raise RuntimeError(f"`wardround {' '.join(words)}` failed: {run.stderr}")
         return run.stdout
 
 
-PATIENCE_S = 300
+TIMEOUT_S = 300
 
 
 def wait_for(look: Callable[[], T | None], what: str) -> T:
-    deadline = time.monotonic() + PATIENCE_S
+    deadline = time.monotonic() + TIMEOUT_S
     while not (found := look()):
         if time.monotonic() > deadline:
-            raise TimeoutError(f"waited {PATIENCE_S} s for {what}")
+            raise TimeoutError(f"waited {TIMEOUT_S} s for {what}")
         time.sleep(0.1)
     return found

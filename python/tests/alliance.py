@@ -14,7 +14,7 @@ import numpy as np
 
 import study
 import wardround
-from cluster import PATIENCE_S, wait_for
+from cluster import TIMEOUT_S, wait_for
 
 NODES = (1, 2, 3)
 SITES = ("a", "b", "c")
@@ -95,7 +95,7 @@ class Alliance(contextlib.ExitStack):
     def finish(self) -> None:
         """Waits for the study's end, and checks that each version took every site's step."""
         for site in SITES:
-            assert self.processes[site].wait(PATIENCE_S) == 0, self.log(site)
+            assert self.processes[site].wait(TIMEOUT_S) == 0, self.log(site)
         version = self.operate("model get --out last.safetensors")["version"]
         weights = wardround.load_model(self.folder / "last.safetensors")["w"]
         np.testing.assert_allclose(weights, version * STEP, rtol=1e-3)
@@ -105,7 +105,7 @@ class Alliance(contextlib.ExitStack):
         return list(map(json.loads, lines))
 
     def operate(self, line: str):
-        return self.run(f"{line} --kit operator --patience {PATIENCE_S}s")
+        return self.run(f"{line} --kit operator --timeout {TIMEOUT_S}s")
 
     def run(self, line: str):
         """The command's result, which every command can give as JSON."""

@@ -4,9 +4,9 @@ import json
 import sys
 
 from alliance import SITES, Alliance
-from cluster import PATIENCE_S, wait_for
+from cluster import TIMEOUT_S, wait_for
 
-RECIPE = {
+HYPERPARAMETERS = {
     "settings": {"training_s": 0, "batch": 128},
     "amendable": {"settings.batch": [64, 256], "expected_training_s": [300, 600]},
 }
@@ -26,7 +26,7 @@ def sign(alliance: Alliance, out: str, **changes) -> None:
 
 def test_showing_the_terms_approves_nothing(alliance):
     alliance.admit("a")
-    sign(alliance, "charter.json", **RECIPE)
+    sign(alliance, "charter.json", **HYPERPARAMETERS)
     terms = alliance.attempt("approve charter.json --kit a --show", check=True).stdout
     for words in ["The study test", "at least 3 hospitals", '"batch":128', "settings.batch from 64 to 256"]:
         assert words in terms
@@ -100,7 +100,7 @@ def test_a_hospital_sees_each_change_of_settings_and_can_withdraw(alliance):
     )
     alliance.start_nodes()
     alliance.enrol()
-    alliance.start_study(rounds=10, **RECIPE)
+    alliance.start_study(rounds=10, **HYPERPARAMETERS)
     alliance.operate("study pause --at-version 1")
     alliance.start_sites()
     alliance.wait_for_version(1)
@@ -112,7 +112,7 @@ def test_a_hospital_sees_each_change_of_settings_and_can_withdraw(alliance):
 
     alliance.run("approve --withdraw test --kit a")
     alliance.operate("study resume")
-    assert alliance.processes["a"].wait(PATIENCE_S) == 1
+    assert alliance.processes["a"].wait(TIMEOUT_S) == 1
     assert alliance.operate("status")["version"] == 2
     log = alliance.log("a")
     for words in [

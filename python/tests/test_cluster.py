@@ -253,7 +253,7 @@ def test_a_validation_command_holds_a_version_back(model):
     options = ["--validate", shlex.join([sys.executable, "-c", check])]
     with running(model.parent, scripts(body), options, rounds=1) as cluster:
         np.testing.assert_allclose(finish(cluster)["w"], 1.25, rtol=1e-5)
-        assert [(line["round"], line["reason"]) for line in cluster.audit("aborted")] == [(1, "held_back")]
+        assert [(line["round"], line["reason"]) for line in cluster.audit("aborted")] == [(1, "rejected_by_validation")]
 
 
 def test_one_site_cannot_hold_back_version_after_version(model):
@@ -273,11 +273,11 @@ def test_one_site_cannot_hold_back_version_after_version(model):
     with running(model.parent, scripts(body, 12), options, rounds=20, invite=12, quorum=8) as cluster:
         wait_for(lambda: cluster.status()["finished"] or len(cluster.audit("aborted")) > 8, "the study's end")
         assert 1 <= len(cluster.audit("aborted")) <= 8
-        assert {line["reason"] for line in cluster.audit("aborted")} == {"held_back"}
+        assert {line["reason"] for line in cluster.audit("aborted")} == {"rejected_by_validation"}
         np.testing.assert_allclose(finish(cluster)["w"], 1 + 20 / 16, rtol=1e-3)
         assert "site-11" not in cluster.audit("invited")[-1]["sites"]
         assert len(cluster.audit("invited")[-1]["sites"]) == 11
-        [named] = [line for line in cluster.ask("roster", "list").splitlines() if "held-back" in line]
+        [named] = [line for line in cluster.ask("roster", "list").splitlines() if "rejected" in line]
         assert "site-11" in named
         # This also checks every opened sum against the retry rule.
         model.with_name("audit.jsonl").write_text(cluster.ask("audit", "export"))

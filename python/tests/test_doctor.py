@@ -100,7 +100,7 @@ def via(alliance: Alliance, host: str, port: int) -> str:
 def test_it_finds_an_address_that_is_closed_silent_or_unknown(healthy):
     assert examine(healthy, via(healthy, "127.0.0.1", free_port())) == {"route_closed": "problem"}
     with socket.create_server(("127.0.0.1", 0)) as mute:
-        assert examine(healthy, f"{via(healthy, *mute.getsockname())} --patience 1s") == {
+        assert examine(healthy, f"{via(healthy, *mute.getsockname())} --timeout 1s") == {
             "route_silent": "problem"
         }
     no_lookups = {"NO_PROXY": OUTSIDE, "RES_OPTIONS": "attempts:0"}

@@ -13,7 +13,7 @@ from pathlib import Path
 import wardround
 from agent import ROOT
 from alliance import free_port
-from cluster import PATIENCE_S, wait_for
+from cluster import TIMEOUT_S, wait_for
 
 HOSPITALS = ("mercy", "hope", "grace")
 
@@ -43,7 +43,7 @@ class Reader(contextlib.ExitStack):
 
     def finish(self, shells: list[subprocess.Popen]) -> None:
         for shell in shells:
-            assert shell.wait(PATIENCE_S) == 0, (self.folder / "terminal.log").read_text()
+            assert shell.wait(TIMEOUT_S) == 0, (self.folder / "terminal.log").read_text()
 
     def carry(self, source: str, target: str) -> None:
         (self.folder / target).parent.mkdir(exist_ok=True)

@@ -72,7 +72,7 @@ def test_one_site_cannot_stall_a_study_for_good_by_a_recalibration(tmp_path):
 
 
 def test_a_site_that_declines_the_retry_of_an_opened_sum_is_named_and_then_done_without(tmp_path):
-    """The nodes hold one model back, which aborts its round after the sum of all twelve sites was opened."""
+    """The nodes reject one model, which aborts its round after the sum of all twelve sites was opened."""
     veto, validate = tmp_path / "veto", tmp_path / "validate.sh"
     validate.write_text(f"! rm {veto}\n")
     with paused_study(tmp_path, 1, "--validate", f"sh {validate}") as cluster:

@@ -10,7 +10,7 @@ import subprocess
 
 from agent import ROOT
 from alliance import Alliance, command
-from cluster import PATIENCE_S, wait_for
+from cluster import TIMEOUT_S, wait_for
 
 
 def at_a_terminal(alliance: Alliance, line: str) -> str:
@@ -51,7 +51,7 @@ def test_watch_gives_each_change_once_outlasts_an_outage_and_ends_with_the_study
     wait_for(lambda: "unavailable" in alliance.log("watch"), "the outage to show")
     alliance.start_nodes()
     alliance.start_sites()
-    assert watch.wait(PATIENCE_S) == 0
+    assert watch.wait(TIMEOUT_S) == 0
     shown = [json.loads(line) for line in alliance.log("watch").splitlines() if line.startswith("{")]
     assert all(before != after for before, after in itertools.pairwise(shown))
     assert (shown[-1]["version"], shown[-1]["finished"]) == (2, True)
@@ -76,7 +76,7 @@ def test_a_closed_pipe_causes_no_panic_and_changes_no_exit_status(alliance):
         os.close(reader)
         with open(writer, "wb") as closed:
             streams = {"stdout": closed, "stderr": closed}
-            run = subprocess.run(command(line), cwd=alliance.folder, timeout=PATIENCE_S, **streams)
+            run = subprocess.run(command(line), cwd=alliance.folder, timeout=TIMEOUT_S, **streams)
         assert run.returncode == code, line
 
 

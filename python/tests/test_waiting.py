@@ -23,7 +23,7 @@ def start(folder, replicas: int) -> Cluster:
 
 
 def status(cluster: Cluster, options: str = "") -> subprocess.CompletedProcess:
-    line = f"status --kit {cluster.folder / 'cluster/operator'} --patience 1s {options}"
+    line = f"status --kit {cluster.folder / 'cluster/operator'} --timeout 1s {options}"
     return subprocess.run(command(line), capture_output=True, text=True)
 
 

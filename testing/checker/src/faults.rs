@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crate::lineup::Lineup;
+use crate::cluster_config::ClusterConfig;
 use crate::record::{Alliance, Entry, Fact};
 
 pub struct Faults(Vec<Fault>);
@@ -62,11 +62,11 @@ impl Faults {
     }
 
     /// The longest spans in which no replica could exchange messages with a majority, itself included.
-    pub fn without_majority(&self, alliance: &Alliance, lineup: &Lineup) -> Vec<Range<u64>> {
+    pub fn without_majority(&self, alliance: &Alliance, cluster_config: &ClusterConfig) -> Vec<Range<u64>> {
         let changes = self.0.iter().flat_map(|fault| [fault.during_us.start, fault.during_us.end]);
-        let changes = Vec::from_iter(BTreeSet::from_iter(changes.chain(lineup.changes_us())));
+        let changes = Vec::from_iter(BTreeSet::from_iter(changes.chain(cluster_config.changes_us())));
         let mut spans: Vec<Range<u64>> = Vec::new();
-        for pair in changes.windows(2).filter(|pair| !self.has_majority(alliance, lineup, pair[0])) {
+        for pair in changes.windows(2).filter(|pair| !self.has_majority(alliance, cluster_config, pair[0])) {
             match spans.last_mut() {
                 Some(last) if last.end == pair[0] => last.end = pair[1],
                 _ => spans.push(pair[0]..pair[1]),
@@ -75,10 +75,10 @@ impl Faults {
         spans
     }
 
-    fn has_majority(&self, alliance: &Alliance, lineup: &Lineup, at_us: u64) -> bool {
+    fn has_majority(&self, alliance: &Alliance, cluster_config: &ClusterConfig, at_us: u64) -> bool {
         let active: Vec<_> = self.within(at_us..at_us + 1).collect();
         let in_touch = |a, b| !active.iter().any(|fault| fault.separates(a, b, alliance.nodes));
-        lineup.electorates_at(at_us).any(|replicas| {
+        cluster_config.electorates_at(at_us).any(|replicas| {
             let reach = |a| replicas.iter().filter(|b| in_touch(a, **b)).count();
             replicas.iter().any(|replica| reach(*replica) > replicas.len() / 2)
         })

@@ -3,10 +3,10 @@
 //! It was written from the documents and the wire formats, and shares no code or types with the system. The record is
 //! trusted, since the simulator wrote it. Whatever a node said, its audit export included, is not.
 
+mod cluster_config;
 mod faults;
 mod findings;
 mod hostile;
-mod lineup;
 mod log;
 mod promises;
 mod record;

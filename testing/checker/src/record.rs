@@ -89,18 +89,18 @@ pub enum Request {
         round: u64,
         weight: u64,
     },
-    /// `places` has a `1` for each place of which it gives a share, here of the vote seed.
+    /// `ring_indices` has a `1` for each place of which it gives a share, here of the histogram seed.
     Confirm {
         round: u64,
         context: String,
         seal: String,
-        places: String,
+        ring_indices: String,
     },
     Release {
         round: u64,
         context: String,
         secret: Secret,
-        places: String,
+        ring_indices: String,
         shares: String,
     },
     Offer(Upload),
@@ -128,14 +128,14 @@ pub enum Request {
 pub enum Secret {
     SelfSeed,
     MaskKey,
-    VoteSeed,
+    HistogramSeed,
 }
 
 #[derive(Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Reply {
     Done,
-    News {
+    SiteEvents {
         cursor: Cursor,
         base: Option<Version>,
         sealed: Option<String>,
@@ -184,7 +184,7 @@ pub struct Version {
 #[derive(PartialEq, Eq, PartialOrd, Ord, Deserialize)]
 pub struct Counted {
     /// For each place on the ring, `1` if it is counted and `0` if not.
-    pub places: String,
+    pub ring_indices: String,
     /// BLAKE3 of the counted names, sorted and joined by newlines.
     pub sites: String,
 }

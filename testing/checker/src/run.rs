@@ -5,9 +5,9 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use crate::cluster_config::ClusterConfig;
 use crate::faults::Faults;
 use crate::hostile::Hostile;
-use crate::lineup::Lineup;
 use crate::log::Log;
 use crate::record::{Alliance, Entry, Exchange, Fact, Reply, Request, Upload};
 
@@ -15,7 +15,7 @@ pub struct Run {
     pub(crate) alliance: Alliance,
     /// In order of time.
     pub(crate) record: Vec<Entry>,
-    pub(crate) lineup: Lineup,
+    pub(crate) cluster_config: ClusterConfig,
     pub(crate) faults: Faults,
     pub(crate) hostile: Hostile,
     pub(crate) exports: BTreeMap<u64, String>,
@@ -56,14 +56,14 @@ impl Run {
             _ => None,
         });
         let alliance = alliance.ok_or(Unreadable::NotFounded)?;
-        let lineup = Lineup::of(&alliance, &record);
+        let cluster_config = ClusterConfig::of(&alliance, &record);
         let exports: BTreeMap<_, _> =
-            lineup.last_nodes().filter_map(|node| Some((node, export_of(node)?))).collect();
+            cluster_config.last_nodes().filter_map(|node| Some((node, export_of(node)?))).collect();
         let longest = exports.values().max_by_key(|export| export.len());
         let log = longest.map_or_else(|| Log::parse(&lines_seen(&record)), |export| Log::parse(export));
         Ok(Self {
             alliance,
-            lineup,
+            cluster_config,
             faults: Faults::of(&record),
             hostile: Hostile::of(&record),
             record,

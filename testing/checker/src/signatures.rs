@@ -40,8 +40,8 @@ impl Signed<Membership> {
     }
 
     fn is_cluster(&self, root: &str) -> bool {
-        let generation = self.body.role["cluster"]["generation"].as_u64();
-        generation.is_some_and(|generation| self.is_signed([number(5), number(generation)].concat(), root))
+        let epoch = self.body.role["cluster"]["epoch"].as_u64();
+        epoch.is_some_and(|epoch| self.is_signed([number(5), number(epoch)].concat(), root))
     }
 
     /// `role` is as on the wire.

@@ -10,7 +10,7 @@ use wardround_identity::{
 };
 use wardround_ledger::{Authority, NodeId};
 use wardround_model::{DType, Model, Optimizer, Real, Tensor, UpdateLimits};
-use wardround_protocol::{Charter, Graph, Operation, Recipe, Settings, Steering, Target};
+use wardround_protocol::{Charter, Graph, Hyperparameters, Operation, Settings, Steering, Target};
 
 use crate::Plan;
 use crate::env::Ms;
@@ -69,7 +69,7 @@ impl Cast {
             limits: UpdateLimits::uniform(1.0),
             max_rounds: plan.versions,
             least_training_ms: TRAINING_MS / 4,
-            recipe: Recipe { optimizer: settings.optimizer, ..Recipe::default() },
+            hyperparameters: Hyperparameters { optimizer: settings.optimizer, ..Hyperparameters::default() },
             // Short enough for the progress check to see the study go on after it.
             answer_deadline_s: 60,
         });

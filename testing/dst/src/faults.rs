@@ -15,7 +15,7 @@ pub enum Fault {
     DiskWiped,
     DiskRolledBack,
     /// All the nodes that keep one batch, which is more than a minority.
-    KeepersCrash,
+    StoringNodesCrash,
     PowerLoss,
     NodeFrozen,
     NodeCutOff,
@@ -25,7 +25,7 @@ pub enum Fault {
     SiteCrash,
     SiteWiped,
     SiteCutOff,
-    /// About half of the sites, for longer than the conductor waits.
+    /// About half of the sites, for longer than the scheduler waits.
     RegionOutage,
     ClockJump,
     Revocation,
@@ -62,7 +62,7 @@ impl Fault {
         Self::NodeCrash,
         Self::DiskWiped,
         Self::DiskRolledBack,
-        Self::KeepersCrash,
+        Self::StoringNodesCrash,
         Self::PowerLoss,
         Self::NodeFrozen,
         Self::NodeCutOff,
@@ -106,7 +106,7 @@ impl Env {
         let storm = &self.plan.storm;
         // While nothing can be logged, the hot stage would never end.
         let is_in_hot_stage =
-            stage == storm.hot_stage || (stage, storm.hot_stage) == (Stage::Votes, Stage::Unmask);
+            stage == storm.hot_stage || (stage, storm.hot_stage) == (Stage::Histograms, Stage::Unmask);
         let heat = if is_in_hot_stage && self.leader().is_some() { HOT } else { 1.0 };
         for (fault, chance) in storm.faults.clone() {
             if fault == Fault::SpoiledRetry && stage != Stage::Unmask {
@@ -163,7 +163,7 @@ impl Env {
         match fault {
             Fault::NodeCrash => self.crash(node, aftermath),
             Fault::DiskWiped | Fault::DiskRolledBack => return self.lose_disk(id, fault, aftermath),
-            Fault::KeepersCrash => return self.crash_keepers(aftermath),
+            Fault::StoringNodesCrash => return self.crash_storing_nodes(aftermath),
             Fault::PowerLoss => {
                 for id in 1..=self.plan.nodes {
                     self.node(id).disk = self.node(id).disk.after_power_cut();
@@ -251,10 +251,12 @@ impl Env {
         self.crash(Party::Site(number), aftermath);
     }
 
-    fn crash_keepers(&mut self, aftermath: &mut Aftermath) -> bool {
+    fn crash_storing_nodes(&mut self, aftermath: &mut Aftermath) -> bool {
         let batches = self.log.ledger.round().into_iter().flat_map(|round| round.batches());
-        let Some(keepers) = batches.map(|(_, kept)| kept.keepers.clone()).next() else { return false };
-        keepers.iter().for_each(|life| self.crash(Party::Node(life.node), aftermath));
+        let Some(storing_nodes) = batches.map(|(_, kept)| kept.storing_nodes.clone()).next() else {
+            return false;
+        };
+        storing_nodes.iter().for_each(|boot_id| self.crash(Party::Node(boot_id.node), aftermath));
         true
     }
 

@@ -1,4 +1,4 @@
-//! What the checkers get to see: the audit log, and all that any site sent or was told in any of its lives.
+//! What the checkers get to see: the audit log, and all that any site sent or was told in any of its boots.
 //!
 //! What sites sent includes all that any node received, so privacy that holds here holds against every node at once.
 
@@ -9,8 +9,8 @@ use bytes::Bytes;
 use wardround_identity::{Digest, Name, codec};
 use wardround_ledger::NodeId;
 use wardround_protocol::{
-    Committee, Confirmation, Deal, Event, Holding, Line, Notice, Refusal, Release, SiteMessage, Testimony,
-    Upload, Version,
+    Committee, Confirmation, Deal, Event, Holding, InquestProof, Line, Refusal, Release, SiteEvent,
+    SiteMessage, Upload, Version,
 };
 
 use crate::Violation;
@@ -56,7 +56,7 @@ pub struct Transcript {
     pub updates: BTreeMap<Digest, Update>,
     pub confirmations: Vec<(Name, Confirmation)>,
     pub releases: Vec<(Name, Release)>,
-    /// The sites that opened a parcel or a pairwise mask to the public.
+    /// The sites that opened a ciphertext or a pairwise mask to the public.
     pub disclosers: Vec<Name>,
     /// Whether a node whose clock was wrong refused an upload, so that its site rightly gave up.
     pub misjudged: bool,
@@ -91,28 +91,29 @@ impl History {
             SiteMessage::Deal(deal) => round.deals.push(deal.clone()),
             SiteMessage::Confirm(confirm) => {
                 round.confirmations.push((site.clone(), confirm.confirmation.body.clone()));
-                round.releases.push((site.clone(), confirm.vote_seeds.body.clone()));
+                round.releases.push((site.clone(), confirm.histogram_seeds.body.clone()));
             }
             SiteMessage::Release(signed) => round.releases.push((site.clone(), signed.body.clone())),
-            SiteMessage::Complain(_) | SiteMessage::Testify(Testimony::Opening(_)) => {
+            SiteMessage::Complain(_) | SiteMessage::Prove(InquestProof::Opening(_)) => {
                 round.disclosers.push(site.clone())
             }
-            SiteMessage::Keys(_) | SiteMessage::Withdraw(_) | SiteMessage::Testify(Testimony::Answer(_)) => {}
+            SiteMessage::Keys(_) | SiteMessage::Withdraw(_) | SiteMessage::Prove(InquestProof::Answer(_)) => {
+            }
         }
     }
 
-    pub fn heard(&mut self, round: u64, notice: &Notice) {
+    pub fn heard(&mut self, round: u64, event: &SiteEvent) {
         let round = self.round(round);
-        match notice {
-            Notice::Invited(invitation) => round.bases.push(invitation.base),
-            Notice::Committee(committee) => round.committee = Some(committee.clone()),
-            Notice::Holding(holding) => round.holding = Some(holding.clone()),
-            Notice::Placement(_)
-            | Notice::Closed
-            | Notice::Sealed(_)
-            | Notice::Endorsed(_)
-            | Notice::Opened(_)
-            | Notice::KeepUp(_) => {}
+        match event {
+            SiteEvent::Invited(invitation) => round.bases.push(invitation.base),
+            SiteEvent::Committee(committee) => round.committee = Some(committee.clone()),
+            SiteEvent::Holding(holding) => round.holding = Some(holding.clone()),
+            SiteEvent::Placement(_)
+            | SiteEvent::Closed
+            | SiteEvent::Sealed(_)
+            | SiteEvent::Endorsed(_)
+            | SiteEvent::Opened(_)
+            | SiteEvent::KeepUp(_) => {}
         }
     }
 }

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use wardround_identity::{Digest, codec};
-use wardround_ledger::{Applied, Command, Decision, Entry, Ledger, Life, NodeId, Outcome, Round, Verdict};
+use wardround_ledger::{Applied, BootId, Command, Decision, Entry, Ledger, NodeId, Outcome, Round, Verdict};
 use wardround_protocol::{AbortReason, Line};
 
 use crate::Promise;
@@ -56,7 +56,7 @@ impl Env {
         if !is_known && digest != digest_of(&Ledger::default()) {
             self.violate(Promise::Agreement, format!("node {node} restored a state that the log never had"));
         }
-        // The first snapshot of a life may have come from the node's own disk.
+        // The first snapshot of a boot may have come from the node's own disk.
         if self.note_ledger(node, digest).is_some() {
             self.coverage.reach("node: snapshot installed");
         }
@@ -67,7 +67,7 @@ impl Env {
         self.commit(Entry { at: self.true_time(), command: Command::Checkpoint });
     }
 
-    /// Returns the digest that it had before, in this life.
+    /// Returns the digest that it had before, in this boot.
     fn note_ledger(&mut self, node: NodeId, digest: Digest) -> Option<Digest> {
         self.node(node).process.as_mut()?.ledger.replace(digest)
     }
@@ -78,8 +78,8 @@ impl Env {
         let is_stale = matches!(command, Command::Decide { term, .. } if self.is_superseded(term));
         let paths = match &applied.outcome {
             Outcome::Done => [path, is_stale.then_some("log: deposed leader obeyed")],
-            Outcome::Moot if is_stale => [Some("log: deposed leader ignored"), None],
-            Outcome::NotKept => [Some("log: a keeper had restarted"), None],
+            Outcome::NoOp if is_stale => [Some("log: deposed leader ignored"), None],
+            Outcome::NotKept => [Some("log: a storing node had restarted"), None],
             Outcome::Judged(verdicts) if verdicts.contains(&Verdict::Again) => {
                 [Some("node: upload put in another batch"), None]
             }
@@ -95,21 +95,25 @@ impl Env {
     fn path_if_done(&self, command: &Command) -> Option<&'static str> {
         let ledger = &self.log.ledger;
         let mut batches = ledger.round().into_iter().flat_map(Round::batches);
-        let has_restarted = |keeper: &Life| ledger.life_of(keeper.node) != Some(*keeper);
-        let is_running = |keeper: &Life| self.nodes[&keeper.node].life() == Some(*keeper);
+        let has_restarted =
+            |storing_node: &BootId| ledger.boot_id_of(storing_node.node) != Some(*storing_node);
+        let is_running =
+            |storing_node: &BootId| self.nodes[&storing_node.node].boot_id() == Some(*storing_node);
         match command {
             Command::Decide { decision: Decision::Save(_), .. } => batches
-                .any(|(_, kept)| kept.keepers.iter().all(has_restarted))
-                .then_some("round: saved after every keeper of a sealed batch restarted"),
+                .any(|(_, kept)| kept.storing_nodes.iter().all(has_restarted))
+                .then_some("round: saved after every storing node of a sealed batch restarted"),
             Command::Decide {
                 decision:
                     Decision::Recalibrate(..) | Decision::Investigate(..) | Decision::Abort(AbortReason::Garbage),
                 ..
-            } => ledger.can_review_votes().then_some("round: ended by its votes"),
-            Command::Stored { keeper, batches: stored, .. } => batches
+            } => ledger.can_review_histograms().then_some("round: ended by its size histograms"),
+            Command::Stored { storing_node, batches: stored, .. } => batches
                 .filter(|(id, kept)| stored.contains(id) && !ledger.is_stored(kept))
-                .any(|(_, kept)| !kept.keepers.contains(keeper) && kept.keepers.iter().all(is_running))
-                .then_some("node: stored a batch for a slow keeper"),
+                .any(|(_, kept)| {
+                    !kept.storing_nodes.contains(storing_node) && kept.storing_nodes.iter().all(is_running)
+                })
+                .then_some("node: stored a batch for a slow storing node"),
             _ => None,
         }
     }
@@ -144,9 +148,9 @@ fn describe(command: Command) -> String {
         }
         Command::Batch(batch) => {
             let sites: Vec<_> = batch.uploads.iter().map(|upload| &upload.body.site).collect();
-            let keepers: Vec<_> = batch.keepers.iter().map(|life| life.node).collect();
+            let storing_nodes: Vec<_> = batch.storing_nodes.iter().map(|boot_id| boot_id.node).collect();
             format!(
-                "batch {:.8}, no. {} of node {}: {sites:?} on {keepers:?}",
+                "batch {:.8}, no. {} of node {}: {sites:?} on {storing_nodes:?}",
                 batch.id(),
                 batch.serial,
                 batch.maker.node

@@ -6,7 +6,7 @@ use axum::Router;
 use wardround_coordinator::simulation::{self, Inspector, Observer, RaftStatus};
 use wardround_coordinator::{Config, UpkeepConfig};
 use wardround_identity::Digest;
-use wardround_ledger::{Applied, Entry, Ledger, Life, NodeId};
+use wardround_ledger::{Applied, BootId, Entry, Ledger, NodeId};
 
 use crate::Promise;
 use crate::cast::CERTIFICATE_LIFETIME;
@@ -26,7 +26,7 @@ pub struct Node {
     pub process: Option<Process>,
 }
 
-/// One life of a node.
+/// One boot of a node.
 pub struct Process {
     pub inspector: Inspector,
     pub router: Router,
@@ -66,8 +66,8 @@ pub fn start(id: NodeId) {
 }
 
 impl Node {
-    pub fn life(&self) -> Option<Life> {
-        self.process.as_ref().map(|process| process.inspector.life())
+    pub fn boot_id(&self) -> Option<BootId> {
+        self.process.as_ref().map(|process| process.inspector.boot_id())
     }
 
     pub fn is_ready(&self) -> bool {

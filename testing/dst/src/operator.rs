@@ -13,7 +13,7 @@ use crate::env::{self, Phase, STEP};
 use crate::history::Export;
 
 const LOOKS_FOR_A_PAUSE: Duration = Duration::from_secs(2);
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn run() {
     start_study().await.expect("a new cluster takes a study");
@@ -34,7 +34,7 @@ pub async fn export_audit_logs() {
         let bytes = loop {
             match export().await {
                 Ok(bytes) => break bytes,
-                Err(_) => sleep(PATIENCE).await,
+                Err(_) => sleep(TIMEOUT).await,
             }
         };
         env::with(|env| env.history.exports.push(Export { node: node.id(), lines_due, bytes }));
@@ -75,7 +75,7 @@ async fn ask_for_unsaved_versions() {
             Some((study.newest().number + 1, env.draw(0..env.plan.nodes) as usize))
         });
         if let Some((version, node)) = next {
-            tokio::spawn(timeout(PATIENCE, read_version(nodes[node].clone(), version)));
+            tokio::spawn(timeout(TIMEOUT, read_version(nodes[node].clone(), version)));
         }
     }
 }

@@ -51,7 +51,7 @@ async fn node(
     peers: Vec<NodeAddress>,
 ) -> anyhow::Result<()> {
     let mut kit = Kit::load(folder.kit(&format!("node-{id}").parse()?))?;
-    // The node keeps its kit's list up with the lineup, so only the ways to those on it are the runner's to say.
+    // The node keeps its kit's list up with the cluster configuration, so only the ways to those on it are the runner's to say.
     for peer in peers {
         kit.nodes
             .iter_mut()

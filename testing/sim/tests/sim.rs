@@ -96,7 +96,7 @@ fn real_training_learns_as_much_as_a_plain_replay() {
 
 #[test]
 fn the_leader_takes_over_the_ranges_of_nodes_that_fail_while_stripping_masks() {
-    assert_eq!(pass("shared_stripping.toml")["aborted_rounds"], 0);
+    assert_eq!(pass("shared_unmasking.toml")["aborted_rounds"], 0);
 }
 
 #[test]
@@ -166,7 +166,7 @@ fn replacements_backups_and_the_archive_keep_every_promise_while_nodes_are_kille
 fn rotations_of_the_cluster_key_keep_every_promise_while_nodes_are_killed() {
     let (_, audit) = pass_with_audit("key_rotation.toml");
     assert_eq!(audit.iter().filter(|line| line["kind"] == "key_rotated").count(), 5);
-    assert_eq!(audit.last().unwrap()["signer"]["body"]["role"]["cluster"]["generation"], 6);
+    assert_eq!(audit.last().unwrap()["signer"]["body"]["role"]["cluster"]["epoch"], 6);
 }
 
 #[test]

@@ -61,7 +61,7 @@ impl CatchUp {
             sleep(self.log.timing.retry_pause()).await;
         }
         self.lifecycle.set_caught_up();
-        info!("node {} has caught up and is serving", self.log.life.node);
+        info!("node {} has caught up and is serving", self.log.boot_id.node);
         tokio::join!(self.keep_up(), self.scrub());
     }
 
@@ -74,7 +74,7 @@ impl CatchUp {
             .log
             .replica
             .status()
-            .wait_for(|status| status.members.voters().contains(&self.log.life.node))
+            .wait_for(|status| status.members.voters().contains(&self.log.boot_id.node))
             .await;
         let mut complaint_due = Instant::now() + 10 * CHECK_INTERVAL;
         loop {
@@ -96,7 +96,7 @@ impl CatchUp {
 
     /// From enough replicas to meet every majority that this node may have been in.
     async fn peers_files(&self) -> Option<BTreeSet<Digest>> {
-        let (me, members) = (self.log.life.node, self.log.replica.status().borrow().members.clone());
+        let (me, members) = (self.log.boot_id.node, self.log.replica.status().borrow().members.clone());
         let is_enough = |heard: &_| {
             members.meet_every_majority(me, heard) || (self.trust_disk && members.make_a_majority(me, heard))
         };
@@ -116,27 +116,28 @@ impl CatchUp {
 
     /// Tells the ledger of a new cluster who formed it. Raft's members change only at the ledger's word, so not before.
     async fn found(&self) {
-        let (mut status, mut lineups) = (self.log.replica.status(), self.log.machine.lineups());
-        while lineups.borrow_and_update().replicas.is_empty() {
+        let (mut status, mut cluster_configs) =
+            (self.log.replica.status(), self.log.machine.cluster_configs());
+        while cluster_configs.borrow_and_update().replicas.is_empty() {
             let members = status.borrow_and_update().members.clone();
             let found = Command::Found { replicas: members.voters(), aggregators: members.learners.clone() };
-            if members.voters().contains(&self.log.life.node) {
+            if members.voters().contains(&self.log.boot_id.node) {
                 // A proposal that fails has already waited for as long as an election takes.
                 _ = self.log.propose(found).await;
             } else {
                 tokio::select! {
                     _ = status.changed() => {}
-                    _ = lineups.changed() => {}
+                    _ = cluster_configs.changed() => {}
                 }
             }
         }
     }
 
-    /// Once the ledger here shows this life, it also shows all that counted on an earlier one.
+    /// Once the ledger here shows this boot, it also shows all that counted on an earlier one.
     async fn join(&self) {
         while !self.log.has_joined() {
-            let replaces = self.log.ledger().life_of(self.log.life.node);
-            _ = self.log.propose(Command::Join { life: self.log.life, replaces }).await;
+            let replaces = self.log.ledger().boot_id_of(self.log.boot_id.node);
+            _ = self.log.propose(Command::Join { boot_id: self.log.boot_id, replaces }).await;
         }
     }
 
@@ -170,7 +171,7 @@ impl CatchUp {
     fn wanted_files(&self) -> (BTreeSet<Digest>, Cursors) {
         let ledger = self.log.ledger();
         let files = match ledger.study() {
-            Some(_) if ledger.lineup().keeps_versions(self.log.life.node) => {
+            Some(_) if ledger.cluster_config().keeps_versions(self.log.boot_id.node) => {
                 ledger.studies().files().collect()
             }
             study => study.map(|study| study.newest().hash).into_iter().collect(),

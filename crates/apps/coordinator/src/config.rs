@@ -15,7 +15,7 @@ pub struct Config {
     pub monitor: Option<SocketAddr>,
     /// The operator's word that the disk has lost nothing. See [`wardround_replica::Config::trust_disk`].
     pub trust_disk: bool,
-    /// A command that is given each new model's path, and holds the model back by failing.
+    /// A command that is given each new model's path, and rejects the model by failing.
     pub validate: Option<Vec<String>>,
     /// Of the certificates that this node renews.
     pub certificate_lifetime: Duration,

@@ -1,7 +1,7 @@
 //! One coordinator node: the shell around the ledger.
 //!
-//! An update's way through it: `api::upload` takes the bytes into `intake::staging`, `intake::fold` adds them to a
-//! batch and has the log accept it, `strip` unmasks the sealed batches, and `lead::finish` saves the next model.
+//! An update's way through it: `api::upload` takes the bytes into `intake::staging`, `intake::accumulate` adds them to a
+//! batch and has the log accept it, `unmask_range` unmasks the sealed batches, and `lead::finish` saves the next model.
 //!
 //! `node` builds the parts and runs them. Each part holds only the others that it uses, and uses only those in the rows
 //! above its own:
@@ -14,7 +14,7 @@
 //! | `log` | Proposes commands, and rides out elections |
 //! | `lifecycle`, `files`, `refusals` | Know whether the node serves; store models; record refusals |
 //! | `intake`, `catch_up` | Take uploads and keep batches; fetch missing models |
-//! | `strip`, `upkeep`, `monitor` | Unmask a range of the sum; change nodes, keys and archives; report health |
+//! | `unmask_range`, `upkeep`, `monitor` | Unmask a range of the sum; change nodes, keys and archives; report health |
 //! | `lead`, `api` | Do the leader's work; answer requests |
 
 mod api;
@@ -33,8 +33,8 @@ mod peers;
 mod presence;
 mod refusals;
 pub mod simulation;
-mod strip;
 mod throttle;
+mod unmask_range;
 mod upkeep;
 
 use std::net::SocketAddr;

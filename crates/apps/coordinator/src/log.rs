@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use parking_lot::RwLockReadGuard;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use wardround_identity::{Kit, Role, Time};
-use wardround_ledger::{Command, Entry, Ledger, Life, Outcome};
+use wardround_ledger::{BootId, Command, Entry, Ledger, Outcome};
 use wardround_protocol::Timing;
 use wardround_replica::{Replica, Timers, Unavailable};
 
@@ -15,7 +15,7 @@ use crate::machine::Machine;
 
 pub struct Log {
     /// This node's id, and the random number that tells this start of it from all others.
-    pub life: Life,
+    pub boot_id: BootId,
     pub machine: Arc<Machine>,
     pub replica: Replica<Machine>,
     pub timing: Timing,
@@ -29,12 +29,12 @@ impl Log {
 
     /// Whether this node keeps every version, as a replica does, or only the newest.
     pub fn keeps_versions(&self) -> bool {
-        self.ledger().lineup().keeps_versions(self.life.node)
+        self.ledger().cluster_config().keeps_versions(self.boot_id.node)
     }
 
-    /// Whether the log counts this life's promises to keep bytes.
+    /// Whether the log counts this boot's promises to keep bytes.
     pub fn has_joined(&self) -> bool {
-        self.ledger().life_of(self.life.node) == Some(self.life)
+        self.ledger().boot_id_of(self.boot_id.node) == Some(self.boot_id)
     }
 
     pub fn in_touch(&self) -> bool {
@@ -49,9 +49,9 @@ impl Log {
         {}
     }
 
-    pub async fn is_in_touch_within(&self, patience: Duration) -> bool {
+    pub async fn is_in_touch_within(&self, limit: Duration) -> bool {
         let mut status = self.replica.status();
-        timeout(patience, status.wait_for(|status| status.in_touch)).await.is_ok_and(|status| status.is_ok())
+        timeout(limit, status.wait_for(|status| status.in_touch)).await.is_ok_and(|status| status.is_ok())
     }
 
     /// Rides out an election. An error is no verdict: the command may yet take effect.

@@ -15,7 +15,7 @@ use wardround_ledger::{Applied, Authority, Cursors, Entry, Ledger, Outcome, Roun
 use wardround_merkle::Frontier;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{Lineup, RoundId, Stage};
+use wardround_protocol::{ClusterConfig, RoundId, Stage};
 
 use crate::peers::Peers;
 
@@ -42,12 +42,12 @@ pub struct Machine {
     cursors: watch::Sender<Cursors>,
     milestones: watch::Sender<(Cursors, u64)>,
     keeping: watch::Sender<Keeping>,
-    lineup: watch::Sender<Lineup>,
+    cluster_config: watch::Sender<ClusterConfig>,
     peers: Peers,
     observer: Option<Box<dyn Observer>>,
 }
 
-/// The state of the open round's batches. It changes far less often than the ledger, so their keepers wait on it.
+/// The state of the open round's batches. It changes far less often than the ledger, so their storing nodes wait on it.
 #[derive(Default, PartialEq)]
 pub struct Keeping {
     /// The round takes no batch now, but may open again.
@@ -77,7 +77,7 @@ impl Machine {
             cursors: watch::Sender::default(),
             milestones: watch::Sender::default(),
             keeping: watch::Sender::default(),
-            lineup: watch::Sender::default(),
+            cluster_config: watch::Sender::default(),
             peers,
             observer,
         })
@@ -108,8 +108,8 @@ impl Machine {
         self.keeping.subscribe()
     }
 
-    pub fn lineups(&self) -> watch::Receiver<Lineup> {
-        self.lineup.subscribe()
+    pub fn cluster_configs(&self) -> watch::Receiver<ClusterConfig> {
+        self.cluster_config.subscribe()
     }
 
     pub fn cursors(&self) -> watch::Receiver<Cursors> {
@@ -121,9 +121,9 @@ impl Machine {
         _ = self.cursors().wait_for(|cursors| cursors.is_past(round, stage)).await;
     }
 
-    /// Resolves once the ledger's lineup has a later revision.
+    /// Resolves once the ledger's cluster configuration has a later revision.
     pub async fn past_revision(&self, revision: u64) {
-        _ = self.lineups().wait_for(|lineup| lineup.revision > revision).await;
+        _ = self.cluster_configs().wait_for(|cluster_config| cluster_config.revision > revision).await;
     }
 
     /// Reads from the audit log, first mending it from peers if the read meets damage.
@@ -187,10 +187,10 @@ impl Machine {
         let (now, disputes) = (ledger.studies().cursors(), ledger.disputes_raised());
         let finished = ledger.study().is_some_and(|study| study.finished);
         // A revoked node must not get the entries that follow, so this cannot wait for the list of addresses.
-        self.peers.forget(&ledger.lineup().removed);
-        if *self.lineup.borrow() != *ledger.lineup() {
-            self.lineup.send_replace(ledger.lineup().clone());
-            self.peers.hear(ledger.lineup());
+        self.peers.forget(&ledger.cluster_config().removed);
+        if *self.cluster_config.borrow() != *ledger.cluster_config() {
+            self.cluster_config.send_replace(ledger.cluster_config().clone());
+            self.peers.hear(ledger.cluster_config());
         }
         let keeping = ledger.round().map(Keeping::of).unwrap_or_default();
         drop(ledger);
@@ -213,7 +213,7 @@ impl wardround_replica::Machine for Machine {
             let _nothing_to_fetch = self.audit.rewind(&Frontier::default())?;
         }
         if is_planted(Bug::SkippedEntry) && rand::random_bool(0.01) {
-            return Ok(Outcome::Moot);
+            return Ok(Outcome::NoOp);
         }
         let mut ledger = self.ledger.write();
         let observed = self.observer.as_ref().map(|observer| (observer, entry.clone()));
@@ -259,8 +259,8 @@ pub fn authority(kit: &Kit, rotation: Option<&Signed<Rotation>>) -> io::Result<A
             kit.accept_rotation(rotation).map_err(io::Error::other)?;
             keyring.key_for(&rotation.body.membership).ok_or_else(|| {
                 io::Error::other(format!(
-                    "this kit lacks the cluster key of generation {}; issue the node a new kit from the root",
-                    rotation.body.generation()
+                    "this kit lacks the cluster key of key epoch {}; issue the node a new kit from the root",
+                    rotation.body.epoch()
                 ))
             })?
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
-use wardround_ledger::Life;
+use wardround_ledger::BootId;
 use wardround_protocol::Timing;
 use wardround_replica::Replica;
 
@@ -14,8 +14,8 @@ use crate::budget::Budget;
 use crate::catch_up::CatchUp;
 use crate::config::Config;
 use crate::files::Files;
-use crate::intake::custody::Custody;
-use crate::intake::fold::Batcher;
+use crate::intake::accumulate::Batcher;
+use crate::intake::replication::BatchReplication;
 use crate::intake::shapes::Shapes;
 use crate::intake::{Intake, store};
 use crate::lead::Leader;
@@ -30,13 +30,13 @@ use crate::peers::gossip::Gossip;
 use crate::peers::{Peers, RaftNetwork};
 use crate::presence::Presence;
 use crate::refusals::Refusals;
-use crate::strip::Stripper;
 use crate::throttle::Throttle;
+use crate::unmask_range::RangeUnmasker;
 use crate::upkeep::addresses::{self, Addresses};
 use crate::upkeep::archive::{Archive, OptionalArchive};
+use crate::upkeep::reconfiguration::Reconfiguration;
 use crate::upkeep::report::Reporter;
 use crate::upkeep::space::Gauge;
-use crate::upkeep::steward::Steward;
 use crate::upkeep::{format, leave, readiness, rotation, tidy};
 
 pub struct Node {
@@ -57,8 +57,8 @@ impl Node {
         let Config { kit, disk, .. } = &config;
         let raft = log::founding(kit, config.trust_disk)?;
         format::check(disk)?;
-        let life = Life { node: raft.id, nonce: rand::random() };
-        let (peers, budget) = (Peers::new(kit, life.node), Budget::default());
+        let boot_id = BootId { node: raft.id, nonce: rand::random() };
+        let (peers, budget) = (Peers::new(kit, boot_id.node), Budget::default());
         let timing = Timing::of(kit);
         let throttle = Arc::new(Throttle::new(timing));
         let machine = Arc::new(Machine::open(kit.clone(), disk.sub("audit")?, peers.clone(), observer)?);
@@ -69,14 +69,14 @@ impl Node {
         let intake = Intake::open(disk, budget, throttle.clone(), shapes, timing)?;
         let replica = Replica::start(raft, disk.sub("log")?, machine.clone(), RaftNetwork(peers.clone()));
         Ok(Self {
-            log: Arc::new(Log { life, machine, replica, timing }),
+            log: Arc::new(Log { boot_id, machine, replica, timing }),
             gossip: Arc::new(Gossip::new(peers)),
             lifecycle: Arc::default(),
             files,
             intake: Arc::new(intake),
             presence: Arc::new(Presence::new(timing)),
             throttle,
-            archive: Arc::new(OptionalArchive { archive, node: life.node }),
+            archive: Arc::new(OptionalArchive { archive, node: boot_id.node }),
             config,
         })
     }
@@ -108,7 +108,7 @@ impl Node {
             monitor: Arc::new(self.monitor()),
             presence: self.presence.clone(),
             reporter: Arc::new(self.reporter()),
-            stripper: Arc::new(self.stripper()),
+            range_unmasker: Arc::new(self.range_unmasker()),
         })
     }
 
@@ -125,12 +125,12 @@ impl Node {
         serving.spawn(monitor::run(Arc::new(self.monitor()), monitor));
         serving.spawn(self.throttle.clone().run());
 
-        let (mut tasks, custody) = (self.spawn_tasks(), self.custody());
+        let (mut tasks, replication) = (self.spawn_tasks(), self.replication());
         let Self { log, gossip, lifecycle, files, intake, .. } = &self;
         let mut stop = std::pin::pin!(stop);
         let error = tokio::select! {
             () = &mut stop => {
-                leave::gracefully(log, gossip, &custody, lifecycle).await;
+                leave::gracefully(log, gossip, &replication, lifecycle).await;
                 return Ok(());
             }
             error = log.replica.failed() => error.into(),
@@ -138,14 +138,15 @@ impl Node {
             error = store::run(log, &intake.store, &intake.batches) => error.into(),
             Some(ended) = serving.join_next() => anyhow!("the server stopped, which is a bug: {ended:?}"),
             Some(ended) = tasks.join_next() => anyhow!("a part of the node stopped, which is a bug: {ended:?}"),
-            () = addresses::until_removed(&gossip.peers, log.life.node) => {
+            () = addresses::until_removed(&gossip.peers, log.boot_id.node) => {
                 tasks.shutdown().await;
                 leave::retire(log, lifecycle).await;
                 stop.await;
                 return Ok(());
             }
         };
-        Err(error.context(format!("node {} has stopped; nothing that it confirmed is lost", log.life.node)))
+        Err(error
+            .context(format!("node {} has stopped; nothing that it confirmed is lost", log.boot_id.node)))
     }
 
     fn spawn_tasks(&self) -> JoinSet<()> {
@@ -165,13 +166,13 @@ impl Node {
         };
         let mut tasks = JoinSet::new();
         tasks.spawn(addresses.run());
-        tasks.spawn(readiness::settle(log.clone(), gossip.clone(), self.custody(), lifecycle.clone()));
+        tasks.spawn(readiness::settle(log.clone(), gossip.clone(), self.replication(), lifecycle.clone()));
         tasks.spawn(rotation::run(config.kit.clone(), gossip.clone()));
         tasks.spawn(self.space_gauge().watch());
         tasks.spawn(gossip.clone().listen(self.throttle.clone(), self.presence.clone()));
         tasks.spawn(catch_up.run());
         tasks.spawn(Batcher { log: log.clone(), gossip: gossip.clone(), intake: intake.clone() }.run());
-        tasks.spawn(self.custody().run());
+        tasks.spawn(self.replication().run());
         tasks.spawn(self.leader().run());
         tasks.spawn(tidy::run(log.clone(), intake.clone(), files.clone()));
         tasks
@@ -183,15 +184,19 @@ impl Node {
             log: log.clone(),
             gossip: gossip.clone(),
             files: files.clone(),
-            unmasker: Unmasker { log: log.clone(), files: files.clone(), stripper: self.stripper() },
+            unmasker: Unmasker {
+                log: log.clone(),
+                files: files.clone(),
+                range_unmasker: self.range_unmasker(),
+            },
             validator: Validator { command: config.validate.clone(), scratch: intake.scratch.clone() },
         };
-        let steward = Steward {
+        let reconfiguration = Reconfiguration {
             kit: config.kit.clone(),
             log: log.clone(),
             gossip: gossip.clone(),
             files: files.clone(),
-            custody: self.custody(),
+            replication: self.replication(),
             reporter: self.reporter(),
         };
         Leader {
@@ -201,14 +206,14 @@ impl Node {
             presence: self.presence.clone(),
             batches: intake.batches.clone(),
             finisher,
-            steward,
+            reconfiguration,
         }
     }
 
     // The parts below keep no state of their own, so each user gets its own.
 
-    fn custody(&self) -> Custody {
-        Custody {
+    fn replication(&self) -> BatchReplication {
+        BatchReplication {
             log: self.log.clone(),
             gossip: self.gossip.clone(),
             lifecycle: self.lifecycle.clone(),
@@ -216,8 +221,8 @@ impl Node {
         }
     }
 
-    fn stripper(&self) -> Stripper {
-        Stripper { gossip: self.gossip.clone(), batches: self.intake.batches.clone() }
+    fn range_unmasker(&self) -> RangeUnmasker {
+        RangeUnmasker { gossip: self.gossip.clone(), batches: self.intake.batches.clone() }
     }
 
     fn space_gauge(&self) -> Gauge {

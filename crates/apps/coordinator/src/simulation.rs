@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use axum::Router;
 use wardround_identity::Digest;
-use wardround_ledger::Life;
+use wardround_ledger::BootId;
 pub use wardround_replica::Status as RaftStatus;
 
 use crate::api::{self, Services};
@@ -37,8 +37,8 @@ impl Inspector {
         api::router(self.0.clone())
     }
 
-    pub fn life(&self) -> Life {
-        self.0.log.life
+    pub fn boot_id(&self) -> BootId {
+        self.0.log.boot_id
     }
 
     /// The batches that the node holds in memory.

@@ -59,7 +59,7 @@ struct Rate {
 #[derive(Default)]
 struct Seen {
     sent_bytes: u64,
-    held_back: bool,
+    throttled: bool,
     /// Of the promptest answer. One late peer says nothing about this node.
     delay: Option<Duration>,
 }
@@ -80,7 +80,7 @@ impl Throttle {
     pub async fn pass(&self, piece: &[u8]) {
         let bytes = u32::try_from(piece.len()).unwrap_or(u32::MAX);
         let must_wait = self.bytes.available_permits() < piece.len();
-        self.seen.lock().held_back |= must_wait;
+        self.seen.lock().throttled |= must_wait;
         self.wanted.notify_one();
         self.bytes.acquire_many(bytes).await.expect("it is never closed").forget();
         self.seen.lock().sent_bytes += u64::from(bytes);
@@ -155,7 +155,7 @@ impl Rate {
             self.bytes_per_s = (FALL * sent.min(rate)).max(STEEPEST_FALL * rate).max(LEAST_BYTES_PER_S);
         } else if delay < self.late / 2 {
             self.is_falling = false;
-            if seen.held_back && sent > rate / 2.0 {
+            if seen.throttled && sent > rate / 2.0 {
                 self.bytes_per_s *= if NEAR.contains(&(rate / self.full_at)) { CAREFUL_RISE } else { RISE };
             }
         }
@@ -268,7 +268,7 @@ mod tests {
     fn a_single_hiccup_costs_nothing_afterwards() {
         let mut rate = Rate::new(1e9, Timing::default());
         for (delay, is_slowed) in [(SECOND, true), (Duration::ZERO, false)] {
-            rate.revise(&Seen { sent_bytes: 1 << 30, held_back: false, delay: Some(delay) }, SECOND);
+            rate.revise(&Seen { sent_bytes: 1 << 30, throttled: false, delay: Some(delay) }, SECOND);
             assert_eq!(rate.bytes_per_s < 1e9, is_slowed);
         }
     }

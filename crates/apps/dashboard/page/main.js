@@ -4,11 +4,11 @@ import { AuditLog } from "./audit.js";
 import { byId, fill, html } from "./dom.js";
 import { drawRound, drawSites } from "./round.js";
 import { drawCredentials, drawInquests, drawNodes, drawReasons } from "./standing.js";
-import { drawCurves, drawFigures, drawTimes, drawTurnout } from "./study.js";
+import { drawCurves, drawFigures, drawTimes, drawParticipation } from "./study.js";
 
 const INTERVAL_MS = 1000;
-const PATIENCE_MS = 30_000;
-const PANELS = [drawFigures, drawRound, drawSites, drawCurves, drawTimes, drawTurnout, drawNodes, drawCredentials, drawInquests, drawReasons];
+const TIMEOUT_MS = 30_000;
+const PANELS = [drawFigures, drawRound, drawSites, drawCurves, drawTimes, drawParticipation, drawNodes, drawCredentials, drawInquests, drawReasons];
 const SIGN_IN = { level: "resting", title: "Sign in", doing: "Open the newest link that `wardround dashboard` printed. Each works once." };
 const STOPPED = { level: "critical", title: "Not connected", doing: "`wardround dashboard` does not answer, so what follows is old." };
 
@@ -19,7 +19,7 @@ const auditLog = new AuditLog(async (path) => (await call(path)).json());
 
 async function call(path, method = "GET") {
   const headers = { Authorization: `Bearer ${localStorage.session}` };
-  const response = await fetch(path, { method, headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+  const response = await fetch(path, { method, headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
   if (response.status === 401) throw new SignedOut();
   if (!response.ok) throw new Error(await response.text());
   return response;

@@ -3,7 +3,7 @@
 import { Chart, integers, times } from "./chart.js";
 import { byId, byName, count, duration, fill, html, words } from "./dom.js";
 
-const STAGES = ["keys", "deal", "upload", "confirm", "votes", "unmask"];
+const STAGES = ["keys", "deal", "upload", "confirm", "histograms", "unmask"];
 const STATES = {
   accepted: "update accepted",
   ready: "answered",

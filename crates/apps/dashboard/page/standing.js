@@ -46,9 +46,9 @@ export function drawInquests({ history, sites, status }) {
     table(["Round", "Cause", "Answered", "Outcome"], newest.map(row), "None has been held."),
     ...list("Convicted", sites.filter((site) => site.standing === "convicted")),
     ...list("Suspended until they answer", sites.filter((site) => ["suspect", "suspended"].includes(site.standing))),
-    ...list("Resting after strikes", sites.filter((site) => site.standing === "struck")),
-    ...list("In every held-back sum", sites.filter((site) => site.standing === "implicated")),
-    ...(status.mode === "guarded" ? [note("Rounds are guarded, because one was lost and nobody has been convicted for it.")] : []),
+    ...list("Benched after strikes", sites.filter((site) => site.standing === "benched_for_strikes")),
+    ...list("In every rejected sum", sites.filter((site) => site.standing === "benched_for_validation")),
+    ...(status.mode === "strict" ? [note("Rounds are strict, because one was lost and nobody has been convicted for it.")] : []),
   );
 }
 

@@ -49,7 +49,7 @@ export function drawTimes({ history }) {
   chart.show(`The times of the last ${rounds.length} rounds`);
 }
 
-export function drawTurnout({ sites }) {
+export function drawParticipation({ sites }) {
   const filter = byId("site-filter").value.trim();
   const asked = sites.filter((site) => site.invited > 0 && (site.name.includes(filter) || site.region?.includes(filter)));
   const percent = (site) => Math.round((100 * site.counted) / site.invited);
@@ -57,7 +57,7 @@ export function drawTurnout({ sites }) {
   const row = (site) => [site.name, `${count(site.counted)} of ${count(site.invited)}`, `${percent(site)}%`, duration(site.wasted_ms)];
   const never = asked.filter((site) => site.counted === 0).length;
   fill(
-    "turnout",
+    "participation",
     table(["Least counted", "Rounds", "Share", "Time for nothing"], least.slice(0, MOST_ROWS).map(row), "No such site has been invited."),
     note(asked.length ? `${count(never)} of ${count(asked.length)} invited sites have never been counted.` : ""),
   );

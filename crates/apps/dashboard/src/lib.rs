@@ -31,14 +31,14 @@ use crate::sign_in::SignIn;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 /// Short, since a page that says "no answer" is better than one that seems to be current.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Serves until the cluster refuses the kit, and returns that refusal.
 ///
 /// `announce` is given a sign-in token at the start, and a fresh one whenever the last has been used.
 pub async fn run(kit: &Kit, listener: TcpListener, announce: impl Fn(&str) + Send + Sync + 'static) -> Error {
     let dashboard = Arc::new(Dashboard {
-        client: Client::new(kit).with_patience(PATIENCE),
+        client: Client::new(kit).with_timeout(TIMEOUT),
         member: kit.membership().body,
         sign_in: SignIn::new(Box::new(announce)),
         latest: Mutex::default(),

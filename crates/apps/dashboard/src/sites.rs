@@ -60,9 +60,9 @@ pub fn describe(sites: &[SiteStatus], progress: Option<&Progress>) -> Vec<Site> 
         standing: site.standing,
         not_after: site.membership.not_after,
         region: site.membership.region.clone(),
-        invited: site.turnout.invited,
-        counted: site.turnout.counted,
-        wasted_ms: site.turnout.wasted_ms,
+        invited: site.participation.invited,
+        counted: site.participation.counted,
+        wasted_ms: site.participation.wasted_ms,
     };
     sites.iter().map(describe).collect()
 }

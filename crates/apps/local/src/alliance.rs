@@ -84,7 +84,7 @@ impl LocalAlliance {
 
     /// The operator's client, patient enough for nodes that have only just been started.
     pub fn client(&self) -> Client {
-        Client::new(&self.operator).with_patience(Duration::from_secs(120))
+        Client::new(&self.operator).with_timeout(Duration::from_secs(120))
     }
 
     /// Where [`Self::start_study`] writes the signed charter.

@@ -1,6 +1,6 @@
 //! A hospital's agent. It only dials out, and trusts the coordinator with nothing but its time.
 //!
-//! [`machine`] decides: it checks all that the coordinator says, and keeps the site's pledges through reboots.
+//! [`machine`] decides: it checks all that the coordinator says, and keeps the site's write-ahead record through reboots.
 //! [`Agent`] acts: it finds a working node, moves the bytes, runs the trainer and keeps the receipts.
 
 mod agent;

@@ -22,7 +22,7 @@ pub struct Session {
     replica: Option<u64>,
     /// How long to keep trying while the cluster does not answer
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
-    patience: Duration,
+    timeout: Duration,
 }
 
 /// A session for a command that is about one study.
@@ -49,7 +49,7 @@ impl Session {
     /// It renews the kit's certificate as needed, and takes no answer older than one that this kit has been given.
     pub fn client(&self) -> Result<Client> {
         let (kit, seen) = (self.kit()?, self.seen()?);
-        Ok(Client::new(&kit).with_patience(self.patience).having_seen(seen))
+        Ok(Client::new(&kit).with_timeout(self.timeout).having_seen(seen))
     }
 
     /// Call it before showing what `client` saw, so that the next command cannot show anything older.
@@ -60,8 +60,8 @@ impl Session {
         }
     }
 
-    pub fn patience(&self) -> Duration {
-        self.patience
+    pub fn timeout(&self) -> Duration {
+        self.timeout
     }
 
     pub async fn operate(&self, operation: Operation) -> Result<()> {

@@ -10,8 +10,8 @@ pub enum Caller {
     /// It showed no certificate, or none of this alliance.
     Stranger,
     /// It holds the key of a membership that the root signed. The certificate may have expired, or be from a
-    /// cluster key of an earlier generation.
-    Member { membership: Signed<Membership>, certificate_not_after: Time, generation: u32 },
+    /// cluster key of an earlier key epoch.
+    Member { membership: Signed<Membership>, certificate_not_after: Time, epoch: u32 },
 }
 
 impl Caller {
@@ -22,7 +22,7 @@ impl Caller {
             Ok(()) | Err(BadCertificate::Expired(_)) => Self::Member {
                 membership: certificate.membership().clone(),
                 certificate_not_after: certificate.not_after(),
-                generation: certificate.generation(),
+                epoch: certificate.epoch(),
             },
             Err(_) => Self::Stranger,
         }

@@ -15,9 +15,7 @@ use time::OffsetDateTime;
 use x509_parser::oid_registry::OID_SIG_ED25519;
 use x509_parser::prelude::X509Certificate;
 
-use crate::{
-    Digest, FIRST_GENERATION, Membership, PublicKey, Role, Signature, Signed, SigningKey, Time, codec,
-};
+use crate::{Digest, FIRST_EPOCH, Membership, PublicKey, Role, Signature, Signed, SigningKey, Time, codec};
 
 /// A well-formed certificate, which may or may not be genuine: call [`Certificate::verify`]. Cheap to clone.
 #[derive(Clone, PartialEq, Eq)]
@@ -40,7 +38,7 @@ pub enum BadCertificate {
     #[error("it expired at {0}; check the clocks at both ends")]
     Expired(Time),
     #[error(
-        "it is from the cluster key of generation {found}, which generation {newest} has replaced; if that lasts, tell \
+        "it is from the cluster key of key epoch {found}, which key epoch {newest} has replaced; if that lasts, tell \
          the alliance's operator"
     )]
     Retired { found: u32, newest: u32 },
@@ -63,8 +61,8 @@ impl Certificate {
     }
 
     /// Of the cluster key that issued it. One that the root issued itself counts as of the first.
-    pub fn generation(&self) -> u32 {
-        self.issuer().and_then(|issuer| issuer.body.role.generation()).unwrap_or(FIRST_GENERATION)
+    pub fn epoch(&self) -> u32 {
+        self.issuer().and_then(|issuer| issuer.body.role.epoch()).unwrap_or(FIRST_EPOCH)
     }
 
     pub fn issued_at(&self) -> Time {

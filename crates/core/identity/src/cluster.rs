@@ -48,7 +48,7 @@ impl ClusterKey {
         let key = folder.read_key(KEY)?;
         let membership: Signed<Membership> = folder.read(MEMBERSHIP, |text| serde_json::from_str(text))?;
         match membership.verify(root) {
-            Ok(body) if body.role.generation().is_some() && body.key == key.public() => {
+            Ok(body) if body.role.epoch().is_some() && body.key == key.public() => {
                 Ok(Self { key, membership })
             }
             _ => Err(folder.damaged(MEMBERSHIP, format!("it is not the root's certification of {KEY}"))),
@@ -71,16 +71,16 @@ impl ClusterKey {
         }
         let membership: Signed<Membership> = folder.read(NEWEST, |text| serde_json::from_str(text))?;
         match membership.verify(root) {
-            Ok(body) if body.role.generation().is_some() => Ok(Some(membership)),
+            Ok(body) if body.role.epoch().is_some() => Ok(Some(membership)),
             _ => Err(folder.damaged(NEWEST, "it is not the root's certification of a cluster key")),
         }
     }
 
-    /// Never goes back to an earlier generation, which another program with the same kit may have left behind.
+    /// Never goes back to an earlier key epoch, which another program with the same kit may have left behind.
     pub(crate) fn save_newest(membership: &Signed<Membership>, folder: Folder) -> Result<(), KitError> {
         let stored = folder.read(NEWEST, |text| serde_json::from_str::<Signed<Membership>>(text));
         match stored {
-            Ok(stored) if stored.body.role.generation() >= membership.body.role.generation() => Ok(()),
+            Ok(stored) if stored.body.role.epoch() >= membership.body.role.epoch() => Ok(()),
             _ => folder.write_json(NEWEST, membership),
         }
     }

@@ -6,8 +6,8 @@ use parking_lot::RwLock;
 use crate::cluster::ClusterFile;
 use crate::files::Folder;
 use crate::{
-    BadCertificate, Certificate, ClusterKey, FIRST_GENERATION, Keyring, KitError, Membership, Name,
-    NodeAddress, PublicKey, Role, Rotation, RoundTrip, Signed, SigningKey, Time,
+    BadCertificate, Certificate, ClusterKey, FIRST_EPOCH, Keyring, KitError, Membership, Name, NodeAddress,
+    PublicKey, Role, Rotation, RoundTrip, Signed, SigningKey, Time,
 };
 
 /// One party's credentials and the cluster's addresses. Clones share the certificate and the newest cluster key, so a
@@ -45,7 +45,7 @@ impl Kit {
             round_trip: RoundTrip::default(),
             cluster: None,
             newest_key: Arc::new(RwLock::new(
-                certificate.issuer().filter(|_| certificate.generation() > FIRST_GENERATION).cloned(),
+                certificate.issuer().filter(|_| certificate.epoch() > FIRST_EPOCH).cloned(),
             )),
             certificate: Arc::new(RwLock::new(certificate)),
             dir: None,
@@ -97,11 +97,11 @@ impl Kit {
     }
 
     /// Of the newest cluster key that this party has heard of.
-    pub fn generation(&self) -> u32 {
-        generation_of(&self.newest_key.read())
+    pub fn epoch(&self) -> u32 {
+        epoch_of(&self.newest_key.read())
     }
 
-    /// The cluster key of [`Self::generation`], if this is a node and has it.
+    /// The cluster key of [`Self::epoch`], if this is a node and has it.
     pub fn cluster_key(&self) -> Option<ClusterKey> {
         let (keyring, newest) = (self.cluster.as_ref()?, self.newest_key.read().clone());
         keyring.key_for(newest.as_ref().unwrap_or(&keyring.first().membership))
@@ -110,9 +110,9 @@ impl Kit {
     /// Refuses a certificate from a cluster key that has been replaced, and learns of a new key from one that it issued.
     ///
     /// The caller has verified the certificate, and so the root's signature on its issuer.
-    pub fn check_generation(&self, certificate: &Certificate) -> Result<(), BadCertificate> {
+    pub fn check_epoch(&self, certificate: &Certificate) -> Result<(), BadCertificate> {
         certificate.issuer().into_iter().for_each(|issuer| self.hear_of(issuer));
-        let (found, newest) = (certificate.generation(), self.generation());
+        let (found, newest) = (certificate.epoch(), self.epoch());
         if found < newest { Err(BadCertificate::Retired { found, newest }) } else { Ok(()) }
     }
 
@@ -135,7 +135,7 @@ impl Kit {
     pub fn renewal_due(&self, now: Time) -> bool {
         let certificate = self.certificate();
         let is_half_over = now >= certificate.issued_at() + certificate.lifetime() / 2;
-        certificate.generation() < self.generation() || (certificate.can_be_extended() && is_half_over)
+        certificate.epoch() < self.epoch() || (certificate.can_be_extended() && is_half_over)
     }
 
     /// Uses `certificate` for new connections, and stores it in the folder that the kit was loaded from.
@@ -146,7 +146,7 @@ impl Kit {
         if (member.key, &member.name, member.role) != (self.key.public(), &self.name(), self.role()) {
             return Err(KitError::NotOurs);
         }
-        self.check_generation(&certificate).map_err(KitError::Unfit)?;
+        self.check_epoch(&certificate).map_err(KitError::Unfit)?;
         let pem = certificate.to_pem();
         *self.certificate.write() = certificate;
         if let Some(Err(error)) = self.folder().map(|folder| folder.write(CERTIFICATE, &pem)) {
@@ -183,18 +183,16 @@ impl Kit {
 
     /// `membership` is one that the root has signed for a cluster key.
     fn hear_of(&self, membership: &Signed<Membership>) {
-        let generation = membership.body.role.generation().unwrap_or_default();
+        let epoch = membership.body.role.epoch().unwrap_or_default();
         {
             let mut newest = self.newest_key.write();
-            if generation <= generation_of(&newest) {
+            if epoch <= epoch_of(&newest) {
                 return;
             }
             *newest = Some(membership.clone());
         }
         let Some(folder) = self.folder() else { return };
-        tracing::info!(
-            "the cluster key is now of generation {generation}; no node with an older one is trusted"
-        );
+        tracing::info!("the cluster key is now of key epoch {epoch}; no node with an older one is trusted");
         if let Err(error) = ClusterKey::save_newest(membership, folder) {
             tracing::warn!(%error, "after a restart, this kit will trust the old cluster key until it meets the new");
         }
@@ -218,8 +216,8 @@ impl Kit {
     }
 }
 
-fn generation_of(newest_key: &Option<Signed<Membership>>) -> u32 {
-    newest_key.as_ref().and_then(|newest| newest.body.role.generation()).unwrap_or(FIRST_GENERATION)
+fn epoch_of(newest_key: &Option<Signed<Membership>>) -> u32 {
+    newest_key.as_ref().and_then(|newest| newest.body.role.epoch()).unwrap_or(FIRST_EPOCH)
 }
 
 pub(crate) const IDENTITY_KEY: &str = "identity.key";

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Name, PublicKey, Statement, Time};
 
-/// The generation of the cluster key with which an alliance is created.
-pub const FIRST_GENERATION: u32 = 1;
+/// The key epoch of the cluster key with which an alliance is created.
+pub const FIRST_EPOCH: u32 = 1;
 
 /// The offline root's word that a key belongs to a party. Only the root can make one, so a coordinator can invent no site.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,14 +33,14 @@ pub enum Role {
     /// One coordinator process.
     Node { id: u64 },
     /// The key that all nodes share, which renews certificates and signs audit checkpoints. Each key that replaces
-    /// another has a higher generation.
-    Cluster { generation: u32 },
+    /// another has a higher key epoch.
+    Cluster { epoch: u32 },
 }
 
 impl Role {
     /// Only a cluster key has one.
-    pub fn generation(self) -> Option<u32> {
-        if let Self::Cluster { generation } = self { Some(generation) } else { None }
+    pub fn epoch(self) -> Option<u32> {
+        if let Self::Cluster { epoch } = self { Some(epoch) } else { None }
     }
 }
 
@@ -56,7 +56,7 @@ impl fmt::Display for Role {
             Self::Auditor => f.write_str("auditor"),
             Self::Operator => f.write_str("operator"),
             Self::Node { id } => write!(f, "node {id}"),
-            Self::Cluster { generation } => write!(f, "cluster key {generation}"),
+            Self::Cluster { epoch } => write!(f, "cluster key {epoch}"),
         }
     }
 }

@@ -4,8 +4,8 @@ use std::time::Duration;
 use crate::cluster::ClusterFile;
 use crate::files::Folder;
 use crate::{
-    Anchor, Certificate, ClusterKey, EncryptedKeys, FIRST_GENERATION, Keyring, Kit, KitError, Membership,
-    Name, NodeAddress, PublicKey, Role, Rotation, RoundTrip, Signed, SigningKey, Statement, Time,
+    Anchor, Certificate, ClusterKey, EncryptedKeys, FIRST_EPOCH, Keyring, Kit, KitError, Membership, Name,
+    NodeAddress, PublicKey, Role, Rotation, RoundTrip, Signed, SigningKey, Statement, Time,
 };
 
 /// The alliance's offline key, with what it hands out in kits. No coordinator ever holds it.
@@ -41,7 +41,7 @@ impl Root {
     /// A new alliance in memory, whose cluster key is good for ten years.
     pub fn generate(nodes: Vec<NodeAddress>) -> Self {
         let (key, cluster_key) = (SigningKey::generate(), SigningKey::generate());
-        let membership = key.sign(cluster_membership(FIRST_GENERATION, &cluster_key));
+        let membership = key.sign(cluster_membership(FIRST_EPOCH, &cluster_key));
         Self {
             key,
             cluster: ClusterKey { key: cluster_key, membership },
@@ -101,7 +101,7 @@ impl Root {
     pub fn issue(&self, member: &Signed<Membership>, now: Time, lifetime: Duration) -> Certificate {
         match self.newest_key.as_ref().filter(|_| !matches!(member.body.role, Role::Node { .. })) {
             Some(newest) => {
-                Certificate::issue(&self.later_key(self.generation()), Some(newest), member, now, lifetime)
+                Certificate::issue(&self.later_key(self.epoch()), Some(newest), member, now, lifetime)
             }
             None => Certificate::issue(&self.key, None, member, now, lifetime),
         }
@@ -109,8 +109,8 @@ impl Root {
 
     /// Makes the next cluster key, for these nodes alone. Save the root afterwards, so that later kits have it.
     pub fn rotate(&mut self, nodes: impl IntoIterator<Item = u64>, anchor: Anchor) -> Signed<Rotation> {
-        let generation = self.generation() + 1;
-        let membership = self.sign(cluster_membership(generation, &self.later_key(generation)));
+        let epoch = self.epoch() + 1;
+        let membership = self.sign(cluster_membership(epoch, &self.later_key(epoch)));
         self.newest_key = Some(membership.clone());
         self.rotation(membership, Some(anchor), nodes)
     }
@@ -139,8 +139,8 @@ impl Root {
         self.kit(format!("node-{id}").parse().expect("a valid name"), Role::Node { id }, terms)
     }
 
-    fn generation(&self) -> u32 {
-        self.newest_key.as_ref().and_then(|newest| newest.body.role.generation()).unwrap_or(FIRST_GENERATION)
+    fn epoch(&self) -> u32 {
+        self.newest_key.as_ref().and_then(|newest| newest.body.role.epoch()).unwrap_or(FIRST_EPOCH)
     }
 
     fn rotation(
@@ -149,15 +149,14 @@ impl Root {
         anchor: Option<Anchor>,
         nodes: impl IntoIterator<Item = u64>,
     ) -> Signed<Rotation> {
-        let keys: Vec<_> =
-            (FIRST_GENERATION + 1..=self.generation()).map(|later| self.later_key(later)).collect();
+        let keys: Vec<_> = (FIRST_EPOCH + 1..=self.epoch()).map(|later| self.later_key(later)).collect();
         let copy = |id| EncryptedKeys::new(id, &keys, &membership.body, &self.rotation_key(id));
         let copies = nodes.into_iter().map(copy).collect();
         self.sign(Rotation { membership, anchor, copies })
     }
 
-    fn later_key(&self, generation: u32) -> SigningKey {
-        self.key.derive("wardround cluster key v1", &generation)
+    fn later_key(&self, epoch: u32) -> SigningKey {
+        self.key.derive("wardround cluster key v1", &epoch)
     }
 
     /// Derived from the id, so that the root needs no record of the kits that it has issued.
@@ -166,10 +165,10 @@ impl Root {
     }
 }
 
-fn cluster_membership(generation: u32, key: &SigningKey) -> Membership {
+fn cluster_membership(epoch: u32, key: &SigningKey) -> Membership {
     Membership {
         name: "cluster".parse().expect("a valid name"),
-        role: Role::Cluster { generation },
+        role: Role::Cluster { epoch },
         key: key.public(),
         region: None,
         not_after: Time::now() + 3650 * DAY,

@@ -1,6 +1,6 @@
 //! Replacing the cluster key, so that the kit of a node that was stolen or retired becomes useless.
 //!
-//! Each cluster key has a *generation*, which the root signs with it. The root encrypts a new key for each node that is
+//! Each cluster key has a *key epoch*, which the root signs with it. The root encrypts a new key for each node that is
 //! to have it, under a secret that only the root and that node know. So the result is public, and can travel through
 //! the operator's machine and the replicated log. `journal/key-rotation.md` has the reasons.
 
@@ -20,7 +20,7 @@ use crate::{BadSignature, ClusterKey, KitError, Membership, PublicKey, Signed, S
 /// The root's word that there is a new cluster key, with that key encrypted for each node that may have it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rotation {
-    /// Certifies the new key, and gives its generation.
+    /// Certifies the new key, and gives its key epoch.
     pub membership: Signed<Membership>,
     /// The log in which the key may change. A new node's kit gets its keys in a rotation that has none, and that no
     /// log accepts.
@@ -67,8 +67,8 @@ impl Statement for Rotation {
 }
 
 impl Rotation {
-    pub fn generation(&self) -> u32 {
-        self.membership.body.role.generation().unwrap_or_default()
+    pub fn epoch(&self) -> u32 {
+        self.membership.body.role.epoch().unwrap_or_default()
     }
 
     /// The nodes that get the new key.
@@ -78,7 +78,7 @@ impl Rotation {
 }
 
 impl EncryptedKeys {
-    /// `keys` are all from the second generation up to the one that `membership` certifies.
+    /// `keys` are all from the second key epoch up to the one that `membership` certifies.
     pub fn new(node: u64, keys: &[SigningKey], membership: &Membership, rotation_key: &SigningKey) -> Self {
         let seeds =
             Zeroizing::new(keys.iter().map(SigningKey::seed).flat_map(|seed| *seed).collect::<Vec<_>>());
@@ -122,7 +122,7 @@ impl Keyring {
         let Rotation { membership, copies, .. } = rotation.verify(root)?;
         let mut later = self.later.write();
         let is_known = |known: &Opened| {
-            known.rotation == *rotation || known.rotation.body.generation() > rotation.body.generation()
+            known.rotation == *rotation || known.rotation.body.epoch() > rotation.body.epoch()
         };
         let copy = copies
             .iter()
@@ -159,7 +159,7 @@ impl Keyring {
 
 const ROTATION_KEY: &str = "rotation.key";
 const ROTATION: &str = "rotation.json";
-/// Each AES key encrypts one plaintext: it derives from the new cluster key, whose generation fixes the list of keys.
+/// Each AES key encrypts one plaintext: it derives from the new cluster key, whose key epoch fixes the list of keys.
 const NONCE: [u8; 12] = [0; 12];
 
 fn cipher(membership: &Membership, rotation_key: &SigningKey) -> Aes256Gcm {

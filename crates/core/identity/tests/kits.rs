@@ -127,11 +127,11 @@ fn a_copy_of_a_new_cluster_key_opens_only_for_the_node_that_it_was_made_for() {
     swapped.copies[0].node = 2;
     for offered in [&rotation, &root.sign(swapped)] {
         stolen.accept_rotation(offered).unwrap();
-        assert!(stolen.cluster_key().is_none() && stolen.certificate().generation() == 1);
+        assert!(stolen.cluster_key().is_none() && stolen.certificate().epoch() == 1);
     }
     kept.accept_rotation(&rotation).unwrap();
     assert_eq!(kept.cluster_key().unwrap().key.public(), rotation.body.membership.body.key);
-    assert_eq!(Kit::load(saved(&kept)).unwrap().certificate().generation(), 2);
+    assert_eq!(Kit::load(saved(&kept)).unwrap().certificate().epoch(), 2);
 }
 
 #[test]
@@ -145,7 +145,7 @@ fn a_kit_never_goes_back_to_an_older_cluster_key() {
         kit.accept_rotation(&second).unwrap();
     }
     let kit = Kit::load(&dir).unwrap();
-    assert_eq!((one.generation(), kit.generation()), (3, 3));
+    assert_eq!((one.epoch(), kit.epoch()), (3, 3));
     let from_the_thief = root.cluster.issue(&kit.membership(), Time::now(), HOUR);
     assert!(matches!(kit.renewed(from_the_thief), Err(KitError::Unfit(_))));
 }

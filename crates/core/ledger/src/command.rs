@@ -16,7 +16,7 @@ use wardround_secagg::Pass;
 use wardround_secagg::encoding::Calibration;
 use wardround_secagg::inquest::{Claim, Projections, Scope, Shape};
 
-use crate::{Life, NodeId};
+use crate::{BootId, NodeId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
@@ -27,18 +27,18 @@ pub struct Entry {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
-    /// A node has started. Whatever it promised to keep in the life that this `replaces` no longer counts.
+    /// A node has started. Whatever it promised to keep in the boot that this `replaces` no longer counts.
     Join {
-        life: Life,
-        replaces: Option<Life>,
+        boot_id: BootId,
+        replaces: Option<BootId>,
     },
-    /// `keepers` have the first model on disk.
+    /// `storing_nodes` have the first model on disk.
     StartStudy {
         by: Membership,
         charter: Signed<Charter>,
         settings: Settings,
         bytes: u64,
-        keepers: Vec<Life>,
+        storing_nodes: Vec<BootId>,
     },
     /// The operator's client draws the `id`, and keeps it when it tries another node.
     Operate {
@@ -53,10 +53,10 @@ pub enum Command {
         message: SiteMessage,
     },
     Batch(Batch),
-    /// `keeper` has these batches of the open round on its disk.
+    /// `storing_node` has these batches of the open round on its disk.
     Stored {
         study: Digest,
-        keeper: Life,
+        storing_node: BootId,
         batches: Vec<Digest>,
     },
     /// See [`Examination`](crate::Examination).
@@ -84,7 +84,7 @@ pub enum Command {
         replicas: BTreeSet<NodeId>,
         aggregators: BTreeSet<NodeId>,
     },
-    /// Commits to the change in this revision of the lineup or, if that is done, finishes it.
+    /// Commits to the change in this revision of the cluster configuration or, if that is done, finishes it.
     AdvanceChange {
         revision: u64,
     },
@@ -100,16 +100,16 @@ pub enum Command {
         before: u64,
         location: String,
     },
-    /// `keepers` have an archived version on disk again, and keep it until that round.
+    /// `storing_nodes` have an archived version on disk again, and keep it until that round.
     Recall {
         study: Digest,
         version: u64,
-        keepers: Vec<Life>,
+        storing_nodes: Vec<BootId>,
         until_round: u64,
     },
 }
 
-/// A running sum that `keepers` hold in memory: the batch `parent`, which it supersedes, plus `uploads`.
+/// A running sum that `storing_nodes` hold in memory: the batch `parent`, which it supersedes, plus `uploads`.
 ///
 /// A sum cannot be split, so all the uploads are accepted or none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,13 +117,13 @@ pub struct Batch {
     pub study: Digest,
     pub round: u64,
     /// Who made it, and how many it had made before. Uploads that are sent again thus make a new batch.
-    pub maker: Life,
+    pub maker: BootId,
     pub serial: u64,
     pub parent: Option<Digest>,
     pub uploads: Vec<Signed<Upload>>,
     /// Of each upload, by [`Round::challenge`](crate::Round::challenge), in case of an inquest.
     pub projections: Vec<Projections>,
-    pub keepers: Vec<Life>,
+    pub storing_nodes: Vec<BootId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -150,18 +150,18 @@ pub enum Decision {
     RestartDeadline(Time),
     /// Takes no more batches. The round is sealed as soon as those that it has are stored on enough disks.
     Close,
-    /// The votes let the round go on, so the holders are asked for the shares that open the sum of the updates.
+    /// The size histograms let the round go on, so the holders are asked for the shares that open the sum of the updates.
     /// The calibration is for any later attempt at this version.
     Open(Calibration),
     Save(NewVersion),
-    /// Aborts, has the next round use this calibration, and opens an inquest on the votes that called for it.
+    /// Aborts, has the next round use this calibration, and opens an inquest on the size histograms that called for it.
     Recalibrate(Calibration, Inquiry),
     Abort(AbortReason),
     /// Aborts because the sum is garbage, and opens an inquest.
     Investigate(Inquiry),
 }
 
-/// What a round has made, once `keepers` have it on disk.
+/// What a round has made, once `storing_nodes` have it on disk.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NewVersion {
     pub version: Version,
@@ -173,7 +173,7 @@ pub struct NewVersion {
     pub clip_norm: Option<f32>,
     pub metrics: Option<Metrics>,
     pub inquiry: Option<Inquiry>,
-    pub keepers: Vec<Life>,
+    pub storing_nodes: Vec<BootId>,
 }
 
 /// What the leader works out to open an inquest, while it still has the round's open secrets.
@@ -193,7 +193,7 @@ pub struct Inquiry {
 pub enum Finding {
     /// The answer of the site at this place holds. `edges` are by its neighbours' places.
     Sound {
-        place: u32,
+        ring_index: u32,
         edges: Vec<(u32, Attestation)>,
     },
     Guilty(Vec<Conviction>),

@@ -4,37 +4,37 @@
 //! that belongs to one study, such as its versions, its round and its inquests, is one [`Study`].
 //!
 //! Every node applies the same [`Entry`]s to its own [`Ledger`] and gets the same state and the same audit lines.
-//! Nothing here does I/O. What needs a clock is decided by the leader's [`Conductor`], and what needs floats by its
+//! Nothing here does I/O. What needs a clock is decided by the leader's [`Scheduler`], and what needs floats by its
 //! [`Unmasking`]; both only ever propose entries.
 
-mod attendance;
 mod audit;
+mod cluster_config;
 mod command;
-mod conductor;
 mod inquest;
 mod ledger;
-mod lineup;
 mod nodes;
 mod once;
 mod outcome;
+mod participation;
 mod rejection;
 mod retry;
 mod roster;
 mod round;
+mod scheduler;
 mod studies;
 mod study;
 mod unmasking;
 
 pub use audit::Authority;
 pub use command::{Batch, Command, Decision, Entry, Finding, Inquiry, NewVersion, Refused};
-pub use conductor::{Conductor, Sight};
 pub use inquest::Examination;
 pub use ledger::{Applied, Backup, Ledger};
-pub use nodes::{Life, NodeId};
+pub use nodes::{BootId, NodeId};
 pub use outcome::{Outcome, Verdict};
 pub use rejection::Rejection;
 pub use roster::{Enrolment, Roster};
 pub use round::{Admission, Kept, Round};
+pub use scheduler::{Liveness, Scheduler};
 pub use studies::{Cursors, Studies};
 pub use study::Study;
 pub use unmasking::{Unmasked, Unmasking};

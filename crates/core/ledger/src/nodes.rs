@@ -1,13 +1,13 @@
 //! Which nodes' promises to keep bytes still stand.
 //!
-//! A node that restarts may have lost its memory and its disk. So a promise names the life in which it was made,
+//! A node that restarts may have lost its memory and its disk. So a promise names the boot in which it was made,
 //! and the log's order decides: an entry before the node's next `Join` is one that it will catch up on, and an
 //! entry after it cannot count the old promise.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use wardround_protocol::Lineup;
+use wardround_protocol::ClusterConfig;
 
 use crate::Outcome;
 
@@ -15,7 +15,7 @@ pub type NodeId = u64;
 
 /// One run of one node's process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Life {
+pub struct BootId {
     pub node: NodeId,
     /// Drawn at random at each start, since a counter could be rolled back with the disk.
     pub nonce: u64,
@@ -23,54 +23,61 @@ pub struct Life {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Nodes {
-    lives: BTreeMap<NodeId, Life>,
-    pub lineup: Lineup,
+    boot_ids: BTreeMap<NodeId, BootId>,
+    pub cluster_config: ClusterConfig,
 }
 
 /// Proof that a majority of the replicas have some bytes on disk. Only [`Nodes::on_majority`] makes one.
 pub(crate) struct OnMajority(());
 
 impl Nodes {
-    pub fn life_of(&self, node: NodeId) -> Option<Life> {
-        self.lives.get(&node).copied()
+    pub fn boot_id_of(&self, node: NodeId) -> Option<BootId> {
+        self.boot_ids.get(&node).copied()
     }
 
-    pub fn join(&mut self, life: Life, replaces: Option<Life>) -> Outcome {
-        if self.life_of(life.node) == replaces && !self.lineup.removed.contains(&life.node) {
-            self.lives.insert(life.node, life);
+    pub fn join(&mut self, boot_id: BootId, replaces: Option<BootId>) -> Outcome {
+        if self.boot_id_of(boot_id.node) == replaces && !self.cluster_config.removed.contains(&boot_id.node) {
+            self.boot_ids.insert(boot_id.node, boot_id);
         }
-        if self.life_of(life.node) == Some(life) { Outcome::Done } else { Outcome::Moot }
+        if self.boot_id_of(boot_id.node) == Some(boot_id) { Outcome::Done } else { Outcome::NoOp }
     }
 
     /// No nodes at all, but those that were removed stay shut out.
     pub fn of_a_new_cluster(&self) -> Self {
         Self {
-            lineup: Lineup { removed: self.lineup.removed.clone(), ..Lineup::default() },
+            cluster_config: ClusterConfig {
+                removed: self.cluster_config.removed.clone(),
+                ..ClusterConfig::default()
+            },
             ..Self::default()
         }
     }
 
     pub fn remove(&mut self, node: NodeId) {
-        self.lives.remove(&node);
-        self.lineup.aggregators.remove(&node);
-        self.lineup.addresses.remove(&node);
-        self.lineup.moves.remove(&node);
-        self.lineup.removed.insert(node);
+        self.boot_ids.remove(&node);
+        self.cluster_config.aggregators.remove(&node);
+        self.cluster_config.addresses.remove(&node);
+        self.cluster_config.moves.remove(&node);
+        self.cluster_config.removed.insert(node);
     }
 
-    pub fn on_majority(&self, keepers: &[Life]) -> Option<OnMajority> {
-        let keepers = self.current(keepers);
+    pub fn on_majority(&self, storing_nodes: &[BootId]) -> Option<OnMajority> {
+        let storing_nodes = self.current(storing_nodes);
         let is_majority =
-            |replicas: &BTreeSet<_>| keepers.intersection(replicas).count() > replicas.len() / 2;
-        self.lineup.electorates().iter().all(is_majority).then_some(OnMajority(()))
+            |replicas: &BTreeSet<_>| storing_nodes.intersection(replicas).count() > replicas.len() / 2;
+        self.cluster_config.electorates().iter().all(is_majority).then_some(OnMajority(()))
     }
 
     /// Whether a copy would remain after as many failures as the log itself survives.
-    pub fn outlast_minority(&self, keepers: &[Life]) -> bool {
-        self.current(keepers).len() >= self.lineup.copies()
+    pub fn outlast_minority(&self, storing_nodes: &[BootId]) -> bool {
+        self.current(storing_nodes).len() >= self.cluster_config.copies()
     }
 
-    fn current(&self, keepers: &[Life]) -> BTreeSet<NodeId> {
-        keepers.iter().filter(|&&life| self.life_of(life.node) == Some(life)).map(|life| life.node).collect()
+    fn current(&self, storing_nodes: &[BootId]) -> BTreeSet<NodeId> {
+        storing_nodes
+            .iter()
+            .filter(|&&boot_id| self.boot_id_of(boot_id.node) == Some(boot_id))
+            .map(|boot_id| boot_id.node)
+            .collect()
     }
 }

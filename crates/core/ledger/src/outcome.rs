@@ -9,8 +9,8 @@ use crate::Rejection;
 pub enum Outcome {
     Done,
     /// Things have moved on, and the command changed nothing.
-    Moot,
-    /// Too few of the keepers are still in the life in which they took the bytes. Copy them again.
+    NoOp,
+    /// Too few of the storing nodes are still in the boot in which they took the bytes. Copy them again.
     NotKept,
     Refused {
         reason: Refusal,

@@ -81,7 +81,7 @@ pub enum Rejection {
     #[error("the rotation is not signed by this alliance's root; make it with the right root")]
     ForeignRotation,
     #[error(
-        "the cluster key is already of generation {0}; make a later one with `wardround alliance rotate-key`"
+        "the cluster key is already of key epoch {0}; make a later one with `wardround alliance rotate-key`"
     )]
     OldRotation(u32),
     #[error(

@@ -1,10 +1,10 @@
 //! The study's record of opened sums, to which the retry rule applies.
 //!
-//! Sums are filed by *generation*: the number of saved rounds between the study's first model and the model that was
-//! trained on. A restored version has the generation of the version that it copies. Filing by the model's hash would
+//! Sums are filed by *era*: the number of saved rounds between the study's first model and the model that was
+//! trained on. A restored version has the era of the version that it copies. Filing by the model's hash would
 //! not do: after a restore, the same sites make nearly the same models again, under other hashes.
 //!
-//! The deadline applies only while all the sums of a generation were aborted. Only nodes have seen those, whereas
+//! The deadline applies only while all the sums of an era were aborted. Only nodes have seen those, whereas
 //! every reader can work out a saved sum from the versions.
 
 use serde::{Deserialize, Serialize};
@@ -17,15 +17,15 @@ use crate::Roster;
 /// It lasts as long as its study, and holds one bit for each enrolled site and opened sum.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct OpenedSums {
-    /// The generation of each of the study's versions, from its first model on.
+    /// The era of each of the study's versions, from its first model on.
     lineage: Vec<u32>,
-    pub generations: Vec<Generation>,
+    pub eras: Vec<Era>,
     /// When this cluster was restored from a backup, until the root accepts that the record may be incomplete.
     pub restored_at: Option<Time>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Generation {
+pub(crate) struct Era {
     pub opened: Vec<SiteSet>,
     /// The sites that the root's waivers name.
     pub exempt: SiteSet,
@@ -40,7 +40,7 @@ pub(crate) struct Generation {
 
 impl OpenedSums {
     pub fn new() -> Self {
-        Self { lineage: vec![0], generations: vec![Generation::default()], restored_at: None }
+        Self { lineage: vec![0], eras: vec![Era::default()], restored_at: None }
     }
 
     pub fn note_opened<'a>(
@@ -51,35 +51,35 @@ impl OpenedSums {
         deadline_start: Time,
     ) {
         let newest = self.newest();
-        self.generations[newest].clipping = clipping;
-        let Generation { opened, waiting_since, .. } = &mut self.generations[newest];
+        self.eras[newest].clipping = clipping;
+        let Era { opened, waiting_since, .. } = &mut self.eras[newest];
         if opened.is_empty() || waiting_since.is_some() {
             *waiting_since = Some(deadline_start);
         }
-        self.generations[newest].opened.push(numbers(sites, roster).collect());
+        self.eras[newest].opened.push(numbers(sites, roster).collect());
     }
 
     pub fn note_saved(&mut self) {
         let newest = self.newest();
-        self.generations[newest].note_saved();
+        self.eras[newest].note_saved();
         let next = newest + 1;
         self.lineage.push(next as u32);
-        if next == self.generations.len() {
-            self.generations.push(Generation::default());
+        if next == self.eras.len() {
+            self.eras.push(Era::default());
         }
     }
 
     /// Returns the calibration with which to go on from this version.
     pub fn note_restored(&mut self, version: u64) -> Calibration {
         self.lineage.push(self.lineage[version as usize]);
-        self.generations[self.newest()].clipping.calibration()
+        self.eras[self.newest()].clipping.calibration()
     }
 
-    /// Later generations have opened sums only after a restore. A site that is gone would block each of them in turn.
+    /// Later eras have opened sums only after a restore. A site that is gone would block each of them in turn.
     pub fn exempt(&mut self, sites: &[Name], roster: &Roster) {
         let newest = self.newest();
-        for generation in self.generations[newest..].iter_mut().filter(|it| !it.opened.is_empty()) {
-            generation.exempt.extend(numbers(sites, roster));
+        for era in self.eras[newest..].iter_mut().filter(|it| !it.opened.is_empty()) {
+            era.exempt.extend(numbers(sites, roster));
         }
     }
 
@@ -88,7 +88,7 @@ impl OpenedSums {
     }
 }
 
-impl Generation {
+impl Era {
     /// The first save ends the exemptions that the deadline gave, or a restore could expose those sites in two saved
     /// sums. The aborted sums go too, because the rule would not protect a site that they have isolated already.
     fn note_saved(&mut self) {

@@ -1,7 +1,7 @@
 //! From the sealed batches to the next model.
 //!
 //! This is the one step that uses floats and takes seconds, so it is done outside the log. After the first pass of
-//! shares, the leader strips the masks from the votes and reviews them. After the second, it has the nodes strip the
+//! shares, the leader strips the masks from the size histograms and reviews them. After the second, it has the nodes strip the
 //! masks from the rest, and finishes from their total. Both steps are deterministic, so any leader decides alike and
 //! makes the same bytes.
 
@@ -42,14 +42,14 @@ pub struct Unmasking {
 pub struct Unmasked {
     pub files: Next,
     pub compact_step: Option<Vec<u8>>,
-    /// To propose once its `keepers` are filled in.
+    /// To propose once its `storing_nodes` are filled in.
     pub new: NewVersion,
 }
 
 impl Study {
-    /// Whether the round waits for the leader to review its votes.
-    pub fn can_review_votes(&self) -> bool {
-        self.round().is_some_and(|round| round.completed_pass() == Some(Pass::Votes))
+    /// Whether the round waits for the leader to review its size histograms.
+    pub fn can_review_histograms(&self) -> bool {
+        self.round().is_some_and(|round| round.completed_pass() == Some(Pass::Histograms))
     }
 
     /// Whether [`Self::unmasking`] has work, without the cost of copying its shares.
@@ -67,13 +67,13 @@ impl Study {
         let round = self.round()?;
         let sealed = round.with_shares_of(pass)?;
         let (intake, dealt) = (&sealed.intake, &sealed.intake.dealt);
-        let upload = |(site, &place): (&Name, &u32)| {
-            let weight = dealt.cohort.members[place as usize].dealing.body.weight;
-            intake.accepted.contains_key(site).then(|| (place, weight, intake.projections[site].clone()))
+        let upload = |(site, &ring_index): (&Name, &u32)| {
+            let weight = dealt.cohort.members[ring_index as usize].dealing.body.weight;
+            intake.accepted.contains_key(site).then(|| (ring_index, weight, intake.projections[site].clone()))
         };
         Some(Unmasking {
             challenge: dealt.challenge,
-            uploads: dealt.places.iter().filter_map(upload).collect(),
+            uploads: dealt.ring_indices.iter().filter_map(upload).collect(),
             spot_check: self.wants_spot_check(&dealt.challenge),
             allows_repair: self.allows_repair(),
             round: round.number(),
@@ -85,7 +85,7 @@ impl Study {
             compact_steps: self.settings.compact_steps,
             context: dealt.context.clone(),
             threshold: dealt.seated.threshold,
-            dealers: [Pass::Votes, Pass::Updates].map(|pass| sealed.dealers(pass)),
+            dealers: [Pass::Histograms, Pass::Updates].map(|pass| sealed.dealers(pass)),
             counted: weights_of(
                 dealt.cohort.members.iter().filter(|member| intake.accepted.contains_key(member.site())),
             ),
@@ -102,19 +102,19 @@ impl Unmasking {
     /// What one pass takes off the total of [`Self::batches`]. If the round must fail instead, the error is the decision
     /// to propose.
     pub fn masks(&self, pass: Pass, encoding: &Encoding) -> Result<Masks, Decision> {
-        Ok(self.masks_by_place(pass, encoding)?.into_iter().fold(Masks::default(), Masks::and))
+        Ok(self.masks_by_ring_index(pass, encoding)?.into_iter().fold(Masks::default(), Masks::and))
     }
 
     /// The first pass's work in one place, from the sum of each of [`Self::batches`].
     ///
     /// # Panics
     /// If a sum is not as long as the round's uploads.
-    pub fn run_votes(&self, sums: &[&[u32]], base: &Model) -> Decision {
+    pub fn run_histograms(&self, sums: &[&[u32]], base: &Model) -> Decision {
         let review = || {
             let encoding = self.encoding(base)?;
-            let mut votes = add_up(sums, encoding.vote_words(), &encoding);
-            self.masks(Pass::Votes, &encoding)?.apply(encoding.vote_words().start, &mut votes);
-            Ok(self.review_votes(&votes, &encoding))
+            let mut histograms = add_up(sums, encoding.histogram_words(), &encoding);
+            self.masks(Pass::Histograms, &encoding)?.apply(encoding.histogram_words().start, &mut histograms);
+            Ok(self.review_histograms(&histograms, &encoding))
         };
         review().unwrap_or_else(|failure| failure)
     }
@@ -126,18 +126,20 @@ impl Unmasking {
     pub fn run(&self, sums: &[&[u32]], base: &Model, state: Option<&[u8]>) -> Result<Unmasked, Decision> {
         let encoding = self.encoding(base)?;
         let mut total = add_up(sums, 0..encoding.words(), &encoding);
-        self.masks(Pass::Votes, &encoding)?.and(self.masks(Pass::Updates, &encoding)?).apply(0, &mut total);
+        self.masks(Pass::Histograms, &encoding)?
+            .and(self.masks(Pass::Updates, &encoding)?)
+            .apply(0, &mut total);
         self.finish(total, base, state)
     }
 
-    /// Decides from the unmasked sum of the votes whether to [open](Decision::Open) the updates, or to end the round
+    /// Decides from the unmasked sum of the size histograms whether to [open](Decision::Open) the updates, or to end the round
     /// without opening any.
-    pub fn review_votes(&self, votes: &[u32], encoding: &Encoding) -> Decision {
-        match encoding.review_votes(votes, self.counted, self.charter.colluders) {
+    pub fn review_histograms(&self, histograms: &[u32], encoding: &Encoding) -> Decision {
+        match encoding.review_histograms(histograms, self.counted, self.charter.colluders) {
             Review::Open(held) => Decision::Open(held),
-            Review::Repeat(repeat) => self.repeat(repeat, Pass::Votes, encoding),
-            Review::Malformed(votes) => {
-                self.investigate(Scope { votes, update: false }, Pass::Votes, encoding)
+            Review::Repeat(repeat) => self.repeat(repeat, Pass::Histograms, encoding),
+            Review::Malformed(histograms) => {
+                self.investigate(Scope { histograms, update: false }, Pass::Histograms, encoding)
             }
         }
     }
@@ -146,19 +148,24 @@ impl Unmasking {
     pub fn finish(&self, sum: Vec<u32>, base: &Model, state: Option<&[u8]>) -> Result<Unmasked, Decision> {
         let encoding = self.encoding(base)?;
         match encoding.decode(sum, self.counted, self.charter.colluders) {
-            Verdict::Good(Mean { is_repaired: true, rows: votes, .. }) if !self.allows_repair => {
-                Err(self.investigate(Scope { votes, update: true }, Pass::Updates, &encoding))
+            Verdict::Good(Mean { is_repaired: true, rows: histograms, .. }) if !self.allows_repair => {
+                Err(self.investigate(Scope { histograms, update: true }, Pass::Updates, &encoding))
             }
             Verdict::Good(mean) => self.next_version(mean, &encoding, base, state),
             Verdict::Repeat(repeat) => Err(self.repeat(repeat, Pass::Updates, &encoding)),
-            Verdict::Garbage(votes) => {
-                Err(self.investigate(Scope { votes, update: true }, Pass::Updates, &encoding))
+            Verdict::Garbage(histograms) => {
+                Err(self.investigate(Scope { histograms, update: true }, Pass::Updates, &encoding))
             }
         }
     }
 
-    fn repeat(&self, Repeat { next, rows: votes }: Repeat, after: Pass, encoding: &Encoding) -> Decision {
-        match self.inquiry(InquestCause::SizeChange, Scope { votes, update: false }, after, encoding) {
+    fn repeat(
+        &self,
+        Repeat { next, rows: histograms }: Repeat,
+        after: Pass,
+        encoding: &Encoding,
+    ) -> Decision {
+        match self.inquiry(InquestCause::SizeChange, Scope { histograms, update: false }, after, encoding) {
             Ok(inquiry) => Decision::Recalibrate(next, inquiry),
             Err(failure) => failure,
         }
@@ -179,7 +186,7 @@ impl Unmasking {
             _ if self.spot_check => InquestCause::SpotCheck,
             _ => return Ok(None),
         };
-        let scope = Scope { votes: mean.rows, update: mean.is_repaired || self.spot_check };
+        let scope = Scope { histograms: mean.rows, update: mean.is_repaired || self.spot_check };
         self.inquiry(cause, scope, Pass::Updates, encoding).map(Some)
     }
 
@@ -192,27 +199,27 @@ impl Unmasking {
         after: Pass,
         encoding: &Encoding,
     ) -> Result<Inquiry, Decision> {
-        let mut masks = self.masks_by_place(Pass::Votes, encoding)?;
+        let mut masks = self.masks_by_ring_index(Pass::Histograms, encoding)?;
         if scope.update {
-            let both = masks.into_iter().zip(self.masks_by_place(Pass::Updates, encoding)?);
+            let both = masks.into_iter().zip(self.masks_by_ring_index(Pass::Updates, encoding)?);
             masks = both.map(|(first, second)| first.and(second)).collect();
         }
         let shape = encoding.shape();
         let probe = Projector::new(&self.challenge, shape).probe(scope);
-        let claims = self.uploads.par_iter().map(|(place, weight, upload)| {
-            let residue = probe.residue(upload, &masks[*place as usize]);
-            (*place, Claim { residue, bounds: scope.update.then(|| encoding.bounds(*weight)) })
+        let claims = self.uploads.par_iter().map(|(ring_index, weight, upload)| {
+            let residue = probe.residue(upload, &masks[*ring_index as usize]);
+            (*ring_index, Claim { residue, bounds: scope.update.then(|| encoding.bounds(*weight)) })
         });
         Ok(Inquiry { cause, after, shape, scope, claims: claims.collect() })
     }
 
     /// What one pass takes off each place's upload.
-    fn masks_by_place(&self, pass: Pass, encoding: &Encoding) -> Result<Vec<Masks>, Decision> {
+    fn masks_by_ring_index(&self, pass: Pass, encoding: &Encoding) -> Result<Vec<Masks>, Decision> {
         let unmasker = Unmasker {
             context: *self.context.digest().as_bytes(),
             ring: self.context.ring,
             threshold: self.threshold,
-            first_vote: encoding.vote_words().start,
+            first_histogram: encoding.histogram_words().start,
         };
         unmasker
             .unmask_each(pass, &self.dealers[pass as usize])
@@ -239,7 +246,7 @@ impl Unmasking {
             clipped_sites: mean.clipped_sites,
             clip_norm: encoding.clip().map(|norm| norm as f32),
             metrics: Metrics::from_sum(&mean.extra),
-            keepers: Vec::new(),
+            storing_nodes: Vec::new(),
         };
         Ok(Unmasked { files, compact_step, new })
     }

@@ -53,8 +53,8 @@ pub enum Bug {
 
     /// A site sends its update without masks.
     UploadNotMasked,
-    /// A site does not store its pledge before it uploads.
-    UnsyncedPledge,
+    /// A site does not store its write-ahead record before it uploads.
+    UnsyncedWriteAhead,
     /// A site draws the same secrets for every round.
     StaleSecrets,
     /// A site does not send its upload again after its batch was lost.
@@ -64,7 +64,7 @@ pub enum Bug {
     /// Holders also release the share that they should keep back.
     BothShares,
     /// Holders release the vote seeds of absent sites too.
-    AllVoteSeeds,
+    AllHistogramSeeds,
     /// Holders release the self seeds without waiting for the second pass.
     EarlySelfSeeds,
 

@@ -8,7 +8,7 @@ use wardround_identity::{Digest, Name};
 use crate::{Receipt, RoundId};
 
 pub mod route {
-    /// `POST` a `Poll`, get `News`.
+    /// `POST` a `Poll`, get `SiteEvents`.
     pub const POLL: &str = "/v1/poll";
     /// `POST` a `SiteMessage`.
     pub const MESSAGE: &str = "/v1/message";
@@ -36,7 +36,7 @@ pub mod route {
     pub const RENEW: &str = "/v1/renew";
     /// `POST` an `Operation` with an `OperateQuery`.
     pub const OPERATE: &str = "/v1/operate";
-    /// `GET` the `Lineup`.
+    /// `GET` the `ClusterConfig`.
     pub const NODES: &str = "/v1/nodes";
     /// `GET` this node's `Recovery`.
     pub const RECOVERY: &str = "/v1/recovery";

@@ -9,11 +9,11 @@ use serde::{Deserialize, Deserializer};
 use crate::MAX_INVITED;
 
 /// A round has fewer kinds of notice than this, and sends each once.
-pub fn notices<'de, D: Deserializer<'de>, T: Deserialize<'de>>(list: D) -> Result<Vec<T>, D::Error> {
+pub fn events<'de, D: Deserializer<'de>, T: Deserialize<'de>>(list: D) -> Result<Vec<T>, D::Error> {
     list.deserialize_seq(AtMost(16, PhantomData))
 }
 
-pub fn by_place<'de, D: Deserializer<'de>, T: Deserialize<'de>>(list: D) -> Result<Vec<T>, D::Error> {
+pub fn by_ring_index<'de, D: Deserializer<'de>, T: Deserialize<'de>>(list: D) -> Result<Vec<T>, D::Error> {
     list.deserialize_seq(AtMost(MAX_INVITED as usize, PhantomData))
 }
 

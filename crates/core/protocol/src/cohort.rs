@@ -23,7 +23,7 @@ pub struct Member {
 /// One member with the proof of its place, for sites that need not see the whole cohort.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Placed {
-    pub place: u32,
+    pub ring_index: u32,
     pub member: Member,
     pub proof: Vec<Hash>,
 }
@@ -56,8 +56,8 @@ impl Cohort {
 }
 
 impl Member {
-    pub fn end(&self, place: u32) -> End {
-        End { place, key: self.dealing.body.mask_key }
+    pub fn end(&self, ring_index: u32) -> End {
+        End { ring_index, key: self.dealing.body.mask_key }
     }
 
     pub fn site(&self) -> &Name {
@@ -67,12 +67,18 @@ impl Member {
 
 impl Placed {
     pub fn end(&self) -> End {
-        self.member.end(self.place)
+        self.member.end(self.ring_index)
     }
 
     pub fn is_in(&self, root: &Hash, cohort_size: u32) -> bool {
         let leaf = codec::encode(&self.member);
-        wardround_merkle::verify_inclusion(&leaf, self.place.into(), cohort_size.into(), &self.proof, root)
+        wardround_merkle::verify_inclusion(
+            &leaf,
+            self.ring_index.into(),
+            cohort_size.into(),
+            &self.proof,
+            root,
+        )
     }
 }
 

@@ -155,7 +155,7 @@ pub enum Event {
         round: u64,
         sites: Vec<Name>,
     },
-    /// Enough holders confirmed the seal. From here on the sum of its votes counts as revealed, but no update does.
+    /// Enough holders confirmed the seal. From here on the sum of its size histograms counts as revealed, but no update does.
     Confirmed {
         round: u64,
     },
@@ -180,7 +180,7 @@ pub enum Event {
         reason: AbortReason,
     },
     /// The round takes coarser steps and repairs a bad sum, because an earlier one was lost with nobody convicted.
-    Guarded {
+    Strict {
         round: u64,
     },
     SpotCheckRequested {
@@ -315,7 +315,7 @@ impl Event {
             | Self::Opened { .. }
             | Self::Saved { .. }
             | Self::Aborted { .. }
-            | Self::Guarded { .. }
+            | Self::Strict { .. }
             | Self::SpotCheckRequested { .. }
             | Self::InquestOpened { .. }
             | Self::Answered { .. }

@@ -17,7 +17,7 @@ use crate::{Committee, Endorsement, Placement, SealSummary};
 pub enum InquestCause {
     /// The round aborted on a sum that honest sites cannot make.
     Garbage,
-    /// The votes moved a bound far, or had the round repeated. Honest updates can do that, and so can forged votes.
+    /// The size histograms moved a bound far, or had the round repeated. Honest updates can do that, and so can forged size histograms.
     SizeChange,
     /// The round was saved, with such a sum cut down to size.
     Repaired,
@@ -25,21 +25,21 @@ pub enum InquestCause {
     SpotCheck,
 }
 
-/// The inquests that concern one site, as of the news that brings it.
+/// The inquests that concern one site, as of the site events that bring it.
 ///
-/// A site keeps a round's secrets until a docket from after that round leaves it out.
+/// A site keeps a round's secrets until a list of pending proofs from after that round leaves it out.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Docket {
+pub struct PendingProofs {
     /// Names what the site is asked to do. It is the default if there is nothing to say.
     pub digest: Digest,
     pub rounds: Vec<u64>,
     /// For the rounds in which there is something to do. Left out if the site's poll had this digest.
-    pub summonses: Vec<Summons>,
+    pub proof_requests: Vec<ProofRequest>,
 }
 
 /// It repeats all that the site once heard of the round, so that a site need keep only a few hashes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Summons {
+pub struct ProofRequest {
     pub placement: Placement,
     pub committee: Arc<Committee>,
     pub seal: Arc<SealSummary>,
@@ -82,7 +82,7 @@ pub struct Attestation {
 
 /// What a site sends to an inquest.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Testimony {
+pub enum InquestProof {
     Answer(Box<Signed<Answer>>),
     Opening(EdgeOpening),
 }
@@ -131,7 +131,7 @@ impl InquestCause {
     }
 }
 
-impl Testimony {
+impl InquestProof {
     pub fn study(&self) -> Digest {
         match self {
             Self::Answer(answer) => answer.body.question.study,

@@ -3,19 +3,19 @@
 mod api;
 mod bounded;
 mod checkpoint;
+mod cluster_config;
 mod cohort;
 mod event;
+mod hyperparameters;
 mod inquest;
-mod lineup;
-mod news;
 mod offence;
 mod operation;
 mod receipt;
-mod recipe;
 mod refusal;
 mod retry;
 mod round;
 mod shares;
+mod site_events;
 mod site_message;
 mod standing;
 mod status;
@@ -25,22 +25,22 @@ mod timing;
 
 pub use api::*;
 pub use checkpoint::Checkpoint;
+pub use cluster_config::{ClusterConfig, ClusterStatus, NodeChange, NodeStatus, Recovery};
 pub use cohort::{Cohort, Member, Placed, Placement, weights_of};
 pub use event::{Event, Line, Subject};
+pub use hyperparameters::{ForbiddenChange, Hyperparameters, Range};
 pub use inquest::*;
-pub use lineup::{ClusterStatus, Lineup, NodeChange, NodeStatus, Recovery};
-pub use news::{Cursor, Holding, KeepUp, News, Notice, Poll, Stage};
 pub use offence::{Conviction, Offence, Packed};
 pub use operation::{NewStudy, Operation, Restoration, Steering};
 pub use receipt::{BadReceipt, Receipt};
-pub use recipe::{ForbiddenChange, Range, Recipe};
 pub use refusal::{AbortReason, Problem, Refusal};
 pub use retry::{RetryWait, RetryWaiver};
 pub use round::*;
 pub use shares::{Complaint, DealtShare, Exhibit, Grievance, WrongSecret, WrongShare};
+pub use site_events::{Cursor, Holding, KeepUp, Poll, SiteEvent, SiteEvents, Stage};
 pub use site_message::SiteMessage;
 pub use standing::{Mode, Standing};
-pub use status::{Health, PeerHealth, Progress, SiteStatus, Status, Turnout};
+pub use status::{Health, Participation, PeerHealth, Progress, SiteStatus, Status};
 pub use study::{
     Charter, Graph, InvalidStudy, MAX_COLLUDERS, MAX_INVITED, MAX_MODEL_BYTES, Settings, Target, Version,
     usual_colluders,

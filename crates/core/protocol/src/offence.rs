@@ -30,9 +30,9 @@ pub enum Offence {
     WrongShare(Packed<WrongShare>),
     /// A dealer's shares are not of its secret.
     WrongSecret(Packed<WrongSecret>),
-    /// A dealer made a parcel that its holder cannot open.
-    UnreadableParcel(Packed<Grievance>),
-    /// A holder complained of a parcel, and did not show it to be unreadable.
+    /// A dealer made a ciphertext that its holder cannot open.
+    UnreadableShares(Packed<Grievance>),
+    /// A holder complained of a ciphertext, and did not show it to be unreadable.
     FalseComplaint(Packed<Grievance>),
 }
 
@@ -60,7 +60,7 @@ impl Conviction {
                 is_this_round(&wrong.exhibit.context) && wrong.convicts(accused)
             }
             Offence::WrongSecret(Packed(wrong)) => has_dealt(&wrong.dealing) && wrong.is_shown(),
-            Offence::UnreadableParcel(Packed(grievance)) => {
+            Offence::UnreadableShares(Packed(grievance)) => {
                 has_dealt(grievance.exhibit.dealing()) && grievance.culprit() == Some(Culprit::Dealer)
             }
             Offence::FalseComplaint(Packed(grievance)) => {

@@ -36,7 +36,7 @@ impl Checkpoint {
         signer: &Signed<Membership>,
         root_key: &PublicKey,
     ) -> Result<&'a Self, BadReceipt> {
-        let signer = signer.verify(root_key).ok().filter(|signer| signer.role.generation().is_some());
+        let signer = signer.verify(root_key).ok().filter(|signer| signer.role.epoch().is_some());
         signer.and_then(|signer| signed.verify(&signer.key).ok()).ok_or(BadReceipt::Signature)
     }
 }

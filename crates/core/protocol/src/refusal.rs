@@ -78,7 +78,7 @@ pub enum AbortReason {
     /// The sum is not one that honest sites could have made.
     Garbage,
     /// The operator's validation command rejected the model.
-    HeldBack,
+    RejectedByValidation,
     Operator,
 }
 

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Signature, Signed, Statement};
 use wardround_model::Layout;
 use wardround_secagg::encoding::{Calibration, Encoding, EncodingError, Weights};
-use wardround_secagg::{DealTerms, KeyProof, MaskKey, Parcel, Ring, Secret, Share, ShareKey};
+use wardround_secagg::{DealTerms, EncryptedShares, KeyProof, MaskKey, Ring, Secret, Share, ShareKey};
 
 use crate::{Charter, Version};
 
@@ -32,7 +32,7 @@ pub struct Invitation {
     pub quorum: u32,
     /// At least the charter's least training time.
     pub expected_training_ms: u64,
-    /// A JSON object that the charter's recipe allows. It is handed to the trainer as it is.
+    /// A JSON object that the charter's hyperparameters allow. It is handed to the trainer as it is.
     pub trainer_settings: String,
 }
 
@@ -45,7 +45,7 @@ pub struct Keys {
     pub share_key: ShareKey,
 }
 
-/// The sites that hold a round's shares, sorted by name. A holder's index is its *seat*.
+/// The sites that hold a round's shares, sorted by name. A holder's index is its *holder index*.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Committee {
     pub holders: Vec<Holder>,
@@ -74,11 +74,11 @@ pub struct Dealing {
     pub terms: DealTerms,
 }
 
-/// A dealing with its encrypted shares, by seat.
+/// A dealing with its encrypted shares, by holder index.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Deal {
     pub dealing: Signed<Dealing>,
-    pub parcels: Vec<Parcel>,
+    pub encrypted_shares: Vec<EncryptedShares>,
 }
 
 /// Everything that a round's masks are bound to. Sites that were told different things produce noise.
@@ -112,7 +112,7 @@ pub struct Upload {
 /// The counted set: for each place on the ring, the signed upload if that site is counted.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Seal {
-    #[serde(deserialize_with = "crate::bounded::by_place")]
+    #[serde(deserialize_with = "crate::bounded::by_ring_index")]
     pub uploads: Vec<Option<Signed<Upload>>>,
 }
 
@@ -135,15 +135,15 @@ pub struct Confirmation {
 
 /// A holder's answer to the seal.
 ///
-/// The shares of the vote seeds need no endorsement. A holder confirms one seal only, so any `t` shares of a site's
-/// vote seed come from holders that will never release its mask key, and too few others are left to open that.
+/// The shares of the histogram seeds need no endorsement. A holder confirms one seal only, so any `t` shares of a site's
+/// histogram seed come from holders that will never release its mask key, and too few others are left to open that.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Confirm {
     pub confirmation: Signed<Confirmation>,
-    pub vote_seeds: Signed<Release>,
+    pub histogram_seeds: Signed<Release>,
 }
 
-/// A threshold of holders' signatures, by ascending seat, over one [`Confirmation`].
+/// A threshold of holders' signatures, by ascending holder index, over one [`Confirmation`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Endorsement {
     pub signatures: Vec<(u32, Signature)>,
@@ -155,11 +155,11 @@ pub struct Release {
     pub study: Digest,
     pub round: u64,
     pub context: Digest,
-    /// Says which of each dealer's parcels the holder answers for.
-    pub seat: u32,
+    /// Says which of each dealer's encrypted shares the holder answers for.
+    pub holder_index: u32,
     pub secret: Secret,
-    /// By place. `None` where the seal does not open this secret, or the dealer's parcel did not open.
-    #[serde(deserialize_with = "crate::bounded::by_place")]
+    /// By place. `None` where the seal does not open this secret, or the dealer's ciphertext did not open.
+    #[serde(deserialize_with = "crate::bounded::by_ring_index")]
     pub shares: Vec<Option<Share>>,
 }
 
@@ -217,24 +217,24 @@ impl Committee {
     }
 
     /// # Panics
-    /// If there is no such seat.
-    pub fn share_key(&self, seat: u32) -> ShareKey {
-        self.holders[seat as usize].keys.body.share_key
+    /// If there is no such holder index.
+    pub fn share_key(&self, holder_index: u32) -> ShareKey {
+        self.holders[holder_index as usize].keys.body.share_key
     }
 
-    /// By seat.
+    /// By holder index.
     pub fn share_keys(&self) -> Vec<ShareKey> {
-        (0..self.size()).map(|seat| self.share_key(seat)).collect()
+        (0..self.size()).map(|holder_index| self.share_key(holder_index)).collect()
     }
 
-    pub fn seat_of(&self, site: &Name) -> Option<u32> {
-        let seat = self.holders.binary_search_by(|holder| holder.keys.body.site.cmp(site)).ok()?;
-        Some(seat as u32)
+    pub fn holder_index_of(&self, site: &Name) -> Option<u32> {
+        let holder_index = self.holders.binary_search_by(|holder| holder.keys.body.site.cmp(site)).ok()?;
+        Some(holder_index as u32)
     }
 }
 
 impl Dealing {
-    /// What each of this dealer's parcels is bound to.
+    /// What each of this dealer's encrypted shares is bound to.
     pub fn binding(&self) -> Digest {
         binding(&self.study, self.round, &self.committee, &self.site, &self.signer)
     }

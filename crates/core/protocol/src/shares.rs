@@ -1,5 +1,5 @@
 //! Evidence about shares. Each piece hangs from a signature by the accused, through Merkle proofs that leave no choice
-//! of parcel, so a coordinator that lies to an honest site gains nothing to show against it.
+//! of ciphertext, so a coordinator that lies to an honest site gains nothing to show against it.
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Signed, Statement};
@@ -7,19 +7,19 @@ use wardround_secagg::{Culprit, Dealer, Delivery, Disclosure, Secret, Share, Sha
 
 use crate::{Context, Dealing, Placed, Release};
 
-/// A holder's word that the parcel which the dealer at `place` made for it does not open.
+/// A holder's word that the ciphertext which the dealer at `ring_index` made for it does not open.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Complaint {
     pub study: Digest,
     pub round: u64,
     pub context: Digest,
-    pub seat: u32,
-    pub place: u32,
-    /// Lets anyone try the parcel. `None` if the dealer's ephemeral key may be another's.
+    pub holder_index: u32,
+    pub ring_index: u32,
+    /// Lets anyone try the ciphertext. `None` if the dealer's ephemeral key may be another's.
     pub disclosure: Option<Disclosure>,
 }
 
-/// One parcel, traced from a round's context.
+/// One ciphertext, traced from a round's context.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Exhibit {
     pub context: Context,
@@ -35,7 +35,7 @@ pub struct WrongShare {
     pub exhibit: Exhibit,
 }
 
-/// A complaint, with the parcel that it is about.
+/// A complaint, with the ciphertext that it is about.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Grievance {
     pub complaint: Signed<Complaint>,
@@ -52,7 +52,7 @@ pub struct WrongSecret {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DealtShare {
-    pub seat: u32,
+    pub holder_index: u32,
     pub share: Share,
     pub holder: ShareKey,
     pub delivery: Delivery,
@@ -63,36 +63,41 @@ impl Exhibit {
         &self.dealer.member.dealing
     }
 
-    /// Whether a holder that took this seat in this context can have accepted no other parcel from this dealer.
-    fn is_traced(&self, context: Digest, seat: u32) -> bool {
+    /// Whether a holder that took this holder index in this context can have accepted no other ciphertext from this dealer.
+    fn is_traced(&self, context: Digest, holder_index: u32) -> bool {
         self.context.digest() == context
             && self.dealer.is_in(&self.context.cohort, self.context.ring.size())
-            && self.dealing().body.terms.delivers(seat, &self.holder, &self.delivery)
+            && self.dealing().body.terms.delivers(holder_index, &self.holder, &self.delivery)
     }
 }
 
 impl WrongShare {
     pub(crate) fn convicts(&self, holder: &Membership) -> bool {
         let (Ok(release), exhibit) = (self.release.verify(&holder.key), &self.exhibit) else { return false };
-        let Some(Some(share)) = release.shares.get(exhibit.dealer.place as usize) else { return false };
+        let Some(Some(share)) = release.shares.get(exhibit.dealer.ring_index as usize) else { return false };
         let binding = exhibit.dealing().body.binding();
-        exhibit.is_traced(release.context, release.seat)
-            && !exhibit.delivery.parcel.commits_to(binding.as_bytes(), release.seat, release.secret, share)
+        exhibit.is_traced(release.context, release.holder_index)
+            && !exhibit.delivery.ciphertext.commits_to(
+                binding.as_bytes(),
+                release.holder_index,
+                release.secret,
+                share,
+            )
     }
 }
 
 impl Grievance {
-    /// `None` if the exhibit is not the parcel that the complaint is about. It checks no signature.
+    /// `None` if the exhibit is not the ciphertext that the complaint is about. It checks no signature.
     pub fn culprit(&self) -> Option<Culprit> {
-        let (Complaint { context, seat, place, disclosure, .. }, exhibit) =
+        let (Complaint { context, holder_index, ring_index, disclosure, .. }, exhibit) =
             (&self.complaint.body, &self.exhibit);
-        let (dealing, parcel) = (&exhibit.dealing().body, &exhibit.delivery.parcel);
-        (exhibit.dealer.place == *place && exhibit.is_traced(*context, *seat)).then(|| {
+        let (dealing, ciphertext) = (&exhibit.dealing().body, &exhibit.delivery.ciphertext);
+        (exhibit.dealer.ring_index == *ring_index && exhibit.is_traced(*context, *holder_index)).then(|| {
             dealing.terms.judge(
                 dealing.binding().as_bytes(),
-                *seat,
+                *holder_index,
                 &exhibit.holder,
-                parcel,
+                ciphertext,
                 disclosure.as_ref(),
             )
         })
@@ -104,11 +109,11 @@ impl WrongSecret {
     pub(crate) fn is_shown(&self) -> bool {
         let Dealing { mask_key, terms, .. } = self.dealing.body;
         let binding = *self.dealing.body.binding().as_bytes();
-        let was_dealt = |DealtShare { seat, share, holder, delivery }: &DealtShare| {
-            terms.delivers(*seat, holder, delivery)
-                && delivery.parcel.commits_to(&binding, *seat, self.secret, share)
+        let was_dealt = |DealtShare { holder_index, share, holder, delivery }: &DealtShare| {
+            terms.delivers(*holder_index, holder, delivery)
+                && delivery.ciphertext.commits_to(&binding, *holder_index, self.secret, share)
         };
-        let shares = self.shares.iter().map(|dealt| (dealt.seat, dealt.share.clone())).collect();
+        let shares = self.shares.iter().map(|dealt| (dealt.holder_index, dealt.share.clone())).collect();
         let dealer = Dealer { mask_key, terms, binding, counted: self.secret != Secret::MaskKey, shares };
         self.shares.iter().all(was_dealt)
             && !wrong_dealers(terms.threshold(), self.secret.pass(), &[dealer]).is_empty()

@@ -10,11 +10,11 @@ use crate::Refusal;
 pub enum Standing {
     /// Nothing is held against the site, and it is invited in its turn.
     Clear,
-    /// It was in every sum that `--validate` held back. It takes turns with other such sites to sit out.
-    Implicated,
+    /// It was in every sum that `--validate` rejected. It takes turns with other such sites to sit out.
+    BenchedForValidation,
     /// Its proofs for two lost rounds rest on masks that no neighbour has confirmed. It sits out while the study has
     /// sites to spare.
-    Struck,
+    BenchedForStrikes,
     /// It owes a proof to an inquest that honest sites can bring about. It is invited only if the study cannot go on
     /// without it.
     Suspended,
@@ -36,7 +36,7 @@ pub enum Mode {
     Normal,
     /// A round was lost to garbage, and nobody has been convicted for it. Updates are encoded more coarsely, so that
     /// garbage either convicts its sender or is small enough to repair.
-    Guarded,
+    Strict,
 }
 
 impl Standing {
@@ -46,7 +46,11 @@ impl Standing {
             Self::Expired => Some(Refusal::MembershipEnded),
             Self::Convicted => Some(Refusal::Convicted),
             Self::Revoked => Some(Refusal::Revoked),
-            Self::Clear | Self::Implicated | Self::Struck | Self::Suspended | Self::Suspect => None,
+            Self::Clear
+            | Self::BenchedForValidation
+            | Self::BenchedForStrikes
+            | Self::Suspended
+            | Self::Suspect => None,
         }
     }
 
@@ -65,8 +69,8 @@ impl Standing {
     pub fn word(self) -> &'static str {
         match self {
             Self::Clear => "clear",
-            Self::Implicated => "implicated",
-            Self::Struck => "struck",
+            Self::BenchedForValidation => "benched_for_validation",
+            Self::BenchedForStrikes => "benched_for_strikes",
             Self::Suspended => "suspended",
             Self::Suspect => "suspect",
             Self::Expired => "expired",

@@ -104,12 +104,12 @@ pub struct SiteStatus {
     pub membership: Membership,
     pub standing: Standing,
     pub online: bool,
-    pub turnout: Turnout,
+    pub participation: Participation,
 }
 
 /// A site's part in the rounds of one study that have ended.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Turnout {
+pub struct Participation {
     pub invited: u64,
     /// In how many saved versions.
     pub counted: u64,

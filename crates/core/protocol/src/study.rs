@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Statement, Time};
 use wardround_model::{Optimizer, UpdateLimits};
 
-use crate::{ForbiddenChange, Recipe};
+use crate::{ForbiddenChange, Hyperparameters};
 
 /// The most sites that one round may invite. It bounds every message.
 pub const MAX_INVITED: u32 = 10_000;
@@ -37,7 +37,7 @@ pub struct Charter {
     pub max_rounds: u64,
     /// No trainer is asked to stop before it has had this long. Otherwise a coordinator could silence all sites but one.
     pub least_training_ms: u64,
-    pub recipe: Recipe,
+    pub hyperparameters: Hyperparameters,
     /// How long the retry of an opened and aborted sum waits for a site. After that it may expose the site's update.
     pub answer_deadline_s: u64,
 }
@@ -155,7 +155,7 @@ impl Settings {
     /// Whether the charter lets these settings take the place of `current` while the study runs.
     pub fn check_amendment(&self, current: &Self, charter: &Charter) -> Result<(), InvalidStudy> {
         self.check(charter)?;
-        Ok(charter.recipe.check_time_box(current.expected_training_ms, self.expected_training_ms)?)
+        Ok(charter.hyperparameters.check_time_box(current.expected_training_ms, self.expected_training_ms)?)
     }
 
     pub fn check(&self, charter: &Charter) -> Result<(), InvalidStudy> {
@@ -175,7 +175,7 @@ impl Settings {
             (self.expected_training_ms >= least_ms, InvalidStudy::TrainingBelowCharter { least_ms }),
         ];
         rules.into_iter().try_for_each(|(holds, otherwise)| if holds { Ok(()) } else { Err(otherwise) })?;
-        charter.recipe.check_optimizer(&self.optimizer)?;
-        Ok(charter.recipe.check_trainer_settings(&self.trainer_settings)?)
+        charter.hyperparameters.check_optimizer(&self.optimizer)?;
+        Ok(charter.hyperparameters.check_trainer_settings(&self.trainer_settings)?)
     }
 }

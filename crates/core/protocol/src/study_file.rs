@@ -11,7 +11,7 @@ use wardround_identity::{Digest, Name, Time};
 use wardround_model::{Model, ModelError, OptimizerError, OptimizerSettings};
 
 pub use self::limits::{BadLimits, read_clip_norm};
-use crate::{Charter, Graph, InvalidStudy, Range, Recipe, Settings, Target, usual_colluders};
+use crate::{Charter, Graph, Hyperparameters, InvalidStudy, Range, Settings, Target, usual_colluders};
 
 /// Enough to wait out the rush at the end of a time box, and too little to wait for a long tail.
 const DEFAULT_INCLUSION: f64 = 0.5;
@@ -155,7 +155,7 @@ impl StudyFile {
             limits,
             max_rounds: self.max_rounds.unwrap_or(self.rounds),
             least_training_ms: self.least_training_ms()?,
-            recipe: self.recipe(&settings)?,
+            hyperparameters: self.hyperparameters(&settings)?,
             answer_deadline_s: self.answer_deadline_s.unwrap_or(DEFAULT_ANSWER_DEADLINE_S),
         };
         settings.check(&charter)?;
@@ -178,8 +178,8 @@ impl StudyFile {
         Ok((least * 1e3).round() as u64)
     }
 
-    fn recipe(&self, settings: &Settings) -> Result<Recipe, StudyFileError> {
-        let mut recipe = Recipe {
+    fn hyperparameters(&self, settings: &Settings) -> Result<Hyperparameters, StudyFileError> {
+        let mut hyperparameters = Hyperparameters {
             optimizer: settings.optimizer,
             trainer_settings: settings.trainer_settings.clone(),
             amendable: BTreeMap::new(),
@@ -190,13 +190,17 @@ impl StudyFile {
         }
         for (name, ends) in entries {
             let time_box = || serde_json::Number::from_f64(self.expected_training_s);
-            let signed = if name == crate::recipe::TIME_BOX { time_box() } else { recipe.number(&name) };
+            let signed = if name == crate::hyperparameters::TIME_BOX {
+                time_box()
+            } else {
+                hyperparameters.number(&name)
+            };
             match range_of(signed, ends) {
-                Ok(range) => recipe.amendable.insert(name, range),
+                Ok(range) => hyperparameters.amendable.insert(name, range),
                 Err(problem) => return Err(StudyFileError::Amendable { name, problem }),
             };
         }
-        Ok(recipe)
+        Ok(hyperparameters)
     }
 
     /// The settings that this file asks for. [`Settings::check`] says whether a charter allows them.

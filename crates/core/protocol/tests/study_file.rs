@@ -30,7 +30,7 @@ fn the_smallest_study_gets_its_defaults() {
     let Definition { charter, settings, .. } = define(SMALLEST, 0.0).unwrap();
     assert_eq!((charter.least_quorum, charter.colluders, settings.expected_training_ms), (8, 1, 600_000));
     assert_eq!((charter.max_rounds, charter.least_training_ms), (100, 150_000));
-    assert_eq!(charter.recipe, Default::default());
+    assert_eq!(charter.hyperparameters, Default::default());
 }
 
 #[test]
@@ -109,7 +109,7 @@ fn a_first_model_with_nan_is_refused() {
     assert!(matches!(define(SMALLEST, f32::NAN), Err(StudyFileError::Model { .. })));
 }
 
-const RECIPE: &str = r#"
+const HYPERPARAMETERS: &str = r#"
 [optimizer]
 name = "FedAvgM"
 learning_rate = 0.9999999999999999
@@ -126,7 +126,7 @@ settings.adam.beta = [0.8, 0.99]
 
 #[test]
 fn the_operator_may_change_only_the_amendable_numbers_within_their_ranges() {
-    let study = format!("{SMALLEST}{RECIPE}");
+    let study = format!("{SMALLEST}{HYPERPARAMETERS}");
     let charter = define(&study, 0.0).unwrap().charter;
     for (signed, wanted, complaint) in [
         ("momentum = 0.8", "momentum = 0.5", None),
@@ -161,7 +161,7 @@ fn the_operator_may_change_only_the_amendable_numbers_within_their_ranges() {
 /// JSON parsers disagree on which of two equal keys counts.
 #[test]
 fn a_setting_cannot_hide_behind_a_repeated_key() {
-    let Definition { charter, settings, .. } = define(&format!("{SMALLEST}{RECIPE}"), 0.0).unwrap();
+    let Definition { charter, settings, .. } = define(&format!("{SMALLEST}{HYPERPARAMETERS}"), 0.0).unwrap();
     let trainer_settings = settings.trainer_settings.replacen('{', r#"{"batch":1,"#, 1);
     let error = Settings { trainer_settings, ..settings }.check(&charter).unwrap_err();
     assert!(error.to_string().contains("not written as the charter's are"));
@@ -170,7 +170,7 @@ fn a_setting_cannot_hide_behind_a_repeated_key() {
 /// Charters travel as JSON, in files and in the audit log, and their signatures must still verify.
 #[test]
 fn a_charter_keeps_its_digest_through_json() {
-    let charter = define(&format!("{SMALLEST}{RECIPE}"), 0.0).unwrap().charter;
+    let charter = define(&format!("{SMALLEST}{HYPERPARAMETERS}"), 0.0).unwrap().charter;
     let read: Charter = serde_json::from_str(&serde_json::to_string(&charter).unwrap()).unwrap();
     assert_eq!(read.digest(), charter.digest());
 }

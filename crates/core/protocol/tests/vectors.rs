@@ -46,10 +46,10 @@ fn vectors() -> BTreeMap<&'static str, String> {
         limits: UpdateLimits::uniform(1.0),
         max_rounds: 100,
         least_training_ms: 150_000,
-        recipe: Recipe {
+        hyperparameters: Hyperparameters {
             trainer_settings: r#"{"batch":128}"#.into(),
             amendable: [("settings.batch".into(), Range::new(64.0, 256.0))].into(),
-            ..Recipe::default()
+            ..Hyperparameters::default()
         },
         answer_deadline_s: 86_400,
     });
@@ -80,8 +80,9 @@ fn vectors() -> BTreeMap<&'static str, String> {
         weights: cohort.weights(),
         calibration: Default::default(),
     };
-    let by_place = || cohort.members.iter().map(|member| committee.seat_of(member.site()).unwrap() as usize);
-    let seal = Seal { uploads: by_place().map(|index| Some(sites[index].upload(&context))).collect() };
+    let by_ring_index =
+        || cohort.members.iter().map(|member| committee.holder_index_of(member.site()).unwrap() as usize);
+    let seal = Seal { uploads: by_ring_index().map(|index| Some(sites[index].upload(&context))).collect() };
     let first = &sites[0];
     let confirmation = first.key.sign(Confirmation {
         study: context.study,
@@ -102,14 +103,14 @@ fn vectors() -> BTreeMap<&'static str, String> {
         ("seal", hex(&seal)),
         ("confirmation", hex(&confirmation)),
         ("complaint", hex(&first.complaint(&context, &cohort.members[1].dealing.body))),
-        ("release", hex(&first.release(&context, by_place().map(|index| &deals[index])))),
+        ("release", hex(&first.release(&context, by_ring_index().map(|index| &deals[index])))),
     ])
 }
 
 /// The new cluster key has the seed `[101; 32]`, and node 1's rotation key has `[102; 32]`.
 fn rotation(root: &SigningKey) -> Signed<Rotation> {
     let key = SigningKey::from_seed([101; 32]);
-    let (name, role) = ("cluster".parse().unwrap(), Role::Cluster { generation: 2 });
+    let (name, role) = ("cluster".parse().unwrap(), Role::Cluster { epoch: 2 });
     let membership = Membership { name, role, key: key.public(), region: None, not_after: Time(2_000) };
     let copies = vec![EncryptedKeys::new(1, &[key], &membership, &SigningKey::from_seed([102; 32]))];
     let anchor = Some(Anchor { size: 1, root: wardround_merkle::Hash::of_leaf(b"line") });
@@ -136,7 +137,8 @@ impl Site {
     fn deal(&self, study: Digest, committee: &Committee) -> Deal {
         let (keys, signer) = (committee.share_keys(), self.key.public());
         let binding = binding(&study, ROUND, &committee.digest(), &self.name(), &signer);
-        let (terms, parcels) = self.secrets.deal(binding.as_bytes(), &keys, committee.threshold(1)).unwrap();
+        let (terms, encrypted_shares) =
+            self.secrets.deal(binding.as_bytes(), &keys, committee.threshold(1)).unwrap();
         let (site, committee, mask_key) = (self.name(), committee.digest(), self.secrets.mask_key());
         let possession = self.secrets.prove_mask_key(binding.as_bytes());
         let dealing = Dealing {
@@ -150,7 +152,7 @@ impl Site {
             weight: 100,
             terms,
         };
-        Deal { dealing: self.key.sign(dealing), parcels }
+        Deal { dealing: self.key.sign(dealing), encrypted_shares }
     }
 
     fn upload(&self, context: &Context) -> Signed<Upload> {
@@ -163,30 +165,34 @@ impl Site {
         })
     }
 
-    /// As the holder in seat 0, of the dealer at place 1. It is false, since the parcel opens.
+    /// As the holder in holder index 0, of the dealer at place 1. It is false, since the ciphertext opens.
     fn complaint(&self, context: &Context, dealing: &Dealing) -> Signed<Complaint> {
         let disclosure = self.secrets.complain(dealing.binding().as_bytes(), &dealing.terms);
         self.key.sign(Complaint {
             study: context.study,
             round: ROUND,
             context: context.digest(),
-            seat: 0,
-            place: 1,
+            holder_index: 0,
+            ring_index: 1,
             disclosure,
         })
     }
 
-    /// As the holder in seat 0, with every site counted.
+    /// As the holder in holder index 0, with every site counted.
     fn release<'a>(&self, context: &Context, deals: impl Iterator<Item = &'a Deal>) -> Signed<Release> {
-        let open = |Deal { dealing, parcels }: &Deal| {
+        let open = |Deal { dealing, encrypted_shares }: &Deal| {
             let (binding, terms) = (dealing.body.binding(), &dealing.body.terms);
-            Some(self.secrets.open(binding.as_bytes(), terms, 0, &parcels[0], Secret::SelfSeed).unwrap())
+            Some(
+                self.secrets
+                    .open(binding.as_bytes(), terms, 0, &encrypted_shares[0], Secret::SelfSeed)
+                    .unwrap(),
+            )
         };
         self.key.sign(Release {
             study: context.study,
             round: ROUND,
             context: context.digest(),
-            seat: 0,
+            holder_index: 0,
             secret: Secret::SelfSeed,
             shares: deals.map(open).collect(),
         })

@@ -9,8 +9,8 @@ use std::time::Instant;
 use rand::prelude::*;
 use rayon::prelude::*;
 use wardround_secagg::{
-    DealTerms, Dealer, Delivery, MAX_HOLDERS, Masks, Parcel, Pass, Ring, Secret, Secrets, Unmasker,
-    default_colluders, parcel_tree, retry, threshold,
+    DealTerms, Dealer, Delivery, EncryptedShares, MAX_HOLDERS, Masks, Pass, Ring, Secret, Secrets, Unmasker,
+    default_colluders, retry, shares_tree, threshold,
 };
 
 const CONTEXT: [u8; 32] = [1; 32];
@@ -38,7 +38,7 @@ fn main() {
 
 /// Returns the seconds that one mask of a full-size update takes.
 fn masking() -> f64 {
-    let neighbours: Vec<_> = (1..=48).map(|place| (place, site(place).mask_key())).collect();
+    let neighbours: Vec<_> = (1..=48).map(|ring_index| (ring_index, site(ring_index).mask_key())).collect();
     let masks = site(0).pairwise_masks(&CONTEXT, 0, &neighbours).expect("the keys are honest");
     let mut update = vec![1; UPDATE_WORDS];
     let mask_s = best_s(|| masks.apply(0, black_box(&mut update))) / masks.len() as f64;
@@ -52,17 +52,26 @@ fn masking() -> f64 {
 
 fn steps() {
     let report = |what: &str, seconds: f64| println!("{:8.2} ms  {what}", seconds * 1e3);
-    let committee: Vec<_> = (0..MAX_HOLDERS).map(|seat| site(seat).share_key()).collect();
+    let committee: Vec<_> = (0..MAX_HOLDERS).map(|holder_index| site(holder_index).share_key()).collect();
     let deal =
         || site(0).deal(&BINDING, &committee, threshold(MAX_HOLDERS, 15)).expect("the keys are honest");
-    let (terms, parcels) = deal();
-    let bytes = postcard::to_stdvec(&parcels).expect("parcels serialize");
+    let (terms, encrypted_shares) = deal();
+    let bytes = postcard::to_stdvec(&encrypted_shares).expect("encrypted shares serialize");
     report("deal to 128 holders", best_s(deal));
-    report("check that terms cover it", best_s(|| terms.covers(&parcel_tree(&committee, &parcels))));
-    let delivery = Delivery { parcel: parcels[0], proof: parcel_tree(&committee, &parcels).prove(0) };
-    report("check one parcel's proof", best_s(|| terms.delivers(0, &committee[0], &delivery)));
-    report("open one parcel", best_s(|| site(0).open(&BINDING, &terms, 0, &parcels[0], Secret::SelfSeed)));
-    report("encode and decode 3,000 deals", best_s(|| (0..3000).for_each(|_| round_trip(&parcels, &bytes))));
+    report("check that terms cover it", best_s(|| terms.covers(&shares_tree(&committee, &encrypted_shares))));
+    let delivery = Delivery {
+        ciphertext: encrypted_shares[0],
+        proof: shares_tree(&committee, &encrypted_shares).prove(0),
+    };
+    report("check one ciphertext's proof", best_s(|| terms.delivers(0, &committee[0], &delivery)));
+    report(
+        "open one ciphertext",
+        best_s(|| site(0).open(&BINDING, &terms, 0, &encrypted_shares[0], Secret::SelfSeed)),
+    );
+    report(
+        "encode and decode 3,000 deals",
+        best_s(|| (0..3000).for_each(|_| round_trip(&encrypted_shares, &bytes))),
+    );
     report("size a ring for 3,000 sites", best_s(|| Ring::for_cohort(black_box(3000), 2000, 30)));
     let mut rng = StdRng::seed_from_u64(1);
     let sets: Vec<BTreeSet<_>> =
@@ -70,15 +79,19 @@ fn steps() {
     report("retry rule, 3,000 sites and 12 opened sets", best_s(|| retry::is_safe(&sets[1..], &sets[0])));
 }
 
-fn round_trip(parcels: &[Parcel], bytes: &[u8]) {
-    let _ = black_box((postcard::to_stdvec(black_box(parcels)), postcard::from_bytes::<Vec<Parcel>>(bytes)));
+fn round_trip(encrypted_shares: &[EncryptedShares], bytes: &[u8]) {
+    let _ = black_box((
+        postcard::to_stdvec(black_box(encrypted_shares)),
+        postcard::from_bytes::<Vec<EncryptedShares>>(bytes),
+    ));
 }
 
 fn recovery(cohort: &Cohort, absent: u32, mask_s: f64) {
     let size = cohort.deals.len() as u32;
     let ring = Ring::for_cohort(size, size - size / 3, default_colluders(size));
-    let passes = [Pass::Votes, Pass::Updates].map(|pass| (pass, cohort.release(pass, absent)));
-    let unmasker = Unmasker { context: CONTEXT, ring, threshold: cohort.threshold, first_vote: UPDATE_WORDS };
+    let passes = [Pass::Histograms, Pass::Updates].map(|pass| (pass, cohort.release(pass, absent)));
+    let unmasker =
+        Unmasker { context: CONTEXT, ring, threshold: cohort.threshold, first_histogram: UPDATE_WORDS };
     let one_core = rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread starts");
     let unmask = |(pass, dealers): &(Pass, Vec<Dealer>)| {
         unmasker.unmask(*pass, dealers).expect("the dealers are honest")
@@ -102,41 +115,50 @@ fn recovery(cohort: &Cohort, absent: u32, mask_s: f64) {
 
 struct Cohort {
     threshold: u32,
-    deals: Vec<(DealTerms, Vec<Parcel>)>,
+    deals: Vec<(DealTerms, Vec<EncryptedShares>)>,
 }
 
 impl Cohort {
     fn new(size: u32) -> Self {
         let holders = size.min(MAX_HOLDERS);
         let threshold = threshold(holders, default_colluders(size));
-        let committee: Vec<_> = (0..holders).map(|seat| site(seat).share_key()).collect();
-        let deal = |place| site(place).deal(&BINDING, &committee, threshold).expect("the keys are honest");
+        let committee: Vec<_> = (0..holders).map(|holder_index| site(holder_index).share_key()).collect();
+        let deal =
+            |ring_index| site(ring_index).deal(&BINDING, &committee, threshold).expect("the keys are honest");
         Self { threshold, deals: (0..size).into_par_iter().map(deal).collect() }
     }
 
     fn release(&self, pass: Pass, absent: u32) -> Vec<Dealer> {
-        let mut counted: Vec<_> = (0..self.deals.len() as u32).map(|place| place >= absent).collect();
+        let mut counted: Vec<_> =
+            (0..self.deals.len() as u32).map(|ring_index| ring_index >= absent).collect();
         counted.shuffle(&mut StdRng::seed_from_u64(1));
         counted
             .into_par_iter()
             .enumerate()
-            .map(|(place, counted)| self.dealer(pass, place, counted))
+            .map(|(ring_index, counted)| self.dealer(pass, ring_index, counted))
             .collect()
     }
 
-    fn dealer(&self, pass: Pass, place: usize, counted: bool) -> Dealer {
-        let (terms, parcels) = &self.deals[place];
-        let open = |(seat, parcel)| {
-            let share = site(seat).open(&BINDING, terms, seat, parcel, pass.secret(counted)?);
-            Some((seat, share.expect("the dealer is honest")))
+    fn dealer(&self, pass: Pass, ring_index: usize, counted: bool) -> Dealer {
+        let (terms, encrypted_shares) = &self.deals[ring_index];
+        let open = |(holder_index, ciphertext)| {
+            let share =
+                site(holder_index).open(&BINDING, terms, holder_index, ciphertext, pass.secret(counted)?);
+            Some((holder_index, share.expect("the dealer is honest")))
         };
-        let shares = (0..self.threshold).zip(parcels).filter_map(open).collect();
-        Dealer { mask_key: site(place as u32).mask_key(), terms: *terms, binding: BINDING, counted, shares }
+        let shares = (0..self.threshold).zip(encrypted_shares).filter_map(open).collect();
+        Dealer {
+            mask_key: site(ring_index as u32).mask_key(),
+            terms: *terms,
+            binding: BINDING,
+            counted,
+            shares,
+        }
     }
 }
 
-fn site(place: u32) -> Secrets {
-    Secrets::from_seed(StdRng::seed_from_u64(place.into()).random())
+fn site(ring_index: u32) -> Secrets {
+    Secrets::from_seed(StdRng::seed_from_u64(ring_index.into()).random())
 }
 
 /// The best of five runs, since other work on the machine only ever slows one down.

@@ -20,12 +20,12 @@ fn main() {
         .encode(vec![1e-6; 20_000_000], 1, &[], &Rounding { seed: 0, split_key: [0; 32].into() })
         .unwrap()
         .words;
-    let secrets = |place: u32| Secrets::from_seed([place as u8; 32]);
-    let keys: Vec<_> = (1..=48).map(|place| (place, secrets(place).mask_key())).collect();
+    let secrets = |ring_index: u32| Secrets::from_seed([ring_index as u8; 32]);
+    let keys: Vec<_> = (1..=48).map(|ring_index| (ring_index, secrets(ring_index).mask_key())).collect();
     let (own, (counted, absent)) = (secrets(0), keys.split_at(32));
     let masks_with = |neighbours| {
         let pairwise = own.pairwise_masks(&CONTEXT, 0, neighbours).unwrap();
-        pairwise.and(own.own_masks(&CONTEXT, 0, encoding.vote_words().start))
+        pairwise.and(own.own_masks(&CONTEXT, 0, encoding.histogram_words().start))
     };
     let masks = masks_with(&keys);
     timed("site, every round: mask the update", || masks.apply(0, black_box(&mut words.clone())));
@@ -35,10 +35,13 @@ fn main() {
     let upload = timed("node, every round: project an upload", || projector.project(&words));
     let cancel = masks_with(absent).negated();
     for update in [true, false] {
-        println!("an inquest on {}:", if update { "votes and updates" } else { "votes alone" });
-        let probe = projector.probe(Scope { votes: Default::default(), update });
+        println!(
+            "an inquest on {}:",
+            if update { "size histograms and updates" } else { "size histograms alone" }
+        );
+        let probe = projector.probe(Scope { histograms: Default::default(), update });
         let residue = timed("leader and site: one residue", || probe.residue(&upload, &cancel));
-        let edge = |&(place, key)| own.edge(&CONTEXT, &probe, 0, End { place, key }).unwrap();
+        let edge = |&(ring_index, key)| own.edge(&CONTEXT, &probe, 0, End { ring_index, key }).unwrap();
         let edges: Vec<_> = timed("site: project its edges", || counted.iter().map(edge).collect());
         let commitments: Vec<_> =
             timed("site: commit to them", || edges.iter().map(Edge::commitments).collect());

@@ -1,6 +1,6 @@
 //! How many holders keep shares, and how many of them must agree.
 
-/// The largest committee. Every dealer sends a parcel to each holder, so the cap keeps traffic linear in sites.
+/// The largest committee. Every dealer sends a ciphertext to each holder, so the cap keeps traffic linear in sites.
 pub const MAX_HOLDERS: u32 = 128;
 
 /// How many holders must sign a seal, and how many shares rebuild a secret.

@@ -4,7 +4,7 @@ use curve25519_dalek::Scalar;
 use zeroize::Zeroizing;
 
 use crate::kdf::Label;
-use crate::{DealTerms, MAX_HOLDERS, Parcel, Secret, Share, ShareKey, parcel_tree, shamir};
+use crate::{DealTerms, EncryptedShares, MAX_HOLDERS, Secret, Share, ShareKey, shamir, shares_tree};
 
 /// Why a site cannot deal to a committee.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,8 +18,10 @@ pub enum DealError {
     )]
     BadThreshold { threshold: u32, holders: usize },
     /// A holder's key fails [`ShareKey::is_valid`].
-    #[error("the holder in seat {seat} has an invalid share key; choose a committee without it")]
-    InvalidShareKey { seat: u32 },
+    #[error(
+        "the holder in holder index {holder_index} has an invalid share key; choose a committee without it"
+    )]
+    InvalidShareKey { holder_index: u32 },
 }
 
 /// A committee that has been checked, and the randomness for dealing to it.
@@ -27,7 +29,7 @@ pub(crate) struct Dealing<'a> {
     binding: &'a [u8; 32],
     holders: &'a [ShareKey],
     threshold: u32,
-    /// Depends on every argument, so that no parcel key ever encrypts two different plaintexts.
+    /// Depends on every argument, so that no ciphertext key ever encrypts two different plaintexts.
     randomness: Zeroizing<[u8; 32]>,
 }
 
@@ -50,22 +52,28 @@ impl<'a> Dealing<'a> {
     }
 
     /// `secrets` is indexed by [`Secret`].
-    pub(crate) fn deal(&self, secrets: [&Scalar; 3]) -> Result<(DealTerms, Vec<Parcel>), DealError> {
+    pub(crate) fn deal(&self, secrets: [&Scalar; 3]) -> Result<(DealTerms, Vec<EncryptedShares>), DealError> {
         let ephemeral = Label::EphemeralKey.scalar(&[&*self.randomness]);
-        let parcels = self.parcels(&ephemeral, secrets)?;
-        let tree = parcel_tree(self.holders, &parcels);
-        Ok((DealTerms::new(self.binding, &tree, self.threshold, secrets, &ephemeral), parcels))
+        let encrypted_shares = self.encrypted_shares(&ephemeral, secrets)?;
+        let tree = shares_tree(self.holders, &encrypted_shares);
+        Ok((DealTerms::new(self.binding, &tree, self.threshold, secrets, &ephemeral), encrypted_shares))
     }
 
-    fn parcels(&self, ephemeral: &Scalar, secrets: [&Scalar; 3]) -> Result<Vec<Parcel>, DealError> {
+    fn encrypted_shares(
+        &self,
+        ephemeral: &Scalar,
+        secrets: [&Scalar; 3],
+    ) -> Result<Vec<EncryptedShares>, DealError> {
         let by_secret = Secret::ALL.map(|which| self.split(which, secrets[which as usize]));
         (0..)
             .zip(self.holders)
-            .map(|(seat, holder)| {
-                let shares = by_secret.each_ref().map(|by_seat| by_seat[seat as usize].clone());
-                let holder = holder.point().ok_or(DealError::InvalidShareKey { seat })?;
+            .map(|(holder_index, holder)| {
+                let shares = by_secret
+                    .each_ref()
+                    .map(|by_holder_index| by_holder_index[holder_index as usize].clone());
+                let holder = holder.point().ok_or(DealError::InvalidShareKey { holder_index })?;
                 let agreed = Zeroizing::new((holder * ephemeral).compress());
-                Ok(Parcel::pack(self.binding, seat, &agreed, &shares))
+                Ok(EncryptedShares::pack(self.binding, holder_index, &agreed, &shares))
             })
             .collect()
     }

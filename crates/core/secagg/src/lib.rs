@@ -3,22 +3,22 @@
 //! Each site derives its [`Secrets`] for one round, deals shares of them to a committee of holders, and adds
 //! [`Masks`] to its upload: one of its own, and one for each neighbour on the [`Ring`]. Masks between counted
 //! sites cancel in the sum. From the shares that the holders release, an [`Unmasker`] rebuilds those that do not.
-//! It works in two [passes](Pass), so that the sites' votes on the scales can be read while their updates are still
+//! It works in two [passes](Pass), so that the sites' size histograms on the scales can be read while their updates are still
 //! masked. `docs/protocol.md` specifies every derivation.
 //!
 //! The masks follow Bonawitz et al. (CCS 2017), and the ring Bell et al. (CCS 2020).
 
-mod ballots;
 mod checks;
 mod committee;
 mod deal;
 pub mod encoding;
+mod encrypted_shares;
 mod expand;
+mod histogram_rows;
 pub mod inquest;
 mod kdf;
 mod keys;
 mod masks;
-mod parcel;
 mod passes;
 mod proof;
 pub mod retry;
@@ -33,13 +33,13 @@ mod unmask;
 
 pub use committee::{MAX_HOLDERS, default_colluders, threshold};
 pub use deal::DealError;
+pub use encrypted_shares::{EncryptedShares, OpenError};
 pub use keys::{MaskKey, ShareKey};
 pub use masks::{End, InvalidMaskKey, Masks};
-pub use parcel::{OpenError, Parcel};
 pub use passes::{Pass, Secret};
 pub use proof::{Disclosure, KeyProof};
 pub use ring::Ring;
 pub use secrets::Secrets;
 pub use shamir::Share;
-pub use terms::{Culprit, DealTerms, Delivery, parcel_tree};
+pub use terms::{Culprit, DealTerms, Delivery, shares_tree};
 pub use unmask::{Dealer, UnmaskError, Unmasker, wrong_dealers};

@@ -19,10 +19,10 @@ pub struct Masks(pub(crate) Vec<Mask>);
 
 /// A site on the ring has a key with which no mask can be agreed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the site at place {place} has an invalid mask key; form a cohort without it")]
+#[error("the site at place {ring_index} has an invalid mask key; form a cohort without it")]
 pub struct InvalidMaskKey {
     /// The site at fault.
-    pub place: u32,
+    pub ring_index: u32,
 }
 
 impl Masks {
@@ -92,21 +92,32 @@ const ALL_WORDS: Range<usize> = 0..usize::MAX;
 /// One end of an edge of the ring.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct End {
-    pub place: u32,
+    pub ring_index: u32,
     pub key: MaskKey,
 }
 
 impl Mask {
-    /// The self mask of the site at `place`, which covers all words but the votes.
-    pub(crate) fn own(context: &[u8; 32], place: u32, self_seed: &Scalar, first_vote: usize) -> Self {
-        let seed = Label::SelfMask.bytes(&[context, &place.to_le_bytes(), self_seed.as_bytes()]);
-        Self { seed, sign: Sign::Plus, words: 0..first_vote }
+    /// The self mask of the site at `ring_index`, which covers all words but the size histograms.
+    pub(crate) fn own(
+        context: &[u8; 32],
+        ring_index: u32,
+        self_seed: &Scalar,
+        first_histogram: usize,
+    ) -> Self {
+        let seed = Label::SelfMask.bytes(&[context, &ring_index.to_le_bytes(), self_seed.as_bytes()]);
+        Self { seed, sign: Sign::Plus, words: 0..first_histogram }
     }
 
-    /// The vote mask of the site at `place`, which covers the votes.
-    pub(crate) fn vote(context: &[u8; 32], place: u32, vote_seed: &Scalar, first_vote: usize) -> Self {
-        let seed = Label::VoteMask.bytes(&[context, &place.to_le_bytes(), vote_seed.as_bytes()]);
-        Self { seed, sign: Sign::Plus, words: first_vote..ALL_WORDS.end }
+    /// The histogram mask of the site at `ring_index`, which covers the size histograms.
+    pub(crate) fn histogram(
+        context: &[u8; 32],
+        ring_index: u32,
+        histogram_seed: &Scalar,
+        first_histogram: usize,
+    ) -> Self {
+        let seed =
+            Label::HistogramMask.bytes(&[context, &ring_index.to_le_bytes(), histogram_seed.as_bytes()]);
+        Self { seed, sign: Sign::Plus, words: first_histogram..ALL_WORDS.end }
     }
 
     /// The offsets with which a site rounds its update. They hide nothing, and are never added to an upload.
@@ -130,7 +141,7 @@ impl Mask {
         own: End,
         other: End,
     ) -> Result<Self, InvalidMaskKey> {
-        let point = other.key.point().ok_or(InvalidMaskKey { place: other.place })?;
+        let point = other.key.point().ok_or(InvalidMaskKey { ring_index: other.ring_index })?;
         Ok(Self::agreed(context, &Zeroizing::new((point * secret).compress()), own, other))
     }
 
@@ -140,9 +151,9 @@ impl Mask {
             if own < other { (own, other, Sign::Plus) } else { (other, own, Sign::Minus) };
         let seed = Label::PairMask.bytes(&[
             context,
-            &low.place.to_le_bytes(),
+            &low.ring_index.to_le_bytes(),
             low.key.as_bytes(),
-            &high.place.to_le_bytes(),
+            &high.ring_index.to_le_bytes(),
             high.key.as_bytes(),
             agreed.as_bytes(),
         ]);

@@ -7,26 +7,26 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Secret {
-    /// The seed of the mask that covers all words but the votes, opened when the site is counted.
+    /// The seed of the mask that covers all words but the size histograms, opened when the site is counted.
     SelfSeed = 0,
     /// The secret half of the mask key, opened when the site is absent.
     MaskKey = 1,
-    /// The seed of the mask that covers the votes, opened when the site is counted.
-    VoteSeed = 2,
+    /// The seed of the mask that covers the size histograms, opened when the site is counted.
+    HistogramSeed = 2,
 }
 
-/// A sum is opened in two passes, so that a round whose votes ask for other scales can end with no update opened.
+/// A sum is opened in two passes, so that a round whose size histograms ask for other scales can end with no update opened.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Pass {
-    /// Opens the vote seeds and the mask keys, which gives the sum of the votes.
-    Votes = 0,
+    /// Opens the histogram seeds and the mask keys, which gives the sum of the size histograms.
+    Histograms = 0,
     /// Opens the self seeds, which gives the rest of the sum.
     Updates = 1,
 }
 
 impl Secret {
     /// In the order of their indices.
-    pub const ALL: [Self; 3] = [Self::SelfSeed, Self::MaskKey, Self::VoteSeed];
+    pub const ALL: [Self; 3] = [Self::SelfSeed, Self::MaskKey, Self::HistogramSeed];
 
     /// Whether this secret of a site may be opened, given whether the seal counts that site.
     pub fn may_open(self, counted: bool) -> bool {
@@ -35,7 +35,7 @@ impl Secret {
 
     /// The pass that opens this secret.
     pub fn pass(self) -> Pass {
-        if self == Self::SelfSeed { Pass::Updates } else { Pass::Votes }
+        if self == Self::SelfSeed { Pass::Updates } else { Pass::Histograms }
     }
 }
 

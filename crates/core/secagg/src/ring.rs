@@ -47,11 +47,11 @@ impl Ring {
         self.reach >= self.size / 2
     }
 
-    /// The places that `place` masks with, in ascending order; none if it is not on the ring.
-    pub fn neighbours(self, place: u32) -> impl Iterator<Item = u32> + use<> {
-        let (size, centre, reach) = (u64::from(self.size), u64::from(place), u64::from(self.reach));
+    /// The places that `ring_index` masks with, in ascending order; none if it is not on the ring.
+    pub fn neighbours(self, ring_index: u32) -> impl Iterator<Item = u32> + use<> {
+        let (size, centre, reach) = (u64::from(self.size), u64::from(ring_index), u64::from(self.reach));
         // An arc around the place, which may run past the last place and on from the first.
-        let (start, end) = if place >= self.size {
+        let (start, end) = if ring_index >= self.size {
             (0, 0)
         } else if self.is_complete() {
             (0, size)
@@ -62,7 +62,7 @@ impl Ring {
         (0..end.saturating_sub(size))
             .chain(start..end.min(size))
             .map(|other| other as u32)
-            .filter(move |&other| other != place)
+            .filter(move |&other| other != ring_index)
     }
 
     /// Whether any two disjoint runs of `reach` places together hold more than `colluders` counted sites.

@@ -12,8 +12,8 @@ use crate::kdf::Label;
 use crate::masks::{End, Mask};
 use crate::proof::Purpose;
 use crate::{
-    DealError, DealTerms, Disclosure, InvalidMaskKey, KeyProof, MaskKey, Masks, OpenError, Parcel, Secret,
-    Share, ShareKey,
+    DealError, DealTerms, Disclosure, EncryptedShares, InvalidMaskKey, KeyProof, MaskKey, Masks, OpenError,
+    Secret, Share, ShareKey,
 };
 
 /// One site's secrets for one round. All follow from one seed, so a site that stores it survives a reboot.
@@ -48,7 +48,7 @@ impl Secrets {
         ShareKey::of(&self.share_secret())
     }
 
-    /// Shares all three secrets among `holders`, and returns a parcel for each seat. The same arguments give the same
+    /// Shares all three secrets among `holders`, and returns a ciphertext for each holder index. The same arguments give the same
     /// bytes.
     ///
     /// `binding` must name the study, round, committee and dealer. Deal to one committee only: two committees
@@ -58,25 +58,25 @@ impl Secrets {
         binding: &[u8; 32],
         holders: &[ShareKey],
         threshold: u32,
-    ) -> Result<(DealTerms, Vec<Parcel>), DealError> {
+    ) -> Result<(DealTerms, Vec<EncryptedShares>), DealError> {
         Dealing::new(&self.seed, binding, holders, threshold)?.deal([
             &self.self_seed(),
             &self.mask_secret(),
-            &self.vote_seed(),
+            &self.histogram_seed(),
         ])
     }
 
-    /// As the holder in `seat`, takes the shares out of a dealer's parcel. All match their commitments, and are
+    /// As the holder in `holder_index`, takes the shares out of a dealer's ciphertext. All match their commitments, and are
     /// indexed by [`Secret`].
     pub fn unpack(
         &self,
         binding: &[u8; 32],
         terms: &DealTerms,
-        seat: u32,
-        parcel: &Parcel,
+        holder_index: u32,
+        ciphertext: &EncryptedShares,
     ) -> Result<[Share; 3], OpenError> {
         let ephemeral = terms.ephemeral_key.point().ok_or(OpenError::Unreadable)?;
-        parcel.open(binding, seat, &Zeroizing::new((ephemeral * *self.share_secret()).compress()))
+        ciphertext.open(binding, holder_index, &Zeroizing::new((ephemeral * *self.share_secret()).compress()))
     }
 
     /// One of the shares that [`Self::unpack`] gives.
@@ -84,57 +84,59 @@ impl Secrets {
         &self,
         binding: &[u8; 32],
         terms: &DealTerms,
-        seat: u32,
-        parcel: &Parcel,
+        holder_index: u32,
+        ciphertext: &EncryptedShares,
         which: Secret,
     ) -> Result<Share, OpenError> {
-        Ok(self.unpack(binding, terms, seat, parcel)?[which as usize].clone())
+        Ok(self.unpack(binding, terms, holder_index, ciphertext)?[which as usize].clone())
     }
 
-    /// Lets anyone open this holder's parcel from one dealer, for [`DealTerms::judge`]. It discloses nothing if the
+    /// Lets anyone open this holder's ciphertext from one dealer, for [`DealTerms::judge`]. It discloses nothing if the
     /// dealer's key may be another's, which is an offence in itself.
     ///
-    /// Complain only of a parcel that the terms [deliver](DealTerms::delivers). Otherwise a coordinator could damage
+    /// Complain only of a ciphertext that the terms [deliver](DealTerms::delivers). Otherwise a coordinator could damage
     /// an honest dealer's, and have the true one opened.
     pub fn complain(&self, binding: &[u8; 32], terms: &DealTerms) -> Option<Disclosure> {
         let purpose = Purpose(Label::Complaint, binding);
         Some(Disclosure::new(purpose, &self.share_secret(), terms.owned_key(binding)?))
     }
 
-    /// The masks that the site at `place` shares with its neighbours. They cover its whole upload.
+    /// The masks that the site at `ring_index` shares with its neighbours. They cover its whole upload.
     ///
     /// `context` must name all that sites have to agree on. Those shown different contexts sum to noise. One set
     /// of masks covers one update: two updates masked alike reveal their difference.
     pub fn pairwise_masks(
         &self,
         context: &[u8; 32],
-        place: u32,
+        ring_index: u32,
         neighbours: &[(u32, MaskKey)],
     ) -> Result<Masks, InvalidMaskKey> {
-        let (secret, own) = (self.mask_secret(), End { place, key: self.mask_key() });
-        let pairwise =
-            neighbours.iter().map(|&(place, key)| Mask::pairwise(context, &secret, own, End { place, key }));
+        let (secret, own) = (self.mask_secret(), End { ring_index, key: self.mask_key() });
+        let pairwise = neighbours
+            .iter()
+            .map(|&(ring_index, key)| Mask::pairwise(context, &secret, own, End { ring_index, key }));
         pairwise.collect::<Result<_, _>>().map(Masks)
     }
 
     /// The masks that the site adds beside the [pairwise](Self::pairwise_masks) ones: the self mask on the words before
-    /// `first_vote`, and the vote mask on the rest.
-    pub fn own_masks(&self, context: &[u8; 32], place: u32, first_vote: usize) -> Masks {
+    /// `first_histogram`, and the histogram mask on the rest.
+    pub fn own_masks(&self, context: &[u8; 32], ring_index: u32, first_histogram: usize) -> Masks {
         Masks(vec![
-            Mask::own(context, place, &self.self_seed(), first_vote),
-            Mask::vote(context, place, &self.vote_seed(), first_vote),
+            Mask::own(context, ring_index, &self.self_seed(), first_histogram),
+            Mask::histogram(context, ring_index, &self.histogram_seed(), first_histogram),
         ])
     }
 
-    /// What the site at `place` knows of its mask with `other`, in an inquest.
+    /// What the site at `ring_index` knows of its mask with `other`, in an inquest.
     pub fn edge(
         &self,
         context: &[u8; 32],
         probe: &Probe,
-        place: u32,
+        ring_index: u32,
         other: End,
     ) -> Result<Edge, InvalidMaskKey> {
-        let mask = Mask::pairwise(context, &self.mask_secret(), End { place, key: self.mask_key() }, other)?;
+        let mask =
+            Mask::pairwise(context, &self.mask_secret(), End { ring_index, key: self.mask_key() }, other)?;
         Ok(Edge::of(mask, probe))
     }
 
@@ -155,8 +157,8 @@ impl Secrets {
         Label::SelfSeed.scalar(&[&self.seed])
     }
 
-    fn vote_seed(&self) -> Zeroizing<Scalar> {
-        Label::VoteSeed.scalar(&[&self.seed])
+    fn histogram_seed(&self) -> Zeroizing<Scalar> {
+        Label::HistogramSeed.scalar(&[&self.seed])
     }
 }
 

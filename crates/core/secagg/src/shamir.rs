@@ -1,4 +1,4 @@
-//! Shamir sharing over the scalars of Curve25519. The holder in seat `s` gets the polynomial's value at `s + 1`.
+//! Shamir sharing over the scalars of Curve25519. The holder in holder index `s` gets the polynomial's value at `s + 1`.
 
 use std::convert::Infallible;
 use std::fmt;
@@ -17,7 +17,7 @@ impl Share {
     /// The size of every share.
     pub const BYTES: usize = 32;
 
-    /// Wraps bytes without checking them; see [`Parcel::commits_to`](crate::Parcel::commits_to).
+    /// Wraps bytes without checking them; see [`EncryptedShares::commits_to`](crate::EncryptedShares::commits_to).
     pub fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {
         Self(bytes)
     }
@@ -38,7 +38,7 @@ impl fmt::Debug for Share {
     }
 }
 
-/// A share for each seat. The caller has checked that `2 <= threshold <= holders`.
+/// A share for each holder index. The caller has checked that `2 <= threshold <= holders`.
 pub(crate) fn split(
     secret: &Scalar,
     threshold: usize,
@@ -55,16 +55,17 @@ pub(crate) fn split(
         .collect()
 }
 
-/// The Lagrange weights of a set of seats.
+/// The Lagrange weights of a set of holder indices.
 ///
 /// The same holders answer for nearly every dealer, so the quadratic work is done once and each secret costs one
 /// dot product. `vsss_rs` would redo it for each; see `journal/shares.md`.
 pub(crate) struct Weights(Vec<Scalar>);
 
 impl Weights {
-    /// The seats must be distinct.
-    pub(crate) fn of(seats: &[u32]) -> Self {
-        let xs: Vec<_> = seats.iter().map(|&seat| Scalar::from(u64::from(seat) + 1)).collect();
+    /// The holder indices must be distinct.
+    pub(crate) fn of(holder_indices: &[u32]) -> Self {
+        let xs: Vec<_> =
+            holder_indices.iter().map(|&holder_index| Scalar::from(u64::from(holder_index) + 1)).collect();
         let product: Scalar = xs.iter().product();
         let weight = |x: &Scalar| {
             let gaps: Scalar = xs.iter().filter(|other| *other != x).map(|other| other - x).product();
@@ -73,7 +74,7 @@ impl Weights {
         Self(xs.iter().map(weight).collect())
     }
 
-    /// The secret behind these seats' shares, given in the same order.
+    /// The secret behind these holder indices' shares, given in the same order.
     pub(crate) fn combine<'a>(&self, shares: impl Iterator<Item = &'a Share>) -> Zeroizing<Scalar> {
         Zeroizing::new(self.0.iter().zip(shares).map(|(weight, share)| weight * share.scalar()).sum())
     }

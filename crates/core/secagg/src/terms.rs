@@ -6,7 +6,7 @@ use wardround_merkle::{Hash, Tree, verify_inclusion};
 
 use crate::kdf::Label;
 use crate::proof::Purpose;
-use crate::{Disclosure, KeyProof, Parcel, Secret, ShareKey};
+use crate::{Disclosure, EncryptedShares, KeyProof, Secret, ShareKey};
 
 /// The small public part of a deal, which the dealer signs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -14,23 +14,23 @@ pub struct DealTerms {
     holders: u8,
     threshold: u8,
     self_seed_commitment: [u8; 32],
-    vote_seed_commitment: [u8; 32],
-    /// Of [`parcel_tree`].
-    parcel_root: Hash,
+    histogram_seed_commitment: [u8; 32],
+    /// Of [`shares_tree`].
+    shares_root: Hash,
     pub(crate) ephemeral_key: ShareKey,
-    /// Without it a dealer could copy a victim's key, and honest holders who proved their parcels unreadable would
+    /// Without it a dealer could copy a victim's key, and honest holders who proved their encrypted shares unreadable would
     /// open the victim's.
     ownership: KeyProof,
 }
 
-/// A parcel with the proof that its dealer made it for one seat and key.
+/// A ciphertext with the proof that its dealer made it for one holder index and key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delivery {
-    pub parcel: Parcel,
+    pub ciphertext: EncryptedShares,
     pub proof: Vec<Hash>,
 }
 
-/// Who is in the wrong when a holder complains of a parcel. One of the two always is.
+/// Who is in the wrong when a holder complains of a ciphertext. One of the two always is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Culprit {
     Dealer,
@@ -38,8 +38,8 @@ pub enum Culprit {
 }
 
 /// The tree whose root a dealer signs. Each leaf has the holder's key too, so that no other can be claimed for it.
-pub fn parcel_tree(holders: &[ShareKey], parcels: &[Parcel]) -> Tree {
-    Tree::new(holders.iter().zip(parcels).map(|(holder, parcel)| leaf(holder, parcel)))
+pub fn shares_tree(holders: &[ShareKey], encrypted_shares: &[EncryptedShares]) -> Tree {
+    Tree::new(holders.iter().zip(encrypted_shares).map(|(holder, ciphertext)| leaf(holder, ciphertext)))
 }
 
 impl DealTerms {
@@ -48,32 +48,32 @@ impl DealTerms {
         self.threshold.into()
     }
 
-    /// Whether these terms are for exactly this [`parcel_tree`]. Only its holder can tell whether a parcel opens.
-    pub fn covers(&self, parcels: &Tree) -> bool {
-        (u64::from(self.holders), self.parcel_root) == (parcels.size(), parcels.root())
+    /// Whether these terms are for exactly this [`shares_tree`]. Only its holder can tell whether a ciphertext opens.
+    pub fn covers(&self, encrypted_shares: &Tree) -> bool {
+        (u64::from(self.holders), self.shares_root) == (encrypted_shares.size(), encrypted_shares.root())
     }
 
-    /// Whether this is the one parcel that the dealer made for `seat`, and `holder` the key that it made it for.
-    pub fn delivers(&self, seat: u32, holder: &ShareKey, delivery: &Delivery) -> bool {
-        let (leaf, size) = (leaf(holder, &delivery.parcel), self.holders.into());
-        verify_inclusion(&leaf, seat.into(), size, &delivery.proof, &self.parcel_root)
+    /// Whether this is the one ciphertext that the dealer made for `holder_index`, and `holder` the key that it made it for.
+    pub fn delivers(&self, holder_index: u32, holder: &ShareKey, delivery: &Delivery) -> bool {
+        let (leaf, size) = (leaf(holder, &delivery.ciphertext), self.holders.into());
+        verify_inclusion(&leaf, holder_index.into(), size, &delivery.proof, &self.shares_root)
     }
 
     /// Judges what [`Secrets::complain`](crate::Secrets::complain) made. The terms must [deliver](Self::delivers)
-    /// the parcel.
+    /// the ciphertext.
     pub fn judge(
         &self,
         binding: &[u8; 32],
-        seat: u32,
+        holder_index: u32,
         holder: &ShareKey,
-        parcel: &Parcel,
+        ciphertext: &EncryptedShares,
         disclosure: Option<&Disclosure>,
     ) -> Culprit {
         let Some(ephemeral) = self.owned_key(binding) else { return Culprit::Dealer };
         let purpose = Purpose(Label::Complaint, binding);
         let agreed = disclosure.zip(holder.point()).and_then(|(it, own)| it.agreed(purpose, own, ephemeral));
         match agreed {
-            Some(agreed) if parcel.open(binding, seat, &agreed).is_err() => Culprit::Dealer,
+            Some(agreed) if ciphertext.open(binding, holder_index, &agreed).is_err() => Culprit::Dealer,
             _ => Culprit::Holder,
         }
     }
@@ -81,30 +81,30 @@ impl DealTerms {
     /// The caller has checked the committee's size and the threshold.
     pub(crate) fn new(
         binding: &[u8; 32],
-        parcels: &Tree,
+        encrypted_shares: &Tree,
         threshold: u32,
         secrets: [&Scalar; 3],
         ephemeral: &Scalar,
     ) -> Self {
         let commit = |which: Secret| seed_commitment(binding, which, secrets[which as usize]);
         Self {
-            holders: parcels.size() as u8,
+            holders: encrypted_shares.size() as u8,
             threshold: threshold as u8,
             self_seed_commitment: commit(Secret::SelfSeed),
-            vote_seed_commitment: commit(Secret::VoteSeed),
-            parcel_root: parcels.root(),
+            histogram_seed_commitment: commit(Secret::HistogramSeed),
+            shares_root: encrypted_shares.root(),
             ephemeral_key: ShareKey::of(ephemeral),
             ownership: KeyProof::new(Purpose(Label::Ownership, binding), ephemeral, &[]),
         }
     }
 
-    /// Whether this is the dealer's self seed or vote seed, as `which` says. The terms hold no commitment to the mask
+    /// Whether this is the dealer's self seed or histogram seed, as `which` says. The terms hold no commitment to the mask
     /// key's secret, because the public key is one.
     pub(crate) fn commits_to(&self, binding: &[u8; 32], which: Secret, seed: &Scalar) -> bool {
         let commitment = seed_commitment(binding, which, seed);
         match which {
             Secret::SelfSeed => self.self_seed_commitment == commitment,
-            Secret::VoteSeed => self.vote_seed_commitment == commitment,
+            Secret::HistogramSeed => self.histogram_seed_commitment == commitment,
             Secret::MaskKey => false,
         }
     }
@@ -121,6 +121,6 @@ fn seed_commitment(binding: &[u8; 32], which: Secret, seed: &Scalar) -> [u8; 32]
     Label::SeedCommitment.bytes(&[binding, &[which as u8], seed.as_bytes()])
 }
 
-fn leaf(holder: &ShareKey, parcel: &Parcel) -> Vec<u8> {
-    [holder.as_bytes().as_slice(), parcel.as_bytes()].concat()
+fn leaf(holder: &ShareKey, ciphertext: &EncryptedShares) -> Vec<u8> {
+    [holder.as_bytes().as_slice(), ciphertext.as_bytes()].concat()
 }

@@ -9,14 +9,14 @@ fn small_rings(largest: u32) -> impl Iterator<Item = (Ring, u32)> {
 }
 
 fn flags(ring: Ring, set: u32) -> Vec<bool> {
-    (0..ring.size()).map(|place| set >> place & 1 == 1).collect()
+    (0..ring.size()).map(|ring_index| set >> ring_index & 1 == 1).collect()
 }
 
 fn is_connected(ring: Ring, set: u32) -> bool {
     let grow = |reached: u32, _| {
-        let places = (0..ring.size()).filter(|place| reached >> place & 1 == 1);
-        places
-            .flat_map(|place| ring.neighbours(place))
+        let ring_indices = (0..ring.size()).filter(|ring_index| reached >> ring_index & 1 == 1);
+        ring_indices
+            .flat_map(|ring_index| ring.neighbours(ring_index))
             .fold(reached, |reached, next| reached | (1 << next & set))
     };
     (0..ring.size()).fold(set & set.wrapping_neg(), grow) == set
@@ -26,7 +26,8 @@ fn is_connected(ring: Ring, set: u32) -> bool {
 fn vertex_cuts(ring: Ring) -> Vec<Option<u32>> {
     let mut cuts: Vec<Option<u32>> = Vec::new();
     for set in 0..1u32 << ring.size() {
-        let smaller = (0..ring.size()).map(|place| set & !(1 << place)).filter(|&smaller| smaller != set);
+        let smaller =
+            (0..ring.size()).map(|ring_index| set & !(1 << ring_index)).filter(|&smaller| smaller != set);
         let after_one = smaller.filter_map(|smaller| cuts[smaller as usize]).min();
         cuts.push(if is_connected(ring, set) { after_one.map(|cut| cut + 1) } else { Some(0) });
     }
@@ -48,7 +49,8 @@ fn where_the_window_rule_holds_no_colluders_can_split_the_counted_sites() {
 #[test]
 fn the_window_rule_is_no_stricter_than_its_definition() {
     for (ring, reach) in small_rings(12).filter(|(ring, reach)| *reach > 0 && !ring.is_complete()) {
-        let window = |start| (start..start + reach).map(|place| 1u32 << (place % ring.size())).sum();
+        let window =
+            |start| (start..start + reach).map(|ring_index| 1u32 << (ring_index % ring.size())).sum();
         let windows: Vec<u32> = (0..ring.size()).map(window).collect();
         let pairs =
             windows.iter().flat_map(|a| windows.iter().filter(move |b| a & *b == 0).map(move |b| a | b));
@@ -70,13 +72,14 @@ fn the_complete_graph_only_needs_more_counted_sites_than_colluders() {
 }
 
 #[test]
-fn neighbours_are_the_places_within_reach_in_ascending_order() {
+fn neighbours_are_the_ring_indices_within_reach_in_ascending_order() {
     for (ring, reach) in small_rings(20) {
-        for place in 0..ring.size() {
-            let distance = |other: u32| other.abs_diff(place).min(ring.size() - other.abs_diff(place));
+        for ring_index in 0..ring.size() {
+            let distance =
+                |other: u32| other.abs_diff(ring_index).min(ring.size() - other.abs_diff(ring_index));
             let near: Vec<_> =
                 (0..ring.size()).filter(|&other| (1..=reach).contains(&distance(other))).collect();
-            assert_eq!(ring.neighbours(place).collect::<Vec<_>>(), near);
+            assert_eq!(ring.neighbours(ring_index).collect::<Vec<_>>(), near);
             assert_eq!(ring.degree() as usize, near.len());
         }
         assert_eq!(ring.neighbours(ring.size()).count(), 0);
@@ -88,7 +91,7 @@ fn a_ring_sized_for_its_cohort_nearly_always_seals_at_quorum_and_is_not_much_wid
     let mut rng = StdRng::seed_from_u64(1);
     for (size, quorum, colluders) in [(60, 40, 3), (300, 200, 15), (300, 250, 15), (1000, 667, 30)] {
         let ring = Ring::for_cohort(size, quorum, colluders);
-        let mut counted: Vec<_> = (0..size).map(|place| place < quorum).collect();
+        let mut counted: Vec<_> = (0..size).map(|ring_index| ring_index < quorum).collect();
         let mut failures = |ring: Ring| {
             let fails = |_: &u32| {
                 counted.shuffle(&mut rng);
@@ -117,7 +120,7 @@ fn no_numbers_from_outside_cause_a_panic() {
         assert_eq!(Ring::for_cohort(a, b, c).size(), a);
         let ring: Ring = postcard::from_bytes(&postcard::to_stdvec(&(a, b)).unwrap()).unwrap();
         assert!(ring.degree() <= a);
-        assert!(ring.neighbours(c).take(10).all(|place| place < a && place != c));
+        assert!(ring.neighbours(c).take(10).all(|ring_index| ring_index < a && ring_index != c));
         assert!(!ring.window_rule_holds(&vec![true; a.min(7) as usize], c) || c < a);
     }
 }

@@ -20,7 +20,7 @@ pub(super) fn check(round: u64, invitation: Invitation, root: &PublicKey) -> Res
     require(quorum.saturating_sub(colluders) >= 2, Misbehaviour::QuorumTooSmall { quorum, colluders })?;
     let (told_ms, least_ms) = (invitation.expected_training_ms, charter.least_training_ms);
     require(told_ms >= least_ms, Misbehaviour::TrainingBelowCharter { told_ms, least_ms })?;
-    (charter.recipe.check_trainer_settings(&invitation.trainer_settings))
+    (charter.hyperparameters.check_trainer_settings(&invitation.trainer_settings))
         .map_err(Misbehaviour::SettingsAgainstCharter)?;
     let base = invitation.base;
     require(base.number > 0 || base.hash == charter.first_model, Misbehaviour::WrongFirstModel)?;

@@ -5,16 +5,16 @@ use std::fmt;
 use bytes::Bytes;
 use wardround_identity::{Digest, Name, Signed};
 use wardround_model::{Layout, Trained};
-use wardround_protocol::{KeepUp, News, Refusal, SiteMessage, Upload, WithdrawalCause};
+use wardround_protocol::{KeepUp, Refusal, SiteEvents, SiteMessage, Upload, WithdrawalCause};
 
-use super::{MaskJob, Masked, Memory, Misbehaviour, TestimonyJob, TrainJob};
+use super::{MaskJob, Masked, Memory, Misbehaviour, ProofJob, TrainJob};
 
 /// Something that happened. An input for a round that the site has left is ignored.
 pub enum Input {
     /// The trainer's sample count changed. It takes effect with the next round.
     Samples(u64),
     /// The answer to the latest poll.
-    News(News),
+    SiteEvents(SiteEvents),
     /// The result of [`Effect::Train`]. `layout` is that of the model that was trained on.
     Trained { round: u64, layout: Layout, trained: Trained },
     /// The result of [`Effect::Mask`].
@@ -44,9 +44,9 @@ pub enum Effect {
     /// sums on one model can expose an update, and a site cannot see which sums were opened.
     UploadedAgain { round: u64, version: u64, uploads: u32 },
     /// Run this job, which takes a while, and send what it makes until that is answered, whatever rounds end meanwhile.
-    Testify(Box<TestimonyJob>),
+    Prove(Box<ProofJob>),
     /// An inquest asks about a round of which the site has kept nothing. Only an operator can excuse it.
-    CannotTestify { round: u64 },
+    CannotProve { round: u64 },
     /// Cancel the download, the training and the upload.
     StopWork,
     /// Stop work as well, and drop the messages not yet answered.
@@ -54,7 +54,7 @@ pub enum Effect {
     /// The coordinator lied. The site's answer to that is among the other effects.
     Caught { round: u64, lie: Misbehaviour },
     /// The site was invited under a charter that the root signed and its hospital did not approve, and has ignored that.
-    /// An honest node sends a site only the news of the study that it polls for.
+    /// An honest node sends a site only the site events of the study that it polls for.
     NotApproved { study: Name, charter: Digest },
     /// The study has saved its last version.
     Finished,

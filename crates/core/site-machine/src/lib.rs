@@ -4,7 +4,7 @@
 //! makes the value that the next phase needs:
 //!
 //! ```text
-//!                          +-> placement -> update -> summons -> testimony     as a member of the cohort
+//!                          +-> placement -> update -> proof request -> proof     as a member of the cohort
 //! invitation -> committee -+
 //!                          +-> holder -> seal -> release                       as a holder
 //! ```
@@ -18,9 +18,9 @@ mod memory;
 mod misbehaviour;
 mod peers;
 mod placement;
+mod proof;
+mod proof_request;
 mod round;
-mod summons;
-mod testimony;
 mod train;
 
 use rand::rngs::StdRng;
@@ -28,7 +28,7 @@ use rand::{CryptoRng, SeedableRng};
 use wardround_identity::{Digest, Membership, Name, PublicKey, SigningKey, Time};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
-    Cursor, Invitation, News, Notice, Poll, Refusal, SiteMessage, Stage, Withdrawal, WithdrawalCause,
+    Cursor, Invitation, Poll, Refusal, SiteEvent, SiteEvents, SiteMessage, Stage, Withdrawal, WithdrawalCause,
 };
 use wardround_secagg::Secret;
 
@@ -38,9 +38,9 @@ pub use memory::Memory;
 pub use misbehaviour::Misbehaviour;
 use misbehaviour::SitOut;
 use peers::Peers;
+pub use proof::{ProofJob, Silence};
+use proof_request::Witness;
 use round::{Round, Turn};
-use summons::Witness;
-pub use testimony::{Silence, TestimonyJob};
 pub use train::TrainJob;
 
 /// One site's state machine.
@@ -52,7 +52,7 @@ pub struct Site {
     memory: Memory,
     samples: u64,
     cursor: Cursor,
-    /// The round that `memory` has pledges for, once its invitation has been heard since the last boot.
+    /// The round that `memory` has a write-ahead record for, once its invitation has been heard since the last boot.
     round: Option<Round>,
     /// A withdrawal from before the boot, which may never have left.
     unsent: Option<Withdrawal>,
@@ -102,11 +102,11 @@ impl Site {
 
     /// What to ask a node next. How long the node may hold it is for the shell to say.
     pub fn poll(&self) -> Poll {
-        Poll { study: self.approved, after: self.cursor, docket: self.witness.heard, hold_ms: 0 }
+        Poll { study: self.approved, after: self.cursor, pending_proofs: self.witness.heard, hold_ms: 0 }
     }
 
-    /// The digest of the last docket heard, for the poll.
-    pub fn docket(&self) -> Digest {
+    /// The digest of the last list of pending proofs heard, for the poll.
+    pub fn pending_proofs(&self) -> Digest {
         self.witness.heard
     }
 
@@ -117,12 +117,14 @@ impl Site {
         self.peers.set_time(now);
         match input {
             Input::Samples(samples) => self.samples = samples,
-            Input::News(news) if news.behind => self.go_back_to(news.cursor.round, &mut effects),
-            Input::News(news) if is_planted(Bug::StaleSecrets) => {
-                let seed = Digest::of(self.me.name.as_str().as_bytes());
-                self.hear(news, &mut StdRng::from_seed(*seed.as_bytes()), &mut effects);
+            Input::SiteEvents(site_events) if site_events.behind => {
+                self.go_back_to(site_events.cursor.round, &mut effects)
             }
-            Input::News(news) => self.hear(news, rng, &mut effects),
+            Input::SiteEvents(site_events) if is_planted(Bug::StaleSecrets) => {
+                let seed = Digest::of(self.me.name.as_str().as_bytes());
+                self.hear(site_events, &mut StdRng::from_seed(*seed.as_bytes()), &mut effects);
+            }
+            Input::SiteEvents(site_events) => self.hear(site_events, rng, &mut effects),
             Input::Trained { round, layout, trained } => {
                 self.act(round, &mut effects, |round, turn| round.trained(turn, layout, trained));
             }
@@ -158,8 +160,8 @@ impl Site {
         }
     }
 
-    fn hear(&mut self, news: News, rng: &mut impl CryptoRng, effects: &mut Vec<Effect>) {
-        let News { cursor, notices, finished, docket, .. } = news;
+    fn hear(&mut self, site_events: SiteEvents, rng: &mut impl CryptoRng, effects: &mut Vec<Effect>) {
+        let SiteEvents { cursor, events, finished, pending_proofs, .. } = site_events;
         let before = self.cursor;
         self.cursor = before.max(cursor);
         if before.stage != Stage::Ended && (cursor.round > before.round || self.cursor.stage == Stage::Ended)
@@ -169,8 +171,8 @@ impl Site {
         if self.memory.open_round().is_some_and(|round| self.is_over(round)) {
             self.leave_round();
         }
-        if let Some(docket) = docket {
-            effects.extend(self.witness.hear(&self.me, &mut self.memory.cases, cursor, docket));
+        if let Some(pending_proofs) = pending_proofs {
+            effects.extend(self.witness.hear(&self.me, &mut self.memory.cases, cursor, pending_proofs));
         }
         let unsent = self.unsent.take().filter(|withdrawal| withdrawal.round == self.cursor.round);
         effects.extend(unsent.map(|withdrawal| Effect::Send(SiteMessage::Withdraw(withdrawal))));
@@ -181,7 +183,7 @@ impl Site {
             });
         }
         if cursor.stage != Stage::Ended {
-            notices.into_iter().for_each(|notice| self.notice(cursor.round, notice, rng, effects));
+            events.into_iter().for_each(|event| self.event(cursor.round, event, rng, effects));
             self.act(cursor.round, effects, Round::proceed);
         }
         if finished {
@@ -205,24 +207,28 @@ impl Site {
         }
     }
 
-    fn notice(&mut self, round: u64, notice: Notice, rng: &mut impl CryptoRng, effects: &mut Vec<Effect>) {
-        match notice {
-            Notice::Invited(invitation) => self.invited(round, invitation, rng, effects),
-            Notice::Committee(committee) => self.act(round, effects, |r, turn| r.committee(turn, &committee)),
-            Notice::Placement(placement) => self.act(round, effects, |r, turn| r.placement(turn, &placement)),
-            Notice::Holding(holding) => self.act(round, effects, |r, turn| r.holding(turn, holding)),
-            Notice::Closed => self.act(round, effects, |r, turn| {
+    fn event(&mut self, round: u64, event: SiteEvent, rng: &mut impl CryptoRng, effects: &mut Vec<Effect>) {
+        match event {
+            SiteEvent::Invited(invitation) => self.invited(round, invitation, rng, effects),
+            SiteEvent::Committee(committee) => {
+                self.act(round, effects, |r, turn| r.committee(turn, &committee))
+            }
+            SiteEvent::Placement(placement) => {
+                self.act(round, effects, |r, turn| r.placement(turn, &placement))
+            }
+            SiteEvent::Holding(holding) => self.act(round, effects, |r, turn| r.holding(turn, holding)),
+            SiteEvent::Closed => self.act(round, effects, |r, turn| {
                 r.close(turn);
                 Ok(())
             }),
-            Notice::Sealed(seal) => self.act(round, effects, |r, turn| r.sealed(turn, &seal)),
-            Notice::Endorsed(endorsement) => {
+            SiteEvent::Sealed(seal) => self.act(round, effects, |r, turn| r.sealed(turn, &seal)),
+            SiteEvent::Endorsed(endorsement) => {
                 self.act(round, effects, |r, turn| r.release(turn, endorsement, Secret::MaskKey))
             }
-            Notice::Opened(endorsement) => {
+            SiteEvent::Opened(endorsement) => {
                 self.act(round, effects, |r, turn| r.release(turn, endorsement, Secret::SelfSeed))
             }
-            Notice::KeepUp(advice) => effects.push(Effect::KeepUp(advice)),
+            SiteEvent::KeepUp(advice) => effects.push(Effect::KeepUp(advice)),
         }
     }
 
@@ -265,9 +271,11 @@ impl Site {
         effects: &mut Vec<Effect>,
         phase: impl FnOnce(&mut Round, &mut Turn) -> Result<(), SitOut>,
     ) {
-        let (Some(round), Some(pledges)) = (&mut self.round, self.memory.pledges_in(number)) else { return };
+        let (Some(round), Some(write_ahead)) = (&mut self.round, self.memory.write_ahead_in(number)) else {
+            return;
+        };
         let stage = self.cursor.stage;
-        let mut turn = Turn { me: &self.me, peers: &mut self.peers, pledges, stage, effects };
+        let mut turn = Turn { me: &self.me, peers: &mut self.peers, write_ahead, stage, effects };
         if let Err(why) = phase(round, &mut turn) {
             self.sit_out(number, why, effects);
         }
@@ -290,7 +298,7 @@ impl Site {
 
     fn leave_round(&mut self) {
         self.round = None;
-        self.memory.erase_pledges();
+        self.memory.erase_write_ahead();
     }
 
     fn is_over(&self, round: u64) -> bool {

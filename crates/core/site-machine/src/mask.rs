@@ -22,7 +22,7 @@ pub struct MaskJob {
     pub(super) trained: Trained,
 }
 
-/// What [`MaskJob::run`] made. Its bytes are out of reach until the state machine has pledged them.
+/// What [`MaskJob::run`] made. Its bytes are out of reach until the state machine has recorded them.
 pub struct Masked {
     round: u64,
     pub(super) shape: Shape,

@@ -19,8 +19,8 @@ pub struct Memory {
     /// The newest round that the site joined. It joins no round up to that one again.
     joined: Option<Joined>,
     /// Erased when the site leaves that round.
-    pledges: Option<Pledges>,
-    /// The identity key under which the site drew the secrets in `pledges` and `cases`.
+    write_ahead: Option<WriteAheadRecord>,
+    /// The identity key under which the site drew the secrets in `write_ahead` and `cases`.
     signer: Option<PublicKey>,
     /// The last time that it sat a round out. The coordinator would wait for it until it hears this.
     sat_out: Option<Withdrawal>,
@@ -41,7 +41,7 @@ struct Joined {
 
 /// The round's secrets, and each thing that may be done with them only once.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Pledges {
+pub(super) struct WriteAheadRecord {
     pub secrets: Secrets,
     /// Fixed at the start, so that a deal made again after a reboot is the same deal.
     pub weight: u32,
@@ -76,7 +76,7 @@ pub(super) type Cases = BTreeMap<u64, Case>;
 impl Memory {
     /// The secrets of the open round, as a site that sides with the coordinator would hand them over.
     pub fn secrets(&self) -> Option<&Secrets> {
-        self.pledges.as_ref().map(|pledges| &pledges.secrets)
+        self.write_ahead.as_ref().map(|write_ahead| &write_ahead.secrets)
     }
 
     /// Gives up the open round and all inquests if the site has changed its identity key.
@@ -88,7 +88,7 @@ impl Memory {
             if let Some(round) = self.open_round() {
                 self.sit_out(Withdrawal { study, round, cause: WithdrawalCause::KeysLost });
             }
-            self.erase_pledges();
+            self.erase_write_ahead();
             self.cases.clear();
         }
     }
@@ -96,7 +96,7 @@ impl Memory {
     /// Just before an open round, to hear all of it again, and otherwise just after the last.
     pub(super) fn cursor_at_boot(&self) -> Cursor {
         let Some(Joined { round, .. }) = self.joined else { return Cursor::default() };
-        let round = round.saturating_sub(self.pledges.is_some().into());
+        let round = round.saturating_sub(self.write_ahead.is_some().into());
         Cursor { round, stage: Stage::Ended, voidings: u32::MAX }
     }
 
@@ -122,7 +122,7 @@ impl Memory {
         rng.fill_bytes(&mut *seed);
         self.joined = Some(joined);
         self.signer = Some(signer);
-        self.pledges = Some(Pledges {
+        self.write_ahead = Some(WriteAheadRecord {
             secrets: Secrets::from_seed(*seed),
             weight: invited.charter().weight_of(samples),
             committee: None,
@@ -149,16 +149,16 @@ impl Memory {
     }
 
     pub(super) fn open_round(&self) -> Option<u64> {
-        self.joined.filter(|_| self.pledges.is_some()).map(|joined| joined.round)
+        self.joined.filter(|_| self.write_ahead.is_some()).map(|joined| joined.round)
     }
 
     pub(super) fn has_left(&self, round: u64) -> bool {
         self.joined.is_some_and(|joined| round <= joined.round) && self.open_round() != Some(round)
     }
 
-    pub(super) fn pledges_in(&mut self, round: u64) -> Option<&mut Pledges> {
+    pub(super) fn write_ahead_in(&mut self, round: u64) -> Option<&mut WriteAheadRecord> {
         let is_open = self.open_round() == Some(round);
-        self.pledges.as_mut().filter(|_| is_open)
+        self.write_ahead.as_mut().filter(|_| is_open)
     }
 
     pub(super) fn sit_out(&mut self, withdrawal: Withdrawal) {
@@ -169,8 +169,8 @@ impl Memory {
         self.sat_out.clone()
     }
 
-    pub(super) fn erase_pledges(&mut self) {
-        self.pledges = None;
+    pub(super) fn erase_write_ahead(&mut self) {
+        self.write_ahead = None;
     }
 }
 
@@ -195,6 +195,6 @@ impl Joined {
 }
 
 /// Records `value` if it is the first, and says whether it agrees with the first.
-pub(super) fn only<T: PartialEq + Clone>(pledge: &mut Option<T>, value: &T) -> bool {
-    pledge.get_or_insert_with(|| value.clone()) == value
+pub(super) fn only<T: PartialEq + Clone>(write_ahead: &mut Option<T>, value: &T) -> bool {
+    write_ahead.get_or_insert_with(|| value.clone()) == value
 }

@@ -75,22 +75,22 @@ pub enum Misbehaviour {
     DealtElsewhere { site: Name },
 
     #[error("it gave this site the place of {site}")]
-    WrongPlace { site: Name },
+    WrongRingIndex { site: Name },
     #[error("the neighbours are not those of this site's place on the ring")]
     WrongNeighbours,
-    #[error("place {place} is not proved to be in the cohort")]
-    NotInCohort { place: u32 },
-    #[error("the neighbour at place {place} has an invalid mask key")]
-    InvalidMaskKey { place: u32 },
+    #[error("place {ring_index} is not proved to be in the cohort")]
+    NotInCohort { ring_index: u32 },
+    #[error("the neighbour at place {ring_index} has an invalid mask key")]
+    InvalidMaskKey { ring_index: u32 },
 
-    #[error("it asked this site to hold shares without a seat on the committee")]
+    #[error("it asked this site to hold shares without a holder index on the committee")]
     NotAHolder,
-    #[error("the cohort or its parcels are not those of the context")]
+    #[error("the cohort or its encrypted shares are not those of the context")]
     WrongCohort,
     #[error("the cohort is not in the order that its own hash sets")]
     ChosenOrder,
-    #[error("the parcel from {site} is not the one that it dealt to this holder")]
-    ForgedParcel { site: Name },
+    #[error("the ciphertext from {site} is not the one that it dealt to this holder")]
+    ForgedShares { site: Name },
 
     #[error("the seal does not have one entry for each place on the ring")]
     SealSize,
@@ -104,8 +104,8 @@ pub enum Misbehaviour {
     SecondSeal,
     #[error("it asked for shares on the word of {signed} distinct holders, and needs {threshold}")]
     TooFewConfirmations { signed: usize, threshold: u32 },
-    #[error("the holder in seat {seat} did not confirm this set")]
-    ForgedConfirmation { seat: u32 },
+    #[error("the holder in holder index {holder_index} did not confirm this set")]
+    ForgedConfirmation { holder_index: u32 },
 
     #[error("it summoned this site to an inquest on a set that does not count it")]
     NotCounted,
@@ -113,10 +113,12 @@ pub enum Misbehaviour {
     SecondChallenge,
     #[error("what it says of this site's upload is not true of the bytes that were sent")]
     FalseResidue,
-    #[error("it asked about a ballot that uploads do not have")]
-    NoSuchBallot,
-    #[error("it asked for the mask with place {place}, which has signed nothing that contradicts this site")]
-    FalseDispute { place: u32 },
+    #[error("it asked about a histogram row that uploads do not have")]
+    NoSuchRow,
+    #[error(
+        "it asked for the mask with place {ring_index}, which has signed nothing that contradicts this site"
+    )]
+    FalseDispute { ring_index: u32 },
 }
 
 impl Misbehaviour {

@@ -4,58 +4,62 @@ use wardround_protocol::{Context, Placed, Placement};
 use wardround_secagg::encoding::Encoding;
 use wardround_secagg::{Masks, Secrets};
 
-use super::memory::Pledges;
+use super::memory::WriteAheadRecord;
 use super::misbehaviour::{SitOut, require};
 use super::peers::{Peers, check_member, distinct};
 use super::{Identity, Misbehaviour};
 
 /// A site's place, with the masks that it has agreed with its real neighbours.
-pub(super) struct CheckedPlace {
-    place: u32,
+pub(super) struct CheckedRingIndex {
+    ring_index: u32,
     pairwise: Masks,
 }
 
-/// All the masks of a site with a [`CheckedPlace`]. Nothing else may cover an update.
+/// All the masks of a site with a [`CheckedRingIndex`]. Nothing else may cover an update.
 pub(super) struct CheckedMasks(Masks);
 
-impl CheckedPlace {
+impl CheckedRingIndex {
     /// The round must have adopted the placement's context first.
     pub fn check(
         placement: &Placement,
         me: &Identity,
         peers: &mut Peers,
-        pledges: &Pledges,
+        write_ahead: &WriteAheadRecord,
     ) -> Result<Self, SitOut> {
         let Placement { context, own, neighbours } = placement;
-        require(*own.member.site() == me.name, Misbehaviour::WrongPlace { site: own.member.site().clone() })?;
-        let places = neighbours.iter().map(|neighbour| neighbour.place);
-        require(places.eq(context.ring.neighbours(own.place)), Misbehaviour::WrongNeighbours)?;
+        require(
+            *own.member.site() == me.name,
+            Misbehaviour::WrongRingIndex { site: own.member.site().clone() },
+        )?;
+        let ring_indices = neighbours.iter().map(|neighbour| neighbour.ring_index);
+        require(ring_indices.eq(context.ring.neighbours(own.ring_index)), Misbehaviour::WrongNeighbours)?;
 
         let everyone = || std::iter::once(own).chain(neighbours);
         distinct(everyone().map(|placed| &placed.member.membership))?;
         for placed in everyone() {
             let is_in = placed.is_in(&context.cohort, context.ring.size());
-            require(is_in, Misbehaviour::NotInCohort { place: placed.place })?;
+            require(is_in, Misbehaviour::NotInCohort { ring_index: placed.ring_index })?;
             check_member(peers, context, &placed.member)?;
         }
-        let (secrets, dealt) = (&pledges.secrets, &own.member.dealing.body);
+        let (secrets, dealt) = (&write_ahead.secrets, &own.member.dealing.body);
         let is_own = me.is(&own.member.membership.body)
-            && (dealt.mask_key, dealt.weight) == (secrets.mask_key(), pledges.weight);
+            && (dealt.mask_key, dealt.weight) == (secrets.mask_key(), write_ahead.weight);
         if !is_own {
             return Err(SitOut::KeysLost);
         }
 
-        let key = |placed: &Placed| (placed.place, placed.member.dealing.body.mask_key);
+        let key = |placed: &Placed| (placed.ring_index, placed.member.dealing.body.mask_key);
         let keys: Vec<_> = neighbours.iter().map(key).collect();
         let pairwise = secrets
-            .pairwise_masks(context.digest().as_bytes(), own.place, &keys)
-            .map_err(|invalid| Misbehaviour::InvalidMaskKey { place: invalid.place })?;
-        Ok(Self { place: own.place, pairwise })
+            .pairwise_masks(context.digest().as_bytes(), own.ring_index, &keys)
+            .map_err(|invalid| Misbehaviour::InvalidMaskKey { ring_index: invalid.ring_index })?;
+        Ok(Self { ring_index: own.ring_index, pairwise })
     }
 
     /// Adds the site's own masks. Where one ends and the other begins is known only with the round's encoding.
     pub fn masks(self, secrets: &Secrets, context: &Context, encoding: &Encoding) -> CheckedMasks {
-        let own = secrets.own_masks(context.digest().as_bytes(), self.place, encoding.vote_words().start);
+        let own =
+            secrets.own_masks(context.digest().as_bytes(), self.ring_index, encoding.histogram_words().start);
         CheckedMasks(self.pairwise.and(own))
     }
 }

@@ -22,7 +22,7 @@ use wardround_protocol::{
 pub struct Client {
     kit: Kit,
     nodes: Vec<Node>,
-    patience: Duration,
+    timeout: Duration,
     /// `None` if the kit lists no nodes.
     picker: Option<Mutex<Picker>>,
     /// The highest version seen of each study.
@@ -37,15 +37,15 @@ impl Client {
             kit: kit.clone(),
             picker: Picker::new((0..nodes.len()).collect()).map(Mutex::new),
             nodes,
-            patience: Timing::of(kit).round_trips(300),
+            timeout: Timing::of(kit).round_trips(300),
             seen: Mutex::default(),
             has_asked_for_addresses: false.into(),
         }
     }
 
     /// How long to go on trying while no node answers. The default is 300 round trips, which is usually 30 s.
-    pub fn with_patience(self, patience: Duration) -> Self {
-        Self { patience, ..self }
+    pub fn with_timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
     }
 
     /// Has it ask about this study. Otherwise it asks about the unfinished one, or else the one that was started last.
@@ -149,7 +149,7 @@ impl Client {
         self.retry(2 * self.silence() + sending, |node| node.start_study(study, progress.clone())).await
     }
 
-    /// Makes `attempt` at each node in turn, each for at most `limit`, until there is a verdict or patience runs out.
+    /// Makes `attempt` at each node in turn, each for at most `limit`, until there is a verdict or the timeout runs out.
     pub async fn retry<'a, T, F>(
         &'a self,
         limit: Duration,
@@ -161,7 +161,7 @@ impl Client {
         let Some(picker) = &self.picker else {
             return Err(Error::Rejected("the kit lists no nodes; add them to its cluster.toml".into()));
         };
-        let deadline = Instant::now() + self.patience;
+        let deadline = Instant::now() + self.timeout;
         let mut backoff = Backoff::new(self.timing());
         let mut renew = self.kit.renewal_due(Time::now());
         let mut trouble = String::new();
@@ -213,9 +213,9 @@ impl Client {
         if self.kit.is_pinned() {
             return;
         }
-        let asking = select_ok(self.nodes.iter().map(|node| Box::pin(node.lineup())));
-        if let Ok(Ok((lineup, _))) = timeout(self.timing().answer_allowance(), asking).await {
-            self.kit.store_addresses(|known| lineup.update(known));
+        let asking = select_ok(self.nodes.iter().map(|node| Box::pin(node.cluster_config())));
+        if let Ok(Ok((cluster_config, _))) = timeout(self.timing().answer_allowance(), asking).await {
+            self.kit.store_addresses(|known| cluster_config.update(known));
         }
     }
 

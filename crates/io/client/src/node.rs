@@ -13,12 +13,12 @@ use wardround_net::reqwest::{Body, RequestBuilder, Response, StatusCode};
 
 use crate::Error;
 use wardround_protocol::{
-    AuditQuery, ClusterStatus, ConsistencyQuery, Health, Lineup, ModelQuery, NewStudy, News, Offer,
-    Operation, Poll, Problem, Progress, Receipt, Recovery, SiteMessage, SiteStatus, Status, StudyQuery,
-    Upload, UploadQuery, Version, VersionQuery, route,
+    AuditQuery, ClusterConfig, ClusterStatus, ConsistencyQuery, Health, ModelQuery, NewStudy, Offer,
+    Operation, Poll, Problem, Progress, Receipt, Recovery, SiteEvents, SiteMessage, SiteStatus, Status,
+    StudyQuery, Upload, UploadQuery, Version, VersionQuery, route,
 };
 
-/// Bounds what a lying node can make a client hold. The largest honest reply is the news of a huge cohort.
+/// Bounds what a lying node can make a client hold. The largest honest reply holds the site events of a huge cohort.
 const MAX_REPLY_BYTES: usize = 64 << 20;
 
 #[derive(Clone)]
@@ -78,7 +78,7 @@ impl Node {
         self.address.url.trim_end_matches('/')
     }
 
-    pub async fn poll(&self, poll: &Poll) -> Result<News, Error> {
+    pub async fn poll(&self, poll: &Poll) -> Result<SiteEvents, Error> {
         self.post(route::POLL, poll).await
     }
 
@@ -145,7 +145,7 @@ impl Node {
     }
 
     /// `progress` is told how many bytes have gone out.
-    pub async fn lineup(&self) -> Result<Lineup, Error> {
+    pub async fn cluster_config(&self) -> Result<ClusterConfig, Error> {
         self.get(route::NODES, &()).await
     }
 

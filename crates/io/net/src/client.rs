@@ -106,19 +106,18 @@ impl Client {
     fn http(&self) -> reqwest::Client {
         let Connections { idle_limit, open } = &mut *self.connections();
         let Shared { kit, target, .. } = &*self.0;
-        let (certificate, generation) = (kit.certificate(), target.generation());
-        let key_generation = kit.generation();
+        let (certificate, epoch) = (kit.certificate(), target.epoch());
+        let key_epoch = kit.epoch();
         open.take_if(|open| {
-            (&open.certificate, open.generation, open.key_generation)
-                != (&certificate, generation, key_generation)
+            (&open.certificate, open.epoch, open.key_epoch) != (&certificate, epoch, key_epoch)
         });
         let open = open.get_or_insert_with(|| {
             let http = build(
-                tls::client_config(kit, &certificate, target.clone(), generation),
+                tls::client_config(kit, &certificate, target.clone(), epoch),
                 proxy(environment),
                 *idle_limit,
             );
-            Open { certificate, generation, key_generation, http }
+            Open { certificate, epoch, key_epoch, http }
         });
         open.http.clone()
     }
@@ -147,8 +146,8 @@ struct Connections {
 #[derive(Debug)]
 struct Open {
     certificate: Certificate,
-    generation: u64,
-    key_generation: u32,
+    epoch: u64,
+    key_epoch: u32,
     http: reqwest::Client,
 }
 

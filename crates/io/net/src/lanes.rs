@@ -25,7 +25,7 @@ struct State {
     node: Option<u64>,
     misses: u32,
     /// Rises when the lane loses its node, so that connections to that one are not used again.
-    generation: u64,
+    epoch: u64,
     turned_away: u64,
 }
 
@@ -35,8 +35,8 @@ impl Lane {
         std::array::from_fn(|index| Self { all: all.clone(), index })
     }
 
-    pub fn generation(&self) -> u64 {
-        self.all.lock()[self.index].generation
+    pub fn epoch(&self) -> u64 {
+        self.all.lock()[self.index].epoch
     }
 
     /// How many handshakes it has ever broken off.
@@ -44,10 +44,10 @@ impl Lane {
         self.all.lock()[self.index].turned_away
     }
 
-    /// Whether to keep a connection to `node` that was dialled in `generation`.
-    pub fn admits(&self, node: u64, generation: u64) -> bool {
+    /// Whether to keep a connection to `node` that was dialled in `epoch`.
+    pub fn admits(&self, node: u64, epoch: u64) -> bool {
         let mut lanes = self.all.lock();
-        let admitted = lanes[self.index].generation == generation && self.claim(node, &mut lanes);
+        let admitted = lanes[self.index].epoch == epoch && self.claim(node, &mut lanes);
         lanes[self.index].turned_away += u64::from(!admitted);
         admitted
     }
@@ -76,7 +76,7 @@ impl Lane {
 
 impl State {
     fn release(&mut self) {
-        *self = Self { generation: self.generation + 1, turned_away: self.turned_away, ..Self::default() };
+        *self = Self { epoch: self.epoch + 1, turned_away: self.turned_away, ..Self::default() };
     }
 }
 
@@ -87,7 +87,7 @@ mod tests {
     /// The node at which the lane ends up, if the balancer offers these in turn.
     fn dial(lane: &Lane, offered: &[u64]) -> u64 {
         let mut dials = offered.iter().copied().cycle().take(2 * (MOST_MISSES as usize + 1));
-        dials.find(|&node| lane.admits(node, lane.generation())).unwrap()
+        dials.find(|&node| lane.admits(node, lane.epoch())).unwrap()
     }
 
     #[test]
@@ -101,7 +101,7 @@ mod tests {
     fn a_lane_whose_node_is_gone_finds_its_replacement_and_drops_the_old_connections() {
         let [lane, other, _] = Lane::all();
         assert_eq!((dial(&lane, &[1]), dial(&other, &[2])), (1, 2));
-        let before = lane.generation();
+        let before = lane.epoch();
         assert_eq!(dial(&lane, &[2, 4]), 4);
         assert!(!lane.admits(4, before));
     }

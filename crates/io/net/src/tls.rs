@@ -28,9 +28,9 @@ pub enum Target {
 }
 
 impl Target {
-    /// Connections of an earlier generation lead to a node that is no longer wanted.
-    pub fn generation(&self) -> u64 {
-        if let Self::Lane(lane) = self { lane.generation() } else { 0 }
+    /// Connections of an earlier key epoch lead to a node that is no longer wanted.
+    pub fn epoch(&self) -> u64 {
+        if let Self::Lane(lane) = self { lane.epoch() } else { 0 }
     }
 }
 
@@ -46,12 +46,12 @@ pub fn server_config(kit: &Kit) -> ServerConfig {
     config
 }
 
-pub fn client_config(kit: &Kit, certificate: &Certificate, target: Target, generation: u64) -> ClientConfig {
+pub fn client_config(kit: &Kit, certificate: &Certificate, target: Target, epoch: u64) -> ClientConfig {
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3")
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(NodeOfAlliance { kit: kit.clone(), target, generation }))
+        .with_custom_certificate_verifier(Arc::new(NodeOfAlliance { kit: kit.clone(), target, epoch }))
         .with_client_cert_resolver(Arc::new(SingleCertAndKey::from(certified(certificate, tls_key(kit)))));
     config.resumption = Resumption::disabled();
     config
@@ -150,7 +150,7 @@ impl ClientCertVerifier for AnyKeyHolder {
 struct NodeOfAlliance {
     kit: Kit,
     target: Target,
-    generation: u64,
+    epoch: u64,
 }
 
 impl NodeOfAlliance {
@@ -159,12 +159,12 @@ impl NodeOfAlliance {
         let role = certificate.verify(&self.kit.root)?.role;
         certificate.check_time(Time::now())?;
         if matches!(role, Role::Node { .. }) {
-            self.kit.check_generation(&certificate)?;
+            self.kit.check_epoch(&certificate)?;
         }
         match (role, &self.target) {
             (Role::Node { .. }, Target::AnyNode) => Ok(()),
             (Role::Node { id }, Target::Node(expected)) if id == *expected => Ok(()),
-            (Role::Node { id }, Target::Lane(lane)) if lane.admits(id, self.generation) => Ok(()),
+            (Role::Node { id }, Target::Lane(lane)) if lane.admits(id, self.epoch) => Ok(()),
             (Role::Node { id }, Target::Lane(_)) => {
                 Err(format!("node {id} is not the one that was wanted").into())
             }

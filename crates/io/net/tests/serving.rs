@@ -49,7 +49,7 @@ fn member(kit: &Kit) -> Caller {
     Caller::Member {
         membership: kit.membership(),
         certificate_not_after: certificate.not_after(),
-        generation: certificate.generation(),
+        epoch: certificate.epoch(),
     }
 }
 

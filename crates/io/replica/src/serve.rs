@@ -15,17 +15,17 @@ use crate::types::{NOBODY, Snapshot, Types, Vote, lock, term_of};
 
 impl Node {
     pub async fn handle(&self, body: &[u8]) -> io::Result<Vec<u8>> {
-        let (lives, request) = wire::unpack(body)?;
+        let (incarnations, request) = wire::unpack(body)?;
         let is_probe = matches!(request, Request::Probe);
-        self.link.learn(&lives);
+        self.link.learn(&incarnations);
         let reply = self.serve(request).await?;
         // Read after the work is done: either a probe's answer includes that work, or this reply tells of the
-        // prober's new life.
-        let lives = self.link.lives();
-        if !is_probe && !self.gate.has_announced(&lives) {
+        // prober's new incarnation.
+        let incarnations = self.link.incarnations();
+        if !is_probe && !self.gate.has_announced(&incarnations) {
             return Err(starting());
         }
-        wire::pack(&lives, &reply)
+        wire::pack(&incarnations, &reply)
     }
 
     /// Boxed, since `openraft`'s futures nest deeply enough to overflow the compiler's limit in the owner's crate.

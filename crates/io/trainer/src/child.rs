@@ -9,7 +9,7 @@ use tokio::time::Instant;
 
 use crate::job::Job;
 use crate::supervisor::{Declared, Supervisor};
-use crate::{Failure, Patience, Task, Trained, Trainer};
+use crate::{Failure, Task, Timeouts, Trained, Trainer};
 
 /// Runs a hospital's command, and keeps it running. Dropping this kills it.
 pub struct ChildTrainer {
@@ -21,14 +21,14 @@ pub struct ChildTrainer {
 
 impl ChildTrainer {
     /// Starts `command`, a program and its arguments. Must be called inside a Tokio runtime.
-    pub fn spawn(command: &[impl Into<OsString> + Clone], patience: Patience) -> io::Result<Self> {
+    pub fn spawn(command: &[impl Into<OsString> + Clone], timeout: Timeouts) -> io::Result<Self> {
         let mut words = command.iter().cloned().map(Into::into);
         let program = words.next().ok_or_else(|| {
             io::Error::new(io::ErrorKind::InvalidInput, "no trainer; add one, as in `-- python train.py`")
         })?;
         let (jobs, queue) = mpsc::channel(1);
         let (report, declared) = watch::channel(None);
-        let state = Supervisor::new(program, words.collect(), patience, queue, report);
+        let state = Supervisor::new(program, words.collect(), timeout, queue, report);
         let first = state.spawn()?;
         let mut supervisor = JoinSet::new();
         supervisor.spawn(state.run(first));

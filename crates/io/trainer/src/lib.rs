@@ -12,7 +12,7 @@ mod wire;
 
 pub use child::ChildTrainer;
 pub use failure::Failure;
-pub use supervisor::Patience;
+pub use supervisor::Timeouts;
 pub use wardround_model::{Task, Trained};
 
 /// Turns a saved version into one site's update.

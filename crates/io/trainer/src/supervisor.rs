@@ -16,7 +16,7 @@ use crate::wire::{self, Answer, Reader, Writer};
 
 /// How long the agent waits for a trainer before it gives up on that process.
 #[derive(Clone, Copy, Debug)]
-pub struct Patience {
+pub struct Timeouts {
     /// For the first start. Later starts get ten times what the last took, and at least a minute.
     pub first_start: Duration,
     /// The least that cancelled work may run on. It gets as long as a restart would take, if that is more:
@@ -28,7 +28,7 @@ pub struct Patience {
     pub wind_up: Duration,
 }
 
-impl Default for Patience {
+impl Default for Timeouts {
     fn default() -> Self {
         Self {
             first_start: Duration::from_secs(3600),
@@ -45,7 +45,7 @@ pub(crate) type Declared = Option<Result<u64, Failure>>;
 pub(crate) struct Supervisor {
     program: OsString,
     args: Vec<OsString>,
-    patience: Patience,
+    timeout: Timeouts,
     inbox: Inbox,
     declared: watch::Sender<Declared>,
     /// How long the last successful start took.
@@ -77,12 +77,12 @@ impl Supervisor {
     pub fn new(
         program: OsString,
         args: Vec<OsString>,
-        patience: Patience,
+        timeout: Timeouts,
         jobs: mpsc::Receiver<Job>,
         declared: watch::Sender<Declared>,
     ) -> Self {
         let inbox = Inbox::new(jobs);
-        Self { program, args, patience, inbox, declared, start_took: None, crashes_in_a_row: 0 }
+        Self { program, args, timeout, inbox, declared, start_took: None, crashes_in_a_row: 0 }
     }
 
     pub fn spawn(&self) -> io::Result<Running> {
@@ -112,7 +112,7 @@ impl Supervisor {
 
     /// Reports the end of a process, and says when to start the next, if ever.
     fn pause_after(&mut self, end: End) -> Option<Duration> {
-        let pause = self.patience.first_pause * (1 << self.crashes_in_a_row.min(6));
+        let pause = self.timeout.first_pause * (1 << self.crashes_in_a_row.min(6));
         match end {
             _ if self.inbox.is_study_over() => return None,
             End::StudyOver => return None,
@@ -150,7 +150,7 @@ impl Supervisor {
                 let _ = running.writer.finish().await;
                 running.process.exit().await
             };
-            if timeout(self.patience.wind_up, wind_up).await.is_err() {
+            if timeout(self.timeout.wind_up, wind_up).await.is_err() {
                 warn!("the study is over but the trainer has not exited; ending it");
             }
         }
@@ -160,7 +160,7 @@ impl Supervisor {
     /// Waits for a new process to ask for its first task, and returns the samples that it declares.
     async fn start(&mut self, Running { process, reader, .. }: &mut Running) -> Result<u64, End> {
         let began = Instant::now();
-        let limit = self.start_took.map_or(self.patience.first_start, |took| (took * 10).max(MINUTE));
+        let limit = self.start_took.map_or(self.timeout.first_start, |took| (took * 10).max(MINUTE));
         let ready = self.inbox.during(timeout(limit, process.during(reader.ready()))).await?;
         let hung = |_| Err(Failure::Crashed(format!("took more than {limit:?} to start")));
         let samples = ready.unwrap_or_else(hung).map_err(End::FailedToStart)?;
@@ -224,12 +224,12 @@ impl Supervisor {
     async fn grace_period(&self) {
         sleep(self.grace()).await;
         if self.inbox.is_study_over() {
-            sleep(self.patience.wind_up).await;
+            sleep(self.timeout.wind_up).await;
         }
     }
 
     fn grace(&self) -> Duration {
-        self.start_took.unwrap_or_default().max(self.patience.least_grace)
+        self.start_took.unwrap_or_default().max(self.timeout.least_grace)
     }
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 use wardround_model::{DType, Evaluation, Model, Tensor};
-use wardround_trainer::{ChildTrainer, Failure, Patience, Task, Trained, Trainer};
+use wardround_trainer::{ChildTrainer, Failure, Task, Timeouts, Trained, Trainer};
 
 const PRELUDE: &str = r#"
 cd "$0"; echo $$ >> starts
@@ -28,9 +28,9 @@ await() { while [ ! -e "$1" ]; do sleep 0.01; done; }
 "#;
 
 const FOREVER: Duration = Duration::from_secs(3600);
-const PATIENT: Patience =
-    Patience { first_start: FOREVER, least_grace: FOREVER, first_pause: Duration::ZERO, wind_up: FOREVER };
-const HASTY: Patience = Patience { least_grace: Duration::ZERO, wind_up: Duration::ZERO, ..PATIENT };
+const PATIENT: Timeouts =
+    Timeouts { first_start: FOREVER, least_grace: FOREVER, first_pause: Duration::ZERO, wind_up: FOREVER };
+const HASTY: Timeouts = Timeouts { least_grace: Duration::ZERO, wind_up: Duration::ZERO, ..PATIENT };
 
 #[tokio::test]
 async fn a_task_reaches_the_trainer_and_its_update_comes_back_with_room_to_spare() {
@@ -111,8 +111,8 @@ async fn an_answer_counts_though_the_trainer_exits_at_once() {
 
 #[tokio::test]
 async fn a_trainer_that_cannot_start_fails_its_tasks_until_it_can() {
-    let patience = Patience { first_pause: Duration::from_millis(5), ..PATIENT };
-    let (mut trainer, dir) = start("[ -e mended ] || exit 3; while next; do submit $ONE; done", patience);
+    let timeout = Timeouts { first_pause: Duration::from_millis(5), ..PATIENT };
+    let (mut trainer, dir) = start("[ -e mended ] || exit 3; while next; do submit $ONE; done", timeout);
     assert!(trainer.samples().await.unwrap_err().to_string().contains("exit status: 3"));
     assert!(matches!(update(&mut trainer).await, Err(Failure::Crashed(_))));
     std::fs::write(dir.path().join("mended"), "").unwrap();
@@ -123,7 +123,7 @@ async fn a_trainer_that_cannot_start_fails_its_tasks_until_it_can() {
 #[tokio::test]
 async fn a_trainer_that_never_connects_is_given_up_on() {
     let (mut trainer, _dir) =
-        start("sleep 1000", Patience { first_start: Duration::from_millis(1), ..PATIENT });
+        start("sleep 1000", Timeouts { first_start: Duration::from_millis(1), ..PATIENT });
     assert!(soon(trainer.samples()).await.unwrap_err().to_string().contains("to start"));
 }
 
@@ -191,10 +191,10 @@ async fn a_trainer_outlives_neither_the_study_nor_its_handle() {
     }
 }
 
-fn start(script: &str, patience: Patience) -> (ChildTrainer, TempDir) {
+fn start(script: &str, timeout: Timeouts) -> (ChildTrainer, TempDir) {
     let dir = TempDir::new().unwrap();
     let command = ["sh", "-c", &format!("{PRELUDE}{script}"), dir.path().to_str().unwrap()];
-    (ChildTrainer::spawn(&command, patience).unwrap(), dir)
+    (ChildTrainer::spawn(&command, timeout).unwrap(), dir)
 }
 
 fn task() -> Task {

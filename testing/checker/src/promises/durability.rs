@@ -16,7 +16,7 @@ pub fn check(run: &Run, found: &mut Findings) {
     });
     let served: BTreeSet<_> = served.collect();
     for (_, saved) in run.log.saves() {
-        for node in run.lineup.last_replicas() {
+        for node in run.cluster_config.last_replicas() {
             require!(
                 found,
                 "durability.served",

@@ -34,7 +34,7 @@ fn thresholds(run: &Run, rounds: &Rounds, found: &mut Findings) {
 
 fn confirmed_sets(run: &Run, rounds: &Rounds, found: &mut Findings) {
     let shown = run.exchanges().filter_map(|(_, exchange)| match &exchange.reply {
-        Reply::News { cursor, sealed: Some(seal), counted: Some(set), .. } => {
+        Reply::SiteEvents { cursor, sealed: Some(seal), counted: Some(set), .. } => {
             Some(((cursor.round, seal), set))
         }
         _ => None,
@@ -53,7 +53,7 @@ fn confirmed_sets(run: &Run, rounds: &Rounds, found: &mut Findings) {
                 "holders.window_rule",
                 keeps_window_rule(round, set, run.colluders()),
                 "colluders could split the set that {party} confirmed in round {number}: {}",
-                set.places
+                set.ring_indices
             ),
             _ => found.add(
                 "holders.logged_set",
@@ -72,16 +72,18 @@ fn is_logged(round: &Round, set: &Counted) -> bool {
 
 /// Any two disjoint runs of half the neighbours' number of places hold more than `colluders` counted sites.
 fn keeps_window_rule(round: &Round, set: &Counted, colluders: usize) -> bool {
-    let (counted, places) = (set.places.as_bytes(), set.places.len());
-    let in_run =
-        |start, length| (start..start + length).filter(|place| counted[place % places] == b'1').count();
+    let (counted, ring_indices) = (set.ring_indices.as_bytes(), set.ring_indices.len());
+    let in_run = |start, length| {
+        (start..start + length).filter(|ring_index| counted[ring_index % ring_indices] == b'1').count()
+    };
     let neighbours = round.cohort.map_or(0, |(_, cohort)| cohort.neighbours);
-    if neighbours >= places.saturating_sub(1) {
-        return in_run(0, places) > colluders;
+    if neighbours >= ring_indices.saturating_sub(1) {
+        return in_run(0, ring_indices) > colluders;
     }
     let reach = neighbours / 2;
-    let runs: Vec<_> = (0..places).map(|start| in_run(start, reach)).collect();
-    (0..places).all(|a| (a + reach..=a + places - reach).all(|b| runs[a] + runs[b % places] > colluders))
+    let runs: Vec<_> = (0..ring_indices).map(|start| in_run(start, reach)).collect();
+    (0..ring_indices)
+        .all(|a| (a + reach..=a + ring_indices - reach).all(|b| runs[a] + runs[b % ring_indices] > colluders))
 }
 
 fn releases(run: &Run, rounds: &Rounds, found: &mut Findings) {
@@ -125,20 +127,22 @@ fn releases(run: &Run, rounds: &Rounds, found: &mut Findings) {
 /// Seeds are for the sites that the round's seal counts, and mask keys for the others.
 fn opened_secrets(run: &Run, found: &mut Findings) {
     let shown = run.exchanges().filter_map(|(_, exchange)| match &exchange.reply {
-        Reply::News { cursor, counted: Some(set), .. } => Some((cursor.round, set)),
+        Reply::SiteEvents { cursor, counted: Some(set), .. } => Some((cursor.round, set)),
         _ => None,
     });
     let sealed: BTreeMap<_, _> = shown.collect();
     for (_, party, request) in run.sent() {
-        let (round, secret, places) = match request {
-            Request::Confirm { round, places, .. } => (round, Secret::VoteSeed, places),
-            Request::Release { round, secret, places, .. } => (round, *secret, places),
+        let (round, secret, ring_indices) = match request {
+            Request::Confirm { round, ring_indices, .. } => (round, Secret::HistogramSeed, ring_indices),
+            Request::Release { round, secret, ring_indices, .. } => (round, *secret, ring_indices),
             _ => continue,
         };
         let due = if secret == Secret::MaskKey { b'0' } else { b'1' };
-        let counted = |place| sealed.get(round)?.places.as_bytes().get(place).copied();
-        let wrong =
-            places.match_indices('1').map(|(place, _)| place).find(|&place| counted(place) != Some(due));
+        let counted = |ring_index| sealed.get(round)?.ring_indices.as_bytes().get(ring_index).copied();
+        let wrong = ring_indices
+            .match_indices('1')
+            .map(|(ring_index, _)| ring_index)
+            .find(|&ring_index| counted(ring_index) != Some(due));
         require!(
             found,
             "holders.one_kind_of_secret",

@@ -13,7 +13,7 @@ const TAKING_HOLD_US: u64 = 50_000;
 /// A line that was proposed before an outage may have been decided before it too, and be seen only later. So the
 /// violation is a line both proposed and seen within one outage.
 pub fn check(run: &Run, found: &mut Findings) {
-    let outages = run.faults.without_majority(&run.alliance, &run.lineup);
+    let outages = run.faults.without_majority(&run.alliance, &run.cluster_config);
     let saved_at: BTreeMap<_, _> = run.log.saves().map(|(line, saved)| (saved.version, line.seq)).collect();
     for (at_us, exchange) in run.exchanges() {
         let Some(outage) = outages.iter().find(|outage| outage.contains(&at_us)) else { continue };

@@ -15,7 +15,7 @@ pub fn check(run: &Run, found: &mut Findings) {
 
 fn identical(run: &Run, found: &mut Findings) {
     let longest = run.exports.values().max_by_key(|export| export.len());
-    for node in run.lineup.last_nodes() {
+    for node in run.cluster_config.last_nodes() {
         let Some(export) = run.exports.get(&node) else {
             found.add("one_log.identical", format!("node {node} gave no export"));
             continue;

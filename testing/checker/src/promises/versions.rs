@@ -18,7 +18,7 @@ pub fn check(run: &Run, found: &mut Findings) {
 /// The version that a reply showed, and its hash if the client learned it.
 pub fn shown(exchange: &Exchange) -> Option<(u64, Option<&String>)> {
     match (&exchange.request, &exchange.reply) {
-        (_, Reply::Version { version: Some(version) } | Reply::News { base: Some(version), .. }) => {
+        (_, Reply::Version { version: Some(version) } | Reply::SiteEvents { base: Some(version), .. }) => {
             Some((version.number, Some(&version.hash)))
         }
         (Request::Model { version }, Reply::Model { hash }) => Some((*version, hash.as_ref())),

@@ -19,8 +19,8 @@ fn first_words(story: &mut Story, round: u64) -> &mut Value {
 
 fn show_holders(story: &mut Story, field: &str, value: &str) {
     story
-        .entries(json!({"reply": {"kind": "news"}}))
-        .for_each(|news| news["reply"]["counted"][field] = value.into());
+        .entries(json!({"reply": {"kind": "site_events"}}))
+        .for_each(|site_events| site_events["reply"]["counted"][field] = value.into());
 }
 
 fn retry_without_one_site(story: &mut Story) {
@@ -88,7 +88,7 @@ fn a_confirmed_set_that_the_log_did_not_seal_is_caught() {
 
 #[test]
 fn a_confirmed_set_that_a_colluder_could_split_is_caught() {
-    breaks("holders.window_rule", |story| show_holders(story, "places", "1100011100010"));
+    breaks("holders.window_rule", |story| show_holders(story, "ring_indices", "1100011100010"));
 }
 
 #[test]
@@ -113,7 +113,8 @@ fn a_seed_of_an_absent_site_or_the_mask_key_of_a_counted_one_is_caught() {
     for request in [json!({"kind": "confirm"}), json!({"secret": "mask_key"}), json!({"secret": "self_seed"})]
     {
         breaks("holders.one_kind_of_secret", |story| {
-            story.entry(json!({"fact": "sent", "request": request}))["request"]["places"] = json!("11111111");
+            story.entry(json!({"fact": "sent", "request": request}))["request"]["ring_indices"] =
+                json!("11111111");
         });
     }
 }

@@ -17,7 +17,7 @@ pub fn public_key(party: &str) -> String {
 pub fn membership(name: &str, role: &str) -> Value {
     let (role, wire) = match role {
         "site" => (json!("site"), vec![0]),
-        _ => (json!({"cluster": {"generation": 1}}), vec![5, 1]),
+        _ => (json!({"cluster": {"epoch": 1}}), vec![5, 1]),
     };
     let encoded = [text(name), wire, key(name).verifying_key().to_bytes().into(), vec![0], number(NOT_AFTER)];
     let body =

@@ -121,14 +121,14 @@ impl Story {
         COUNTED.into_iter().for_each(|site| self.accept(round, site));
         self.append(json!({"kind": "sealed", "round": round, "sites": COUNTED}));
         self.confirm(round);
-        for (line, secret, places) in
+        for (line, secret, ring_indices) in
             [("confirmed", "mask_key", "00100101"), ("opened", "self_seed", "11011010")]
         {
             self.append(json!({"kind": line, "round": round}));
             for holder in COUNTED {
                 let release = json!({
                     "kind": "release", "round": round, "context": context(round),
-                    "secret": secret, "places": places, "shares": format!("{holder} {secret}"),
+                    "secret": secret, "ring_indices": ring_indices, "shares": format!("{holder} {secret}"),
                 });
                 self.exchange(holder, 1, release, json!({"kind": "done"}));
             }
@@ -162,13 +162,12 @@ impl Story {
     }
 
     fn confirm(&mut self, round: u64) {
-        let counted = json!({"places": "11011010", "sites": hash_of(&COUNTED.join("\n"))});
+        let counted = json!({"ring_indices": "11011010", "sites": hash_of(&COUNTED.join("\n"))});
         for holder in COUNTED {
-            let news =
-                json!({"kind": "news", "cursor": {"round": round}, "sealed": "seal", "counted": counted});
-            self.exchange(holder, 1, json!({"kind": "poll"}), news);
+            let site_events = json!({"kind": "site_events", "cursor": {"round": round}, "sealed": "seal", "counted": counted});
+            self.exchange(holder, 1, json!({"kind": "poll"}), site_events);
             let confirm = json!({
-                "kind": "confirm", "round": round, "context": context(round), "seal": "seal", "places": "11011010",
+                "kind": "confirm", "round": round, "context": context(round), "seal": "seal", "ring_indices": "11011010",
             });
             self.exchange(holder, 1, confirm, json!({"kind": "done"}));
         }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::Digest;
-use wardround_ledger::Life;
+use wardround_ledger::BootId;
 use wardround_protocol::{AbortReason, Event};
 
 use super::{Finding, ensure};
@@ -12,8 +12,8 @@ use crate::env::{Env, Ms, Party};
 
 #[derive(Default)]
 pub struct Watch {
-    /// The batches of the last look, each with its keepers and when it was first seen.
-    standing: BTreeMap<Digest, (Vec<Life>, Ms)>,
+    /// The batches of the last look, each with its storing nodes and when it was first seen.
+    standing: BTreeMap<Digest, (Vec<BootId>, Ms)>,
     lines_seen: usize,
 }
 
@@ -24,8 +24,9 @@ impl Watch {
     pub fn look(&mut self, env: &Env) -> Finding {
         let mut gone = std::mem::take(&mut self.standing);
         for (id, kept) in env.log.ledger.round().into_iter().flat_map(|round| round.batches()) {
-            is_kept(id, &kept.keepers, env)?;
-            self.standing.insert(*id, gone.remove(id).unwrap_or_else(|| (kept.keepers.clone(), env.now)));
+            is_kept(id, &kept.storing_nodes, env)?;
+            self.standing
+                .insert(*id, gone.remove(id).unwrap_or_else(|| (kept.storing_nodes.clone(), env.now)));
         }
         let lines = &env.history.lines[std::mem::replace(&mut self.lines_seen, env.history.lines.len())..];
         let is_left_out = |site| {
@@ -37,27 +38,32 @@ impl Watch {
             Event::Voided { sites, .. } => !sites.iter().any(is_left_out),
             event => matches!(event, Event::Aborted { reason: AbortReason::BatchLost, .. }),
         });
-        let was_lost =
-            |(keepers, since): &(Vec<Life>, Ms)| keepers.iter().all(|&life| has_failed(life, *since, env));
+        let was_lost = |(storing_nodes, since): &(Vec<BootId>, Ms)| {
+            storing_nodes.iter().all(|&boot_id| has_failed(boot_id, *since, env))
+        };
         ensure!(
             !given_up || gone.values().any(was_lost),
-            "a batch was given up though a keeper never failed"
+            "a batch was given up though a storing node never failed"
         );
         Ok(())
     }
 }
 
-fn is_kept(id: &Digest, keepers: &[Life], env: &Env) -> Finding {
-    let nodes: BTreeSet<_> = keepers.iter().map(|life| life.node).collect();
+fn is_kept(id: &Digest, storing_nodes: &[BootId], env: &Env) -> Finding {
+    let nodes: BTreeSet<_> = storing_nodes.iter().map(|boot_id| boot_id.node).collect();
     ensure!(nodes.len() > (env.nodes.len() - 1) / 2, "batch {id:.8} was accepted on nodes {nodes:?} alone");
     let running = env.nodes.values().filter_map(|node| Some(&node.process.as_ref()?.inspector));
-    for node in running.filter(|node| keepers.contains(&node.life())) {
-        ensure!(node.batches().contains(id), "node {} promised batch {id:.8} and lacks it", node.life().node);
+    for node in running.filter(|node| storing_nodes.contains(&node.boot_id())) {
+        ensure!(
+            node.batches().contains(id),
+            "node {} promised batch {id:.8} and lacks it",
+            node.boot_id().node
+        );
     }
     Ok(())
 }
 
-fn has_failed(life: Life, since: Ms, env: &Env) -> bool {
-    let absent_until = env.ailments_of(Party::Node(life.node)).absent();
-    env.nodes[&life.node].life() != Some(life) || absent_until + SUSPICION >= since
+fn has_failed(boot_id: BootId, since: Ms, env: &Env) -> bool {
+    let absent_until = env.ailments_of(Party::Node(boot_id.node)).absent();
+    env.nodes[&boot_id.node].boot_id() != Some(boot_id) || absent_until + SUSPICION >= since
 }

@@ -10,12 +10,12 @@ mod counting;
 mod files;
 mod honesty;
 mod mean;
-mod pledges;
 mod pool;
 mod privacy;
 mod progress;
 mod retry;
 mod seal;
+mod write_ahead;
 
 use serde::{Deserialize, Serialize};
 
@@ -43,7 +43,7 @@ pub enum Promise {
     /// that the log has not opened.
     Privacy,
     /// A site masks one update, confirms one set, and never gives a dealer's mask key together with a seed.
-    Pledges,
+    WriteAheadRecord,
     /// No combination of the sums opened on one model isolates one or two sites.
     RetryRule,
     /// Honest parties are never taken for liars.
@@ -78,7 +78,7 @@ pub(crate) fn judge(env: &Env) -> Vec<Violation> {
         (Promise::Chain, chain::check(env)),
         (Promise::Audit, audit::check(env)),
         (Promise::Privacy, privacy::check(env)),
-        (Promise::Pledges, pledges::check(env)),
+        (Promise::WriteAheadRecord, write_ahead::check(env)),
         (Promise::RetryRule, retry::check(env)),
         (Promise::Honesty, honesty::check(env)),
     ])

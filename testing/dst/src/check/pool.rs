@@ -6,7 +6,7 @@ use wardround_secagg::Secret;
 
 use crate::history::Transcript;
 
-/// The seats that gave a share of each place's secret.
+/// The holder indices that gave a share of each place's secret.
 #[derive(Default)]
 pub struct Pool(BTreeMap<(u32, Secret), BTreeSet<u32>>);
 
@@ -20,13 +20,18 @@ impl Pool {
                 round.deals.iter().find(|deal| deal.dealing == member.dealing).expect("each member dealt");
             let binding = member.dealing.body.binding();
             for (holder, release) in &round.releases {
-                let seat = committee.seat_of(holder).expect("only holders release");
+                let holder_index = committee.holder_index_of(holder).expect("only holders release");
                 let Some(share) = &release.shares[place as usize] else { continue };
                 let is_of = |&secret: &Secret| {
-                    deal.parcels[seat as usize].commits_to(binding.as_bytes(), seat, secret, share)
+                    deal.encrypted_shares[holder_index as usize].commits_to(
+                        binding.as_bytes(),
+                        holder_index,
+                        secret,
+                        share,
+                    )
                 };
                 for secret in Secret::ALL.into_iter().filter(is_of) {
-                    pool.0.entry((place, secret)).or_default().insert(seat);
+                    pool.0.entry((place, secret)).or_default().insert(holder_index);
                 }
             }
         }
@@ -38,7 +43,7 @@ impl Pool {
         self.0.keys().any(|&(_, secret)| secret == Secret::SelfSeed)
     }
 
-    pub fn seats(&self, place: u32, secret: Secret) -> BTreeSet<u32> {
+    pub fn holder_indices(&self, place: u32, secret: Secret) -> BTreeSet<u32> {
         self.0.get(&(place, secret)).cloned().unwrap_or_default()
     }
 }

@@ -2,8 +2,8 @@
 //!
 //! An honest site's upload is tied to each neighbour's by a mask, unless the mask key of either is known. The sum
 //! over a group with no ties to the outside is bare once all its self seeds are known. A group of one is one site's
-//! update, and the protocol allows none smaller than the quorum less the colluders. The same holds for the votes, with
-//! vote seeds in place of self seeds.
+//! update, and the protocol allows none smaller than the quorum less the colluders. The same holds for the size histograms, with
+//! histogram seeds in place of self seeds.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,9 +18,9 @@ use crate::env::Env;
 struct Adversary<'a> {
     pool: &'a Pool,
     holding: &'a Holding,
-    /// The colluders hold these, and can open all shares in each of their parcels.
-    seats: BTreeSet<u32>,
-    places: BTreeSet<u32>,
+    /// The colluders hold these, and can open all shares in each of their encrypted shares.
+    holder_indices: BTreeSet<u32>,
+    ring_indices: BTreeSet<u32>,
     threshold: usize,
 }
 
@@ -37,9 +37,9 @@ pub fn check(env: &Env) -> Finding {
         );
         for colluders in (0..everyone).filter(|set| set.count_ones() == env.plan.colluders) {
             let adversary = Adversary::new(colluders, &pool, committee, holding, env);
-            for seed in [Secret::SelfSeed, Secret::VoteSeed] {
-                for group in
-                    (0..holding.context.ring.size()).filter_map(|place| adversary.bare_group(place, seed))
+            for seed in [Secret::SelfSeed, Secret::HistogramSeed] {
+                for group in (0..holding.context.ring.size())
+                    .filter_map(|ring_index| adversary.bare_group(ring_index, seed))
                 {
                     ensure!(
                         group.len() >= least,
@@ -74,30 +74,32 @@ impl<'a> Adversary<'a> {
         Self {
             pool,
             holding,
-            seats: names.iter().filter_map(|name| committee.seat_of(name)).collect(),
-            places: members
+            holder_indices: names.iter().filter_map(|name| committee.holder_index_of(name)).collect(),
+            ring_indices: members
                 .filter(|(_, member)| names.contains(&member.site()))
-                .map(|(place, _)| place)
+                .map(|(ring_index, _)| ring_index)
                 .collect(),
             threshold: committee.threshold(env.plan.colluders) as usize,
         }
     }
 
-    fn knows(&self, place: u32, secret: Secret) -> bool {
-        self.places.contains(&place)
-            || self.pool.seats(place, secret).union(&self.seats).count() >= self.threshold
+    fn knows(&self, ring_index: u32, secret: Secret) -> bool {
+        self.ring_indices.contains(&ring_index)
+            || self.pool.holder_indices(ring_index, secret).union(&self.holder_indices).count()
+                >= self.threshold
     }
 
     /// The honest sites that are tied to this one, if every mask can be taken off their sum where `seed` masks it.
     fn bare_group(&self, first: u32, seed: Secret) -> Option<BTreeSet<u32>> {
         let (mut group, mut unvisited) = (BTreeSet::from([first]), vec![first]);
-        while let Some(place) = unvisited.pop() {
-            if self.places.contains(&place) || !self.knows(place, seed) {
+        while let Some(ring_index) = unvisited.pop() {
+            if self.ring_indices.contains(&ring_index) || !self.knows(ring_index, seed) {
                 return None;
             }
-            let is_tied =
-                |&other: &u32| !self.knows(place, Secret::MaskKey) && !self.knows(other, Secret::MaskKey);
-            let tied = self.holding.context.ring.neighbours(place).filter(is_tied);
+            let is_tied = |&other: &u32| {
+                !self.knows(ring_index, Secret::MaskKey) && !self.knows(other, Secret::MaskKey)
+            };
+            let tied = self.holding.context.ring.neighbours(ring_index).filter(is_tied);
             unvisited.extend(tied.filter(|&other| group.insert(other)));
         }
         Some(group)

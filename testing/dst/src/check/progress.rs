@@ -17,9 +17,9 @@ pub struct Watch {
     attempts: u32,
 }
 
-/// Twice the conductor's longest wait for a site that is gone, and far less than its wait for one that is silent.
+/// Twice the scheduler's longest wait for a site that is gone, and far less than its wait for one that is silent.
 const LONGEST_STALL: Ms = 90_000;
-/// The conductor's wait for a silent site, at its longest.
+/// The scheduler's wait for a silent site, at its longest.
 const LONGEST_SILENCE: Ms = 9 * 300_000;
 /// A site whose batch was lost has its bytes at hand, so it needs no time to train.
 const LONGEST_RESEND: Ms = 15_000;

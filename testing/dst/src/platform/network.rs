@@ -77,7 +77,7 @@ pub fn call(kit: &Kit, request: reqwest::Request) -> BoxFuture<'static, io::Resu
     let caller = Caller::Member {
         membership: certificate.membership().clone(),
         certificate_not_after: certificate.not_after(),
-        generation: certificate.generation(),
+        epoch: certificate.epoch(),
     };
     Box::pin(async move {
         let node = request.url().host_str().and_then(|host| host.strip_prefix("node-")?.parse().ok());

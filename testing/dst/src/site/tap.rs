@@ -5,8 +5,8 @@ use wardround_identity::{Certificate, Name, Signed};
 use wardround_merkle::Hash;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
-    Confirm, ConsistencyQuery, Lineup, ModelQuery, News, Offer, Poll, Receipt, Refusal, Release, SiteMessage,
-    Upload, UploadQuery,
+    ClusterConfig, Confirm, ConsistencyQuery, ModelQuery, Offer, Poll, Receipt, Refusal, Release, SiteEvents,
+    SiteMessage, Upload, UploadQuery,
 };
 use wardround_secagg::{Secret, Share};
 use wardround_site::{Link, ModelPieces, UploadPieces, memory_on};
@@ -21,10 +21,12 @@ pub struct Tap {
 }
 
 impl Link for Tap {
-    async fn poll(&self, poll: &Poll) -> Result<News, Error> {
-        let news = self.note_refusal(self.node.poll(poll).await)?;
-        env::with(|env| news.notices.iter().for_each(|notice| env.history.heard(news.cursor.round, notice)));
-        Ok(news)
+    async fn poll(&self, poll: &Poll) -> Result<SiteEvents, Error> {
+        let site_events = self.note_refusal(self.node.poll(poll).await)?;
+        env::with(|env| {
+            site_events.events.iter().for_each(|event| env.history.heard(site_events.cursor.round, event))
+        });
+        Ok(site_events)
     }
 
     async fn send(&self, message: &SiteMessage) -> Result<(), Error> {
@@ -69,8 +71,8 @@ impl Link for Tap {
         self.note_refusal(self.node.renew().await)
     }
 
-    async fn lineup(&self) -> Option<Lineup> {
-        Link::lineup(&self.node).await
+    async fn cluster_config(&self) -> Option<ClusterConfig> {
+        Link::cluster_config(&self.node).await
     }
 }
 
@@ -97,7 +99,7 @@ impl Tap {
         self.note_refusal(answer)
     }
 
-    /// A site has one upload in a round, which `check::pledges` sees to.
+    /// A site has one upload in a round, which `check::write_ahead` sees to.
     fn note_receipt(&self, round: u64, receipt: &Receipt) {
         env::with(|env| {
             let name = self.name(env);
@@ -112,11 +114,11 @@ impl Tap {
             SiteMessage::Release(release) if is_planted(Bug::BothShares) => {
                 self.leak(Secret::MaskKey, &release.body, |_| true, env)
             }
-            SiteMessage::Confirm(Confirm { vote_seeds, .. }) if is_planted(Bug::AllVoteSeeds) => {
-                self.leak(Secret::VoteSeed, &vote_seeds.body, |_| true, env)
+            SiteMessage::Confirm(Confirm { histogram_seeds, .. }) if is_planted(Bug::AllHistogramSeeds) => {
+                self.leak(Secret::HistogramSeed, &histogram_seeds.body, |_| true, env)
             }
-            SiteMessage::Confirm(Confirm { vote_seeds, .. }) if is_planted(Bug::EarlySelfSeeds) => {
-                self.leak(Secret::SelfSeed, &vote_seeds.body, Option::is_some, env)
+            SiteMessage::Confirm(Confirm { histogram_seeds, .. }) if is_planted(Bug::EarlySelfSeeds) => {
+                self.leak(Secret::SelfSeed, &histogram_seeds.body, Option::is_some, env)
             }
             _ => None,
         }
@@ -132,14 +134,14 @@ impl Tap {
     ) -> Option<()> {
         let (name, memory) = (self.name(env), memory_on(&env.sites[self.site].disk.mount())?);
         let round = env.history.round(release.round);
-        let (secrets, seat) = (memory.secrets()?, round.committee.as_ref()?.seat_of(&name)?);
+        let (secrets, holder_index) = (memory.secrets()?, round.committee.as_ref()?.holder_index_of(&name)?);
         let members = &round.holding.as_ref()?.cohort.members;
         let deals =
             members.iter().map(|member| round.deals.iter().find(|deal| deal.dealing == member.dealing));
         let shares = deals.zip(&release.shares).map(|(deal, honest)| {
-            let (dealing, parcel) = (&deal?.dealing.body, &deal?.parcels[seat as usize]);
+            let (dealing, ciphertext) = (&deal?.dealing.body, &deal?.encrypted_shares[holder_index as usize]);
             secrets
-                .open(dealing.binding().as_bytes(), &dealing.terms, seat, parcel, secret)
+                .open(dealing.binding().as_bytes(), &dealing.terms, holder_index, ciphertext, secret)
                 .ok()
                 .filter(|_| is_leaked(honest))
         });

@@ -1,6 +1,6 @@
 //! Finds the fields of a message by walking its JSON form, and makes copies of the message with one field changed.
 //!
-//! A field is named by its path, such as `.notices[].Invited.quorum`. One message does not show the fields of another
+//! A field is named by its path, such as `.events[].Invited.quorum`. One message does not show the fields of another
 //! enum variant, of an empty list or of an absent option, so the survey also keeps track of what it has yet to see.
 
 use std::collections::BTreeSet;
@@ -105,8 +105,8 @@ pub fn unit_variants<T: DeserializeOwned>() -> Vec<T> {
 
 fn walk<'a>(spot: Spot<'a>, spots: &mut Vec<Spot<'a>>) {
     let Spot { field, pointer, value } = &spot;
-    let mut enter = |step: String, place: &dyn ToString, value| {
-        let pointer = format!("{pointer}/{}", place.to_string());
+    let mut enter = |step: String, ring_index: &dyn ToString, value| {
+        let pointer = format!("{pointer}/{}", ring_index.to_string());
         walk(Spot { field: format!("{field}{step}"), pointer, value }, spots);
     };
     match value {

@@ -1,6 +1,6 @@
 //! Everything that a site is told is bound into its masks, or cannot change its upload.
 //!
-//! The real ledger runs a short study, and each site records the news that it hears. A site then hears its news again
+//! The real ledger runs a short study, and each site records the site events that it hears. A site then hears its site events again
 //! with one field changed, as if the coordinator had lied to it alone. It must refuse, or its upload must turn the sum
 //! into noise. A change that does neither must leave the upload as it was, and its field must be in [`HARMLESS`].
 //!
@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::LazyLock;
 
 use rayon::prelude::*;
-use wardround_protocol::{News, Notice, Refusal};
+use wardround_protocol::{Refusal, SiteEvent, SiteEvents};
 use wardround_site::machine::Input;
 
 use crate::fields::{Change, Survey};
@@ -37,41 +37,41 @@ const HARMLESS: &[&str] = &[
     ".finished",
     ".behind",
     // A notice that is left out, repeated, moved or turned into `Closed` can only keep the site from a step.
-    ".notices",
-    ".notices[]",
+    ".events",
+    ".events[]",
     // This only makes the agent ask which nodes there are. It trusts none of them.
-    ".lineup_revision",
+    ".cluster_config_revision",
     // The state machine never reads these. They can only make the agent warn, or stop.
     ".other_studies",
     ".other_studies[][]",
     // These name a model to fetch early. The trainer is only ever given the file with the invitation's hash.
-    ".notices[].KeepUp.after_ms",
-    ".notices[].KeepUp.base.bytes",
-    ".notices[].KeepUp.base.hash",
-    ".notices[].KeepUp.base.number",
+    ".events[].KeepUp.after_ms",
+    ".events[].KeepUp.base.bytes",
+    ".events[].KeepUp.base.hash",
+    ".events[].KeepUp.base.number",
     // Any list will do that holds a threshold of true signatures by distinct holders.
-    ".notices[].Endorsed.signatures",
-    ".notices[].Opened.signatures",
-    ".docket.summonses[].endorsement.signatures",
+    ".events[].Endorsed.signatures",
+    ".events[].Opened.signatures",
+    ".pending_proofs.proof_requests[].endorsement.signatures",
     // These say which secrets of earlier rounds to keep, and which checked questions to answer now.
-    ".docket",
-    ".docket.digest",
-    ".docket.rounds",
-    ".docket.rounds[]",
-    ".docket.summonses",
-    ".docket.summonses[].disputes",
-    ".docket.summonses[].wants_answer",
+    ".pending_proofs",
+    ".pending_proofs.digest",
+    ".pending_proofs.rounds",
+    ".pending_proofs.rounds[]",
+    ".pending_proofs.proof_requests",
+    ".pending_proofs.proof_requests[].disputes",
+    ".pending_proofs.proof_requests[].wants_answer",
 ];
 
 static STUDY: LazyLock<Vec<Recording>> = LazyLock::new(Recording::of_honest_sites);
 
 #[test]
-fn every_field_of_the_news_is_refused_or_gives_noise_or_is_harmless() {
+fn every_field_of_the_site_events_is_refused_or_gives_noise_or_is_harmless() {
     let (mut survey, mut lies) = (Survey::default(), Vec::new());
     for site in STUDY.iter() {
-        for (index, news) in site.news.iter().enumerate() {
+        for (index, site_events) in site.site_events.iter().enumerate() {
             // The same field may be read differently at another stage of a round.
-            let changes = survey.changes(news, &format!("{:?}", news.cursor.stage));
+            let changes = survey.changes(site_events, &format!("{:?}", site_events.cursor.stage));
             lies.extend(changes.into_iter().map(|change| (site, index, change)));
         }
     }
@@ -97,18 +97,18 @@ fn every_field_of_the_news_is_refused_or_gives_noise_or_is_harmless() {
     assert_eq!(&ignored - &harmless, [].into(), "check or bind these, or add them to HARMLESS with a reason");
     assert_eq!(&harmless - &ignored, [].into(), "remove these from HARMLESS");
     // A site cannot tell these from the truth, so they show that the careful lies get as far as an upload.
-    let unknowable = [".notices[].Invited.base.hash", ".notices[].Placement.context.calibration.guard"];
+    let unknowable = [".events[].Invited.base.hash", ".events[].Placement.context.calibration.strict_mode"];
     assert!(fields_with(Outcome::Noise).is_superset(&unknowable.into()));
 }
 
-/// News and refusals are all that the state machine takes from the coordinator.
+/// Site events and refusals are all that the state machine takes from the coordinator.
 #[test]
 fn no_refusal_changes_an_upload() {
     let site = &STUDY[0];
     for reason in fields::unit_variants::<Refusal>() {
-        for (index, news) in site.news.iter().enumerate() {
-            let mut story = inputs(site.news.clone());
-            story.insert(index + 1, Input::Refused { round: news.cursor.round, reason });
+        for (index, site_events) in site.site_events.iter().enumerate() {
+            let mut story = inputs(site.site_events.clone());
+            story.insert(index + 1, Input::Refused { round: site_events.cursor.round, reason });
             assert!(matches!(site.replay(story), Outcome::Ignored | Outcome::Refused), "{reason:?}");
         }
     }
@@ -118,42 +118,49 @@ fn no_refusal_changes_an_upload() {
 #[test]
 fn a_trainer_that_is_steered_past_the_masks_is_seen_as_a_leak() {
     for site in STUDY.iter() {
-        assert_eq!(site.replay(inputs(site.news.clone())), Outcome::Ignored);
+        assert_eq!(site.replay(inputs(site.site_events.clone())), Outcome::Ignored);
         assert_eq!(site.replay_with_idle_trainer(), Outcome::Leak);
     }
 }
 
-/// The site's news with one change, told twice if a careful liar could avoid contradicting itself later.
-fn stories_with(site: &Recording, index: usize, change: &Change<News>) -> Vec<Vec<Input>> {
-    let mut news = site.news.clone();
-    news[index] = change.message.clone();
-    let careful = if change.field.starts_with(".notices[].Invited.") {
-        Some(with_other_invitation(&news, &site.news[index], &change.message))
+/// The site's site events with one change, told twice if a careful liar could avoid contradicting itself later.
+fn stories_with(site: &Recording, index: usize, change: &Change<SiteEvents>) -> Vec<Vec<Input>> {
+    let mut site_events = site.site_events.clone();
+    site_events[index] = change.message.clone();
+    let careful = if change.field.starts_with(".events[].Invited.") {
+        Some(with_other_invitation(&site_events, &site.site_events[index], &change.message))
     } else {
-        change.field.starts_with(".notices[].Placement.").then(|| without_holding(news.clone()))
+        change.field.starts_with(".events[].Placement.").then(|| without_holding(site_events.clone()))
     };
-    careful.into_iter().chain([news]).map(inputs).collect()
+    careful.into_iter().chain([site_events]).map(inputs).collect()
 }
 
 /// Makes the contexts name the false invitation in place of the true one.
-fn with_other_invitation(news: &[News], truth: &News, lie: &News) -> Vec<News> {
-    let digest_in = |news: &News| match &news.notices[0] {
-        Notice::Invited(invitation) => invitation.digest().to_string(),
+fn with_other_invitation(
+    site_events: &[SiteEvents],
+    truth: &SiteEvents,
+    lie: &SiteEvents,
+) -> Vec<SiteEvents> {
+    let digest_in = |site_events: &SiteEvents| match &site_events.events[0] {
+        SiteEvent::Invited(invitation) => invitation.digest().to_string(),
         other => panic!("an invitation comes first, not {other:?}"),
     };
-    let text = serde_json::to_string(news).unwrap().replace(&digest_in(truth), &digest_in(lie));
+    let text = serde_json::to_string(site_events).unwrap().replace(&digest_in(truth), &digest_in(lie));
     serde_json::from_str(&text).unwrap()
 }
 
 /// Leaves out what a site hears as a holder, which would show it the true context.
-fn without_holding(mut news: Vec<News>) -> Vec<News> {
-    let is_for_holder = |it: &Notice| {
-        matches!(it, Notice::Holding(_) | Notice::Sealed(_) | Notice::Endorsed(_) | Notice::Opened(_))
+fn without_holding(mut site_events: Vec<SiteEvents>) -> Vec<SiteEvents> {
+    let is_for_holder = |it: &SiteEvent| {
+        matches!(
+            it,
+            SiteEvent::Holding(_) | SiteEvent::Sealed(_) | SiteEvent::Endorsed(_) | SiteEvent::Opened(_)
+        )
     };
-    news.iter_mut().for_each(|news| news.notices.retain(|notice| !is_for_holder(notice)));
-    news
+    site_events.iter_mut().for_each(|site_events| site_events.events.retain(|event| !is_for_holder(event)));
+    site_events
 }
 
-fn inputs(news: Vec<News>) -> Vec<Input> {
-    news.into_iter().map(Input::News).collect()
+fn inputs(site_events: Vec<SiteEvents>) -> Vec<Input> {
+    site_events.into_iter().map(Input::SiteEvents).collect()
 }

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use wardround_fixtures::zeros;
 use wardround_identity::Digest;
 use wardround_model::UpdateLimits;
-use wardround_protocol::{KeepUp, News, Notice, Stage, Steering};
+use wardround_protocol::{KeepUp, SiteEvent, SiteEvents, Stage, Steering};
 use wardround_secagg::encoding::Weights;
 use wardround_site::machine::{Effect, Input, TrainJob};
 
@@ -28,7 +28,7 @@ pub enum Outcome {
 
 /// One honest site's part in the study.
 pub struct Recording {
-    pub news: Vec<News>,
+    pub site_events: Vec<SiteEvents>,
     number: usize,
     approved: Digest,
     truth: Run,
@@ -38,7 +38,7 @@ pub struct Recording {
 #[derive(Default)]
 struct Run {
     jobs: Vec<TrainJob>,
-    /// By round. Each is less its self mask and vote mask, which the coordinator learns for every counted site.
+    /// By round. Each is less its self mask and histogram mask, which the coordinator learns for every counted site.
     uploads: BTreeMap<u64, Vec<u32>>,
     has_caught_a_lie: bool,
 }
@@ -47,7 +47,7 @@ const HOSTILE: usize = 0;
 
 impl Recording {
     /// A study in which sites hear every kind of notice. One site spoils a round and lies in the inquest, so that
-    /// there are summonses and disputes too. Later rounds give whatever a site heard a chance to change an upload.
+    /// there are proof requests and disputes too. Later rounds give whatever a site heard a chance to change an upload.
     pub fn of_honest_sites() -> Vec<Self> {
         const STUDY: &str = "invite = 5\nquorum = 4\ncolluders = 1\nspot_check_rate = 0\n";
         let mut alliance = Alliance::new(7, STUDY);
@@ -71,14 +71,16 @@ impl Recording {
         let advice = KeepUp { base: alliance.ledger.study().unwrap().newest(), after_ms: 250 };
         let approved = alliance.ledger.study().unwrap().charter.body.digest();
         let record = |(number, hospital): (usize, Hospital)| {
-            let mut news = hospital.heard;
-            let first = news.iter_mut().find(|news| news.cursor.stage == Stage::Upload).unwrap();
-            first.notices.push(Notice::KeepUp(advice));
+            let mut site_events = hospital.heard;
+            let first =
+                site_events.iter_mut().find(|site_events| site_events.cursor.stage == Stage::Upload).unwrap();
+            first.events.push(SiteEvent::KeepUp(advice));
             // A node lists these only to a site whose own study has not been started.
             first.other_studies.push(("stroke".parse().unwrap(), Default::default()));
-            let truth = run(number, approved, news.iter().cloned().map(Input::News).collect(), |_| true);
+            let truth =
+                run(number, approved, site_events.iter().cloned().map(Input::SiteEvents).collect(), |_| true);
             assert!(!truth.has_caught_a_lie && truth.uploads.keys().eq(hospital.secrets.keys()));
-            Self { news, number, approved, truth }
+            Self { site_events, number, approved, truth }
         };
         alliance
             .hospitals
@@ -98,7 +100,7 @@ impl Recording {
         self.judge(&run(
             self.number,
             self.approved,
-            self.news.iter().cloned().map(Input::News).collect(),
+            self.site_events.iter().cloned().map(Input::SiteEvents).collect(),
             |_| false,
         ))
     }
@@ -121,16 +123,16 @@ impl Recording {
 /// A site with the same number draws the same secrets and the same updates as it did in the study.
 fn run(number: usize, approved: Digest, story: Vec<Input>, trains_on: impl Fn(&TrainJob) -> bool) -> Run {
     let (mut site, model, mut run) = (Hospital::new(number, approved), zeros(ELEMENTS), Run::default());
-    let (mut inputs, mut places) = (VecDeque::from(story), BTreeMap::new());
-    // The number of votes depends only on the model.
-    let votes = model
+    let (mut inputs, mut ring_indices) = (VecDeque::from(story), BTreeMap::new());
+    // The number of size histograms depends only on the model.
+    let histograms = model
         .layout()
         .encoding(&UpdateLimits::uniform(1.0), &Default::default(), Weights::of([1]))
         .unwrap()
-        .vote_words()
+        .histogram_words()
         .len();
     while let Some(input) = inputs.pop_front() {
-        places.extend(places_in(&input));
+        ring_indices.extend(ring_indices_in(&input));
         for effect in site.step(input) {
             match effect {
                 Effect::Train(job) => {
@@ -151,13 +153,13 @@ fn run(number: usize, approved: Digest, story: Vec<Input>, trains_on: impl Fn(&T
                     let secrets = site.stored.secrets().unwrap();
                     let own = secrets.own_masks(
                         upload.context.as_bytes(),
-                        places[&upload.round],
-                        words.len() - votes,
+                        ring_indices[&upload.round],
+                        words.len() - histograms,
                     );
                     own.negated().apply(0, &mut words);
                     run.uploads.insert(upload.round, words);
                 }
-                Effect::Caught { .. } | Effect::CannotTestify { .. } => run.has_caught_a_lie = true,
+                Effect::Caught { .. } | Effect::CannotProve { .. } => run.has_caught_a_lie = true,
                 _ => {}
             }
         }
@@ -166,13 +168,13 @@ fn run(number: usize, approved: Digest, story: Vec<Input>, trains_on: impl Fn(&T
 }
 
 /// The round and the place of each placement in an input.
-fn places_in(input: &Input) -> Vec<(u64, u32)> {
-    let Input::News(news) = input else { return Vec::new() };
-    let place = |notice: &Notice| match notice {
-        Notice::Placement(placement) => Some((placement.context.round, placement.own.place)),
+fn ring_indices_in(input: &Input) -> Vec<(u64, u32)> {
+    let Input::SiteEvents(site_events) = input else { return Vec::new() };
+    let ring_index = |event: &SiteEvent| match event {
+        SiteEvent::Placement(placement) => Some((placement.context.round, placement.own.ring_index)),
         _ => None,
     };
-    news.notices.iter().filter_map(place).collect()
+    site_events.events.iter().filter_map(ring_index).collect()
 }
 
 /// Whether the words' top four bits take each value about equally often, to within eight standard deviations.

@@ -1,4 +1,4 @@
-//! The real ledger, conductor and site machines, with a network that loses nothing and a clock that jumps.
+//! The real ledger, scheduler and site machines, with a network that loses nothing and a clock that jumps.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use wardround_fixtures::{START, admit, authority, define, founding, operator, root, start_study, zeros};
 use wardround_identity::{Digest, Name, Role, Signed, Time, codec};
 use wardround_ledger::{
-    Authority, Batch, Command, Conductor, Decision, Entry, Ledger, Life, NewVersion, Outcome, Sight,
+    Authority, Batch, BootId, Command, Decision, Entry, Ledger, Liveness, NewVersion, Outcome, Scheduler,
 };
 use wardround_model::Model;
 use wardround_protocol::{Event, Line, Operation, SiteMessage, Steering, Timing, Upload};
@@ -22,7 +22,7 @@ use crate::plot::Plot;
 pub const ELEMENTS: usize = 6000;
 pub const NOW: Time = START;
 const STUDY: &str = "name = 's'\nmodel = 'm'\nrounds = 1000\nexpected_training_s = 1\nmax_abs_update = 1\nmax_samples = 1000000\n";
-const NODE: Life = Life { node: 0, nonce: 0 };
+const NODE: BootId = BootId { node: 0, nonce: 0 };
 const TICK: Duration = Duration::from_millis(250);
 
 pub struct Alliance {
@@ -38,7 +38,7 @@ pub struct Alliance {
     /// Every tick has a new leader, which starts from a snapshot, and every finding is proposed twice.
     pub fails_over: bool,
     authority: Authority,
-    conductor: Conductor,
+    scheduler: Scheduler,
     clock: Duration,
     export: String,
     /// The round's one batch.
@@ -60,7 +60,7 @@ impl Alliance {
             dropouts: (0.0, 1),
             fails_over: false,
             authority: authority(),
-            conductor: Conductor::new(1, 0, Timing::default()),
+            scheduler: Scheduler::new(1, 0, Timing::default()),
             clock: Duration::ZERO,
             export: String::new(),
             sum: None,
@@ -152,7 +152,7 @@ impl Alliance {
         self.clock += TICK;
         if self.fails_over {
             self.ledger = codec::decode(&codec::encode(&self.ledger)).unwrap();
-            self.conductor = Conductor::new(1, self.rng.random(), Timing::default());
+            self.scheduler = Scheduler::new(1, self.rng.random(), Timing::default());
         }
         self.lead();
         let (ledger, model) = (&self.ledger, &self.model);
@@ -174,20 +174,20 @@ impl Alliance {
         let round = self.ledger.cursor().round;
         let held: BTreeSet<_> = self.sum.iter().map(|(id, _)| *id).collect();
         let online = &|site: u32| self.hospitals[site as usize].is_online(&self.ledger);
-        let sight =
-            Sight { now: self.clock, wall_clock: self.now, online, alive: &[NODE].into(), held: &held };
-        let command = self.conductor.decide(&self.ledger, &sight);
+        let liveness =
+            Liveness { now: self.clock, wall_clock: self.now, online, alive: &[NODE].into(), held: &held };
+        let command = self.scheduler.decide(&self.ledger, &liveness);
         command.into_iter().for_each(|command| _ = self.apply(command));
         if self.ledger.round().is_some_and(|round| round.awaits_seal()) {
             self.apply(Command::Stored {
                 study: self.study(),
-                keeper: NODE,
+                storing_node: NODE,
                 batches: held.into_iter().collect(),
             });
         }
-        if self.ledger.can_review_votes() {
-            let unmasking = self.ledger.unmasking_after(Pass::Votes).unwrap();
-            let decision = unmasking.run_votes(&[&self.sum.as_ref().unwrap().1], &self.model);
+        if self.ledger.can_review_histograms() {
+            let unmasking = self.ledger.unmasking_after(Pass::Histograms).unwrap();
+            let decision = unmasking.run_histograms(&[&self.sum.as_ref().unwrap().1], &self.model);
             assert_eq!(
                 self.apply(Command::Decide { term: 1, study: self.study(), round, decision }),
                 Outcome::Done
@@ -197,7 +197,7 @@ impl Alliance {
         let decision = match unmasking.run(&[&self.sum.take().unwrap().1], &self.model, None) {
             Ok(unmasked) => {
                 self.model = Model::parse(unmasked.files.model).unwrap();
-                Decision::Save(NewVersion { keepers: vec![NODE], ..unmasked.new })
+                Decision::Save(NewVersion { storing_nodes: vec![NODE], ..unmasked.new })
             }
             Err(failure) => failure,
         };
@@ -210,8 +210,8 @@ impl Alliance {
     fn command(&self, site: usize, sent: &Sent) -> Option<Command> {
         let sender = self.hospitals[site].me.name.clone();
         match sent {
-            Sent::Message(SiteMessage::Testify(testimony)) => {
-                let examination = self.ledger.examination(&sender, testimony);
+            Sent::Message(SiteMessage::Prove(proof)) => {
+                let examination = self.ledger.examination(&sender, proof);
                 let finding = examination.and_then(|examination| examination.map(|e| e.run()).transpose());
                 assert!(
                     finding.is_ok() || self.plot.includes(site),
@@ -249,7 +249,7 @@ impl Alliance {
             parent: None,
             uploads: Vec::new(),
             projections: Vec::new(),
-            keepers: vec![NODE],
+            storing_nodes: vec![NODE],
         };
         let mut sum = vec![0u32; uploads[0].2.len()];
         for (site, upload, words) in uploads {

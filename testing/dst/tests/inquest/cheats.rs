@@ -19,18 +19,18 @@ fn convictions(alliance: &Alliance) -> Vec<Conviction> {
     alliance.events.iter().filter_map(conviction).collect()
 }
 
-fn guarded_rounds(alliance: &Alliance) -> usize {
-    alliance.count(|event| matches!(event, Event::Guarded { .. }))
+fn strict_rounds(alliance: &Alliance) -> usize {
+    alliance.count(|event| matches!(event, Event::Strict { .. }))
 }
 
 #[test]
-fn noise_a_corrupted_word_or_a_false_vote_costs_one_round_and_convicts_its_sender() {
-    for garbage in [Garbage::Noise, Garbage::OneWord, Garbage::ExtraVote, Garbage::NegativeVotes] {
+fn noise_a_corrupted_word_or_a_false_histogram_costs_one_round_and_convicts_its_sender() {
+    for garbage in [Garbage::Noise, Garbage::OneWord, Garbage::ExtraHistogram, Garbage::NegativeHistograms] {
         let mut alliance = small([3], garbage, Defence::Bluff);
         alliance.save(2);
         assert_eq!((alliance.rounds_lost(), alliance.convicted()), (1, vec![3]), "{garbage:?}");
         assert!(matches!(convictions(&alliance)[0].offence, Offence::FailedProof(_)));
-        assert_eq!((alliance.suspended(), guarded_rounds(&alliance)), (vec![], 0));
+        assert_eq!((alliance.suspended(), strict_rounds(&alliance)), (vec![], 0));
         assert_eq!(alliance.count(|event| matches!(event, Event::InquestClosed { .. })), 1);
         assert_clean(&mut alliance);
     }
@@ -42,7 +42,7 @@ fn a_corrupted_word_before_any_bound_is_learned_is_never_saved() {
     alliance.plot = Plot::new([3], Garbage::OneWord, Defence::Bluff);
     alliance.plot.trusts_honest_proofs = true;
     alliance.save(2);
-    assert_eq!((alliance.convicted(), guarded_rounds(&alliance)), (vec![3], 0));
+    assert_eq!((alliance.convicted(), strict_rounds(&alliance)), (vec![3], 0));
     assert_eq!(
         alliance.count(|event| matches!(event, Event::InquestOpened { cause: InquestCause::Repaired, .. })),
         0
@@ -117,7 +117,7 @@ fn neighbours_who_pool_their_bounds_get_away_once_and_then_cost_a_round_each() {
 fn a_lie_too_small_to_prove_costs_one_round_and_is_repaired_from_then_on() {
     let mut alliance = small([3], Garbage::Understated, Defence::Bluff);
     alliance.save(3);
-    assert_eq!((alliance.rounds_lost(), alliance.convicted(), guarded_rounds(&alliance)), (1, vec![], 3));
+    assert_eq!((alliance.rounds_lost(), alliance.convicted(), strict_rounds(&alliance)), (1, vec![], 3));
     assert_eq!(
         alliance.count(|event| matches!(event, Event::InquestOpened { cause: InquestCause::Repaired, .. })),
         3
@@ -127,11 +127,11 @@ fn a_lie_too_small_to_prove_costs_one_round_and_is_repaired_from_then_on() {
 
 /// The review's attack F5.
 #[test]
-fn a_site_that_forges_votes_to_lift_a_bound_is_shut_out_before_the_next_round_and_costs_none() {
+fn a_site_that_forges_histograms_to_lift_a_bound_is_shut_out_before_the_next_round_and_costs_none() {
     for (defence, convicted, suspended) in
         [(Defence::Bluff, vec![3], vec![]), (Defence::Silence, vec![], vec![3])]
     {
-        let mut alliance = small([3], Garbage::LiftedVotes, defence);
+        let mut alliance = small([3], Garbage::LiftedHistograms, defence);
         alliance.save(3);
         assert!(
             alliance.events.contains(&Event::InquestOpened { round: 2, cause: InquestCause::SizeChange })
@@ -151,11 +151,11 @@ fn a_site_that_forges_votes_to_lift_a_bound_is_shut_out_before_the_next_round_an
 
 /// With random rows in place of counts, eight such sites repeated 15 rounds in a row and were never named.
 #[test]
-fn colluders_who_pool_their_vote_rows_cannot_forge_one_vote_more_than_they_have() {
-    for garbage in [Garbage::SpreadHighVotes, Garbage::SpreadNegativeVotes] {
+fn colluders_who_pool_their_histogram_rows_cannot_forge_one_histogram_more_than_they_have() {
+    for garbage in [Garbage::SpreadHighHistograms, Garbage::SpreadNegativeHistograms] {
         let mut alliance = Alliance::new(30, "invite = 30\nquorum = 20\ncolluders = 8\nspot_check_rate = 0");
         alliance.save(1);
-        alliance.plot = Plot::new(0..8, garbage, Defence::PoolVotes);
+        alliance.plot = Plot::new(0..8, garbage, Defence::PoolHistograms);
         (alliance.plot.together, alliance.plot.trusts_honest_proofs) = (true, true);
         alliance.save(1);
         assert_eq!((alliance.rounds_lost(), alliance.convicted().len()), (1, 1), "{garbage:?}");
@@ -187,7 +187,7 @@ fn a_study_with_sites_to_spare_gets_over_a_swamping_boost_with_no_operator() {
     alliance.plot = Plot::new([3], Garbage::Boost, Defence::Bluff);
     alliance.save(3);
     assert!(alliance.events.contains(&Event::InquestOpened { round: 2, cause: InquestCause::Garbage }));
-    assert_eq!((alliance.rounds_lost(), alliance.convicted(), guarded_rounds(&alliance)), (1, vec![3], 0));
+    assert_eq!((alliance.rounds_lost(), alliance.convicted(), strict_rounds(&alliance)), (1, vec![3], 0));
     assert_clean(&mut alliance);
 }
 
@@ -214,7 +214,7 @@ fn a_boost_that_costs_a_round_convicts_its_sender() {
         after_backup: None,
     })));
     alliance.save(2);
-    assert_eq!((alliance.convicted(), guarded_rounds(&alliance)), (vec![3], 0));
+    assert_eq!((alliance.convicted(), strict_rounds(&alliance)), (vec![3], 0));
     assert_eq!(alliance.count(|event| matches!(event, Event::InquestOpened { .. })), 1);
     assert_eq!(alliance.rounds_lost(), 1);
     assert_clean(&mut alliance);

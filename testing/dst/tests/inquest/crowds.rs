@@ -21,9 +21,9 @@ fn attack(together: bool, defence: Defence, absence: u64, most_rounds_lost: usiz
     alliance.dropouts.0 = 0.0;
     alliance.save(absence + 2);
     let (lost, convicted, spoilers) = (alliance.rounds_lost(), alliance.convicted(), &alliance.plot.spoilers);
-    let guarded = alliance.count(|event| matches!(event, Event::Guarded { .. }));
+    let strict = alliance.count(|event| matches!(event, Event::Strict { .. }));
     println!(
-        "together: {together}, {defence:?}: {lost} rounds lost, {} spoilers, {} convicted, {guarded} guarded rounds",
+        "together: {together}, {defence:?}: {lost} rounds lost, {} spoilers, {} convicted, {strict} strict rounds",
         spoilers.len(),
         convicted.len()
     );

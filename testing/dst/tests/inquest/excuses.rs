@@ -10,7 +10,7 @@ use crate::plot::{Defence, Garbage, Plot};
 use crate::{assert_clean, small, small_with};
 
 const SILENT: usize = 3;
-/// Several times the leader's patience.
+/// Several times the leader's timeout.
 const LONG: Duration = Duration::from_secs(60);
 
 #[test]

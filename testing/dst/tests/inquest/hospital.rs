@@ -7,7 +7,7 @@ use wardround_fixtures::root;
 use wardround_identity::{Digest, Signed, SigningKey};
 use wardround_ledger::{Command, Ledger};
 use wardround_model::Model;
-use wardround_protocol::{News, SiteMessage, Upload};
+use wardround_protocol::{SiteEvents, SiteMessage, Upload};
 use wardround_secagg::Secrets;
 use wardround_site::machine::{Effect, Identity, Input, Memory, Outgoing, Site};
 use wardround_trainer::Trained;
@@ -25,8 +25,8 @@ pub struct Hospital {
     pub away_through: u64,
     /// By round, kept for good, as a hostile site would.
     pub secrets: BTreeMap<u64, Secrets>,
-    /// All the news that it has heard.
-    pub heard: Vec<News>,
+    /// All the site events that it has heard.
+    pub heard: Vec<SiteEvents>,
     number: usize,
     approved: Digest,
     machine: Site,
@@ -66,29 +66,38 @@ impl Hospital {
         self.away_through == 0 || ledger.cursor().round > self.away_through
     }
 
-    pub fn news(&self, ledger: &Ledger) -> Option<News> {
-        ledger.news(&self.me.name, self.machine.poll())
+    pub fn site_events(&self, ledger: &Ledger) -> Option<SiteEvents> {
+        ledger.site_events(&self.me.name, self.machine.poll())
     }
 
     /// Polls once, and returns all that follows from it.
     pub fn act(&mut self, ledger: &Ledger, model: &Model, plot: &Plot) -> Vec<(usize, Sent)> {
         let is_heard = self.is_online(ledger) && ledger.roster().authorize(&self.me.name, NOW).is_ok();
-        let Some(mut news) = is_heard.then(|| self.news(ledger)).flatten() else { return Vec::new() };
-        self.heard.push(news.clone());
+        let Some(mut site_events) = is_heard.then(|| self.site_events(ledger)).flatten() else {
+            return Vec::new();
+        };
+        self.heard.push(site_events.clone());
         let mut sent = Vec::new();
-        if let Some(docket) = news.docket.as_mut().filter(|_| plot.includes(self.number)) {
-            let answers = docket
-                .summonses
+        if let Some(pending_proofs) =
+            site_events.pending_proofs.as_mut().filter(|_| plot.includes(self.number))
+        {
+            let answers = pending_proofs
+                .proof_requests
                 .drain(..)
-                .filter_map(|summons| plot.testify(self, self.number, &summons, model));
-            sent.extend(answers.map(|testimony| Sent::Message(SiteMessage::Testify(testimony))));
+                .filter_map(|proof_request| plot.prove(self, self.number, &proof_request, model));
+            sent.extend(answers.map(|proof| Sent::Message(SiteMessage::Prove(proof))));
         }
-        let summonses = news.docket.iter_mut().flat_map(|docket| &mut docket.summonses);
-        for summons in summonses.filter(|summons| summons.wants_answer && plot.trusts_honest_proofs) {
-            sent.push(Sent::Vouched(vouch(self, summons, model)));
-            summons.wants_answer = false;
+        let proof_requests = site_events
+            .pending_proofs
+            .iter_mut()
+            .flat_map(|pending_proofs| &mut pending_proofs.proof_requests);
+        for proof_request in
+            proof_requests.filter(|proof_request| proof_request.wants_answer && plot.trusts_honest_proofs)
+        {
+            sent.push(Sent::Vouched(vouch(self, proof_request, model)));
+            proof_request.wants_answer = false;
         }
-        let mut inputs = vec![Input::News(news)];
+        let mut inputs = vec![Input::SiteEvents(site_events)];
         while let Some(input) = inputs.pop() {
             for effect in self.step(input) {
                 match effect {
@@ -96,8 +105,8 @@ impl Hospital {
                     Effect::Train(job) => inputs.push(self.train(job.invitation().round, model)),
                     Effect::Mask(job) => inputs.push(Input::Masked(job.run())),
                     Effect::Upload(outgoing) => sent.extend(self.upload(outgoing, ledger, model, plot)),
-                    Effect::Testify(job) => {
-                        sent.push(Sent::Message(SiteMessage::Testify(job.run(&mut self.rng).unwrap())))
+                    Effect::Prove(job) => {
+                        sent.push(Sent::Message(SiteMessage::Prove(job.run(&mut self.rng).unwrap())))
                     }
                     Effect::Caught { lie, .. } => panic!("an honest coordinator was accused: {lie}"),
                     _ => {}

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use wardround_fixtures::{admit, root};
 use wardround_identity::{Digest, Role};
-use wardround_protocol::{Answer, Attestation, Conviction, FalseEdge, Offence, Poll, Summons, Testimony};
+use wardround_protocol::{
+    Answer, Attestation, Conviction, FalseEdge, InquestProof, Offence, Poll, ProofRequest,
+};
 use wardround_secagg::End;
 use wardround_secagg::inquest::Projection;
 use wardround_site::machine::{Effect, Input, Misbehaviour, Silence};
@@ -15,34 +17,37 @@ use crate::troubles::spot_checked;
 
 const FIRST_ELEMENT_ROW: usize = 16;
 
-type Reaction = Result<Vec<Testimony>, Silence>;
+type Reaction = Result<Vec<InquestProof>, Silence>;
 
-/// What the site makes of its summons, once `tamper` has been at it.
-fn summon(alliance: &mut Alliance, site: usize, tamper: impl FnOnce(&mut Summons)) -> Reaction {
+/// What the site makes of its proof request, once `tamper` has been at it.
+fn summon(alliance: &mut Alliance, site: usize, tamper: impl FnOnce(&mut ProofRequest)) -> Reaction {
     let hospital = &mut alliance.hospitals[site];
-    let mut news = alliance
+    let mut site_events = alliance
         .ledger
-        .news(&hospital.me.name, Poll { study: alliance.ledger.study().unwrap().digest, ..Poll::default() })
+        .site_events(
+            &hospital.me.name,
+            Poll { study: alliance.ledger.study().unwrap().digest, ..Poll::default() },
+        )
         .unwrap();
-    tamper(&mut news.docket.as_mut().unwrap().summonses[0]);
+    tamper(&mut site_events.pending_proofs.as_mut().unwrap().proof_requests[0]);
     let react = |effect| match effect {
-        Effect::Testify(job) => Some(job.run(&mut rand::rng())),
+        Effect::Prove(job) => Some(job.run(&mut rand::rng())),
         Effect::Caught { lie, .. } => Some(Err(lie.into())),
         _ => None,
     };
-    hospital.step(Input::News(news)).into_iter().filter_map(react).collect()
+    hospital.step(Input::SiteEvents(site_events)).into_iter().filter_map(react).collect()
 }
 
 fn answer(reaction: Reaction) -> Answer {
     match reaction.unwrap().remove(0) {
-        Testimony::Answer(answer) => answer.body,
+        InquestProof::Answer(answer) => answer.body,
         other => panic!("{other:?}"),
     }
 }
 
-fn nudge(summons: &mut Summons, by: u32) {
-    summons.residue =
-        summons.residue + Projection::from_fn(|row| if row == FIRST_ELEMENT_ROW { by } else { 0 });
+fn nudge(proof_request: &mut ProofRequest, by: u32) {
+    proof_request.residue =
+        proof_request.residue + Projection::from_fn(|row| if row == FIRST_ELEMENT_ROW { by } else { 0 });
 }
 
 /// A counted site next to the one that gave this answer. Places on the ring follow from hashes, so it must be looked up.
@@ -54,7 +59,7 @@ fn neighbour_of(answer: &Answer, alliance: &Alliance) -> usize {
 
 /// What `from` signed of its edge with `to`.
 fn dispute(from: &Answer, to: &Answer) -> (u32, Attestation) {
-    (from.own.place, from.edges.iter().find(|edge| edge.other == to.own).unwrap().attestation())
+    (from.own.ring_index, from.edges.iter().find(|edge| edge.other == to.own).unwrap().attestation())
 }
 
 #[test]
@@ -63,7 +68,7 @@ fn a_site_answers_one_challenge_even_across_reboots() {
     let first = answer(summon(&mut alliance, counted[0], |_| ()));
     assert_eq!(summon(&mut alliance, counted[0], |_| ()), Ok(vec![]));
     for _ in 0..2 {
-        let second = summon(&mut alliance, counted[0], |summons| summons.challenge.0[0] ^= 1);
+        let second = summon(&mut alliance, counted[0], |proof_request| proof_request.challenge.0[0] ^= 1);
         assert_eq!(second, Err(Misbehaviour::SecondChallenge.into()));
         alliance.hospitals[counted[0]].reboot();
     }
@@ -75,7 +80,7 @@ fn a_false_residue_gets_no_answer_however_near_it_is() {
     let (mut alliance, counted) = spot_checked();
     for (site, by) in [(counted[0], 1), (counted[1], 1 << 31)] {
         assert_eq!(
-            summon(&mut alliance, site, |summons| nudge(summons, by)),
+            summon(&mut alliance, site, |proof_request| nudge(proof_request, by)),
             Err(Misbehaviour::FalseResidue.into())
         );
     }
@@ -86,39 +91,42 @@ fn a_rebooted_site_considers_one_residue_and_never_signs_a_proof_that_fails() {
     let (mut alliance, counted) = spot_checked();
     alliance.hospitals[counted[0]].reboot();
     assert_eq!(
-        summon(&mut alliance, counted[0], |summons| nudge(summons, 1 << 31)),
+        summon(&mut alliance, counted[0], |proof_request| nudge(proof_request, 1 << 31)),
         Err(Silence::OutOfBounds)
     );
     alliance.hospitals[counted[0]].reboot();
-    let again = summon(&mut alliance, counted[0], |summons| nudge(summons, 1 << 30));
+    let again = summon(&mut alliance, counted[0], |proof_request| nudge(proof_request, 1 << 30));
     assert_eq!(again, Err(Misbehaviour::SecondChallenge.into()));
 }
 
 #[test]
 fn there_is_no_inquest_on_a_set_that_the_holders_did_not_confirm() {
-    type Lie = (fn(&mut Summons), fn(&Misbehaviour) -> bool);
+    type Lie = (fn(&mut ProofRequest), fn(&Misbehaviour) -> bool);
     let lies: [Lie; 5] = [
         (
-            |summons| _ = Arc::make_mut(&mut summons.endorsement).signatures.pop(),
+            |proof_request| _ = Arc::make_mut(&mut proof_request.endorsement).signatures.pop(),
             |lie| matches!(lie, Misbehaviour::TooFewConfirmations { .. }),
         ),
         (
-            |summons| {
-                let signatures = &mut Arc::make_mut(&mut summons.endorsement).signatures;
+            |proof_request| {
+                let signatures = &mut Arc::make_mut(&mut proof_request.endorsement).signatures;
                 signatures[1] = signatures[0];
             },
             |lie| matches!(lie, Misbehaviour::TooFewConfirmations { .. }),
         ),
         (
-            |summons| Arc::make_mut(&mut summons.seal).counted.fill(true),
+            |proof_request| Arc::make_mut(&mut proof_request.seal).counted.fill(true),
             |lie| matches!(lie, Misbehaviour::ForgedConfirmation { .. }),
         ),
         (
-            |summons| Arc::make_mut(&mut summons.committee).holders.reverse(),
+            |proof_request| Arc::make_mut(&mut proof_request.committee).holders.reverse(),
             |lie| matches!(lie, Misbehaviour::SecondContext),
         ),
         (
-            |summons| summons.placement.neighbours[0].member = summons.placement.neighbours[1].member.clone(),
+            |proof_request| {
+                proof_request.placement.neighbours[0].member =
+                    proof_request.placement.neighbours[1].member.clone()
+            },
             |lie| matches!(lie, Misbehaviour::NotInCohort { .. }),
         ),
     ];
@@ -135,13 +143,14 @@ fn no_edge_between_honest_sites_is_opened() {
     let own = answer(summon(&mut alliance, counted[0], |_| ()));
     let neighbour = neighbour_of(&own, &alliance);
     let same = answer(summon(&mut alliance, neighbour, |_| ()));
-    let (place, genuine) = dispute(&same, &own);
+    let (ring_index, genuine) = dispute(&same, &own);
     let forged = Attestation { commitments: Digest::of(b"other"), ..genuine };
     let of_another_edge = same.edges.iter().find(|edge| edge.other != own.own).unwrap().attestation();
     for attestation in [forged, of_another_edge, genuine] {
-        let reaction =
-            summon(&mut alliance, counted[0], |summons| summons.disputes.push((place, attestation)));
-        assert_eq!(reaction, Err(Misbehaviour::FalseDispute { place }.into()));
+        let reaction = summon(&mut alliance, counted[0], |proof_request| {
+            proof_request.disputes.push((ring_index, attestation))
+        });
+        assert_eq!(reaction, Err(Misbehaviour::FalseDispute { ring_index }.into()));
     }
 }
 
@@ -155,12 +164,13 @@ fn answers_to_different_challenges_cannot_be_set_against_each_other() {
     let end = own.edges.iter().map(|edge| edge.other).find(|end| end.key == secrets.mask_key()).unwrap();
     let mut question = own.question;
     question.challenge.0[0] ^= 1;
-    let edge = secrets.edge(question.context.as_bytes(), &question.probe(), end.place, own.own).unwrap();
+    let edge = secrets.edge(question.context.as_bytes(), &question.probe(), end.ring_index, own.own).unwrap();
     let signed = key.sign(question.edge_claim(end, own.own, &edge.commitments()));
     let attestation = Attestation { commitments: signed.body.commitments, signature: signed.signature };
-    let reaction =
-        summon(&mut alliance, counted[0], |summons| summons.disputes.push((end.place, attestation)));
-    assert_eq!(reaction, Err(Misbehaviour::FalseDispute { place: end.place }.into()));
+    let reaction = summon(&mut alliance, counted[0], |proof_request| {
+        proof_request.disputes.push((end.ring_index, attestation))
+    });
+    assert_eq!(reaction, Err(Misbehaviour::FalseDispute { ring_index: end.ring_index }.into()));
 }
 
 #[test]

@@ -6,7 +6,9 @@ use std::ops::RangeInclusive;
 use rand::prelude::*;
 use wardround_ledger::{Command, Finding, Ledger};
 use wardround_model::{Model, UpdateLimits};
-use wardround_protocol::{Answer, AnsweredEdge, Attestation, Context, Placed, Question, Summons, Testimony};
+use wardround_protocol::{
+    Answer, AnsweredEdge, Attestation, Context, InquestProof, Placed, ProofRequest, Question,
+};
 use wardround_secagg::End;
 use wardround_secagg::encoding::{Encoding, Rounding};
 use wardround_secagg::inquest::{Claim, Edge, Projection, Smallness};
@@ -18,26 +20,26 @@ use crate::hospital::{Hospital, STEP};
 pub enum Garbage {
     #[default]
     None,
-    /// In the elements alone, with true votes and check words that fit.
+    /// In the elements alone, with true size histograms and check words that fit.
     Noise,
     /// A flipped top bit, with the check words left as they were.
     OneWord,
-    /// Ten times the norm bound, with the votes of an honest update.
+    /// Ten times the norm bound, with the size histograms of an honest update.
     Boost,
-    /// The same, with the votes of an outlier.
+    /// The same, with the size histograms of an outlier.
     AdmittedBoost,
-    /// Half the norm bound, with the votes of an honest update. That spoils the sum, and no inquest can tell.
+    /// Half the norm bound, with the size histograms of an honest update. That spoils the sum, and no inquest can tell.
     Understated,
     /// A vote in a second class.
-    ExtraVote,
+    ExtraHistogram,
     /// Moves a vote out of a class that has none.
-    NegativeVotes,
-    /// Moves five votes up by nine classes, so that more sites than may collude seem to have grown.
-    LiftedVotes,
-    /// Each votes for a class above the bound, and the first moves one more vote there.
-    SpreadHighVotes,
-    /// The same, but the one more vote comes from a word that has none, so the ballot is malformed.
-    SpreadNegativeVotes,
+    NegativeHistograms,
+    /// Moves five size histograms up by nine classes, so that more sites than may collude seem to have grown.
+    LiftedHistograms,
+    /// Each size histograms for a class above the bound, and the first moves one more vote there.
+    SpreadHighHistograms,
+    /// The same, but the one more vote comes from a word that has none, so the histogram row is malformed.
+    SpreadNegativeHistograms,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -53,7 +55,7 @@ pub enum Defence {
     /// Shares it out among hostile neighbours, who sign the same false edges.
     Pool,
     /// Hostile neighbours move their vote rows along their edges, so that as many as can be have one vote or none in every row.
-    PoolVotes,
+    PoolHistograms,
 }
 
 #[derive(Default)]
@@ -99,15 +101,18 @@ impl Plot {
                 self.hostile.iter().copied().filter(can_act).take(if self.together { usize::MAX } else { 1 });
             self.spoilers.extend(&*self.attackers.entry(round.number()).or_insert(able.collect()));
         }
-        if self.defence == Defence::PoolVotes {
-            return self.pool_votes(ledger, hospitals, model);
+        if self.defence == Defence::PoolHistograms {
+            return self.pool_histograms(ledger, hospitals, model);
         }
         for site in self.spoilers.clone() {
-            let docket = hospitals[site].news(ledger).and_then(|news| news.docket).unwrap_or_default();
-            for summons in docket.summonses {
-                let round = summons.placement.context.round;
+            let pending_proofs = hospitals[site]
+                .site_events(ledger)
+                .and_then(|site_events| site_events.pending_proofs)
+                .unwrap_or_default();
+            for proof_request in pending_proofs.proof_requests {
+                let round = proof_request.placement.context.round;
                 if self.attacks(site, round) && self.planned.insert((round, site)) {
-                    self.plan(&Case::new(&hospitals[site], &summons, model), ledger, hospitals);
+                    self.plan(&Case::new(&hospitals[site], &proof_request, model), ledger, hospitals);
                 }
             }
         }
@@ -119,8 +124,10 @@ impl Plot {
             let rounding = Rounding { seed: 0, split_key: [0; 32].into() };
             encoding.encode(vec![value; ELEMENTS], 10, &[0; 1032], &rounding).unwrap().words
         };
-        let (honest, at_bound, votes) = (words_of(1.04 * STEP), words_of(1.0), encoding.vote_words());
-        let own_vote = votes.start + honest[votes.clone()].iter().position(|&word| word == 1).unwrap();
+        let (honest, at_bound, histograms) =
+            (words_of(1.04 * STEP), words_of(1.0), encoding.histogram_words());
+        let own_histogram =
+            histograms.start + honest[histograms.clone()].iter().position(|&word| word == 1).unwrap();
         let garbage = if self.attacks(site, context.round) { self.garbage } else { Garbage::None };
 
         let mut change = vec![0u32; words.len()];
@@ -135,23 +142,32 @@ impl Plot {
             Garbage::Understated => {
                 (0..ELEMENTS).for_each(|index| add(index, at_bound[index] as i32 / 2));
             }
-            Garbage::ExtraVote => add(votes.start + 1, 1),
-            Garbage::NegativeVotes => {
-                [(1, -1), (2, 1)].into_iter().for_each(|(class, by)| add(votes.start + class, by))
+            Garbage::ExtraHistogram => add(histograms.start + 1, 1),
+            Garbage::NegativeHistograms => {
+                [(1, -1), (2, 1)].into_iter().for_each(|(class, by)| add(histograms.start + class, by))
             }
-            Garbage::LiftedVotes => [(0, -5), (9, 5)].into_iter().for_each(|(up, by)| add(own_vote + up, by)),
-            Garbage::SpreadHighVotes | Garbage::SpreadNegativeVotes => {
+            Garbage::LiftedHistograms => {
+                [(0, -5), (9, 5)].into_iter().for_each(|(up, by)| add(own_histogram + up, by))
+            }
+            Garbage::SpreadHighHistograms | Garbage::SpreadNegativeHistograms => {
                 let rank = self.hostile.range(..site).count();
-                add(own_vote, -1);
-                add(own_vote + 18 + rank / 4, 1);
+                add(own_histogram, -1);
+                add(own_histogram + 18 + rank / 4, 1);
                 if rank == 0 {
-                    add(if garbage == Garbage::SpreadHighVotes { own_vote } else { votes.start + 4 }, -1);
-                    add(own_vote + 19, 1);
+                    add(
+                        if garbage == Garbage::SpreadHighHistograms {
+                            own_histogram
+                        } else {
+                            histograms.start + 4
+                        },
+                        -1,
+                    );
+                    add(own_histogram + 19, 1);
                 }
             }
         }
         if garbage == Garbage::AdmittedBoost {
-            votes.for_each(|index| add(index, at_bound[index] as i32 - honest[index] as i32));
+            histograms.for_each(|index| add(index, at_bound[index] as i32 - honest[index] as i32));
         }
         if garbage != Garbage::OneWord {
             encoding.write_check_words(&mut change);
@@ -160,26 +176,29 @@ impl Plot {
     }
 
     /// Hostile sites never open an edge.
-    pub fn testify(
+    pub fn prove(
         &self,
         hospital: &Hospital,
         site: usize,
-        summons: &Summons,
+        proof_request: &ProofRequest,
         model: &Model,
-    ) -> Option<Testimony> {
-        let Case { question, own, mut claim, neighbours, edges } = Case::new(hospital, summons, model);
+    ) -> Option<InquestProof> {
+        let Case { question, own, mut claim, neighbours, edges } = Case::new(hospital, proof_request, model);
         match self.defence {
-            _ if !summons.wants_answer || self.ignored_round == Some(question.round) => return None,
+            _ if !proof_request.wants_answer || self.ignored_round == Some(question.round) => return None,
             Defence::Silence if self.attacks(site, question.round) => return None,
             Defence::OtherResidue => claim.residue = claim.residue - hidden(own, &claim, &neighbours, &edges),
             _ => {}
         }
         let others = || neighbours.iter().map(Placed::end);
-        let shifted =
-            |(other, edge): (End, Edge)| match self.shifts.get(&(question.round, own.place, other.place)) {
-                Some(&shift) => Edge::new(edge.projection() + shift, [0; 32], own < other),
-                None => edge,
-            };
+        let shifted = |(other, edge): (End, Edge)| match self.shifts.get(&(
+            question.round,
+            own.ring_index,
+            other.ring_index,
+        )) {
+            Some(&shift) => Edge::new(edge.projection() + shift, [0; 32], own < other),
+            None => edge,
+        };
         let edges: Vec<_> = others().zip(edges).map(shifted).collect();
         let proof = Smallness::prove(question.binding(own).as_bytes(), &claim, &edges, &mut rand::rng());
         let attest = |(other, edge): (End, &Edge)| {
@@ -189,27 +208,30 @@ impl Plot {
         };
         let edges = others().zip(&edges).map(attest).collect();
         let answer = Answer { question, own, claim, edges, proof: proof.unwrap_or_default() };
-        Some(Testimony::Answer(Box::new(hospital.me.key.sign(answer))))
+        Some(InquestProof::Answer(Box::new(hospital.me.key.sign(answer))))
     }
 
     /// Plans the newest inquest along a spanning tree of the hostile sites that neighbour each other.
-    fn pool_votes(&mut self, ledger: &Ledger, hospitals: &[Hospital], model: &Model) {
-        let summons = |site: usize| {
-            let news = ledger.news(&hospitals[site].me.name, Default::default())?;
-            news.docket?.summonses.pop().map(|summons| (site, summons))
+    fn pool_histograms(&mut self, ledger: &Ledger, hospitals: &[Hospital], model: &Model) {
+        let proof_request = |site: usize| {
+            let site_events = ledger.site_events(&hospitals[site].me.name, Default::default())?;
+            site_events.pending_proofs?.proof_requests.pop().map(|proof_request| (site, proof_request))
         };
-        let summonses: Vec<_> = self.hostile.iter().copied().filter_map(summons).collect();
-        let Some((_, first)) = summonses.first() else { return };
+        let proof_requests: Vec<_> = self.hostile.iter().copied().filter_map(proof_request).collect();
+        let Some((_, first)) = proof_requests.first() else { return };
         let round = first.placement.context.round;
         if !self.planned.insert((round, 0)) {
             return;
         }
-        let cases: Vec<_> =
-            summonses.iter().map(|(site, summons)| Case::new(&hospitals[*site], summons, model)).collect();
+        let cases: Vec<_> = proof_requests
+            .iter()
+            .map(|(site, proof_request)| Case::new(&hospitals[*site], proof_request, model))
+            .collect();
         let (mut tree, mut next) = (vec![(0, 0)], 0);
         while let Some(&(parent, _)) = tree.get(next) {
             for (child, case) in cases.iter().enumerate() {
-                let is_neighbour = case.neighbours.iter().any(|other| other.place == cases[parent].own.place);
+                let is_neighbour =
+                    case.neighbours.iter().any(|other| other.ring_index == cases[parent].own.ring_index);
                 if is_neighbour && tree.iter().all(|&(seen, _)| seen != child) {
                     tree.push((child, parent));
                 }
@@ -225,7 +247,7 @@ impl Plot {
                     u32::from(total.rows()[row].cast_signed() >> 16 > rank as i32) << 16
                 });
             rows[parent] = rows[parent] + excess;
-            let (from, to) = (cases[child].own.place, cases[parent].own.place);
+            let (from, to) = (cases[child].own.ring_index, cases[parent].own.ring_index);
             let shift = if from < to { excess } else { Projection::default() - excess };
             self.shifts.extend([((round, from, to), shift), ((round, to, from), shift)]);
         }
@@ -242,10 +264,11 @@ impl Plot {
         };
         // A true vote stays where it is, since a neighbour's row has no room for it.
         let (rows, ranges) = (hidden(*own, claim, neighbours, edges), claim.ranges());
-        let is_sound_vote = |row: usize| row < 16 && ranges[row].contains(&rows.rows()[row].cast_signed());
-        let excess = Projection::from_fn(|row| if is_sound_vote(row) { 0 } else { rows.rows()[row] });
+        let is_sound_histogram =
+            |row: usize| row < 16 && ranges[row].contains(&rows.rows()[row].cast_signed());
+        let excess = Projection::from_fn(|row| if is_sound_histogram(row) { 0 } else { rows.rows()[row] });
         let towards = |other: &Placed, share| {
-            if own.place < other.place { share } else { Projection::default() - share }
+            if own.ring_index < other.ring_index { share } else { Projection::default() - share }
         };
         match self.defence {
             Defence::FalseEdge => {
@@ -253,7 +276,7 @@ impl Plot {
                     (hospitals[number(other)].is_online(ledger), self.includes(number(other)))
                 };
                 let other = neighbours.iter().min_by_key(rank).unwrap();
-                self.shifts.insert((*round, own.place, other.place), towards(other, excess));
+                self.shifts.insert((*round, own.ring_index, other.ring_index), towards(other, excess));
             }
             Defence::Pool => {
                 let pool: Vec<_> = neighbours.iter().filter(|other| self.includes(number(other))).collect();
@@ -264,7 +287,8 @@ impl Plot {
                 };
                 let can_share = share.rows().iter().zip(claim.ranges()).all(fits);
                 for other in pool.into_iter().filter(|_| can_share) {
-                    for (from, to) in [(own.place, other.place), (other.place, own.place)] {
+                    for (from, to) in [(own.ring_index, other.ring_index), (other.ring_index, own.ring_index)]
+                    {
                         self.shifts.insert((*round, from, to), towards(other, share));
                     }
                 }
@@ -275,20 +299,22 @@ impl Plot {
 }
 
 /// What a node would find of an honest site's answer, with its true edges but without the range proofs.
-pub fn vouch(hospital: &Hospital, summons: &Summons, model: &Model) -> Command {
-    let Case { question, own, claim, neighbours, edges } = Case::new(hospital, summons, model);
+pub fn vouch(hospital: &Hospital, proof_request: &ProofRequest, model: &Model) -> Command {
+    let Case { question, own, claim, neighbours, edges } = Case::new(hospital, proof_request, model);
     let rows = hidden(own, &claim, &neighbours, &edges);
     assert!(rows.rows().iter().zip(claim.ranges()).all(|(row, range)| range.contains(&row.cast_signed())));
     let attest = |(other, edge): (&Placed, Edge)| {
         let signed = hospital.me.key.sign(question.edge_claim(own, other.end(), &edge.commitments()));
-        (other.place, Attestation { commitments: signed.body.commitments, signature: signed.signature })
+        (other.ring_index, Attestation { commitments: signed.body.commitments, signature: signed.signature })
     };
-    let finding =
-        Finding::Sound { place: own.place, edges: neighbours.iter().zip(edges).map(attest).collect() };
+    let finding = Finding::Sound {
+        ring_index: own.ring_index,
+        edges: neighbours.iter().zip(edges).map(attest).collect(),
+    };
     Command::Examined { study: question.study, round: question.round, finding }
 }
 
-/// What a site works out from its summons.
+/// What a site works out from its proof request.
 struct Case {
     question: Question,
     own: End,
@@ -298,25 +324,27 @@ struct Case {
 }
 
 impl Case {
-    fn new(hospital: &Hospital, summons: &Summons, model: &Model) -> Self {
-        let (context, own) = (&summons.placement.context, summons.placement.own.end());
+    fn new(hospital: &Hospital, proof_request: &ProofRequest, model: &Model) -> Self {
+        let (context, own) = (&proof_request.placement.context, proof_request.placement.own.end());
         let (encoding, secrets) = (encoding(context, model), &hospital.secrets[&context.round]);
         let Context { study, round, .. } = *context;
         let question = Question {
             study,
             round,
             context: context.digest(),
-            challenge: summons.challenge,
+            challenge: proof_request.challenge,
             shape: encoding.shape(),
-            scope: summons.scope,
+            scope: proof_request.scope,
         };
-        let mut neighbours = summons.placement.neighbours.clone();
-        neighbours.retain(|other| summons.seal.counted[other.place as usize]);
+        let mut neighbours = proof_request.placement.neighbours.clone();
+        neighbours.retain(|other| proof_request.seal.counted[other.ring_index as usize]);
         let edge = |other: &Placed| {
-            secrets.edge(question.context.as_bytes(), &question.probe(), own.place, other.end()).unwrap()
+            secrets.edge(question.context.as_bytes(), &question.probe(), own.ring_index, other.end()).unwrap()
         };
-        let claim =
-            Claim { residue: summons.residue, bounds: summons.scope.update.then(|| encoding.bounds(10)) };
+        let claim = Claim {
+            residue: proof_request.residue,
+            bounds: proof_request.scope.update.then(|| encoding.bounds(10)),
+        };
         Self { question, own, claim, edges: neighbours.iter().map(edge).collect(), neighbours }
     }
 }
@@ -324,7 +352,7 @@ impl Case {
 /// The projection of what lies under a site's masks.
 fn hidden(own: End, claim: &Claim, neighbours: &[Placed], edges: &[Edge]) -> Projection {
     neighbours.iter().zip(edges).fold(claim.residue, |rest, (other, edge)| {
-        if own.place < other.place { rest - edge.projection() } else { rest + edge.projection() }
+        if own.ring_index < other.ring_index { rest - edge.projection() } else { rest + edge.projection() }
     })
 }
 

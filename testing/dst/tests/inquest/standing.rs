@@ -17,11 +17,11 @@ fn standing_and_mode(alliance: &Alliance) -> (Standing, Mode) {
 }
 
 #[test]
-fn a_site_that_is_silent_about_a_lost_round_is_a_suspect_and_the_study_is_guarded() {
+fn a_site_that_is_silent_about_a_lost_round_is_a_suspect_and_the_study_is_strict() {
     let mut alliance = small([CHEAT], Garbage::Noise, Defence::Silence);
     assert_eq!(standing_and_mode(&alliance), (Standing::Clear, Mode::Normal));
     alliance.run_until(|alliance| alliance.rounds_lost() == 1);
-    assert_eq!(standing_and_mode(&alliance), (Standing::Suspect, Mode::Guarded));
+    assert_eq!(standing_and_mode(&alliance), (Standing::Suspect, Mode::Strict));
 }
 
 #[test]
@@ -34,9 +34,9 @@ fn a_conviction_returns_the_study_to_normal() {
 #[test]
 fn two_proofs_that_no_neighbour_confirms_make_a_site_struck() {
     let mut alliance = small_with(ALL_NEIGHBOURS, [CHEAT], Garbage::Noise, Defence::FalseEdge);
-    for expected in [Standing::Clear, Standing::Struck] {
+    for expected in [Standing::Clear, Standing::BenchedForStrikes] {
         spoil_with_one_away(&mut alliance, 1_000_000);
         alliance.run_until(|alliance| !alliance.suspended().contains(&CHEAT));
-        assert_eq!(standing_and_mode(&alliance), (expected, Mode::Guarded));
+        assert_eq!(standing_and_mode(&alliance), (expected, Mode::Strict));
     }
 }

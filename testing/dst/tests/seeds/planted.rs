@@ -47,20 +47,20 @@ fn a_lost_audit_line_fails_verification_and_breaks_the_chain() {
 }
 
 #[test]
-fn a_pledge_that_is_not_stored_masks_two_updates_alike() {
-    assert_caught(Bug::UnsyncedPledge, Promise::Pledges);
+fn a_write_ahead_that_is_not_stored_masks_two_updates_alike() {
+    assert_caught(Bug::UnsyncedWriteAhead, Promise::WriteAheadRecord);
 }
 
 #[test]
-fn giving_both_shares_breaks_a_pledge_and_bares_a_site() {
-    assert_caught(Bug::BothShares, Promise::Pledges);
+fn giving_both_shares_breaks_a_write_ahead_and_bares_a_site() {
+    assert_caught(Bug::BothShares, Promise::WriteAheadRecord);
     assert_caught(Bug::BothShares, Promise::Privacy);
 }
 
 #[test]
-fn giving_an_absent_sites_vote_seed_breaks_a_pledge_and_bares_its_votes() {
-    assert_caught(Bug::AllVoteSeeds, Promise::Pledges);
-    assert_caught(Bug::AllVoteSeeds, Promise::Privacy);
+fn giving_an_absent_sites_vote_seed_breaks_a_write_ahead_and_bares_its_votes() {
+    assert_caught(Bug::AllHistogramSeeds, Promise::WriteAheadRecord);
+    assert_caught(Bug::AllHistogramSeeds, Promise::Privacy);
 }
 
 #[test]

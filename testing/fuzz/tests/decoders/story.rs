@@ -6,7 +6,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 use wardround_fixtures::{START, admit, authority, define, founding, root, start_study};
 use wardround_identity::{Digest, Role, SigningKey, Time};
-use wardround_ledger::{Authority, Batch, Command, Decision, Entry, Ledger, Life};
+use wardround_ledger::{Authority, Batch, BootId, Command, Decision, Entry, Ledger};
 use wardround_model::{DType, Model, Tensor};
 use wardround_protocol::*;
 use wardround_site::machine::{Effect, Identity, Input, Memory, Outgoing, Site};
@@ -32,7 +32,7 @@ epochs = 2
 "#;
 
 const SITES: u8 = 4;
-const LIFE: Life = Life { node: 1, nonce: 1 };
+const BOOT_ID: BootId = BootId { node: 1, nonce: 1 };
 
 pub struct Story {
     pub authority: Authority,
@@ -42,7 +42,7 @@ pub struct Story {
     pub ledgers: Vec<Ledger>,
     pub lines: Vec<String>,
     /// At each stage: what the first site had stored, and all that it would hear after a reboot.
-    pub news: Vec<(Memory, News)>,
+    pub site_events: Vec<(Memory, SiteEvents)>,
     pub uploads: Vec<Outgoing>,
 }
 
@@ -90,17 +90,21 @@ impl Story {
         let batch = Batch {
             study: story.study.charter.body.digest(),
             round: 1,
-            maker: LIFE,
+            maker: BOOT_ID,
             serial: 0,
             parent: None,
             uploads,
             projections: vec![Default::default(); story.uploads.len()],
-            keepers: vec![LIFE],
+            storing_nodes: vec![BOOT_ID],
         };
         let batches = vec![batch.id()];
         story.apply(Command::Batch(batch));
         story.decide(Decision::Close);
-        story.apply(Command::Stored { study: story.study.charter.body.digest(), keeper: LIFE, batches });
+        story.apply(Command::Stored {
+            study: story.study.charter.body.digest(),
+            storing_node: BOOT_ID,
+            batches,
+        });
         story.tell(&mut sites, &mut rng);
         story.decide(Decision::Open(Default::default()));
         story.tell(&mut sites, &mut rng);
@@ -112,22 +116,22 @@ impl Story {
         let Definition { charter, settings, first_model } = define(STUDY, &model(), NOW);
         let study =
             NewStudy { charter: root().sign(charter), settings, first_model: first_model.bytes().clone() };
-        let (entries, lines, news, uploads) = Default::default();
+        let (entries, lines, site_events, uploads) = Default::default();
         Self {
             authority: authority(),
             study,
             entries,
             ledgers: vec![Ledger::default()],
             lines,
-            news,
+            site_events,
             uploads,
         }
     }
 
     fn open_study(&mut self) {
         let sites = (0..SITES).map(|index| admit(&format!("site-{index}"), Role::Site, &key(index)));
-        founding(&[LIFE], sites.collect()).into_iter().for_each(|command| self.apply(command));
-        self.apply(start_study(define(STUDY, &model(), NOW), vec![LIFE]));
+        founding(&[BOOT_ID], sites.collect()).into_iter().for_each(|command| self.apply(command));
+        self.apply(start_study(define(STUDY, &model(), NOW), vec![BOOT_ID]));
     }
 
     fn tell(&mut self, sites: &mut [(Site, Memory)], rng: &mut StdRng) {
@@ -135,13 +139,15 @@ impl Story {
         for (index, (site, stored)) in sites.iter_mut().enumerate() {
             let sender = format!("site-{index}").parse().unwrap();
             if index == 0 {
-                self.news.push((
+                self.site_events.push((
                     stored.clone(),
-                    ledger.news(&sender, Poll { study: site.poll().study, ..Poll::default() }).unwrap(),
+                    ledger
+                        .site_events(&sender, Poll { study: site.poll().study, ..Poll::default() })
+                        .unwrap(),
                 ));
             }
-            let news = ledger.news(&sender, site.poll()).unwrap();
-            for effect in step(site, Input::News(news), rng) {
+            let site_events = ledger.site_events(&sender, site.poll()).unwrap();
+            for effect in step(site, Input::SiteEvents(site_events), rng) {
                 match effect {
                     Effect::Persist(memory) => *stored = memory,
                     Effect::Send(message) => {
@@ -161,7 +167,7 @@ impl Story {
         let uploads: Vec<_> = self.uploads.iter().map(words).collect();
         let sums: Vec<_> = uploads.iter().map(Vec::as_slice).collect();
         let mut new = self.ledger().unmasking().unwrap().run(&sums, &model(), None).ok().unwrap().new;
-        new.keepers = vec![LIFE];
+        new.storing_nodes = vec![BOOT_ID];
         self.decide(Decision::Save(new));
         assert_ne!(self.ledger().study().unwrap().newest().hash, Digest::of(model().bytes()));
     }

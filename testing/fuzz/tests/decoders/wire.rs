@@ -34,18 +34,22 @@ fn no_message_from_a_site_upsets_a_node_at_any_stage() {
         "poll",
         &[Poll { study: STORY.study.charter.body.digest(), hold_ms: 1000, ..Poll::default() }],
         |poll| {
-            STORY.ledgers.iter().for_each(|ledger| _ = ledger.news(&sender, poll));
+            STORY.ledgers.iter().for_each(|ledger| _ = ledger.site_events(&sender, poll));
         },
     );
 }
 
 #[test]
-fn no_news_upsets_a_site_at_any_stage() {
+fn no_site_events_upsets_a_site_at_any_stage() {
     let mut rng = StdRng::seed_from_u64(0);
-    for (memory, news) in &STORY.news {
-        fuzz_value(&format!("news at {:?}", news.cursor.stage), std::slice::from_ref(news), |news| {
-            story::step(&mut story::site(0, memory.clone()), Input::News(news), &mut rng);
-        });
+    for (memory, site_events) in &STORY.site_events {
+        fuzz_value(
+            &format!("site events at {:?}", site_events.cursor.stage),
+            std::slice::from_ref(site_events),
+            |site_events| {
+                story::step(&mut story::site(0, memory.clone()), Input::SiteEvents(site_events), &mut rng);
+            },
+        );
     }
 }
 
@@ -97,7 +101,7 @@ fn no_reply_in_json_upsets_a_client() {
 fn no_entry_snapshot_or_memory_upsets_its_reader() {
     fuzz_value("log entry", &STORY.entries, drop);
     fuzz_value("snapshot", &STORY.ledgers, |ledger| _ = (ledger.cursor(), ledger.audit_frontier().root()));
-    let memories: Vec<_> = STORY.news.iter().map(|(memory, _)| memory.clone()).collect();
+    let memories: Vec<_> = STORY.site_events.iter().map(|(memory, _)| memory.clone()).collect();
     fuzz_value("site's memory", &memories, |memory| _ = story::site(0, memory));
 }
 
@@ -105,8 +109,9 @@ fn no_entry_snapshot_or_memory_upsets_its_reader() {
 fn a_megabyte_of_one_byte_entries_is_refused() {
     const ENTRIES: usize = 1 << 20;
     let list = |entry: Vec<u8>| [codec::encode(&ENTRIES), entry.repeat(ENTRIES)].concat();
-    let news = [codec::encode(&Cursor::default()), list(codec::encode(&Notice::Closed)), vec![0]].concat();
-    assert!(codec::decode::<News>(&news).is_err());
+    let site_events =
+        [codec::encode(&Cursor::default()), list(codec::encode(&SiteEvent::Closed)), vec![0]].concat();
+    assert!(codec::decode::<SiteEvents>(&site_events).is_err());
     assert!(codec::decode::<Seal>(&list(vec![0])).is_err());
     assert!(codec::decode::<Release>(&[vec![0; 35], list(vec![0])].concat()).is_err());
 }

@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 use wardround_client::Error;
 use wardround_identity::{Digest, Name};
 use wardround_protocol::{
-    Confirmation, Cursor, News, Notice, Offer, Operation, Receipt, Refusal, Release, Seal, SiteMessage,
-    Upload, Version, WithdrawalCause,
+    Confirmation, Cursor, Offer, Operation, Receipt, Refusal, Release, Seal, SiteEvent, SiteEvents,
+    SiteMessage, Upload, Version, WithdrawalCause,
 };
 use wardround_secagg::Secret;
 
@@ -43,7 +43,7 @@ pub enum Request {
         round: u64,
         weight: u32,
     },
-    /// `places` has a `1` for each place of whose vote seed it gives a share, and a `0` for each other.
+    /// `places` has a `1` for each place of whose histogram seed it gives a share, and a `0` for each other.
     Confirm {
         round: u64,
         context: Digest,
@@ -59,12 +59,12 @@ pub enum Request {
         shares: Digest,
     },
     /// An answer to an inquest, or the opening of an edge.
-    Testify {
+    Prove {
         round: u64,
     },
     Complain {
         round: u64,
-        place: u32,
+        ring_index: u32,
     },
     Withdraw {
         round: u64,
@@ -100,8 +100,8 @@ pub enum Request {
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Reply {
     Done,
-    /// `base` is the version to train on, if the news holds an invitation. `sealed` names the set to confirm.
-    News {
+    /// `base` is the version to train on, if the site events hold an invitation. `sealed` names the set to confirm.
+    SiteEvents {
         cursor: Cursor,
         base: Option<Version>,
         sealed: Option<Digest>,
@@ -216,32 +216,37 @@ impl From<&SiteMessage> for Request {
             SiteMessage::Deal(deal) => Self::Deal { round, weight: deal.dealing.body.weight },
             SiteMessage::Confirm(confirm) => {
                 let Confirmation { context, seal, .. } = confirm.confirmation.body;
-                Self::Confirm { round, context, seal, places: places_of(&confirm.vote_seeds.body.shares) }
+                Self::Confirm {
+                    round,
+                    context,
+                    seal,
+                    places: places_of(&confirm.histogram_seeds.body.shares),
+                }
             }
             SiteMessage::Release(signed) => {
                 let shares = Digest::of_value("wardround sim release", &signed.body.shares);
                 let Release { context, secret, .. } = signed.body;
                 Self::Release { round, context, secret, places: places_of(&signed.body.shares), shares }
             }
-            SiteMessage::Testify(_) => Self::Testify { round },
-            SiteMessage::Complain(signed) => Self::Complain { round, place: signed.body.place },
+            SiteMessage::Prove(_) => Self::Prove { round },
+            SiteMessage::Complain(signed) => Self::Complain { round, ring_index: signed.body.ring_index },
             SiteMessage::Withdraw(withdrawal) => Self::Withdraw { round, cause: withdrawal.cause },
         }
     }
 }
 
 impl Reply {
-    pub fn of_news(news: &News) -> Self {
+    pub fn of_site_events(site_events: &SiteEvents) -> Self {
         let (mut base, mut sealed, mut counted) = (None, None, None);
-        for notice in &news.notices {
-            match notice {
-                Notice::Invited(invitation) => base = Some(invitation.base),
-                Notice::KeepUp(advice) => base = Some(advice.base),
-                Notice::Sealed(seal) => (sealed, counted) = (Some(seal.digest()), Some(Counted::of(seal))),
+        for event in &site_events.events {
+            match event {
+                SiteEvent::Invited(invitation) => base = Some(invitation.base),
+                SiteEvent::KeepUp(advice) => base = Some(advice.base),
+                SiteEvent::Sealed(seal) => (sealed, counted) = (Some(seal.digest()), Some(Counted::of(seal))),
                 _ => {}
             }
         }
-        Self::News { cursor: news.cursor, base, sealed, counted, finished: news.finished }
+        Self::SiteEvents { cursor: site_events.cursor, base, sealed, counted, finished: site_events.finished }
     }
 
     pub fn of_offer(offer: &Offer) -> Self {

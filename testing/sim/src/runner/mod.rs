@@ -107,17 +107,17 @@ async fn wind_up(
     let (cluster, scenario) = (director.cluster.clone(), &stage.world.scenario);
     let coordinator = cluster.usage().await;
     let finished = played.is_ok();
-    let patience = if finished { CATCHING_UP } else { CATCHING_UP / 10 };
+    let timeout = if finished { CATCHING_UP } else { CATCHING_UP / 10 };
     let mut results = vec![played, director.wind_up(), director.faults.heal_all(LAST_FAULTS).await];
-    results.push(director.upkeep.finish(patience).await);
+    results.push(director.upkeep.finish(timeout).await);
     let members = cluster.members().await;
     let (sites, ()) = tokio::join!(director.sites.finish(), director.strikes.mischiefs.finish());
     // A study that broke off may go on, and a line seen after the export would seem lost from it.
     drop(director.lookout);
-    results.push(aftermath::fetch_models(stage, &members, director.saved, patience).await);
+    results.push(aftermath::fetch_models(stage, &members, director.saved, timeout).await);
     // A reader that was refused after the export would name a line that the export lacks.
     reading.shutdown().await;
-    results.push(aftermath::export_audits(stage, &members, Instant::now() + patience).await);
+    results.push(aftermath::export_audits(stage, &members, Instant::now() + timeout).await);
     results.push(cluster.check_alive().await);
     let mut violations: Vec<_> =
         results.into_iter().filter_map(|result| Some(format!("{:#}", result.err()?))).collect();

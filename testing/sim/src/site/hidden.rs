@@ -11,7 +11,8 @@ use bytes::Bytes;
 use rand::RngExt;
 use wardround_identity::{Digest, Kit, Time};
 use wardround_protocol::{
-    Answer, AnsweredEdge, Docket, News, Placed, Question, SiteMessage, Summons, Testimony, Upload,
+    Answer, AnsweredEdge, InquestProof, PendingProofs, Placed, ProofRequest, Question, SiteEvents,
+    SiteMessage, Upload,
 };
 use wardround_secagg::inquest::Claim;
 use wardround_site::machine::{Effect, Identity, Input, Memory, Site};
@@ -51,29 +52,37 @@ pub fn spoil(actor: &Actor, kit: &Kit, honest: &Signing, kind: GarbageKind) -> O
     Some(Signing { upload: kit.key.sign(Upload { study, round, site, context, hash }), pieces: vec![bytes] })
 }
 
-/// Takes the summonses about spoiled rounds out of the agent's news, and answers them.
-pub fn intercept(actor: &Arc<Actor>, news: &mut News) {
-    let (Some(docket), state) = (&mut news.docket, actor.state.borrow()) else { return };
-    let is_spoiled = |summons: &mut Summons| state.spoiled.contains(&summons.placement.context.round);
-    for summons in docket.summonses.extract_if(.., is_spoiled).filter(|summons| summons.wants_answer) {
-        // The agent erases the round's secrets as soon as it has this news.
+/// Takes the proof requests about spoiled rounds out of the agent's site events, and answers them.
+pub fn intercept(actor: &Arc<Actor>, site_events: &mut SiteEvents) {
+    let (Some(pending_proofs), state) = (&mut site_events.pending_proofs, actor.state.borrow()) else {
+        return;
+    };
+    let is_spoiled =
+        |proof_request: &mut ProofRequest| state.spoiled.contains(&proof_request.placement.context.round);
+    for proof_request in pending_proofs
+        .proof_requests
+        .extract_if(.., is_spoiled)
+        .filter(|proof_request| proof_request.wants_answer)
+    {
+        // The agent erases the round's secrets as soon as it has these site events.
         let memory = wardround_site::stored_memory(&actor.host.folder.site_state(&actor.name));
         let Some((kit, memory)) = state.kit.clone().zip(memory) else { continue };
-        let docket = Docket { summonses: vec![summons], ..Docket::default() };
-        tokio::spawn(testify(
+        let pending_proofs =
+            PendingProofs { proof_requests: vec![proof_request], ..PendingProofs::default() };
+        tokio::spawn(send_proof(
             actor.clone(),
             kit,
             memory,
-            News { docket: Some(docket), ..News::nothing(news.cursor) },
+            SiteEvents { pending_proofs: Some(pending_proofs), ..SiteEvents::nothing(site_events.cursor) },
         ));
     }
 }
 
-async fn testify(actor: Arc<Actor>, kit: Kit, memory: Memory, news: News) -> Option<()> {
+async fn send_proof(actor: Arc<Actor>, kit: Kit, memory: Memory, site_events: SiteEvents) -> Option<()> {
     let sender = Sender::new(actor.name.clone(), kit.clone(), actor.host.recorder.clone());
-    let bluff = bluff(&actor, &kit, news.docket.as_ref()?.summonses.first()?)?;
-    let proved = tokio::task::spawn_blocking(move || prove(&kit, memory, news)).await.ok()?;
-    let message = SiteMessage::Testify(proved.unwrap_or(bluff));
+    let bluff = bluff(&actor, &kit, site_events.pending_proofs.as_ref()?.proof_requests.first()?)?;
+    let proved = tokio::task::spawn_blocking(move || prove(&kit, memory, site_events)).await.ok()?;
+    let message = SiteMessage::Prove(proved.unwrap_or(bluff));
     for turn in actor.site.. {
         if sender.send(turn, &message).await {
             break;
@@ -84,31 +93,36 @@ async fn testify(actor: Arc<Actor>, kit: Kit, memory: Memory, news: News) -> Opt
 }
 
 /// A site that has just booted has no bytes to compare, and so proves whatever is within its bounds.
-fn prove(kit: &Kit, memory: Memory, news: News) -> Option<Testimony> {
-    let study = news.docket.as_ref()?.summonses.first()?.placement.context.study;
+fn prove(kit: &Kit, memory: Memory, site_events: SiteEvents) -> Option<InquestProof> {
+    let study = site_events.pending_proofs.as_ref()?.proof_requests.first()?.placement.context.study;
     let mut site =
         Site::new(Identity { name: kit.name(), key: kit.key.clone(), root: kit.root }, study, memory, 1);
-    site.step(Input::News(news), Time::now(), &mut rand::rng()).into_iter().find_map(|effect| match effect {
-        Effect::Testify(job) => job.run(&mut rand::rng()).ok(),
-        _ => None,
+    site.step(Input::SiteEvents(site_events), Time::now(), &mut rand::rng()).into_iter().find_map(|effect| {
+        match effect {
+            Effect::Prove(job) => job.run(&mut rand::rng()).ok(),
+            _ => None,
+        }
     })
 }
 
-fn bluff(actor: &Actor, kit: &Kit, summons: &Summons) -> Option<Testimony> {
-    let (context, own) = (&summons.placement.context, &summons.placement.own);
-    let (encoding, challenge) = (encoding_in(actor, context)?, summons.challenge);
+fn bluff(actor: &Actor, kit: &Kit, proof_request: &ProofRequest) -> Option<InquestProof> {
+    let (context, own) = (&proof_request.placement.context, &proof_request.placement.own);
+    let (encoding, challenge) = (encoding_in(actor, context)?, proof_request.challenge);
     let question = Question {
         study: context.study,
         round: context.round,
         context: context.digest(),
         challenge,
         shape: encoding.shape(),
-        scope: summons.scope,
+        scope: proof_request.scope,
     };
-    let bounds = summons.scope.update.then(|| encoding.bounds(own.member.dealing.body.weight));
-    let claim = Claim { residue: summons.residue, bounds };
-    let counted =
-        summons.placement.neighbours.iter().filter(|other| summons.seal.counted[other.place as usize]);
+    let bounds = proof_request.scope.update.then(|| encoding.bounds(own.member.dealing.body.weight));
+    let claim = Claim { residue: proof_request.residue, bounds };
+    let counted = proof_request
+        .placement
+        .neighbours
+        .iter()
+        .filter(|other| proof_request.seal.counted[other.ring_index as usize]);
     let edge = |other: &Placed| AnsweredEdge {
         other: other.end(),
         commitments: Default::default(),
@@ -121,5 +135,5 @@ fn bluff(actor: &Actor, kit: &Kit, summons: &Summons) -> Option<Testimony> {
         edges: counted.map(edge).collect(),
         proof: Default::default(),
     };
-    Some(Testimony::Answer(Box::new(kit.key.sign(answer))))
+    Some(InquestProof::Answer(Box::new(kit.key.sign(answer))))
 }

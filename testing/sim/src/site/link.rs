@@ -8,8 +8,8 @@ use wardround_client::{Error, Node};
 use wardround_identity::{Certificate, NodeAddress, Signed, Time, codec};
 use wardround_merkle::Hash;
 use wardround_protocol::{
-    ConsistencyQuery, Context, Lineup, ModelQuery, News, Notice, Offer, Poll, Receipt, SiteMessage, Stage,
-    Upload, UploadQuery,
+    ClusterConfig, ConsistencyQuery, Context, ModelQuery, Offer, Poll, Receipt, SiteEvent, SiteEvents,
+    SiteMessage, Stage, Upload, UploadQuery,
 };
 use wardround_secagg::Secret;
 use wardround_site::{Link, ModelPieces, UploadPieces};
@@ -26,18 +26,18 @@ pub struct Watched {
 }
 
 impl Link for Watched {
-    async fn poll(&self, poll: &Poll) -> Result<News, Error> {
-        let mut news = self
-            .exchange(Request::Poll { after: poll.after }, poll, self.node.poll(poll), Reply::of_news)
+    async fn poll(&self, poll: &Poll) -> Result<SiteEvents, Error> {
+        let mut site_events = self
+            .exchange(Request::Poll { after: poll.after }, poll, self.node.poll(poll), Reply::of_site_events)
             .await?;
-        for point in points_in(&news).filter(|_| news.cursor > poll.after) {
-            self.actor.reach(news.cursor.round, point).await;
+        for point in points_in(&site_events).filter(|_| site_events.cursor > poll.after) {
+            self.actor.reach(site_events.cursor.round, point).await;
         }
-        for notice in &news.notices {
-            if let Notice::Committee(committee) = notice {
+        for event in &site_events.events {
+            if let SiteEvent::Committee(committee) = event {
                 shares::note_committee(&self.actor, committee);
             }
-            if let Notice::Placement(placement) = notice {
+            if let SiteEvent::Placement(placement) = event {
                 let Context { round, calibration, weights, .. } = placement.context.clone();
                 self.actor.host.recorder.note(Fact::Scales { round, calibration, weights });
                 let words = mischief::encoding_in(&self.actor, &placement.context).map_or(0, |it| it.words());
@@ -50,8 +50,8 @@ impl Link for Watched {
             }
         }
         self.actor.audible().await;
-        hidden::intercept(&self.actor, &mut news);
-        Ok(news)
+        hidden::intercept(&self.actor, &mut site_events);
+        Ok(site_events)
     }
 
     async fn send(&self, message: &SiteMessage) -> Result<(), Error> {
@@ -130,9 +130,9 @@ impl Link for Watched {
         self.exchange(Request::Renew, &(), self.node.renew(), |_| Reply::Done).await
     }
 
-    async fn lineup(&self) -> Option<Lineup> {
+    async fn cluster_config(&self) -> Option<ClusterConfig> {
         self.actor.audible().await;
-        self.actor.aloud(self.node.lineup()).await.ok()
+        self.actor.aloud(self.node.cluster_config()).await.ok()
     }
 
     fn beside(&self, address: NodeAddress) -> Option<Self> {
@@ -166,10 +166,10 @@ impl Watched {
     }
 }
 
-fn points_in(news: &News) -> impl Iterator<Item = Point> + use<> {
-    let invited = news.notices.iter().any(|notice| matches!(notice, Notice::Invited(_)));
-    let stage = match news.cursor.stage {
-        Stage::Confirm | Stage::Votes | Stage::Unmask => Some(Point::Closed),
+fn points_in(site_events: &SiteEvents) -> impl Iterator<Item = Point> + use<> {
+    let invited = site_events.events.iter().any(|event| matches!(event, SiteEvent::Invited(_)));
+    let stage = match site_events.cursor.stage {
+        Stage::Confirm | Stage::Histograms | Stage::Unmask => Some(Point::Closed),
         Stage::Ended => Some(Point::Ended),
         Stage::Keys | Stage::Deal | Stage::Upload => None,
     };

@@ -21,17 +21,20 @@ pub fn note_committee(actor: &Actor, committee: &Arc<Committee>) {
 pub fn spoil(state: &State, message: &SiteMessage) -> Option<SiteMessage> {
     let key = &state.kit.as_ref()?.key;
     match (state.part.garbage?, message) {
-        // Every parcel opens and matches its commitments, so nothing shows until the mask key is needed.
+        // Every ciphertext opens and matches its commitments, so nothing shows until the mask key is needed.
         (GarbageKind::InconsistentKeySharesThenDrop, SiteMessage::Deal(deal)) => {
             let (honest, holders) = (&deal.dealing.body, state.newest.committee.as_ref()?.share_keys());
             let binding = *honest.binding().as_bytes();
-            let (terms, parcels) =
+            let (terms, encrypted_shares) =
                 Secrets::from_seed(binding).deal(&binding, &holders, honest.terms.threshold()).ok()?;
-            Some(SiteMessage::Deal(Deal { dealing: key.sign(Dealing { terms, ..honest.clone() }), parcels }))
+            Some(SiteMessage::Deal(Deal {
+                dealing: key.sign(Dealing { terms, ..honest.clone() }),
+                encrypted_shares,
+            }))
         }
         (GarbageKind::WrongUnmaskingHelp, SiteMessage::Confirm(confirm)) => {
-            let vote_seeds = key.sign(wrong_release(&confirm.vote_seeds.body)?);
-            Some(SiteMessage::Confirm(Confirm { vote_seeds, ..confirm.clone() }))
+            let histogram_seeds = key.sign(wrong_release(&confirm.histogram_seeds.body)?);
+            Some(SiteMessage::Confirm(Confirm { histogram_seeds, ..confirm.clone() }))
         }
         (GarbageKind::WrongUnmaskingHelp, SiteMessage::Release(release)) => {
             Some(SiteMessage::Release(key.sign(wrong_release(&release.body)?)))
@@ -40,11 +43,11 @@ pub fn spoil(state: &State, message: &SiteMessage) -> Option<SiteMessage> {
     }
 }
 
-/// The release with every share wrong. A holder's first lie convicts it, so its seat chooses the secret at which it
+/// The release with every share wrong. A holder's first lie convicts it, so its holder index chooses the secret at which it
 /// begins to lie, and each of the three gets tried.
 fn wrong_release(honest: &Release) -> Option<Release> {
-    let in_order = [Secret::VoteSeed, Secret::MaskKey, Secret::SelfSeed];
-    let lies = in_order[honest.seat as usize % in_order.len()..].contains(&honest.secret);
+    let in_order = [Secret::HistogramSeed, Secret::MaskKey, Secret::SelfSeed];
+    let lies = in_order[honest.holder_index as usize % in_order.len()..].contains(&honest.secret);
     let wrong = |share: &Share| Share::from_bytes(share.as_bytes().map(|byte| !byte));
     let shares = honest.shares.iter().map(|share| share.as_ref().map(wrong)).collect();
     lies.then(|| Release { shares, ..honest.clone() })

@@ -84,7 +84,7 @@ impl<'a> Timeline<'a> {
     fn add_exchange(&mut self, at_us: u64, exchange: &'a Exchange) {
         self.exchanges.push((at_us, exchange));
         match &exchange.reply {
-            Reply::News { base: Some(version), .. } | Reply::Version { version: Some(version) } => {
+            Reply::SiteEvents { base: Some(version), .. } | Reply::Version { version: Some(version) } => {
                 self.seen_us.entry(version.number).or_insert(at_us);
             }
             Reply::Lines { lines } => {

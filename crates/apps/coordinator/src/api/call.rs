@@ -89,7 +89,9 @@ impl Call {
     /// Nodes help each other to catch up, so this one need not have done so itself, nor have heard of the caller yet.
     pub async fn peer(&self) -> Reply<()> {
         match self.standing_member().map(|member| member.role) {
-            Some(Role::Node { id }) if self.access.peers.known_lineup().borrow().removed.contains(&id) => {
+            Some(Role::Node { id })
+                if self.access.peers.known_cluster_config().borrow().removed.contains(&id) =>
+            {
                 Err(Failure::unavailable(format_args!("node {id} was removed from the cluster")))
             }
             // This is no verdict, since an honest node is a moment behind in every rotation.
@@ -227,7 +229,7 @@ impl Call {
     }
 
     fn is_from_a_replaced_key(&self) -> bool {
-        matches!(self.caller, Caller::Member { generation, .. } if generation < self.access.kit.generation())
+        matches!(self.caller, Caller::Member { epoch, .. } if epoch < self.access.kit.epoch())
     }
 }
 

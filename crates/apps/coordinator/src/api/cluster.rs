@@ -10,7 +10,7 @@ use futures::future::join_all;
 use wardround_identity::{Digest, Name, Role, codec};
 use wardround_ledger::{Backup, Command, NodeId, Rejection};
 use wardround_net::blocking;
-use wardround_protocol::{ClusterStatus, Lineup, Operation, Recovery, Version};
+use wardround_protocol::{ClusterConfig, ClusterStatus, Operation, Recovery, Version};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
@@ -30,16 +30,16 @@ const STEP_VERSIONS: u64 = 64;
 const RECALL_ROUNDS: u64 = 100;
 
 /// Answered by a node that is starting or removed too, since it may be the only one that the caller knows.
-pub async fn lineup(call: Call) -> Reply<Json<Lineup>> {
+pub async fn cluster_config(call: Call) -> Reply<Json<ClusterConfig>> {
     call.member_at_any_time().await?;
-    Ok(Json(call.access.peers.known_lineup().borrow().clone()))
+    Ok(Json(call.access.peers.known_cluster_config().borrow().clone()))
 }
 
 /// Answered by a node that is starting too, since only such a node has anything to tell.
 pub async fn recovery(call: Call) -> Reply<Json<Recovery>> {
     call.member_at_any_time().await?;
     let waiting_for = call.log.replica.status().borrow().waiting_for.clone();
-    Ok(Json(Recovery { node: call.log.life.node, waiting_for }))
+    Ok(Json(Recovery { node: call.log.boot_id.node, waiting_for }))
 }
 
 pub async fn status(State(reporter): State<Arc<Reporter>>, call: Call) -> Reply<Json<ClusterStatus>> {
@@ -49,7 +49,7 @@ pub async fn status(State(reporter): State<Arc<Reporter>>, call: Call) -> Reply<
     let (nodes, replica) = (reporter.statuses().await, call.log.replica.status().borrow().clone());
     let ledger = call.log.ledger();
     Ok(Json(ClusterStatus {
-        lineup: ledger.lineup().clone(),
+        cluster_config: ledger.cluster_config().clone(),
         leader: replica.leader.filter(|_| replica.in_touch),
         nodes,
         archived_before: (ledger.studies().iter().filter(|study| study.archived_before > 0))
@@ -121,21 +121,21 @@ pub async fn recall(
     let Some((study, hash, until_round)) = archived else { return Ok(()) };
     let bytes = archive.get().map_err(Failure::Unavailable)?.get(hash).await.map_err(unreadable)?;
     let recalled = [(FileLabel { hash, study, round: until_round }, bytes)];
-    let keepers = tokio::select! {
-        keepers = keep_on_majority(&call.log, gossip, files, &recalled) => keepers?,
+    let storing_nodes = tokio::select! {
+        storing_nodes = keep_on_majority(&call.log, gossip, files, &recalled) => storing_nodes?,
         () = call.log.cut_off() => return Err(Failure::cut_off()),
     };
-    call.propose(Command::Recall { study, version: number, keepers, until_round }).await
+    call.propose(Command::Recall { study, version: number, storing_nodes, until_round }).await
 }
 
 /// Rejects the revocation of a replica unless a majority is ready without it. The ledger checks only that there are
 /// enough other replicas, since it cannot know which of them are running.
 pub async fn check_that_it_can_be_spared(call: &Call, reporter: &Reporter, revoked: NodeId) -> Reply<()> {
     call.log.barrier().await?;
-    let (nodes, lineup) = (reporter.statuses().await, call.log.ledger().lineup().clone());
-    let votes = lineup.electorates().iter().any(|replicas| replicas.contains(&revoked));
+    let (nodes, cluster_config) = (reporter.statuses().await, call.log.ledger().cluster_config().clone());
+    let votes = cluster_config.electorates().iter().any(|replicas| replicas.contains(&revoked));
     let is_ready = |id| id != revoked && nodes.iter().any(|node| node.id == id && node.ready);
-    if votes && !lineup.removed.contains(&revoked) && !lineup.has_majority_of(is_ready) {
+    if votes && !cluster_config.removed.contains(&revoked) && !cluster_config.has_majority_of(is_ready) {
         return Err(Failure::Rejected(Rejection::NoMajorityLeft(revoked).to_string()));
     }
     Ok(())

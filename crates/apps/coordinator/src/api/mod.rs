@@ -7,10 +7,10 @@ mod download;
 mod failure;
 mod operator;
 mod peer;
+mod proof;
 mod read;
 mod release;
 mod site;
-mod testimony;
 mod upload;
 
 use std::sync::Arc;
@@ -22,7 +22,7 @@ use wardround_protocol::route;
 
 pub use self::call::Access;
 pub use self::download::Downloads;
-pub use self::testimony::Examiners;
+pub use self::proof::Examiners;
 use crate::files::Files;
 use crate::intake::Intake;
 use crate::log::Log;
@@ -30,7 +30,7 @@ use crate::monitor::Monitor;
 use crate::peers;
 use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
-use crate::strip::Stripper;
+use crate::unmask_range::RangeUnmasker;
 use crate::upkeep::archive::OptionalArchive;
 use crate::upkeep::report::Reporter;
 
@@ -62,7 +62,7 @@ services! {
     monitor: Arc<Monitor>,
     presence: Arc<Presence>,
     reporter: Arc<Reporter>,
-    stripper: Arc<Stripper>,
+    range_unmasker: Arc<RangeUnmasker>,
 }
 
 /// The router's state, which it clones for each request.
@@ -86,7 +86,7 @@ pub fn router(services: Arc<Services>) -> Router {
         .route(route::CONSISTENCY, get(audit::consistency))
         .route(route::OPERATE, post(operator::operate))
         .route(route::STUDY, post(operator::start_study))
-        .route(route::NODES, get(cluster::lineup))
+        .route(route::NODES, get(cluster::cluster_config))
         .route(route::RECOVERY, get(cluster::recovery))
         .route(route::CLUSTER, get(cluster::status))
         .route(route::ARCHIVE, post(cluster::archive))
@@ -99,7 +99,7 @@ pub fn router(services: Arc<Services>) -> Router {
         .route(peers::route::FILES, get(peer::files))
         .route(peers::route::FILE, get(peer::file).put(peer::keep_file))
         .route(peers::route::BATCH, get(peer::batch).put(peer::keep_batch))
-        .route(peers::route::STRIP, post(peer::strip))
+        .route(peers::route::UNMASK_RANGE, post(peer::unmask_range))
         .route(peers::route::RELAY, put(peer::relay))
         .route(peers::route::AUDIT, get(peer::audit))
         .fallback(call::no_such_route)

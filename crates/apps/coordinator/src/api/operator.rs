@@ -86,11 +86,11 @@ pub async fn start_study(
     checked.map_err(|rejection| Failure::Rejected(rejection.to_string()))?;
     let (bytes, first) =
         (model.len() as u64, [(FileLabel { hash, study: charter.body.digest(), round: 1 }, model)]);
-    let keepers = tokio::select! {
-        keepers = keep_on_majority(&call.log, &gossip, &files, &first) => keepers?,
+    let storing_nodes = tokio::select! {
+        storing_nodes = keep_on_majority(&call.log, &gossip, &files, &first) => storing_nodes?,
         () = call.log.cut_off() => return Err(Failure::cut_off()),
     };
-    call.propose(Command::StartStudy { by, charter, settings, bytes, keepers }).await?;
+    call.propose(Command::StartStudy { by, charter, settings, bytes, storing_nodes }).await?;
     Ok(codec::encode(&()))
 }
 

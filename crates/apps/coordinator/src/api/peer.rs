@@ -20,7 +20,7 @@ use crate::files::{self, Files, relay};
 use crate::intake::Intake;
 use crate::intake::words::as_bytes;
 use crate::peers::{BatchLabel, FileLabel, Part, Wanted, WantedWords};
-use crate::strip::Stripper;
+use crate::unmask_range::RangeUnmasker;
 use crate::upkeep::archive::OptionalArchive;
 use crate::upkeep::report::Reporter;
 use crate::upkeep::rotation;
@@ -80,12 +80,16 @@ pub async fn batch(State(intake): State<Arc<Intake>>, call: Call) -> Reply<Bytes
     Ok(as_bytes(sum.ok_or(Failure::Missing)?.range(start..end)))
 }
 
-pub async fn strip(State(stripper): State<Arc<Stripper>>, call: Call, body: Body) -> Reply<Bytes> {
+pub async fn unmask_range(
+    State(range_unmasker): State<Arc<RangeUnmasker>>,
+    call: Call,
+    body: Body,
+) -> Reply<Bytes> {
     call.peer().await?;
     let part: Part = codec::decode(&read(body, MAX_PART_BYTES).await?).map_err(Failure::unavailable)?;
     let round = part.round;
     tokio::select! {
-        stripped = stripper.strip(part) => Ok(as_bytes(stripped)),
+        stripped = range_unmasker.unmask_range(part) => Ok(as_bytes(stripped)),
         () = call.log.machine.past(round, Stage::Unmask) => Err(Failure::unavailable("that round is over")),
     }
 }
@@ -132,12 +136,12 @@ pub async fn audit(call: Call) -> Reply<Vec<u8>> {
     Ok(blocking(move || store.lines(from, u64::MAX, 4 * PAGE_BYTES)).await?)
 }
 
-/// The reply that promises to keep something. Until this life is in the log, the log would not count it.
+/// The reply that promises to keep something. Until this boot is in the log, the log would not count it.
 async fn promise(call: &Call) -> Reply<Vec<u8>> {
     call.peer().await?;
     call.log
         .has_joined()
-        .then(|| codec::encode(&call.log.life))
+        .then(|| codec::encode(&call.log.boot_id))
         .ok_or_else(|| Failure::unavailable("it is still starting"))
 }
 

@@ -61,7 +61,7 @@ pub async fn sites(State(presence): State<Arc<Presence>>, call: Call) -> Reply<J
         membership: site.membership.body.clone(),
         standing,
         online: online.get(site.number as usize) == Some(&true),
-        turnout: study.map(|study| study.turnout(name)).unwrap_or_default(),
+        participation: study.map(|study| study.participation(name)).unwrap_or_default(),
     });
     Ok(Json(sites.collect()))
 }

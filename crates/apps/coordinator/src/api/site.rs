@@ -8,11 +8,11 @@ use axum::extract::State;
 use tokio::time::sleep;
 use wardround_identity::{Name, codec};
 use wardround_ledger::Study;
-use wardround_protocol::{News, Poll, SiteMessage};
+use wardround_protocol::{Poll, SiteEvents, SiteMessage};
 
 use super::call::{Call, answer};
 use super::failure::{Failure, Reply};
-use super::testimony::{self, Examiners};
+use super::proof::{self, Examiners};
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
@@ -39,25 +39,25 @@ pub async fn poll(
             number.filter(|_| counts).map(|number| online.take().unwrap_or_else(|| presence.polling(number)));
     };
     note_presence();
-    let news = tokio::select! {
-        news = next_news(&call.log, &site, poll, note_presence) => news,
+    let site_events = tokio::select! {
+        site_events = next_site_events(&call.log, &site, poll, note_presence) => site_events,
         () = call.log.cut_off() => return Err(Failure::cut_off()),
         () = isolated(&call.log, &gossip) => return Err(Failure::cut_off()),
         () = call.access.lifecycle.until_leaving() => return Err(Failure::leaving()),
         in_touch = hold(&call.log, poll) => in_touch.then(|| latest(&call.log, &site, poll)).ok_or_else(Failure::cut_off)?,
     };
-    let news = unless_behind(&call.log, poll, news).await?;
+    let site_events = unless_behind(&call.log, poll, site_events).await?;
     // It may have been revoked while it waited.
     call.member_even_if_expired().await?;
-    let lineup_revision = gossip.peers.known_lineup().borrow().revision;
-    Ok(codec::encode(&News { lineup_revision, ..news }))
+    let cluster_config_revision = gossip.peers.known_cluster_config().borrow().revision;
+    Ok(codec::encode(&SiteEvents { cluster_config_revision, ..site_events }))
 }
 
 pub async fn message(State(examiners): State<Examiners>, mut call: Call, body: Body) -> Reply<Vec<u8>> {
     let max_bytes = MAX_MESSAGE_BYTES + call.log.ledger().answer_allowance();
     let (sender, message) = call.site_saying(body, max_bytes, SiteMessage::round_id).await?;
-    if let SiteMessage::Testify(testimony) = message {
-        testimony::hear(&call, &examiners, sender, testimony).await?;
+    if let SiteMessage::Prove(proof) = message {
+        proof::hear(&call, &examiners, sender, proof).await?;
     } else if call.judge(|ledger| ledger.screen(&sender, &message)).await? {
         answer(call.access.refusals.propose_paced(sender, message).await?)?;
     }
@@ -70,45 +70,54 @@ async fn hold(log: &Log, poll: Poll) -> bool {
     log.is_in_touch_within(log.timing.hold_during_election()).await
 }
 
-async fn next_news(log: &Log, site: &Name, poll: Poll, mut at_each_milestone: impl FnMut()) -> News {
+async fn next_site_events(
+    log: &Log,
+    site: &Name,
+    poll: Poll,
+    mut at_each_milestone: impl FnMut(),
+) -> SiteEvents {
     let mut milestones = log.machine.milestones();
     loop {
-        if let Some(news) = log.ledger().news(site, poll) {
-            return news;
+        if let Some(site_events) = log.ledger().site_events(site, poll) {
+            return site_events;
         }
         _ = milestones.changed().await;
         at_each_milestone();
     }
 }
 
-fn latest(log: &Log, site: &Name, poll: Poll) -> News {
+fn latest(log: &Log, site: &Name, poll: Poll) -> SiteEvents {
     let ledger = log.ledger();
     let Some(study) = ledger.studies().get(poll.study) else {
         let other_studies =
             ledger.studies().iter().map(|study| (study.name().clone(), study.digest)).collect();
-        return News { other_studies, ..News::nothing(poll.after) };
+        return SiteEvents { other_studies, ..SiteEvents::nothing(poll.after) };
     };
-    let nothing = || News::nothing(poll.after.max(study.cursor()));
-    ledger.news(site, poll).unwrap_or_else(nothing)
+    let nothing = || SiteEvents::nothing(poll.after.max(study.cursor()));
+    ledger.site_events(site, poll).unwrap_or_else(nothing)
 }
 
 /// A site that has heard of a later round than the cluster's has it from a false node, and would wait here for ever.
-async fn unless_behind(log: &Log, poll: Poll, news: News) -> Reply<News> {
+async fn unless_behind(log: &Log, poll: Poll, site_events: SiteEvents) -> Reply<SiteEvents> {
     let cursor = || log.ledger().studies().get(poll.study).map(Study::cursor).unwrap_or_default();
-    if news.finished || poll.after.round <= cursor().round {
-        return Ok(news);
+    if site_events.finished || poll.after.round <= cursor().round {
+        return Ok(site_events);
     }
     log.barrier().await?;
     let cursor = cursor();
-    Ok(if cursor.round < poll.after.round { News { behind: true, ..News::nothing(cursor) } } else { news })
+    Ok(if cursor.round < poll.after.round {
+        SiteEvents { behind: true, ..SiteEvents::nothing(cursor) }
+    } else {
+        site_events
+    })
 }
 
 /// Resolves once this node is out of touch, and hears too few replicas to hope for an election. That is sooner than
 /// [`Log::cut_off`], which suits a poll but not an upload: its site would start over elsewhere.
 async fn isolated(log: &Log, gossip: &Gossip) {
     let hears_a_majority = || {
-        let replicas = gossip.peers.known_lineup().borrow().replicas.clone();
-        let heard = replicas.iter().filter(|&&id| id == log.life.node || gossip.is_alive(id));
+        let replicas = gossip.peers.known_cluster_config().borrow().replicas.clone();
+        let heard = replicas.iter().filter(|&&id| id == log.boot_id.node || gossip.is_alive(id));
         heard.count() > replicas.len() / 2
     };
     let mut status = log.replica.status();

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::io;
 
 use bytes::Bytes;
-use wardround_ledger::Life;
+use wardround_ledger::BootId;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::Lineup;
+use wardround_protocol::ClusterConfig;
 
 use super::Files;
 use crate::log::Log;
@@ -14,13 +14,13 @@ use crate::peers::gossip::Gossip;
 use crate::peers::spread::spread;
 use crate::peers::{FileLabel, Peer};
 
-/// Returns the lives in which a majority of the replicas have all of `files` on disk.
+/// Returns the boots in which a majority of the replicas have all of `files` on disk.
 pub async fn keep_on_majority(
     log: &Log,
     gossip: &Gossip,
     store: &Files,
     files: &[(FileLabel, Bytes)],
-) -> io::Result<Vec<Life>> {
+) -> io::Result<Vec<BootId>> {
     let here = async {
         for (label, bytes) in files {
             store.keep(*label, bytes.clone()).await?;
@@ -29,44 +29,48 @@ pub async fn keep_on_majority(
     };
     let elsewhere = async {
         loop {
-            let lineup = log.ledger().lineup().clone();
+            let cluster_config = log.ledger().cluster_config().clone();
             tokio::select! {
-                keepers = keep_elsewhere(log, gossip, &lineup, files) => return Ok(keepers),
-                () = log.machine.past_revision(lineup.revision) => {}
+                storing_nodes = keep_elsewhere(log, gossip, &cluster_config, files) => return Ok(storing_nodes),
+                () = log.machine.past_revision(cluster_config.revision) => {}
             }
         }
     };
-    let ((), mut keepers) = tokio::try_join!(here, elsewhere).map_err(|error: io::Error| error)?;
-    keepers.push(log.life);
-    Ok(keepers)
+    let ((), mut storing_nodes) = tokio::try_join!(here, elsewhere).map_err(|error: io::Error| error)?;
+    storing_nodes.push(log.boot_id);
+    Ok(storing_nodes)
 }
 
 async fn keep_elsewhere(
     log: &Log,
     gossip: &Gossip,
-    lineup: &Lineup,
+    cluster_config: &ClusterConfig,
     files: &[(FileLabel, Bytes)],
-) -> Vec<Life> {
+) -> Vec<BootId> {
     if is_planted(Bug::OneCopy) && log.ledger().study().is_some() {
         let ledger = log.ledger();
-        return lineup.nodes().iter().filter_map(|&id| ledger.life_of(id)).collect();
+        return cluster_config.nodes().iter().filter_map(|&id| ledger.boot_id_of(id)).collect();
     }
-    let mut keepers: Vec<Life> = Vec::new();
-    for replicas in lineup.electorates() {
-        let has_it = |id| id == log.life.node || keepers.iter().any(|keeper| keeper.node == id);
+    let mut storing_nodes: Vec<BootId> = Vec::new();
+    for replicas in cluster_config.electorates() {
+        let has_it =
+            |id| id == log.boot_id.node || storing_nodes.iter().any(|storing_node| storing_node.node == id);
         let needed =
             (replicas.len() / 2 + 1).saturating_sub(replicas.iter().filter(|&&id| has_it(id)).count());
         let others: Vec<_> =
             gossip.peers.all().filter(|peer| replicas.contains(&peer.id) && !has_it(peer.id)).collect();
-        keepers.extend(spread(gossip, &others, needed, |peer| keep_at(peer, files)).await);
+        storing_nodes.extend(spread(gossip, &others, needed, |peer| keep_at(peer, files)).await);
     }
-    keepers
+    storing_nodes
 }
 
-async fn keep_at(peer: &Peer, files: &[(FileLabel, Bytes)]) -> io::Result<Life> {
-    let mut lives = BTreeSet::new();
+async fn keep_at(peer: &Peer, files: &[(FileLabel, Bytes)]) -> io::Result<BootId> {
+    let mut boot_ids = BTreeSet::new();
     for (label, bytes) in files {
-        lives.insert(peer.keep_file(*label, bytes.clone()).await?);
+        boot_ids.insert(peer.keep_file(*label, bytes.clone()).await?);
     }
-    lives.pop_first().filter(|_| lives.is_empty()).ok_or_else(|| io::Error::other("it restarted meanwhile"))
+    boot_ids
+        .pop_first()
+        .filter(|_| boot_ids.is_empty())
+        .ok_or_else(|| io::Error::other("it restarted meanwhile"))
 }

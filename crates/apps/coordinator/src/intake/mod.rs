@@ -1,8 +1,8 @@
 //! Uploads, from their first byte to the batch that the log accepts: group commit for vectors.
 
+pub mod accumulate;
 pub mod batches;
-pub mod custody;
-pub mod fold;
+pub mod replication;
 pub mod scratch;
 pub mod shapes;
 pub mod slot;

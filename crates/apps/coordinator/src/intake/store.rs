@@ -1,7 +1,7 @@
 //! The batches of a closed round, on this node's disk.
 //!
 //! While uploads arrive, batches live only in memory, because each is soon superseded and sites can send again. Once
-//! the round is closed, each keeper writes its batches and tells the log, which seals the round when all are on enough
+//! the round is closed, each storing node writes its batches and tells the log, which seals the round when all are on enough
 //! disks. A node reads them back as it starts, so a sealed round outlasts a power cut of all nodes.
 
 use std::collections::BTreeMap;
@@ -63,7 +63,7 @@ pub async fn run(log: &Log, store: &Arc<Store>, batches: &Batches) -> io::Error 
 pub fn unstored(log: &Log, batches: &Batches) -> Vec<Unstored> {
     let ledger = log.ledger();
     let Some(round) = ledger.round().filter(|round| round.is_closed()) else { return Vec::new() };
-    let untold = round.batches().filter(|(_, kept)| !kept.stored_by.contains(&log.life));
+    let untold = round.batches().filter(|(_, kept)| !kept.stored_by.contains(&log.boot_id));
     let at_hand = |id| Some(Unstored { id, round: round.id(), sum: batches.get(&id)? });
     untold.filter_map(|(id, _)| at_hand(*id)).collect()
 }
@@ -77,12 +77,12 @@ async fn store_and_tell(log: &Log, store: &Arc<Store>, batches: &Batches) -> io:
     });
     let batches = try_join_all(writes).await?;
     // If this does not reach the log, the batches are still unstored at the next look.
-    _ = log.propose(Command::Stored { study, keeper: log.life, batches }).await;
+    _ = log.propose(Command::Stored { study, storing_node: log.boot_id, batches }).await;
     Ok(())
 }
 
 impl Store {
-    /// Puts what an earlier life stored back among the `batches`.
+    /// Puts what an earlier boot stored back among the `batches`.
     pub fn open(disk: Disk, pool: &Pool, batches: &Batches) -> io::Result<Self> {
         let mut names = BTreeMap::new();
         for name in disk.list()? {
@@ -101,7 +101,7 @@ impl Store {
             batches.keep_accepted(id, round, Arc::new(sum));
             names.insert(id, name);
         }
-        // The earlier life may have been killed before it made a file's name durable.
+        // The earlier boot may have been killed before it made a file's name durable.
         disk.sync_dir()?;
         Ok(Self { disk, names: Mutex::new(names) })
     }

@@ -55,10 +55,10 @@ impl Finisher {
                 }
                 let model = Bytes::from(files.model);
                 if self.validator.passes(new.version.number, &model).await {
-                    let keepers = self.log.ledger().lineup().replicas.len() / 2;
+                    let storing_nodes = self.log.ledger().cluster_config().replicas.len() / 2;
                     relay::begin(
                         &self.gossip.peers,
-                        &self.relay_chain(keepers),
+                        &self.relay_chain(storing_nodes),
                         new.version.hash,
                         model.clone(),
                     );
@@ -67,10 +67,11 @@ impl Finisher {
                     let files: Vec<_> = files
                         .map(|(hash, bytes)| (FileLabel { hash, study, round: number }, bytes))
                         .collect();
-                    new.keepers = keep_on_majority(&self.log, &self.gossip, &self.files, &files).await?;
+                    new.storing_nodes =
+                        keep_on_majority(&self.log, &self.gossip, &self.files, &files).await?;
                     decide(Decision::Save(new)).await
                 } else {
-                    decide(Decision::Abort(AbortReason::HeldBack)).await
+                    decide(Decision::Abort(AbortReason::RejectedByValidation)).await
                 }
             }
             Err(failure) => decide(failure).await,
@@ -82,11 +83,11 @@ impl Finisher {
         }
     }
 
-    /// The peers that seem alive, less the first `keepers` replicas, which [`keep_on_majority`] will send to itself.
-    fn relay_chain(&self, keepers: usize) -> Vec<NodeId> {
+    /// The peers that seem alive, less the first `storing_nodes` replicas, which [`keep_on_majority`] will send to itself.
+    fn relay_chain(&self, storing_nodes: usize) -> Vec<NodeId> {
         let alive = self.gossip.live_peers();
-        let replicas = self.log.ledger().lineup().replicas.clone();
+        let replicas = self.log.ledger().cluster_config().replicas.clone();
         let (keeping, others): (Vec<_>, Vec<_>) = alive.partition(|peer| replicas.contains(&peer.id));
-        keeping.into_iter().skip(keepers).chain(others).map(|peer| peer.id).collect()
+        keeping.into_iter().skip(storing_nodes).chain(others).map(|peer| peer.id).collect()
     }
 }

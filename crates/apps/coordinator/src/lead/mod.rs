@@ -12,7 +12,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::info;
 use wardround_identity::Time;
-use wardround_ledger::{Command, Conductor, Outcome, Sight};
+use wardround_ledger::{Command, Liveness, Outcome, Scheduler};
 use wardround_protocol::Stage;
 
 use self::finish::Finisher;
@@ -21,9 +21,9 @@ use crate::lifecycle::Lifecycle;
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
-use crate::upkeep::steward::Steward;
+use crate::upkeep::reconfiguration::Reconfiguration;
 
-/// How often the conductor is asked while the ledger does not change, so that its deadlines can pass.
+/// How often the scheduler is asked while the ledger does not change, so that its deadlines can pass.
 const TICK: Duration = Duration::from_millis(50);
 
 /// The task that does the leader's work whenever this node is elected.
@@ -34,7 +34,7 @@ pub struct Leader {
     pub presence: Arc<Presence>,
     pub batches: Batches,
     pub finisher: Finisher,
-    pub steward: Steward,
+    pub reconfiguration: Reconfiguration,
 }
 
 impl Leader {
@@ -44,11 +44,11 @@ impl Leader {
         let sites_back_at = Instant::now() + self.log.timing.reconnection();
         let mut status = self.log.replica.status();
         while let Ok(term) = status.wait_for(|status| status.is_leader).await.map(|status| status.term) {
-            info!("node {} leads in term {term}", self.log.life.node);
+            info!("node {} leads in term {term}", self.log.boot_id.node);
             tokio::select! {
                 () = self.conduct(term, sites_back_at) => {}
                 () = self.finisher.run(term) => {}
-                () = self.steward.run(term) => {}
+                () = self.reconfiguration.run(term) => {}
                 _ = status.wait_for(|status| !status.is_leader || status.term != term) => {}
             }
         }
@@ -61,18 +61,18 @@ impl Leader {
         if self.log.ledger().cursor().stage < Stage::Upload {
             sleep_until(sites_back_at).await;
         }
-        let (mut conductor, began) = (Conductor::new(term, rand::random(), self.log.timing), Instant::now());
+        let (mut scheduler, began) = (Scheduler::new(term, rand::random(), self.log.timing), Instant::now());
         let mut changes = self.log.machine.changes();
         let mut conducted = None;
         loop {
             changes.mark_unchanged();
-            // A conductor's clocks and guesses are about one study's rounds.
+            // A scheduler's clocks and guesses are about one study's rounds.
             let study = self.log.ledger().study().map(|study| study.digest);
             if std::mem::replace(&mut conducted, study).is_some_and(|before| Some(before) != study) {
-                conductor = Conductor::new(term, rand::random(), self.log.timing);
+                scheduler = Scheduler::new(term, rand::random(), self.log.timing);
             }
             let looked = Instant::now();
-            let command = if self.log.in_touch() { self.look(&mut conductor, began.elapsed()) } else { None };
+            let command = if self.log.in_touch() { self.look(&mut scheduler, began.elapsed()) } else { None };
             match command {
                 Some(command) => {
                     if self.log.propose(command).await != Ok(Outcome::Done) {
@@ -92,17 +92,17 @@ impl Leader {
         }
     }
 
-    fn look(&self, conductor: &mut Conductor, now: Duration) -> Option<Command> {
+    fn look(&self, scheduler: &mut Scheduler, now: Duration) -> Option<Command> {
         let mut inventories = self.gossip.inventories();
-        inventories.insert(self.log.life, self.batches.ids());
+        inventories.insert(self.log.boot_id, self.batches.ids());
         let online = self.presence.online();
-        let sight = Sight {
+        let liveness = Liveness {
             now,
             wall_clock: Time::now(),
             online: &|site| online.get(site as usize) == Some(&true),
             alive: &inventories.keys().copied().collect(),
             held: &inventories.into_values().flatten().collect(),
         };
-        conductor.decide(&self.log.ledger(), &sight)
+        scheduler.decide(&self.log.ledger(), &liveness)
     }
 }

@@ -1,4 +1,4 @@
-//! Opens a sealed round's sum in two passes: first its votes, and then, if they allow it, its updates.
+//! Opens a sealed round's sum in two passes: first its size histograms, and then, if they allow it, its updates.
 //!
 //! The leader spends most of that time waiting for holders, and does what it can meanwhile. It loads the base model,
 //! and adds up the last words of the batches, which for a small model are all of them. Only the words before those wait
@@ -20,9 +20,9 @@ use wardround_secagg::{Masks, Pass};
 use crate::files::Files;
 use crate::log::Log;
 use crate::peers::Part;
-use crate::strip::{self, Stripper};
+use crate::unmask_range::{self, RangeUnmasker};
 
-/// How many of an upload's last words the leader strips alone, unless the votes are more. With 300 sites, a tenth of
+/// How many of an upload's last words the leader strips alone, unless the size histograms are more. With 300 sites, a tenth of
 /// them absent, that is about the least work that is worth handing to another node.
 const LAST_WORDS: usize = 1 << 17;
 
@@ -30,7 +30,7 @@ const LAST_WORDS: usize = 1 << 17;
 pub struct Unmasker {
     pub log: Arc<Log>,
     pub files: Files,
-    pub stripper: Stripper,
+    pub range_unmasker: RangeUnmasker,
 }
 
 /// What a round's next version is made from, besides its sum.
@@ -70,9 +70,9 @@ impl Unmasker {
     }
 
     async fn open(&self, term: u64, round: RoundId, base: Arc<Base>) -> Result<Unmasked, Decision> {
-        let votes = base.encoding.vote_words();
-        let split = votes.end.saturating_sub(LAST_WORDS).min(votes.start);
-        let (first_words, last_words) = (0..split, split..votes.end);
+        let histograms = base.encoding.histogram_words();
+        let split = histograms.end.saturating_sub(LAST_WORDS).min(histograms.start);
+        let (first_words, last_words) = (0..split, split..histograms.end);
         let batches =
             self.until(round, |study| Some(study.round()?.batches().map(|(id, _)| *id).collect())).await;
         let part = |words: Range<usize>, masks: Masks| Part {
@@ -82,13 +82,17 @@ impl Unmasker {
             words,
         };
 
-        let adding_up = async { Ok(self.stripper.strip(part(last_words, Masks::default())).await) };
+        let adding_up =
+            async { Ok(self.range_unmasker.unmask_range(part(last_words, Masks::default())).await) };
         let (last, (unmasking, first_pass)) =
-            tokio::try_join!(adding_up, self.masks_of(round, Pass::Votes, &base))?;
-        // A new leader may find that its predecessor has reviewed the votes already.
-        let needs_review = self.log.ledger().studies().get(round.study).is_some_and(Study::can_review_votes);
+            tokio::try_join!(adding_up, self.masks_of(round, Pass::Histograms, &base))?;
+        // A new leader may find that its predecessor has reviewed the size histograms already.
+        let needs_review =
+            self.log.ledger().studies().get(round.study).is_some_and(Study::can_review_histograms);
         let opening = match needs_review {
-            true => Some(review(unmasking, &first_pass, last[votes.start - split..].to_vec(), &base).await?),
+            true => {
+                Some(review(unmasking, &first_pass, last[histograms.start - split..].to_vec(), &base).await?)
+            }
             false => None,
         };
 
@@ -101,10 +105,11 @@ impl Unmasker {
             }
             self.masks_of(round, Pass::Updates, &base).await
         };
-        let (last, second_pass) = tokio::join!(strip::apply(first_pass.clone(), split, last), second_pass);
+        let (last, second_pass) =
+            tokio::join!(unmask_range::apply(first_pass.clone(), split, last), second_pass);
         let (unmasking, second_pass) = second_pass?;
-        let first = self.stripper.share_out(part(first_words, first_pass.and(second_pass.clone())));
-        let (mut sum, last) = tokio::join!(first, strip::apply(second_pass, split, last));
+        let first = self.range_unmasker.share_out(part(first_words, first_pass.and(second_pass.clone())));
+        let (mut sum, last) = tokio::join!(first, unmask_range::apply(second_pass, split, last));
         blocking(move || {
             sum.reserve_exact(last.len());
             sum.extend(last);
@@ -140,17 +145,17 @@ impl Unmasker {
     }
 }
 
-/// Strips the first pass's masks from the sum of the votes, and returns the decision to go on, if it may.
+/// Strips the first pass's masks from the sum of the size histograms, and returns the decision to go on, if it may.
 async fn review(
     unmasking: Unmasking,
     masks: &Masks,
-    mut votes: Vec<u32>,
+    mut histograms: Vec<u32>,
     base: &Arc<Base>,
 ) -> Result<Decision, Decision> {
     let (masks, base) = (masks.clone(), base.clone());
     let decision = blocking(move || {
-        masks.apply(base.encoding.vote_words().start, &mut votes);
-        unmasking.review_votes(&votes, &base.encoding)
+        masks.apply(base.encoding.histogram_words().start, &mut histograms);
+        unmasking.review_histograms(&histograms, &base.encoding)
     });
     match decision.await {
         opening @ Decision::Open(_) => Ok(opening),

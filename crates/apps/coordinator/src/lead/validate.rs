@@ -21,7 +21,7 @@ pub struct Validator {
 }
 
 impl Validator {
-    /// A command that cannot run, or never ends, holds the model back too: a saved version cannot be withdrawn.
+    /// A command that cannot run, or never ends, rejects the model too: a saved version cannot be withdrawn.
     pub async fn passes(&self, version: u64, model: &Bytes) -> bool {
         let Some((program, arguments)) = self.command.as_deref().and_then(<[_]>::split_first) else {
             return true;
@@ -33,7 +33,7 @@ impl Validator {
             .stdin(Stdio::null())
             .kill_on_drop(true);
         let verdict = self.run(command, model.clone()).await;
-        verdict.inspect_err(|error| warn!("version {version} is held back by `{program}`: {error}")).is_ok()
+        verdict.inspect_err(|error| warn!("version {version} is rejected by `{program}`: {error}")).is_ok()
     }
 
     async fn run(&self, mut command: Command, model: Bytes) -> io::Result<()> {

@@ -61,7 +61,7 @@ impl Monitor {
             sites_enrolled: sites().count() as u32,
             sites_online: sites().filter(|&site| online.get(site) == Some(&true)).count() as u32,
             standings,
-            node: self.log.life.node,
+            node: self.log.boot_id.node,
             leader: replica.leader.filter(|_| replica.in_touch),
             in_touch: replica.in_touch,
         }
@@ -69,7 +69,7 @@ impl Monitor {
 
     pub fn health(&self) -> Health {
         let (kit, replica) = (&self.kit, self.log.replica.status().borrow().clone());
-        let replicas = self.log.ledger().lineup().replicas.clone();
+        let replicas = self.log.ledger().cluster_config().replicas.clone();
         let peer = |peer: &Peer| PeerHealth {
             node: peer.id,
             voter: replicas.contains(&peer.id),
@@ -77,9 +77,9 @@ impl Monitor {
         };
         let audit_lines = self.log.ledger().audit_frontier().size();
         Health {
-            node: self.log.life.node,
+            node: self.log.boot_id.node,
             release: env!("CARGO_PKG_VERSION").into(),
-            voter: replicas.contains(&self.log.life.node),
+            voter: replicas.contains(&self.log.boot_id.node),
             leads: replica.is_leader && replica.in_touch,
             in_touch: replica.in_touch,
             term: replica.term,

@@ -175,9 +175,15 @@ fn of_sites(status: &Status, ledger: &Ledger) -> Gauges {
 
 fn stages(now: Stage) -> Family<[(&'static str, String); 1], Gauge<u64, AtomicU64>> {
     let stages = Family::<_, Gauge<u64, AtomicU64>>::default();
-    for stage in
-        [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Votes, Stage::Unmask, Stage::Ended]
-    {
+    for stage in [
+        Stage::Keys,
+        Stage::Deal,
+        Stage::Upload,
+        Stage::Confirm,
+        Stage::Histograms,
+        Stage::Unmask,
+        Stage::Ended,
+    ] {
         stages.get_or_create(&[("stage", name_of(&stage))]).set((stage == now).into());
     }
     stages

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::warn;
 use wardround_identity::Digest;
-use wardround_ledger::{Life, NodeId};
+use wardround_ledger::{BootId, NodeId};
 use wardround_protocol::NodeStatus;
 
 use super::{Peer, Peers, Report};
@@ -60,8 +60,8 @@ impl Gossip {
     }
 
     /// Each peer that answers, with the batches that it has.
-    pub fn inventories(&self) -> BTreeMap<Life, BTreeSet<Digest>> {
-        self.reports.borrow().values().map(|report| (report.life, report.batches.clone())).collect()
+    pub fn inventories(&self) -> BTreeMap<BootId, BTreeSet<Digest>> {
+        self.reports.borrow().values().map(|report| (report.boot_id, report.batches.clone())).collect()
     }
 
     /// Keeps asking each peer for its report. The throttle learns how long the answers take, and `presence` which sites

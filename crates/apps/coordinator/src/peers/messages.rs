@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, RoundTrip};
-use wardround_ledger::Life;
+use wardround_ledger::BootId;
 use wardround_protocol::{NodeStatus, RoundId};
 use wardround_secagg::Masks;
 
@@ -17,7 +17,7 @@ pub mod route {
     pub const FILES: &str = "/peer/files";
     pub const FILE: &str = "/peer/file";
     pub const BATCH: &str = "/peer/batch";
-    pub const STRIP: &str = "/peer/strip";
+    pub const UNMASK_RANGE: &str = "/peer/unmask_range";
     pub const RELAY: &str = "/peer/relay";
     pub const ARCHIVED: &str = "/peer/archived";
     pub const AUDIT: &str = "/peer/audit";
@@ -59,7 +59,7 @@ pub struct BatchLabel {
 /// What a node tells its peers of itself, several times a second.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Report {
-    pub life: Life,
+    pub boot_id: BootId,
     pub sites: Vec<u32>,
     pub batches: BTreeSet<Digest>,
     /// The hashes of the whole uploads that wait here for a verdict.

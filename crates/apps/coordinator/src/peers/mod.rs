@@ -18,9 +18,9 @@ use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use wardround_identity::{Digest, Kit, NodeAddress, Rotation, Signed, codec};
-use wardround_ledger::{Life, NodeId};
+use wardround_ledger::{BootId, NodeId};
 use wardround_net::reqwest::{Body, Method, RequestBuilder};
-use wardround_protocol::{Lineup, Timing};
+use wardround_protocol::{ClusterConfig, Timing};
 
 use self::first::first_to_answer;
 pub use self::messages::{BatchLabel, FileLabel, Part, Relay, Report, Wanted, WantedWords, route};
@@ -36,7 +36,7 @@ struct Directory {
     peers: boxcar::Vec<Peer>,
     /// The peer that last had what was wanted.
     helpful: AtomicU64,
-    lineup: watch::Sender<Lineup>,
+    cluster_config: watch::Sender<ClusterConfig>,
     added: watch::Sender<()>,
 }
 
@@ -59,7 +59,7 @@ impl Peers {
             own,
             peers: boxcar::Vec::new(),
             helpful: own.into(),
-            lineup: watch::Sender::default(),
+            cluster_config: watch::Sender::default(),
             added: watch::Sender::default(),
         }));
         peers.set(kit.nodes.clone());
@@ -101,15 +101,17 @@ impl Peers {
         self.0.added.subscribe()
     }
 
-    /// The latest lineup that this node has heard of, which may be ahead of its ledger.
-    pub fn known_lineup(&self) -> watch::Receiver<Lineup> {
-        self.0.lineup.subscribe()
+    /// The latest cluster configuration that this node has heard of, which may be ahead of its ledger.
+    pub fn known_cluster_config(&self) -> watch::Receiver<ClusterConfig> {
+        self.0.cluster_config.subscribe()
     }
 
-    /// Takes note of a lineup from the ledger or from a peer, unless a later one is known.
-    pub fn hear(&self, heard: &Lineup) {
-        self.0.lineup.send_if_modified(|known| {
-            let age = |lineup: &Lineup| (lineup.revision, !lineup.replicas.is_empty());
+    /// Takes note of a cluster configuration from the ledger or from a peer, unless a later one is known.
+    pub fn hear(&self, heard: &ClusterConfig) {
+        self.0.cluster_config.send_if_modified(|known| {
+            let age = |cluster_config: &ClusterConfig| {
+                (cluster_config.revision, !cluster_config.replicas.is_empty())
+            };
             let is_newer = age(heard) > age(known);
             if is_newer {
                 known.clone_from(heard);
@@ -170,7 +172,7 @@ impl Peer {
         !self.is_removed.load(Ordering::Relaxed)
     }
 
-    pub async fn lineup(&self) -> io::Result<Lineup> {
+    pub async fn cluster_config(&self) -> io::Result<ClusterConfig> {
         Ok(serde_json::from_slice(
             &read_all(self.fetch(wardround_protocol::route::NODES, &()).await?).await?,
         )?)
@@ -202,13 +204,13 @@ impl Peer {
         decode(self.fetch(route::FILES, &()).await?).await
     }
 
-    /// Returns the life in which the peer has the file on disk.
-    pub async fn keep_file(&self, label: FileLabel, bytes: Bytes) -> io::Result<Life> {
+    /// Returns the boot in which the peer has the file on disk.
+    pub async fn keep_file(&self, label: FileLabel, bytes: Bytes) -> io::Result<BootId> {
         self.push(route::FILE, &label, bytes).await
     }
 
-    /// Returns the life in which the peer has the sum in memory.
-    pub async fn keep_batch(&self, label: BatchLabel, bytes: Bytes) -> io::Result<Life> {
+    /// Returns the boot in which the peer has the sum in memory.
+    pub async fn keep_batch(&self, label: BatchLabel, bytes: Bytes) -> io::Result<BootId> {
         self.push(route::BATCH, &label, bytes).await
     }
 
@@ -219,9 +221,10 @@ impl Peer {
     }
 
     /// Waits for as long as the peer works.
-    pub async fn strip(&self, part: &Part) -> io::Result<Vec<u32>> {
-        let response =
-            self.send(&self.http, self.request(Method::POST, route::STRIP).body(codec::encode(part))).await?;
+    pub async fn unmask_range(&self, part: &Part) -> io::Result<Vec<u32>> {
+        let response = self
+            .send(&self.http, self.request(Method::POST, route::UNMASK_RANGE).body(codec::encode(part)))
+            .await?;
         let mut stripped = vec![0; part.words.len()];
         read_words(response, &mut stripped).await?;
         Ok(stripped)
@@ -245,7 +248,7 @@ impl Peer {
             .await?
     }
 
-    async fn push(&self, route: &str, label: &impl Serialize, bytes: Bytes) -> io::Result<Life> {
+    async fn push(&self, route: &str, label: &impl Serialize, bytes: Bytes) -> io::Result<BootId> {
         let limit = time_to_push(bytes.len(), self.timing);
         decode(
             timeout(limit, self.send(&self.http, self.request(Method::PUT, route).query(label).body(bytes)))

@@ -1,4 +1,4 @@
-//! Keeps this node's list of peers, and its kit, up with the lineup.
+//! Keeps this node's list of peers, and its kit, up with the cluster configuration.
 //!
 //! A node with an old or empty disk must reach the present replicas before it can have the log that names them. So
 //! while it is out of touch, it asks the nodes that it does know.
@@ -16,7 +16,7 @@ use crate::lifecycle::Lifecycle;
 use crate::log::Log;
 use crate::peers::Peers;
 
-/// The task that follows the lineup.
+/// The task that follows the cluster configuration.
 pub struct Addresses {
     pub kit: Kit,
     pub log: Arc<Log>,
@@ -32,35 +32,38 @@ impl Addresses {
     async fn ask_peers(&self) {
         let mut status = self.log.replica.status();
         while status.wait_for(|status| !status.in_touch).await.is_ok() {
-            let mut asking: FuturesUnordered<_> = self.peers.all().map(|peer| peer.lineup()).collect();
+            let mut asking: FuturesUnordered<_> =
+                self.peers.all().map(|peer| peer.cluster_config()).collect();
             while let Some(answer) = asking.next().await {
-                answer.iter().for_each(|lineup| self.peers.hear(lineup));
+                answer.iter().for_each(|cluster_config| self.peers.hear(cluster_config));
             }
             sleep(self.log.timing.round_trips(5)).await;
         }
     }
 
     async fn follow(&self) {
-        let (kit, mut lineups) = (&self.kit, self.peers.known_lineup());
+        let (kit, mut cluster_configs) = (&self.kit, self.peers.known_cluster_config());
         loop {
-            let lineup = lineups.borrow_and_update().clone();
-            let mut nodes = lineup.update(&kit.nodes);
-            nodes.extend(lineup.newcomer().cloned());
+            let cluster_config = cluster_configs.borrow_and_update().clone();
+            let mut nodes = cluster_config.update(&kit.nodes);
+            nodes.extend(cluster_config.newcomer().cloned());
             if kit.is_pinned() {
                 // It must still reach the nodes that its kit does not list.
-                nodes.extend(kit.nodes.iter().filter(|node| !lineup.removed.contains(&node.id)).cloned());
+                nodes.extend(
+                    kit.nodes.iter().filter(|node| !cluster_config.removed.contains(&node.id)).cloned(),
+                );
             }
             self.peers.set(nodes);
-            if lineup.leaver() == Some(self.log.life.node) {
+            if cluster_config.leaver() == Some(self.log.boot_id.node) {
                 self.lifecycle.set_leaving();
             }
             // While an old disk replays its log, the kit is the newer of the two.
-            if self.lifecycle.is_caught_up() && lineup.nodes().contains(&self.log.life.node) {
+            if self.lifecycle.is_caught_up() && cluster_config.nodes().contains(&self.log.boot_id.node) {
                 let kit = kit.clone();
-                blocking(move || kit.store_addresses(|known| lineup.update(known))).await;
+                blocking(move || kit.store_addresses(|known| cluster_config.update(known))).await;
             }
             tokio::select! {
-                _ = lineups.changed() => {}
+                _ = cluster_configs.changed() => {}
                 () = self.lifecycle.until_caught_up(), if !self.lifecycle.is_caught_up() => {}
             }
         }
@@ -69,5 +72,8 @@ impl Addresses {
 
 /// Resolves once the cluster is known to have removed this node.
 pub async fn until_removed(peers: &Peers, this_node: NodeId) {
-    _ = peers.known_lineup().wait_for(|lineup| lineup.removed.contains(&this_node)).await;
+    _ = peers
+        .known_cluster_config()
+        .wait_for(|cluster_config| cluster_config.removed.contains(&this_node))
+        .await;
 }

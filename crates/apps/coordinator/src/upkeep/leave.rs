@@ -5,25 +5,25 @@ use std::time::Duration;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, info, warn};
 
-use crate::intake::custody::Custody;
+use crate::intake::replication::BatchReplication;
 use crate::lifecycle::Lifecycle;
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
 
 /// Below the 30 s that container platforms allow before they kill.
-const PATIENCE: Duration = Duration::from_secs(25);
+const TIMEOUT: Duration = Duration::from_secs(25);
 
 /// Sends clients elsewhere, and returns once the others lead and have copied this node's batches.
-pub async fn gracefully(log: &Log, gossip: &Gossip, custody: &Custody, lifecycle: &Lifecycle) {
-    info!("node {} is stopping", log.life.node);
+pub async fn gracefully(log: &Log, gossip: &Gossip, replication: &BatchReplication, lifecycle: &Lifecycle) {
+    info!("node {} is stopping", log.boot_id.node);
     lifecycle.set_leaving();
     let unburden = async {
-        while log.in_touch() && (hand_over(log, gossip).await || !custody.batches_are_safe()) {
+        while log.in_touch() && (hand_over(log, gossip).await || !replication.batches_are_safe()) {
             sleep(log.timing.retry_pause()).await;
         }
     };
-    if timeout(PATIENCE, unburden).await.is_err() {
-        warn!("the other nodes have not taken everything over in {PATIENCE:?}; stopping all the same");
+    if timeout(TIMEOUT, unburden).await.is_err() {
+        warn!("the other nodes have not taken everything over in {TIMEOUT:?}; stopping all the same");
     }
 }
 
@@ -34,14 +34,14 @@ pub async fn retire(log: &Log, lifecycle: &Lifecycle) {
     warn!(
         "node {} was removed from the cluster, and only gives out the others' addresses; stop it once every site \
          has been online since, destroy its kit and its data, and rotate the cluster key",
-        log.life.node
+        log.boot_id.node
     );
 }
 
 /// If this node leads, has a ready replica take over. Returns whether it tried.
 pub async fn hand_over(log: &Log, gossip: &Gossip) -> bool {
     let mut status = log.replica.status();
-    if status.borrow().leader != Some(log.life.node) {
+    if status.borrow().leader != Some(log.boot_id.node) {
         return false;
     }
     let heirs = gossip.statuses().iter().filter(|peer| peer.ready).map(|peer| peer.id).collect();
@@ -52,7 +52,7 @@ pub async fn hand_over(log: &Log, gossip: &Gossip) -> bool {
     // The heir may need this node's vote, and then its acknowledgement.
     _ = timeout(
         log.timing.handover(),
-        status.wait_for(|status| status.in_touch && status.leader != Some(log.life.node)),
+        status.wait_for(|status| status.in_touch && status.leader != Some(log.boot_id.node)),
     )
     .await;
     true
@@ -65,6 +65,6 @@ mod tests {
 
     #[test]
     fn a_node_that_is_stopping_has_time_for_a_handover_on_the_slowest_network() {
-        assert!(Timing::new(RoundTrip::LONGEST).handover() < super::PATIENCE);
+        assert!(Timing::new(RoundTrip::LONGEST).handover() < super::TIMEOUT);
     }
 }

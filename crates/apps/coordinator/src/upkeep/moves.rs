@@ -8,20 +8,25 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use wardround_identity::Kit;
 use wardround_ledger::{Command, NodeId};
-use wardround_protocol::{Lineup, Timing, route};
+use wardround_protocol::{ClusterConfig, Timing, route};
 
 use crate::log::Log;
 
 pub async fn run(log: &Log, kit: &Kit) {
-    let mut lineups = log.machine.lineups();
-    while let Ok(lineup) = lineups.wait_for(|lineup| !lineup.moves.is_empty()).await.map(|it| it.clone()) {
-        join_all(lineup.moves.iter().map(|(&id, url)| finish_if_moved(log, kit, &lineup, id, url))).await;
+    let mut cluster_configs = log.machine.cluster_configs();
+    while let Ok(cluster_config) =
+        cluster_configs.wait_for(|cluster_config| !cluster_config.moves.is_empty()).await.map(|it| it.clone())
+    {
+        join_all(
+            cluster_config.moves.iter().map(|(&id, url)| finish_if_moved(log, kit, &cluster_config, id, url)),
+        )
+        .await;
         sleep(log.timing.round_trips(5)).await;
     }
 }
 
-async fn finish_if_moved(log: &Log, kit: &Kit, lineup: &Lineup, id: NodeId, url: &str) {
-    let known = lineup.update(&kit.nodes).into_iter().chain(lineup.newcomer().cloned());
+async fn finish_if_moved(log: &Log, kit: &Kit, cluster_config: &ClusterConfig, id: NodeId, url: &str) {
+    let known = cluster_config.update(&kit.nodes).into_iter().chain(cluster_config.newcomer().cloned());
     let old = known.filter(|known| known.id == id).map(|known| known.url).find(|old| old != url);
     // The new address is tried first. A node that is merely restarting then cannot seem to have moved.
     if !answers(kit, id, url).await {

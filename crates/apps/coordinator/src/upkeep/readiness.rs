@@ -4,16 +4,21 @@ use std::sync::Arc;
 
 use tracing::info;
 
-use crate::intake::custody::Custody;
+use crate::intake::replication::BatchReplication;
 use crate::lifecycle::Lifecycle;
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
 
-pub async fn settle(log: Arc<Log>, gossip: Arc<Gossip>, custody: Custody, lifecycle: Arc<Lifecycle>) {
+pub async fn settle(
+    log: Arc<Log>,
+    gossip: Arc<Gossip>,
+    replication: BatchReplication,
+    lifecycle: Arc<Lifecycle>,
+) {
     lifecycle.until_caught_up().await;
-    custody.until_safe_and(|| votes_if_it_should(&log) && hears_a_majority(&log, &gossip)).await;
+    replication.until_safe_and(|| votes_if_it_should(&log) && hears_a_majority(&log, &gossip)).await;
     lifecycle.set_settled();
-    info!("node {} is ready", log.life.node);
+    info!("node {} is ready", log.boot_id.node);
     std::future::pending().await
 }
 
@@ -24,5 +29,5 @@ fn votes_if_it_should(log: &Log) -> bool {
 /// Before the first reports come in, this node would think that it is the only one to hold batches.
 fn hears_a_majority(log: &Log, gossip: &Gossip) -> bool {
     let heard = gossip.statuses().iter().map(|peer| peer.id).collect();
-    log.replica.status().borrow().members.make_a_majority(log.life.node, &heard)
+    log.replica.status().borrow().members.make_a_majority(log.boot_id.node, &heard)
 }

@@ -29,7 +29,7 @@ pub struct Reporter {
 impl Reporter {
     pub fn report(&self) -> Report {
         Report {
-            life: self.log.life,
+            boot_id: self.log.boot_id,
             sites: self.presence.here(),
             batches: self.intake.batches.ids(),
             uploads: self.intake.staging.whole_hashes(),
@@ -41,9 +41,9 @@ impl Reporter {
     fn status(&self) -> NodeStatus {
         let space = self.space.measure();
         NodeStatus {
-            id: self.log.life.node,
+            id: self.log.boot_id.node,
             release: env!("CARGO_PKG_VERSION").into(),
-            key_generation: self.kit.generation(),
+            key_epoch: self.kit.epoch(),
             ready: self.lifecycle.is_ready(&self.log),
             leaving: self.lifecycle.is_leaving(),
             free_bytes: space.map(|space| space.free_bytes),

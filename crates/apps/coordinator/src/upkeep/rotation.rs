@@ -40,7 +40,7 @@ pub fn for_peer(kit: &Kit, ledger: &Ledger, peer: NodeId) -> Option<Signed<Rotat
     let known = [in_kit, ledger.rotation().cloned()].into_iter().flatten();
     known
         .filter(|rotation| rotation.body.nodes().contains(&peer))
-        .max_by_key(|rotation| rotation.body.generation())
+        .max_by_key(|rotation| rotation.body.epoch())
 }
 
 /// Returns whether the peer answered.

@@ -104,7 +104,7 @@ impl Scene<'_> {
             Stage::Deal => "more deal",
             Stage::Upload => "more update",
             Stage::Confirm => "more confirmation",
-            Stage::Votes | Stage::Unmask | Stage::Ended => "more release",
+            Stage::Histograms | Stage::Unmask | Stage::Ended => "more release",
         };
         match needed.saturating_sub(arrived) {
             0 if stage > Stage::Upload => format!("Round {round} is unmasking the sum and saving the model."),

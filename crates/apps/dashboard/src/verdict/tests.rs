@@ -28,7 +28,7 @@ fn healthy() -> Look {
         membership: member(name),
         standing: Standing::Clear,
         online: true,
-        turnout: Default::default(),
+        participation: Default::default(),
     };
     Look {
         taken: Instant::now(),

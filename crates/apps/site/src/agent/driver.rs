@@ -15,7 +15,7 @@ use wardround_identity::{Approval, Time};
 use wardround_model::Layout;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{KeepUp, News, Notice, SiteMessage, WithdrawalCause};
+use wardround_protocol::{KeepUp, SiteEvent, SiteEvents, SiteMessage, WithdrawalCause};
 use wardround_trainer::Trainer;
 
 use super::evidence::{ACCUSATION, Evidence};
@@ -30,7 +30,7 @@ use super::terms_log::TermsLog;
 use super::training::time_box::TimeBox;
 use super::training::{self, Bench};
 use super::upload::Uploader;
-use crate::machine::{Effect, Input, MaskJob, Misbehaviour, Outgoing, Site, TestimonyJob, TrainJob};
+use crate::machine::{Effect, Input, MaskJob, Misbehaviour, Outgoing, ProofJob, Site, TrainJob};
 
 pub(super) struct Driver<T, L> {
     nodes: Arc<Nodes<L>>,
@@ -105,10 +105,10 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     async fn take_part(&mut self, mut site: Site) -> Result<(), Stopped> {
         self.poll(&site);
         while let Some(input) = next_input(&mut self.tasks).await? {
-            let was_news = matches!(input, Input::News(_));
-            if let Input::News(news) = &input {
-                self.check_other_studies(news)?;
-                self.check_approval(news).await?;
+            let was_site_events = matches!(input, Input::SiteEvents(_));
+            if let Input::SiteEvents(site_events) = &input {
+                self.check_other_studies(site_events)?;
+                self.check_approval(site_events).await?;
             }
             if let Input::Trained { layout, .. } = &input {
                 self.round.layout = layout.clone();
@@ -118,7 +118,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             (site, effects) = self.step(site, input).await;
             for effect in effects {
                 match effect {
-                    Effect::Persist(_) if is_planted(Bug::UnsyncedPledge) && was_masked => continue,
+                    Effect::Persist(_) if is_planted(Bug::UnsyncedWriteAhead) && was_masked => continue,
                     Effect::Upload(_) if is_planted(Bug::NoResend) && !was_masked => continue,
                     _ => {}
                 }
@@ -126,7 +126,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                     return Ok(());
                 }
             }
-            if was_news {
+            if was_site_events {
                 self.poll(&site);
             }
         }
@@ -135,23 +135,23 @@ impl<T: Trainer, L: Link> Driver<T, L> {
 
     /// An agent waits for a study that has not been started. But a name is used only once, so if another charter has
     /// this study's name, the approved one will never start.
-    fn check_other_studies(&mut self, news: &News) -> Result<(), Stopped> {
+    fn check_other_studies(&mut self, site_events: &SiteEvents) -> Result<(), Stopped> {
         let approved = self.approval.study.clone();
         let takes_its_name =
             |(name, charter): &&(_, _)| *name == approved && *charter != self.approval.charter;
-        if let Some((study, charter)) = news.other_studies.iter().find(takes_its_name).cloned() {
+        if let Some((study, charter)) = site_events.other_studies.iter().find(takes_its_name).cloned() {
             return Err(Stopped::NotApproved { study, charter, approved });
         }
-        if !news.other_studies.is_empty() && !mem::replace(&mut self.has_told_of_other_studies, true) {
-            let started: Vec<_> = news.other_studies.iter().map(|(name, _)| name.as_str()).collect();
+        if !site_events.other_studies.is_empty() && !mem::replace(&mut self.has_told_of_other_studies, true) {
+            let started: Vec<_> = site_events.other_studies.iter().map(|(name, _)| name.as_str()).collect();
             warn!("the coordinator has started {}, but not {approved}; waiting for it", started.join(", "));
         }
         Ok(())
     }
 
     /// Reads the kit again at each invitation, so that a hospital can withdraw its approval while the agent runs.
-    async fn check_approval(&mut self, news: &News) -> Result<(), Stopped> {
-        if !news.notices.iter().any(|notice| matches!(notice, Notice::Invited(_))) {
+    async fn check_approval(&mut self, site_events: &SiteEvents) -> Result<(), Stopped> {
+        if !site_events.events.iter().any(|event| matches!(event, SiteEvent::Invited(_))) {
             return Ok(());
         }
         let approval = self.approval.clone();
@@ -190,8 +190,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                  a coordinator that lies could use two such sums to work out this site's update. If it keeps \
                  happening, ask the alliance's auditor why"
             ),
-            Effect::Testify(job) => self.testify(*job),
-            Effect::CannotTestify { round } => warn!(
+            Effect::Prove(job) => self.prove(*job),
+            Effect::CannotProve { round } => warn!(
                 round,
                 "an inquest asks about a round of which the state folder holds nothing; ask the operator to reinstate the site"
             ),
@@ -208,7 +208,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
 
     fn poll(&mut self, site: &Site) {
         let (nodes, poll, hold) = (self.nodes.clone(), site.poll(), self.hold);
-        self.spawn(async move { Ok(Some(Input::News(nodes.news(poll, hold).await?))) });
+        self.spawn(async move { Ok(Some(Input::SiteEvents(nodes.site_events(poll, hold).await?))) });
     }
 
     fn send(&mut self, message: SiteMessage) {
@@ -267,11 +267,11 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         }
     }
 
-    fn testify(&mut self, job: TestimonyJob) {
+    fn prove(&mut self, job: ProofJob) {
         let (nodes, round) = (self.nodes.clone(), job.round());
         info!(round, "answering an inquest");
         self.spawn_until(self.study_over.clone(), async move {
-            match blocking(|| job.run(&mut rand::rng())).await.map(SiteMessage::Testify) {
+            match blocking(|| job.run(&mut rand::rng())).await.map(SiteMessage::Prove) {
                 Ok(message) => {
                     let verdict = Route::new(&nodes).insist(|link| link.send(&message)).await?;
                     verdict.unwrap_or_else(|reason| warn!(round, "the inquest refused the answer: {reason}"));
@@ -317,10 +317,10 @@ impl<T: Trainer, L: Link> Driver<T, L> {
 
     fn spawn_until(
         &mut self,
-        moot: CancellationToken,
+        no_op: CancellationToken,
         task: impl Future<Output = TaskResult> + Send + 'static,
     ) {
-        self.spawn(moot.run_until_cancelled_owned(task).map(|result| result.unwrap_or(Ok(None))));
+        self.spawn(no_op.run_until_cancelled_owned(task).map(|result| result.unwrap_or(Ok(None))));
     }
 }
 

@@ -1,7 +1,7 @@
 //! The state machine's memory on disk.
 //!
 //! The file holds it twice, and the copies are overwritten one after the other. A power cut can tear only one, a
-//! flipped bit cannot undo a pledge, and old secrets are overwritten where they lie. It is also quicker than renaming
+//! flipped bit cannot undo a write-ahead record, and old secrets are overwritten where they lie. It is also quicker than renaming
 //! a new file into place, which waits for the file system's journal.
 
 use std::io::{self, ErrorKind};

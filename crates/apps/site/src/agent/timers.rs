@@ -39,7 +39,7 @@ impl Timers {
     }
 
     /// The shortest pause between two requests for the list of nodes (0.3 s).
-    pub fn between_lineups(self) -> Duration {
+    pub fn between_cluster_configs(self) -> Duration {
         self.0.round_trips(3)
     }
 

@@ -43,7 +43,7 @@ impl<L: Link> Uploader<L> {
         Self { nodes, receipts, outgoing, all_sent }
     }
 
-    /// Once `closed`, it sends no more bytes. But the last acceptances are what closes a round, and that news can
+    /// Once `closed`, it sends no more bytes. But the last acceptances are what closes a round, and that site events can
     /// overtake their receipts.
     pub async fn run(
         self,

@@ -1,5 +1,5 @@
 use tokio::time::sleep;
-use wardround_protocol::{Notice, Stage};
+use wardround_protocol::{SiteEvent, Stage};
 
 use crate::fake::Request;
 use crate::play::SITES;
@@ -35,7 +35,7 @@ async fn a_paused_node_costs_at_most_three_seconds() {
     rig.invite().await;
     sleep(3 * SECOND).await;
     rig.state().nodes[home].paused = true;
-    assert!(rig.ask(Stage::Deal, Notice::Committee(rig.play.committee().into())).await < 3 * SECOND);
+    assert!(rig.ask(Stage::Deal, SiteEvent::Committee(rig.play.committee().into())).await < 3 * SECOND);
 }
 
 #[tokio::test(start_paused = true)]
@@ -43,7 +43,7 @@ async fn in_short_rounds_a_paused_node_costs_little_more_than_an_election() {
     let (mut rig, home) = Rig::running().await;
     rig.invite().await;
     rig.state().nodes[home].paused = true;
-    assert!(rig.ask(Stage::Deal, Notice::Committee(rig.play.committee().into())).await < 3 * SECOND / 2);
+    assert!(rig.ask(Stage::Deal, SiteEvent::Committee(rig.play.committee().into())).await < 3 * SECOND / 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -51,7 +51,7 @@ async fn a_message_that_is_stuck_at_a_paused_node_moves_on_with_the_poll() {
     let (mut rig, home) = Rig::running().await;
     rig.invite().await;
     rig.state().latency = SECOND / 10;
-    rig.announce(Stage::Deal, [Notice::Committee(rig.play.committee().into())]);
+    rig.announce(Stage::Deal, [SiteEvent::Committee(rig.play.committee().into())]);
     sleep(SECOND / 20).await;
     rig.state().nodes[home].paused = true;
     assert!(rig.until(|state| state.messages.len() == 2).await < 3 * SECOND);
@@ -125,7 +125,7 @@ async fn in_short_rounds_a_stuck_message_costs_little_more_than_an_election() {
     let (mut rig, home) = Rig::running().await;
     rig.invite().await;
     rig.state().swallows = Some(Request::Send);
-    rig.announce(Stage::Deal, [Notice::Committee(rig.play.committee().into())]);
+    rig.announce(Stage::Deal, [SiteEvent::Committee(rig.play.committee().into())]);
     rig.until(|state| state.swallows.is_none()).await;
     rig.state().nodes[home].paused = true;
     let took = rig.until(|state| state.messages.len() == 2).await;

@@ -27,7 +27,7 @@ pub struct Cluster {
 pub struct State {
     pub nodes: [NodeState; 3],
     pub cursor: Cursor,
-    pub notices: Vec<(Cursor, Notice)>,
+    pub events: Vec<(Cursor, SiteEvent)>,
     pub finished: bool,
     /// Served to whoever asks for a compact step.
     pub step: Option<Bytes>,
@@ -151,28 +151,29 @@ impl FakeNode {
 }
 
 impl Link for FakeNode {
-    async fn poll(&self, &Poll { after, hold_ms, .. }: &Poll) -> Result<News, Error> {
+    async fn poll(&self, &Poll { after, hold_ms, .. }: &Poll) -> Result<SiteEvents, Error> {
         self.arrive(Request::Poll).await?;
         if hold_ms > 0 {
             self.cluster.state().last_held = Some(self.id);
         }
         let hold_ms = if self.is(|node| node.never_holds_polls) { 0 } else { hold_ms };
         let until = Instant::now() + Duration::from_millis(hold_ms.into());
-        let has_news = |state: MutexGuard<State>| state.cursor > after || state.finished;
-        while self.is(|node| node.drops_polls) || (Instant::now() < until && !has_news(self.cluster.state()))
+        let has_site_events = |state: MutexGuard<State>| state.cursor > after || state.finished;
+        while self.is(|node| node.drops_polls)
+            || (Instant::now() < until && !has_site_events(self.cluster.state()))
         {
             self.spend(TICK).await?;
         }
         let state = self.cluster.state();
-        let unheard = state.notices.iter().filter(|(at, _)| *at > after && at.round == state.cursor.round);
-        let notices = unheard.map(|(_, notice)| notice.clone()).collect();
-        Ok(News {
+        let unheard = state.events.iter().filter(|(at, _)| *at > after && at.round == state.cursor.round);
+        let events = unheard.map(|(_, event)| event.clone()).collect();
+        Ok(SiteEvents {
             cursor: state.cursor,
-            notices,
+            events,
             finished: state.finished,
             behind: false,
-            docket: Some(Default::default()),
-            lineup_revision: 0,
+            pending_proofs: Some(Default::default()),
+            cluster_config_revision: 0,
             other_studies: Vec::new(),
         })
     }

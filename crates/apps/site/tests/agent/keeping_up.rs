@@ -3,7 +3,7 @@
 use tokio::time::sleep;
 use wardround_identity::Digest;
 use wardround_model::Model;
-use wardround_protocol::{KeepUp, Notice, Stage, Version};
+use wardround_protocol::{KeepUp, SiteEvent, Stage, Version};
 
 use crate::rig::*;
 
@@ -20,7 +20,10 @@ fn save(rig: &mut Rig) -> usize {
 }
 
 async fn sit_out(rig: &Rig) {
-    rig.announce(Stage::Upload, [Notice::KeepUp(KeepUp { base: rig.play.invitation.base, after_ms: 1000 })]);
+    rig.announce(
+        Stage::Upload,
+        [SiteEvent::KeepUp(KeepUp { base: rig.play.invitation.base, after_ms: 1000 })],
+    );
     sleep(10 * SECOND).await;
 }
 

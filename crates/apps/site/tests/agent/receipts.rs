@@ -2,7 +2,7 @@ use std::fs;
 
 use tokio::time::sleep;
 use wardround_identity::{Anchor, Digest, Terms};
-use wardround_protocol::{Notice, Stage};
+use wardround_protocol::{SiteEvent, Stage};
 use wardround_site::Stopped;
 
 use crate::fake::{Cluster, Request};
@@ -110,7 +110,7 @@ async fn a_receipt_that_the_end_of_the_study_overtakes_is_still_kept() {
     let formed = rig.form_cohort().await;
     rig.open_uploads(&formed);
     rig.until(|state| state.receipt.is_some()).await;
-    rig.announce(Stage::Confirm, [Notice::Closed]);
+    rig.announce(Stage::Confirm, [SiteEvent::Closed]);
     rig.state().finished = true;
     rig.exit().await.unwrap();
     assert_eq!(rig.receipts().len(), 1);

@@ -10,7 +10,7 @@ use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
 use wardround_faulty_disk as faulty;
 use wardround_identity::{Approvals, Digest};
-use wardround_protocol::{Cursor, Notice, Receipt, SiteMessage, Stage, WithdrawalCause};
+use wardround_protocol::{Cursor, Receipt, SiteEvent, SiteMessage, Stage, WithdrawalCause};
 use wardround_site::{Agent, Stopped};
 use wardround_trainer::{Failure, Task, Trained, Trainer};
 
@@ -100,17 +100,17 @@ impl Rig {
         began.elapsed()
     }
 
-    pub fn announce(&self, stage: Stage, notices: impl IntoIterator<Item = Notice>) {
+    pub fn announce(&self, stage: Stage, events: impl IntoIterator<Item = SiteEvent>) {
         let mut state = self.state();
         let cursor = Cursor { round: self.play.invitation.round, stage, voidings: 0 };
         state.cursor = cursor;
-        state.notices.extend(notices.into_iter().map(|notice| (cursor, notice)));
+        state.events.extend(events.into_iter().map(|event| (cursor, event)));
     }
 
     /// Announces a notice, and returns once the agent has sent a message.
-    pub async fn ask(&mut self, stage: Stage, notice: Notice) -> Duration {
+    pub async fn ask(&mut self, stage: Stage, event: SiteEvent) -> Duration {
         let before = self.state().messages.len();
-        self.announce(stage, [notice]);
+        self.announce(stage, [event]);
         let took = self.until(|state| state.messages.len() > before).await;
         let answer = self.state().messages[before].clone();
         self.play.sent.record(0, answer);
@@ -125,7 +125,7 @@ impl Rig {
     /// Plays the round up to where the agent is told its place.
     pub async fn form_cohort(&mut self) -> Formed {
         self.invite().await;
-        let committee = Notice::Committee(self.play.committee().into());
+        let committee = SiteEvent::Committee(self.play.committee().into());
         self.play.tell_each(1..SITES, Stage::Deal, |_, _| committee.clone());
         self.ask(Stage::Deal, committee).await;
         self.play.form()

@@ -2,7 +2,7 @@ use std::fs;
 
 use tokio::time::sleep;
 use wardround_identity::codec;
-use wardround_protocol::{Notice, SiteMessage, Stage, WithdrawalCause};
+use wardround_protocol::{SiteEvent, SiteMessage, Stage, WithdrawalCause};
 use wardround_secagg::Secret;
 use wardround_site::Stopped;
 use wardround_trainer::Failure;
@@ -14,10 +14,10 @@ use crate::rig::*;
 /// The other sites upload, and the agent confirms a set without the sites at the `absent` places.
 async fn confirm(rig: &mut Rig, formed: &Formed, absent: &[usize]) {
     let play = &mut rig.play;
-    play.tell_each(1..SITES, Stage::Upload, |play, site| Notice::Placement(play.placement(formed, site)));
-    play.tell_each(1..HOLDERS, Stage::Upload, |play, site| Notice::Holding(play.holding(formed, site)));
+    play.tell_each(1..SITES, Stage::Upload, |play, site| SiteEvent::Placement(play.placement(formed, site)));
+    play.tell_each(1..HOLDERS, Stage::Upload, |play, site| SiteEvent::Holding(play.holding(formed, site)));
     (1..SITES).for_each(|site| drop(play.train(site, 0.1)));
-    let sealed = Notice::Sealed(play.seal(formed, absent).into());
+    let sealed = SiteEvent::Sealed(play.seal(formed, absent).into());
     play.tell_each(1..HOLDERS, Stage::Confirm, |_, _| sealed.clone());
     rig.ask(Stage::Confirm, sealed).await;
 }
@@ -66,10 +66,10 @@ async fn a_site_whose_trainer_crashes_withdraws_and_still_releases_its_shares() 
     rig.open_uploads(&formed);
     rig.script.send_modify(|script| script.hangs = false);
     rig.until(|state| withdrew(state, WithdrawalCause::TrainerFailed)).await;
-    let absent = [rig.play.place_of(&formed, 0)];
+    let absent = [rig.play.ring_index_of(&formed, 0)];
     confirm(&mut rig, &formed, &absent).await;
-    rig.ask(Stage::Votes, Notice::Endorsed(rig.play.endorsement().into())).await;
-    rig.ask(Stage::Unmask, Notice::Opened(rig.play.endorsement().into())).await;
+    rig.ask(Stage::Histograms, SiteEvent::Endorsed(rig.play.endorsement().into())).await;
+    rig.ask(Stage::Unmask, SiteEvent::Opened(rig.play.endorsement().into())).await;
     let released =
         Secret::ALL.map(|secret| rig.play.sent.releases[&(0, secret)].body.shares.iter().flatten().count());
     assert_eq!(released, [SITES - 1, 1, SITES - 1]);
@@ -84,7 +84,7 @@ async fn closing_or_a_new_round_cancels_a_hung_trainer() {
     rig.until(|_| rig.is_training()).await;
     rig.invite().await;
     rig.until(|_| rig.script.borrow().begun == 2).await;
-    rig.announce(Stage::Confirm, [Notice::Closed]);
+    rig.announce(Stage::Confirm, [SiteEvent::Closed]);
     assert!(rig.until(|_| !rig.is_training()).await < SECOND);
 }
 
@@ -94,11 +94,14 @@ async fn a_confirmation_outlasts_a_power_cut() {
     rig.script.send_modify(|script| script.hangs = true);
     let formed = rig.form_cohort().await;
     rig.open_uploads(&formed);
-    let own = rig.play.place_of(&formed, 0);
+    let own = rig.play.ring_index_of(&formed, 0);
     confirm(&mut rig, &formed, &[own]).await;
     rig.cut_power().await;
-    rig.state().notices.pop();
-    rig.announce(Stage::Confirm, [Notice::Sealed(rig.play.seal(&formed, &[own, (own + 1) % SITES]).into())]);
+    rig.state().events.pop();
+    rig.announce(
+        Stage::Confirm,
+        [SiteEvent::Sealed(rig.play.seal(&formed, &[own, (own + 1) % SITES]).into())],
+    );
     rig.boot();
     rig.until(|state| withdrew(state, WithdrawalCause::CoordinatorMisbehaved)).await;
     let confirmations = rig.state().messages.iter().filter(|m| matches!(m, SiteMessage::Confirm(_))).count();
@@ -145,7 +148,7 @@ async fn the_state_folder_never_holds_an_update_or_a_model() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn damage_to_one_copy_of_the_memory_is_mended_and_undoes_no_pledge() {
+async fn damage_to_one_copy_of_the_memory_is_mended_and_undoes_no_write_ahead() {
     let (mut rig, _) = Rig::running().await;
     rig.invite().await;
     for copy in 0..2 {

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
-use wardround_protocol::{Notice, Stage};
+use wardround_protocol::{SiteEvent, Stage};
 
 use crate::fake::{PIECE, Request, TICK};
 use crate::rig::*;
@@ -87,7 +87,7 @@ async fn a_voided_upload_is_sent_again_without_training_again() {
 #[tokio::test(start_paused = true)]
 async fn closing_cancels_an_upload() {
     let (rig, _) = uploading(SECOND).await;
-    rig.announce(Stage::Confirm, [Notice::Closed]);
+    rig.announce(Stage::Confirm, [SiteEvent::Closed]);
     sleep(60 * SECOND).await;
     assert_eq!(rig.state().bytes_in, PIECE);
 }

@@ -214,23 +214,23 @@ fn issue(role: Staff, name: Name, url: Option<String>, grant: &Grant) -> Result<
     })
 }
 
-/// The root is saved first, so that it never makes two rotations of one generation for different nodes.
+/// The root is saved first, so that it never makes two rotations of one key epoch for different nodes.
 fn rotate_key(dir: &Path, nodes: Vec<u64>, export: &Path, out: &Path, output: Output) -> Result<()> {
     let mut root = Root::load(dir)?;
     let (checkpoint, at) = last_checkpoint(export, &root.public())?;
     let rotation = root.rotate(nodes.clone(), checkpoint.into());
     root.save(dir)?;
     files::write_json(out, &rotation)?;
-    let (generation, out) = (rotation.body.generation(), out.display());
+    let (epoch, out) = (rotation.body.epoch(), out.display());
     let text = format!(
-        "Made the cluster key of generation {generation}, for the nodes {nodes:?}.\n\
+        "Made the cluster key of key epoch {epoch}, for the nodes {nodes:?}.\n\
          It can only follow the audit log's first {} lines, which end at {at}. If that is not recent, destroy {out} \
          and ask for a fresh export.\n\
          Give {out} to the operator for `cluster rotate-key`, and copy {} to its second place again.",
         checkpoint.size,
         dir.display()
     );
-    output.print(json!({ "generation": generation, "nodes": nodes, "checkpoint": checkpoint }), text)
+    output.print(json!({ "epoch": epoch, "nodes": nodes, "checkpoint": checkpoint }), text)
 }
 
 /// The checkpoint on which an export ends, and the time on that line.

@@ -9,7 +9,7 @@ use wardround_identity::{Approvals, Kit, Name, Role, Signed};
 use wardround_model::UpdateLimits;
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::{Charter, Recipe};
+use wardround_protocol::{Charter, Hyperparameters};
 use wardround_secagg::encoding::ClipNorm;
 
 #[derive(clap::Args)]
@@ -84,7 +84,7 @@ pub fn in_plain_words(charter: &Charter) -> String {
         limits: UpdateLimits { max_abs_update, by_name, clip_norm },
         max_rounds,
         least_training_ms,
-        recipe: Recipe { optimizer, trainer_settings, amendable },
+        hyperparameters: Hyperparameters { optimizer, trainer_settings, amendable },
         answer_deadline_s,
     } = charter;
     let least_training = humantime::format_duration(Duration::from_millis(*least_training_ms));

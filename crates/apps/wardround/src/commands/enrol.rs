@@ -92,15 +92,10 @@ fn accept_rotation(path: &Path, dir: &Path, output: Output) -> Result<()> {
     let rotation = read_rotation(path)?;
     Kit::load(dir)?.accept_rotation(&rotation)?;
     // A kit that cannot be written only warns, since a running program can go on without that.
-    let generation = Kit::load(dir)?.generation();
-    ensure!(
-        generation >= rotation.body.generation(),
-        "cannot write to {}; check its permissions",
-        dir.display()
-    );
-    let text =
-        format!("This kit trusts no cluster key older than generation {generation}. Restart what uses it.");
-    output.print(json!({ "generation": generation }), text)
+    let epoch = Kit::load(dir)?.epoch();
+    ensure!(epoch >= rotation.body.epoch(), "cannot write to {}; check its permissions", dir.display());
+    let text = format!("This kit trusts no cluster key older than key epoch {epoch}. Restart what uses it.");
+    output.print(json!({ "epoch": epoch }), text)
 }
 
 fn accept(admission: Admission, dir: &Path, expect_root: Option<PublicKey>, output: Output) -> Result<()> {

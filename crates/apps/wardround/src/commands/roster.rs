@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde_json::json;
 use wardround_identity::{Membership, Name, Role};
 use wardround_program::output::Output;
-use wardround_protocol::{Operation, SiteStatus, Standing, Turnout};
+use wardround_protocol::{Operation, Participation, SiteStatus, Standing};
 
 use crate::commands::alliance::Staff;
 use crate::commands::cluster;
@@ -83,7 +83,7 @@ async fn revoke(session: &Session, name: Name, staff: Option<Staff>, output: Out
             format!("Revoked the site {name}.")
         }
         Role::Node { id } => {
-            let replicas = cluster::revoke(session, id).await?.lineup.replicas;
+            let replicas = cluster::revoke(session, id).await?.cluster_config.replicas;
             format!(
                 "Revoked node {id}. The replicas are now {replicas:?}.\n\
                  Its kit still passes for a node to sites until you run `wardround alliance rotate-key`."
@@ -108,26 +108,27 @@ async fn list(session: &Session, output: Output) -> Result<()> {
         membership: Membership { name, key, region, not_after, .. },
         standing,
         online,
-        turnout,
+        participation,
     } in &sites
     {
         let standing = match standing {
             Standing::Clear => format!("until {not_after}"),
-            Standing::Implicated => "in every held-back sum".into(),
-            Standing::Struck => "resting after strikes".into(),
+            Standing::BenchedForValidation => "in every rejected sum".into(),
+            Standing::BenchedForStrikes => "benched after strikes".into(),
             Standing::Suspended => "suspended by an inquest".into(),
             Standing::Suspect => "suspended as a suspect".into(),
             Standing::Expired => format!("ended {not_after}"),
             Standing::Convicted | Standing::Revoked => standing.word().into(),
         };
-        let Turnout { invited, counted, wasted_ms, .. } = turnout;
+        let Participation { invited, counted, wasted_ms, .. } = participation;
         let (online, wasted_min) = (if *online { "online" } else { "offline" }, wasted_ms / 60_000);
         let region = region.as_ref().map_or("-", Name::as_str);
         println!(
             "{name:width$}  {standing:26}  {online:7}  counted in {counted:4} of {invited:4}  {wasted_min:4} min wasted  {key}  {region}"
         );
     }
-    let left_out = sites.iter().filter(|site| site.turnout.invited > 0 && site.turnout.counted == 0).count();
+    let left_out =
+        sites.iter().filter(|site| site.participation.invited > 0 && site.participation.counted == 0).count();
     if left_out > 0 {
         eprintln!(
             "{left_out} invited site(s) were never counted. Time-box their training, or raise `inclusion`."

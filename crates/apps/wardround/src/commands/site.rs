@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use wardround_disk::Disk;
 use wardround_identity::{Approvals, Kit, Name, Role};
 use wardround_site::{Agent, Stopped};
-use wardround_trainer::{ChildTrainer, Patience};
+use wardround_trainer::{ChildTrainer, Timeouts};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,6 +36,6 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, trainer }: Arg
     ensure!(kit.role() == Role::Site, Stopped::NotASite(kit.role()));
     let approval = Approvals::in_kit(&kit_dir).choose(study.as_ref())?;
     let disk = Disk::open(state)?;
-    let trainer = ChildTrainer::spawn(&trainer, Patience::default())?;
+    let trainer = ChildTrainer::spawn(&trainer, Timeouts::default())?;
     Ok(Agent::new(kit, approval, disk, trainer).with_longest_hold(longest_poll).run().await?)
 }

@@ -223,9 +223,9 @@ async fn start(study: &Path, charter_path: &Path, session: &Session, output: Out
         StudyFile::load(study)?.define(charter.body.signed_at)?;
     settings.check(&charter.body)?;
     // That check covers the terms within which the file may vary. All others must be the same.
-    let Charter { least_quorum, max_rounds, least_training_ms, recipe, .. } = charter.body.clone();
+    let Charter { least_quorum, max_rounds, least_training_ms, hyperparameters, .. } = charter.body.clone();
     ensure!(
-        Charter { least_quorum, max_rounds, least_training_ms, recipe, ..wanted } == charter.body,
+        Charter { least_quorum, max_rounds, least_training_ms, hyperparameters, ..wanted } == charter.body,
         "the name, first model or limits in {} are not those signed in {}; undo the change, or sign it again",
         study.display(),
         charter_path.display(),

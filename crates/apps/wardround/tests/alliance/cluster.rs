@@ -97,7 +97,7 @@ impl Cluster {
 
     /// Runs a command that talks to the cluster.
     pub async fn run(&self, line: &str) -> String {
-        self.office.run(&format!("{line} --patience {}s", GIVE_UP.as_secs())).await
+        self.office.run(&format!("{line} --timeout {}s", GIVE_UP.as_secs())).await
     }
 
     pub async fn status(&self, options: &str) -> Status {

@@ -128,7 +128,7 @@ async fn an_ended_membership_cannot_renew_until_the_root_extends_it() {
     cluster.enrol("mercy").await;
     let extended = cluster.office.kit("mercy");
     assert!(extended.key.public() == kit.key.public() && extended.membership().body.not_after > Time::now());
-    Client::new(&extended).with_patience(GIVE_UP).status().await.unwrap();
+    Client::new(&extended).with_timeout(GIVE_UP).status().await.unwrap();
 }
 
 #[tokio::test]

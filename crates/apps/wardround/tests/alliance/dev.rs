@@ -44,7 +44,7 @@ async fn dev_starts_the_study_describes_its_cluster_and_leaves_nothing_running()
     let again: Vec<String> = serde_json::from_value(replicas[0]["command"].clone()).unwrap();
     let _again =
         Command::new(&again[0]).args(&again[1..]).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap();
-    let status = office.run(&format!("status --kit {operator} --replica 1 --patience 3m")).await;
+    let status = office.run(&format!("status --kit {operator} --replica 1 --timeout 3m")).await;
     assert!(status.contains("sepsis, version 0 of 4") && status.contains("of 5 enrolled"), "{status}");
 
     signal("TERM", dev.0.id().unwrap());

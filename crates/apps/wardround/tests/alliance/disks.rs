@@ -132,9 +132,9 @@ async fn nothing_is_saved_until_a_returns(spoil: impl FnOnce(&Path, &Path)) {
     spoil(&study.disk(B), &old_copy);
 
     [B, C].into_iter().for_each(|id| study.cluster.start_node(id));
-    let patience = format!("--kit operator --patience {}s", TIME_TO_GO_WRONG.as_secs());
+    let timeout = format!("--kit operator --timeout {}s", TIME_TO_GO_WRONG.as_secs());
     let office = &study.cluster.office;
-    office.attempt(&format!("study resume {patience}")).await.expect_err("B and C decided something");
+    office.attempt(&format!("study resume {timeout}")).await.expect_err("B and C decided something");
 
     study.cluster.start_node(A);
     study.save_up_to(4).await;

@@ -61,7 +61,7 @@ async fn check_the_model(cluster: &Cluster) {
     let seen: u64 = cluster.office.read("reader/seen-version-sepsis").trim().parse().unwrap();
     assert_eq!(seen, 4);
     cluster.office.write("reader/seen-version-sepsis", "5");
-    let stale = cluster.office.attempt("model get --kit reader --out stale --patience 1s").await;
+    let stale = cluster.office.attempt("model get --kit reader --out stale --timeout 1s").await;
     assert!(stale.is_err() && !cluster.office.path("stale").exists());
 }
 

@@ -22,7 +22,7 @@ async fn wrong_files_folders_and_addresses_are_explained() {
         ("enrol request --kit kit --name ../up --out request", "letters, digits"),
         ("status --kit nowhere", "check the path"),
         ("status --kit olga --replica 9", "choose one of [1]"),
-        ("status --kit olga --patience 0s", "check that a majority"),
+        ("status --kit olga --timeout 0s", "check that a majority"),
         ("node --kit olga --data data", "`wardround alliance issue node`"),
         ("dev --dir dev --study study.toml --sites 3", "raise --sites"),
         ("dev --dir . --study study.toml", "earlier cluster"),
@@ -64,7 +64,7 @@ async fn a_study_that_strays_from_its_charter_is_not_sent() {
         ("quorum = 4", "quorum = 5", "coordinator is unavailable"),
     ] {
         office.write("changed.toml", office.read("study.toml").replace(signed, changed));
-        office.fails("study start changed.toml --charter charter --kit olga --patience 0s", saying).await;
+        office.fails("study start changed.toml --charter charter --kit olga --timeout 0s", saying).await;
     }
 }
 

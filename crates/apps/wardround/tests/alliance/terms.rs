@@ -2,7 +2,7 @@
 
 use crate::cluster::Cluster;
 
-const RECIPE: &str = r#"
+const HYPERPARAMETERS: &str = r#"
 [optimizer]
 name = "FedAvgM"
 learning_rate = 1.0
@@ -16,7 +16,7 @@ learning_rate = 0.3
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_operator_cannot_choose_settings_that_isolate_a_site() {
     let cluster = Cluster::start("1h").await;
-    let study = cluster.office.read("study.toml") + RECIPE;
+    let study = cluster.office.read("study.toml") + HYPERPARAMETERS;
     cluster.office.write("study.toml", &study);
     cluster.start_study().await;
     for (signed, wanted, complaint) in [
@@ -32,7 +32,7 @@ async fn an_operator_cannot_choose_settings_that_isolate_a_site() {
         ("rounds = 4", "rounds = 3000", "max_rounds"),
     ] {
         cluster.office.write("changed.toml", study.replace(signed, wanted));
-        cluster.office.fails("study amend changed.toml --kit operator --patience 180s", complaint).await;
+        cluster.office.fails("study amend changed.toml --kit operator --timeout 180s", complaint).await;
     }
     assert!(cluster.audit("--kind amended").await.is_empty());
 }

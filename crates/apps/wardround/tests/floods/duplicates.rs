@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use wardround_client::{Error, Node};
 use wardround_fixtures::zeros;
 use wardround_identity::{Digest, Signed};
-use wardround_protocol::{Line, Notice, Offer, Poll, Receipt, Refusal, Upload, UploadQuery};
+use wardround_protocol::{Line, Offer, Poll, Receipt, Refusal, SiteEvent, Upload, UploadQuery};
 use wardround_trainer::{Failure, Task, Trained, Trainer};
 
 use crate::ward::{STALL, Ward};
@@ -68,8 +68,9 @@ async fn blank_upload(ward: &Ward, node: &Node) -> (Upload, usize) {
     let (charter, site) = (ward.charter(), ward.alliance.sites[0].name());
     let poll = Poll { study: charter.digest(), ..Poll::default() };
     let placement = loop {
-        let mut notices = node.poll(&poll).await.into_iter().flat_map(|news| news.notices);
-        if let Some(Notice::Placement(placement)) = notices.find(|it| matches!(it, Notice::Placement(_))) {
+        let mut events = node.poll(&poll).await.into_iter().flat_map(|site_events| site_events.events);
+        if let Some(SiteEvent::Placement(placement)) = events.find(|it| matches!(it, SiteEvent::Placement(_)))
+        {
             break placement;
         }
         sleep(PAUSE).await;

@@ -2,7 +2,7 @@
 
 use wardround_identity::{Membership, Name, Signed};
 use wardround_protocol::{
-    Answer, AnsweredEdge, Conviction, EdgeClaim, EdgeOpening, FalseEdge, Offence, Refusal, Testimony,
+    Answer, AnsweredEdge, Conviction, EdgeClaim, EdgeOpening, FalseEdge, InquestProof, Offence, Refusal,
 };
 use wardround_secagg::Disclosure;
 
@@ -10,7 +10,7 @@ use super::record::Record;
 use crate::round::require;
 use crate::{Command, Finding};
 
-/// The slow part of checking a testimony, which needs the ledger no more.
+/// The slow part of checking a proof, which needs the ledger no more.
 pub struct Examination<'a>(Matter<'a>);
 
 enum Matter<'a> {
@@ -29,16 +29,16 @@ enum Matter<'a> {
 const EDGE_BYTES: usize = 2200;
 
 impl Record {
-    /// `None` if the testimony is not wanted any more.
+    /// `None` if the proof is not wanted any more.
     pub fn examination<'a>(
         &self,
         sender: &Name,
-        testimony: &'a Testimony,
+        proof: &'a InquestProof,
     ) -> Result<Option<Examination<'a>>, Refusal> {
-        let Some((place, _)) = self.witness(sender) else { return Ok(None) };
-        let matter = match testimony {
-            Testimony::Answer(answer) => self.answer_of(place, answer)?,
-            Testimony::Opening(opening) => self.opening_by(place, opening)?,
+        let Some((ring_index, _)) = self.witness(sender) else { return Ok(None) };
+        let matter = match proof {
+            InquestProof::Answer(answer) => self.answer_of(ring_index, answer)?,
+            InquestProof::Opening(opening) => self.opening_by(ring_index, opening)?,
         };
         Ok(matter.map(Examination))
     }
@@ -61,29 +61,39 @@ impl Examination<'_> {
 
 impl Record {
     /// An answer to some other question proves nothing either way, and counts as silence.
-    fn answer_of<'a>(&self, place: u32, answer: &'a Signed<Answer>) -> Result<Option<Matter<'a>>, Refusal> {
-        let (witness, Answer { question, own, claim, edges, .. }) = (&self.witnesses[&place], &answer.body);
+    fn answer_of<'a>(
+        &self,
+        ring_index: u32,
+        answer: &'a Signed<Answer>,
+    ) -> Result<Option<Matter<'a>>, Refusal> {
+        let (witness, Answer { question, own, claim, edges, .. }) =
+            (&self.witnesses[&ring_index], &answer.body);
         if witness.has_answered {
             return Ok(None);
         }
-        let ends = self.counted_neighbours(place).map(|other| self.end(other));
-        let is_asked = (*question, *own, *claim) == (self.question, self.end(place), witness.claim);
+        let ends = self.counted_neighbours(ring_index).map(|other| self.end(other));
+        let is_asked = (*question, *own, *claim) == (self.question, self.end(ring_index), witness.claim);
         require(is_asked && ends.eq(edges.iter().map(|edge| edge.other)), Refusal::WrongContext)?;
-        Ok(Some(Matter::Answer { answer, signer: Box::new(self.member(place).membership.clone()) }))
+        Ok(Some(Matter::Answer { answer, signer: Box::new(self.member(ring_index).membership.clone()) }))
     }
 
-    fn opening_by(&self, place: u32, opening: &EdgeOpening) -> Result<Option<Matter<'static>>, Refusal> {
+    fn opening_by(&self, ring_index: u32, opening: &EdgeOpening) -> Result<Option<Matter<'static>>, Refusal> {
         let EdgeOpening { other, disclosure, .. } = *opening;
-        if !self.is_disputed(place, other) {
+        if !self.is_disputed(ring_index, other) {
             // A node that has not heard of the dispute yet must not let the site think that it has done its part.
-            let has_answered = |place| self.witnesses.get(&place).is_none_or(|witness| witness.has_answered);
-            return require(has_answered(place) && has_answered(other), Refusal::WrongRound).map(|()| None);
+            let has_answered =
+                |ring_index| self.witnesses.get(&ring_index).is_none_or(|witness| witness.has_answered);
+            return require(has_answered(ring_index) && has_answered(other), Refusal::WrongRound)
+                .map(|()| None);
         }
         let side = |(own, other)| {
             let claim = self.unmatched[&(own, other)].signed(self.question, self.end(own), self.end(other));
             (self.member(own).membership.clone(), claim)
         };
-        Ok(Some(Matter::Opening { sides: Box::new([(place, other), (other, place)].map(side)), disclosure }))
+        Ok(Some(Matter::Opening {
+            sides: Box::new([(ring_index, other), (other, ring_index)].map(side)),
+            disclosure,
+        }))
     }
 }
 
@@ -91,8 +101,8 @@ fn judge_answer(signed: &Signed<Answer>, membership: Signed<Membership>) -> Resu
     let answer = signed.verify(&membership.body.key).map_err(|_| Refusal::BadSignature)?;
     let round = answer.question.round;
     let finding = if answer.holds(&membership.body.key) {
-        let attest = |edge: &AnsweredEdge| (edge.other.place, edge.attestation());
-        Finding::Sound { place: answer.own.place, edges: answer.edges.iter().map(attest).collect() }
+        let attest = |edge: &AnsweredEdge| (edge.other.ring_index, edge.attestation());
+        Finding::Sound { ring_index: answer.own.ring_index, edges: answer.edges.iter().map(attest).collect() }
     } else {
         Finding::Guilty(vec![Conviction {
             round,

@@ -1,7 +1,7 @@
 //! Inquests outlive their rounds, and the study goes on beside them. `docs/inquest.md` has the rules and their reasons.
 
-mod docket;
 mod examine;
+mod pending_proofs;
 mod record;
 
 use std::collections::BTreeMap;

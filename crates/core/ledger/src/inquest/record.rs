@@ -21,7 +21,7 @@ const ROUNDS_OF_GRACE: u64 = 2;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub question: Question,
-    /// Without its parcels.
+    /// Without its encrypted shares.
     pub dealt: Dealt,
     pub seal: Arc<SealSummary>,
     pub endorsement: Arc<Endorsement>,
@@ -49,7 +49,7 @@ impl Record {
     pub fn new(round: Round, Inquiry { cause, shape, scope, claims, .. }: Inquiry) -> Option<Self> {
         let Phase::Unmask(Releasing { sealed, endorsement, .. }) = round.phase else { return None };
         let (mut dealt, seal) = (sealed.intake.dealt, sealed.seal.summary());
-        dealt.parcels = Vec::new();
+        dealt.encrypted_shares = Vec::new();
         let (context, challenge) = (dealt.context_digest, dealt.challenge);
         let question = Question {
             study: dealt.context.study,
@@ -59,9 +59,11 @@ impl Record {
             shape,
             scope,
         };
-        let counted = (0..).zip(&seal.counted).filter(|&(_, &counted)| counted).map(|(place, _)| place);
-        let witness =
-            |(place, claim)| (place, Witness { claim, has_answered: false, owes: true, is_suspended: false });
+        let counted =
+            (0..).zip(&seal.counted).filter(|&(_, &counted)| counted).map(|(ring_index, _)| ring_index);
+        let witness = |(ring_index, claim)| {
+            (ring_index, Witness { claim, has_answered: false, owes: true, is_suspended: false })
+        };
         counted.eq(claims.keys().copied()).then(|| Self {
             question,
             dealt,
@@ -74,30 +76,30 @@ impl Record {
         })
     }
 
-    pub fn member(&self, place: u32) -> &Member {
-        &self.dealt.cohort.members[place as usize]
+    pub fn member(&self, ring_index: u32) -> &Member {
+        &self.dealt.cohort.members[ring_index as usize]
     }
 
-    pub fn end(&self, place: u32) -> End {
-        self.member(place).end(place)
+    pub fn end(&self, ring_index: u32) -> End {
+        self.member(ring_index).end(ring_index)
     }
 
     pub fn witness(&self, site: &Name) -> Option<(u32, &Witness)> {
-        let place = *self.dealt.places.get(site)?;
-        Some((place, self.witnesses.get(&place)?))
+        let ring_index = *self.dealt.ring_indices.get(site)?;
+        Some((ring_index, self.witnesses.get(&ring_index)?))
     }
 
     pub fn concerns(&self, site: &Name) -> bool {
         self.witness(site).is_some()
     }
 
-    pub fn counted_neighbours(&self, place: u32) -> impl Iterator<Item = u32> {
-        self.dealt.context.ring.neighbours(place).filter(|&other| self.seal.counted[other as usize])
+    pub fn counted_neighbours(&self, ring_index: u32) -> impl Iterator<Item = u32> {
+        self.dealt.context.ring.neighbours(ring_index).filter(|&other| self.seal.counted[other as usize])
     }
 
     /// The neighbours whose match this site's edges have not found.
-    pub fn unmatched_with(&self, place: u32) -> impl Iterator<Item = u32> {
-        self.unmatched.range((place, 0)..=(place, u32::MAX)).map(|(&(_, other), _)| other)
+    pub fn unmatched_with(&self, ring_index: u32) -> impl Iterator<Item = u32> {
+        self.unmatched.range((ring_index, 0)..=(ring_index, u32::MAX)).map(|(&(_, other), _)| other)
     }
 
     pub fn is_disputed(&self, one: u32, other: u32) -> bool {
@@ -114,13 +116,17 @@ impl Record {
     }
 
     pub fn debtors(&self) -> impl Iterator<Item = &Name> {
-        self.witnesses.iter().filter(|(_, witness)| witness.owes).map(|(&place, _)| self.member(place).site())
+        self.witnesses
+            .iter()
+            .filter(|(_, witness)| witness.owes)
+            .map(|(&ring_index, _)| self.member(ring_index).site())
     }
 
     /// The sites whose proofs rest on an edge that nobody else has vouched for.
     pub fn uncleared(&self) -> impl Iterator<Item = &Name> {
-        let places = self.witnesses.keys().filter(|&&place| self.unmatched_with(place).next().is_some());
-        places.map(|&place| self.member(place).site())
+        let ring_indices =
+            self.witnesses.keys().filter(|&&ring_index| self.unmatched_with(ring_index).next().is_some());
+        ring_indices.map(|&ring_index| self.member(ring_index).site())
     }
 
     pub fn is_awaited(&self) -> bool {
@@ -132,18 +138,18 @@ impl Record {
     }
 
     /// Returns how many disputes it raised, or `None` if no answer was wanted.
-    pub fn take_answer(&mut self, place: u32, edges: Vec<(u32, Attestation)>) -> Option<usize> {
-        self.witnesses.get_mut(&place).filter(|witness| !witness.has_answered)?.has_answered = true;
+    pub fn take_answer(&mut self, ring_index: u32, edges: Vec<(u32, Attestation)>) -> Option<usize> {
+        self.witnesses.get_mut(&ring_index).filter(|witness| !witness.has_answered)?.has_answered = true;
         let before = self.disputes.len();
         for (other, own) in edges {
-            let theirs = self.unmatched.get(&(other, place)).map(|theirs| theirs.commitments);
+            let theirs = self.unmatched.get(&(other, ring_index)).map(|theirs| theirs.commitments);
             if theirs == Some(own.commitments) {
-                self.unmatched.remove(&(other, place));
+                self.unmatched.remove(&(other, ring_index));
                 continue;
             }
-            self.unmatched.insert((place, other), own);
+            self.unmatched.insert((ring_index, other), own);
             if theirs.is_some() && self.witnesses.contains_key(&other) {
-                self.disputes.insert((place, other));
+                self.disputes.insert((ring_index, other));
             }
         }
         Some(self.disputes.len() - before)
@@ -151,32 +157,32 @@ impl Record {
 
     /// Ends the site's debts and disputes, and says whether it was a witness. Its edges stay unmatched.
     pub fn excuse(&mut self, site: &Name) -> bool {
-        let Some((place, _)) = self.witness(site) else { return false };
-        self.disputes.retain(|&(later, earlier)| later != place && earlier != place);
-        self.witnesses.remove(&place).is_some()
+        let Some((ring_index, _)) = self.witness(site) else { return false };
+        self.disputes.retain(|&(later, earlier)| later != ring_index && earlier != ring_index);
+        self.witnesses.remove(&ring_index).is_some()
     }
 
     pub fn settle(&mut self, roster: &Roster, audit: &mut Audit) {
-        let members = self.witnesses.keys().map(|&place| &self.member(place).membership.body);
+        let members = self.witnesses.keys().map(|&ring_index| &self.member(ring_index).membership.body);
         let gone: Vec<_> =
             members.filter(|member| !roster.still_has(member)).map(|member| member.name.clone()).collect();
         gone.iter().for_each(|site| _ = self.excuse(site));
-        for (&place, witness) in &mut self.witnesses {
-            let must_open = || self.disputes.range((place, 0)..=(place, u32::MAX)).next().is_some();
+        for (&ring_index, witness) in &mut self.witnesses {
+            let must_open = || self.disputes.range((ring_index, 0)..=(ring_index, u32::MAX)).next().is_some();
             if witness.owes && witness.has_answered && !must_open() {
                 witness.owes = false;
-                let site = self.dealt.cohort.members[place as usize].site().clone();
+                let site = self.dealt.cohort.members[ring_index as usize].site().clone();
                 audit.record(Event::Answered { round: self.question.round, site });
             }
         }
     }
 
     pub fn suspend(&mut self, audit: &mut Audit) {
-        for (&place, witness) in
+        for (&ring_index, witness) in
             self.witnesses.iter_mut().filter(|(_, witness)| witness.owes && !witness.is_suspended)
         {
             witness.is_suspended = true;
-            let site = self.dealt.cohort.members[place as usize].site().clone();
+            let site = self.dealt.cohort.members[ring_index as usize].site().clone();
             audit.record(Event::Suspended { round: self.question.round, site });
         }
     }

@@ -36,7 +36,7 @@ impl Backup {
 
     /// The nodes that were removed or revoked.
     pub fn removed_nodes(&self) -> &BTreeSet<NodeId> {
-        &self.ledger.lineup().removed
+        &self.ledger.cluster_config().removed
     }
 
     pub fn audit_frontier(&self) -> &Frontier {

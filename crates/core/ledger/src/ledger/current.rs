@@ -39,9 +39,9 @@ impl Ledger {
         self.study()?.retry_wait(&self.roster, now, online)
     }
 
-    /// See [`Study::can_review_votes`].
-    pub fn can_review_votes(&self) -> bool {
-        self.study().is_some_and(Study::can_review_votes)
+    /// See [`Study::can_review_histograms`].
+    pub fn can_review_histograms(&self) -> bool {
+        self.study().is_some_and(Study::can_review_histograms)
     }
 
     /// See [`Study::can_unmask`].

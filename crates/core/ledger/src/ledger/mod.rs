@@ -11,7 +11,7 @@ use std::mem;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Rotation, Signed, Time};
 use wardround_merkle::Frontier;
-use wardround_protocol::{Event, Lineup, Refusal, RoundId, SiteMessage};
+use wardround_protocol::{ClusterConfig, Event, Refusal, RoundId, SiteMessage};
 
 pub use self::backup::Backup;
 use crate::audit::{Audit, Tail};
@@ -19,7 +19,7 @@ use crate::nodes::Nodes;
 use crate::once::Once;
 use crate::study::Shared;
 use crate::{
-    Authority, Batch, Command, Entry, Kept, Life, NodeId, Outcome, Refused, Rejection, Roster, Studies,
+    Authority, Batch, BootId, Command, Entry, Kept, NodeId, Outcome, Refused, Rejection, Roster, Studies,
     Study, Verdict,
 };
 
@@ -62,8 +62,8 @@ impl Ledger {
         &self.studies
     }
 
-    pub fn lineup(&self) -> &Lineup {
-        &self.nodes.lineup
+    pub fn cluster_config(&self) -> &ClusterConfig {
+        &self.nodes.cluster_config
     }
 
     /// Whether the batch is on more disks than may be lost.
@@ -71,8 +71,8 @@ impl Ledger {
         self.nodes.outlast_minority(&batch.stored_by)
     }
 
-    pub fn life_of(&self, node: NodeId) -> Option<Life> {
-        self.nodes.life_of(node)
+    pub fn boot_id_of(&self, node: NodeId) -> Option<BootId> {
+        self.nodes.boot_id_of(node)
     }
 
     pub fn audit_frontier(&self) -> &Frontier {
@@ -118,9 +118,9 @@ impl Ledger {
 
     fn execute(&mut self, command: Command, authority: &Authority, audit: &mut Audit) -> Outcome {
         match command {
-            Command::Join { life, replaces } => self.nodes.join(life, replaces),
-            Command::StartStudy { by, charter, settings, bytes, keepers } => {
-                let Some(kept) = self.nodes.on_majority(&keepers) else { return Outcome::NotKept };
+            Command::Join { boot_id, replaces } => self.nodes.join(boot_id, replaces),
+            Command::StartStudy { by, charter, settings, bytes, storing_nodes } => {
+                let Some(kept) = self.nodes.on_majority(&storing_nodes) else { return Outcome::NotKept };
                 let study = Study::new(charter, settings, bytes, kept);
                 self.as_operator(&by, audit, |ledger, audit| {
                     ledger.start_study(&by.name, study, authority, audit)
@@ -137,22 +137,22 @@ impl Ledger {
                 self.refusals.recall(id).unwrap_or_else(|| self.hear(id, &sender, message, authority, audit))
             }
             Command::Batch(batch) => self.take_batch(batch, authority, audit),
-            Command::Stored { study, keeper, batches } => self
-                .in_study(study, authority, audit, |study, _| study.note_stored(keeper, &batches))
-                .unwrap_or(Outcome::Moot),
+            Command::Stored { study, storing_node, batches } => self
+                .in_study(study, authority, audit, |study, _| study.note_stored(storing_node, &batches))
+                .unwrap_or(Outcome::NoOp),
             Command::Examined { study, round, finding } => self
                 .in_study(study, authority, audit, |study, shared| {
                     study.take_finding(round, finding, shared.roster, shared.audit)
                 })
-                .unwrap_or(Outcome::Moot),
+                .unwrap_or(Outcome::NoOp),
             Command::Refuse { id, refusals } => {
                 self.refusals.recall(id).unwrap_or_else(|| self.record_refusals(id, refusals, audit))
             }
-            Command::Decide { term, .. } if term < self.term => Outcome::Moot,
+            Command::Decide { term, .. } if term < self.term => Outcome::NoOp,
             Command::Decide { term, study, round, decision } => {
                 self.term = term;
                 self.in_study(study, authority, audit, |study, shared| study.decide(round, decision, shared))
-                    .unwrap_or(Outcome::Moot)
+                    .unwrap_or(Outcome::NoOp)
             }
             Command::Found { replicas, aggregators } => {
                 let outcome = self.nodes.found(replicas, aggregators);
@@ -171,9 +171,9 @@ impl Ledger {
                     ledger.in_study(study, authority, audit, archive).ok_or(Rejection::NoStudy)?
                 })
             }
-            Command::Recall { study, version, keepers, until_round } => self
+            Command::Recall { study, version, storing_nodes, until_round } => self
                 .in_study(study, authority, audit, |study, shared| {
-                    study.recall(version, &keepers, until_round, shared.nodes)
+                    study.recall(version, &storing_nodes, until_round, shared.nodes)
                 })
                 .unwrap_or(Outcome::NotKept),
             Command::Checkpoint => {

@@ -4,7 +4,7 @@
 //! nodes change it at the same place in the log: each gives the next entry an [`Authority`](crate::Authority) with the
 //! key that [`Ledger::rotation`] names.
 
-use wardround_identity::{FIRST_GENERATION, Name, PublicKey, Rotation, Signed};
+use wardround_identity::{FIRST_EPOCH, Name, PublicKey, Rotation, Signed};
 use wardround_protocol::Event;
 
 use crate::audit::Audit;
@@ -27,15 +27,16 @@ impl Ledger {
             return Ok(());
         }
         let rotation = signed.verify(root).map_err(|_| Rejection::ForeignRotation)?;
-        let current = self.rotation().map_or(FIRST_GENERATION, |last| last.body.generation());
-        if rotation.generation() <= current {
+        let current = self.rotation().map_or(FIRST_EPOCH, |last| last.body.epoch());
+        if rotation.epoch() <= current {
             return Err(Rejection::OldRotation(current));
         }
-        let (lineup, nodes) = (self.lineup(), rotation.nodes());
-        if let Some(&removed) = lineup.removed.intersection(&nodes).next() {
+        let (cluster_config, nodes) = (self.cluster_config(), rotation.nodes());
+        if let Some(&removed) = cluster_config.removed.intersection(&nodes).next() {
             return Err(Rejection::RotationForRemovedNode(removed));
         }
-        if let Some(&left_out) = (&lineup.nodes() - &lineup.removed).difference(&nodes).next() {
+        if let Some(&left_out) = (&cluster_config.nodes() - &cluster_config.removed).difference(&nodes).next()
+        {
             return Err(Rejection::RotationLeavesOut(left_out));
         }
         // The ledger keeps no earlier roots, so the node that proposes the entry compares the anchor's with its store.

@@ -1,7 +1,7 @@
 //! The questions that nodes ask of the ledger about a study. Each is passed on to the study that it names.
 
 use wardround_identity::{Digest, Name, Signed, Time};
-use wardround_protocol::{News, Poll, Refusal, RoundId, SiteMessage, Standing, Testimony, Upload};
+use wardround_protocol::{InquestProof, Poll, Refusal, RoundId, SiteEvents, SiteMessage, Standing, Upload};
 
 use crate::{Admission, Enrolment, Examination, Ledger, Round, Study};
 
@@ -11,9 +11,9 @@ impl Ledger {
         self.studies.get(id.study)?.round().filter(|round| round.number() == id.number)
     }
 
-    /// What `site` has yet to hear, or `None` if nothing since the poll's cursor and docket concerns it.
-    pub fn news(&self, site: &Name, poll: Poll) -> Option<News> {
-        self.studies.get(poll.study)?.news(&self.roster, site, poll)
+    /// What `site` has yet to hear, or `None` if nothing since the poll's cursor and list of pending proofs concerns it.
+    pub fn site_events(&self, site: &Name, poll: Poll) -> Option<SiteEvents> {
+        self.studies.get(poll.study)?.site_events(&self.roster, site, poll)
     }
 
     /// Whether the message is worth an entry. It is not if it comes too late, or if the log has it already.
@@ -35,9 +35,9 @@ impl Ledger {
     pub fn examination<'a>(
         &self,
         sender: &Name,
-        testimony: &'a Testimony,
+        proof: &'a InquestProof,
     ) -> Result<Option<Examination<'a>>, Refusal> {
-        self.study_of(testimony.study())?.examination(sender, testimony)
+        self.study_of(proof.study())?.examination(sender, proof)
     }
 
     /// How much longer than other messages an answer to an inquest may now be.

@@ -1,4 +1,4 @@
-//! A holder complains of a parcel that does not open. That convicts the dealer, or else the holder.
+//! A holder complains of a ciphertext that does not open. That convicts the dealer, or else the holder.
 
 use wardround_identity::{Membership, Signed};
 use wardround_protocol::{Complaint, Conviction, Grievance, Offence, Refusal};
@@ -17,34 +17,35 @@ impl Round {
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
         let dealt = &self.intake().ok_or(Refusal::WrongRound)?.dealt;
-        let own_seat = dealt.seated.seat_of(&sender.body)?;
-        let &Complaint { round, context, seat, place, .. } =
+        let own_holder_index = dealt.seated.holder_index_of(&sender.body)?;
+        let &Complaint { round, context, holder_index, ring_index, .. } =
             complaint.verify(&sender.body.key).map_err(|_| Refusal::BadSignature)?;
-        require((context, seat) == (dealt.context_digest, own_seat), Refusal::WrongContext)?;
-        let dealer = dealt.cohort.members.get(place as usize).ok_or(Refusal::Malformed)?.membership.clone();
-        if self.has_upheld(place, seat) {
-            return Ok(Outcome::Moot);
+        require((context, holder_index) == (dealt.context_digest, own_holder_index), Refusal::WrongContext)?;
+        let dealer =
+            dealt.cohort.members.get(ring_index as usize).ok_or(Refusal::Malformed)?.membership.clone();
+        if self.has_upheld(ring_index, holder_index) {
+            return Ok(Outcome::NoOp);
         }
-        let grievance = Grievance { complaint, exhibit: dealt.exhibit(place, seat) };
+        let grievance = Grievance { complaint, exhibit: dealt.exhibit(ring_index, holder_index) };
         let (membership, offence) = match grievance.culprit().ok_or(Refusal::Malformed)? {
             Culprit::Holder => (sender.clone(), Offence::FalseComplaint(grievance.into())),
             Culprit::Dealer => {
-                self.unreadable.entry(place).or_default().insert(seat);
-                (dealer, Offence::UnreadableParcel(grievance.into()))
+                self.unreadable.entry(ring_index).or_default().insert(holder_index);
+                (dealer, Offence::UnreadableShares(grievance.into()))
             }
         };
         roster.convict(Conviction { round, membership, offence }, audit);
         Ok(Outcome::Done)
     }
 
-    pub(crate) fn has_upheld(&self, place: u32, seat: u32) -> bool {
-        self.unreadable.get(&place).is_some_and(|seats| seats.contains(&seat))
+    pub(crate) fn has_upheld(&self, ring_index: u32, holder_index: u32) -> bool {
+        self.unreadable.get(&ring_index).is_some_and(|holder_indices| holder_indices.contains(&holder_index))
     }
 
-    /// Whether too few holders can read some dealer's parcels for its masks ever to come off.
+    /// Whether too few holders can read some dealer's encrypted shares for its masks ever to come off.
     pub(crate) fn is_beyond_unmasking(&self) -> bool {
         let spare =
             self.seated().map_or(0, |seated| seated.committee.size().saturating_sub(seated.threshold));
-        self.unreadable.values().any(|seats| seats.len() > spare as usize)
+        self.unreadable.values().any(|holder_indices| holder_indices.len() > spare as usize)
     }
 }

@@ -1,6 +1,6 @@
 //! Holders sign the seal. A threshold of signatures shows each of them that no other set can be unmasked.
 //!
-//! Each confirmation comes with the shares of the vote seeds.
+//! Each confirmation comes with the shares of the histogram seeds.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -10,14 +10,14 @@ use wardround_identity::{Membership, Signature, Signed};
 use wardround_protocol::{Confirm, Endorsement, Event, Refusal};
 use wardround_secagg::{Pass, Secret};
 
-use super::{Phase, Releasing, Round, Sealed, Seated, require};
+use super::{Phase, Releasing, Round, Sealed, SeatedHolder, require};
 use crate::audit::Audit;
 use crate::{Outcome, Roster};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Confirming {
     pub sealed: Sealed,
-    /// By seat.
+    /// By holder index.
     pub signatures: BTreeMap<u32, Signature>,
 }
 
@@ -25,29 +25,29 @@ impl Round {
     pub(super) fn take_confirmation(
         &mut self,
         sender: &Signed<Membership>,
-        Confirm { confirmation, vote_seeds }: Confirm,
+        Confirm { confirmation, histogram_seeds }: Confirm,
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
-        require(vote_seeds.body.secret == Secret::VoteSeed, Refusal::Malformed)?;
+        require(histogram_seeds.body.secret == Secret::HistogramSeed, Refusal::Malformed)?;
         let Phase::Confirm(Confirming { sealed, signatures }) = &mut self.phase else {
             // The seal needs no more signatures, but some of the shares that came with them may have been bad.
-            return self.take_release(sender, vote_seeds, roster, audit);
+            return self.take_release(sender, histogram_seeds, roster, audit);
         };
-        let seat = sealed.intake.dealt.seated.seat_of(&sender.body)?;
+        let holder_index = sealed.intake.dealt.seated.holder_index_of(&sender.body)?;
         require(confirmation.body == sealed.confirmation, Refusal::WrongContext)?;
         confirmation.verify(&sender.body.key).map_err(|_| Refusal::BadSignature)?;
-        if signatures.contains_key(&seat) {
+        if signatures.contains_key(&holder_index) {
             return Ok(Outcome::Done);
         }
-        sealed.take_shares(sender, seat, vote_seeds, roster, audit)?;
-        signatures.insert(seat, confirmation.signature);
+        sealed.take_shares(sender, holder_index, histogram_seeds, roster, audit)?;
+        signatures.insert(holder_index, confirmation.signature);
         if signatures.len() >= sealed.intake.dealt.seated.threshold as usize {
             audit.record(Event::Confirmed { round: self.number() });
             self.advance(|phase| match phase {
                 Phase::Confirm(Confirming { sealed, signatures }) => {
                     let endorsement = Arc::new(Endorsement { signatures: signatures.into_iter().collect() });
-                    Phase::Unmask(Releasing { sealed, endorsement, pass: Pass::Votes })
+                    Phase::Unmask(Releasing { sealed, endorsement, pass: Pass::Histograms })
                 }
                 other => other,
             });
@@ -56,11 +56,14 @@ impl Round {
     }
 }
 
-impl Seated {
-    /// The other holders know a seat by its key, so a site that was given a new one has lost its seat.
-    pub(super) fn seat_of(&self, site: &Membership) -> Result<u32, Refusal> {
-        let seat = self.committee.seat_of(&site.name);
-        seat.filter(|&seat| self.committee.holders[seat as usize].membership.body.key == site.key)
+impl SeatedHolder {
+    /// The other holders know a holder index by its key, so a site that was given a new one has lost its holder index.
+    pub(super) fn holder_index_of(&self, site: &Membership) -> Result<u32, Refusal> {
+        let holder_index = self.committee.holder_index_of(&site.name);
+        holder_index
+            .filter(|&holder_index| {
+                self.committee.holders[holder_index as usize].membership.body.key == site.key
+            })
             .ok_or(Refusal::Forbidden)
     }
 }

@@ -1,6 +1,6 @@
 //! Sites deal their shares to the committee. Those that do so in time are the cohort.
 
-mod parcels;
+mod encrypted_shares;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
@@ -16,14 +16,14 @@ use wardround_secagg::Ring;
 use wardround_secagg::encoding::Calibration;
 use wardround_secagg::inquest::Challenge;
 
-use self::parcels::Parcels;
+use self::encrypted_shares::ShareTable;
 use super::{Phase, Round, require};
 use crate::audit::Audit;
 use crate::{Authority, Outcome, Roster};
 
 /// The committee, with what follows from it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Seated {
+pub(crate) struct SeatedHolder {
     pub committee: Arc<Committee>,
     pub digest: Digest,
     pub threshold: u32,
@@ -31,18 +31,18 @@ pub(crate) struct Seated {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Taking {
-    pub seated: Seated,
-    pub deals: BTreeMap<Name, (Member, Parcels)>,
+    pub seated: SeatedHolder,
+    pub deals: BTreeMap<Name, (Member, ShareTable)>,
 }
 
 /// All that is fixed before anyone uploads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Dealt {
-    pub seated: Seated,
+    pub seated: SeatedHolder,
     pub cohort: Arc<Cohort>,
-    pub places: BTreeMap<Name, u32>,
+    pub ring_indices: BTreeMap<Name, u32>,
     /// By place.
-    pub parcels: Vec<Parcels>,
+    pub encrypted_shares: Vec<ShareTable>,
     pub context: Context,
     pub context_digest: Digest,
     pub challenge: Challenge,
@@ -58,7 +58,7 @@ impl Round {
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
-        let Phase::Deal(Taking { seated, deals }) = &mut self.phase else { return Ok(Outcome::Moot) };
+        let Phase::Deal(Taking { seated, deals }) = &mut self.phase else { return Ok(Outcome::NoOp) };
         let (site, charter) = (&sender.body.name, &self.invitation.charter.body);
         require(deal.dealing.body.site == *site, Refusal::WrongSender)?;
         if let Some((before, _)) = deals.get(site) {
@@ -72,7 +72,8 @@ impl Round {
         )?;
         let well_formed = (1..=charter.max_weight).contains(&dealing.weight) && dealing.mask_key.is_valid();
         require(well_formed, Refusal::Malformed)?;
-        let parcels = Parcels::under(&dealing.terms, deal.parcels, seated).ok_or(Refusal::Malformed)?;
+        let encrypted_shares =
+            ShareTable::under(&dealing.terms, deal.encrypted_shares, seated).ok_or(Refusal::Malformed)?;
         // Sites refuse a cohort in which a key occurs twice, so a copied key would let one site stall the study.
         let copied = deals.values().any(|(other, _)| other.dealing.body.mask_key == dealing.mask_key);
         require(!copied, Refusal::Duplicate)?;
@@ -81,7 +82,10 @@ impl Round {
             roster.convict(Conviction { round, membership: sender.clone(), offence }, audit);
             return Err(Refusal::Convicted);
         }
-        deals.insert(site.clone(), (Member { membership: sender.clone(), dealing: deal.dealing }, parcels));
+        deals.insert(
+            site.clone(),
+            (Member { membership: sender.clone(), dealing: deal.dealing }, encrypted_shares),
+        );
         Ok(Outcome::Done)
     }
 
@@ -93,12 +97,12 @@ impl Round {
         audit: &mut Audit,
     ) -> Outcome {
         let quorum = self.quorum();
-        let Phase::Deal(taking) = &mut self.phase else { return Outcome::Moot };
+        let Phase::Deal(taking) = &mut self.phase else { return Outcome::NoOp };
         // One that has withdrawn already would only cost the recovery of its masks.
         let staying = taking.deals.iter().filter(|(site, _)| !self.withdrawn.contains(*site));
         let members: Vec<_> = staying.map(|(_, (member, _))| member.clone()).collect();
         if members.len() < quorum {
-            return Outcome::Moot;
+            return Outcome::NoOp;
         }
         let dealt =
             Dealt::new(Cohort::arrange(members), taking, &self.invitation, graph, calibration, authority);
@@ -117,23 +121,28 @@ impl Round {
 
 impl Dealt {
     pub fn member(&self, site: &Name) -> Option<&Member> {
-        self.places.get(site).map(|&place| &self.cohort.members[place as usize])
+        self.ring_indices.get(site).map(|&ring_index| &self.cohort.members[ring_index as usize])
     }
 
-    pub fn placement(&self, place: u32) -> Placement {
+    pub fn placement(&self, ring_index: u32) -> Placement {
         let neighbours =
-            self.context.ring.neighbours(place).map(|neighbour| self.placed(neighbour)).collect();
-        Placement { context: self.context.clone(), own: self.placed(place), neighbours }
+            self.context.ring.neighbours(ring_index).map(|neighbour| self.placed(neighbour)).collect();
+        Placement { context: self.context.clone(), own: self.placed(ring_index), neighbours }
     }
 
-    pub fn holding(&self, seat: u32) -> Holding {
-        let parcels = (0..self.context.ring.size()).map(|place| self.delivery(place, seat)).collect();
-        Holding { context: self.context.clone(), cohort: self.cohort.clone(), parcels }
+    pub fn holding(&self, holder_index: u32) -> Holding {
+        let encrypted_shares =
+            (0..self.context.ring.size()).map(|ring_index| self.delivery(ring_index, holder_index)).collect();
+        Holding { context: self.context.clone(), cohort: self.cohort.clone(), encrypted_shares }
     }
 
-    pub fn placed(&self, place: u32) -> Placed {
+    pub fn placed(&self, ring_index: u32) -> Placed {
         let tree = self.tree.get_or_init(|| Arc::new(self.cohort.tree()));
-        Placed { place, member: self.cohort.members[place as usize].clone(), proof: tree.prove(place.into()) }
+        Placed {
+            ring_index,
+            member: self.cohort.members[ring_index as usize].clone(),
+            proof: tree.prove(ring_index.into()),
+        }
     }
 
     fn new(
@@ -164,10 +173,10 @@ impl Dealt {
         let sites = || cohort.members.iter().map(Member::site);
         Self {
             seated: taking.seated.clone(),
-            places: sites().cloned().zip(0..).collect(),
-            parcels: sites()
+            ring_indices: sites().cloned().zip(0..).collect(),
+            encrypted_shares: sites()
                 .filter_map(|site| taking.deals.remove(site))
-                .map(|(_, parcels)| parcels)
+                .map(|(_, encrypted_shares)| encrypted_shares)
                 .collect(),
             context_digest: context.digest(),
             challenge: draw_challenge(context.digest(), authority),

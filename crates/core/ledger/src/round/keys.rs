@@ -7,7 +7,7 @@ use wardround_identity::{Digest, Membership, Signed};
 use wardround_protocol::{Committee, Holder, Keys, Refusal};
 use wardround_secagg::MAX_HOLDERS;
 
-use super::{Phase, Round, Seated, Taking, require};
+use super::{Phase, Round, SeatedHolder, Taking, require};
 use crate::Outcome;
 
 impl Round {
@@ -17,7 +17,7 @@ impl Round {
         keys: Signed<Keys>,
     ) -> Result<Outcome, Refusal> {
         if !matches!(self.phase, Phase::Keys | Phase::Deal(_)) {
-            return Ok(Outcome::Moot);
+            return Ok(Outcome::NoOp);
         }
         let site = &sender.body.name;
         require(keys.body.site == *site, Refusal::WrongSender)?;
@@ -33,11 +33,11 @@ impl Round {
 
     pub(crate) fn form_committee(&mut self) -> Outcome {
         if !matches!(self.phase, Phase::Keys) || self.answered.len() < self.quorum() {
-            return Outcome::Moot;
+            return Outcome::NoOp;
         }
         let committee = Committee { holders: choose_holders(self.number(), self.answered.values()) };
         let (digest, threshold) = (committee.digest(), committee.threshold(self.colluders()));
-        let seated = Seated { committee: Arc::new(committee), digest, threshold };
+        let seated = SeatedHolder { committee: Arc::new(committee), digest, threshold };
         self.phase = Phase::Deal(Taking { seated, deals: BTreeMap::new() });
         Outcome::Done
     }

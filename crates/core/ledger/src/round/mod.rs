@@ -24,7 +24,7 @@ use wardround_secagg::encoding::Encoding;
 use wardround_secagg::inquest::Challenge;
 
 pub(crate) use self::confirm::Confirming;
-pub(crate) use self::deal::{Dealt, Seated, Taking};
+pub(crate) use self::deal::{Dealt, SeatedHolder, Taking};
 pub(crate) use self::release::Releasing;
 pub(crate) use self::seal::Sealed;
 pub(crate) use self::upload::Intake;
@@ -44,7 +44,7 @@ pub struct Round {
     pub(crate) withdrawn: BTreeSet<Name>,
     /// The sites that have said that they no longer have their secrets, and so cannot answer as holders.
     without_secrets: BTreeSet<Name>,
-    /// By place, the seats whose complaints were upheld.
+    /// By place, the holder indices whose complaints were upheld.
     unreadable: BTreeMap<u32, BTreeSet<u32>>,
     pub(crate) phase: Phase,
 }
@@ -94,7 +94,7 @@ impl Round {
             Phase::Deal(_) => Stage::Deal,
             Phase::Upload(_) => Stage::Upload,
             Phase::Confirm(_) => Stage::Confirm,
-            Phase::Unmask(releasing) if releasing.pass == Pass::Votes => Stage::Votes,
+            Phase::Unmask(releasing) if releasing.pass == Pass::Histograms => Stage::Histograms,
             Phase::Unmask(_) => Stage::Unmask,
         }
     }
@@ -168,7 +168,7 @@ impl Round {
             return Err(Refusal::NotInvited);
         }
         match message {
-            SiteMessage::Testify(_) => Err(Refusal::WrongRound),
+            SiteMessage::Prove(_) => Err(Refusal::WrongRound),
             SiteMessage::Keys(keys) => self.take_keys(sender, keys),
             SiteMessage::Deal(deal) => self.take_deal(sender, deal, roster, audit),
             SiteMessage::Confirm(confirm) => self.take_confirmation(sender, confirm, roster, audit),
@@ -185,7 +185,7 @@ impl Round {
     pub(crate) fn defaulters(&self) -> impl Iterator<Item = &Name> {
         let stayed = |site: &&Name| !self.withdrawn.contains(*site);
         let staying = match self.intake() {
-            Some(intake) => intake.dealt.places.keys().filter(stayed).count(),
+            Some(intake) => intake.dealt.ring_indices.keys().filter(stayed).count(),
             None => self.invited.iter().filter(stayed).count(),
         };
         let delivered = |site: &Name| match self.intake() {
@@ -210,7 +210,7 @@ impl Round {
     pub(crate) fn has_dealt(&self, site: &Name) -> bool {
         match &self.phase {
             Phase::Deal(taking) => taking.deals.contains_key(site),
-            _ => self.intake().is_some_and(|intake| intake.dealt.places.contains_key(site)),
+            _ => self.intake().is_some_and(|intake| intake.dealt.ring_indices.contains_key(site)),
         }
     }
 
@@ -223,7 +223,7 @@ impl Round {
         !is_settled && !self.withdrawn.contains(site)
     }
 
-    pub(crate) fn seated(&self) -> Option<&Seated> {
+    pub(crate) fn seated(&self) -> Option<&SeatedHolder> {
         match &self.phase {
             Phase::Deal(taking) => Some(&taking.seated),
             _ => self.intake().map(|intake| &intake.dealt.seated),
@@ -267,7 +267,7 @@ impl Round {
             self.without_secrets.insert(site.clone());
         }
         if !self.may_withdraw(site) {
-            return if lost_secrets { Outcome::Done } else { Outcome::Moot };
+            return if lost_secrets { Outcome::Done } else { Outcome::NoOp };
         }
         match &mut self.phase {
             Phase::Upload(intake) if intake.accepted.contains_key(site) => {

@@ -34,9 +34,10 @@ impl Round {
             Phase::Deal(taking) => (taking.deals.len(), self.quorum()),
             Phase::Upload(intake) => (intake.accepted.len(), self.quorum()),
             Phase::Confirm(confirming) => (confirming.signatures.len(), threshold),
-            Phase::Unmask(releasing) => {
-                (self.holders().filter(|&(seat, _)| releasing.has_answered(seat)).count(), threshold)
-            }
+            Phase::Unmask(releasing) => (
+                self.holders().filter(|&(holder_index, _)| releasing.has_answered(holder_index)).count(),
+                threshold,
+            ),
         }
     }
 
@@ -44,7 +45,10 @@ impl Round {
         let sites =
             |owes: &dyn Fn(&Name) -> bool| self.invited.iter().filter(|site| owes(site)).cloned().collect();
         let holders = |answered: &dyn Fn(u32) -> bool| {
-            self.holders().filter(|&(seat, _)| !answered(seat)).map(|(_, site)| site.clone()).collect()
+            self.holders()
+                .filter(|&(holder_index, _)| !answered(holder_index))
+                .map(|(_, site)| site.clone())
+                .collect()
         };
         match &self.phase {
             Phase::Keys => sites(&|site| !self.answered.contains_key(site)),
@@ -52,12 +56,14 @@ impl Round {
             Phase::Upload(intake) => {
                 sites(&|site| self.has_dealt(site) && !intake.accepted.contains_key(site))
             }
-            Phase::Confirm(confirming) => holders(&|seat| confirming.signatures.contains_key(&seat)),
-            Phase::Unmask(releasing) => holders(&|seat| releasing.has_answered(seat)),
+            Phase::Confirm(confirming) => {
+                holders(&|holder_index| confirming.signatures.contains_key(&holder_index))
+            }
+            Phase::Unmask(releasing) => holders(&|holder_index| releasing.has_answered(holder_index)),
         }
     }
 
-    /// Each with its seat.
+    /// Each with its holder index.
     fn holders(&self) -> impl Iterator<Item = (u32, &Name)> {
         let holders = self.seated().into_iter().flat_map(|seated| &seated.committee.holders);
         (0..).zip(holders.map(|holder| &holder.keys.body.site))

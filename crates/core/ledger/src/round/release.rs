@@ -1,7 +1,7 @@
 //! Holders release their shares in two passes, each until every secret that it opens has a threshold of good ones.
 //!
-//! The first pass opens the sum of the votes. The leader reviews it, and only its decision to go on starts the second,
-//! which opens the sum of the updates. So a round that is repeated for its votes leaves nothing for the retry rule.
+//! The first pass opens the sum of the size histograms. The leader reviews it, and only its decision to go on starts the second,
+//! which opens the sum of the updates. So a round that is repeated for its size histograms leaves nothing for the retry rule.
 
 use std::sync::Arc;
 
@@ -30,19 +30,20 @@ impl Round {
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
-        let Phase::Unmask(Releasing { sealed, pass, .. }) = &mut self.phase else { return Ok(Outcome::Moot) };
-        let (seat, secret) = (sealed.intake.dealt.seated.seat_of(&sender.body)?, release.body.secret);
-        if secret.pass() != *pass || !sealed.wants(seat, secret) {
-            return Ok(Outcome::Moot);
+        let Phase::Unmask(Releasing { sealed, pass, .. }) = &mut self.phase else { return Ok(Outcome::NoOp) };
+        let (holder_index, secret) =
+            (sealed.intake.dealt.seated.holder_index_of(&sender.body)?, release.body.secret);
+        if secret.pass() != *pass || !sealed.wants(holder_index, secret) {
+            return Ok(Outcome::NoOp);
         }
-        sealed.take_shares(sender, seat, release, roster, audit)?;
+        sealed.take_shares(sender, holder_index, release, roster, audit)?;
         Ok(Outcome::Done)
     }
 
     /// Starts the second pass if the first is complete, and returns the sites whose sum is thereby opened.
     pub(crate) fn open(&mut self) -> Option<Vec<Name>> {
         let Phase::Unmask(releasing) = &mut self.phase else { return None };
-        if releasing.pass != Pass::Votes || !releasing.is_complete() {
+        if releasing.pass != Pass::Histograms || !releasing.is_complete() {
             return None;
         }
         releasing.pass = Pass::Updates;
@@ -53,9 +54,9 @@ impl Round {
     pub(crate) fn convict_wrong_dealers(&self, roster: &mut Roster, audit: &mut Audit) {
         let Phase::Unmask(Releasing { sealed, pass, .. }) = &self.phase else { return };
         let dealt = &sealed.intake.dealt;
-        for place in wrong_dealers(dealt.seated.threshold, *pass, &sealed.dealers(*pass)) {
-            let Some(evidence) = sealed.wrong_secret(place, *pass) else { continue };
-            let membership = dealt.cohort.members[place as usize].membership.clone();
+        for ring_index in wrong_dealers(dealt.seated.threshold, *pass, &sealed.dealers(*pass)) {
+            let Some(evidence) = sealed.wrong_secret(ring_index, *pass) else { continue };
+            let membership = dealt.cohort.members[ring_index as usize].membership.clone();
             let offence = Offence::WrongSecret(evidence.into());
             roster.convict(Conviction { round: self.number(), membership, offence }, audit);
         }
@@ -83,9 +84,9 @@ impl Round {
 }
 
 impl Releasing {
-    /// Whether the holder in `seat` has released all that the pass under way asks of it.
-    pub fn has_answered(&self, seat: u32) -> bool {
-        self.sealed.has_answered(seat, self.pass)
+    /// Whether the holder in `holder_index` has released all that the pass under way asks of it.
+    pub fn has_answered(&self, holder_index: u32) -> bool {
+        self.sealed.has_answered(holder_index, self.pass)
     }
 
     fn is_complete(&self) -> bool {

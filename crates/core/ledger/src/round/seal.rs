@@ -17,7 +17,7 @@ use self::shares::Shares;
 use super::{Intake, Phase, Round};
 use crate::audit::Audit;
 use crate::nodes::Nodes;
-use crate::{Life, Outcome};
+use crate::{BootId, Outcome};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sealed {
@@ -54,17 +54,17 @@ impl Round {
     pub(crate) fn close(&mut self, rule: &Rule<&Name>) -> Outcome {
         let may_seal = self.may_seal(rule).is_ok();
         let Some(intake) = self.intake_mut().filter(|intake| may_seal && !intake.closed) else {
-            return Outcome::Moot;
+            return Outcome::NoOp;
         };
         intake.closed = true;
         Outcome::Done
     }
 
-    pub(crate) fn note_stored(&mut self, keeper: Life, batches: &[Digest]) -> Outcome {
-        let mut outcome = Outcome::Moot;
+    pub(crate) fn note_stored(&mut self, storing_node: BootId, batches: &[Digest]) -> Outcome {
+        let mut outcome = Outcome::NoOp;
         for (id, kept) in self.intake_mut().into_iter().flat_map(|intake| &mut intake.batches) {
-            if batches.contains(id) && !kept.stored_by.contains(&keeper) {
-                kept.stored_by.push(keeper);
+            if batches.contains(id) && !kept.stored_by.contains(&storing_node) {
+                kept.stored_by.push(storing_node);
                 outcome = Outcome::Done;
             }
         }

@@ -8,9 +8,9 @@ use wardround_protocol::{Event, Refusal, Upload, WithdrawalCause};
 use wardround_secagg::inquest::Projections;
 
 use super::{Dealt, Phase, Round, require};
-use crate::attendance::{Acceptance, Attendance};
 use crate::audit::Audit;
-use crate::{Batch, Life, Outcome, Verdict};
+use crate::participation::{Acceptance, ParticipationBySite};
+use crate::{Batch, BootId, Outcome, Verdict};
 
 /// What the ledger would say to an upload that it does not refuse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,9 +25,9 @@ pub enum Admission {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Kept {
     /// Who had it when it was accepted.
-    pub keepers: Vec<Life>,
+    pub storing_nodes: Vec<BootId>,
     /// Who has said since that it is on their disk.
-    pub stored_by: Vec<Life>,
+    pub stored_by: Vec<BootId>,
     /// Its own sites and those of all the batches that it superseded.
     pub sites: Vec<Name>,
 }
@@ -48,7 +48,7 @@ pub(crate) struct Intake {
     /// Whether the leader has stopped waiting for uploads. The nodes then store the batches for the seal.
     pub closed: bool,
     /// The highest serial of each maker that has been judged, either way.
-    judged: BTreeMap<Life, u64>,
+    judged: BTreeMap<BootId, u64>,
 }
 
 impl Round {
@@ -70,7 +70,7 @@ impl Round {
         &mut self,
         batch: Batch,
         whole: bool,
-        attendance: &mut Attendance,
+        participation: &mut ParticipationBySite,
         audit: &mut Audit,
     ) -> Option<Vec<Verdict>> {
         if let Phase::Upload(intake) = &mut self.phase
@@ -79,7 +79,7 @@ impl Round {
             && !intake.closed
             && batch.parent.is_none_or(|parent| intake.batches.contains_key(&parent))
         {
-            return Some(intake.accept(batch, attendance, audit));
+            return Some(intake.accept(batch, participation, audit));
         }
         None
     }
@@ -89,12 +89,12 @@ impl Round {
     pub(crate) fn leave_out(
         &mut self,
         sites: Vec<Name>,
-        attendance: &mut Attendance,
+        participation: &mut ParticipationBySite,
         audit: &mut Audit,
     ) -> Outcome {
-        let Phase::Upload(intake) = &mut self.phase else { return Outcome::Moot };
+        let Phase::Upload(intake) = &mut self.phase else { return Outcome::NoOp };
         if sites.is_empty() || !sites.iter().all(|site| intake.accepted.contains_key(site)) {
-            return Outcome::Moot;
+            return Outcome::NoOp;
         }
         intake.left_out.extend(sites.iter().cloned());
         let holds_one = |kept: &Kept| kept.sites.iter().any(|site| intake.left_out.contains(site));
@@ -102,17 +102,22 @@ impl Round {
             intake.batches.iter().filter(|(_, kept)| holds_one(kept)).map(|(id, _)| *id).collect();
         audit.record(Event::LeftOut { round: self.invitation.round, sites });
         for batch in batches {
-            self.void(&batch, attendance, audit);
+            self.void(&batch, participation, audit);
         }
         Outcome::Done
     }
 
-    pub(crate) fn void(&mut self, batch: &Digest, attendance: &mut Attendance, audit: &mut Audit) -> Outcome {
-        let Phase::Upload(intake) = &mut self.phase else { return Outcome::Moot };
-        let Some(Kept { mut sites, .. }) = intake.batches.remove(batch) else { return Outcome::Moot };
+    pub(crate) fn void(
+        &mut self,
+        batch: &Digest,
+        participation: &mut ParticipationBySite,
+        audit: &mut Audit,
+    ) -> Outcome {
+        let Phase::Upload(intake) = &mut self.phase else { return Outcome::NoOp };
+        let Some(Kept { mut sites, .. }) = intake.batches.remove(batch) else { return Outcome::NoOp };
         for site in &sites {
             intake.accepted.remove(site);
-            attendance.set_acceptance(site, None);
+            participation.set_acceptance(site, None);
         }
         intake.retired.insert(*batch);
         intake.voidings += 1;
@@ -155,7 +160,12 @@ impl Intake {
         is_new
     }
 
-    fn accept(&mut self, batch: Batch, attendance: &mut Attendance, audit: &mut Audit) -> Vec<Verdict> {
+    fn accept(
+        &mut self,
+        batch: Batch,
+        participation: &mut ParticipationBySite,
+        audit: &mut Audit,
+    ) -> Vec<Verdict> {
         let id = batch.id();
         self.retired.extend(batch.parent);
         let inherited = batch.parent.and_then(|parent| self.batches.remove(&parent));
@@ -163,14 +173,14 @@ impl Intake {
         let own = batch.uploads.iter().map(|upload| upload.body.site.clone());
         sites.extend(own.clone());
         self.projections.extend(own.zip(batch.projections));
-        self.batches.insert(id, Kept { keepers: batch.keepers, stored_by: Vec::new(), sites });
-        batch.uploads.into_iter().map(|upload| self.accept_one(upload, attendance, audit)).collect()
+        self.batches.insert(id, Kept { storing_nodes: batch.storing_nodes, stored_by: Vec::new(), sites });
+        batch.uploads.into_iter().map(|upload| self.accept_one(upload, participation, audit)).collect()
     }
 
     fn accept_one(
         &mut self,
         upload: Signed<Upload>,
-        attendance: &mut Attendance,
+        participation: &mut ParticipationBySite,
         audit: &mut Audit,
     ) -> Verdict {
         let Upload { round, site, context, hash, .. } = upload.body.clone();
@@ -178,7 +188,7 @@ impl Intake {
         let signature = upload.signature;
         let seq =
             audit.record(Event::Accepted { round, site: site.clone(), weight, context, hash, signature });
-        attendance.set_acceptance(&site, Some(Acceptance { round, hash, seq }));
+        participation.set_acceptance(&site, Some(Acceptance { round, hash, seq }));
         self.accepted.insert(site, upload);
         Verdict::Accepted { seq }
     }

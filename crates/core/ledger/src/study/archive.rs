@@ -6,7 +6,7 @@ use wardround_protocol::{AbortReason, Event};
 use super::Study;
 use crate::audit::Audit;
 use crate::nodes::Nodes;
-use crate::{Life, Outcome, Rejection};
+use crate::{BootId, Outcome, Rejection};
 
 /// How far a restored study's round numbers jump. Sites that outlived the backup joined rounds that it does not know
 /// of, and a number is never used twice.
@@ -33,11 +33,11 @@ impl Study {
     pub(crate) fn recall(
         &mut self,
         version: u64,
-        keepers: &[Life],
+        storing_nodes: &[BootId],
         until_round: u64,
         nodes: &Nodes,
     ) -> Outcome {
-        if nodes.on_majority(keepers).is_none() || self.last_round >= until_round {
+        if nodes.on_majority(storing_nodes).is_none() || self.last_round >= until_round {
             return Outcome::NotKept;
         }
         self.recalled = self.version(version).map(|version| version.hash);

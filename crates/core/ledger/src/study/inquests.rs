@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use wardround_identity::Name;
-use wardround_protocol::{Event, InquestCause, Refusal, Testimony};
+use wardround_protocol::{Event, InquestCause, InquestProof, Refusal};
 
 use super::Study;
 use crate::audit::Audit;
@@ -32,14 +32,14 @@ impl Study {
     pub(crate) fn examination<'a>(
         &self,
         sender: &Name,
-        testimony: &'a Testimony,
+        proof: &'a InquestProof,
     ) -> Result<Option<Examination<'a>>, Refusal> {
-        let round = testimony.round();
+        let round = proof.round();
         let Some(record) = self.inquests.open.get(&round) else {
             let is_over = round < self.last_round || round == self.last_round && self.round.is_none();
             return require(is_over, Refusal::WrongRound).map(|()| None);
         };
-        record.examination(sender, testimony)
+        record.examination(sender, proof)
     }
 
     /// How much longer than other messages an answer may now be.
@@ -59,9 +59,9 @@ impl Study {
         let Some(record) = Record::new(round, inquiry) else { return };
         if cause == InquestCause::Garbage {
             let version = self.newest().number;
-            self.vigil.note_failure(number, version, has_tight_bounds);
+            self.strict_mode.note_failure(number, version, has_tight_bounds);
         } else if asks_about_update {
-            self.vigil.spot_check_requested = false;
+            self.strict_mode.spot_check_requested = false;
         }
         audit.record(Event::InquestOpened { round: number, cause });
         self.inquests.open.insert(number, record);
@@ -75,11 +75,11 @@ impl Study {
         audit: &mut Audit,
     ) -> Outcome {
         let Some(record) = self.inquests.open.get_mut(&round) else {
-            return Outcome::Moot;
+            return Outcome::NoOp;
         };
         match finding {
-            Finding::Sound { place, edges } => {
-                let Some(disputes) = record.take_answer(place, edges) else { return Outcome::Moot };
+            Finding::Sound { ring_index, edges } => {
+                let Some(disputes) = record.take_answer(ring_index, edges) else { return Outcome::NoOp };
                 self.inquests.disputes += disputes as u64;
             }
             // A site that was excused meanwhile may have been reinstated, which a late finding must not undo.
@@ -87,7 +87,7 @@ impl Study {
                 for conviction in convictions.into_iter().filter(|c| record.concerns(&c.membership.body.name))
                 {
                     roster.convict(conviction, audit);
-                    self.vigil.explain(round);
+                    self.strict_mode.explain(round);
                 }
             }
         }

@@ -1,16 +1,16 @@
 //! All that belongs to one study: its terms, its versions, its rounds and what it has learned about its sites.
 
 mod archive;
-mod held_back;
 mod inquests;
-mod news;
 mod operate;
+mod rejected_sums;
 mod retry;
 mod rounds;
 mod screen;
+mod site_events;
 mod standing;
+mod strict_mode;
 mod uploads;
-mod vigil;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,16 +18,18 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signed};
 use wardround_model::Metrics;
-use wardround_protocol::{AbortReason, Charter, Event, Invitation, Mode, Settings, Target, Turnout, Version};
+use wardround_protocol::{
+    AbortReason, Charter, Event, Invitation, Mode, Participation, Settings, Target, Version,
+};
 use wardround_secagg::encoding::Calibration;
 
-use self::held_back::HeldBack;
-pub(crate) use self::standing::STRIKES_TO_REST;
-use self::vigil::Vigil;
-use crate::attendance::Attendance;
+use self::rejected_sums::RejectedSums;
+pub(crate) use self::standing::STRIKES_TO_BENCH;
+use self::strict_mode::StrictMode;
 use crate::audit::Audit;
 use crate::inquest::Inquests;
 use crate::nodes::{Nodes, OnMajority};
+use crate::participation::ParticipationBySite;
 use crate::retry::OpenedSums;
 use crate::{Authority, NewVersion, Roster, Round};
 
@@ -57,14 +59,14 @@ pub struct Study {
     pub(crate) opened_sums: OpenedSums,
     /// How long the last two saved rounds took. The shorter is the usual, since a fault may have stretched the other.
     pub(crate) recent_rounds_ms: [u64; 2],
-    pub(crate) vigil: Vigil,
-    pub(crate) held_back: HeldBack,
+    pub(crate) strict_mode: StrictMode,
+    pub(crate) rejected_sums: RejectedSums,
     /// The round under way. It is dropped when it ends, and its shares with it.
     round: Option<Round>,
     /// The number of the latest round. Each attempt has a number of its own, from 1.
     pub(crate) last_round: u64,
     pub(crate) inquests: Inquests,
-    pub(crate) attendance: Attendance,
+    pub(crate) participation: ParticipationBySite,
 }
 
 /// The parts of the ledger that all studies share, as a study sees them while it applies one entry.
@@ -82,7 +84,7 @@ pub(crate) struct Attempts {
     pub short_of_uploads: u32,
     pub last_abort: Option<AbortReason>,
     /// For each site, how many rounds failed for want of updates while it withheld its own.
-    pub letdowns: BTreeMap<Name, u32>,
+    pub misses: BTreeMap<Name, u32>,
 }
 
 impl Study {
@@ -95,8 +97,8 @@ impl Study {
         self.round.as_ref()
     }
 
-    pub fn turnout(&self, site: &Name) -> Turnout {
-        self.attendance.of(site).turnout
+    pub fn participation(&self, site: &Name) -> Participation {
+        self.participation.of(site).participation
     }
 
     pub fn newest(&self) -> Version {
@@ -149,12 +151,12 @@ impl Study {
             attempts: Attempts::default(),
             opened_sums: OpenedSums::new(),
             recent_rounds_ms: [0; 2],
-            vigil: Vigil::default(),
-            held_back: HeldBack::default(),
+            strict_mode: StrictMode::default(),
+            rejected_sums: RejectedSums::default(),
             round: None,
             last_round: 0,
             inquests: Inquests::default(),
-            attendance: Attendance::default(),
+            participation: ParticipationBySite::default(),
         }
     }
 
@@ -208,7 +210,7 @@ impl Study {
         });
         self.versions.push(version);
         self.opened_sums.note_saved();
-        self.vigil.note_version(version.number);
+        self.strict_mode.note_version(version.number);
         (self.optimizer_state, self.compact_step) = (optimizer_state, compact_step);
         self.calibration = calibration;
         self.metrics = metrics.or(self.metrics);
@@ -249,7 +251,7 @@ impl Study {
         let calibration = self.calibration.clone();
         match self.mode() {
             Mode::Normal => calibration,
-            Mode::Guarded => calibration.guarded(self.charter.body.colluders),
+            Mode::Strict => calibration.strict(self.charter.body.colluders),
         }
     }
 
@@ -268,11 +270,11 @@ impl Study {
             | AbortReason::RetryRule => ended.defaulters().collect(),
             _ => Vec::new(),
         };
-        culprits.into_iter().for_each(|site| *self.attempts.letdowns.entry(site.clone()).or_default() += 1);
-        if reason == AbortReason::HeldBack
+        culprits.into_iter().for_each(|site| *self.attempts.misses.entry(site.clone()).or_default() += 1);
+        if reason == AbortReason::RejectedByValidation
             && let Some(sites) = ended.unmaskable_sites()
         {
-            self.held_back.note(sites, self.newest().number);
+            self.rejected_sums.note(sites, self.newest().number);
         }
         self.between_rounds(audit);
     }

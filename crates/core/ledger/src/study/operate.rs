@@ -37,7 +37,7 @@ impl Study {
     }
 
     fn request_spot_check(&mut self, by: &Name, audit: &mut Audit) {
-        if !mem::replace(&mut self.vigil.spot_check_requested, true) {
+        if !mem::replace(&mut self.strict_mode.spot_check_requested, true) {
             audit.record(Event::SpotCheckRequested { by: by.clone() });
         }
     }

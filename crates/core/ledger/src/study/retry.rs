@@ -11,11 +11,11 @@ use wardround_secagg::retry::{Rule, SiteSet};
 
 use super::{Shared, Study};
 use crate::audit::Audit;
-use crate::retry::{Generation, numbers};
+use crate::retry::{Era, numbers};
 use crate::{Outcome, Rejection, Roster};
 
 /// One failure may be chance.
-const LETDOWNS_OF_A_FAILING_SITE: u32 = 2;
+const MISSES_OF_A_FAILING_SITE: u32 = 2;
 
 impl Study {
     /// Why the retry rule holds the study up, if it does. `online` takes an enrolment number.
@@ -63,17 +63,17 @@ impl Study {
     pub(crate) fn exempt_after_deadline(&mut self, sites: Vec<Name>, shared: &mut Shared) -> Outcome {
         let Shared { roster, audit, .. } = shared;
         if self.retry_deadline().is_none_or(|due| audit.at < due) {
-            return Outcome::Moot;
+            return Outcome::NoOp;
         }
         let newest = self.opened_sums.newest();
-        let generation = &mut self.opened_sums.generations[newest];
-        if numbers(&sites, roster).all(|site| generation.overdue.contains(site)) {
-            return Outcome::Moot;
+        let era = &mut self.opened_sums.eras[newest];
+        if numbers(&sites, roster).all(|site| era.overdue.contains(site)) {
+            return Outcome::NoOp;
         }
-        generation.overdue.extend(numbers(&sites, roster));
-        generation.waiting_since = Some(audit.deadline_start());
+        era.overdue.extend(numbers(&sites, roster));
+        era.waiting_since = Some(audit.deadline_start());
         // The other sites' failures so far must not count towards the next deadline.
-        self.attempts.letdowns.retain(|site, _| sites.contains(site));
+        self.attempts.misses.retain(|site, _| sites.contains(site));
         audit.record(Event::RetryDeadlinePassed { sites });
         Outcome::Done
     }
@@ -82,11 +82,11 @@ impl Study {
     /// was ahead, and any exemption that it gave came too early.
     pub(crate) fn restart_deadline(&mut self, wrong_start: Time, audit: &mut Audit) -> Outcome {
         if self.misdated_wait(audit.at) != Some(wrong_start) {
-            return Outcome::Moot;
+            return Outcome::NoOp;
         }
         let newest = self.opened_sums.newest();
-        let generation = &mut self.opened_sums.generations[newest];
-        (generation.waiting_since, generation.overdue) = (Some(audit.deadline_start()), SiteSet::default());
+        let era = &mut self.opened_sums.eras[newest];
+        (era.waiting_since, era.overdue) = (Some(audit.deadline_start()), SiteSet::default());
         audit.record(Event::RetryDeadlineRestarted);
         Outcome::Done
     }
@@ -116,8 +116,7 @@ impl Study {
 
     /// The rule for the newest version. Convicted sites are exempt, or shutting one out would block the retry.
     pub(crate) fn retry_rule<'a>(&self, roster: &'a Roster) -> Rule<&'a Name> {
-        let Generation { opened, exempt, overdue, .. } =
-            &self.opened_sums.generations[self.opened_sums.newest()];
+        let Era { opened, exempt, overdue, .. } = &self.opened_sums.eras[self.opened_sums.newest()];
         if opened.is_empty() {
             return Rule::new([], BTreeSet::new());
         }
@@ -140,13 +139,13 @@ impl Study {
 
     /// The time from which the sites that block a retry may be exempted.
     pub(crate) fn retry_deadline(&self) -> Option<Time> {
-        let since = self.opened_sums.generations[self.opened_sums.newest()].waiting_since?;
+        let since = self.opened_sums.eras[self.opened_sums.newest()].waiting_since?;
         Some(since + Duration::from_secs(self.charter.body.answer_deadline_s))
     }
 
     /// The start of the deadline, if that is still to come.
     pub(crate) fn misdated_wait(&self, now: Time) -> Option<Time> {
-        self.opened_sums.generations[self.opened_sums.newest()].waiting_since.filter(|&since| since > now)
+        self.opened_sums.eras[self.opened_sums.newest()].waiting_since.filter(|&since| since > now)
     }
 
     /// The sites that keep failing and without which the rule allows no set of the `ready` ones, the worst first and
@@ -156,10 +155,10 @@ impl Study {
         rule: &Rule<&'a Name>,
         ready: &[&'a Name],
     ) -> Option<Vec<&'a Name>> {
-        let letdowns = |site: &Name| self.attempts.letdowns.get(site).copied().unwrap_or(0);
+        let misses = |site: &Name| self.attempts.misses.get(site).copied().unwrap_or(0);
         let mut failing = ready.to_vec();
-        failing.retain(|site| letdowns(site) >= LETDOWNS_OF_A_FAILING_SITE);
-        failing.sort_by_key(|site| Reverse(letdowns(site)));
+        failing.retain(|site| misses(site) >= MISSES_OF_A_FAILING_SITE);
+        failing.sort_by_key(|site| Reverse(misses(site)));
         // If the quorum itself needs a site, it is not the rule that holds the study up.
         failing.truncate(ready.len() - self.settings.quorum as usize);
         let is_blocked_without = |gone: &[&Name]| {

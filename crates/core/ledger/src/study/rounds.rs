@@ -7,11 +7,11 @@ use wardround_protocol::{AbortReason, Event, Mode, Refusal, SiteMessage};
 use wardround_secagg::encoding::Calibration;
 
 use super::{Shared, Study};
-use crate::attendance::Part;
-use crate::{Decision, Inquiry, Life, NewVersion, Outcome, Round};
+use crate::participation::Part;
+use crate::{BootId, Decision, Inquiry, NewVersion, Outcome, Round};
 
 impl Study {
-    /// Takes a site's message. One that merely comes too late is moot: the site learns that from its next news.
+    /// Takes a site's message. One that merely comes too late is a no-op: the site learns that from its next site events.
     pub(crate) fn hear(
         &mut self,
         sender: &Name,
@@ -21,12 +21,12 @@ impl Study {
         let site = shared.roster.authorize(sender, shared.audit.at)?.membership.clone();
         match self.round.as_mut().filter(|round| round.number() == message.round()) {
             Some(round) => round.hear(&site, message, shared.roster, shared.audit),
-            None => Ok(Outcome::Moot),
+            None => Ok(Outcome::NoOp),
         }
     }
 
-    pub(crate) fn note_stored(&mut self, keeper: Life, batches: &[Digest]) -> Outcome {
-        self.round.as_mut().map_or(Outcome::Moot, |round| round.note_stored(keeper, batches))
+    pub(crate) fn note_stored(&mut self, storing_node: BootId, batches: &[Digest]) -> Outcome {
+        self.round.as_mut().map_or(Outcome::NoOp, |round| round.note_stored(storing_node, batches))
     }
 
     /// Seals the round if it is closed and its batches are stored.
@@ -45,9 +45,9 @@ impl Study {
                 Decision::Invite(sites) => self.invite(number, sites, shared),
                 Decision::RestartDeadline(start) => self.restart_deadline(start, shared.audit),
                 Decision::Exempt(sites) => self.exempt_after_deadline(sites, shared),
-                _ => Outcome::Moot,
+                _ => Outcome::NoOp,
             },
-            _ => Outcome::Moot,
+            _ => Outcome::NoOp,
         }
     }
 
@@ -58,24 +58,24 @@ impl Study {
 
     fn decide_in_round(&mut self, number: u64, decision: Decision, shared: &mut Shared) -> Outcome {
         let rule = self.retry_rule(shared.roster);
-        let Some(round) = &mut self.round else { return Outcome::Moot };
+        let Some(round) = &mut self.round else { return Outcome::NoOp };
         match decision {
-            Decision::Invite(_) | Decision::Exempt(_) | Decision::RestartDeadline(_) => Outcome::Moot,
+            Decision::Invite(_) | Decision::Exempt(_) | Decision::RestartDeadline(_) => Outcome::NoOp,
             Decision::FormCommittee => round.form_committee(),
             Decision::FormCohort => self.form_cohort(shared),
             Decision::Void(batch) if round.is_sealed() && round.batches().any(|(id, _)| *id == batch) => {
                 self.abort(number, AbortReason::BatchLost, shared)
             }
-            Decision::Void(batch) => round.void(&batch, &mut self.attendance, shared.audit),
-            Decision::LeaveOut(_) if !rule.applies() => Outcome::Moot,
-            Decision::LeaveOut(sites) => round.leave_out(sites, &mut self.attendance, shared.audit),
+            Decision::Void(batch) => round.void(&batch, &mut self.participation, shared.audit),
+            Decision::LeaveOut(_) if !rule.applies() => Outcome::NoOp,
+            Decision::LeaveOut(sites) => round.leave_out(sites, &mut self.participation, shared.audit),
             Decision::Close => round.close(&rule),
             Decision::Open(held) => self.open(held, shared),
             Decision::Save(new) => self.save(new, shared),
             Decision::Recalibrate(_, inquiry) | Decision::Investigate(inquiry)
                 if round.completed_pass() != Some(inquiry.after) =>
             {
-                Outcome::Moot
+                Outcome::NoOp
             }
             Decision::Recalibrate(calibration, inquiry) => {
                 self.calibration = calibration;
@@ -95,7 +95,7 @@ impl Study {
     fn invite(&mut self, number: u64, sites: Vec<Name>, shared: &mut Shared) -> Outcome {
         let Shared { roster, audit, .. } = shared;
         if !self.wants_round() || self.misdated_wait(audit.at).is_some() {
-            return Outcome::Moot;
+            return Outcome::NoOp;
         }
         let proposed = BTreeSet::from_iter(sites);
         let sites: BTreeSet<_> = (self.standings(roster, audit.at))
@@ -104,7 +104,7 @@ impl Study {
             .collect();
         let (quorum, base_version) = (self.settings.quorum, self.newest().number);
         if sites.len() < quorum as usize {
-            return Outcome::Moot;
+            return Outcome::NoOp;
         }
         let invitation = self.invitation(number);
         let needed: Vec<_> =
@@ -128,17 +128,17 @@ impl Study {
 
     fn form_cohort(&mut self, shared: &mut Shared) -> Outcome {
         let (graph, calibration) = (self.settings.graph, self.next_calibration());
-        let Some(round) = &mut self.round else { return Outcome::Moot };
+        let Some(round) = &mut self.round else { return Outcome::NoOp };
         let outcome = round.form_cohort(graph, calibration, shared.authority, shared.audit);
-        if outcome == Outcome::Done && self.mode() == Mode::Guarded {
-            shared.audit.record(Event::Guarded { round: self.last_round });
+        if outcome == Outcome::Done && self.mode() == Mode::Strict {
+            shared.audit.record(Event::Strict { round: self.last_round });
         }
         outcome
     }
 
     /// Asks the holders for the shares that open the sum of the updates. From this entry on, it counts as opened.
     fn open(&mut self, held: Calibration, shared: &mut Shared) -> Outcome {
-        let Some(sites) = self.round.as_mut().and_then(Round::open) else { return Outcome::Moot };
+        let Some(sites) = self.round.as_mut().and_then(Round::open) else { return Outcome::NoOp };
         self.opened_sums.note_opened(&sites, held.clipping(), shared.roster, shared.audit.deadline_start());
         self.calibration = held;
         shared.audit.record(Event::Opened { round: self.last_round });
@@ -148,10 +148,10 @@ impl Study {
     fn save(&mut self, mut new: NewVersion, shared: &mut Shared) -> Outcome {
         let follows = new.version.number == self.newest().number + 1;
         let sites = self.round.as_ref().and_then(Round::unmaskable_sites);
-        let Some(sites) = sites.filter(|_| follows) else { return Outcome::Moot };
-        let Some(kept) = shared.nodes.on_majority(&new.keepers) else { return Outcome::NotKept };
-        let Some(ended) = self.round.take() else { return Outcome::Moot };
-        self.note_attendance(&ended, &sites, shared);
+        let Some(sites) = sites.filter(|_| follows) else { return Outcome::NoOp };
+        let Some(kept) = shared.nodes.on_majority(&new.storing_nodes) else { return Outcome::NotKept };
+        let Some(ended) = self.round.take() else { return Outcome::NoOp };
+        self.note_participation(&ended, &sites, shared);
         let inquiry = new.inquiry.take();
         self.note_round_length(shared.audit.at.since(ended.began));
         self.add_version(ended.number(), sites, new, kept, shared.audit);
@@ -165,14 +165,14 @@ impl Study {
         inquiry: Option<Inquiry>,
         shared: &mut Shared,
     ) -> Outcome {
-        let Some(ended) = self.round.take_if(|open| open.number() == round) else { return Outcome::Moot };
-        self.note_attendance(&ended, &[], shared);
+        let Some(ended) = self.round.take_if(|open| open.number() == round) else { return Outcome::NoOp };
+        self.note_participation(&ended, &[], shared);
         self.note_abort(&ended, why, shared.audit);
         self.after_round(ended, inquiry, shared)
     }
 
     /// `counted` is sorted, and empty if the round aborted.
-    fn note_attendance(&mut self, ended: &Round, counted: &[Name], shared: &Shared) {
+    fn note_participation(&mut self, ended: &Round, counted: &[Name], shared: &Shared) {
         let lasted = shared.audit.at.since(ended.began);
         for site in &ended.invited {
             let part = if counted.binary_search(site).is_ok() {
@@ -182,7 +182,7 @@ impl Study {
             } else {
                 Part::Silent
             };
-            self.attendance.note_round_end(site, ended.number(), part, lasted);
+            self.participation.note_round_end(site, ended.number(), part, lasted);
         }
     }
 

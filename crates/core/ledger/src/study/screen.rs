@@ -23,7 +23,7 @@ impl Study {
 
     /// For bytes that come without an offer: why no offer for that round could succeed, if none could.
     pub(crate) fn screen_upload(&self, site: &Name, round: u64) -> Result<(), Refusal> {
-        match self.attendance.of(site).last_acceptance {
+        match self.participation.of(site).last_acceptance {
             Some(acceptance) if acceptance.round == round => Ok(()),
             _ => self.open_round(site, round).map(drop),
         }
@@ -42,8 +42,11 @@ impl Study {
 
 impl Round {
     fn screen(&self, sender: &Name, message: &SiteMessage) -> Result<bool, Refusal> {
-        let seat =
-            || self.seated().and_then(|seated| seated.committee.seat_of(sender)).ok_or(Refusal::Forbidden);
+        let holder_index = || {
+            self.seated()
+                .and_then(|seated| seated.committee.holder_index_of(sender))
+                .ok_or(Refusal::Forbidden)
+        };
         let wanted_in = match (message, &self.phase) {
             (SiteMessage::Withdraw(withdrawal), _) => {
                 return Ok(self.may_withdraw(sender) || self.reports_lost_secrets(sender, withdrawal.cause));
@@ -52,39 +55,43 @@ impl Round {
                 return Ok(self.answered.get(sender).is_none_or(|before| before.keys != *keys));
             }
             (SiteMessage::Deal(deal), Phase::Deal(taking)) => {
-                of_length(&deal.parcels, taking.seated.committee.holders.len())?;
+                of_length(&deal.encrypted_shares, taking.seated.committee.holders.len())?;
                 return Ok(taking.deals.get(sender).is_none_or(|(before, _)| before.dealing != deal.dealing));
             }
             (SiteMessage::Confirm(confirm), Phase::Confirm(confirming)) => {
-                of_length(&confirm.vote_seeds.body.shares, confirming.sealed.seal.uploads.len())?;
-                return Ok(!confirming.signatures.contains_key(&seat()?));
+                of_length(&confirm.histogram_seeds.body.shares, confirming.sealed.seal.uploads.len())?;
+                return Ok(!confirming.signatures.contains_key(&holder_index()?));
             }
-            (SiteMessage::Confirm(confirm), Phase::Unmask(releasing)) if releasing.pass == Pass::Votes => {
-                return wants(&releasing.sealed, seat()?, &confirm.vote_seeds.body);
+            (SiteMessage::Confirm(confirm), Phase::Unmask(releasing))
+                if releasing.pass == Pass::Histograms =>
+            {
+                return wants(&releasing.sealed, holder_index()?, &confirm.histogram_seeds.body);
             }
             (SiteMessage::Release(release), Phase::Unmask(releasing))
                 if release.body.secret.pass() == releasing.pass =>
             {
-                return wants(&releasing.sealed, seat()?, &release.body);
+                return wants(&releasing.sealed, holder_index()?, &release.body);
             }
-            (SiteMessage::Testify(_), _) => Stage::Ended,
+            (SiteMessage::Prove(_), _) => Stage::Ended,
             (SiteMessage::Complain(complaint), Phase::Upload(_) | Phase::Confirm(_) | Phase::Unmask(_)) => {
-                return Ok(!self.has_upheld(complaint.body.place, seat()?));
+                return Ok(!self.has_upheld(complaint.body.ring_index, holder_index()?));
             }
             (SiteMessage::Complain(_), _) => Stage::Upload,
             (SiteMessage::Keys(_), _) => Stage::Keys,
             (SiteMessage::Deal(_), _) => Stage::Deal,
             (SiteMessage::Confirm(_), _) => Stage::Confirm,
-            (SiteMessage::Release(release), _) if release.body.secret.pass() == Pass::Votes => Stage::Votes,
+            (SiteMessage::Release(release), _) if release.body.secret.pass() == Pass::Histograms => {
+                Stage::Histograms
+            }
             (SiteMessage::Release(_), _) => Stage::Unmask,
         };
         if wanted_in < self.stage() { Ok(false) } else { Err(Refusal::WrongRound) }
     }
 }
 
-fn wants(sealed: &Sealed, seat: u32, release: &Release) -> Result<bool, Refusal> {
+fn wants(sealed: &Sealed, holder_index: u32, release: &Release) -> Result<bool, Refusal> {
     of_length(&release.shares, sealed.seal.uploads.len())?;
-    Ok(sealed.wants(seat, release.secret))
+    Ok(sealed.wants(holder_index, release.secret))
 }
 
 /// So that no entry in the log is larger than an honest site's.

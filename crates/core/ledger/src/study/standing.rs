@@ -1,6 +1,6 @@
 //! The one place that works out each site's [`Standing`] and the study's [`Mode`].
 //!
-//! Neither is stored. Both follow from the roster, the open inquests and the held-back sums, so they cannot fall out
+//! Neither is stored. Both follow from the roster, the open inquests and the rejected sums, so they cannot fall out
 //! of step with those.
 
 use std::collections::BTreeSet;
@@ -11,13 +11,13 @@ use wardround_protocol::{Mode, Standing};
 use super::Study;
 use crate::{Enrolment, Roster};
 
-/// The strikes that make a site [`Standing::Struck`]. Any honest site beside an absent one gets a strike, so one
+/// The strikes that make a site [`Standing::BenchedForStrikes`]. Any honest site beside an absent one gets a strike, so one
 /// means little.
-pub(crate) const STRIKES_TO_REST: u32 = 2;
+pub(crate) const STRIKES_TO_BENCH: u32 = 2;
 
 impl Study {
     pub fn mode(&self) -> Mode {
-        if self.vigil.has_unexplained_rounds() { Mode::Guarded } else { Mode::Normal }
+        if self.strict_mode.has_unexplained_rounds() { Mode::Strict } else { Mode::Normal }
     }
 
     /// Every site that was ever enrolled, with its standing in this study.
@@ -36,10 +36,10 @@ impl Study {
                 Standing::Suspect
             } else if suspended.contains(name) {
                 Standing::Suspended
-            } else if strikes.get(name).is_some_and(|&count| count >= STRIKES_TO_REST) {
-                Standing::Struck
+            } else if strikes.get(name).is_some_and(|&count| count >= STRIKES_TO_BENCH) {
+                Standing::BenchedForStrikes
             } else if implicated.contains(name) {
-                Standing::Implicated
+                Standing::BenchedForValidation
             } else {
                 Standing::Clear
             };

@@ -22,7 +22,7 @@ impl Study {
         require(*study == self.digest, Refusal::WrongContext)?;
         let key = &roster.authorize(site, now)?.membership.body.key;
         upload.verify(key).map_err(|_| Refusal::BadSignature)?;
-        if let Some(last) = self.attendance.of(site).last_acceptance.filter(|last| last.round == *round)
+        if let Some(last) = self.participation.of(site).last_acceptance.filter(|last| last.round == *round)
             && !is_planted(Bug::DuplicateCounted)
         {
             return require(last.hash == *hash, Refusal::Duplicate)
@@ -44,10 +44,10 @@ impl Study {
             && !sites.is_empty()
             && sites.len() == batch.uploads.len()
             && sites.len() == batch.projections.len()
-            && shared.nodes.outlast_minority(&batch.keepers);
+            && shared.nodes.outlast_minority(&batch.storing_nodes);
         let round = self.round.as_mut().filter(|round| round.number() == batch.round);
         let accepted =
-            round.and_then(|round| round.take_batch(batch, whole, &mut self.attendance, shared.audit));
+            round.and_then(|round| round.take_batch(batch, whole, &mut self.participation, shared.audit));
         Outcome::Judged(accepted.unwrap_or(verdicts))
     }
 }

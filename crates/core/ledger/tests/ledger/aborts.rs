@@ -8,14 +8,14 @@ use crate::rig::*;
 #[test]
 fn too_few_keys() {
     let mut rig = Rig::at(Stage::Keys);
-    assert_eq!(rig.send_keys(0..QUORUM - 1).decide(Decision::FormCommittee), Outcome::Moot);
+    assert_eq!(rig.send_keys(0..QUORUM - 1).decide(Decision::FormCommittee), Outcome::NoOp);
     rig.is_given_up(AbortReason::TooFewKeys);
 }
 
 #[test]
 fn too_few_deals_counts_none_from_a_site_that_withdrew() {
     let mut rig = Rig::at(Stage::Deal);
-    assert_eq!(rig.send_deals(0..QUORUM).send_withdrawals(0..1).decide(Decision::FormCohort), Outcome::Moot);
+    assert_eq!(rig.send_deals(0..QUORUM).send_withdrawals(0..1).decide(Decision::FormCohort), Outcome::NoOp);
     rig.is_given_up(AbortReason::TooFewDeals);
 }
 
@@ -23,7 +23,7 @@ fn too_few_deals_counts_none_from_a_site_that_withdrew() {
 fn too_few_uploads() {
     let mut rig = Rig::at(Stage::Upload);
     rig.accept(0..QUORUM - 1);
-    assert_eq!(rig.decide(Decision::Close), Outcome::Moot);
+    assert_eq!(rig.decide(Decision::Close), Outcome::NoOp);
     rig.is_given_up(AbortReason::TooFewUploads);
 }
 
@@ -32,9 +32,10 @@ fn window_rule_when_the_absent_sites_are_all_neighbours() {
     let (sites, quorum) = (40, 20);
     let mut rig = Rig::sized(sites, quorum);
     rig.play_until(Stage::Upload);
-    let one_side: Vec<_> = (0..sites).filter(|&site| rig.placement(site).own.place < quorum as u32).collect();
+    let one_side: Vec<_> =
+        (0..sites).filter(|&site| rig.placement(site).own.ring_index < quorum as u32).collect();
     rig.accept(one_side);
-    assert_eq!(rig.decide(Decision::Close), Outcome::Moot);
+    assert_eq!(rig.decide(Decision::Close), Outcome::NoOp);
     rig.is_given_up(AbortReason::WindowRule);
 }
 
@@ -43,7 +44,7 @@ fn retry_rule_when_a_set_differs_by_one_site_from_one_that_was_opened() {
     let mut rig = opened_and_aborted();
     rig.play_until(Stage::Upload);
     rig.accept(0..QUORUM + 1);
-    assert_eq!(rig.decide(Decision::Close), Outcome::Moot);
+    assert_eq!(rig.decide(Decision::Close), Outcome::NoOp);
     rig.is_given_up(AbortReason::RetryRule);
 }
 
@@ -74,8 +75,8 @@ fn batch_lost_after_the_seal() {
 fn recalibrate_when_updates_are_too_fine_and_the_next_round_succeeds() {
     let mut rig = Rig::new();
     rig.update = 1e-14;
-    rig.play_until(Stage::Votes);
-    let decision = rig.send_mask_keys(0..THRESHOLD).review_votes();
+    rig.play_until(Stage::Histograms);
+    let decision = rig.send_mask_keys(0..THRESHOLD).review_histograms();
     rig.order(decision);
     assert!(rig.events.contains(&Event::Aborted { round: 1, reason: AbortReason::Recalibrate }));
     rig.play_until(Stage::Unmask);
@@ -96,11 +97,11 @@ fn garbage_when_the_sum_is_not_of_the_counted_uploads() {
 }
 
 #[test]
-fn held_back_leaves_nothing_to_save() {
+fn rejected_leaves_nothing_to_save() {
     let mut rig = Rig::at(Stage::Unmask);
     let new = rig.send_releases(0..THRESHOLD).new_version(&[0, 1]);
-    rig.aborts_on(Decision::Abort(AbortReason::HeldBack), AbortReason::HeldBack);
-    assert_eq!(rig.decide(Decision::Save(new)), Outcome::Moot);
+    rig.aborts_on(Decision::Abort(AbortReason::RejectedByValidation), AbortReason::RejectedByValidation);
+    assert_eq!(rig.decide(Decision::Save(new)), Outcome::NoOp);
 }
 
 #[test]

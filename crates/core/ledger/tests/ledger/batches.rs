@@ -32,20 +32,20 @@ fn a_batch_that_lists_a_site_twice_is_turned_down() {
 }
 
 #[test]
-fn a_batch_needs_more_keepers_than_may_fail() {
+fn a_batch_needs_more_storing_nodes_than_may_fail() {
     let mut rig = Rig::at(Stage::Upload);
-    for keepers in [lives(&[0]), lives(&[0, 0]), lives(&[0, 9])] {
-        let batch = Batch { keepers, ..rig.batch([0]) };
+    for storing_nodes in [boot_ids(&[0]), boot_ids(&[0, 0]), boot_ids(&[0, 9])] {
+        let batch = Batch { storing_nodes, ..rig.batch([0]) };
         assert_eq!(rig.judge(&batch), [Verdict::Again]);
     }
 }
 
 #[test]
-fn a_stale_keeper_does_not_count_for_a_batch() {
+fn a_stale_storing_node_does_not_count_for_a_batch() {
     let mut rig = Rig::at(Stage::Upload);
     let (stale, reborn) = (rig.batch([0]), rig.restart(1));
     assert_eq!(rig.judge(&stale), [Verdict::Again]);
-    let copied_again = Batch { keepers: vec![stale.maker, reborn], ..rig.batch([0]) };
+    let copied_again = Batch { storing_nodes: vec![stale.maker, reborn], ..rig.batch([0]) };
     assert!(matches!(rig.judge(&copied_again)[..], [Verdict::Accepted { .. }]));
 }
 
@@ -59,7 +59,7 @@ fn a_batch_supersedes_its_parent_and_no_other_can_do_so_again() {
     let standing: Vec<_> =
         rig.ledger.round().unwrap().batches().map(|(id, kept)| (*id, kept.sites.clone())).collect();
     assert_eq!(standing, [(child.id(), vec![name(0), name(1)])]);
-    assert_eq!(rig.decide(Decision::Void(parent)), Outcome::Moot);
+    assert_eq!(rig.decide(Decision::Void(parent)), Outcome::NoOp);
 }
 
 #[test]
@@ -68,7 +68,10 @@ fn voiding_names_its_sites_wakes_them_and_lets_them_send_again() {
     let (lost, _, heard) = (rig.accept(0..2), rig.accept([2]), rig.ledger.cursor());
     rig.order(Decision::Void(lost));
     assert_eq!(*rig.last_event(), Event::Voided { round: 1, sites: vec![name(0), name(1)] });
-    assert_eq!(rig.ledger.news(&name(0), Poll { after: heard, ..rig.poll() }).unwrap().cursor.voidings, 1);
+    assert_eq!(
+        rig.ledger.site_events(&name(0), Poll { after: heard, ..rig.poll() }).unwrap().cursor.voidings,
+        1
+    );
     rig.accept(0..2);
     assert_eq!(rig.accepted(), 3);
 }

@@ -100,12 +100,12 @@ fn signed_again(mut command: Command) -> Command {
             batch.uploads.iter_mut().for_each(|upload| sign(upload, &key_of(&upload.body.site)))
         }
         Command::Site { sender, message, .. } => match message {
-            SiteMessage::Testify(_) => {}
+            SiteMessage::Prove(_) => {}
             SiteMessage::Keys(keys) => sign(keys, &key_of(sender)),
             SiteMessage::Deal(deal) => sign(&mut deal.dealing, &key_of(sender)),
             SiteMessage::Confirm(confirm) => {
                 sign(&mut confirm.confirmation, &key_of(sender));
-                sign(&mut confirm.vote_seeds, &key_of(sender));
+                sign(&mut confirm.histogram_seeds, &key_of(sender));
             }
             SiteMessage::Release(release) => sign(release, &key_of(sender)),
             SiteMessage::Complain(complaint) => sign(complaint, &key_of(sender)),
@@ -125,11 +125,11 @@ fn screen(ledger: &Ledger, entry: &Entry) {
 fn read_everything(ledger: &Ledger) {
     codec::decode::<Ledger>(&codec::encode(ledger)).expect("a snapshot restores");
     let study = ledger.study().map(|study| study.digest).unwrap_or_default();
-    (0..INVITED).for_each(|site| _ = ledger.news(&name(site), Poll { study, ..Poll::default() }));
+    (0..INVITED).for_each(|site| _ = ledger.site_events(&name(site), Poll { study, ..Poll::default() }));
     _ = ledger.round().map(|round| round.progress());
-    if let Some(unmasking) = ledger.unmasking_after(Pass::Votes) {
+    if let Some(unmasking) = ledger.unmasking_after(Pass::Histograms) {
         let words = unmasking.encoding(&STUDY.model).map_or(0, |encoding| encoding.words());
-        _ = unmasking.run_votes(&[&vec![0; words]], &STUDY.model);
+        _ = unmasking.run_histograms(&[&vec![0; words]], &STUDY.model);
         _ = unmasking.run(&[&vec![0; words]], &STUDY.model, None);
     }
 }

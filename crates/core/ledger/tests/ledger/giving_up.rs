@@ -15,7 +15,7 @@ const STAGES_WITH_HOLDERS: [(Stage, AbortReason); 5] = [
     (Stage::Deal, AbortReason::TooFewConfirmations),
     (Stage::Upload, AbortReason::TooFewConfirmations),
     (Stage::Confirm, AbortReason::TooFewConfirmations),
-    (Stage::Votes, AbortReason::TooFewShares),
+    (Stage::Histograms, AbortReason::TooFewShares),
     (Stage::Unmask, AbortReason::TooFewShares),
 ];
 
@@ -68,17 +68,17 @@ fn a_round_is_given_up_at_once_when_no_further_upload_could_meet_the_window_rule
     let (sites, quorum) = (40, 20);
     let mut rig = Rig::sized(sites, quorum);
     rig.play_until(Stage::Upload);
-    let mut by_place = Vec::from_iter(0..sites);
-    by_place.sort_by_key(|&site| rig.placement(site).own.place);
-    rig.accept(by_place[..quorum].to_vec());
+    let mut by_ring_index = Vec::from_iter(0..sites);
+    by_ring_index.sort_by_key(|&site| rig.placement(site).own.ring_index);
+    rig.accept(by_ring_index[..quorum].to_vec());
     assert_eq!(Leader::new(0..sites).look(&rig.ledger, rig.now), None);
-    by_place[quorum + 1..].iter().for_each(|&site| fail_trainer(&mut rig, site));
+    by_ring_index[quorum + 1..].iter().for_each(|&site| fail_trainer(&mut rig, site));
     assert_eq!(Leader::new(0..sites).next(&rig), (0, Decision::Abort(AbortReason::WindowRule)));
 }
 
 #[test]
 fn every_stage_waits_out_an_outage_of_half_the_alliance_and_then_gives_the_sites_their_time() {
-    for stage in [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Votes, Stage::Unmask] {
+    for stage in [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Histograms, Stage::Unmask] {
         let (rig, mut leader) = (Rig::at(stage), Leader::new(0..QUORUM - 1));
         assert_eq!(leader.within(OUTAGE, &rig), None, "{stage:?}");
         leader.online = 0..INVITED;

@@ -2,7 +2,7 @@
 
 use wardround_identity::Digest;
 use wardround_ledger::{Decision, NewVersion};
-use wardround_protocol::{Cursor, KeepUp, Notice, Operation, Poll, Stage};
+use wardround_protocol::{Cursor, KeepUp, Operation, Poll, SiteEvent, Stage};
 
 use crate::rig::*;
 
@@ -16,9 +16,10 @@ fn second_round(compact_step: Option<Digest>) -> Rig {
 }
 
 fn advice(rig: &Rig, site: usize, after: Cursor) -> Option<KeepUp> {
-    let news = rig.ledger.news(&name(site), Poll { after, docket: Digest::of(b""), ..rig.poll() })?;
-    news.notices.into_iter().find_map(|notice| match notice {
-        Notice::KeepUp(advice) => Some(advice),
+    let site_events =
+        rig.ledger.site_events(&name(site), Poll { after, pending_proofs: Digest::of(b""), ..rig.poll() })?;
+    site_events.events.into_iter().find_map(|event| match event {
+        SiteEvent::KeepUp(advice) => Some(advice),
         _ => None,
     })
 }

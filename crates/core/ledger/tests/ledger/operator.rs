@@ -39,7 +39,7 @@ fn a_revoked_site_returns_with_a_new_key_and_its_old_one_stays_revoked() {
 fn a_revoked_site_is_left_off_the_invitation() {
     let mut rig = Rig::new();
     rig.operate(Operation::Revoke(name(0)));
-    assert_eq!(rig.decide(Decision::Invite((0..QUORUM).map(name).collect())), Outcome::Moot);
+    assert_eq!(rig.decide(Decision::Invite((0..QUORUM).map(name).collect())), Outcome::NoOp);
     rig.play_until(Stage::Keys);
     assert!(matches!(rig.last_event(), Event::Invited { sites, .. } if !sites.contains(&name(0))));
 }
@@ -60,7 +60,7 @@ fn only_another_operator_can_revoke_one_and_its_acts_are_then_refused() {
 #[test]
 fn a_study_must_be_the_roots_within_its_charter_and_the_only_one() {
     let mut rig = Rig::new();
-    let Command::StartStudy { by, charter, settings, bytes, keepers } = rig.start_study(&[0, 1]) else {
+    let Command::StartStudy { by, charter, settings, bytes, storing_nodes } = rig.start_study(&[0, 1]) else {
         panic!()
     };
     let lowered = InvalidStudy::QuorumBelowCharter { quorum: 3, least: QUORUM as u32 };
@@ -71,8 +71,13 @@ fn a_study_must_be_the_roots_within_its_charter_and_the_only_one() {
         (another, settings, Rejection::AnotherStudy(charter.body.name)),
     ];
     for (charter, settings, rejection) in cases {
-        let start =
-            Command::StartStudy { by: by.clone(), charter, settings, bytes, keepers: keepers.clone() };
+        let start = Command::StartStudy {
+            by: by.clone(),
+            charter,
+            settings,
+            bytes,
+            storing_nodes: storing_nodes.clone(),
+        };
         assert_eq!(rig.apply(start), Outcome::Rejected(rejection));
     }
 }
@@ -92,7 +97,7 @@ fn a_pause_lets_the_round_finish_and_starts_no_other() {
     rig.steer(Steering::Pause { at_version: 0 });
     rig.play_until(Stage::Ended);
     assert!(Leader::new(0..INVITED).never_decides(&rig));
-    assert_eq!(rig.decide(Decision::Invite((0..INVITED).map(name).collect())), Outcome::Moot);
+    assert_eq!(rig.decide(Decision::Invite((0..INVITED).map(name).collect())), Outcome::NoOp);
     rig.steer(Steering::Resume);
     rig.play_until(Stage::Keys);
 }

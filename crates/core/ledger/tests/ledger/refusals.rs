@@ -38,11 +38,11 @@ fn not_invited_sites_are_refused_and_told_nothing() {
     rig.refuses(INVITED, rig.keys(INVITED, |_| {}), Refusal::NotInvited);
     rig.play_until(Stage::Upload);
     rig.refuses_upload(rig.upload(INVITED, |_| {}), Refusal::NotInvited);
-    assert_eq!(rig.notices(INVITED), []);
+    assert_eq!(rig.events(INVITED), []);
 }
 
 #[test]
-fn forbidden_is_a_confirmation_from_a_site_without_a_seat() {
+fn forbidden_is_a_confirmation_from_a_site_without_a_holder_index() {
     let mut rig = Rig::at(Stage::Keys);
     rig.send_keys(0..QUORUM).order(Decision::FormCommittee);
     rig.play_until(Stage::Confirm);
@@ -53,10 +53,10 @@ fn forbidden_is_a_confirmation_from_a_site_without_a_seat() {
 fn forbidden_is_a_confirmation_from_a_holder_with_a_new_key() {
     let mut rig = Rig::at(Stage::Confirm);
     rig.operate(Operation::Enrol(vec![membership(1, &key(100))]));
-    let Confirm { confirmation, vote_seeds } = rig.confirmation(1, |_| {});
+    let Confirm { confirmation, histogram_seeds } = rig.confirmation(1, |_| {});
     let confirm = Confirm {
         confirmation: key(100).sign(confirmation.body),
-        vote_seeds: key(100).sign(vote_seeds.body),
+        histogram_seeds: key(100).sign(histogram_seeds.body),
     };
     rig.refuses(1, SiteMessage::Confirm(confirm), Refusal::Forbidden);
 }
@@ -114,16 +114,16 @@ fn malformed_are_keys_that_would_hide_nothing() {
 }
 
 #[test]
-fn malformed_is_a_deal_with_a_weight_beyond_the_charter_or_with_other_parcels() {
+fn malformed_is_a_deal_with_a_weight_beyond_the_charter_or_with_other_encrypted_shares() {
     let mut rig = Rig::at(Stage::Deal);
     let mut deals = [0, 101, 1, 1].map(|weight| rig.deal(0, |dealing| dealing.weight = weight));
-    deals[2].parcels.pop();
-    deals[3].parcels.swap(0, 1);
+    deals[2].encrypted_shares.pop();
+    deals[3].encrypted_shares.swap(0, 1);
     deals.into_iter().for_each(|deal| rig.refuses(0, SiteMessage::Deal(deal), Refusal::Malformed));
 }
 
 #[test]
-fn malformed_is_a_release_for_another_number_of_places() {
+fn malformed_is_a_release_for_another_number_of_ring_indices() {
     let mut rig = Rig::at(Stage::Unmask);
     rig.refuses(
         0,
@@ -204,7 +204,7 @@ fn wrong_round_is_a_message_from_the_future_while_one_from_the_past_needs_no_ent
     let mut rig = Rig::at(Stage::Upload);
     assert_eq!(rig.ledger.screen(&name(0), &rig.keys(0, |keys| keys.round += 1)), Err(Refusal::WrongRound));
     assert_eq!(rig.ledger.screen(&name(0), &rig.keys(0, |_| {})), Ok(false));
-    assert_eq!(rig.send(0, rig.keys(0, |_| {})), Outcome::Moot);
+    assert_eq!(rig.send(0, rig.keys(0, |_| {})), Outcome::NoOp);
 }
 
 #[test]

@@ -47,7 +47,7 @@ fn every_command_is_idempotent() {
 fn no_entry_changes_the_round_or_the_study_when_it_comes_again_later() {
     let (rig, mut ledger) = (eventful_study(), Ledger::default());
     let state = |ledger: &Ledger| {
-        codec::encode(&(ledger.round(), ledger.study(), ledger.roster(), ledger.life_of(2)))
+        codec::encode(&(ledger.round(), ledger.study(), ledger.roster(), ledger.boot_id_of(2)))
     };
     for (index, entry) in rig.entries.iter().enumerate() {
         ledger.apply(&rig.authority, entry.clone());
@@ -111,8 +111,8 @@ pub fn eventful_study() -> Rig {
     rig.apply(Command::Checkpoint);
     rig.term += 1;
     rig.play_until(Stage::Keys);
-    rig.play_until(Stage::Votes);
-    let repeat = rig.send_mask_keys(0..THRESHOLD).repeat_after(Pass::Votes);
+    rig.play_until(Stage::Histograms);
+    let repeat = rig.send_mask_keys(0..THRESHOLD).repeat_after(Pass::Histograms);
     rig.order(repeat);
     for ending in std::iter::repeat_n(Decision::Abort(AbortReason::RetryRule), 8) {
         rig.play_until(Stage::Keys);

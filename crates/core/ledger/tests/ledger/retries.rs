@@ -76,7 +76,7 @@ fn a_retry_that_needs_a_suspended_site_takes_it_back_once_the_study_has_stood_st
 }
 
 #[test]
-fn a_retry_with_no_place_to_spare_invites_the_opened_set_again() {
+fn a_retry_with_no_ring_index_to_spare_invites_the_opened_set_again() {
     let mut rig = Rig::sized(QUORUM, QUORUM);
     rig.play_until(Stage::Unmask);
     rig.order(Decision::Abort(AbortReason::TooFewShares));
@@ -136,7 +136,7 @@ fn leaving_a_site_out_voids_only_its_batch_and_refuses_its_upload() {
     assert_eq!(*rig.last_event(), Event::Voided { round: 2, sites: (9..12).map(name).collect() });
     assert_eq!(rig.ledger.admit(&rig.upload(11, |_| {}), rig.now), Err(Refusal::LeftOut));
     rig.accept(9..11);
-    assert_eq!(rig.decide(decision), Outcome::Moot);
+    assert_eq!(rig.decide(decision), Outcome::NoOp);
     rig.seal();
 }
 
@@ -144,7 +144,7 @@ fn leaving_a_site_out_voids_only_its_batch_and_refuses_its_upload() {
 fn a_first_attempt_leaves_nobody_out() {
     let mut rig = Rig::at(Stage::Upload);
     rig.accept(0..INVITED);
-    assert_eq!(rig.decide(Decision::LeaveOut(vec![name(0)])), Outcome::Moot);
+    assert_eq!(rig.decide(Decision::LeaveOut(vec![name(0)])), Outcome::NoOp);
 }
 
 #[test]
@@ -277,7 +277,7 @@ fn a_site_that_is_offline_or_revoked_blocks_a_retry_only_until_the_deadline() {
         }
         rig.now = rig.now + (DEADLINE - Duration::from_millis(1));
         assert!(leader.never_decides(&rig));
-        assert_eq!(rig.decide(Decision::Exempt(names(&[11]))), Outcome::Moot);
+        assert_eq!(rig.decide(Decision::Exempt(names(&[11]))), Outcome::NoOp);
         rig.now = rig.now + Duration::from_millis(1);
         rig.order(leader.next(&rig).1);
         assert_eq!(*rig.last_event(), Event::RetryDeadlinePassed { sites: names(&[11]) });
@@ -328,7 +328,7 @@ fn an_exemption_by_a_clock_that_was_ahead_is_taken_back_and_the_deadline_starts_
     rig.now = true_time + DEADLINE;
     rig.order(Decision::Exempt(names(&[11])));
     rig.now = true_time;
-    assert_eq!(rig.decide(Decision::Invite((0..11).map(name).collect())), Outcome::Moot);
+    assert_eq!(rig.decide(Decision::Invite((0..11).map(name).collect())), Outcome::NoOp);
     // The first restart still counts from the misdated line above it.
     (0..2).for_each(|_| rig.order(Leader::new(0..11).next(&rig).1));
     assert_eq!(wait(&rig, 0..11), waiting_for(&[11], &[11]));
@@ -351,7 +351,7 @@ fn the_deadline_never_exposes_a_site_in_two_saved_sums() {
     restore(&mut rig, 0);
     open_and_abort(&mut rig, 0..QUORUM);
     rig.now = rig.now + DEADLINE;
-    assert_eq!(rig.decide(Decision::Exempt(names(&[QUORUM]))), Outcome::Moot);
+    assert_eq!(rig.decide(Decision::Exempt(names(&[QUORUM]))), Outcome::NoOp);
     assert!(!seals(&mut rig, 0..QUORUM + 1));
 }
 
@@ -409,7 +409,7 @@ fn a_cluster_restored_from_a_backup_keeps_its_record_and_waits_for_the_roots_wai
     rig.steer(Steering::AllowRetry(rig.waiver(&[])));
     restore(&mut rig, 0);
     let waiver = waiver_after_backup(&rig);
-    assert_eq!(rig.decide(Decision::Invite((0..12).map(name).collect())), Outcome::Moot);
+    assert_eq!(rig.decide(Decision::Invite((0..12).map(name).collect())), Outcome::NoOp);
 
     assert_eq!(rig.steer(Steering::AllowRetry(waiver)), Outcome::Done);
     assert_eq!(wait(&rig, 0..11), waiting_for(&[11], &[11]));
@@ -462,7 +462,7 @@ fn seals(rig: &mut Rig, sites: Range<usize>) -> bool {
     rig.play_until(Stage::Upload);
     rig.accept(sites);
     rig.decide(Decision::Close);
-    lives(&[0, 1]).into_iter().for_each(|keeper| _ = rig.store(keeper));
+    boot_ids(&[0, 1]).into_iter().for_each(|storing_node| _ = rig.store(storing_node));
     rig.ledger.cursor().stage == Stage::Confirm
 }
 

@@ -22,7 +22,7 @@ fn a_round_saves_the_mean_with_the_sites_that_it_sealed() {
 #[test]
 fn nothing_is_saved_before_there_are_enough_shares() {
     let (mut rig, new) = (Rig::at(Stage::Unmask), ready().1);
-    assert_eq!(rig.send_releases(0..THRESHOLD - 1).decide(Decision::Save(new)), Outcome::Moot);
+    assert_eq!(rig.send_releases(0..THRESHOLD - 1).decide(Decision::Save(new)), Outcome::NoOp);
 }
 
 #[test]
@@ -30,30 +30,30 @@ fn versions_advance_one_at_a_time() {
     let (mut rig, mut new) = ready();
     for number in [0, 2] {
         new.version.number = number;
-        assert_eq!(rig.decide(Decision::Save(new.clone())), Outcome::Moot);
+        assert_eq!(rig.decide(Decision::Save(new.clone())), Outcome::NoOp);
     }
 }
 
 #[test]
 fn a_version_needs_a_majority_of_the_replicas() {
     let (mut rig, new) = ready();
-    rig.apply(Command::Join { life: lives(&[9])[0], replaces: None });
-    for keepers in [lives(&[0]), lives(&[0, 0]), lives(&[0, 9])] {
-        assert_eq!(rig.decide(Decision::Save(NewVersion { keepers, ..new.clone() })), Outcome::NotKept);
+    rig.apply(Command::Join { boot_id: boot_ids(&[9])[0], replaces: None });
+    for storing_nodes in [boot_ids(&[0]), boot_ids(&[0, 0]), boot_ids(&[0, 9])] {
+        assert_eq!(rig.decide(Decision::Save(NewVersion { storing_nodes, ..new.clone() })), Outcome::NotKept);
     }
 }
 
 #[test]
-fn a_stale_keeper_does_not_count_for_a_version() {
+fn a_stale_storing_node_does_not_count_for_a_version() {
     let (mut rig, mut new) = ready();
     let reborn = rig.restart(1);
     assert_eq!(rig.decide(Decision::Save(new.clone())), Outcome::NotKept);
-    new.keepers.push(reborn);
+    new.storing_nodes.push(reborn);
     rig.order(Decision::Save(new));
 }
 
 #[test]
-fn a_stale_keeper_does_not_count_for_the_first_model() {
+fn a_stale_storing_node_does_not_count_for_the_first_model() {
     let mut rig = Rig::without_study(INVITED, QUORUM);
     rig.restart(1);
     assert_eq!(rig.apply(rig.start_study(&[0, 1])), Outcome::NotKept);
@@ -61,11 +61,11 @@ fn a_stale_keeper_does_not_count_for_the_first_model() {
 }
 
 #[test]
-fn a_stale_join_does_not_bring_an_old_life_back() {
+fn a_stale_join_does_not_bring_an_old_boot_id_back() {
     let mut rig = Rig::new();
     let reborn = rig.restart(1);
-    assert_eq!(rig.apply(Command::Join { life: lives(&[1])[0], replaces: None }), Outcome::Moot);
-    assert_eq!(rig.ledger.life_of(1), Some(reborn));
+    assert_eq!(rig.apply(Command::Join { boot_id: boot_ids(&[1])[0], replaces: None }), Outcome::NoOp);
+    assert_eq!(rig.ledger.boot_id_of(1), Some(reborn));
 }
 
 #[test]
@@ -78,7 +78,7 @@ fn a_stale_term_decides_nothing_once_a_later_leader_has() {
     for decision in
         [Decision::Abort(AbortReason::TooFewShares), Decision::Void(batch), Decision::Save(new.clone())]
     {
-        assert_eq!(rig.decide(decision), Outcome::Moot);
+        assert_eq!(rig.decide(decision), Outcome::NoOp);
     }
     assert_eq!(rig.snapshot(), before);
     rig.term = 2;
@@ -86,16 +86,16 @@ fn a_stale_term_decides_nothing_once_a_later_leader_has() {
 }
 
 #[test]
-fn a_decision_about_another_round_is_moot() {
+fn a_decision_about_another_round_is_no_op() {
     let mut rig = Rig::at(Stage::Upload);
     for round in [0, 2] {
         let decision = Decision::Abort(AbortReason::TooFewKeys);
         assert_eq!(
             rig.apply(Command::Decide { term: rig.term, study: rig.study(), round, decision }),
-            Outcome::Moot
+            Outcome::NoOp
         );
     }
-    assert_eq!(rig.decide(Decision::Invite((0..INVITED).map(name).collect())), Outcome::Moot);
+    assert_eq!(rig.decide(Decision::Invite((0..INVITED).map(name).collect())), Outcome::NoOp);
 }
 
 #[test]
@@ -106,12 +106,14 @@ fn no_round_follows_the_last_version() {
         rig.play_until(Stage::Ended);
     }
     assert_eq!(*rig.last_event(), Event::StudyFinished { version: VERSIONS });
-    assert_eq!(rig.decide(Decision::Invite((0..INVITED).map(name).collect())), Outcome::Moot);
+    assert_eq!(rig.decide(Decision::Invite((0..INVITED).map(name).collect())), Outcome::NoOp);
     let (study, after) = (rig.ledger.study().unwrap().charter.body.digest(), rig.ledger.cursor());
-    let news = rig.ledger.news(&name(INVITED), Poll { study, after, ..Poll::default() }).unwrap();
-    assert!(news.finished);
-    let for_the_next_study = Poll { after, docket: news.docket.unwrap().digest, ..Poll::default() };
-    assert_eq!(rig.ledger.news(&name(INVITED), for_the_next_study), None);
+    let site_events =
+        rig.ledger.site_events(&name(INVITED), Poll { study, after, ..Poll::default() }).unwrap();
+    assert!(site_events.finished);
+    let for_the_next_study =
+        Poll { after, pending_proofs: site_events.pending_proofs.unwrap().digest, ..Poll::default() };
+    assert_eq!(rig.ledger.site_events(&name(INVITED), for_the_next_study), None);
 }
 
 fn ready() -> (Rig, NewVersion) {

@@ -1,7 +1,7 @@
 //! A round is sealed only once its batches are on disk, so that a sealed round can always finish.
 
-use wardround_ledger::{Command, Decision, Life, Outcome, Verdict};
-use wardround_protocol::{Cursor, Event, Notice, Poll, Stage};
+use wardround_ledger::{BootId, Command, Decision, Outcome, Verdict};
+use wardround_protocol::{Cursor, Event, Poll, SiteEvent, Stage};
 
 use crate::rig::*;
 
@@ -12,19 +12,19 @@ fn no_site_hears_of_a_seal_before_every_batch_is_on_more_disks_than_may_be_lost(
     rig.order(Decision::Close);
     for (node, batches) in [(0, vec![first, second]), (0, vec![second]), (1, vec![first]), (2, vec![second])]
     {
-        assert_eq!(notices(&rig, heard), []);
-        rig.apply(Command::Stored { study: rig.study(), keeper: life(node), batches });
+        assert_eq!(events(&rig, heard), []);
+        rig.apply(Command::Stored { study: rig.study(), storing_node: boot_id(node), batches });
     }
     assert_eq!(*rig.last_event(), Event::Sealed { round: 1, sites: (0..QUORUM).map(name).collect() });
-    assert!(matches!(notices(&rig, heard)[..], [Notice::Closed, Notice::Sealed(_)]));
+    assert!(matches!(events(&rig, heard)[..], [SiteEvent::Closed, SiteEvent::Sealed(_)]));
 }
 
 #[test]
 fn a_node_that_restarted_must_say_again_that_it_has_stored_a_batch() {
     let mut rig = closed();
-    rig.store(life(0));
+    rig.store(boot_id(0));
     let reborn = rig.restart(0);
-    rig.store(life(1));
+    rig.store(boot_id(1));
     assert_eq!(rig.ledger.cursor().stage, Stage::Upload);
     rig.store(reborn);
     assert_eq!(rig.ledger.cursor().stage, Stage::Confirm);
@@ -51,7 +51,7 @@ fn a_round_that_loses_a_batch_before_the_seal_opens_again_and_can_do_without_a_s
 #[test]
 fn saying_twice_that_a_batch_is_stored_changes_nothing() {
     let mut rig = closed();
-    assert_eq!([(); 2].map(|()| rig.store(life(0))), [Outcome::Done, Outcome::Moot]);
+    assert_eq!([(); 2].map(|()| rig.store(boot_id(0))), [Outcome::Done, Outcome::NoOp]);
     assert_eq!(rig.ledger.cursor().stage, Stage::Upload);
 }
 
@@ -72,10 +72,12 @@ fn closed() -> Rig {
     rig
 }
 
-fn life(node: u64) -> Life {
-    lives(&[node])[0]
+fn boot_id(node: u64) -> BootId {
+    boot_ids(&[node])[0]
 }
 
-fn notices(rig: &Rig, heard: Cursor) -> Vec<Notice> {
-    rig.ledger.news(&name(0), Poll { after: heard, ..rig.poll() }).map_or_else(Vec::new, |news| news.notices)
+fn events(rig: &Rig, heard: Cursor) -> Vec<SiteEvent> {
+    rig.ledger
+        .site_events(&name(0), Poll { after: heard, ..rig.poll() })
+        .map_or_else(Vec::new, |site_events| site_events.events)
 }

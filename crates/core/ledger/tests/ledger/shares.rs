@@ -6,7 +6,7 @@ use wardround_protocol::{
     AbortReason, Complaint, Confirm, Conviction, Deal, DealtShare, Event, Exhibit, Grievance, Offence,
     Refusal, SiteMessage, Stage, WrongSecret, WrongShare,
 };
-use wardround_secagg::{Delivery, Parcel, Secret, Share, parcel_tree};
+use wardround_secagg::{Delivery, EncryptedShares, Secret, Share, shares_tree};
 
 use crate::rig::*;
 
@@ -17,7 +17,7 @@ const SPARE_HOLDERS: usize = INVITED - THRESHOLD;
 #[test]
 fn a_wrong_share_convicts_its_holder_and_the_others_suffice() {
     let mut rig = Rig::at(Stage::Unmask);
-    let counted = rig.placement(1).own.place as usize;
+    let counted = rig.placement(1).own.ring_index as usize;
     let lie = rig.release(0, |release| release.shares[counted] = Some(Share::from_bytes([1; 32])));
     rig.send(0, SiteMessage::Release(lie));
     assert!(matches!(rig.only_conviction(0), Offence::WrongShare(_)));
@@ -34,44 +34,47 @@ fn a_holder_that_releases_nothing_costs_nothing() {
 }
 
 #[test]
-fn a_holder_cannot_answer_for_another_seat() {
+fn a_holder_cannot_answer_for_another_holder_index() {
     let mut rig = Rig::at(Stage::Unmask);
-    let outcome = rig.send(0, SiteMessage::Release(rig.release(0, |release| release.seat = 1)));
+    let outcome = rig.send(0, SiteMessage::Release(rig.release(0, |release| release.holder_index = 1)));
     assert!(matches!(outcome, Outcome::Refused { reason: Refusal::WrongContext, .. }));
 }
 
 #[test]
 fn a_wrong_share_of_a_mask_key_convicts_its_holder_and_the_others_suffice() {
-    let mut rig = Rig::at(Stage::Votes);
-    let absent = rig.placement(LIAR).own.place as usize;
+    let mut rig = Rig::at(Stage::Histograms);
+    let absent = rig.placement(LIAR).own.ring_index as usize;
     let lie = rig.release_of(Secret::MaskKey, 0, |it| it.shares[absent] = Some(Share::from_bytes([1; 32])));
     rig.send(0, SiteMessage::Release(lie));
     assert!(matches!(rig.only_conviction(0), Offence::WrongShare(_)));
-    assert!(!rig.send_mask_keys(1..THRESHOLD).ledger.can_review_votes());
-    assert!(matches!(rig.send_mask_keys(THRESHOLD..INVITED).review_votes(), Decision::Open(_)));
+    assert!(!rig.send_mask_keys(1..THRESHOLD).ledger.can_review_histograms());
+    assert!(matches!(rig.send_mask_keys(THRESHOLD..INVITED).review_histograms(), Decision::Open(_)));
 }
 
 #[test]
-fn a_wrong_share_of_a_vote_seed_convicts_its_holder_and_a_later_confirmation_makes_up_for_it() {
+fn a_wrong_share_of_a_histogram_seed_convicts_its_holder_and_a_later_confirmation_makes_up_for_it() {
     let mut rig = Rig::at(Stage::Confirm);
-    let counted = rig.placement(1).own.place as usize;
+    let counted = rig.placement(1).own.ring_index as usize;
     // The share of another secret of the same site.
     let other = rig.release(0, |_| {}).body.shares[counted].clone();
-    let vote_seeds = rig.release_of(Secret::VoteSeed, 0, |release| release.shares[counted] = other);
-    rig.send(0, SiteMessage::Confirm(Confirm { vote_seeds, ..rig.confirmation(0, |_| {}) }));
+    let histogram_seeds = rig.release_of(Secret::HistogramSeed, 0, |release| release.shares[counted] = other);
+    rig.send(0, SiteMessage::Confirm(Confirm { histogram_seeds, ..rig.confirmation(0, |_| {}) }));
     assert!(matches!(rig.only_conviction(0), Offence::WrongShare(_)));
-    assert!(!rig.send_confirmations(1..THRESHOLD).send_mask_keys(1..INVITED).ledger.can_review_votes());
+    assert!(!rig.send_confirmations(1..THRESHOLD).send_mask_keys(1..INVITED).ledger.can_review_histograms());
     let is_wanted = |rig: &Rig, site| {
         rig.ledger.screen(&name(site), &SiteMessage::Confirm(rig.confirmation(site, |_| {})))
     };
     assert_eq!(is_wanted(&rig, THRESHOLD), Ok(true));
-    assert!(matches!(rig.send_confirmations(THRESHOLD..THRESHOLD + 1).review_votes(), Decision::Open(_)));
+    assert!(matches!(
+        rig.send_confirmations(THRESHOLD..THRESHOLD + 1).review_histograms(),
+        Decision::Open(_)
+    ));
     assert_eq!(is_wanted(&rig, THRESHOLD + 1), Ok(false));
 }
 
 #[test]
 fn shares_of_a_wrong_secret_convict_their_dealer_whichever_secret_it_is() {
-    for (liar, wrong) in [(0, Secret::SelfSeed), (0, Secret::VoteSeed), (LIAR, Secret::MaskKey)] {
+    for (liar, wrong) in [(0, Secret::SelfSeed), (0, Secret::HistogramSeed), (LIAR, Secret::MaskKey)] {
         let mut rig = Rig::at(Stage::Deal);
         let mut deal = rig.deal(liar, |dealing| {
             if wrong == Secret::MaskKey {
@@ -82,11 +85,11 @@ fn shares_of_a_wrong_secret_convict_their_dealer_whichever_secret_it_is() {
         // The commitments to the two seeds.
         edit_terms(liar, &mut deal, |terms| match wrong {
             Secret::SelfSeed => terms[2] ^= 1,
-            Secret::VoteSeed => terms[34] ^= 1,
+            Secret::HistogramSeed => terms[34] ^= 1,
             Secret::MaskKey => {}
         });
-        rig.form_cohort_with(liar, deal).play_until(Stage::Votes);
-        let decision = rig.send_mask_keys(0..THRESHOLD).review_votes();
+        rig.form_cohort_with(liar, deal).play_until(Stage::Histograms);
+        let decision = rig.send_mask_keys(0..THRESHOLD).review_histograms();
         assert_eq!(matches!(decision, Decision::Open(_)), wrong == Secret::SelfSeed);
         rig.order(decision);
         if wrong == Secret::SelfSeed {
@@ -108,16 +111,16 @@ fn a_dealer_that_asks_for_another_threshold_is_refused() {
 }
 
 #[test]
-fn unreadable_parcels_convict_their_dealer_and_cost_no_round_while_enough_are_readable() {
-    let rig = Rig::with_unreadable_parcels(SPARE_HOLDERS);
-    assert!(matches!(rig.only_conviction(LIAR), Offence::UnreadableParcel(_)));
+fn unreadable_encrypted_shares_convict_their_dealer_and_cost_no_round_while_enough_are_readable() {
+    let rig = Rig::with_unreadable_shares(SPARE_HOLDERS);
+    assert!(matches!(rig.only_conviction(LIAR), Offence::UnreadableShares(_)));
     assert_eq!(rig.ledger.screen(&name(0), &SiteMessage::Complain(rig.complaint(0, LIAR))), Ok(false));
     assert_eq!(Leader::new(0..INVITED).look(&rig.ledger, rig.now), None);
 }
 
 #[test]
 fn a_round_that_could_never_be_unmasked_aborts_before_anyone_has_trained() {
-    let rig = Rig::with_unreadable_parcels(SPARE_HOLDERS + 1);
+    let rig = Rig::with_unreadable_shares(SPARE_HOLDERS + 1);
     assert_eq!(Leader::new(0..INVITED).next(&rig), (0, Decision::Abort(AbortReason::BadShares)));
     rig.only_conviction(LIAR);
 }
@@ -146,21 +149,21 @@ fn no_exhibit_makes_an_honest_release_look_wrong() {
 }
 
 #[test]
-fn no_exhibit_makes_an_honest_dealers_parcel_look_unreadable() {
+fn no_exhibit_makes_an_honest_dealers_ciphertext_look_unreadable() {
     let rig = Rig::at(Stage::Upload);
-    // Holder 1 is in league with the coordinator, and discloses its own point for seat 0 as well.
+    // Holder 1 is in league with the coordinator, and discloses its own point for holder index 0 as well.
     let own = rig.complaint(1, LIAR);
-    for complaint in [key(1).sign(Complaint { seat: 0, ..own.body.clone() }), own] {
+    for complaint in [key(1).sign(Complaint { holder_index: 0, ..own.body.clone() }), own] {
         for exhibit in rig.exhibits_true_and_doctored() {
             let grievance = Grievance { complaint: complaint.clone(), exhibit };
-            assert!(!rig.proves(LIAR, Offence::UnreadableParcel(grievance.into())));
+            assert!(!rig.proves(LIAR, Offence::UnreadableShares(grievance.into())));
         }
     }
 }
 
 #[test]
 fn no_exhibit_makes_a_just_complaint_look_false() {
-    let rig = Rig::with_unreadable_parcels(1);
+    let rig = Rig::with_unreadable_shares(1);
     for exhibit in rig.exhibits_true_and_doctored() {
         let grievance = Grievance { complaint: rig.complaint(0, LIAR), exhibit };
         assert!(!rig.proves(0, Offence::FalseComplaint(grievance.into())));
@@ -170,10 +173,11 @@ fn no_exhibit_makes_a_just_complaint_look_false() {
 #[test]
 fn no_choice_of_shares_makes_an_honest_dealers_secret_look_wrong() {
     let rig = Rig::at(Stage::Unmask);
-    let dealt = |seat: usize| {
-        let Exhibit { dealer, holder, delivery, .. } = rig.exhibit(0, seat);
-        let share = rig.release(seat, |_| {}).body.shares[dealer.place as usize].clone().unwrap();
-        DealtShare { seat: seat as u32, share, holder, delivery }
+    let dealt = |holder_index: usize| {
+        let Exhibit { dealer, holder, delivery, .. } = rig.exhibit(0, holder_index);
+        let share =
+            rig.release(holder_index, |_| {}).body.shares[dealer.ring_index as usize].clone().unwrap();
+        DealtShare { holder_index: holder_index as u32, share, holder, delivery }
     };
     let honest: Vec<_> = (0..THRESHOLD).map(dealt).collect();
     let but_first = |first: DealtShare| [&[first], &honest[1..]].concat();
@@ -181,7 +185,7 @@ fn no_choice_of_shares_makes_an_honest_dealers_secret_look_wrong() {
         honest.clone(),
         honest[1..].to_vec(),
         but_first(dealt(1)),
-        but_first(DealtShare { seat: 0, ..dealt(THRESHOLD) }),
+        but_first(DealtShare { holder_index: 0, ..dealt(THRESHOLD) }),
         but_first(DealtShare { share: dealt(1).share, ..dealt(0) }),
     ];
     for (shares, secret) in choices.iter().flat_map(|it| Secret::ALL.map(|secret| (it, secret))) {
@@ -191,17 +195,18 @@ fn no_choice_of_shares_makes_an_honest_dealers_secret_look_wrong() {
     }
 }
 
-/// Every site is a holder, and its number is its seat.
+/// Every site is a holder, and its number is its holder index.
 impl Rig {
-    /// The liar has spoiled the parcels of the first `seats` holders, and they have complained.
-    fn with_unreadable_parcels(seats: usize) -> Self {
+    /// The liar has spoiled the encrypted shares of the first `holder_indices` holders, and they have complained.
+    fn with_unreadable_shares(holder_indices: usize) -> Self {
         let mut rig = Self::at(Stage::Deal);
         let mut deal = rig.deal(LIAR, |_| {});
-        deal.parcels[..seats].fill(Parcel::from_bytes([0; Parcel::BYTES]));
-        let root = codec::encode(&parcel_tree(&rig.committee().share_keys(), &deal.parcels).root());
+        deal.encrypted_shares[..holder_indices]
+            .fill(EncryptedShares::from_bytes([0; EncryptedShares::BYTES]));
+        let root = codec::encode(&shares_tree(&rig.committee().share_keys(), &deal.encrypted_shares).root());
         edit_terms(LIAR, &mut deal, |terms| terms[66..98].copy_from_slice(&root));
         rig.form_cohort_with(LIAR, deal);
-        for site in 0..seats {
+        for site in 0..holder_indices {
             assert_eq!(rig.send(site, SiteMessage::Complain(rig.complaint(site, LIAR))), Outcome::Done);
         }
         rig
@@ -220,37 +225,38 @@ impl Rig {
 
     fn complaint(&self, site: usize, dealer: usize) -> Signed<Complaint> {
         let exhibit = self.exhibit(dealer, site);
-        let (dealing, place) = (&exhibit.dealing().body, exhibit.dealer.place);
+        let (dealing, ring_index) = (&exhibit.dealing().body, exhibit.dealer.ring_index);
         let disclosure = self.secrets(site).complain(dealing.binding().as_bytes(), &dealing.terms);
         let (round, context) = (self.round(), exhibit.context.digest());
         key(site).sign(Complaint {
             study: self.study(),
             round,
             context,
-            seat: site as u32,
-            place,
+            holder_index: site as u32,
+            ring_index,
             disclosure,
         })
     }
 
-    fn exhibit(&self, dealer: usize, seat: usize) -> Exhibit {
-        let (holding, dealer) = (self.holding(seat), self.placement(dealer).own);
-        let delivery = holding.parcels[dealer.place as usize].clone();
-        Exhibit { context: holding.context, dealer, holder: self.secrets(seat).share_key(), delivery }
+    fn exhibit(&self, dealer: usize, holder_index: usize) -> Exhibit {
+        let (holding, dealer) = (self.holding(holder_index), self.placement(dealer).own);
+        let delivery = holding.encrypted_shares[dealer.ring_index as usize].clone();
+        Exhibit { context: holding.context, dealer, holder: self.secrets(holder_index).share_key(), delivery }
     }
 
     /// Each part of one exhibit, with each other part of another.
     fn exhibits_true_and_doctored(&self) -> Vec<Exhibit> {
-        let real = [(LIAR, 0), (LIAR, 1), (2, 0), (2, 1)].map(|(dealer, seat)| self.exhibit(dealer, seat));
+        let real = [(LIAR, 0), (LIAR, 1), (2, 0), (2, 1)]
+            .map(|(dealer, holder_index)| self.exhibit(dealer, holder_index));
         let pairs = real.iter().flat_map(|one| real.iter().map(move |other| (one.clone(), other.clone())));
         let mixed = pairs.flat_map(|(one, other)| {
             let mut moved = other.clone();
-            moved.dealer.place = one.dealer.place;
-            let parcel = Delivery { parcel: other.delivery.parcel, ..one.delivery.clone() };
+            moved.dealer.ring_index = one.dealer.ring_index;
+            let ciphertext = Delivery { ciphertext: other.delivery.ciphertext, ..one.delivery.clone() };
             [
                 moved,
                 Exhibit { holder: other.holder, ..one.clone() },
-                Exhibit { delivery: parcel, ..one.clone() },
+                Exhibit { delivery: ciphertext, ..one.clone() },
                 Exhibit { dealer: other.dealer, ..one },
             ]
         });

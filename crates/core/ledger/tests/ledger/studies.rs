@@ -7,18 +7,21 @@ use wardround_protocol::{Cursor, Event, Operation, Poll, Refusal, Settings, Site
 use crate::rig::*;
 
 const STAGES: [Stage; 6] =
-    [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Votes, Stage::Unmask];
+    [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Histograms, Stage::Unmask];
 
 #[test]
 fn each_study_numbers_its_versions_from_0_and_its_rounds_from_1() {
     let mut rig = stroke_after_sepsis();
-    assert_eq!((rig.version(), rig.round(), study(&rig, "stroke").turnout(&name(0)).invited), (0, 0, 0));
+    assert_eq!(
+        (rig.version(), rig.round(), study(&rig, "stroke").participation(&name(0)).invited),
+        (0, 0, 0)
+    );
     rig.update = 0.5;
     save_a_version(&mut rig);
     assert!(matches!(rig.last_event(), Event::Saved { round: 1, version: 1, .. }));
     let [sepsis, stroke] = ["sepsis", "stroke"].map(|name| study(&rig, name));
     assert_ne!(sepsis.version(1), stroke.version(1));
-    assert_eq!([sepsis, stroke].map(|study| study.turnout(&name(0)).counted), [1, 1]);
+    assert_eq!([sepsis, stroke].map(|study| study.participation(&name(0)).counted), [1, 1]);
 }
 
 #[test]
@@ -86,8 +89,10 @@ fn a_sites_message_is_refused_if_it_is_relabelled_for_another_study() {
             SiteMessage::Keys(keys) => (Stage::Keys, &mut keys.body.study),
             SiteMessage::Deal(deal) => (Stage::Deal, &mut deal.dealing.body.study),
             SiteMessage::Confirm(confirm) => (Stage::Confirm, &mut confirm.confirmation.body.study),
-            SiteMessage::Release(release) if release.body.secret.pass() == wardround_secagg::Pass::Votes => {
-                (Stage::Votes, &mut release.body.study)
+            SiteMessage::Release(release)
+                if release.body.secret.pass() == wardround_secagg::Pass::Histograms =>
+            {
+                (Stage::Histograms, &mut release.body.study)
             }
             SiteMessage::Release(release) => (Stage::Unmask, &mut release.body.study),
             other => panic!("an honest round has no {other:?}"),
@@ -103,7 +108,7 @@ fn a_sites_message_is_refused_if_it_is_relabelled_for_another_study() {
 }
 
 #[test]
-fn an_upload_that_one_study_accepted_gets_neither_a_place_nor_a_receipt_in_another() {
+fn an_upload_that_one_study_accepted_gets_neither_a_ring_index_nor_a_receipt_in_another() {
     let mut rig = stroke_after_sepsis();
     let accepted = rig.entries.iter().find_map(|entry| match &entry.command {
         Command::Batch(batch) => Some(batch.uploads[0].clone()),
@@ -143,11 +148,12 @@ fn what_the_root_signed_for_one_study_is_rejected_in_another() {
 fn a_site_hears_only_of_the_study_that_it_polls_for() {
     let mut rig = stroke_after_sepsis();
     rig.play_until(Stage::Keys);
-    let news = |study| rig.ledger.news(&name(0), Poll { study, after: Cursor::default(), ..Poll::default() });
-    let [sepsis, stroke] = ["sepsis", "stroke"].map(|name| news(study(&rig, name).digest).unwrap());
-    assert!(sepsis.finished && sepsis.notices.is_empty());
-    assert!(!stroke.finished && !stroke.notices.is_empty());
-    assert_eq!(news(Digest::of(b"a study that has not been started")), None);
+    let site_events =
+        |study| rig.ledger.site_events(&name(0), Poll { study, after: Cursor::default(), ..Poll::default() });
+    let [sepsis, stroke] = ["sepsis", "stroke"].map(|name| site_events(study(&rig, name).digest).unwrap());
+    assert!(sepsis.finished && sepsis.events.is_empty());
+    assert!(!stroke.finished && !stroke.events.is_empty());
+    assert_eq!(site_events(Digest::of(b"a study that has not been started")), None);
 }
 
 /// The rig checks for every test that each line about a study names one. This checks that it is the right one.

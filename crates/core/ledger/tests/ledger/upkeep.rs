@@ -8,18 +8,19 @@ use crate::rig::*;
 
 #[test]
 fn from_the_commitment_to_the_finish_a_version_needs_a_majority_of_the_old_replicas_and_of_the_new() {
-    let saves = |steps: usize, keepers: &[u64]| {
+    let saves = |steps: usize, storing_nodes: &[u64]| {
         let mut rig = Rig::at(Stage::Unmask);
         let new = rig.send_releases(0..THRESHOLD).new_version(&[]);
         rig.operate(Operation::ChangeNodes(replacement()));
-        rig.apply(Command::Join { life: lives(&[3])[0], replaces: None });
+        rig.apply(Command::Join { boot_id: boot_ids(&[3])[0], replaces: None });
         (0..steps).for_each(|_| assert_eq!(advance(&mut rig), Outcome::Done));
-        rig.decide(Decision::Save(NewVersion { keepers: lives(keepers), ..new })) == Outcome::Done
+        rig.decide(Decision::Save(NewVersion { storing_nodes: boot_ids(storing_nodes), ..new }))
+            == Outcome::Done
     };
-    for (keepers, expected) in
+    for (storing_nodes, expected) in
         [([0, 2], [true, false, false]), ([0, 3], [false, false, true]), ([0, 1], [true; 3])]
     {
-        assert_eq!([0, 1, 2].map(|steps| saves(steps, &keepers)), expected, "{keepers:?}");
+        assert_eq!([0, 1, 2].map(|steps| saves(steps, &storing_nodes)), expected, "{storing_nodes:?}");
     }
 }
 
@@ -27,14 +28,14 @@ fn from_the_commitment_to_the_finish_a_version_needs_a_majority_of_the_old_repli
 fn a_step_of_a_change_is_taken_once_and_not_after_a_cancellation() {
     let mut rig = Rig::new();
     rig.operate(Operation::ChangeNodes(replacement()));
-    let commit = Command::AdvanceChange { revision: rig.ledger.lineup().revision };
+    let commit = Command::AdvanceChange { revision: rig.ledger.cluster_config().revision };
     rig.operate(Operation::CancelChange(replacement()));
     rig.operate(Operation::ChangeNodes(NodeChange { add: Some(address(4)), remove: None }));
-    assert_eq!(rig.apply(commit), Outcome::Moot);
+    assert_eq!(rig.apply(commit), Outcome::NoOp);
 
-    let commit = Command::AdvanceChange { revision: rig.ledger.lineup().revision };
-    assert_eq!([(); 2].map(|()| rig.apply(commit.clone())), [Outcome::Done, Outcome::Moot]);
-    let cancel = Operation::CancelChange(rig.ledger.lineup().change.clone().unwrap());
+    let commit = Command::AdvanceChange { revision: rig.ledger.cluster_config().revision };
+    assert_eq!([(); 2].map(|()| rig.apply(commit.clone())), [Outcome::Done, Outcome::NoOp]);
+    let cancel = Operation::CancelChange(rig.ledger.cluster_config().change.clone().unwrap());
     assert_eq!(rig.operate(cancel), Outcome::Rejected(Rejection::ChangeCommitted));
 }
 
@@ -44,7 +45,7 @@ fn a_removed_node_cannot_join_again() {
     rig.operate(Operation::ChangeNodes(replacement()));
     advance(&mut rig);
     advance(&mut rig);
-    assert_eq!(rig.apply(Command::Join { life: lives(&[2])[0], replaces: None }), Outcome::Moot);
+    assert_eq!(rig.apply(Command::Join { boot_id: boot_ids(&[2])[0], replaces: None }), Outcome::NoOp);
     let again = Operation::ChangeNodes(NodeChange { add: Some(address(2)), remove: None });
     assert_eq!(rig.operate(again), Outcome::Rejected(Rejection::NodeIdTaken(2)));
 }
@@ -54,14 +55,14 @@ fn a_revoked_replica_is_shut_out_at_once_and_removed_after_the_change_under_way(
     let mut rig = Rig::new();
     rig.operate(Operation::ChangeNodes(replacement()));
     assert_eq!(rig.operate(Operation::RevokeNode(1)), Outcome::Done);
-    assert!(rig.ledger.lineup().removed.contains(&1) && rig.ledger.life_of(1).is_none());
+    assert!(rig.ledger.cluster_config().removed.contains(&1) && rig.ledger.boot_id_of(1).is_none());
     (0..2).for_each(|_| _ = advance(&mut rig));
 
     let removal = NodeChange { add: None, remove: Some(1) };
-    assert_eq!(rig.ledger.lineup().change, Some(removal.clone()));
+    assert_eq!(rig.ledger.cluster_config().change, Some(removal.clone()));
     assert_eq!(rig.operate(Operation::CancelChange(removal)), Outcome::Rejected(Rejection::ChangeCommitted));
     (0..2).for_each(|_| _ = advance(&mut rig));
-    assert_eq!(rig.ledger.lineup().nodes(), [0, 3].into());
+    assert_eq!(rig.ledger.cluster_config().nodes(), [0, 3].into());
 }
 
 #[test]
@@ -72,7 +73,7 @@ fn a_second_replica_of_three_cannot_be_revoked_before_or_after_the_first_is_out(
         assert_eq!(rig.operate(Operation::RevokeNode(1)), Outcome::Rejected(Rejection::NoMajorityLeft(1)));
         advance(&mut rig);
     }
-    assert_eq!(rig.ledger.lineup().replicas, [0, 1].into());
+    assert_eq!(rig.ledger.cluster_config().replicas, [0, 1].into());
 }
 
 #[test]
@@ -85,7 +86,7 @@ fn a_revoked_newcomer_never_joins() {
         }
         assert_eq!(rig.operate(Operation::RevokeNode(3)), Outcome::Done);
         (0..3).for_each(|_| _ = advance(&mut rig));
-        assert_eq!(rig.ledger.lineup().nodes(), [0, 1, 2].into());
+        assert_eq!(rig.ledger.cluster_config().nodes(), [0, 1, 2].into());
     }
 }
 
@@ -94,10 +95,10 @@ fn a_new_address_is_used_only_once_the_leader_has_found_the_node_there() {
     let (mut rig, known) = (Rig::new(), [address(1)]);
     let finish = |id| Command::FinishMove { node: 1, url: address(id).url };
     assert_eq!(rig.operate(Operation::MoveNode { node: 1, url: address(7).url }), Outcome::Done);
-    assert_eq!(rig.apply(finish(8)), Outcome::Moot);
-    assert_eq!(rig.ledger.lineup().update(&known), known);
-    assert_eq!([(); 2].map(|()| rig.apply(finish(7))), [Outcome::Done, Outcome::Moot]);
-    assert_eq!(rig.ledger.lineup().update(&known)[0].url, address(7).url);
+    assert_eq!(rig.apply(finish(8)), Outcome::NoOp);
+    assert_eq!(rig.ledger.cluster_config().update(&known), known);
+    assert_eq!([(); 2].map(|()| rig.apply(finish(7))), [Outcome::Done, Outcome::NoOp]);
+    assert_eq!(rig.ledger.cluster_config().update(&known)[0].url, address(7).url);
 }
 
 #[test]
@@ -111,8 +112,12 @@ fn an_archived_version_is_restored_only_once_a_majority_has_it_again() {
     assert_eq!(rig.ledger.study().unwrap().files().count(), 1);
 
     let restore = Steering::Restore(rig.restoration(0));
-    let recall =
-        |keepers, until_round| Command::Recall { study, version: 0, keepers: lives(keepers), until_round };
+    let recall = |storing_nodes, until_round| Command::Recall {
+        study,
+        version: 0,
+        storing_nodes: boot_ids(storing_nodes),
+        until_round,
+    };
     assert_eq!(rig.apply(recall(&[0], 9)), Outcome::NotKept);
     assert_eq!(rig.apply(recall(&[0, 1], 1)), Outcome::NotKept);
     assert_eq!(rig.steer(restore.clone()), Outcome::Rejected(Rejection::Archived(0)));
@@ -135,7 +140,7 @@ fn a_restored_ledger_reuses_no_round_and_waits_for_a_waiver() {
     let (ledger, lines) = Backup::of(&rig.ledger).restore(&rig.authority);
     assert!(ledger.round().is_none() && ledger.cursor().round > 1_000_000);
     assert!(matches!(ledger.retry_wait(rig.now, |_| true), Some(RetryWait::WaiverAfterBackup { .. })));
-    assert!(ledger.lineup().replicas.is_empty());
+    assert!(ledger.cluster_config().replicas.is_empty());
     assert!(lines[0].contains("cluster_restored") && lines[1].contains("aborted"), "{lines:?}");
 }
 
@@ -147,10 +152,10 @@ fn a_restored_cluster_still_shuts_out_a_node_that_was_removed_before_the_backup(
         assert_eq!(rig.operate(Operation::ChangeNodes(change)), Outcome::Done);
         (0..2).for_each(|_| _ = advance(&mut rig));
     }
-    assert!(rig.ledger.lineup().removed.contains(&3));
+    assert!(rig.ledger.cluster_config().removed.contains(&3));
     rig.ledger = Backup::of(&rig.ledger).restore(&rig.authority).0;
     rig.apply(Command::Found { replicas: [0, 1, 2].into(), aggregators: [].into() });
-    assert!(rig.ledger.lineup().removed.contains(&3), "{:?}", rig.ledger.lineup());
+    assert!(rig.ledger.cluster_config().removed.contains(&3), "{:?}", rig.ledger.cluster_config());
 }
 
 fn address(id: u64) -> NodeAddress {
@@ -162,5 +167,5 @@ fn replacement() -> NodeChange {
 }
 
 fn advance(rig: &mut Rig) -> Outcome {
-    rig.apply(Command::AdvanceChange { revision: rig.ledger.lineup().revision })
+    rig.apply(Command::AdvanceChange { revision: rig.ledger.cluster_config().revision })
 }

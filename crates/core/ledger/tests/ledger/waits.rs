@@ -1,4 +1,4 @@
-//! How long the conductor waits, in virtual milliseconds.
+//! How long the scheduler waits, in virtual milliseconds.
 
 use std::time::Duration;
 
@@ -8,10 +8,10 @@ use wardround_protocol::{AbortReason, Operation, Settings, Stage, Steering, Timi
 use crate::rig::*;
 
 /// For a study whose training takes a second. The wait ends on the first look after it.
-const PATIENCE: u128 = 15_000;
+const ABORT_TIMEOUT: u128 = 15_000;
 const LOOK: u128 = 100;
 const STAGES: [Stage; 6] =
-    [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Votes, Stage::Unmask];
+    [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Histograms, Stage::Unmask];
 
 #[test]
 fn no_round_starts_without_a_quorum_online() {
@@ -88,15 +88,15 @@ fn a_network_ten_times_as_slow_gets_ten_times_as_long_for_keys_batches_and_confi
     let leader = || Leader::with_timing(0..INVITED, Timing::new(1_000.try_into().unwrap()));
     assert_eq!(leader().next(Rig::at(Stage::Keys).send_keys(1..INVITED)), (500, Decision::FormCommittee));
     assert_eq!(leader().next(Rig::at(Stage::Keys).send_keys(0..QUORUM)), (30_000, Decision::FormCommittee));
-    assert_eq!(leader().next(&Rig::at(Stage::Confirm)).0, 10 * PATIENCE + LOOK);
+    assert_eq!(leader().next(&Rig::at(Stage::Confirm)).0, 10 * ABORT_TIMEOUT + LOOK);
     let (mut rig, mut leader) = (Rig::at(Stage::Upload), leader());
     let batch = rig.accept([0]);
-    (leader.sees_batches, leader.alive) = (false, lives(&[2]).into_iter().collect());
+    (leader.sees_batches, leader.alive) = (false, boot_ids(&[2]).into_iter().collect());
     assert_eq!(leader.next(&rig), (30_000, Decision::Void(batch)));
 }
 
 #[test]
-fn each_stage_waits_with_patience_for_sites_that_are_gone_and_longest_once_the_sum_is_open() {
+fn each_stage_waits_with_abort_timeout_for_sites_that_are_gone_and_longest_once_the_sum_is_open() {
     let waits = STAGES.map(|stage| {
         // The invited sites are gone, and as many others are online, so a new round could start.
         let mut rig = Rig::new();
@@ -105,13 +105,13 @@ fn each_stage_waits_with_patience_for_sites_that_are_gone_and_longest_once_the_s
         rig.play_until(stage);
         Leader::new(INVITED..2 * INVITED).next(&rig).0 - LOOK
     });
-    assert_eq!(waits, [1, 1, 1, 1, 1, 3].map(|times| times * PATIENCE));
+    assert_eq!(waits, [1, 1, 1, 1, 1, 3].map(|times| times * ABORT_TIMEOUT));
 }
 
 #[test]
 fn an_outage_that_never_ends_adds_ninety_seconds_to_each_wait() {
     let waits = STAGES.map(|stage| Leader::new(0..0).next(&Rig::at(stage)).0 - LOOK);
-    assert_eq!(waits, [1, 1, 1, 1, 1, 3].map(|times| times * PATIENCE + 90_000));
+    assert_eq!(waits, [1, 1, 1, 1, 1, 3].map(|times| times * ABORT_TIMEOUT + 90_000));
 }
 
 #[test]
@@ -155,7 +155,7 @@ fn a_quorum_is_sealed_without_the_stragglers() {
 fn every_answer_renews_the_wait() {
     let (mut rig, mut leader) = (Rig::at(Stage::Confirm), Leader::new(0..INVITED));
     assert_eq!(leader.within(Duration::from_secs(14), &rig), None);
-    assert_eq!(leader.next(rig.send_confirmations(0..1)).0, PATIENCE + LOOK);
+    assert_eq!(leader.next(rig.send_confirmations(0..1)).0, ABORT_TIMEOUT + LOOK);
 }
 
 #[test]
@@ -163,27 +163,27 @@ fn time_in_which_the_leader_was_frozen_counts_against_nobody() {
     let (rig, mut leader) = (Rig::at(Stage::Confirm), Leader::new(0..INVITED));
     leader.look(&rig.ledger, rig.now);
     leader.now += Duration::from_secs(3_600);
-    assert!(leader.next(&rig).0 > PATIENCE - 1_000);
+    assert!(leader.next(&rig).0 > ABORT_TIMEOUT - 1_000);
 }
 
 #[test]
 fn a_round_with_enough_shares_is_never_given_up() {
-    assert!(Leader::new(0..0).never_decides(Rig::at(Stage::Votes).send_mask_keys(0..THRESHOLD)));
+    assert!(Leader::new(0..0).never_decides(Rig::at(Stage::Histograms).send_mask_keys(0..THRESHOLD)));
     assert!(Leader::new(0..0).never_decides(Rig::at(Stage::Unmask).send_releases(0..THRESHOLD)));
 }
 
 #[test]
-fn a_batch_whose_keepers_are_gone_is_voided_and_not_sealed() {
+fn a_batch_whose_storing_nodes_are_gone_is_voided_and_not_sealed() {
     let (mut rig, mut leader) = (Rig::at(Stage::Upload), Leader::new(0..INVITED));
     let batch = rig.accept(0..QUORUM);
-    (leader.sees_batches, leader.alive) = (false, lives(&[2]).into_iter().collect());
+    (leader.sees_batches, leader.alive) = (false, boot_ids(&[2]).into_iter().collect());
     rig.order(leader.next(&rig).1);
     assert_eq!(rig.ledger.cursor().stage, Stage::Upload);
     assert_eq!(leader.next(&rig), (3_000, Decision::Void(batch)));
 }
 
 #[test]
-fn a_batch_that_a_living_keeper_does_not_list_is_voided_only_much_later() {
+fn a_batch_that_a_living_storing_node_does_not_list_is_voided_only_much_later() {
     let (mut rig, mut leader) = (Rig::at(Stage::Upload), Leader::new(0..INVITED));
     let batch = rig.accept([0]);
     leader.sees_batches = false;

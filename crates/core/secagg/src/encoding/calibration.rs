@@ -1,4 +1,4 @@
-//! The calibration: what a study has learned from the sites' votes about the size of their updates.
+//! The calibration: what a study has learned from the sites' size histograms about the size of their updates.
 
 use std::f64::consts::SQRT_2;
 
@@ -14,13 +14,13 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Calibration {
     pub(super) tensors: Vec<Learned>,
-    /// Known only in a study that clips to the median, and only after its first votes.
+    /// Known only in a study that clips to the median, and only after its first size histograms.
     pub(super) median: Option<Median>,
     /// A site that weighs less than this gets wider bounds in proportion. A bound limits a site's pull on the mean,
     /// which is its weight times its size, so a very light site is not clipped for an update that harms nobody.
     pub(super) featherweight: u32,
-    /// Set for a guarded round: how many times the budget for a site's norm is halved.
-    pub(super) guard: Option<u8>,
+    /// Set for a strict round: how many times the budget for a site's norm is halved.
+    pub(super) strict_mode: Option<u8>,
 }
 
 /// One tensor's calibration.
@@ -37,11 +37,11 @@ pub(super) struct Learned {
     pub hold: Hold,
 }
 
-/// What a study takes on trust about one ballot. Votes that are far from it open an inquest, because forged ones could
+/// What a study takes on trust about one histogram row. Size histograms that are far from it open an inquest, because forged ones could
 /// lift a bound for poison, or lower it until honest sites are clipped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Trust {
-    /// Rises are measured from this class. It follows the votes slowly downwards, and never upwards.
+    /// Rises are measured from this class. It follows the size histograms slowly downwards, and never upwards.
     pub size: Class,
     /// Falls are measured from this one, which was the median site's class at the last inquest.
     pub median: Class,
@@ -94,12 +94,12 @@ pub(super) struct Classes {
 }
 
 impl Calibration {
-    /// The calibration for a guarded round, which follows a failure that no conviction explained.
+    /// The calibration for a strict round, which follows a failure that no conviction explained.
     ///
     /// Neighbours who collude can pool their bounds in an inquest. So the words get smaller, until the bounds of
     /// `colluders` sites together cannot cover the integers modulo 2^32. Low limbs make up for the lost precision.
-    pub fn guarded(self, colluders: u32) -> Self {
-        Self { guard: Some(colluders.next_power_of_two().ilog2().saturating_sub(1) as u8), ..self }
+    pub fn strict(self, colluders: u32) -> Self {
+        Self { strict_mode: Some(colluders.next_power_of_two().ilog2().saturating_sub(1) as u8), ..self }
     }
 
     /// For the calibration that [`Review::Open`](super::Review::Open) gives.
@@ -126,7 +126,7 @@ impl Clipping {
         for &(index, bound) in &self.fixed {
             tensors[index] = Learned { bound, hold: Hold::Fixed, ..Learned::UNKNOWN };
         }
-        Calibration { tensors, median: self.median, featherweight: self.featherweight, guard: None }
+        Calibration { tensors, median: self.median, featherweight: self.featherweight, strict_mode: None }
     }
 }
 
@@ -141,13 +141,13 @@ impl Learned {
 }
 
 impl Trust {
-    /// How far the votes are from this, if that is at least `large_rise` or `large_fall` classes.
+    /// How far the size histograms are from this, if that is at least `large_rise` or `large_fall` classes.
     pub fn large_change(self, voted: Self, large_rise: Class, large_fall: Class) -> Option<Class> {
         let rise = Some(voted.size.saturating_sub(self.size)).filter(|&rise| rise >= large_rise);
         rise.or(Some(self.median.saturating_sub(voted.median)).filter(|&fall| fall >= large_fall))
     }
 
-    /// What is trusted after votes that opened no inquest. It stays a little above them, so that a size which merely
+    /// What is trusted after size histograms that opened no inquest. It stays a little above them, so that a size which merely
     /// swings opens none later.
     pub fn following(self, voted: Self) -> Self {
         Self { size: if voted.size + 2 < self.size { self.size - 1 } else { self.size }, ..self }

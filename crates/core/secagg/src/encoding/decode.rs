@@ -12,17 +12,17 @@ use super::repair::{Magnitude, repair};
 use super::review::Count;
 use super::{Calibration, Encoding, Repeat, Weights};
 use crate::checks::{CHECK_WORDS, check_words};
-use crate::inquest::{Bounds, VoteRows};
+use crate::inquest::{Bounds, HistogramRows};
 
 /// What the sum of a round's uploads amounts to.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Verdict {
     Good(Mean),
-    /// The sites' updates cancelled so far that rounding spoils their mean, which the votes could not show. The next
+    /// The sites' updates cancelled so far that rounding spoils their mean, which the size histograms could not show. The next
     /// attempt is finer, and clips as this one did.
     Repeat(Repeat),
     /// Sites that follow the protocol cannot have made this sum. Abort the round, and hold an inquest.
-    Garbage(VoteRows),
+    Garbage(HistogramRows),
 }
 
 /// A step that can be saved.
@@ -36,29 +36,29 @@ pub struct Mean {
     pub next: Calibration,
     /// How many sites were clipped as outliers.
     pub clipped_sites: u32,
-    /// The round was guarded, and its sum was cut down to one that honest sites could have made. Hold an inquest.
+    /// The round was strict, and its sum was cut down to one that honest sites could have made. Hold an inquest.
     pub is_repaired: bool,
-    /// The votes moved a bound far. Hold an inquest on them.
+    /// The size histograms moved a bound far. Hold an inquest on them.
     pub has_large_change: bool,
-    /// The votes that any inquest on this round should examine.
-    pub rows: VoteRows,
+    /// The size histograms that any inquest on this round should examine.
+    pub rows: HistogramRows,
 }
 
 /// Words that one thread takes at a time. It is fixed, so that sums of floats keep their order.
 const CHUNK: usize = 1 << 16;
 
 impl Encoding {
-    /// Judges `sum`, the unmasked sum of the `counted` sites' words, after [`Self::review_votes`] has let it be opened.
+    /// Judges `sum`, the unmasked sum of the `counted` sites' words, after [`Self::review_histograms`] has let it be opened.
     /// The verdict does not depend on the number of threads.
     ///
     /// # Panics
     /// If `counted` is empty.
     pub fn decode(&self, mut sum: Vec<u32>, counted: Weights, colluders: u32) -> Verdict {
         if sum.len() != self.words() {
-            return Verdict::Garbage(VoteRows::default());
+            return Verdict::Garbage(HistogramRows::default());
         }
-        let votes = sum.split_off(self.vote_words().start);
-        let count = match self.count(&votes, counted, colluders) {
+        let histograms = sum.split_off(self.histogram_words().start);
+        let count = match self.count(&histograms, counted, colluders) {
             Ok(count) => count,
             Err(rows) => return Verdict::Garbage(rows),
         };
@@ -91,10 +91,11 @@ impl Encoding {
         check_words(values) == rest[..CHECK_WORDS]
     }
 
-    /// Only a guarded round is repaired, and only if its elements are so small that their senders might pass an inquest.
+    /// Only a strict round is repaired, and only if its elements are so small that their senders might pass an inquest.
     fn can_repair(&self, sum: &[u32], counted: Weights) -> bool {
         let high_words = measure(self.parameters(), |part| sum[part].iter().map(|&word| signed(word)));
-        self.setting.guard.is_some() && high_words.norm <= 1.5 * Bounds::SLACK * self.element_norm(counted)
+        self.setting.strict_mode.is_some()
+            && high_words.norm <= 1.5 * Bounds::SLACK * self.element_norm(counted)
     }
 
     fn mean(&self, mut sum: Vec<u32>, counted: Weights) -> Vec<f32> {
@@ -148,7 +149,7 @@ fn sound_mean_norm(tensor: &Evidence, sum: &[u32]) -> Option<f64> {
     is_sound.then(|| (found.norm / tensor.steps_per_unit() - tensor.noise()).max(0.0))
 }
 
-/// The most that the sites' bounds and votes allow of one tensor's sum.
+/// The most that the sites' bounds and size histograms allow of one tensor's sum.
 ///
 /// All updates may point one way, and the heaviest sites may have the largest. Each site's rounding moves an
 /// element by less than a step.

@@ -7,7 +7,7 @@ use zeroize::Zeroizing;
 
 use super::Encoding;
 use super::grid::{Grid, LOW_BITS};
-use super::votes::Vote;
+use super::histograms::SiteHistograms;
 use crate::masks::{Mask, Masks};
 
 /// An update as words, ready to be masked.
@@ -23,7 +23,7 @@ pub struct Clipped {
     /// The whole update was scaled down to the charter's `clip_norm`.
     pub as_a_whole: bool,
     /// The tensors, by index, that were scaled down to their learned bounds. This is no reason to withdraw: if it
-    /// happens to many sites, their votes have the round repeated with wider bounds.
+    /// happens to many sites, their size histograms have the round repeated with wider bounds.
     pub outliers: Vec<usize>,
 }
 
@@ -67,7 +67,7 @@ impl Encoding {
         self.check(update.len(), weight, extra.len())?;
         let mut words: Vec<u32> = bytemuck::cast_vec(update);
         let surveys = self.survey(&words)?;
-        let (factors, vote, clipped) = self.clip_and_vote(&surveys, weight);
+        let (factors, histogram, clipped) = self.clip_and_histogram(&surveys, weight);
 
         words.reserve_exact(self.words() - words.len());
         words.resize(self.extra_range().start, 0);
@@ -79,7 +79,7 @@ impl Encoding {
         }
         self.write_check_words(&mut words);
         words.extend(extra);
-        vote.append_to(&mut words);
+        histogram.append_to(&mut words);
         Ok(Encoded { words, clipped })
     }
 
@@ -108,7 +108,7 @@ impl Encoding {
     }
 
     /// Returns what each tensor is multiplied by. The whole update is clipped first, and then each outlying tensor.
-    fn clip_and_vote(&self, surveys: &[Survey], weight: u32) -> (Vec<f64>, Vote, Clipped) {
+    fn clip_and_histogram(&self, surveys: &[Survey], weight: u32) -> (Vec<f64>, SiteHistograms, Clipped) {
         let tensors = || self.grids.iter().zip(surveys);
         let real = tensors().filter(|(grid, _)| grid.slot.is_real);
         let whole_norm = real.map(|(_, survey)| survey.norm * survey.norm).sum::<f64>().sqrt();
@@ -128,7 +128,7 @@ impl Encoding {
             classes.push(class);
         }
         let is_outlier = !clipped.outliers.is_empty();
-        (factors, Vote { tensors: classes, whole: self.whole.of(whole_norm), is_outlier }, clipped)
+        (factors, SiteHistograms { tensors: classes, whole: self.whole.of(whole_norm), is_outlier }, clipped)
     }
 }
 

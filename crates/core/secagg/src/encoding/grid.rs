@@ -31,7 +31,7 @@ const LEAST_ROOM_TO_FALL: f64 = 1.5;
 /// The most parameters of a model whose tensors get low limbs whenever they lack [`ROOM_TO_FALL`].
 const SMALL_MODEL: usize = 1 << 22;
 
-/// How often a guard can halve [`HEAVIEST_NORM`]. It is enough for the most colluders that a study may tolerate.
+/// How often strict mode can halve [`HEAVIEST_NORM`]. It is enough for the most colluders that a study may tolerate.
 const MOST_HALVINGS: u8 = 5;
 
 /// What stays fixed about a tensor for the whole study.
@@ -55,7 +55,7 @@ pub(super) struct Setting {
     pub featherweight: u32,
     /// The norm to which whole updates are clipped, if they are.
     pub clip: Option<f64>,
-    pub guard: Option<u8>,
+    pub strict_mode: Option<u8>,
 }
 
 #[derive(Clone, Debug)]
@@ -127,25 +127,25 @@ impl Slot {
     }
 
     /// The sum must never wrap. Within that, room to fall comes before the inquest's budget, unless the round is
-    /// guarded.
+    /// strict.
     fn grid(self, learned: Learned, setting: Setting, first_limb: usize) -> Grid {
-        let Setting { cohort, featherweight, clip, guard } = setting;
+        let Setting { cohort, featherweight, clip, strict_mode } = setting;
         let size = self.classes().edge(learned.bound);
         let norm_bound = clip.filter(|_| self.is_real).map_or(size, |clip| size.min(clip));
         let element_bound = self.largest_element(size).min(norm_bound);
         let raised = cohort.raised_to(featherweight);
 
         let in_range = RANGE / self.limit.min(element_bound * cohort.share(raised.total));
-        let budget = self.budget / f64::from(1u32 << guard.unwrap_or(0).min(MOST_HALVINGS));
+        let budget = self.budget / f64::from(1u32 << strict_mode.unwrap_or(0).min(MOST_HALVINGS));
         let in_budget = budget / (cohort.share(raised.heaviest.into()) * norm_bound);
-        let finest = if guard.is_some() { in_range.min(in_budget) } else { in_range };
+        let finest = if strict_mode.is_some() { in_range.min(in_budget) } else { in_range };
         let needed = learned.fineness.map_or(f64::INFINITY, |fineness| {
             half_octaves(fineness.into()) / (self.limit * cohort.dependable_share())
         });
 
         let has_limbs = match learned.fineness {
             _ if self.always_has_limbs => true,
-            _ if self.is_in_small_model || guard.is_some() => finest < needed * ROOM_TO_FALL,
+            _ if self.is_in_small_model || strict_mode.is_some() => finest < needed * ROOM_TO_FALL,
             Some(_) => finest < needed * LEAST_ROOM_TO_FALL,
             None => false,
         };

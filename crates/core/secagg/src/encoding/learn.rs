@@ -1,8 +1,8 @@
-//! Learning from a round: what the votes say about one tensor, and the calibration that would suit it.
+//! Learning from a round: what the size histograms say about one tensor, and the calibration that would suit it.
 
 use super::calibration::{Class, Hold, Learned, TOP_CLASS, Trust, half_octaves};
 use super::grid::{Grid, Setting};
-use super::votes::Histogram;
+use super::histograms::Histogram;
 use super::{ClipNorm, Weights};
 
 /// The relative error of a saved tensor is at most 1e-3. This is the most that its estimate may be.
@@ -14,10 +14,10 @@ const OUTLIER_GAP: Class = 4;
 /// A site that is no outlier can rise by this many classes, which is sixteen times, without being clipped.
 pub(super) const LEAST_ROOM_TO_RISE: Class = 8;
 
-/// Votes this many classes above the trusted one, which is eight times, open an inquest.
+/// Size histograms this many classes above the trusted one, which is eight times, open an inquest.
 pub(super) const LARGE_RISE: Class = 6;
 
-/// What a round's votes show about one tensor.
+/// What a round's size histograms show about one tensor.
 pub(super) struct Evidence<'a> {
     pub grid: &'a Grid,
     pub sizes: Histogram,
@@ -69,7 +69,7 @@ impl Evidence<'_> {
         self.grid.scale * self.setting.cohort.share(self.counted.total)
     }
 
-    /// How far the votes are from what is trusted, if that is far enough for an inquest.
+    /// How far the size histograms are from what is trusted, if that is far enough for an inquest.
     pub fn large_change(&self) -> Option<Class> {
         let Learned { trust, fineness, .. } = self.grid.learned;
         // The norms of a few elements swing widely by themselves.

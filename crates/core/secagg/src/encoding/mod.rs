@@ -1,12 +1,12 @@
 //! Real-valued updates as words modulo 2^32, whose sum decodes to the weighted mean.
 //!
-//! Each tensor has its own scale and its own bound. Sites append *votes* that say how large their tensors were, and
-//! from the sum of the votes the coordinator learns the next round's [`Calibration`], as in adaptive clipping (Andrew
-//! et al., 2021). The votes are unmasked first. If they show that the calibration did not suit the updates, the round
+//! Each tensor has its own scale and its own bound. Sites append *size histograms* that say how large their tensors were, and
+//! from the sum of the size histograms the coordinator learns the next round's [`Calibration`], as in adaptive clipping (Andrew
+//! et al., 2021). The size histograms are unmasked first. If they show that the calibration did not suit the updates, the round
 //! is repeated, and no update has been opened. `docs/encoding.md` specifies every word.
 //!
 //! - A site calls [`Encoding::encode`].
-//! - The coordinator calls [`Encoding::review_votes`] on the sum of the votes, and then [`Encoding::decode`] on the whole sum.
+//! - The coordinator calls [`Encoding::review_histograms`] on the sum of the size histograms, and then [`Encoding::decode`] on the whole sum.
 //!
 //! Only operations that IEEE 754 rounds exactly are used, in a fixed order, so all machines agree.
 
@@ -15,10 +15,10 @@ mod clip_norm;
 mod decode;
 mod encode;
 mod grid;
+mod histograms;
 mod learn;
 mod repair;
 mod review;
-mod votes;
 mod weights;
 
 use std::ops::Range;
@@ -30,15 +30,15 @@ pub use encode::{Clipped, EncodeError, Encoded, LIMIT_TOLERANCE, Rounding};
 pub use review::{Repeat, Review};
 pub use weights::Weights;
 
-use crate::ballots;
 use crate::checks::{self, CHECK_WORDS};
+use crate::histogram_rows;
 use crate::inquest::{Bounds, Shape};
 use calibration::{Classes, TOP_CLASS};
 use grid::{Grid, LOW_BITS, Setting};
 
 /// How one round's updates become words. The coordinator and every site derive the same one.
 ///
-/// An upload has the elements, the low limbs, the check words, the extra words and the votes, in that order.
+/// An upload has the elements, the low limbs, the check words, the extra words and the size histograms, in that order.
 #[derive(Clone, Debug)]
 pub struct Encoding {
     grids: Vec<Grid>,
@@ -104,8 +104,12 @@ impl Encoding {
                 Some(median.max(floor.into()).min(ceiling.into()))
             }
         };
-        let setting =
-            Setting { cohort, featherweight: calibration.featherweight, clip, guard: calibration.guard };
+        let setting = Setting {
+            cohort,
+            featherweight: calibration.featherweight,
+            clip,
+            strict_mode: calibration.strict_mode,
+        };
         let grids = grid::grids(tensors, |index| calibration.tensor(index), setting);
         Ok(Self { grids, whole, clip_norm, calibration: calibration.clone(), setting, extra_words })
     }
@@ -117,18 +121,18 @@ impl Encoding {
 
     /// The length of an upload.
     pub fn words(&self) -> usize {
-        self.vote_words().end
+        self.histogram_words().end
     }
 
     /// A length that no round's uploads exceed. It is for reserving room before the round's encoding is known.
     pub fn most_words(tensors: &[Extent], extra_words: usize) -> usize {
         let parameters: usize = tensors.iter().map(|tensor| tensor.len).sum();
-        2 * parameters + CHECK_WORDS + extra_words + ballots::words(tensors.len())
+        2 * parameters + CHECK_WORDS + extra_words + histogram_rows::words(tensors.len())
     }
 
     /// The last words of an upload, which are unmasked before the rest.
-    pub fn vote_words(&self) -> Range<usize> {
-        self.shape().vote_words()
+    pub fn histogram_words(&self) -> Range<usize> {
+        self.shape().histogram_words()
     }
 
     /// What an inquest needs to know of an upload's layout.

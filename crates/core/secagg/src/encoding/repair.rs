@@ -1,4 +1,4 @@
-//! For a guarded round: cuts a sum that is too large down to one that honest sites could have made.
+//! For a strict round: cuts a sum that is too large down to one that honest sites could have made.
 
 use super::grid::{Grid, LOW_BITS, signed};
 

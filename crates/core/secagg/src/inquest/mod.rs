@@ -1,4 +1,4 @@
-//! The inquest, which is a blame protocol: it finds the site that spoiled a sum or forged votes, without showing any
+//! The inquest, which is a blame protocol: it finds the site that spoiled a sum or forged size histograms, without showing any
 //! honest site's update.
 //!
 //! A [`Challenge`] that sites did not know when they uploaded selects a random [`Projection`] of each upload. The
@@ -15,7 +15,7 @@ mod smallness;
 mod tests;
 
 pub use edge::{Commitments, Edge};
-pub use probe::{Probe, Scope, VoteRow, VoteRows};
+pub use probe::{HistogramRow, HistogramRows, Probe, Scope};
 pub use projection::{BLOCK_WORDS, Bounds, Challenge, Projection, Projections, Projector, ROWS, Shape};
 pub use sketch::Sketch;
 pub use smallness::{Claim, Smallness};

@@ -5,30 +5,30 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::projection::VOTE_ROWS;
+use super::projection::HISTOGRAM_ROWS;
 use super::{Projection, Projections, Projector, Shape};
 use crate::Masks;
-use crate::ballots::{self, BALLOT_WORDS, CELLS};
+use crate::histogram_rows::{self, CELLS, ROW_WORDS};
 
-/// Some neighbouring cells of one ballot, in which each site must prove that it cast one vote or none.
+/// Some neighbouring cells of one histogram row, in which each site must prove that it cast one vote or none.
 ///
-/// Neighbours who collude can move any amount between their rows. But `m` of them still cannot hold more than `m` votes
+/// Neighbours who collude can move any amount between their rows. But `m` of them still cannot hold more than `m` size histograms
 /// in these cells, or fewer than none, which is just what it takes to move a bound.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VoteRow {
-    pub ballot: u32,
+pub struct HistogramRow {
+    pub row: u32,
     first_cell: u8,
     end_cell: u8,
 }
 
-/// The votes that an inquest examines, the most doubtful first. The default examines none.
+/// The size histograms that an inquest examines, the most doubtful first. The default examines none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct VoteRows(pub [VoteRow; VOTE_ROWS.end]);
+pub struct HistogramRows(pub [HistogramRow; HISTOGRAM_ROWS.end]);
 
 /// The words that an inquest asks about.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scope {
-    pub votes: VoteRows,
+    pub histograms: HistogramRows,
     /// Whether it asks about the update too. That costs more, and is possible only if the round's sum was opened.
     pub update: bool,
 }
@@ -40,40 +40,40 @@ pub struct Probe {
     pub(super) scope: Scope,
 }
 
-impl VoteRow {
-    pub(crate) fn new(ballot: usize, cells: Range<usize>) -> Self {
-        Self { ballot: ballot as u32, first_cell: cells.start as u8, end_cell: cells.end as u8 }
+impl HistogramRow {
+    pub(crate) fn new(row: usize, cells: Range<usize>) -> Self {
+        Self { row: row as u32, first_cell: cells.start as u8, end_cell: cells.end as u8 }
     }
 
-    /// The total of these of a ballot's `cells`. Only its low 16 bits are known, so it goes in the row's high ones.
+    /// The total of these of a histogram row's `cells`. Only its low 16 bits are known, so it goes in the row's high ones.
     fn value(self, cells: &[u16]) -> u32 {
         let chosen = cells.iter().take(self.end_cell.into()).skip(self.first_cell.into());
         u32::from(chosen.fold(0, |total: u16, cell| total.wrapping_add(*cell))) << 16
     }
 }
 
-impl VoteRows {
+impl HistogramRows {
     /// If there are too few, they repeat.
-    pub(crate) fn first_of(rows: impl IntoIterator<Item = VoteRow>) -> Self {
-        let rows: Vec<_> = rows.into_iter().take(VOTE_ROWS.end).collect();
+    pub(crate) fn first_of(rows: impl IntoIterator<Item = HistogramRow>) -> Self {
+        let rows: Vec<_> = rows.into_iter().take(HISTOGRAM_ROWS.end).collect();
         let mut rows = rows.into_iter().cycle();
         Self(std::array::from_fn(|_| rows.next().unwrap_or_default()))
     }
 }
 
 impl Scope {
-    /// Whether its ballots and cells exist. An answer about any other words could show something of them.
+    /// Whether its histogram rows and cells exist. An answer about any other words could show something of them.
     pub fn fits(&self, shape: Shape) -> bool {
-        self.votes
+        self.histograms
             .0
             .iter()
-            .all(|row| (row.ballot as usize) < shape.ballots() && usize::from(row.end_cell) <= CELLS)
+            .all(|row| (row.row as usize) < shape.rows() && usize::from(row.end_cell) <= CELLS)
     }
 
     pub(super) fn to_bytes(self) -> Vec<u8> {
         let of_row =
-            |row: VoteRow| row.ballot.to_le_bytes().into_iter().chain([row.first_cell, row.end_cell]);
-        self.votes.0.into_iter().flat_map(of_row).chain([self.update.into()]).collect()
+            |row: HistogramRow| row.row.to_le_bytes().into_iter().chain([row.first_cell, row.end_cell]);
+        self.histograms.0.into_iter().flat_map(of_row).chain([self.update.into()]).collect()
     }
 }
 
@@ -81,8 +81,8 @@ impl Projections {
     /// The rows in `scope`. All others are zero.
     fn select(&self, scope: Scope) -> Projection {
         let mut projection = if scope.update { self.update } else { Projection::default() };
-        for (value, row) in projection.rows_mut()[VOTE_ROWS].iter_mut().zip(scope.votes.0) {
-            let cells = self.cells.iter().skip(row.ballot as usize * CELLS).take(CELLS);
+        for (value, row) in projection.rows_mut()[HISTOGRAM_ROWS].iter_mut().zip(scope.histograms.0) {
+            let cells = self.cells.iter().skip(row.row as usize * CELLS).take(CELLS);
             *value = row.value(&cells.copied().map(u16::from_le_bytes).collect::<Vec<_>>());
         }
         projection
@@ -132,10 +132,10 @@ impl Probe {
             }
             projection = sketch.update_rows();
         }
-        for (value, row) in projection.rows_mut()[VOTE_ROWS].iter_mut().zip(self.scope.votes.0) {
-            let mut words = Zeroizing::new([0; BALLOT_WORDS]);
-            fill(shape.vote_words().start + row.ballot as usize * BALLOT_WORDS, &mut *words);
-            *value = row.value(&ballots::cells(&words));
+        for (value, row) in projection.rows_mut()[HISTOGRAM_ROWS].iter_mut().zip(self.scope.histograms.0) {
+            let mut words = Zeroizing::new([0; ROW_WORDS]);
+            fill(shape.histogram_words().start + row.row as usize * ROW_WORDS, &mut *words);
+            *value = row.value(&histogram_rows::cells(&words));
         }
         projection
     }

@@ -5,21 +5,21 @@ use std::ops::{Add, Range, RangeInclusive, Sub};
 
 use serde::{Deserialize, Serialize};
 
-use crate::ballots;
 use crate::checks::{CHECK_WORDS, Lanes};
 use crate::expand::{Sign, expand};
+use crate::histogram_rows;
 use crate::kdf::Label;
 
 pub const ROWS: usize = 64;
 
 /// Each kind of word has rows of its own, or the slack that large ones need would hide a lie in small ones.
-pub(super) const VOTE_ROWS: Range<usize> = 0..16;
+pub(super) const HISTOGRAM_ROWS: Range<usize> = 0..16;
 pub(super) const ELEMENT_ROWS: Range<usize> = 16..42;
 pub(super) const LIMB_ROWS: Range<usize> = 42..52;
 pub(super) const CHECK_ROWS: Range<usize> = 52..ROWS;
 
 /// What one vote adds to a vote row.
-pub(super) const ONE_VOTE: i32 = 1 << 16;
+pub(super) const ONE_HISTOGRAM: i32 = 1 << 16;
 
 /// The words that a sketch takes at a time.
 /// Two errors of 2^31 cancel if they fall in one bucket, which a cheat can make as likely as 1 in twice this.
@@ -35,7 +35,7 @@ pub struct Shape {
     pub elements: u32,
     pub limbs: u32,
     pub extra_words: u32,
-    /// How many tensors the votes are about.
+    /// How many tensors the size histograms are about.
     pub tensors: u32,
 }
 
@@ -55,7 +55,7 @@ pub struct Projection([[u32; ROWS / 2]; 2]);
 pub struct Projections {
     /// Its vote rows are zero.
     pub(super) update: Projection,
-    /// The masked total of each cell of each ballot, little-endian, since nobody knows yet which will be in doubt.
+    /// The masked total of each cell of each histogram row, little-endian, since nobody knows yet which will be in doubt.
     pub(super) cells: Vec<[u8; 2]>,
 }
 
@@ -81,13 +81,13 @@ pub(super) enum Coins {
 impl Shape {
     /// The length of an upload.
     pub fn words(&self) -> usize {
-        self.vote_words().end
+        self.histogram_words().end
     }
 
-    /// Where the votes lie. They are the last words of an upload.
-    pub fn vote_words(&self) -> Range<usize> {
+    /// Where the size histograms lie. They are the last words of an upload.
+    pub fn histogram_words(&self) -> Range<usize> {
         let first = self.update_words() + self.extra_words as usize;
-        first..first + ballots::words(self.tensors as usize)
+        first..first + histogram_rows::words(self.tensors as usize)
     }
 
     /// Projecting a shape from elsewhere that is not could take all the memory.
@@ -100,8 +100,8 @@ impl Shape {
         self.elements as usize + self.limbs as usize + CHECK_WORDS
     }
 
-    pub(super) fn ballots(&self) -> usize {
-        ballots::count(self.tensors as usize)
+    pub(super) fn rows(&self) -> usize {
+        histogram_rows::count(self.tensors as usize)
     }
 }
 
@@ -127,7 +127,7 @@ impl Bounds {
             -bound..=bound
         };
         match row {
-            _ if VOTE_ROWS.contains(&row) => 0..=ONE_VOTE,
+            _ if HISTOGRAM_ROWS.contains(&row) => 0..=ONE_HISTOGRAM,
             _ if ELEMENT_ROWS.contains(&row) => either_way(self.elements),
             _ if LIMB_ROWS.contains(&row) => either_way(self.limbs),
             _ => 0..=0,

@@ -9,8 +9,8 @@ use multiversion::multiversion;
 
 use super::projection::{CHECK_ROWS, Coins, ELEMENT_ROWS, LIMB_ROWS};
 use super::{Projection, Projections, Projector};
-use crate::ballots::{self, BALLOT_WORDS};
 use crate::checks::{CHECK_WORDS, Lanes, add_to_lanes};
+use crate::histogram_rows::{self, ROW_WORDS};
 
 /// One random word has a sign and a side for this many words, one in each stripe of a block.
 const STRIPES: usize = 16;
@@ -25,7 +25,7 @@ pub struct Sketch {
     buckets: Vec<u32>,
     limbs: Vec<u32>,
     lanes: Lanes,
-    ballots: Vec<u32>,
+    rows: Vec<u32>,
     coins: Vec<u32>,
 }
 
@@ -50,7 +50,7 @@ impl Sketch {
             let index = |word: usize| word.saturating_sub(first).min(block.len());
             &block[index(words.start)..index(words.end)]
         };
-        let (first_limb, first_ballot) = (shape.elements as usize, shape.vote_words().start);
+        let (first_limb, first_row) = (shape.elements as usize, shape.histogram_words().start);
         let elements = within(0..first_limb);
         if self.coins.is_empty() {
             self.buckets.extend(elements);
@@ -59,14 +59,14 @@ impl Sketch {
         }
         self.limbs.extend(within(first_limb..first_limb + shape.limbs as usize));
         add_to_lanes(&mut self.lanes, first, within(0..shape.update_words()));
-        self.ballots.extend(within(first_ballot..first_ballot + shape.ballots() * BALLOT_WORDS));
+        self.rows.extend(within(first_row..first_row + shape.rows() * ROW_WORDS));
         self.absorbed += block.len();
     }
 
     /// Missing words count as zeros.
     pub fn finish(mut self) -> Projections {
-        self.ballots.resize(self.projector.shape.ballots() * BALLOT_WORDS, 0);
-        let cells = self.ballots.as_chunks().0.iter().flat_map(ballots::cells).map(u16::to_le_bytes);
+        self.rows.resize(self.projector.shape.rows() * ROW_WORDS, 0);
+        let cells = self.rows.as_chunks().0.iter().flat_map(histogram_rows::cells).map(u16::to_le_bytes);
         Projections { update: self.update_rows(), cells: cells.collect() }
     }
 
@@ -88,7 +88,7 @@ impl Sketch {
             buckets: zeros(2 * block),
             limbs: Vec::new(),
             lanes: [0; CHECK_WORDS],
-            ballots: Vec::new(),
+            rows: Vec::new(),
             coins: zeros(block / STRIPES),
         }
     }

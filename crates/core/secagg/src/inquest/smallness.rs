@@ -21,7 +21,7 @@ use tari_bulletproofs_plus::ristretto::RistrettoRangeProof;
 use zeroize::Zeroizing;
 
 use super::edge::{commit, generators};
-use super::projection::{ONE_VOTE, VOTE_ROWS};
+use super::projection::{HISTOGRAM_ROWS, ONE_HISTOGRAM};
 use super::{Bounds, Commitments, Edge, Projection, ROWS};
 
 /// What a site is asked to prove.
@@ -29,7 +29,7 @@ use super::{Bounds, Commitments, Edge, Projection, ROWS};
 pub struct Claim {
     /// See [`Probe::residue`](super::Probe::residue).
     pub residue: Projection,
-    /// `None` if the inquest asks only about votes.
+    /// `None` if the inquest asks only about size histograms.
     pub bounds: Option<Bounds>,
 }
 
@@ -58,7 +58,7 @@ impl Claim {
     pub fn ranges(&self) -> Vec<RangeInclusive<i32>> {
         match self.bounds {
             Some(bounds) => (0..ROWS).map(|row| bounds.of_row(row)).collect(),
-            None => VOTE_ROWS.map(|_| 0..=ONE_VOTE).collect(),
+            None => HISTOGRAM_ROWS.map(|_| 0..=ONE_HISTOGRAM).collect(),
         }
     }
 }

@@ -2,26 +2,27 @@
 
 use rand::prelude::*;
 
-use super::projection::{CHECK_ROWS, ELEMENT_ROWS, VOTE_ROWS};
+use super::projection::{CHECK_ROWS, ELEMENT_ROWS, HISTOGRAM_ROWS};
 use super::*;
-use crate::ballots::{BALLOT_WORDS, CELLS};
 use crate::checks::CHECK_WORDS;
+use crate::histogram_rows::{CELLS, ROW_WORDS};
 use crate::{End, Masks, Secrets};
 
 const CONTEXT: [u8; 32] = [9; 32];
 const SHAPE: Shape = Shape { elements: 1000, limbs: 10, extra_words: 0, tensors: 0 };
-const FIRST_BALLOT: usize = 1010 + CHECK_WORDS;
-/// The word that the honest site sets in its first ballot.
-const VOTE: usize = FIRST_BALLOT + 40;
+const FIRST_ROW: usize = 1010 + CHECK_WORDS;
+/// The word that the honest site sets in its first histogram row.
+const HISTOGRAM: usize = FIRST_ROW + 40;
 const TOP_BIT: u32 = 1 << 31;
 
 /// Every element is ±1000.
 const NORM: f64 = 31_623.0;
 
-/// All of each ballot, and the first one's cells above the honest vote's.
+/// All of each histogram row, and the first one's cells above the honest vote's.
 fn scope() -> Scope {
-    let rows = [VoteRow::new(0, 0..CELLS), VoteRow::new(1, 0..CELLS), VoteRow::new(0, 21..CELLS)];
-    Scope { votes: VoteRows::first_of(rows), update: true }
+    let rows =
+        [HistogramRow::new(0, 0..CELLS), HistogramRow::new(1, 0..CELLS), HistogramRow::new(0, 21..CELLS)];
+    Scope { histograms: HistogramRows::first_of(rows), update: true }
 }
 
 fn bounds() -> Bounds {
@@ -29,15 +30,15 @@ fn bounds() -> Bounds {
 }
 
 fn honest_words(rng: &mut SmallRng) -> Vec<u32> {
-    let mut words = vec![0; FIRST_BALLOT + 2 * BALLOT_WORDS];
+    let mut words = vec![0; FIRST_ROW + 2 * ROW_WORDS];
     words[..1010].fill_with(|| if rng.random() { 1000 } else { 1000u32.wrapping_neg() });
-    (words[VOTE], words[FIRST_BALLOT + BALLOT_WORDS + 50]) = (1, 1);
+    (words[HISTOGRAM], words[FIRST_ROW + ROW_WORDS + 50]) = (1, 1);
     mend_check_words(&mut words);
     words
 }
 
 fn mend_check_words(words: &mut [u32]) {
-    for check in 1010..FIRST_BALLOT {
+    for check in 1010..FIRST_ROW {
         let lane = (check % CHECK_WORDS..1010).step_by(CHECK_WORDS);
         words[check] = lane.fold(0, |total: u32, index| total.wrapping_sub(words[index]));
     }
@@ -75,19 +76,20 @@ struct Witness {
     edges: Vec<Edge>,
 }
 
-fn secrets(place: u32) -> Secrets {
-    Secrets::from_seed([place as u8; 32])
+fn secrets(ring_index: u32) -> Secrets {
+    Secrets::from_seed([ring_index as u8; 32])
 }
 
-fn end(place: u32) -> End {
-    End { place, key: secrets(place).mask_key() }
+fn end(ring_index: u32) -> End {
+    End { ring_index, key: secrets(ring_index).mask_key() }
 }
 
 impl Witness {
     fn new(probe: &Probe, mut words: Vec<u32>) -> Self {
         let (own, neighbours) = (secrets(1), [end(0), end(2)]);
-        let pairwise = own.pairwise_masks(&CONTEXT, 1, &neighbours.map(|end| (end.place, end.key))).unwrap();
-        let open = own.own_masks(&CONTEXT, 1, SHAPE.vote_words().start);
+        let pairwise =
+            own.pairwise_masks(&CONTEXT, 1, &neighbours.map(|end| (end.ring_index, end.key))).unwrap();
+        let open = own.own_masks(&CONTEXT, 1, SHAPE.histogram_words().start);
         pairwise.and(open.clone()).apply(0, &mut words);
         let cancel = open.negated();
         let residue = probe.residue(&probe.projector.project(&words), &cancel);
@@ -123,7 +125,7 @@ fn a_projection_is_linear_whether_or_not_its_words_are_scattered() {
 fn an_error_in_any_one_word_of_the_update_shows() {
     let mut rng = SmallRng::seed_from_u64(2);
     let mut words = honest_words(&mut rng);
-    for index in 0..FIRST_BALLOT {
+    for index in 0..FIRST_ROW {
         words[index] ^= TOP_BIT;
         assert!(!passes(&weak_probe(&mut rng), &words, 0..ROWS), "word {index}");
         words[index] ^= TOP_BIT;
@@ -172,17 +174,18 @@ fn a_word_that_is_off_by_one_fails_the_check_rows() {
 }
 
 #[test]
-fn a_second_vote_a_negative_one_and_other_sites_votes_moved_upwards_always_fail() {
-    assert_eq!(luck(VOTE_ROWS, |words| words[VOTE + 1] = 1), 0.0);
-    assert_eq!(luck(VOTE_ROWS, |words| words[VOTE] = u32::MAX), 0.0);
+fn a_second_histogram_a_negative_one_and_other_sites_histograms_moved_upwards_always_fail() {
+    assert_eq!(luck(HISTOGRAM_ROWS, |words| words[HISTOGRAM + 1] = 1), 0.0);
+    assert_eq!(luck(HISTOGRAM_ROWS, |words| words[HISTOGRAM] = u32::MAX), 0.0);
     assert_eq!(
-        luck(VOTE_ROWS, |words| (words[VOTE], words[VOTE + 20], words[VOTE + 30]) = (u32::MAX, 1, 1)),
+        luck(HISTOGRAM_ROWS, |words| (words[HISTOGRAM], words[HISTOGRAM + 20], words[HISTOGRAM + 30]) =
+            (u32::MAX, 1, 1)),
         0.0
     );
 }
 
 #[test]
-fn an_inquest_on_votes_alone_ignores_the_update_and_refuses_a_forged_ballot() {
+fn an_inquest_on_histograms_alone_ignores_the_update_and_refuses_a_forged_row() {
     let mut rng = SmallRng::seed_from_u64(7);
     let (probe, mut words) = (weak_probe(&mut rng), honest_words(&mut rng));
     let probe = probe.projector.probe(Scope { update: false, ..scope() });
@@ -192,7 +195,7 @@ fn an_inquest_on_votes_alone_ignores_the_update_and_refuses_a_forged_ballot() {
     assert!(witness.is_shown_by(&proof));
     witness.claim.bounds = Some(bounds());
     assert!(!witness.is_shown_by(&proof));
-    words[VOTE + 1] = 1;
+    words[HISTOGRAM + 1] = 1;
     assert!(Witness::new(&probe, words).prove().is_none());
 }
 

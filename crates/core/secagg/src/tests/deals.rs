@@ -1,12 +1,13 @@
-//! A parcel opens for one holder in one round, and whoever alters a deal or a share is caught.
+//! A ciphertext opens for one holder in one round, and whoever alters a deal or a share is caught.
 
 use super::{Round, Site};
 use crate::{
-    Culprit, DealError, DealTerms, Delivery, OpenError, Parcel, Secret, Secrets, ShareKey, parcel_tree,
+    Culprit, DealError, DealTerms, Delivery, EncryptedShares, OpenError, Secret, Secrets, ShareKey,
+    shares_tree,
 };
 
 fn committee(holders: u8) -> Vec<ShareKey> {
-    (0..holders).map(|seat| Secrets::from_seed([seat; 32]).share_key()).collect()
+    (0..holders).map(|holder_index| Secrets::from_seed([holder_index; 32]).share_key()).collect()
 }
 
 fn flipped<const N: usize>(mut bytes: [u8; N], index: usize) -> [u8; N] {
@@ -15,11 +16,15 @@ fn flipped<const N: usize>(mut bytes: [u8; N], index: usize) -> [u8; N] {
 }
 
 #[test]
-fn a_parcel_opens_only_for_its_holder_seat_binding_and_terms() {
+fn a_ciphertext_opens_only_for_its_holder_holder_index_binding_and_terms() {
     let round = Round::small();
-    let (Site { binding, terms, parcels, .. }, other) = (round.site(8), round.site(9));
-    let open = |holder, binding, terms, seat| {
-        round.site(holder).secrets.open(binding, terms, seat, &parcels[2], Secret::SelfSeed).map(drop)
+    let (Site { binding, terms, encrypted_shares, .. }, other) = (round.site(8), round.site(9));
+    let open = |holder, binding, terms, holder_index| {
+        round
+            .site(holder)
+            .secrets
+            .open(binding, terms, holder_index, &encrypted_shares[2], Secret::SelfSeed)
+            .map(drop)
     };
     assert_eq!(open(2, binding, terms, 2), Ok(()));
     assert_eq!(open(3, binding, terms, 2), Err(OpenError::Unreadable));
@@ -29,54 +34,58 @@ fn a_parcel_opens_only_for_its_holder_seat_binding_and_terms() {
 }
 
 #[test]
-fn a_parcel_with_any_byte_changed_is_neither_covered_nor_opened() {
+fn a_ciphertext_with_any_byte_changed_is_neither_covered_nor_opened() {
     let round = Round::small();
-    let Site { binding, terms, parcels, .. } = round.site(8);
-    for index in 0..Parcel::BYTES {
-        let mut parcels = parcels.clone();
-        parcels[2] = Parcel::from_bytes(flipped(*parcels[2].as_bytes(), index));
-        assert!(!terms.covers(&parcel_tree(&committee(7), &parcels)));
-        let opened = round.site(2).secrets.open(binding, terms, 2, &parcels[2], Secret::MaskKey);
+    let Site { binding, terms, encrypted_shares, .. } = round.site(8);
+    for index in 0..EncryptedShares::BYTES {
+        let mut encrypted_shares = encrypted_shares.clone();
+        encrypted_shares[2] = EncryptedShares::from_bytes(flipped(*encrypted_shares[2].as_bytes(), index));
+        assert!(!terms.covers(&shares_tree(&committee(7), &encrypted_shares)));
+        let opened = round.site(2).secrets.open(binding, terms, 2, &encrypted_shares[2], Secret::MaskKey);
         assert_eq!(opened, Err(OpenError::Unreadable));
     }
 }
 
 #[test]
-fn terms_cover_only_their_own_parcels_and_holders() {
+fn terms_cover_only_their_own_encrypted_shares_and_holders() {
     let round = Round::small();
-    let Site { terms, parcels, .. } = round.site(8);
-    let covers = |holders: &[ShareKey], parcels: &[Parcel]| terms.covers(&parcel_tree(holders, parcels));
-    assert!(covers(&committee(7), parcels));
-    assert!(!covers(&committee(8)[1..], parcels));
-    assert!(!covers(&committee(7), &parcels[..6]));
-    assert!(!covers(&committee(7), &parcels.iter().rev().copied().collect::<Vec<_>>()));
+    let Site { terms, encrypted_shares, .. } = round.site(8);
+    let covers = |holders: &[ShareKey], encrypted_shares: &[EncryptedShares]| {
+        terms.covers(&shares_tree(holders, encrypted_shares))
+    };
+    assert!(covers(&committee(7), encrypted_shares));
+    assert!(!covers(&committee(8)[1..], encrypted_shares));
+    assert!(!covers(&committee(7), &encrypted_shares[..6]));
+    assert!(!covers(&committee(7), &encrypted_shares.iter().rev().copied().collect::<Vec<_>>()));
 }
 
 #[test]
-fn a_parcel_is_delivered_only_to_its_own_seat_and_key() {
+fn a_ciphertext_is_delivered_only_to_its_own_holder_index_and_key() {
     let (round, keys) = (Round::small(), committee(7));
-    let Site { terms, parcels, .. } = round.site(8);
-    let delivery = Delivery { parcel: parcels[2], proof: parcel_tree(&keys, parcels).prove(2) };
+    let Site { terms, encrypted_shares, .. } = round.site(8);
+    let delivery =
+        Delivery { ciphertext: encrypted_shares[2], proof: shares_tree(&keys, encrypted_shares).prove(2) };
     assert!(terms.delivers(2, &keys[2], &delivery));
     assert!(!terms.delivers(3, &keys[2], &delivery));
     assert!(!terms.delivers(2, &keys[3], &delivery));
     assert!(!round.site(9).terms.delivers(2, &keys[2], &delivery));
-    assert!(!terms.delivers(2, &keys[2], &Delivery { parcel: parcels[3], ..delivery }));
+    assert!(!terms.delivers(2, &keys[2], &Delivery { ciphertext: encrypted_shares[3], ..delivery }));
 }
 
 #[test]
-fn a_complaint_names_the_dealer_only_if_the_true_point_fails_to_open_the_parcel() {
+fn a_complaint_names_the_dealer_only_if_the_true_point_fails_to_open_the_ciphertext() {
     let round = Round::small();
-    let Site { binding, terms, parcels, .. } = round.site(8);
-    let judge = |parcel, disclosure: Option<_>| {
-        terms.judge(binding, 2, &committee(7)[2], parcel, disclosure.as_ref())
+    let Site { binding, terms, encrypted_shares, .. } = round.site(8);
+    let judge = |ciphertext, disclosure: Option<_>| {
+        terms.judge(binding, 2, &committee(7)[2], ciphertext, disclosure.as_ref())
     };
-    let [own, anothers] = [2, 3].map(|seat| round.site(seat).secrets.complain(binding, terms));
+    let [own, anothers] =
+        [2, 3].map(|holder_index| round.site(holder_index).secrets.complain(binding, terms));
     let of_another_dealer = round.site(2).secrets.complain(&round.site(9).binding, &round.site(9).terms);
-    assert_eq!(judge(&parcels[3], own), Culprit::Dealer);
-    assert_eq!(judge(&parcels[2], own), Culprit::Holder);
+    assert_eq!(judge(&encrypted_shares[3], own), Culprit::Dealer);
+    assert_eq!(judge(&encrypted_shares[2], own), Culprit::Holder);
     for false_point in [None, anothers, of_another_dealer] {
-        assert_eq!(judge(&parcels[2], false_point), Culprit::Holder);
+        assert_eq!(judge(&encrypted_shares[2], false_point), Culprit::Holder);
     }
 }
 
@@ -88,17 +97,20 @@ fn a_dealer_that_borrows_anothers_ephemeral_key_gets_nothing_disclosed_and_is_na
     let terms: DealTerms = postcard::from_bytes(&[&own[..98], &stolen[98..]].concat()).unwrap();
     assert_eq!(terms.ephemeral_key, victim.terms.ephemeral_key);
     assert_eq!(round.site(2).secrets.complain(&thief.binding, &terms), None);
-    assert_eq!(terms.judge(&thief.binding, 2, &committee(7)[2], &thief.parcels[2], None), Culprit::Dealer);
+    assert_eq!(
+        terms.judge(&thief.binding, 2, &committee(7)[2], &thief.encrypted_shares[2], None),
+        Culprit::Dealer
+    );
 }
 
 #[test]
 fn a_wrong_share_names_its_holder() {
     let round = Round::small();
-    let Site { binding, parcels, .. } = round.site(8);
-    let accepts = |share| parcels[2].commits_to(binding, 2, Secret::MaskKey, &share);
+    let Site { binding, encrypted_shares, .. } = round.site(8);
+    let accepts = |share| encrypted_shares[2].commits_to(binding, 2, Secret::MaskKey, &share);
     assert!(accepts(round.share(8, 2, Secret::MaskKey)));
     assert!(!accepts(round.share(8, 2, Secret::SelfSeed)));
-    assert!(!accepts(round.share(8, 2, Secret::VoteSeed)));
+    assert!(!accepts(round.share(8, 2, Secret::HistogramSeed)));
     assert!(!accepts(round.share(8, 3, Secret::MaskKey)));
     assert!(!accepts(round.share(9, 2, Secret::MaskKey)));
 }
@@ -128,6 +140,9 @@ fn an_unusable_committee_is_refused() {
     for bytes in [identity, no_point] {
         let key = ShareKey::from_bytes(bytes);
         assert!(!key.is_valid());
-        assert_eq!(deal(&[committee(2), vec![key]].concat(), 2), Err(DealError::InvalidShareKey { seat: 2 }));
+        assert_eq!(
+            deal(&[committee(2), vec![key]].concat(), 2),
+            Err(DealError::InvalidShareKey { holder_index: 2 })
+        );
     }
 }

@@ -6,19 +6,21 @@ mod privacy;
 mod sums;
 mod vectors;
 
-use crate::{DealTerms, Dealer, Masks, Parcel, Pass, Ring, Secret, Secrets, Share, UnmaskError, Unmasker};
+use crate::{
+    DealTerms, Dealer, EncryptedShares, Masks, Pass, Ring, Secret, Secrets, Share, UnmaskError, Unmasker,
+};
 
 const CONTEXT: [u8; 32] = [0xc0; 32];
 const WORDS: usize = 2004;
 /// It lies inside an AES block.
-const FIRST_VOTE: usize = 1001;
+const FIRST_HISTOGRAM: usize = 1001;
 
-/// A cohort that has dealt. Its first places are also the committee's seats.
+/// A cohort that has dealt. Its first places are also the committee's holder indices.
 struct Round {
     ring: Ring,
     holders: u32,
     threshold: u32,
-    first_vote: usize,
+    first_histogram: usize,
     sites: Vec<Site>,
 }
 
@@ -26,47 +28,65 @@ struct Site {
     secrets: Secrets,
     binding: [u8; 32],
     terms: DealTerms,
-    parcels: Vec<Parcel>,
+    encrypted_shares: Vec<EncryptedShares>,
 }
 
 impl Round {
     fn new(ring: Ring, holders: u32, threshold: u32) -> Self {
-        let secrets = |place: u32| Secrets::from_seed([place as u8; 32]);
-        let committee: Vec<_> = (0..holders).map(|seat| secrets(seat).share_key()).collect();
-        let site = |place| {
-            let binding = [0x80 + place as u8; 32];
-            let (terms, parcels) = secrets(place).deal(&binding, &committee, threshold).unwrap();
-            Site { secrets: secrets(place), binding, terms, parcels }
+        let secrets = |ring_index: u32| Secrets::from_seed([ring_index as u8; 32]);
+        let committee: Vec<_> = (0..holders).map(|holder_index| secrets(holder_index).share_key()).collect();
+        let site = |ring_index| {
+            let binding = [0x80 + ring_index as u8; 32];
+            let (terms, encrypted_shares) =
+                secrets(ring_index).deal(&binding, &committee, threshold).unwrap();
+            Site { secrets: secrets(ring_index), binding, terms, encrypted_shares }
         };
-        Self { ring, holders, threshold, first_vote: FIRST_VOTE, sites: (0..ring.size()).map(site).collect() }
+        Self {
+            ring,
+            holders,
+            threshold,
+            first_histogram: FIRST_HISTOGRAM,
+            sites: (0..ring.size()).map(site).collect(),
+        }
     }
 
     fn small() -> Self {
         Self::new(Ring::with_reach(10, 2), 7, 4)
     }
 
-    fn site(&self, place: u32) -> &Site {
-        &self.sites[place as usize]
+    fn site(&self, ring_index: u32) -> &Site {
+        &self.sites[ring_index as usize]
     }
 
-    fn upload(&self, context: &[u8; 32], place: u32) -> Vec<u32> {
-        let neighbours: Vec<_> =
-            self.ring.neighbours(place).map(|other| (other, self.site(other).secrets.mask_key())).collect();
-        let secrets = &self.site(place).secrets;
-        let own = secrets.own_masks(context, place, self.first_vote);
-        applied(&own.and(secrets.pairwise_masks(context, place, &neighbours).unwrap()), update(place))
+    fn upload(&self, context: &[u8; 32], ring_index: u32) -> Vec<u32> {
+        let neighbours: Vec<_> = self
+            .ring
+            .neighbours(ring_index)
+            .map(|other| (other, self.site(other).secrets.mask_key()))
+            .collect();
+        let secrets = &self.site(ring_index).secrets;
+        let own = secrets.own_masks(context, ring_index, self.first_histogram);
+        applied(
+            &own.and(secrets.pairwise_masks(context, ring_index, &neighbours).unwrap()),
+            update(ring_index),
+        )
     }
 
-    fn share(&self, place: u32, seat: u32, which: Secret) -> Share {
-        let Site { binding, terms, parcels, .. } = self.site(place);
-        self.site(seat).secrets.open(binding, terms, seat, &parcels[seat as usize], which).unwrap()
+    fn share(&self, ring_index: u32, holder_index: u32, which: Secret) -> Share {
+        let Site { binding, terms, encrypted_shares, .. } = self.site(ring_index);
+        self.site(holder_index)
+            .secrets
+            .open(binding, terms, holder_index, &encrypted_shares[holder_index as usize], which)
+            .unwrap()
     }
 
     /// What the coordinator gets in one pass, if every holder answers a seal of `counted`.
     fn release(&self, pass: Pass, counted: &[u32]) -> Vec<Dealer> {
-        let dealer = |(place, site): (u32, &Site)| {
-            let counted = counted.contains(&place);
-            let share = |seat| Some((seat, self.share(place, seat, pass.secret(counted)?)));
+        let dealer = |(ring_index, site): (u32, &Site)| {
+            let counted = counted.contains(&ring_index);
+            let share = |holder_index| {
+                Some((holder_index, self.share(ring_index, holder_index, pass.secret(counted)?)))
+            };
             let shares = (0..self.holders).filter_map(share).collect();
             Dealer {
                 mask_key: site.secrets.mask_key(),
@@ -80,7 +100,12 @@ impl Round {
     }
 
     fn unmasker(&self) -> Unmasker {
-        Unmasker { context: CONTEXT, ring: self.ring, threshold: self.threshold, first_vote: self.first_vote }
+        Unmasker {
+            context: CONTEXT,
+            ring: self.ring,
+            threshold: self.threshold,
+            first_histogram: self.first_histogram,
+        }
     }
 
     fn unmask(&self, pass: Pass, dealers: &[Dealer]) -> Result<Masks, UnmaskError> {
@@ -89,7 +114,7 @@ impl Round {
 
     /// The masks of both passes for a seal of `counted`, once `edit` has changed each pass's shares.
     fn unmask_all(&self, counted: &[u32], mut edit: impl FnMut(&mut [Dealer])) -> Masks {
-        let [first, second] = [Pass::Votes, Pass::Updates].map(|pass| {
+        let [first, second] = [Pass::Histograms, Pass::Updates].map(|pass| {
             let mut dealers = self.release(pass, counted);
             edit(&mut dealers);
             self.unmask(pass, &dealers).unwrap()
@@ -98,12 +123,12 @@ impl Round {
     }
 
     fn masked_sum(&self, counted: &[u32]) -> Vec<u32> {
-        sum(counted.iter().map(|&place| self.upload(&CONTEXT, place)))
+        sum(counted.iter().map(|&ring_index| self.upload(&CONTEXT, ring_index)))
     }
 }
 
-fn update(place: u32) -> Vec<u32> {
-    (0..WORDS as u32).map(|index| (place + 1) * 1000 + index).collect()
+fn update(ring_index: u32) -> Vec<u32> {
+    (0..WORDS as u32).map(|index| (ring_index + 1) * 1000 + index).collect()
 }
 
 fn plain_sum(counted: &[u32]) -> Vec<u32> {

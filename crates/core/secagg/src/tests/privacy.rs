@@ -3,7 +3,7 @@
 use curve25519_dalek::Scalar;
 use vsss_rs::{PrimeFieldShare, ReadableShareSet};
 
-use super::{CONTEXT, FIRST_VOTE, Round, applied, assert_noise, plain_sum, sum, update};
+use super::{CONTEXT, FIRST_HISTOGRAM, Round, applied, assert_noise, plain_sum, sum, update};
 use crate::masks::{End, Mask};
 use crate::shamir::Weights;
 use crate::{Masks, Pass, Ring, Secret, Share};
@@ -16,9 +16,11 @@ fn interpolate(points: &[(Scalar, Scalar)], x: Scalar) -> Scalar {
     points.iter().map(shift).collect::<Vec<PrimeFieldShare<Scalar>>>().combine().unwrap().0
 }
 
-fn points(round: &Round, which: Secret, seats: std::ops::Range<u32>) -> Vec<(Scalar, Scalar)> {
-    let value = |seat| Scalar::from_canonical_bytes(*round.share(VICTIM, seat, which).as_bytes()).unwrap();
-    seats.map(|seat| (Scalar::from(seat + 1), value(seat))).collect()
+fn points(round: &Round, which: Secret, holder_indices: std::ops::Range<u32>) -> Vec<(Scalar, Scalar)> {
+    let value = |holder_index| {
+        Scalar::from_canonical_bytes(*round.share(VICTIM, holder_index, which).as_bytes()).unwrap()
+    };
+    holder_indices.map(|holder_index| (Scalar::from(holder_index + 1), value(holder_index))).collect()
 }
 
 fn secret(round: &Round, which: Secret) -> Scalar {
@@ -27,15 +29,15 @@ fn secret(round: &Round, which: Secret) -> Scalar {
 
 fn without_pairwise_masks(round: &Round, upload: Vec<u32>) -> Vec<u32> {
     let secret = secret(round, Secret::MaskKey);
-    let end = |place| End { place, key: round.site(place).secrets.mask_key() };
+    let end = |ring_index| End { ring_index, key: round.site(ring_index).secrets.mask_key() };
     let edge = |other| Mask::pairwise(&CONTEXT, &secret, end(VICTIM), end(other)).unwrap().negated();
     applied(&Masks(round.ring.neighbours(VICTIM).map(edge).collect()), upload)
 }
 
 fn own_masks(round: &Round, context: &[u8; 32]) -> Masks {
     Masks(vec![
-        Mask::own(context, VICTIM, &secret(round, Secret::SelfSeed), FIRST_VOTE),
-        Mask::vote(context, VICTIM, &secret(round, Secret::VoteSeed), FIRST_VOTE),
+        Mask::own(context, VICTIM, &secret(round, Secret::SelfSeed), FIRST_HISTOGRAM),
+        Mask::histogram(context, VICTIM, &secret(round, Secret::HistogramSeed), FIRST_HISTOGRAM),
     ])
 }
 
@@ -46,7 +48,7 @@ fn without_own_masks(round: &Round, upload: Vec<u32>) -> Vec<u32> {
 #[test]
 fn one_share_short_of_the_threshold_recovers_nothing() {
     let round = Round::new(Ring::complete(12), 12, 7);
-    let all_seats: Vec<_> = (0..7).collect();
+    let all_holder_indices: Vec<_> = (0..7).collect();
     for which in Secret::ALL {
         let truth = secret(&round, which);
         for first in 0..=6 {
@@ -59,7 +61,7 @@ fn one_share_short_of_the_threshold_recovers_nothing() {
             let seventh = interpolate(&[&known[..], &[(Scalar::ZERO, guess)]].concat(), Scalar::from(7u32));
             let values = known.iter().map(|(_, value)| value).chain([&seventh]);
             let shares: Vec<_> = values.map(|value| Share::from_bytes(value.to_bytes())).collect();
-            assert_eq!(*Weights::of(&all_seats).combine(shares.iter()), guess);
+            assert_eq!(*Weights::of(&all_holder_indices).combine(shares.iter()), guess);
         }
     }
 }
@@ -67,11 +69,11 @@ fn one_share_short_of_the_threshold_recovers_nothing() {
 #[test]
 fn opening_one_secret_does_not_help_to_open_another() {
     let round = Round::small();
-    let [seed, key, vote] = Secret::ALL.map(|which| points(&round, which, 0..2));
-    for (one, other) in [(&seed, &key), (&key, &vote), (&vote, &seed)] {
+    let [seed, key, histogram] = Secret::ALL.map(|which| points(&round, which, 0..2));
+    for (one, other) in [(&seed, &key), (&key, &histogram), (&histogram, &seed)] {
         assert_ne!(one[0].1 - other[0].1, one[1].1 - other[1].1, "two polynomials share their coefficients");
     }
-    assert_ne!(secret(&round, Secret::SelfSeed), secret(&round, Secret::VoteSeed));
+    assert_ne!(secret(&round, Secret::SelfSeed), secret(&round, Secret::HistogramSeed));
 }
 
 #[test]
@@ -89,23 +91,23 @@ fn a_counted_upload_stays_masked_once_its_seeds_are_opened() {
 }
 
 #[test]
-fn the_first_pass_opens_the_sum_of_the_votes_and_nothing_of_the_updates() {
+fn the_first_pass_opens_the_sum_of_the_histograms_and_nothing_of_the_updates() {
     let (round, counted) = (Round::small(), [0, 2, 3, 6, 7, 9]);
-    let masks = round.unmask(Pass::Votes, &round.release(Pass::Votes, &counted)).unwrap();
+    let masks = round.unmask(Pass::Histograms, &round.release(Pass::Histograms, &counted)).unwrap();
     let (seen, truth) = (applied(&masks, round.masked_sum(&counted)), plain_sum(&counted));
-    assert_eq!(seen[FIRST_VOTE..], truth[FIRST_VOTE..]);
-    assert_noise(&seen[..FIRST_VOTE], &truth[..FIRST_VOTE]);
+    assert_eq!(seen[FIRST_HISTOGRAM..], truth[FIRST_HISTOGRAM..]);
+    assert_noise(&seen[..FIRST_HISTOGRAM], &truth[..FIRST_HISTOGRAM]);
 }
 
 #[test]
 fn the_window_rule_refuses_a_seal_that_would_bare_a_site() {
     let (round, counted) = (Round::small(), [0, 1, VICTIM, 7, 8, 9]);
-    let flags: Vec<_> = (0..10).map(|place| counted.contains(&place)).collect();
+    let flags: Vec<_> = (0..10).map(|ring_index| counted.contains(&ring_index)).collect();
     assert!(!round.ring.window_rule_holds(&flags, 0));
 
     // The shares for that seal include all that unmasking the victim alone needs.
     let masks = round.unmask_all(&counted, |dealers| {
-        [0, 1, 7, 8, 9].into_iter().for_each(|place| dealers[place].counted = false);
+        [0, 1, 7, 8, 9].into_iter().for_each(|ring_index| dealers[ring_index].counted = false);
     });
     assert_eq!(applied(&masks, round.upload(&CONTEXT, VICTIM)), update(VICTIM));
 }
@@ -126,7 +128,7 @@ fn a_site_shown_another_context_turns_the_sum_into_noise() {
 fn secrets_print_redacted() {
     let round = Round::small();
     let secrets = &round.site(0).secrets;
-    let masks = secrets.own_masks(&CONTEXT, 0, FIRST_VOTE);
+    let masks = secrets.own_masks(&CONTEXT, 0, FIRST_HISTOGRAM);
     let printed = format!("{secrets:?} {:?} {masks:?}", round.share(0, 0, Secret::SelfSeed));
     assert_eq!(printed, "Secrets(redacted) Share(redacted) Masks(2 redacted)");
 }

@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 
-use super::{CONTEXT, FIRST_VOTE, Round, WORDS, applied, plain_sum, update};
+use super::{CONTEXT, FIRST_HISTOGRAM, Round, WORDS, applied, plain_sum, update};
 use crate::{InvalidMaskKey, MaskKey, Pass, Ring, Secret, UnmaskError, wrong_dealers};
 
 #[test]
@@ -10,7 +10,8 @@ fn the_sum_is_exact_for_every_set_of_dropouts() {
     for ring in [Ring::with_reach(7, 1), Ring::with_reach(7, 2), Ring::complete(6), Ring::complete(5)] {
         let round = Round::new(ring, 3, 2);
         for pattern in 0..1u32 << ring.size() {
-            let counted: Vec<_> = (0..ring.size()).filter(|place| pattern >> place & 1 == 1).collect();
+            let counted: Vec<_> =
+                (0..ring.size()).filter(|ring_index| pattern >> ring_index & 1 == 1).collect();
             let masks = round.unmask_all(&counted, |_| ());
             assert_eq!(
                 applied(&masks, round.masked_sum(&counted)),
@@ -45,44 +46,49 @@ fn an_absent_site_with_no_counted_neighbour_needs_no_shares_and_costs_no_mask() 
 }
 
 #[test]
-fn a_seat_that_answers_twice_counts_once() {
+fn a_holder_index_that_answers_twice_counts_once() {
     let round = Round::small();
     let mut dealers = round.release(Pass::Updates, &[0, 1, 2]);
     dealers[2].shares.truncate(3);
     dealers[2].shares.push((0, round.share(2, 0, Secret::SelfSeed)));
     assert_eq!(
         round.unmask(Pass::Updates, &dealers).unwrap_err(),
-        UnmaskError::TooFewShares { place: 2, shares: 3, threshold: 4 }
+        UnmaskError::TooFewShares { ring_index: 2, shares: 3, threshold: 4 }
     );
 }
 
 #[test]
 fn shares_of_the_wrong_secret_name_their_dealer() {
     let round = Round::small();
-    for (pass, place) in [(Pass::Votes, 1), (Pass::Votes, 3), (Pass::Updates, 1)] {
+    for (pass, ring_index) in [(Pass::Histograms, 1), (Pass::Histograms, 3), (Pass::Updates, 1)] {
         let mut dealers = round.release(pass, &[0, 1, 2]);
-        let right = pass.secret(dealers[place as usize].counted);
+        let right = pass.secret(dealers[ring_index as usize].counted);
         for wrong in Secret::ALL.into_iter().filter(|&secret| Some(secret) != right) {
-            dealers[place as usize].shares =
-                (0..4).map(|seat| (seat, round.share(place, seat, wrong))).collect();
-            assert_eq!(round.unmask(pass, &dealers).unwrap_err(), UnmaskError::WrongSecret { place });
-            assert_eq!(wrong_dealers(round.threshold, pass, &dealers), [place]);
+            dealers[ring_index as usize].shares = (0..4)
+                .map(|holder_index| (holder_index, round.share(ring_index, holder_index, wrong)))
+                .collect();
+            assert_eq!(round.unmask(pass, &dealers).unwrap_err(), UnmaskError::WrongSecret { ring_index });
+            assert_eq!(wrong_dealers(round.threshold, pass, &dealers), [ring_index]);
         }
     }
 }
 
 #[test]
-fn the_first_pass_leaves_each_sites_votes_under_its_masks_with_counted_sites_alone() {
+fn the_first_pass_leaves_each_sites_histograms_under_its_masks_with_counted_sites_alone() {
     let (round, counted) = (Round::small(), [0, 2, 3, 6, 7, 9]);
-    let by_place = round.unmasker().unmask_each(Pass::Votes, &round.release(Pass::Votes, &counted)).unwrap();
-    for place in counted {
-        let upload = round.upload(&CONTEXT, place);
-        let stripped = applied(&by_place[place as usize].clone().within(FIRST_VOTE..WORDS), upload.clone());
-        let neighbours = round.ring.neighbours(place).filter(|other| counted.contains(other));
+    let by_ring_index =
+        round.unmasker().unmask_each(Pass::Histograms, &round.release(Pass::Histograms, &counted)).unwrap();
+    for ring_index in counted {
+        let upload = round.upload(&CONTEXT, ring_index);
+        let stripped = applied(
+            &by_ring_index[ring_index as usize].clone().within(FIRST_HISTOGRAM..WORDS),
+            upload.clone(),
+        );
+        let neighbours = round.ring.neighbours(ring_index).filter(|other| counted.contains(other));
         let keys: Vec<_> = neighbours.map(|other| (other, round.site(other).secrets.mask_key())).collect();
-        let closed = round.site(place).secrets.pairwise_masks(&CONTEXT, place, &keys).unwrap();
-        assert_eq!(stripped[FIRST_VOTE..], applied(&closed, update(place))[FIRST_VOTE..]);
-        assert_eq!(stripped[..FIRST_VOTE], upload[..FIRST_VOTE]);
+        let closed = round.site(ring_index).secrets.pairwise_masks(&CONTEXT, ring_index, &keys).unwrap();
+        assert_eq!(stripped[FIRST_HISTOGRAM..], applied(&closed, update(ring_index))[FIRST_HISTOGRAM..]);
+        assert_eq!(stripped[..FIRST_HISTOGRAM], upload[..FIRST_HISTOGRAM]);
     }
 }
 
@@ -92,18 +98,21 @@ fn an_invalid_mask_key_names_its_site() {
     for key in [[0; 32], [0xff; 32]].map(MaskKey::from_bytes) {
         assert!(!key.is_valid());
         let refused = round.site(0).secrets.pairwise_masks(&CONTEXT, 0, &[(2, key)]);
-        assert_eq!(refused.unwrap_err(), InvalidMaskKey { place: 2 });
-        let mut dealers = round.release(Pass::Votes, &[0, 1, 2]);
+        assert_eq!(refused.unwrap_err(), InvalidMaskKey { ring_index: 2 });
+        let mut dealers = round.release(Pass::Histograms, &[0, 1, 2]);
         dealers[2].mask_key = key;
-        assert_eq!(round.unmask(Pass::Votes, &dealers).unwrap_err(), InvalidMaskKey { place: 2 }.into());
+        assert_eq!(
+            round.unmask(Pass::Histograms, &dealers).unwrap_err(),
+            InvalidMaskKey { ring_index: 2 }.into()
+        );
     }
 }
 
 #[test]
 fn a_cohort_that_does_not_fill_the_ring_is_refused() {
     let round = Round::small();
-    let refused = round.unmask(Pass::Votes, &round.release(Pass::Votes, &[0])[..9]);
-    assert_eq!(refused.unwrap_err(), UnmaskError::WrongCohortSize { dealers: 9, places: 10 });
+    let refused = round.unmask(Pass::Histograms, &round.release(Pass::Histograms, &[0])[..9]);
+    assert_eq!(refused.unwrap_err(), UnmaskError::WrongCohortSize { dealers: 9, ring_indices: 10 });
 }
 
 #[test]
@@ -111,7 +120,7 @@ fn a_vector_may_be_masked_in_pieces_cut_anywhere() {
     let round = Round::small();
     let masks = round.unmask_all(&[0, 1], |_| ());
     let whole = applied(&masks, vec![0; 9000]);
-    let cuts = [0, 1, 2, 3, 4, 5, 7, 1000, FIRST_VOTE, 1002, 1023, 1024, 1025, 1027, 2049, 8999, 9000];
+    let cuts = [0, 1, 2, 3, 4, 5, 7, 1000, FIRST_HISTOGRAM, 1002, 1023, 1024, 1025, 1027, 2049, 8999, 9000];
     for (start, end) in cuts.iter().flat_map(|&start| cuts.map(|end| (start, end))).filter(|(a, b)| a <= b) {
         let mut piece = vec![0; end - start];
         masks.apply(start, &mut piece);

@@ -9,7 +9,7 @@ use crate::{Pass, Ring, Secret};
 const PUBLISHED: &str = include_str!("../../../../../docs/vectors/secagg.json");
 /// Enough to end inside a third AES block.
 const WORDS_SHOWN: usize = 9;
-const FIRST_VOTE_SHOWN: usize = 6;
+const FIRST_HISTOGRAM_SHOWN: usize = 6;
 
 #[test]
 fn the_published_vectors_are_what_the_code_computes() {
@@ -19,18 +19,18 @@ fn the_published_vectors_are_what_the_code_computes() {
 }
 
 fn round() -> Value {
-    let round = Round { first_vote: FIRST_VOTE_SHOWN, ..Round::new(Ring::with_reach(6, 2), 4, 3) };
+    let round = Round { first_histogram: FIRST_HISTOGRAM_SHOWN, ..Round::new(Ring::with_reach(6, 2), 4, 3) };
     let counted = [0, 1, 3, 4];
     let masked_sum = round.masked_sum(&counted);
     let masks = round.unmask_all(&counted, |_| ());
-    let first_pass = round.unmask(Pass::Votes, &round.release(Pass::Votes, &counted)).unwrap();
+    let first_pass = round.unmask(Pass::Histograms, &round.release(Pass::Histograms, &counted)).unwrap();
     json!({
         "context": hex::encode(CONTEXT),
         "reach": round.ring.degree() / 2,
         "holders": round.holders,
         "threshold": round.threshold,
-        "first_vote": round.first_vote,
-        "sites": (0..round.ring.size()).map(|place| site(&round, place)).collect::<Value>(),
+        "first_histogram": round.first_histogram,
+        "sites": (0..round.ring.size()).map(|ring_index| site(&round, ring_index)).collect::<Value>(),
         "counted": counted,
         "masked_sum": words(&masked_sum),
         "sum_after_first_pass": words(&applied(&first_pass, masked_sum.clone())),
@@ -38,22 +38,25 @@ fn round() -> Value {
     })
 }
 
-fn site(round: &Round, place: u32) -> Value {
-    let site = round.site(place);
-    let shares =
-        |which| (0..round.holders).map(|seat| wire(&round.share(place, seat, which))).collect::<Value>();
+fn site(round: &Round, ring_index: u32) -> Value {
+    let site = round.site(ring_index);
+    let shares = |which| {
+        (0..round.holders)
+            .map(|holder_index| wire(&round.share(ring_index, holder_index, which)))
+            .collect::<Value>()
+    };
     json!({
         "seed": wire(&site.secrets),
         "binding": hex::encode(site.binding),
         "mask_key": wire(&site.secrets.mask_key()),
         "share_key": wire(&site.secrets.share_key()),
         "terms": wire(&site.terms),
-        "parcels": site.parcels.iter().map(wire).collect::<Value>(),
+        "encrypted_shares": site.encrypted_shares.iter().map(wire).collect::<Value>(),
         "self_seed_shares": shares(Secret::SelfSeed),
         "mask_key_shares": shares(Secret::MaskKey),
-        "vote_seed_shares": shares(Secret::VoteSeed),
-        "update": words(&update(place)),
-        "upload": words(&round.upload(&CONTEXT, place)),
+        "histogram_seed_shares": shares(Secret::HistogramSeed),
+        "update": words(&update(ring_index)),
+        "upload": words(&round.upload(&CONTEXT, ring_index)),
     })
 }
 

@@ -40,7 +40,7 @@ fn the_median_follows_tenfold_changes_with_no_repeat() {
 }
 
 #[test]
-fn no_votes_take_the_median_past_its_signed_floor_or_ceiling() {
+fn no_histograms_take_the_median_past_its_signed_floor_or_ceiling() {
     for (factor, clip) in [(1e-3, 0.125), (1e3, 0.5)] {
         let mut study = study(ClipNorm::Median { floor: 0.125, ceiling: 0.5 });
         study.multiply(factor);
@@ -50,11 +50,11 @@ fn no_votes_take_the_median_past_its_signed_floor_or_ceiling() {
 }
 
 #[test]
-fn a_large_rise_of_the_median_opens_an_inquest_on_its_ballot() {
+fn a_large_rise_of_the_median_opens_an_inquest_on_its_row() {
     let mut study = study(ClipNorm::MEDIAN);
     study.save();
-    let saved = study.save_tampered(|round| round.ballot(2).rotate_right(6));
-    assert!(saved.mean.has_large_change && saved.mean.rows.0[0].ballot == 2);
+    let saved = study.save_tampered(|round| round.row(2).rotate_right(6));
+    assert!(saved.mean.has_large_change && saved.mean.rows.0[0].row == 2);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Cases from an independent review, in which a study repeated rounds without end or forged votes went unnoticed.
+//! Cases from an independent review, in which a study repeated rounds without end or forged size histograms went unnoticed.
 
 use rand::prelude::*;
 use rand_distr::StandardNormal;
@@ -6,7 +6,7 @@ use wardround_secagg::encoding::{Calibration, ClipNorm, Encoding, Extent, Mean, 
 
 use crate::world::{add_words, norm, rounding};
 
-const BALLOT: usize = 96;
+const ROW: usize = 96;
 
 /// A study with one tolerated colluder, whose sites send the same updates in every attempt.
 struct Study {
@@ -22,7 +22,7 @@ struct Study {
 
 /// The root mean square of an update, by site and tensor.
 type Sizes<'a> = &'a dyn Fn(usize, usize) -> f32;
-/// What a hostile site does to the sum of the votes.
+/// What a hostile site does to the sum of the size histograms.
 type Forgery<'a> = &'a dyn Fn(&mut [u32]);
 
 const HONEST: Forgery = &|_| ();
@@ -57,13 +57,13 @@ impl Study {
                 encoding.encode(self.update(site, sizes), self.weights[site], &[], &rounding(site as u32));
             add_words(&mut sum, &encoded.unwrap().words);
         }
-        forge(&mut sum[encoding.vote_words()]);
+        forge(&mut sum[encoding.histogram_words()]);
         sum
     }
 
     fn review(&self, sum: &[u32]) -> Review {
         let encoding = self.encoding();
-        encoding.review_votes(&sum[encoding.vote_words()], self.counted(), 1)
+        encoding.review_histograms(&sum[encoding.histogram_words()], self.counted(), 1)
     }
 
     /// Opens a sum that is then not saved, as when it is held back or is garbage.
@@ -77,7 +77,7 @@ impl Study {
         for repeats in 0..200 {
             let sum = self.sum(sizes, forge);
             self.calibration = match self.review(&sum) {
-                Review::Malformed(ballots) => panic!("{ballots:?} are malformed"),
+                Review::Malformed(rows) => panic!("{rows:?} are malformed"),
                 Review::Repeat(repeat) => repeat.next,
                 Review::Open(_) => match self.encoding().decode(sum, self.counted(), 1) {
                     Verdict::Garbage(_) => panic!("garbage"),
@@ -126,15 +126,15 @@ fn calibrated(tensors: usize, len: usize, clip_norm: ClipNorm) -> Study {
     study
 }
 
-/// One site says that it was an outlier. Its ballot has exactly one vote, so it passes every inquest.
+/// One site says that it was an outlier. Its histogram row has exactly one vote, so it passes every inquest.
 fn claims_to_be_an_outlier(tensors: usize) -> impl Fn(&mut [u32]) {
-    move |votes| {
-        votes[(tensors + 1) * BALLOT] += 1;
+    move |histograms| {
+        histograms[(tensors + 1) * ROW] += 1;
     }
 }
 
-fn fullest(ballot: &[u32]) -> usize {
-    (0..BALLOT).max_by_key(|&class| ballot[class]).unwrap()
+fn fullest(row: &[u32]) -> usize {
+    (0..ROW).max_by_key(|&class| row[class]).unwrap()
 }
 
 #[test]
@@ -159,12 +159,12 @@ fn honest_sites_get_past_a_fixed_bound_after_a_restore() {
 }
 
 #[test]
-fn one_well_formed_vote_cannot_stall_a_study_that_has_an_honest_outlier() {
+fn one_well_formed_histogram_cannot_stall_a_study_that_has_an_honest_outlier() {
     let sizes = |site, _| if site == 0 { 0.1 } else { 1e-4 };
     let mut study = calibrated(1, 1000, ClipNorm::Outliers);
     // The hostile site spoils this sum with an understated size, which no inquest can prove.
     study.open_and_lose(&sizes);
-    study.calibration = study.calibration.clone().guarded(1);
+    study.calibration = study.calibration.clone().strict(1);
     assert!(study.repeats(&sizes, &claims_to_be_an_outlier(1)).is_some(), "200 repeats, and no version");
 }
 
@@ -177,7 +177,7 @@ fn two_honest_outliers_in_different_tensors_do_not_cost_many_rounds_for_every_ve
 }
 
 #[test]
-fn one_well_formed_vote_does_not_cost_many_rounds_for_every_version() {
+fn one_well_formed_histogram_does_not_cost_many_rounds_for_every_version() {
     let sizes = |site, _| if site == 0 { 0.1 } else { 1e-4 };
     let mut study = calibrated(40, 200, ClipNorm::Outliers);
     assert_eq!(study.repeats(&sizes, HONEST), Some(0));
@@ -188,14 +188,14 @@ fn one_well_formed_vote_does_not_cost_many_rounds_for_every_version() {
 
 /// Honest updates shrink by a tenth in each version. One site keeps its own vote and one other where they were.
 #[test]
-fn forged_votes_cannot_hold_a_bound_up_unnoticed() {
+fn forged_histograms_cannot_hold_a_bound_up_unnoticed() {
     let (mut honest, mut forged) =
         (Study::new(1, 10_000, ClipNorm::Outliers), Study::new(1, 10_000, ClipNorm::Outliers));
     let first = honest.sum(&|_, _| 1e-2, HONEST);
-    let held = fullest(&first[honest.encoding().vote_words()]);
-    let forge = |votes: &mut [u32]| {
-        votes[fullest(votes)] -= 2;
-        votes[held] += 2;
+    let held = fullest(&first[honest.encoding().histogram_words()]);
+    let forge = |histograms: &mut [u32]| {
+        histograms[fullest(histograms)] -= 2;
+        histograms[held] += 2;
     };
     for version in 0..60 {
         let sizes = |_, _| 1e-2 * 0.9f32.powi(version);
@@ -209,15 +209,15 @@ fn forged_votes_cannot_hold_a_bound_up_unnoticed() {
     assert!(forged < 8.0 * honest, "the bound is {} times the honest one, with no inquest", forged / honest);
 }
 
-/// One site moves seven of twelve votes for the whole update, one class further down in each version.
+/// One site moves seven of twelve size histograms for the whole update, one class further down in each version.
 #[test]
-fn forged_votes_cannot_walk_the_median_down_unnoticed() {
+fn forged_histograms_cannot_walk_the_median_down_unnoticed() {
     let mut study = calibrated(1, 10_000, ClipNorm::MEDIAN);
     let (_, honest) = study.save(&usual, HONEST).unwrap();
     let mut step = 0.0;
     for version in 1..=30 {
-        let forge = |votes: &mut [u32]| {
-            let whole = &mut votes[BALLOT..];
+        let forge = |histograms: &mut [u32]| {
+            let whole = &mut histograms[ROW..];
             let class = fullest(whole);
             whole[class] -= 7;
             whole[class - version] += 7;
@@ -290,15 +290,16 @@ fn odd_honest_studies_keep_the_promise() {
                         .zip(&updates[site])
                         .for_each(|(total, &x)| *total += factor * f64::from(x));
                 }
-                let verdict = match encoding.review_votes(&sum[encoding.vote_words()], of_counted, 1) {
-                    Review::Open(held) if rng.random_bool(0.1) => {
-                        calibration = held.clipping().calibration();
-                        continue;
-                    }
-                    Review::Open(_) => encoding.decode(sum, of_counted, 1),
-                    Review::Repeat(repeat) => Verdict::Repeat(repeat),
-                    Review::Malformed(rows) => Verdict::Garbage(rows),
-                };
+                let verdict =
+                    match encoding.review_histograms(&sum[encoding.histogram_words()], of_counted, 1) {
+                        Review::Open(held) if rng.random_bool(0.1) => {
+                            calibration = held.clipping().calibration();
+                            continue;
+                        }
+                        Review::Open(_) => encoding.decode(sum, of_counted, 1),
+                        Review::Repeat(repeat) => Verdict::Repeat(repeat),
+                        Review::Malformed(rows) => Verdict::Garbage(rows),
+                    };
                 match verdict {
                     Verdict::Garbage(_) => note("garbage".into()),
                     Verdict::Repeat(repeat) => {

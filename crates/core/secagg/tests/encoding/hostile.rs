@@ -16,12 +16,12 @@ fn bound(study: &mut Study, tensor: usize) -> f64 {
     study.round().encoding.outlier_bounds(MEDIAN_SAMPLES)[tensor].norm
 }
 
-/// Moves `votes` from a ballot's fullest class to the one that `to` makes of it.
-fn forge(round: &mut Round, ballot: usize, votes: u32, to: impl Fn(usize) -> usize) {
-    let classes = round.ballot(ballot);
+/// Moves `histograms` from a histogram row's fullest class to the one that `to` makes of it.
+fn forge(round: &mut Round, row: usize, histograms: u32, to: impl Fn(usize) -> usize) {
+    let classes = round.row(row);
     let fullest = (0..classes.len()).max_by_key(|&class| classes[class]).unwrap();
-    classes[fullest] -= votes;
-    classes[to(fullest).min(94)] += votes;
+    classes[fullest] -= histograms;
+    classes[to(fullest).min(94)] += histograms;
 }
 
 fn is_garbage(round: &Round) -> bool {
@@ -29,7 +29,7 @@ fn is_garbage(round: &Round) -> bool {
 }
 
 #[test]
-fn uniform_noise_is_garbage_from_the_first_round_even_with_honest_votes_and_fitting_check_words() {
+fn uniform_noise_is_garbage_from_the_first_round_even_with_honest_histograms_and_fitting_check_words() {
     let mut rng = SmallRng::seed_from_u64(1);
     for len in [100, DENSE] {
         let mut study = Study::new(32, &[tensor(Constant, len, 4.0)], 1);
@@ -52,8 +52,8 @@ fn any_flipped_bit_of_any_value_or_check_word_is_garbage_in_the_first_round_too(
     let mut study = Study::new(400, &[tensor(Constant, DENSE, 3.2), tensor(Normal, 10, 0.1)], 2);
     for _ in 0..2 {
         let mut round = study.round();
-        let votes = round.encoding.vote_words().start;
-        for index in (0..votes).step_by(997).chain(votes - 300..votes) {
+        let histograms = round.encoding.histogram_words().start;
+        for index in (0..histograms).step_by(997).chain(histograms - 300..histograms) {
             let bit = 1 << (31 - index % 2 * (index % 32));
             round.sum[index] ^= bit;
             assert!(is_garbage(&round), "word {index}");
@@ -64,12 +64,12 @@ fn any_flipped_bit_of_any_value_or_check_word_is_garbage_in_the_first_round_too(
 }
 
 #[test]
-fn a_ballots_high_bits_are_ignored_since_no_inquest_can_prove_them_and_a_huge_count_is_garbage() {
+fn a_rows_high_bits_are_ignored_since_no_inquest_can_prove_them_and_a_huge_count_is_garbage() {
     let mut study = Study::new(40, &[tensor(Normal, 100, 2e-3)], 2);
     study.save();
     let mut round = study.round();
     let honest = round.decode();
-    for index in round.encoding.vote_words() {
+    for index in round.encoding.histogram_words() {
         round.sum[index] ^= 1 << 31;
         assert_eq!(round.decode(), honest, "word {index}");
         round.sum[index] ^= 1 << 31 | 1 << 15;
@@ -93,7 +93,7 @@ fn a_flipped_top_bit_with_fitting_check_words_is_garbage_once_there_are_bounds()
 }
 
 #[test]
-fn noise_within_the_first_rounds_limits_is_garbage_unless_the_votes_admit_it() {
+fn noise_within_the_first_rounds_limits_is_garbage_unless_the_histograms_admit_it() {
     let mut round = study(3).round();
     let mut rng = SmallRng::seed_from_u64(3);
     round.sum[..DENSE]
@@ -122,7 +122,7 @@ fn as_many_liars_as_may_collude_neither_loosen_nor_tighten_the_bound() {
             let saved = forged.save_tampered(|round| match class {
                 Some(class) => forge(round, 0, 15, |_| class),
                 // They cast no vote.
-                None => *round.ballot(0).iter_mut().max().unwrap() -= 15,
+                None => *round.row(0).iter_mut().max().unwrap() -= 15,
             });
             assert!(saved.aborts == 0 && saved.error < 1e-3, "{saved:?}");
         }
@@ -142,7 +142,7 @@ fn a_few_sites_never_cost_a_round_however_their_size_swings() {
 
 /// The review's attack F5, made slowly or at once.
 #[test]
-fn one_more_forged_vote_cannot_lift_a_bound_eightfold_without_an_inquest_on_that_ballot() {
+fn one_more_forged_histogram_cannot_lift_a_bound_eightfold_without_an_inquest_on_that_row() {
     for classes_each_round in [1, 2, 5, 9] {
         let mut study = Study::new(400, &[tensor(Normal, 500, 2e-3); 40], 7);
         study.save();
@@ -151,62 +151,62 @@ fn one_more_forged_vote_cannot_lift_a_bound_eightfold_without_an_inquest_on_that
             assert!(bound(&mut study, 17) < 8.0 * honest);
             let saved = study
                 .save_tampered(|round| forge(round, 17, 16, |class| class + version * classes_each_round));
-            saved.mean.has_large_change.then_some(saved.mean.rows.0[0].ballot)
+            saved.mean.has_large_change.then_some(saved.mean.rows.0[0].row)
         });
         assert_eq!(noticed, Some(17));
     }
 }
 
 #[test]
-fn forged_votes_that_would_have_honest_sites_clipped_open_an_inquest_on_that_ballot() {
+fn forged_histograms_that_would_have_honest_sites_clipped_open_an_inquest_on_that_row() {
     let mut study = Study::new(400, &[tensor(Constant, DENSE, 2e-3); 5], 8);
     study.weights.fill(1000);
     study.save();
     let mut round = study.round();
     forge(&mut round, 3, 190, |class| class - 11);
-    let ballots = match (round.review(), round.decode()) {
+    let rows = match (round.review(), round.decode()) {
         (Review::Repeat(repeat), _) => repeat.rows,
         (_, Verdict::Good(mean)) if mean.has_large_change => mean.rows,
-        (_, Verdict::Garbage(ballots)) => ballots,
+        (_, Verdict::Garbage(rows)) => rows,
         (_, verdict) => panic!("{verdict:?}"),
     };
-    assert_eq!(ballots.0[0].ballot, 3);
+    assert_eq!(rows.0[0].row, 3);
 }
 
 #[test]
-fn a_repeat_that_forged_votes_cause_has_an_inquest_on_their_ballot() {
+fn a_repeat_that_forged_histograms_cause_has_an_inquest_on_their_row() {
     let mut study = Study::new(400, &[tensor(Normal, 500, 2e-3); 40], 9);
     study.save();
-    for ballot in [0, 23] {
+    for row in [0, 23] {
         let mut round = study.round();
-        forge(&mut round, ballot, 16, |_| 95);
-        assert!(matches!(round.review(), Review::Repeat(repeat) if repeat.rows.0[0].ballot == ballot as u32));
+        forge(&mut round, row, 16, |_| 95);
+        assert!(matches!(round.review(), Review::Repeat(repeat) if repeat.rows.0[0].row == row as u32));
     }
 }
 
 #[test]
-fn a_repeat_that_forged_outlier_votes_cause_has_an_inquest_on_the_outliers_ballot() {
+fn a_repeat_that_forged_outlier_histograms_cause_has_an_inquest_on_the_outliers_row() {
     let mut study = Study::new(400, &[tensor(Normal, 500, 2e-3); 40], 9);
     study.save();
     study.exaggerate = (1, 1e3);
     let mut round = study.round();
     assert!(matches!(round.review(), Review::Open(_)));
-    round.ballot(41)[0] += 16;
-    assert!(matches!(round.review(), Review::Repeat(repeat) if repeat.rows.0[0].ballot == 41));
+    round.row(41)[0] += 16;
+    assert!(matches!(round.review(), Review::Repeat(repeat) if repeat.rows.0[0].row == 41));
 }
 
-/// A calibrated study whose next round is guarded.
-fn guarded(tensors: &[Tensor], seed: u64) -> Study {
+/// A calibrated study whose next round is strict.
+fn strict(tensors: &[Tensor], seed: u64) -> Study {
     let mut study = Study::new(400, tensors, seed);
     study.save();
-    study.calibration = study.calibration.clone().guarded(15);
+    study.calibration = study.calibration.clone().strict(15);
     study
 }
 
 #[test]
-fn a_guarded_round_keeps_fifteen_sites_bounds_within_the_ring_whatever_accuracy_needs() {
-    let mut study = guarded(&[tensor(Unrelated, DENSE, 2e-3), tensor(Zero, DENSE, 0.0)], 8);
-    for calibration in [study.calibration.clone(), Calibration::default().guarded(15)] {
+fn a_strict_round_keeps_fifteen_sites_bounds_within_the_ring_whatever_accuracy_needs() {
+    let mut study = strict(&[tensor(Unrelated, DENSE, 2e-3), tensor(Zero, DENSE, 0.0)], 8);
+    for calibration in [study.calibration.clone(), Calibration::default().strict(15)] {
         study.calibration = calibration;
         let round = study.round();
         let first_element_row = round.encoding.bounds(round.counted.heaviest).of_row(16);
@@ -215,15 +215,15 @@ fn a_guarded_round_keeps_fifteen_sites_bounds_within_the_ring_whatever_accuracy_
 }
 
 #[test]
-fn a_guarded_round_is_as_accurate_as_any() {
+fn a_strict_round_is_as_accurate_as_any() {
     for dist in [Student3, Unrelated] {
-        assert_eq!(guarded(&[tensor(dist, 500_000, 2e-3)], 11).save_accurately(), 0);
+        assert_eq!(strict(&[tensor(dist, 500_000, 2e-3)], 11).save_accurately(), 0);
     }
 }
 
 #[test]
-fn a_guarded_round_aborts_on_noise_and_repairs_the_rest() {
-    let mut round = guarded(&[tensor(Normal, DENSE, 2e-3), tensor(Normal, 10, 0.1)], 9).round();
+fn a_strict_round_aborts_on_noise_and_repairs_the_rest() {
+    let mut round = strict(&[tensor(Normal, DENSE, 2e-3), tensor(Normal, 10, 0.1)], 9).round();
     let bounds = round.encoding.outlier_bounds(MEDIAN_SAMPLES);
     for index in [7, DENSE + 3, DENSE + 13] {
         let honest = round.sum.clone();

@@ -30,7 +30,7 @@ impl Attempt {
     }
 
     fn review(&self) -> Review {
-        self.encoding.review_votes(&self.sum[self.encoding.vote_words()], everyone(), 1)
+        self.encoding.review_histograms(&self.sum[self.encoding.histogram_words()], everyone(), 1)
     }
 
     fn opened(&self) -> Calibration {
@@ -115,7 +115,7 @@ fn a_repeat_after_the_opening_is_finer_and_keeps_every_bound() {
 #[test]
 fn after_an_opening_a_bound_that_clipped_a_site_stays_and_no_other_narrows() {
     let opened = attempt(&calibrated(ClipNorm::Outliers), |site| if site == 7 { [1.0, 1e-4] } else { USUAL });
-    // The round is lost, and other sites make the next attempt's votes call for a wider bound and a narrower one.
+    // The round is lost, and other sites make the next attempt's size histograms call for a wider bound and a narrower one.
     let next = attempt(&opened.opened(), |site| [if site < 3 { 1.0 } else { 1e-4 }, 1e-9]).repeated();
     assert_eq!(attempt(&next, |_| USUAL).bounds(), opened.bounds());
 }

@@ -23,9 +23,10 @@ fn encoding(tensors: &[Extent], calibration: &Calibration, cohort: Weights, extr
 }
 
 /// A calibration for [`PAIR`], as a coordinator could send it.
-fn calibration(bound: u8, fineness: Option<u8>, featherweight: u32, guard: Option<u8>) -> Calibration {
+fn calibration(bound: u8, fineness: Option<u8>, featherweight: u32, strict_mode: Option<u8>) -> Calibration {
     let (tensors, median) = (vec![(bound, fineness, (bound, bound), false, 0u8); 2], None::<u8>);
-    postcard::from_bytes(&postcard::to_stdvec(&(tensors, median, featherweight, guard)).unwrap()).unwrap()
+    postcard::from_bytes(&postcard::to_stdvec(&(tensors, median, featherweight, strict_mode)).unwrap())
+        .unwrap()
 }
 
 #[test]
@@ -136,26 +137,26 @@ proptest! {
     #[test]
     fn no_calibration_makes_honest_sites_wrap_or_pass_the_signed_limit(
         bound in prop_oneof![60..=95u8, any::<u8>()],
-        (fineness, guard) in any::<(Option<u8>, Option<u8>)>(),
+        (fineness, strict_mode) in any::<(Option<u8>, Option<u8>)>(),
         featherweight in prop_oneof![0..8u32, any::<u32>()],
         clip_norm in prop_oneof![Just(ClipNorm::Outliers), (1e-6..100f32).prop_map(ClipNorm::Fixed)],
         weights in prop::collection::vec(prop_oneof![1..5u32, Just(u32::MAX)], 1..6),
         value in prop_oneof![Just(1.00009f32), -1.0..1.0f32, -1e-6..1e-6f32],
         spike: bool,
     ) {
-        let (cohort, calibration) = (Weights::of(weights.clone()), calibration(bound, fineness, featherweight, guard));
+        let (cohort, calibration) = (Weights::of(weights.clone()), calibration(bound, fineness, featherweight, strict_mode));
         let encoding = Encoding::new(&PAIR, clip_norm, &calibration, cohort, 0).unwrap();
         let mut values = update([value; 3], if spike { 0.0 } else { value });
         values[3] = value;
         let mut sum = vec![0i64; encoding.words()];
-        for (place, &weight) in (0..).zip(&weights) {
-            let words = encoding.encode(values.clone(), weight, &[], &rounding(place)).unwrap().words;
+        for (ring_index, &weight) in (0..).zip(&weights) {
+            let words = encoding.encode(values.clone(), weight, &[], &rounding(ring_index)).unwrap().words;
             sum.iter_mut().zip(words).for_each(|(sum, word)| *sum += i64::from(word as i32));
         }
         let shape = encoding.shape();
         prop_assert!(sum[..(shape.elements + shape.limbs) as usize].iter().all(|&sum| i32::try_from(sum).is_ok()));
         let sum: Vec<_> = sum.into_iter().map(|sum| sum as u32).collect();
-        let review = encoding.review_votes(&sum[encoding.vote_words()], cohort, 1);
+        let review = encoding.review_histograms(&sum[encoding.histogram_words()], cohort, 1);
         prop_assert!(!matches!(review, Review::Malformed(_)));
         match encoding.decode(sum, cohort, 1) {
             Verdict::Good(mean) => {

@@ -126,7 +126,7 @@ impl Study {
                     self.calibration = repeat.next;
                     continue;
                 }
-                Review::Malformed(ballots) => panic!("{ballots:?} were taken for forged: {:?}", self.tensors),
+                Review::Malformed(rows) => panic!("{rows:?} were taken for forged: {:?}", self.tensors),
             }
             match round.decode() {
                 Verdict::Good(mean) => {
@@ -170,11 +170,11 @@ impl Study {
             colluders: default_colluders(self.invited as u32),
             heaviest_norm: 0.0,
         };
-        let add = |mut round: Round, (place, &site): (usize, &usize)| {
-            let factor = if place < self.exaggerate.0 { self.exaggerate.1 } else { 1.0 };
+        let add = |mut round: Round, (ring_index, &site): (usize, &usize)| {
+            let factor = if ring_index < self.exaggerate.0 { self.exaggerate.1 } else { 1.0 };
             let limit = self.limit as f32;
             let update = draws.update(site).into_iter().map(|value| (value * factor).clamp(-limit, limit));
-            round.add(update.collect(), self.weights[site], place);
+            round.add(update.collect(), self.weights[site], ring_index);
             round
         };
         let sites = cohort[..self.counted].par_iter().enumerate();
@@ -194,24 +194,28 @@ impl Study {
 
 impl Round {
     pub fn review(&self) -> Review {
-        self.encoding.review_votes(&self.sum[self.encoding.vote_words()], self.counted, self.colluders)
+        self.encoding.review_histograms(
+            &self.sum[self.encoding.histogram_words()],
+            self.counted,
+            self.colluders,
+        )
     }
 
-    /// The histogram of one tensor's votes from class 1 on, or of the whole updates' if `index` is the number of tensors.
-    pub fn ballot(&mut self, index: usize) -> &mut [u32] {
-        &mut self.sum[self.encoding.vote_words()][96 * index..][..95]
+    /// The histogram of one tensor's size histograms from class 1 on, or of the whole updates' if `index` is the number of tensors.
+    pub fn row(&mut self, index: usize) -> &mut [u32] {
+        &mut self.sum[self.encoding.histogram_words()][96 * index..][..95]
     }
 
     pub fn decode(&self) -> Verdict {
         self.encoding.decode(self.sum.clone(), self.counted, self.colluders)
     }
 
-    fn add(&mut self, update: Vec<f32>, weight: u32, place: usize) {
+    fn add(&mut self, update: Vec<f32>, weight: u32, ring_index: usize) {
         let clip = self.encoding.clip().unwrap_or(f64::INFINITY);
         let factor = (clip / norm(update.iter().map(|&value| value.into()))).min(1.0);
         let share = factor * f64::from(weight) / self.counted.total as f64;
         self.exact.iter_mut().zip(&update).for_each(|(exact, &value)| *exact += share * f64::from(value));
-        let words = self.encoding.encode(update, weight, &[], &rounding(place as u32)).unwrap().words;
+        let words = self.encoding.encode(update, weight, &[], &rounding(ring_index as u32)).unwrap().words;
         let elements = words[..self.exact.len()].iter().map(|&word| f64::from(word as i32));
         self.heaviest_norm = self.heaviest_norm.max(norm(elements));
         add_words(&mut self.sum, &words);

@@ -17,15 +17,15 @@ use crate::round::{Round, Turn};
 pub(crate) struct CheckedCommittee {
     digest: Digest,
     threshold: u32,
-    /// Identity keys, by seat.
+    /// Identity keys, by holder index.
     signers: Vec<PublicKey>,
-    own_seat: Option<u32>,
+    own_holder_index: Option<u32>,
 }
 
 impl Round {
     pub fn committee(&mut self, turn: &mut Turn, committee: &Committee) -> Result<(), SitOut> {
         let digest = committee.digest();
-        require(only(&mut turn.pledges.committee, &digest), Misbehaviour::SecondCommittee)?;
+        require(only(&mut turn.write_ahead.committee, &digest), Misbehaviour::SecondCommittee)?;
         if self.committee.is_some() {
             return Ok(());
         }
@@ -33,16 +33,19 @@ impl Round {
             digest,
             signers: check(committee, &self.invited, turn.peers)?,
             threshold: committee.threshold(self.invited.charter().colluders),
-            own_seat: committee.seat_of(&turn.me.name),
+            own_holder_index: committee.holder_index_of(&turn.me.name),
         };
         let is_own = |holder: &Holder| {
             turn.me.is(&holder.membership.body)
-                && holder.keys.body.share_key == turn.pledges.secrets.share_key()
+                && holder.keys.body.share_key == turn.write_ahead.secrets.share_key()
         };
-        if checked.own_seat.is_some_and(|seat| !is_own(&committee.holders[seat as usize])) {
+        if checked
+            .own_holder_index
+            .is_some_and(|holder_index| !is_own(&committee.holders[holder_index as usize]))
+        {
             return Err(SitOut::KeysLost);
         }
-        if turn.stage <= Stage::Deal && turn.pledges.contribution.is_none() {
+        if turn.stage <= Stage::Deal && turn.write_ahead.contribution.is_none() {
             let deal = self.deal(turn, committee, &checked)?;
             turn.send(SiteMessage::Deal(deal));
         }
@@ -59,14 +62,14 @@ impl Round {
         let (study, round, site) = (self.invited.study(), self.number(), turn.me.name.clone());
         let signer = turn.me.key.public();
         let binding = binding(&study, round, &checked.digest, &site, &signer);
-        let secrets = &turn.pledges.secrets;
-        let (terms, parcels) = secrets
+        let secrets = &turn.write_ahead.secrets;
+        let (terms, encrypted_shares) = secrets
             .deal(binding.as_bytes(), &committee.share_keys(), checked.threshold)
             .map_err(|_| Misbehaviour::UnusableCommittee)?;
-        let (mask_key, weight) = (secrets.mask_key(), turn.pledges.weight);
+        let (mask_key, weight) = (secrets.mask_key(), turn.write_ahead.weight);
         let (committee, possession) = (checked.digest, secrets.prove_mask_key(binding.as_bytes()));
         let dealing = Dealing { study, round, site, signer, committee, mask_key, possession, weight, terms };
-        Ok(Deal { dealing: turn.me.key.sign(dealing), parcels })
+        Ok(Deal { dealing: turn.me.key.sign(dealing), encrypted_shares })
     }
 }
 
@@ -79,12 +82,12 @@ impl CheckedCommittee {
         self.threshold
     }
 
-    pub fn signer(&self, seat: u32) -> Option<&PublicKey> {
-        self.signers.get(seat as usize)
+    pub fn signer(&self, holder_index: u32) -> Option<&PublicKey> {
+        self.signers.get(holder_index as usize)
     }
 
-    pub fn own_seat(&self) -> Option<u32> {
-        self.own_seat
+    pub fn own_holder_index(&self) -> Option<u32> {
+        self.own_holder_index
     }
 }
 

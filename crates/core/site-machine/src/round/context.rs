@@ -31,7 +31,7 @@ impl Round {
             && totals.contains(&weights.total);
         require(plausible, Misbehaviour::WrongWeights)?;
 
-        let masked_in = match &turn.pledges.contribution {
+        let masked_in = match &turn.write_ahead.contribution {
             Some(Contribution::Masked { upload, .. }) => Some(upload.body.context),
             _ => None,
         };

@@ -13,7 +13,7 @@ use self::committee::CheckedCommittee;
 use self::holder::{CheckedCohort, CheckedSeal};
 use self::update::Update;
 use crate::invitation::Invited;
-use crate::memory::Pledges;
+use crate::memory::WriteAheadRecord;
 use crate::peers::Peers;
 use crate::{Effect, Identity, Misbehaviour};
 
@@ -35,7 +35,7 @@ pub(crate) struct Turn<'a> {
     pub me: &'a Identity,
     pub peers: &'a mut Peers,
     /// Any change is durable before any of `effects` happens.
-    pub pledges: &'a mut Pledges,
+    pub write_ahead: &'a mut WriteAheadRecord,
     pub stage: Stage,
     pub effects: &'a mut Vec<Effect>,
 }
@@ -60,7 +60,7 @@ impl Round {
                 study: self.invited.study(),
                 round: self.number(),
                 site: turn.me.name.clone(),
-                share_key: turn.pledges.secrets.share_key(),
+                share_key: turn.write_ahead.secrets.share_key(),
             };
             turn.send(SiteMessage::Keys(turn.me.key.sign(keys)));
         }

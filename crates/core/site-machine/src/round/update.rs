@@ -1,7 +1,7 @@
 //! Phase 4, for a member of the cohort: train, mask once, and offer the same bytes until the round is sealed.
 //!
-//! Two updates under one set of masks would reveal their difference. So the signed upload is pledged before its
-//! first byte leaves, and a site that finds that pledge after a reboot trains no more in that round.
+//! Two updates under one set of masks would reveal their difference. So the signed upload is recorded before its
+//! first byte leaves, and a site that finds that write-ahead record after a reboot trains no more in that round.
 
 use std::mem;
 
@@ -13,7 +13,7 @@ use wardround_secagg::encoding::Rounding;
 use crate::mask::rounding_seed;
 use crate::memory::{Case, Contribution};
 use crate::misbehaviour::SitOut;
-use crate::placement::CheckedPlace;
+use crate::placement::CheckedRingIndex;
 use crate::round::{Round, Turn};
 use crate::{Effect, MaskJob, Masked, Misbehaviour, Outgoing, TrainJob};
 
@@ -21,7 +21,7 @@ use crate::{Effect, MaskJob, Masked, Misbehaviour, Outgoing, TrainJob};
 #[derive(Default)]
 pub(crate) struct Update {
     state: State,
-    place: Option<CheckedPlace>,
+    ring_index: Option<CheckedRingIndex>,
 }
 
 #[derive(Default)]
@@ -51,7 +51,8 @@ impl Round {
 
     pub fn placement(&mut self, turn: &mut Turn, placement: &Placement) -> Result<(), SitOut> {
         self.adopt(turn, &placement.context)?;
-        self.update.place = Some(CheckedPlace::check(placement, turn.me, turn.peers, turn.pledges)?);
+        self.update.ring_index =
+            Some(CheckedRingIndex::check(placement, turn.me, turn.peers, turn.write_ahead)?);
         Ok(())
     }
 
@@ -66,13 +67,13 @@ impl Round {
     pub fn masked(&mut self, turn: &mut Turn, masked: Masked) -> Option<(Case, Bytes)> {
         let (State::Masking, Some(context)) = (&self.update.state, &self.context) else { return None };
         let (context, threshold) = (context.digest(), self.committee.as_ref()?.threshold());
-        let secrets = turn.pledges.secrets.clone();
+        let secrets = turn.write_ahead.secrets.clone();
         let case =
             Case { context, threshold, secrets, shape: masked.shape, bounds: masked.bounds, question: None };
         let (hash, bytes) = masked.into_result().inspect_err(|&cause| self.withdraw(turn, cause)).ok()?;
         let (round, site, size) = (self.number(), turn.me.name.clone(), bytes.len() as u64);
         let upload = turn.me.key.sign(Upload { study: self.invited.study(), round, site, context, hash });
-        turn.pledges.contribution = Some(Contribution::Masked { upload: upload.clone(), size });
+        turn.write_ahead.contribution = Some(Contribution::Masked { upload: upload.clone(), size });
         self.update.state = offer(turn, Outgoing { upload, size, bytes: Some(bytes.clone()) });
         Some((case, bytes))
     }
@@ -87,7 +88,7 @@ impl Round {
 
     pub fn withdraw(&mut self, turn: &mut Turn, cause: WithdrawalCause) {
         if !matches!(self.update.state, State::Done) {
-            turn.pledges.contribution = Some(Contribution::Withdrawn(cause));
+            turn.write_ahead.contribution = Some(Contribution::Withdrawn(cause));
             self.stop(turn);
             turn.send(SiteMessage::Withdraw(Withdrawal {
                 study: self.invited.study(),
@@ -99,19 +100,20 @@ impl Round {
 
     pub fn close(&mut self, turn: &mut Turn) {
         let just_booted = matches!(self.update.state, State::Unstarted);
-        let may_be_owed_a_receipt = matches!(turn.pledges.contribution, Some(Contribution::Masked { .. }));
+        let may_be_owed_a_receipt =
+            matches!(turn.write_ahead.contribution, Some(Contribution::Masked { .. }));
         if !(just_booted && may_be_owed_a_receipt) {
             self.stop(turn);
         }
     }
 
     fn stop(&mut self, turn: &mut Turn) {
-        self.update = Update { state: State::Done, place: None };
+        self.update = Update { state: State::Done, ring_index: None };
         turn.effects.push(Effect::StopWork);
     }
 
     fn start(&self, turn: &mut Turn) -> State {
-        match turn.pledges.contribution.clone() {
+        match turn.write_ahead.contribution.clone() {
             None => {
                 turn.effects.push(Effect::Train(TrainJob::new(&self.invited)));
                 State::Training
@@ -131,15 +133,15 @@ impl Round {
     }
 
     fn mask(&mut self, turn: &mut Turn, layout: Layout, trained: Trained) -> Result<State, Misbehaviour> {
-        let (Some(context), Some(place)) = (&self.context, self.update.place.take()) else {
+        let (Some(context), Some(ring_index)) = (&self.context, self.update.ring_index.take()) else {
             return Ok(State::Trained(layout, trained));
         };
         let encoding =
             context.encoding(&layout, self.invited.charter()).map_err(|_| Misbehaviour::UnusableEncoding)?;
-        let masks = place.masks(&turn.pledges.secrets, context, &encoding);
-        let (round, weight) = (context.round, turn.pledges.weight);
+        let masks = ring_index.masks(&turn.write_ahead.secrets, context, &encoding);
+        let (round, weight) = (context.round, turn.write_ahead.weight);
         let seed = rounding_seed(&turn.me.name, self.invited.invitation().base.number);
-        let rounding = Rounding { seed, split_key: turn.pledges.secrets.split_key() };
+        let rounding = Rounding { seed, split_key: turn.write_ahead.secrets.split_key() };
         turn.effects.push(Effect::Mask(MaskJob { round, encoding, masks, weight, rounding, trained }));
         Ok(State::Masking)
     }

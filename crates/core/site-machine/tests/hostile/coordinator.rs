@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use wardround_identity::Signed;
-use wardround_protocol::{Confirmation, Endorsement, Invitation, Notice, Release, Seal, SiteMessage, Stage};
+use wardround_protocol::{
+    Confirmation, Endorsement, Invitation, Release, Seal, SiteEvent, SiteMessage, Stage,
+};
 use wardround_secagg::{Secret, Share};
 use wardround_site_machine::{Effect, Misbehaviour};
 
@@ -46,7 +48,7 @@ impl Coordinator {
             if sites.contains(&site) {
                 change(&mut invitation);
             }
-            Notice::Invited(invitation)
+            SiteEvent::Invited(invitation)
         });
         liar.deal();
         let usual = liar.play.form();
@@ -57,16 +59,16 @@ impl Coordinator {
         &mut self,
         sites: impl IntoIterator<Item = usize>,
         stage: Stage,
-        notice: impl Fn(&Play, usize) -> Notice,
+        event: impl Fn(&Play, usize) -> SiteEvent,
     ) -> Refusals {
         let mut refusals = Refusals::new();
         for site in sites {
-            for effect in self.play.tell(site, stage, [notice(&self.play, site)]) {
+            for effect in self.play.tell(site, stage, [event(&self.play, site)]) {
                 match effect {
                     Effect::Caught { lie, .. } => drop(refusals.insert(site, lie)),
                     Effect::Send(SiteMessage::Confirm(confirm)) => {
                         self.confirmations.push((site, confirm.confirmation));
-                        self.releases.push((site, confirm.vote_seeds.body));
+                        self.releases.push((site, confirm.histogram_seeds.body));
                     }
                     Effect::Send(SiteMessage::Release(signed)) => self.releases.push((site, signed.body)),
                     _ => {}
@@ -77,21 +79,27 @@ impl Coordinator {
     }
 
     pub fn deal(&mut self) {
-        self.play.tell_each(0..SITES, Stage::Deal, |play, _| Notice::Committee(play.committee().into()));
+        self.play.tell_each(0..SITES, Stage::Deal, |play, _| SiteEvent::Committee(play.committee().into()));
     }
 
     /// Each site has an update ready, and uploads it if it takes its place.
-    pub fn place(&mut self, sites: impl IntoIterator<Item = usize> + Clone, formed: &Formed) -> Refusals {
+    pub fn ring_index(
+        &mut self,
+        sites: impl IntoIterator<Item = usize> + Clone,
+        formed: &Formed,
+    ) -> Refusals {
         sites.clone().into_iter().for_each(|site| drop(self.play.train(site, site as f32 / 100.0)));
-        self.tell(sites, Stage::Upload, |play, site| Notice::Placement(play.placement(formed, site)))
+        self.tell(sites, Stage::Upload, |play, site| SiteEvent::Placement(play.placement(formed, site)))
     }
 
     pub fn hold(&mut self, holders: impl IntoIterator<Item = usize>, formed: &Formed) -> Refusals {
-        self.tell(holders, Stage::Upload, |play, seat| Notice::Holding(play.holding(formed, seat)))
+        self.tell(holders, Stage::Upload, |play, holder_index| {
+            SiteEvent::Holding(play.holding(formed, holder_index))
+        })
     }
 
     pub fn seal(&mut self, holders: impl IntoIterator<Item = usize>, seal: &Seal) -> Refusals {
-        self.tell(holders, Stage::Confirm, |_, _| Notice::Sealed(seal.clone().into()))
+        self.tell(holders, Stage::Confirm, |_, _| SiteEvent::Sealed(seal.clone().into()))
     }
 
     /// Asks each holder for the mask keys and then for the self seeds.
@@ -101,9 +109,10 @@ impl Coordinator {
         endorsement: &Endorsement,
     ) -> Refusals {
         let holders: Vec<_> = holders.into_iter().collect();
-        let mut refusals =
-            self.tell(holders.clone(), Stage::Votes, |_, _| Notice::Endorsed(endorsement.clone().into()));
-        refusals.extend(self.tell(holders, Stage::Unmask, |_, _| Notice::Opened(endorsement.clone().into())));
+        let mut refusals = self
+            .tell(holders.clone(), Stage::Histograms, |_, _| SiteEvent::Endorsed(endorsement.clone().into()));
+        refusals
+            .extend(self.tell(holders, Stage::Unmask, |_, _| SiteEvent::Opened(endorsement.clone().into())));
         refusals
     }
 
@@ -121,7 +130,7 @@ impl Coordinator {
 
     /// As if the victim's upload, which the coordinator has, had never come.
     pub fn seal_without_victim(&self, formed: &Formed) -> Seal {
-        self.play.seal(formed, &[self.play.place_of(formed, VICTIM)])
+        self.play.seal(formed, &[self.play.ring_index_of(formed, VICTIM)])
     }
 
     /// The colluder's signature, and every other that was ever given for this seal.
@@ -134,7 +143,7 @@ impl Coordinator {
             seal: seal.digest(),
         };
         let given = self.confirmations.iter().filter(|(_, signed)| signed.body == wanted);
-        let given = given.map(|(seat, signed)| (*seat as u32, signed.signature));
+        let given = given.map(|(holder_index, signed)| (*holder_index as u32, signed.signature));
         let colluders = (COLLUDER as u32, self.play.kits[COLLUDER].key.sign(wanted.clone()).signature);
         Endorsement { signatures: [colluders].into_iter().chain(given).collect() }
     }
@@ -144,33 +153,41 @@ impl Coordinator {
         (self.knows_a_seed(formed, VICTIM), self.knows(formed, VICTIM, Secret::MaskKey))
     }
 
-    /// The honest sites from whose update or votes all masks can be removed.
+    /// The honest sites from whose update or size histograms all masks can be removed.
     pub fn bare_sites(&self, formed: &Formed) -> Vec<usize> {
         let is_bare = |&site: &usize| {
-            let mut neighbours = formed.context.ring.neighbours(self.play.place_of(formed, site) as u32);
+            let mut neighbours = formed.context.ring.neighbours(self.play.ring_index_of(formed, site) as u32);
             let has_key = |site| self.knows(formed, site, Secret::MaskKey);
             self.knows_a_seed(formed, site)
                 && (has_key(site)
-                    || neighbours.all(|place| has_key(self.play.site_at(formed, place as usize))))
+                    || neighbours.all(|ring_index| has_key(self.play.site_at(formed, ring_index as usize))))
         };
         (0..SITES).filter(|&site| site != COLLUDER).filter(is_bare).collect()
     }
 
     fn knows_a_seed(&self, formed: &Formed, site: usize) -> bool {
-        self.knows(formed, site, Secret::SelfSeed) || self.knows(formed, site, Secret::VoteSeed)
+        self.knows(formed, site, Secret::SelfSeed) || self.knows(formed, site, Secret::HistogramSeed)
     }
 
     /// Tells a share's secret by its dealer's commitment, and not by what the holder was asked for.
     fn knows(&self, formed: &Formed, site: usize, secret: Secret) -> bool {
-        let (deal, place) = (&self.play.sent.deals[&site], self.play.place_of(formed, site));
+        let (deal, ring_index) = (&self.play.sent.deals[&site], self.play.ring_index_of(formed, site));
         let binding = deal.dealing.body.binding();
-        let is_of = |seat: usize, share: &Share| {
-            deal.parcels[seat].commits_to(binding.as_bytes(), seat as u32, secret, share)
+        let is_of = |holder_index: usize, share: &Share| {
+            deal.encrypted_shares[holder_index].commits_to(
+                binding.as_bytes(),
+                holder_index as u32,
+                secret,
+                share,
+            )
         };
-        let released = self.releases.iter().filter_map(|(seat, release)| {
-            release.shares[place].as_ref().is_some_and(|share| is_of(*seat, share)).then_some(*seat)
+        let released = self.releases.iter().filter_map(|(holder_index, release)| {
+            release.shares[ring_index]
+                .as_ref()
+                .is_some_and(|share| is_of(*holder_index, share))
+                .then_some(*holder_index)
         });
-        let seats: BTreeSet<_> = released.chain([COLLUDER]).collect();
-        site == COLLUDER || seats.len() >= deal.dealing.body.terms.threshold() as usize
+        let holder_indices: BTreeSet<_> = released.chain([COLLUDER]).collect();
+        site == COLLUDER || holder_indices.len() >= deal.dealing.body.terms.threshold() as usize
     }
 }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use wardround_protocol::{Cursor, Docket, News, Notice, Stage, Summons};
+use wardround_protocol::{Cursor, PendingProofs, ProofRequest, SiteEvent, SiteEvents, Stage};
 use wardround_secagg::inquest::{Challenge, Projection, Scope};
 use wardround_site_machine::{Effect, Input, Misbehaviour};
 
@@ -15,68 +15,80 @@ use crate::play::*;
 /// The site keeps the bytes of one upload only, so after the next round it could no longer check the residue.
 #[test]
 fn it_names_a_false_residue_now_and_asks_for_the_answer_after_the_next_upload() {
-    let (mut play, summons) = summons_with_false_residue();
-    let mut effects =
-        tell_victim(&mut play, Stage::Ended, None, Some(Summons { wants_answer: false, ..summons.clone() }));
+    let (mut play, proof_request) = proof_request_with_false_residue();
+    let mut effects = tell_victim(
+        &mut play,
+        Stage::Ended,
+        None,
+        Some(ProofRequest { wants_answer: false, ..proof_request.clone() }),
+    );
 
     play.invitation.round += 1;
     let invitation = play.invitation();
     play.tell_each(0..VICTIM, Stage::Keys, |_, _| invitation.clone());
     tell_victim(&mut play, Stage::Keys, Some(invitation), None);
-    let committee = Notice::Committee(play.committee().into());
+    let committee = SiteEvent::Committee(play.committee().into());
     play.tell_each(0..VICTIM, Stage::Deal, |_, _| committee.clone());
     tell_victim(&mut play, Stage::Deal, Some(committee), None);
-    let placement = Notice::Placement(play.placement(&play.form(), VICTIM));
+    let placement = SiteEvent::Placement(play.placement(&play.form(), VICTIM));
     tell_victim(&mut play, Stage::Upload, Some(placement), None);
     play.train(VICTIM, 0.5);
     assert_eq!(play.sent.uploads[&VICTIM].upload.body.round, ROUND + 1);
 
-    effects.extend(tell_victim(&mut play, Stage::Upload, None, Some(summons)));
+    effects.extend(tell_victim(&mut play, Stage::Upload, None, Some(proof_request)));
     assert_never_considered(&effects);
 }
 
 #[test]
 fn it_is_caught_with_a_false_residue_and_asks_again_after_a_reboot() {
-    let (mut play, summons) = summons_with_false_residue();
-    let mut effects = tell_victim(&mut play, Stage::Ended, None, Some(summons.clone()));
+    let (mut play, proof_request) = proof_request_with_false_residue();
+    let mut effects = tell_victim(&mut play, Stage::Ended, None, Some(proof_request.clone()));
     play.reboot(VICTIM);
-    effects.extend(tell_victim(&mut play, Stage::Ended, None, Some(summons)));
+    effects.extend(tell_victim(&mut play, Stage::Ended, None, Some(proof_request)));
     assert_never_considered(&effects);
 }
 
-/// A round that was played honestly to its end, and a summons for the victim in which only the residue is false.
-fn summons_with_false_residue() -> (Play, Summons) {
+/// A round that was played honestly to its end, and a proof request for the victim in which only the residue is false.
+fn proof_request_with_false_residue() -> (Play, ProofRequest) {
     let (play, formed) = Play::confirmed(&[]);
-    let summons = Summons {
+    let proof_request = ProofRequest {
         placement: play.placement(&formed, VICTIM),
         committee: Arc::new(play.committee()),
         seal: Arc::new(play.seal(&formed, &[]).summary()),
         endorsement: Arc::new(play.endorsement()),
         challenge: Challenge([7; 32]),
-        scope: Scope { votes: Default::default(), update: true },
+        scope: Scope { histograms: Default::default(), update: true },
         residue: Projection::from_fn(|_| 0),
         wants_answer: true,
         disputes: Vec::new(),
     };
-    (play, summons)
+    (play, proof_request)
 }
 
-/// Every docket lists the first round, so that the victim keeps its secrets.
+/// Every list of pending proofs lists the first round, so that the victim keeps its secrets.
 fn tell_victim(
     play: &mut Play,
     stage: Stage,
-    notice: Option<Notice>,
-    summons: Option<Summons>,
+    event: Option<SiteEvent>,
+    proof_request: Option<ProofRequest>,
 ) -> Vec<Effect> {
     let cursor = Cursor { round: play.invitation.round, stage, voidings: 0 };
-    let docket = Docket { rounds: vec![ROUND], summonses: Vec::from_iter(summons), ..Docket::default() };
-    let news = News { notices: Vec::from_iter(notice), docket: Some(docket), ..News::nothing(cursor) };
-    play.step(VICTIM, Input::News(news))
+    let pending_proofs = PendingProofs {
+        rounds: vec![ROUND],
+        proof_requests: Vec::from_iter(proof_request),
+        ..PendingProofs::default()
+    };
+    let site_events = SiteEvents {
+        events: Vec::from_iter(event),
+        pending_proofs: Some(pending_proofs),
+        ..SiteEvents::nothing(cursor)
+    };
+    play.step(VICTIM, Input::SiteEvents(site_events))
 }
 
 #[track_caller]
 fn assert_never_considered(effects: &[Effect]) {
-    assert!(!effects.iter().any(|effect| matches!(effect, Effect::Testify(_))));
+    assert!(!effects.iter().any(|effect| matches!(effect, Effect::Prove(_))));
     assert!(
         effects.iter().any(|effect| matches!(effect, Effect::Caught { lie: Misbehaviour::FalseResidue, .. }))
     );

@@ -13,7 +13,7 @@ mod sums;
 mod terms;
 
 use wardround_identity::Digest;
-use wardround_protocol::{Cohort, Committee, Context, Endorsement, Invitation, Notice, Stage};
+use wardround_protocol::{Cohort, Committee, Context, Endorsement, Invitation, SiteEvent, Stage};
 use wardround_secagg::Ring;
 use wardround_secagg::encoding::Calibration;
 use wardround_site_machine::Misbehaviour::{self, *};
@@ -50,14 +50,14 @@ fn it_tells_holders_different_sets() {
     let too_few = TooFewConfirmations { signed: threshold as usize - 1, threshold };
     assert_eq!(liar.endorse(even.clone(), &short), all(even, too_few));
     let padded = Endorsement { signatures: [&short.signatures, &enough.signatures[1..2]].concat() };
-    assert_eq!(liar.endorse(odd.clone(), &padded), all(odd, ForgedConfirmation { seat: 1 }));
+    assert_eq!(liar.endorse(odd.clone(), &padded), all(odd, ForgedConfirmation { holder_index: 1 }));
     assert_eq!(liar.secrets_of_victim(&formed), (false, true));
     assert!(liar.bare_sites(&formed).is_empty());
 }
 
-/// Shares of vote seeds need no endorsement. But the holders that gave them can no longer endorse another set.
+/// Shares of histogram seeds need no endorsement. But the holders that gave them can no longer endorse another set.
 #[test]
-fn it_collects_a_victims_vote_seed_and_then_declares_it_absent() {
+fn it_collects_a_victims_histogram_seed_and_then_declares_it_absent() {
     let (mut liar, formed) = Coordinator::after_uploads();
     let threshold = liar.play.committee().threshold(COLLUDERS);
     let (first, second) = (1..threshold as usize, threshold as usize..HOLDERS);
@@ -78,7 +78,8 @@ fn it_names_different_committees() {
     let mut liar = Coordinator::new(Play::invited());
     let usual = liar.play.committee();
     let other = Committee { holders: (SITES - HOLDERS..SITES).map(|site| liar.play.holder(site)).collect() };
-    let shown = |site| Notice::Committee(if site == VICTIM { other.clone() } else { usual.clone() }.into());
+    let shown =
+        |site| SiteEvent::Committee(if site == VICTIM { other.clone() } else { usual.clone() }.into());
     assert!(liar.tell(0..SITES, Stage::Deal, |_, site| shown(site)).is_empty());
     assert_eq!(liar.tell([1], Stage::Deal, |_, _| shown(VICTIM)), all([1], SecondCommittee));
 
@@ -87,16 +88,17 @@ fn it_names_different_committees() {
     assert_eq!(liar.hold(2..HOLDERS, &formed), all(2..HOLDERS, elsewhere));
     formed.context.committee = other.digest();
     let neighbour = liar.play.placement(&formed, VICTIM).neighbours[0].member.site().clone();
-    assert_eq!(liar.place([VICTIM], &formed), all([VICTIM], DealtElsewhere { site: neighbour }));
+    assert_eq!(liar.ring_index([VICTIM], &formed), all([VICTIM], DealtElsewhere { site: neighbour }));
     assert!(liar.play.sent.uploads.is_empty());
 }
 
 #[test]
 fn it_declares_a_victims_neighbours_absent() {
     let (mut liar, formed) = Coordinator::after_uploads();
-    let neighbours = formed.context.ring.neighbours(liar.play.place_of(&formed, VICTIM) as u32);
+    let neighbours = formed.context.ring.neighbours(liar.play.ring_index_of(&formed, VICTIM) as u32);
     // As many as the quorum can spare, so that only the window rule stands in the way.
-    let absent: Vec<_> = neighbours.map(|place| place as usize).take(SITES - QUORUM as usize).collect();
+    let absent: Vec<_> =
+        neighbours.map(|ring_index| ring_index as usize).take(SITES - QUORUM as usize).collect();
     assert!(absent.len() + COLLUDERS as usize >= formed.context.ring.degree() as usize);
     let seal = liar.play.seal(&formed, &absent);
     assert_eq!(liar.seal(HONEST_HOLDERS, &seal), all(HONEST_HOLDERS, WindowRule));
@@ -111,7 +113,7 @@ fn it_surrounds_a_victim_with_sites_of_its_own_making() {
     members[VICTIM] = liar.play.members().remove(VICTIM);
     let formed = liar.play.form_of(Cohort::arrange(members));
     let neighbour = liar.play.placement(&formed, VICTIM).neighbours[0].member.site().clone();
-    assert_eq!(liar.place([VICTIM], &formed), all([VICTIM], InventedSite { site: neighbour }));
+    assert_eq!(liar.ring_index([VICTIM], &formed), all([VICTIM], InventedSite { site: neighbour }));
     let first = formed.cohort.members.iter().find(|member| *member.site() != liar.play.kits[VICTIM].name());
     let invented = InventedSite { site: first.unwrap().site().clone() };
     assert_eq!(liar.hold(HONEST_HOLDERS, &formed), all(HONEST_HOLDERS, invented));
@@ -158,7 +160,7 @@ fn it_tells_all_sites_but_a_victim_not_to_train() {
     ];
     for change in changes {
         let (mut liar, usual) = Coordinator::after_other_invitation(0..VICTIM, change);
-        assert_eq!(liar.place(0..SITES, &usual), all(0..VICTIM, ContextAgainstInvitation));
+        assert_eq!(liar.ring_index(0..SITES, &usual), all(0..VICTIM, ContextAgainstInvitation));
         assert!(liar.play.sent.uploads.keys().eq([&VICTIM]));
     }
 }
@@ -166,7 +168,7 @@ fn it_tells_all_sites_but_a_victim_not_to_train() {
 /// With a far finer scale, the victim's update would stand out from the sum.
 #[test]
 fn it_shows_a_victim_different_scales() {
-    let coarse = Calibration::default().guarded(30);
+    let coarse = Calibration::default().strict(30);
     two_contexts_give_noise(Coordinator::new(Play::dealt()), |context| context.calibration = coarse);
 }
 
@@ -196,11 +198,14 @@ fn it_replays_an_earlier_round() {
     assert_eq!(liar.hold([2], &formed), all([2], ContextAgainstInvitation));
     assert!(matches!(liar.seal([3], &seal)[&3], ForgedUpload { .. }));
     assert!(liar.seal(4..HOLDERS, &liar.play.seal(&next, &[])).is_empty());
-    assert_eq!(liar.endorse(4..HOLDERS, &old_endorsement), all(4..HOLDERS, ForgedConfirmation { seat: 0 }));
+    assert_eq!(
+        liar.endorse(4..HOLDERS, &old_endorsement),
+        all(4..HOLDERS, ForgedConfirmation { holder_index: 0 })
+    );
 
     liar.play.invitation.round += 1;
     assert!(liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation()).is_empty());
-    let old_keys = liar.tell(0..SITES, Stage::Deal, |_, _| Notice::Committee(committee.clone().into()));
+    let old_keys = liar.tell(0..SITES, Stage::Deal, |_, _| SiteEvent::Committee(committee.clone().into()));
     assert_eq!(old_keys, all(0..SITES, ForgedKeys { site: first }));
 }
 
@@ -221,7 +226,7 @@ fn two_contexts_give_noise(mut liar: Coordinator, change: impl FnOnce(&mut Conte
     let usual = liar.play.form();
     let mut victims = usual.clone();
     change(&mut victims.context);
-    assert!(liar.place(0..VICTIM, &usual).is_empty() && liar.place([VICTIM], &victims).is_empty());
+    assert!(liar.ring_index(0..VICTIM, &usual).is_empty() && liar.ring_index([VICTIM], &victims).is_empty());
     assert!(liar.hold(HONEST_HOLDERS, &usual).is_empty());
     let shown = |site| if site == VICTIM { &victims } else { &usual };
     assert!(sums::is_noise(&sums::less_self_masks(&liar.play, shown)));
@@ -244,6 +249,6 @@ fn refused_in_context(change: impl FnOnce(&mut Context), lie: Misbehaviour) {
     let mut liar = Coordinator::new(Play::dealt());
     let mut formed = liar.play.form();
     change(&mut formed.context);
-    assert_eq!(liar.place(0..SITES, &formed), all(0..SITES, lie));
+    assert_eq!(liar.ring_index(0..SITES, &formed), all(0..SITES, lie));
     assert!(liar.play.sent.uploads.is_empty());
 }

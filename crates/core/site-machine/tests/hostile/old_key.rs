@@ -4,8 +4,8 @@
 //! counts as one colluder, and must not open anything that the hospital deals under its new key.
 
 use wardround_identity::{Kit, Role, Terms, codec};
-use wardround_protocol::{Cohort, Dealing, Member, Notice, Seal, Stage, Upload};
-use wardround_secagg::{Parcel, parcel_tree};
+use wardround_protocol::{Cohort, Dealing, Member, Seal, SiteEvent, Stage, Upload};
+use wardround_secagg::{EncryptedShares, shares_tree};
 
 use crate::coordinator::{Coordinator, HONEST_HOLDERS, VICTIM};
 use crate::play::*;
@@ -13,19 +13,20 @@ use crate::play::*;
 /// How the coordinator adapts the victim's dealing before it signs it with the old key: not at all, or by naming that key.
 const DISGUISES: [fn(&mut Dealing, &Kit); 2] = [|_, _| (), |dealing, old| dealing.signer = old.key.public()];
 
-/// The coordinator keeps the victim's ephemeral key and swaps its parcels for junk. A holder that complained of the
-/// junk would disclose the key to the true parcel.
+/// The coordinator keeps the victim's ephemeral key and swaps its encrypted shares for junk. A holder that complained of the
+/// junk would disclose the key to the true ciphertext.
 #[test]
-fn it_provokes_complaints_that_would_open_a_victims_parcels() {
+fn it_provokes_complaints_that_would_open_a_victims_encrypted_shares() {
     for disguise in DISGUISES {
         let mut liar = Coordinator::new(Play::dealt());
-        let (old, junk) = (old_kit(&liar.play), vec![Parcel::from_bytes([0; Parcel::BYTES]); HOLDERS]);
-        let root = parcel_tree(&liar.play.committee().share_keys(), &junk).root();
+        let (old, junk) =
+            (old_kit(&liar.play), vec![EncryptedShares::from_bytes([0; EncryptedShares::BYTES]); HOLDERS]);
+        let root = shares_tree(&liar.play.committee().share_keys(), &junk).root();
         let deal = liar.play.sent.deals.get_mut(&VICTIM).unwrap();
-        // `docs/protocol.md` gives the place of the parcels' root in the terms.
+        // `docs/protocol.md` gives the place of the encrypted shares' root in the terms.
         let mut terms = codec::encode(&deal.dealing.body.terms);
         terms[34..66].copy_from_slice(&codec::encode(&root));
-        (deal.dealing.body.terms, deal.parcels) = (codec::decode(&terms).unwrap(), junk);
+        (deal.dealing.body.terms, deal.encrypted_shares) = (codec::decode(&terms).unwrap(), junk);
 
         let shown = with_impostor(&liar.play, &old, disguise);
         liar.hold(HONEST_HOLDERS, &shown);
@@ -41,7 +42,7 @@ fn it_has_a_victims_self_seed_released_in_a_cohort_that_the_victim_never_saw() {
     for disguise in DISGUISES {
         let mut liar = Coordinator::new(Play::dealt());
         let (old, real) = (old_kit(&liar.play), liar.play.form());
-        assert!(liar.place([VICTIM], &real).is_empty());
+        assert!(liar.ring_index([VICTIM], &real).is_empty());
         let shown = with_impostor(&liar.play, &old, disguise);
         count_impostor(&mut liar, &old, &shown);
         assert_eq!(liar.secrets_of_victim(&shown), (false, false));
@@ -57,9 +58,9 @@ fn it_waits_for_a_victim_to_change_its_key_in_mid_round() {
     let old = std::mem::replace(&mut liar.play.kits[VICTIM], new);
     let first_deal = liar.play.sent.deals[&VICTIM].clone();
     liar.play.reboot(VICTIM);
-    let story = [liar.play.invitation(), Notice::Committee(liar.play.committee().into())];
+    let story = [liar.play.invitation(), SiteEvent::Committee(liar.play.committee().into())];
     liar.play.tell(VICTIM, Stage::Deal, story);
-    liar.place([VICTIM], &liar.play.form());
+    liar.ring_index([VICTIM], &liar.play.form());
     let has_uploaded = liar.play.sent.uploads.contains_key(&VICTIM);
 
     liar.play.sent.deals.insert(VICTIM, first_deal);
@@ -83,10 +84,11 @@ fn with_impostor(play: &Play, old: &Kit, disguise: fn(&mut Dealing, &Kit)) -> Fo
 
 /// Plays the round out, as far as the sites go along, with an upload that the old key signed in the victim's place.
 fn count_impostor(liar: &mut Coordinator, old: &Kit, shown: &Formed) {
-    liar.place(0..VICTIM, shown);
+    liar.ring_index(0..VICTIM, shown);
     liar.hold(HONEST_HOLDERS, shown);
     let upload = |site| liar.play.sent.uploads.get(&site).map(|outgoing| outgoing.upload.clone());
-    let mut uploads: Vec<_> = (0..SITES).map(|place| upload(liar.play.site_at(shown, place))).collect();
+    let mut uploads: Vec<_> =
+        (0..SITES).map(|ring_index| upload(liar.play.site_at(shown, ring_index))).collect();
     let forged = Upload {
         study: shown.context.study,
         round: ROUND,
@@ -94,7 +96,7 @@ fn count_impostor(liar: &mut Coordinator, old: &Kit, shown: &Formed) {
         context: shown.context.digest(),
         hash: Default::default(),
     };
-    uploads[liar.play.place_of(shown, VICTIM)] = Some(old.key.sign(forged));
+    uploads[liar.play.ring_index_of(shown, VICTIM)] = Some(old.key.sign(forged));
     let seal = Seal { uploads };
     liar.seal(HONEST_HOLDERS, &seal);
     liar.endorse(HONEST_HOLDERS, &liar.endorsement(&seal));

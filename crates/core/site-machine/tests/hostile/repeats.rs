@@ -22,7 +22,9 @@ fn two_rounds_on_one_version_give_a_liar_a_sites_update_and_every_site_warns() {
         assert!(liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation()).is_empty());
         liar.deal();
         let formed = liar.play.form();
-        assert!(liar.place(0..SITES, &formed).is_empty() && liar.hold(HONEST_HOLDERS, &formed).is_empty());
+        assert!(
+            liar.ring_index(0..SITES, &formed).is_empty() && liar.hold(HONEST_HOLDERS, &formed).is_empty()
+        );
         let warned = if counts_victim { 0..0 } else { 0..SITES };
         assert_eq!(liar.play.sent.warnings, warned.map(|site| (site, 2)).collect());
         let seal =
@@ -33,9 +35,10 @@ fn two_rounds_on_one_version_give_a_liar_a_sites_update_and_every_site_warns() {
         let mut words = sums::less_self_masks(&liar.play, |_| &formed);
         if !counts_victim {
             let Placement { context, own, neighbours } = liar.play.placement(&formed, VICTIM);
-            let neighbours = Vec::from_iter(neighbours.iter().map(|other| (other.place, other.end().key)));
+            let neighbours =
+                Vec::from_iter(neighbours.iter().map(|other| (other.ring_index, other.end().key)));
             let secrets = liar.play.stored[VICTIM].secrets().unwrap();
-            let masks = secrets.pairwise_masks(context.digest().as_bytes(), own.place, &neighbours);
+            let masks = secrets.pairwise_masks(context.digest().as_bytes(), own.ring_index, &neighbours);
             masks.unwrap().apply(0, &mut words);
         }
         liar.unmask(&seal);
@@ -58,7 +61,9 @@ fn the_count_of_uploads_outlasts_a_reboot_and_a_new_version_number_and_ends_with
         liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation());
         liar.deal();
         let formed = liar.play.form();
-        assert!(liar.place([VICTIM], &formed).is_empty() && liar.play.sent.uploads.contains_key(&VICTIM));
+        assert!(
+            liar.ring_index([VICTIM], &formed).is_empty() && liar.play.sent.uploads.contains_key(&VICTIM)
+        );
         liar.play.sent.warnings.get(&VICTIM).copied()
     };
     assert_eq!(upload(|_| {}), None);

@@ -51,8 +51,8 @@ fn settings_within_the_charter_are_no_lie() {
 fn study() -> Play {
     Play::under(|charter| {
         charter.least_training_ms = 150_000;
-        charter.recipe.trainer_settings = r#"{"batch":128,"steps":20}"#.into();
-        charter.recipe.amendable = [("settings.batch".into(), Range::new(64.0, 256.0))].into();
+        charter.hyperparameters.trainer_settings = r#"{"batch":128,"steps":20}"#.into();
+        charter.hyperparameters.amendable = [("settings.batch".into(), Range::new(64.0, 256.0))].into();
     })
 }
 

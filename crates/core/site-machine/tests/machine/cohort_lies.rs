@@ -1,12 +1,12 @@
 use wardround_identity::{Digest, Role, Root, Terms};
-use wardround_protocol::{Cohort, Context, Dealing, Member, Notice, Placement, Stage};
+use wardround_protocol::{Cohort, Context, Dealing, Member, Placement, SiteEvent, Stage};
 use wardround_secagg::Ring;
 use wardround_site_machine::{Effect, Misbehaviour};
 
 use crate::play::*;
 use crate::{NOTHING, assert_caught, kinds};
 
-/// A site with no seat on the committee.
+/// A site with no holder index on the committee.
 const MEMBER: usize = SITES - 1;
 
 /// A member and a holder both refuse the tampered context.
@@ -17,7 +17,7 @@ fn refuse_context(tamper: impl FnOnce(&mut Context), lie: Misbehaviour) {
     let mut placement = play.placement(&formed, MEMBER);
     tamper(&mut formed.context);
     placement.context = formed.context.clone();
-    assert_caught(&play.tell(MEMBER, Stage::Upload, [Notice::Placement(placement)]), lie.clone());
+    assert_caught(&play.tell(MEMBER, Stage::Upload, [SiteEvent::Placement(placement)]), lie.clone());
     assert_caught(&hold(&mut play, &formed), lie);
 }
 
@@ -28,9 +28,9 @@ fn refuse_member(tamper: impl FnOnce(&Play, &mut Member), lie: impl Fn(&Play) ->
     let mut members = play.members();
     tamper(&play, &mut members[3]);
     let formed = play.form_of(Cohort::arrange(members));
-    let neighbours = formed.context.ring.neighbours(play.place_of(&formed, 3) as u32);
-    let neighbour = neighbours.map(|place| play.site_at(&formed, place as usize)).max().unwrap();
-    let placement = Notice::Placement(play.placement(&formed, neighbour));
+    let neighbours = formed.context.ring.neighbours(play.ring_index_of(&formed, 3) as u32);
+    let neighbour = neighbours.map(|ring_index| play.site_at(&formed, ring_index as usize)).max().unwrap();
+    let placement = SiteEvent::Placement(play.placement(&formed, neighbour));
     assert_caught(&play.tell(neighbour, Stage::Upload, [placement]), lie(&play));
     assert_caught(&hold(&mut play, &formed), lie(&play));
 }
@@ -40,15 +40,15 @@ fn sign_again(play: &Play, member: &mut Member, change: impl FnOnce(&mut Dealing
     member.dealing = play.kits[3].key.sign(member.dealing.body.clone());
 }
 
-fn place(tamper: impl FnOnce(&mut Placement)) -> Vec<Effect> {
+fn ring_index(tamper: impl FnOnce(&mut Placement)) -> Vec<Effect> {
     let mut play = Play::dealt();
     let mut placement = play.placement(&play.form(), MEMBER);
     tamper(&mut placement);
-    play.tell(MEMBER, Stage::Upload, [Notice::Placement(placement)])
+    play.tell(MEMBER, Stage::Upload, [SiteEvent::Placement(placement)])
 }
 
 fn hold(play: &mut Play, formed: &Formed) -> Vec<Effect> {
-    play.tell(0, Stage::Upload, [Notice::Holding(play.holding(formed, 0))])
+    play.tell(0, Stage::Upload, [SiteEvent::Holding(play.holding(formed, 0))])
 }
 
 #[test]
@@ -131,25 +131,25 @@ fn a_weightless_member_is_refused() {
 
 #[test]
 fn a_member_masks_with_no_fewer_neighbours_than_the_ring_says() {
-    assert_caught(&place(|placement| placement.neighbours.truncate(1)), Misbehaviour::WrongNeighbours);
+    assert_caught(&ring_index(|placement| placement.neighbours.truncate(1)), Misbehaviour::WrongNeighbours);
 }
 
 #[test]
 fn a_neighbour_must_be_proved_at_its_place() {
     let mut first = 0;
-    let effects = place(|Placement { neighbours, .. }| {
-        first = neighbours[0].place;
+    let effects = ring_index(|Placement { neighbours, .. }| {
+        first = neighbours[0].ring_index;
         let [a, b, ..] = &mut neighbours[..] else { unreachable!() };
         std::mem::swap(&mut a.member, &mut b.member);
     });
-    assert_caught(&effects, Misbehaviour::NotInCohort { place: first });
+    assert_caught(&effects, Misbehaviour::NotInCohort { ring_index: first });
 }
 
 #[test]
-fn a_member_refuses_anothers_place() {
+fn a_member_refuses_anothers_ring_index() {
     let mut play = Play::dealt();
-    let effects = play.tell(MEMBER, Stage::Upload, [Notice::Placement(play.placement(&play.form(), 3))]);
-    assert_caught(&effects, Misbehaviour::WrongPlace { site: play.kits[3].name() });
+    let effects = play.tell(MEMBER, Stage::Upload, [SiteEvent::Placement(play.placement(&play.form(), 3))]);
+    assert_caught(&effects, Misbehaviour::WrongRingIndex { site: play.kits[3].name() });
 }
 
 #[test]
@@ -158,14 +158,14 @@ fn the_complete_graph_is_accepted_but_not_as_a_second_context() {
     let (ring, mut complete) = (play.form(), play.form());
     complete.context.ring = Ring::complete(SITES as u32);
     assert_eq!(
-        kinds(&play.tell(0, Stage::Upload, [Notice::Placement(play.placement(&complete, 0))])),
+        kinds(&play.tell(0, Stage::Upload, [SiteEvent::Placement(play.placement(&complete, 0))])),
         NOTHING
     );
     assert_caught(&hold(&mut play, &ring), Misbehaviour::SecondContext);
 }
 
 #[test]
-fn a_holder_refuses_a_colluder_that_fills_two_places() {
+fn a_holder_refuses_a_colluder_that_fills_two_ring_indices() {
     let mut play = Play::dealt();
     let mut members = play.members();
     members[4] = members[3].clone();
@@ -197,8 +197,8 @@ fn a_holder_refuses_a_total_weight_that_members_cannot_check() {
 }
 
 #[test]
-fn a_site_without_a_seat_holds_nothing() {
+fn a_site_without_a_holder_index_holds_nothing() {
     let mut play = Play::dealt();
-    let effects = play.tell(MEMBER, Stage::Upload, [Notice::Holding(play.holding(&play.form(), 0))]);
+    let effects = play.tell(MEMBER, Stage::Upload, [SiteEvent::Holding(play.holding(&play.form(), 0))]);
     assert_caught(&effects, Misbehaviour::NotAHolder);
 }

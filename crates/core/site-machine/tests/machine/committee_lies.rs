@@ -1,5 +1,5 @@
 use wardround_identity::{Membership, Name, Role, Root, Terms, Time};
-use wardround_protocol::{Committee, Holder, Keys, Notice, Stage};
+use wardround_protocol::{Committee, Holder, Keys, SiteEvent, Stage};
 use wardround_secagg::{MAX_HOLDERS, ShareKey};
 use wardround_site_machine::{Effect, Misbehaviour};
 
@@ -14,7 +14,7 @@ fn name(site: usize) -> Name {
 fn show(play: &mut Play, tamper: impl FnOnce(&Play, &mut Vec<Holder>)) -> Vec<Effect> {
     let mut holders = play.committee().holders;
     tamper(play, &mut holders);
-    play.tell(0, Stage::Deal, [Notice::Committee(Committee { holders }.into())])
+    play.tell(0, Stage::Deal, [SiteEvent::Committee(Committee { holders }.into())])
 }
 
 #[test]
@@ -80,13 +80,13 @@ fn a_former_member_cannot_hold_shares() {
 }
 
 #[test]
-fn one_site_cannot_take_two_seats() {
+fn one_site_cannot_take_two_holder_indices() {
     let effects = show(&mut Play::invited(), |play, holders| holders[4] = play.holder(3));
     assert_caught(&effects, Misbehaviour::RepeatedSite { site: name(3) });
 }
 
 #[test]
-fn one_key_cannot_take_two_seats_under_two_names() {
+fn one_key_cannot_take_two_holder_indices_under_two_names() {
     let effects = show(&mut Play::invited(), |play, holders| {
         let key = &play.kits[3].key;
         holders[4].membership = play.root.admit(name(4), Role::Site, key.public(), &Terms::default());

@@ -1,5 +1,5 @@
 use wardround_identity::{Digest, codec};
-use wardround_protocol::{Cursor, Notice, Stage, WithdrawalCause};
+use wardround_protocol::{Cursor, SiteEvent, Stage, WithdrawalCause};
 use wardround_secagg::encoding::Weights;
 use wardround_secagg::{Dealer, Pass, Secret, Unmasker};
 use wardround_site_machine::Input;
@@ -11,9 +11,9 @@ use crate::{NOTHING, kinds, withdrawal};
 fn the_released_shares_unmask_the_sum_of_the_counted_sites() {
     let absent = [0, 7, 8, 30];
     let (mut play, formed) = Play::confirmed(&absent);
-    play.tell_each(0..HOLDERS, Stage::Votes, |play, _| Notice::Endorsed(play.endorsement().into()));
+    play.tell_each(0..HOLDERS, Stage::Histograms, |play, _| SiteEvent::Endorsed(play.endorsement().into()));
     assert!(play.sent.releases.keys().all(|(_, secret)| *secret != Secret::SelfSeed));
-    play.tell_each(0..HOLDERS, Stage::Unmask, |play, _| Notice::Opened(play.endorsement().into()));
+    play.tell_each(0..HOLDERS, Stage::Unmask, |play, _| SiteEvent::Opened(play.endorsement().into()));
     let counted: Vec<_> =
         (0..SITES).filter(|p| !absent.contains(p)).map(|p| play.site_at(&formed, p)).collect();
 
@@ -28,12 +28,12 @@ fn the_released_shares_unmask_the_sum_of_the_counted_sites() {
     }
     let (context, threshold) = (&formed.context, play.committee().threshold(COLLUDERS));
     assert!(!context.ring.is_complete());
-    let first_vote = encoding.vote_words().start;
+    let first_histogram = encoding.histogram_words().start;
     let unmasker =
-        Unmasker { context: *context.digest().as_bytes(), ring: context.ring, threshold, first_vote };
+        Unmasker { context: *context.digest().as_bytes(), ring: context.ring, threshold, first_histogram };
     let masks = |pass| unmasker.unmask(pass, &dealers(&play, &formed, &absent, pass)).unwrap();
-    masks(Pass::Votes).apply(0, &mut sum);
-    assert!(sum[first_vote..].iter().all(|&votes| votes <= (counted.len() as u32) << 15));
+    masks(Pass::Histograms).apply(0, &mut sum);
+    assert!(sum[first_histogram..].iter().all(|&histograms| histograms <= (counted.len() as u32) << 15));
     masks(Pass::Updates).apply(0, &mut sum);
 
     let total = encoding.site_update(&sum, Weights::of(counted.iter().map(|_| 10)).total as u32).unwrap();
@@ -42,17 +42,17 @@ fn the_released_shares_unmask_the_sum_of_the_counted_sites() {
 }
 
 #[test]
-fn each_pledge_is_stored_before_what_it_covers_leaves() {
+fn each_write_ahead_is_stored_before_what_it_covers_leaves() {
     let mut play = Play::new();
     assert_eq!(kinds(&play.tell(0, Stage::Keys, [play.invitation()])), ["persist", "keys", "train"]);
     let mut play = Play::invited();
-    let committee = Notice::Committee(play.committee().into());
+    let committee = SiteEvent::Committee(play.committee().into());
     assert_eq!(kinds(&play.tell(0, Stage::Deal, [committee])), ["persist", "deal"]);
     let mut play = Play::dealt();
-    play.tell(0, Stage::Upload, [Notice::Placement(play.placement(&play.form(), 0))]);
+    play.tell(0, Stage::Upload, [SiteEvent::Placement(play.placement(&play.form(), 0))]);
     assert_eq!(kinds(&play.train(0, 0.5)), ["persist", "upload"]);
     let (mut play, formed) = Play::uploaded();
-    let sealed = Notice::Sealed(play.seal(&formed, &[]).into());
+    let sealed = SiteEvent::Sealed(play.seal(&formed, &[]).into());
     assert_eq!(kinds(&play.tell(0, Stage::Confirm, [sealed])), ["persist", "confirm"]);
 }
 
@@ -60,12 +60,12 @@ fn each_pledge_is_stored_before_what_it_covers_leaves() {
 fn an_update_that_is_ready_early_waits_for_its_masks() {
     let mut play = Play::dealt();
     assert_eq!(kinds(&play.train(0, 0.5)), NOTHING);
-    let placement = Notice::Placement(play.placement(&play.form(), 0));
+    let placement = SiteEvent::Placement(play.placement(&play.form(), 0));
     assert_eq!(kinds(&play.tell(0, Stage::Upload, [placement])), ["persist", "upload"]);
 }
 
 #[test]
-fn a_second_update_is_not_masked_even_if_the_place_is_given_again() {
+fn a_second_update_is_not_masked_even_if_the_ring_index_is_given_again() {
     let (mut play, formed) = Play::uploaded();
     assert_eq!(kinds(&play.tell(0, Stage::Upload, play.story(&formed, 0))), NOTHING);
     assert_eq!(kinds(&play.train(0, 0.9)), NOTHING);
@@ -80,7 +80,7 @@ fn a_lost_batch_brings_the_same_bytes_again_until_the_round_closes() {
     let again = &play.sent.uploads[&0];
     assert_eq!((&again.upload, &again.bytes), (&first.upload, &first.bytes));
     assert_eq!(kinds(&play.tell_at(0, voided(1), [])), NOTHING);
-    assert_eq!(kinds(&play.tell_at(0, voided(2), [Notice::Closed])), ["stop"]);
+    assert_eq!(kinds(&play.tell_at(0, voided(2), [SiteEvent::Closed])), ["stop"]);
 }
 
 #[test]
@@ -88,11 +88,13 @@ fn a_site_goes_on_holding_after_it_withdraws_or_the_round_closes_on_it() {
     let (mut play, formed) = Play::uploaded();
     let failed = play.step(0, Input::Failed { round: ROUND, cause: WithdrawalCause::UpdateLost });
     assert_eq!(kinds(&failed), ["persist", "stop", "withdraw"]);
-    let absent = [play.place_of(&formed, 0), play.place_of(&formed, 1)];
-    play.tell(1, Stage::Confirm, [Notice::Closed]);
-    play.tell_each(0..HOLDERS, Stage::Confirm, |play, _| Notice::Sealed(play.seal(&formed, &absent).into()));
-    play.tell_each(0..2, Stage::Votes, |play, _| Notice::Endorsed(play.endorsement().into()));
-    play.tell_each(0..2, Stage::Unmask, |play, _| Notice::Opened(play.endorsement().into()));
+    let absent = [play.ring_index_of(&formed, 0), play.ring_index_of(&formed, 1)];
+    play.tell(1, Stage::Confirm, [SiteEvent::Closed]);
+    play.tell_each(0..HOLDERS, Stage::Confirm, |play, _| {
+        SiteEvent::Sealed(play.seal(&formed, &absent).into())
+    });
+    play.tell_each(0..2, Stage::Histograms, |play, _| SiteEvent::Endorsed(play.endorsement().into()));
+    play.tell_each(0..2, Stage::Unmask, |play, _| SiteEvent::Opened(play.endorsement().into()));
     assert_eq!(play.sent.releases.keys().filter(|(site, _)| *site < 2).count(), 2 * Secret::ALL.len());
 }
 
@@ -100,23 +102,23 @@ fn a_site_goes_on_holding_after_it_withdraws_or_the_round_closes_on_it() {
 fn a_holder_need_not_be_in_the_cohort() {
     let mut play = Play::dealt();
     play.sent.deals.remove(&0);
-    let holding = Notice::Holding(play.holding(&play.form(), 0));
-    assert_eq!(kinds(&play.tell(0, Stage::Upload, [holding, Notice::Closed])), ["stop"]);
+    let holding = SiteEvent::Holding(play.holding(&play.form(), 0));
+    assert_eq!(kinds(&play.tell(0, Stage::Upload, [holding, SiteEvent::Closed])), ["stop"]);
 }
 
 #[test]
 fn a_site_that_hears_of_a_round_after_it_has_closed_does_no_work() {
     let mut play = Play::invited();
     play.wipe(SITES - 1);
-    let notices = [play.invitation(), Notice::Committee(play.committee().into()), Notice::Closed];
-    assert_eq!(kinds(&play.tell(SITES - 1, Stage::Upload, notices)), ["persist", "stop"]);
+    let events = [play.invitation(), SiteEvent::Committee(play.committee().into()), SiteEvent::Closed];
+    assert_eq!(kinds(&play.tell(SITES - 1, Stage::Upload, events)), ["persist", "stop"]);
 }
 
 #[test]
 fn an_update_that_is_not_finite_or_beyond_the_limit_is_withdrawn_in_the_same_words() {
     for value in [f32::NAN, 1.01] {
         let mut play = Play::dealt();
-        play.tell(0, Stage::Upload, [Notice::Placement(play.placement(&play.form(), 0))]);
+        play.tell(0, Stage::Upload, [SiteEvent::Placement(play.placement(&play.form(), 0))]);
         assert_eq!(withdrawal(&play.train(0, value)), Some(WithdrawalCause::OutOfRange));
         assert!(play.sent.uploads.is_empty());
     }
@@ -128,8 +130,8 @@ fn a_late_update_never_enters_the_next_round() {
     let late = play.trained(0.5);
     play.invitation.round += 1;
     play.tell_each(0..SITES, Stage::Keys, |play, _| play.invitation());
-    play.tell_each(0..SITES, Stage::Deal, |play, _| Notice::Committee(play.committee().into()));
-    play.tell(0, Stage::Upload, [Notice::Placement(play.placement(&play.form(), 0))]);
+    play.tell_each(0..SITES, Stage::Deal, |play, _| SiteEvent::Committee(play.committee().into()));
+    play.tell(0, Stage::Upload, [SiteEvent::Placement(play.placement(&play.form(), 0))]);
     assert_eq!(kinds(&play.step(0, late)), NOTHING);
 }
 
@@ -154,12 +156,13 @@ fn a_lagging_node_does_not_end_the_round() {
 }
 
 fn dealers(play: &Play, formed: &Formed, absent: &[usize], pass: Pass) -> Vec<Dealer> {
-    let dealer = |(place, member): (usize, &wardround_protocol::Member)| {
-        let counted = !absent.contains(&place);
+    let dealer = |(ring_index, member): (usize, &wardround_protocol::Member)| {
+        let counted = !absent.contains(&ring_index);
         let releases =
             play.sent.releases.iter().filter(|((_, secret), _)| Some(*secret) == pass.secret(counted));
-        let shares =
-            releases.map(|(&(seat, _), release)| (seat as u32, release.body.shares[place].clone().unwrap()));
+        let shares = releases.map(|(&(holder_index, _), release)| {
+            (holder_index as u32, release.body.shares[ring_index].clone().unwrap())
+        });
         let dealing = &member.dealing.body;
         Dealer {
             mask_key: dealing.mask_key,

@@ -1,5 +1,5 @@
 use wardround_identity::{Digest, Time};
-use wardround_protocol::{Charter, Cursor, Invitation, News, Stage, Version};
+use wardround_protocol::{Charter, Cursor, Invitation, SiteEvents, Stage, Version};
 use wardround_site_machine::{Effect, Input, Misbehaviour};
 
 use crate::play::*;
@@ -119,9 +119,9 @@ fn a_round_that_was_sat_out_cannot_be_joined_again() {
 
 /// What a true node answers when the site polls after a later round than [`ROUND`].
 fn cluster_is_behind() -> Input {
-    Input::News(News {
+    Input::SiteEvents(SiteEvents {
         behind: true,
-        ..News::nothing(Cursor { round: ROUND, stage: Stage::Keys, voidings: 0 })
+        ..SiteEvents::nothing(Cursor { round: ROUND, stage: Stage::Keys, voidings: 0 })
     })
 }
 

@@ -2,9 +2,9 @@
 
 mod cohort_lies;
 mod committee_lies;
+mod encrypted_shares;
 mod honest_round;
 mod invitation_lies;
-mod parcels;
 #[path = "../play/mod.rs"]
 mod play;
 mod reboots;
@@ -43,8 +43,8 @@ fn kinds(effects: &[Effect]) -> Vec<&'static str> {
         Effect::Send(SiteMessage::Confirm(_)) => "confirm",
         Effect::Send(SiteMessage::Release(_)) => "release",
         Effect::Send(SiteMessage::Withdraw(_)) => "withdraw",
-        Effect::Send(SiteMessage::Testify(_)) | Effect::Testify(_) => "testify",
-        Effect::CannotTestify { .. } => "cannot testify",
+        Effect::Send(SiteMessage::Prove(_)) | Effect::Prove(_) => "prove",
+        Effect::CannotProve { .. } => "cannot give its proof",
         Effect::Send(SiteMessage::Complain(_)) => "complain",
         Effect::Train(_) => "train",
         Effect::KeepUp(_) => "keep up",

@@ -1,4 +1,4 @@
-use wardround_protocol::{Cursor, Notice, Refusal, Stage, WithdrawalCause};
+use wardround_protocol::{Cursor, Refusal, SiteEvent, Stage, WithdrawalCause};
 use wardround_secagg::Ring;
 use wardround_site_machine::{Input, Misbehaviour};
 
@@ -20,7 +20,8 @@ fn a_site_that_reboots_after_dealing_sends_the_same_keys_and_deal() {
     let mut play = Play::dealt();
     let before = (play.sent.keys[&0].clone(), play.sent.deals[&0].clone());
     play.reboot(0);
-    let effects = play.tell(0, Stage::Deal, [play.invitation(), Notice::Committee(play.committee().into())]);
+    let effects =
+        play.tell(0, Stage::Deal, [play.invitation(), SiteEvent::Committee(play.committee().into())]);
     assert_eq!(kinds(&effects), ["keys", "deal", "train"]);
     assert_eq!((play.sent.keys[&0].clone(), play.sent.deals[&0].clone()), before);
 }
@@ -66,13 +67,13 @@ fn a_site_that_reboots_after_masking_refuses_another_context() {
 #[test]
 fn a_holder_that_reboots_after_releasing_sends_the_same_again_and_asks_for_its_receipt() {
     let (mut play, formed) = Play::confirmed(&[9]);
-    let endorsed = Notice::Endorsed(play.endorsement().into());
-    let opened = Notice::Opened(play.endorsement().into());
+    let endorsed = SiteEvent::Endorsed(play.endorsement().into());
+    let opened = SiteEvent::Opened(play.endorsement().into());
     play.tell(0, Stage::Unmask, [endorsed.clone(), opened.clone()]);
     let before = (play.sent.confirmations[&0].clone(), play.sent.releases.clone());
     play.reboot(0);
     let mut story = play.story(&formed, 0);
-    story.extend([Notice::Closed, Notice::Sealed(play.seal(&formed, &[9]).into()), endorsed, opened]);
+    story.extend([SiteEvent::Closed, SiteEvent::Sealed(play.seal(&formed, &[9]).into()), endorsed, opened]);
     assert_eq!(kinds(&play.tell(0, Stage::Unmask, story)), ["confirm", "release", "release", "upload"]);
     assert_eq!((play.sent.confirmations[&0].clone(), play.sent.releases.clone()), before);
 }
@@ -85,7 +86,7 @@ fn a_holder_that_lost_its_keys_sits_out() {
     assert_eq!(kinds(&effects), ["persist", "stop", "withdraw"]);
     assert_eq!(withdrawal(&effects), Some(WithdrawalCause::KeysLost));
     assert_eq!(
-        kinds(&play.tell(0, Stage::Confirm, [Notice::Sealed(play.seal(&formed, &[]).into())])),
+        kinds(&play.tell(0, Stage::Confirm, [SiteEvent::Sealed(play.seal(&formed, &[]).into())])),
         NOTHING
     );
 }
@@ -105,8 +106,8 @@ fn a_member_that_lost_its_keys_sits_out() {
     let (mut play, formed) = Play::uploaded();
     let member = SITES - 1;
     play.wipe(member);
-    let placement = Notice::Placement(play.placement(&formed, member));
-    let story = [play.invitation(), Notice::Committee(play.committee().into()), placement];
+    let placement = SiteEvent::Placement(play.placement(&formed, member));
+    let story = [play.invitation(), SiteEvent::Committee(play.committee().into()), placement];
     assert_eq!(withdrawal(&play.tell(member, Stage::Upload, story)), Some(WithdrawalCause::KeysLost));
 }
 

@@ -1,5 +1,5 @@
 use wardround_identity::Digest;
-use wardround_protocol::{Endorsement, Notice, Seal, Stage, Upload};
+use wardround_protocol::{Endorsement, Seal, SiteEvent, Stage, Upload};
 use wardround_secagg::Secret;
 use wardround_site_machine::{Effect, Misbehaviour};
 
@@ -7,15 +7,15 @@ use crate::play::*;
 use crate::{NOTHING, assert_caught, kinds};
 
 fn seal(play: &mut Play, holder: usize, seal: Seal) -> Vec<Effect> {
-    play.tell(holder, Stage::Confirm, [Notice::Sealed(seal.into())])
+    play.tell(holder, Stage::Confirm, [SiteEvent::Sealed(seal.into())])
 }
 
 fn endorse(play: &mut Play, holder: usize, endorsement: Endorsement) -> Vec<Effect> {
-    play.tell(holder, Stage::Votes, [Notice::Endorsed(endorsement.into())])
+    play.tell(holder, Stage::Histograms, [SiteEvent::Endorsed(endorsement.into())])
 }
 
 fn open(play: &mut Play, holder: usize, endorsement: Endorsement) -> Vec<Effect> {
-    play.tell(holder, Stage::Unmask, [Notice::Opened(endorsement.into())])
+    play.tell(holder, Stage::Unmask, [SiteEvent::Opened(endorsement.into())])
 }
 
 #[test]
@@ -26,12 +26,13 @@ fn no_holder_gives_a_sites_mask_key_together_with_one_of_its_seeds() {
         endorse(&mut play, holder, endorsement.clone());
         open(&mut play, holder, endorsement.clone());
         for secret in Secret::ALL {
-            for (place, share) in play.sent.releases[&(holder, secret)].body.shares.iter().enumerate() {
-                let deal = &play.sent.deals[&play.site_at(&formed, place)];
+            for (ring_index, share) in play.sent.releases[&(holder, secret)].body.shares.iter().enumerate() {
+                let deal = &play.sent.deals[&play.site_at(&formed, ring_index)];
                 let binding = deal.dealing.body.binding();
-                let is_of_secret =
-                    |it| deal.parcels[holder].commits_to(binding.as_bytes(), holder as u32, secret, it);
-                let is_due = (place == 9) == (secret == Secret::MaskKey);
+                let is_of_secret = |it| {
+                    deal.encrypted_shares[holder].commits_to(binding.as_bytes(), holder as u32, secret, it)
+                };
+                let is_due = (ring_index == 9) == (secret == Secret::MaskKey);
                 assert_eq!(share.as_ref().map(is_of_secret), is_due.then_some(true));
             }
         }
@@ -55,9 +56,18 @@ fn holders_that_were_told_different_sets_release_no_mask_key_or_self_seed() {
         seal(&mut play, holder, set);
     }
     let (mixed, half) = (play.endorsement(), HOLDERS as u32 / 2);
-    assert_caught(&endorse(&mut play, 0, mixed.clone()), Misbehaviour::ForgedConfirmation { seat: half });
-    assert_caught(&open(&mut play, 1, mixed.clone()), Misbehaviour::ForgedConfirmation { seat: half });
-    assert_caught(&endorse(&mut play, HOLDERS - 1, mixed), Misbehaviour::ForgedConfirmation { seat: 0 });
+    assert_caught(
+        &endorse(&mut play, 0, mixed.clone()),
+        Misbehaviour::ForgedConfirmation { holder_index: half },
+    );
+    assert_caught(
+        &open(&mut play, 1, mixed.clone()),
+        Misbehaviour::ForgedConfirmation { holder_index: half },
+    );
+    assert_caught(
+        &endorse(&mut play, HOLDERS - 1, mixed),
+        Misbehaviour::ForgedConfirmation { holder_index: 0 },
+    );
 }
 
 #[test]
@@ -66,7 +76,7 @@ fn a_victims_neighbours_cannot_be_declared_absent() {
     let reach = formed.context.ring.degree() as usize / 2;
     // As many of the victim's neighbours as the quorum can spare, so that only the window rule stands in the way.
     let absent: Vec<_> =
-        (0..=2 * reach).filter(|&place| place != reach).take(SITES - QUORUM as usize).collect();
+        (0..=2 * reach).filter(|&ring_index| ring_index != reach).take(SITES - QUORUM as usize).collect();
     assert!(absent.len() + COLLUDERS as usize >= 2 * reach, "colluders could take the places that are left");
     let set = play.seal(&formed, &absent);
     assert_caught(&seal(&mut play, 0, set), Misbehaviour::WindowRule);
@@ -92,7 +102,7 @@ fn a_set_cannot_be_padded_beyond_the_ring() {
 #[test]
 fn only_a_sites_own_upload_in_this_context_counts_it() {
     let (mut play, formed) = Play::uploaded();
-    let (place, genuine) = (play.place_of(&formed, 3), play.sent.uploads[&3].upload.body.clone());
+    let (ring_index, genuine) = (play.ring_index_of(&formed, 3), play.sent.uploads[&3].upload.body.clone());
     let forgeries = [
         play.kits[4].key.sign(genuine.clone()),
         play.sent.uploads[&4].upload.clone(),
@@ -101,7 +111,7 @@ fn only_a_sites_own_upload_in_this_context_counts_it() {
     ];
     for (holder, forgery) in forgeries.into_iter().enumerate() {
         let mut set = play.seal(&formed, &[]);
-        set.uploads[place] = Some(forgery);
+        set.uploads[ring_index] = Some(forgery);
         assert_caught(
             &seal(&mut play, holder, set),
             Misbehaviour::ForgedUpload { site: play.kits[3].name() },
@@ -120,21 +130,21 @@ fn a_repeated_confirmation_counts_once() {
 }
 
 #[test]
-fn a_site_without_a_seat_cannot_confirm() {
+fn a_site_without_a_holder_index_cannot_confirm() {
     let (mut play, _) = Play::confirmed(&[]);
     let mut endorsement = play.endorsement();
     let outsider = play.kits[HOLDERS].key.sign(play.sent.confirmations[&0].body.clone());
     endorsement.signatures[0] = (HOLDERS as u32, outsider.signature);
     assert_caught(
         &endorse(&mut play, 0, endorsement),
-        Misbehaviour::ForgedConfirmation { seat: HOLDERS as u32 },
+        Misbehaviour::ForgedConfirmation { holder_index: HOLDERS as u32 },
     );
 }
 
 #[test]
 fn a_holder_releases_nothing_for_a_set_that_it_has_not_checked() {
     let (mut play, formed) = Play::uploaded();
-    play.tell_each(1..HOLDERS, Stage::Confirm, |play, _| Notice::Sealed(play.seal(&formed, &[]).into()));
+    play.tell_each(1..HOLDERS, Stage::Confirm, |play, _| SiteEvent::Sealed(play.seal(&formed, &[]).into()));
     let endorsement = play.endorsement();
     assert_caught(&endorse(&mut play, 0, endorsement), Misbehaviour::OutOfOrder);
 }

@@ -11,13 +11,13 @@ use wardround_identity::{Digest, Kit, NodeAddress, Role, Root, Signed, Terms, Ti
 use wardround_model::{DType, Model, Tensor, Trained, UpdateLimits};
 use wardround_protocol::*;
 use wardround_secagg::encoding::Encoding;
-use wardround_secagg::{Delivery, Ring, Secret, parcel_tree};
+use wardround_secagg::{Delivery, Ring, Secret, shares_tree};
 use wardround_site_machine::{Effect, Identity, Input, Memory, Outgoing, Site};
 
 /// Enough for a ring that is not the complete graph.
 pub const SITES: usize = 40;
 pub const QUORUM: u32 = 24;
-/// The first sites by name, so that a holder's index is its seat.
+/// The first sites by name, so that a holder's index is its holder index.
 pub const HOLDERS: usize = 24;
 pub const COLLUDERS: u32 = 1;
 pub const ROUND: u64 = 5;
@@ -78,14 +78,14 @@ impl Play {
             max_rounds: 100,
             least_training_ms: 0,
             // Wide enough that a test can tell sites different settings without leaving the charter.
-            recipe: Recipe {
+            hyperparameters: Hyperparameters {
                 trainer_settings: r#"{"steps":20}"#.into(),
                 amendable: [("settings.steps".into(), Range::new(0.0, 100.0))].into(),
-                ..Recipe::default()
+                ..Hyperparameters::default()
             },
             answer_deadline_s: 86_400,
         });
-        let trainer_settings = charter.body.recipe.trainer_settings.clone();
+        let trainer_settings = charter.body.hyperparameters.trainer_settings.clone();
         let invitation = Invitation {
             round: ROUND,
             charter,
@@ -112,7 +112,7 @@ impl Play {
         let mut charter = self.invitation.charter.body.clone();
         change(&mut charter);
         self.invitation.expected_training_ms = charter.least_training_ms;
-        self.invitation.trainer_settings = charter.recipe.trainer_settings.clone();
+        self.invitation.trainer_settings = charter.hyperparameters.trainer_settings.clone();
         self.approved = charter.digest();
         self.invitation.charter = self.root.sign(charter);
         for (site, kit) in self.kits.iter().enumerate() {
@@ -130,11 +130,11 @@ impl Play {
     /// Every site has dealt.
     pub fn dealt() -> Self {
         let mut play = Self::invited();
-        play.tell_each(0..SITES, Stage::Deal, |play, _| Notice::Committee(play.committee().into()));
+        play.tell_each(0..SITES, Stage::Deal, |play, _| SiteEvent::Committee(play.committee().into()));
         play
     }
 
-    /// Every holder has its parcels, and every site has offered an update of `site / 100` throughout.
+    /// Every holder has its encrypted shares, and every site has offered an update of `site / 100` throughout.
     pub fn uploaded() -> (Self, Formed) {
         let mut play = Self::dealt();
         let formed = play.form();
@@ -143,8 +143,12 @@ impl Play {
     }
 
     pub fn upload_all(&mut self, formed: &Formed) {
-        self.tell_each(0..SITES, Stage::Upload, |play, site| Notice::Placement(play.placement(formed, site)));
-        self.tell_each(0..HOLDERS, Stage::Upload, |play, site| Notice::Holding(play.holding(formed, site)));
+        self.tell_each(0..SITES, Stage::Upload, |play, site| {
+            SiteEvent::Placement(play.placement(formed, site))
+        });
+        self.tell_each(0..HOLDERS, Stage::Upload, |play, site| {
+            SiteEvent::Holding(play.holding(formed, site))
+        });
         (0..SITES).for_each(|site| drop(self.train(site, site as f32 / 100.0)));
     }
 
@@ -152,7 +156,7 @@ impl Play {
     pub fn confirmed(absent: &[usize]) -> (Self, Formed) {
         let (mut play, formed) = Self::uploaded();
         play.tell_each(0..HOLDERS, Stage::Confirm, |play, _| {
-            Notice::Sealed(play.seal(&formed, absent).into())
+            SiteEvent::Sealed(play.seal(&formed, absent).into())
         });
         (play, formed)
     }
@@ -180,21 +184,21 @@ impl Play {
         effects
     }
 
-    pub fn tell(&mut self, site: usize, stage: Stage, notices: impl Into<Vec<Notice>>) -> Vec<Effect> {
-        self.tell_at(site, Cursor { round: self.invitation.round, stage, voidings: 0 }, notices)
+    pub fn tell(&mut self, site: usize, stage: Stage, events: impl Into<Vec<SiteEvent>>) -> Vec<Effect> {
+        self.tell_at(site, Cursor { round: self.invitation.round, stage, voidings: 0 }, events)
     }
 
-    pub fn tell_at(&mut self, site: usize, cursor: Cursor, notices: impl Into<Vec<Notice>>) -> Vec<Effect> {
+    pub fn tell_at(&mut self, site: usize, cursor: Cursor, events: impl Into<Vec<SiteEvent>>) -> Vec<Effect> {
         self.step(
             site,
-            Input::News(News {
+            Input::SiteEvents(SiteEvents {
                 other_studies: Vec::new(),
                 cursor,
-                notices: notices.into(),
+                events: events.into(),
                 finished: false,
                 behind: false,
-                docket: Some(Docket::default()),
-                lineup_revision: 0,
+                pending_proofs: Some(PendingProofs::default()),
+                cluster_config_revision: 0,
             }),
         )
     }
@@ -204,10 +208,10 @@ impl Play {
         &mut self,
         sites: impl IntoIterator<Item = usize>,
         stage: Stage,
-        notice: impl Fn(&Self, usize) -> Notice,
+        event: impl Fn(&Self, usize) -> SiteEvent,
     ) {
         for site in sites {
-            let effects = self.tell(site, stage, [notice(self, site)]);
+            let effects = self.tell(site, stage, [event(self, site)]);
             assert!(!effects.iter().any(|effect| matches!(effect, Effect::StopWork)), "{effects:?}");
         }
     }
@@ -235,8 +239,8 @@ impl Play {
         self.sites[site].cursor()
     }
 
-    pub fn invitation(&self) -> Notice {
-        Notice::Invited(self.invitation.clone())
+    pub fn invitation(&self) -> SiteEvent {
+        SiteEvent::Invited(self.invitation.clone())
     }
 
     pub fn holder(&self, site: usize) -> Holder {
@@ -279,56 +283,66 @@ impl Play {
         formed.context.encoding(self.model.layout(), &self.invitation.charter.body).unwrap()
     }
 
-    pub fn place_of(&self, formed: &Formed, site: usize) -> usize {
+    pub fn ring_index_of(&self, formed: &Formed, site: usize) -> usize {
         formed.cohort.members.iter().position(|member| *member.site() == self.kits[site].name()).unwrap()
     }
 
-    pub fn site_at(&self, formed: &Formed, place: usize) -> usize {
-        self.kits.iter().position(|kit| kit.name() == *formed.cohort.members[place].site()).unwrap()
+    pub fn site_at(&self, formed: &Formed, ring_index: usize) -> usize {
+        self.kits.iter().position(|kit| kit.name() == *formed.cohort.members[ring_index].site()).unwrap()
     }
 
     pub fn placement(&self, formed: &Formed, site: usize) -> Placement {
-        let (Formed { cohort, context }, own) = (formed, self.place_of(formed, site) as u32);
+        let (Formed { cohort, context }, own) = (formed, self.ring_index_of(formed, site) as u32);
         let tree = cohort.tree();
-        let placed = |place: u32| Placed {
-            place,
-            member: cohort.members[place as usize].clone(),
-            proof: tree.prove(place.into()),
+        let placed = |ring_index: u32| Placed {
+            ring_index,
+            member: cohort.members[ring_index as usize].clone(),
+            proof: tree.prove(ring_index.into()),
         };
         let neighbours = context.ring.neighbours(own).map(placed).collect();
         Placement { context: context.clone(), own: placed(own), neighbours }
     }
 
-    pub fn holding(&self, formed: &Formed, seat: usize) -> Holding {
+    pub fn holding(&self, formed: &Formed, holder_index: usize) -> Holding {
         let keys = self.committee().share_keys();
-        let parcel = |place| {
-            let parcels = &self.sent.deals[&self.site_at(formed, place)].parcels;
-            Delivery { parcel: parcels[seat], proof: parcel_tree(&keys, parcels).prove(seat as u64) }
+        let ciphertext = |ring_index| {
+            let encrypted_shares = &self.sent.deals[&self.site_at(formed, ring_index)].encrypted_shares;
+            Delivery {
+                ciphertext: encrypted_shares[holder_index],
+                proof: shares_tree(&keys, encrypted_shares).prove(holder_index as u64),
+            }
         };
-        let parcels = (0..formed.cohort.members.len()).map(parcel).collect();
-        Holding { context: formed.context.clone(), cohort: Arc::new(formed.cohort.clone()), parcels }
+        let encrypted_shares = (0..formed.cohort.members.len()).map(ciphertext).collect();
+        Holding { context: formed.context.clone(), cohort: Arc::new(formed.cohort.clone()), encrypted_shares }
     }
 
     pub fn seal(&self, formed: &Formed, absent: &[usize]) -> Seal {
-        let upload = |place| self.sent.uploads[&self.site_at(formed, place)].upload.clone();
-        let places = 0..formed.cohort.members.len();
-        Seal { uploads: places.map(|place| (!absent.contains(&place)).then(|| upload(place))).collect() }
+        let upload = |ring_index| self.sent.uploads[&self.site_at(formed, ring_index)].upload.clone();
+        let ring_indices = 0..formed.cohort.members.len();
+        Seal {
+            uploads: ring_indices
+                .map(|ring_index| (!absent.contains(&ring_index)).then(|| upload(ring_index)))
+                .collect(),
+        }
     }
 
     /// Exactly a threshold of the confirmations.
     pub fn endorsement(&self) -> Endorsement {
-        let signatures =
-            self.sent.confirmations.iter().map(|(&seat, signed)| (seat as u32, signed.signature));
+        let signatures = self
+            .sent
+            .confirmations
+            .iter()
+            .map(|(&holder_index, signed)| (holder_index as u32, signed.signature));
         Endorsement { signatures: signatures.take(self.committee().threshold(COLLUDERS) as usize).collect() }
     }
 
     /// All that a holder in the cohort hears again after a reboot at the upload stage.
-    pub fn story(&self, formed: &Formed, site: usize) -> Vec<Notice> {
+    pub fn story(&self, formed: &Formed, site: usize) -> Vec<SiteEvent> {
         vec![
             self.invitation(),
-            Notice::Committee(self.committee().into()),
-            Notice::Placement(self.placement(formed, site)),
-            Notice::Holding(self.holding(formed, site)),
+            SiteEvent::Committee(self.committee().into()),
+            SiteEvent::Placement(self.placement(formed, site)),
+            SiteEvent::Holding(self.holding(formed, site)),
         ]
     }
 }
@@ -338,12 +352,12 @@ impl Sent {
         match message {
             SiteMessage::Keys(keys) => drop(self.keys.insert(site, keys)),
             SiteMessage::Deal(deal) => drop(self.deals.insert(site, deal)),
-            SiteMessage::Confirm(Confirm { confirmation, vote_seeds }) => {
+            SiteMessage::Confirm(Confirm { confirmation, histogram_seeds }) => {
                 self.confirmations.insert(site, confirmation);
-                self.record(site, SiteMessage::Release(vote_seeds));
+                self.record(site, SiteMessage::Release(histogram_seeds));
             }
             SiteMessage::Release(release) => drop(self.releases.insert((site, release.body.secret), release)),
-            SiteMessage::Withdraw(_) | SiteMessage::Testify(_) => {}
+            SiteMessage::Withdraw(_) | SiteMessage::Prove(_) => {}
             SiteMessage::Complain(complaint) => self.complaints.push(complaint),
         }
     }

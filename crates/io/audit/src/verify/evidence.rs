@@ -14,16 +14,16 @@ use super::for_each_line;
 /// What is known from elsewhere about the log.
 #[derive(Clone, Debug, Default)]
 pub struct Evidence {
-    /// Signed roots, by the size of their tree and the generation of the cluster key that signed them.
+    /// Signed roots, by the size of their tree and the key epoch of the cluster key that signed them.
     roots: BTreeMap<(u64, u32), Hash>,
-    newest_generation: u32,
+    newest_epoch: u32,
     waives_retired_keys: bool,
 }
 
 /// The cluster key that signs at some line of the log.
 #[derive(Clone, Copy)]
 pub(super) struct Signer {
-    pub generation: u32,
+    pub epoch: u32,
     /// How many lines the root vouched for when it made this key.
     pub anchored: u64,
 }
@@ -39,9 +39,9 @@ struct Item {
 }
 
 impl Evidence {
-    /// For someone who has heard of this generation of the cluster key. An export must then be signed by it or a later.
-    pub fn since_generation(newest_generation: u32) -> Self {
-        Self { newest_generation, ..Self::default() }
+    /// For someone who has heard of this key epoch of the cluster key. An export must then be signed by it or a later.
+    pub fn since_epoch(newest_epoch: u32) -> Self {
+        Self { newest_epoch, ..Self::default() }
     }
 
     /// Sets aside what a cluster key signed for lines after its replacement, as the work of a thief.
@@ -63,12 +63,12 @@ impl Evidence {
             let signer = signer.ok_or(Flaw::CheckpointSignature)?;
             let &Checkpoint { size, root } =
                 Checkpoint::verify(&checkpoint, &signer, root_key).or(Err(Flaw::CheckpointSignature))?;
-            let generation = signer.body.role.generation().ok_or(Flaw::CheckpointSignature)?;
+            let epoch = signer.body.role.epoch().ok_or(Flaw::CheckpointSignature)?;
             let is_last =
                 |line: String| verify_inclusion(line.as_bytes(), size.wrapping_sub(1), size, &proof, &root);
             ensure(line.is_none_or(is_last), Flaw::ReceiptProof)?;
             count += 1;
-            ensure(*self.roots.entry((size, generation)).or_insert(root) == root, Flaw::Forked { size })
+            ensure(*self.roots.entry((size, epoch)).or_insert(root) == root, Flaw::Forked { size })
         })?;
         if count == 0 { Err(VerifyError::NoEvidence) } else { Ok(count) }
     }
@@ -76,10 +76,10 @@ impl Evidence {
     /// Checks the roots for the log so far. Returns how many do not count, because a key signed them that had been
     /// replaced by then.
     pub(super) fn check_prefix(&self, frontier: &Frontier, signer: Signer) -> Result<u64, Flaw> {
-        let (size, Signer { generation, anchored }) = (frontier.size(), signer);
+        let (size, Signer { epoch, anchored }) = (frontier.size(), signer);
         let agrees = |(_, root): (_, &Hash)| *root == frontier.root();
-        ensure(self.roots.range((size, generation)..=(size, u32::MAX)).all(agrees), Flaw::Forked { size })?;
-        let retired = self.roots.range((size, 0)..(size, generation));
+        ensure(self.roots.range((size, epoch)..=(size, u32::MAX)).all(agrees), Flaw::Forked { size })?;
+        let retired = self.roots.range((size, 0)..(size, epoch));
         ensure(
             self.waives_retired_keys || retired.clone().all(agrees),
             Flaw::RetiredKeyDisagrees { size, anchored },
@@ -89,16 +89,16 @@ impl Evidence {
 
     /// Like [`Self::check_prefix`], for what lies beyond the export's last line.
     pub(super) fn check_end(&self, lines: u64, signer: Signer) -> Result<u64, Flaw> {
-        let Signer { generation, anchored } = signer;
+        let Signer { epoch, anchored } = signer;
         let beyond = || self.roots.range((lines + 1, 0)..).map(|(key, _)| *key);
-        if let Some((size, _)) = beyond().rfind(|&(_, signer)| signer >= generation) {
+        if let Some((size, _)) = beyond().rfind(|&(_, signer)| signer >= epoch) {
             return Err(Flaw::Truncated { size });
         }
         if let Some((size, _)) = beyond().next().filter(|_| !self.waives_retired_keys) {
             return Err(Flaw::RetiredKeyDisagrees { size, anchored });
         }
-        let newest = self.newest_generation;
-        ensure(generation >= newest, Flaw::RetiredKey { found: generation, newest })?;
+        let newest = self.newest_epoch;
+        ensure(epoch >= newest, Flaw::RetiredKey { found: epoch, newest })?;
         Ok(beyond().count() as u64)
     }
 }

@@ -44,9 +44,9 @@ pub enum Flaw {
     )]
     NoFinalCheckpoint,
     #[error(
-        "the checkpoint is signed by the cluster key of generation {found}, where that of {current} belongs"
+        "the checkpoint is signed by the cluster key of key epoch {found}, where that of {current} belongs"
     )]
-    WrongGeneration { current: u32, found: u32 },
+    WrongEpoch { current: u32, found: u32 },
     #[error("the root did not sign this rotation, or its key is no newer than the one before")]
     ForgedRotation,
     #[error(
@@ -55,7 +55,7 @@ pub enum Flaw {
     )]
     MovedRotation,
     #[error(
-        "the export ends under the cluster key of generation {found}, which generation {newest} has replaced, so the \
+        "the export ends under the cluster key of key epoch {found}, which key epoch {newest} has replaced, so the \
          holder of a retired node's kit could have made it; export again, and give this one with --against"
     )]
     RetiredKey { found: u32, newest: u32 },

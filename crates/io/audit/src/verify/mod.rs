@@ -15,7 +15,7 @@ mod study;
 use std::fmt;
 use std::io::BufRead;
 
-use wardround_identity::{Anchor, FIRST_GENERATION, Membership, PublicKey, Rotation, Signed, Time};
+use wardround_identity::{Anchor, FIRST_EPOCH, Membership, PublicKey, Rotation, Signed, Time};
 use wardround_merkle::Frontier;
 use wardround_protocol::{Checkpoint, Event, Line};
 
@@ -42,7 +42,7 @@ pub fn verify(
         frontier: Frontier::default(),
         at: Time::default(),
         checkpoints: Vec::new(),
-        signer: Signer { generation: FIRST_GENERATION, anchored: 0 },
+        signer: Signer { epoch: FIRST_EPOCH, anchored: 0 },
         by_retired_keys: 0,
         history: History::default(),
     };
@@ -59,7 +59,7 @@ pub struct Report {
     /// The time of the last line.
     pub until: Time,
     /// Of the cluster key that signed the last line.
-    pub generation: u32,
+    pub epoch: u32,
     /// Checkpoints in the evidence that a cluster key signed for lines after its replacement. They do not count.
     /// One that disagrees with the log fails the check, unless [`Evidence::waive_retired_keys`] was called.
     pub by_retired_keys: u64,
@@ -107,8 +107,8 @@ impl Verifier<'_> {
     ) -> Result<(), Flaw> {
         let checkpoint =
             *Checkpoint::verify(signed, signer, self.root_key).or(Err(Flaw::CheckpointSignature))?;
-        let (current, found) = (self.signer.generation, signer.body.role.generation().unwrap_or_default());
-        ensure(found == current, Flaw::WrongGeneration { current, found })?;
+        let (current, found) = (self.signer.epoch, signer.body.role.epoch().unwrap_or_default());
+        ensure(found == current, Flaw::WrongEpoch { current, found })?;
         let truth = Checkpoint { size: self.frontier.size(), root: self.frontier.root() };
         let from_line = self.checkpoints.last().map_or(0, |signed| signed.size) + 1;
         ensure(checkpoint == truth, Flaw::CheckpointRoot { from_line })?;
@@ -118,11 +118,11 @@ impl Verifier<'_> {
 
     fn check_rotation(&mut self, signed: &Signed<Rotation>) -> Result<(), Flaw> {
         let rotation = signed.verify(self.root_key).or(Err(Flaw::ForgedRotation))?;
-        let generation = rotation.generation();
-        ensure(generation > self.signer.generation, Flaw::ForgedRotation)?;
+        let epoch = rotation.epoch();
+        ensure(epoch > self.signer.epoch, Flaw::ForgedRotation)?;
         let is_above = |anchor: &Anchor| self.checkpoints.iter().rev().any(|&known| *anchor == known.into());
         let anchor = rotation.anchor.filter(is_above).ok_or(Flaw::MovedRotation)?;
-        self.signer = Signer { generation, anchored: anchor.size };
+        self.signer = Signer { epoch, anchored: anchor.size };
         Ok(())
     }
 
@@ -137,7 +137,7 @@ impl Verifier<'_> {
         Ok(Report {
             checkpoint,
             until: self.at,
-            generation: self.signer.generation,
+            epoch: self.signer.epoch,
             by_retired_keys,
             tally: self.history.into_tally(),
         })
@@ -158,12 +158,12 @@ fn for_each_line(
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { checkpoint: Checkpoint { size, root }, until, generation, tally, .. } = self;
+        let Self { checkpoint: Checkpoint { size, root }, until, epoch, tally, .. } = self;
         let Tally { saved, aborted, accepted, counted, in_aborted_rounds, voided, pending, refused, newest } =
             tally;
         writeln!(f, "lines     {}, until {until}", size + 1)?;
         writeln!(f, "root      {root} over the first {size}")?;
-        writeln!(f, "signed    by the cluster key of generation {generation}")?;
+        writeln!(f, "signed    by the cluster key of key epoch {epoch}")?;
         writeln!(f, "rounds    {saved} saved, {aborted} aborted")?;
         for (study, (version, hash)) in newest {
             writeln!(f, "newest    version {version} of {study}, {hash}")?;

@@ -1,6 +1,6 @@
 //! The retry rule: no sealed set may combine with the sums opened before it so as to isolate one or two sites.
 //!
-//! Sums are compared within a generation, which is the number of saved rounds between the study's first model and
+//! Sums are compared within an era, which is the number of saved rounds between the study's first model and
 //! the model that was trained on. So a restore leads back to the sums that were opened the first time round.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,10 +16,10 @@ use super::flaw::{Flaw, ensure};
 pub(super) struct Retries {
     /// When the cluster was restored from a backup, if the root has not yet let it go on.
     pub restored_at: Option<Time>,
-    /// The generation of the newest version, and those of all the study's versions by their numbers.
-    generation: u64,
+    /// The era of the newest version, and those of all the study's versions by their numbers.
+    era: u64,
     lineage: BTreeMap<u64, u64>,
-    generations: BTreeMap<u64, Generation>,
+    eras: BTreeMap<u64, Era>,
     /// The last sealed set. It is opened, if ever, before the next is sealed.
     sealed: SiteSet,
     /// A number for each site that was ever sealed or exempted.
@@ -27,7 +27,7 @@ pub(super) struct Retries {
 }
 
 #[derive(Default)]
-struct Generation {
+struct Era {
     opened: Vec<SiteSet>,
     /// The sites that the root's waivers name.
     exempt: SiteSet,
@@ -44,7 +44,7 @@ impl Retries {
 
     pub fn seal(&mut self, round: u64, sites: &[Name], convicted: &BTreeSet<Name>) -> Result<(), Flaw> {
         self.sealed = self.number(sites).into_iter().collect();
-        let Some(Generation { opened, exempt, overdue, .. }) = self.generations.get(&self.generation) else {
+        let Some(Era { opened, exempt, overdue, .. }) = self.eras.get(&self.era) else {
             return Ok(());
         };
         let names = |set: &SiteSet| -> BTreeSet<&Name> {
@@ -56,7 +56,7 @@ impl Retries {
     }
 
     pub fn open(&mut self, deadline_start: Time) {
-        let Generation { opened, waiting_since, .. } = self.current();
+        let Era { opened, waiting_since, .. } = self.current();
         if opened.is_empty() || waiting_since.is_some() {
             *waiting_since = Some(deadline_start);
         }
@@ -84,38 +84,36 @@ impl Retries {
 
     /// A retry that is dated before the exemptions on which it relies shows that they were dated too late.
     pub fn invite(&mut self, at: Time) -> Result<(), Flaw> {
-        let Generation { overdue, waiting_since, .. } = self.current();
+        let Era { overdue, waiting_since, .. } = self.current();
         ensure(overdue.is_empty() || *waiting_since <= Some(at), Flaw::BeforeDeadline)
     }
 
     /// The first save on a model ends the deadline's exemptions. From then on only saved sums, and later ones, bind.
     pub fn save(&mut self, version: u64) {
-        let Generation { opened, overdue, waiting_since, .. } = self.current();
+        let Era { opened, overdue, waiting_since, .. } = self.current();
         if waiting_since.take().is_some() {
             (*opened, *overdue) = (Vec::from_iter(opened.pop()), SiteSet::default());
         }
-        self.generation += 1;
-        self.lineage.insert(version, self.generation);
+        self.era += 1;
+        self.lineage.insert(version, self.era);
     }
 
     /// The caller has checked that `from_version` is one of this study's.
     pub fn restore(&mut self, version: u64, from_version: u64) {
-        self.generation = self.lineage[&from_version];
-        self.lineage.insert(version, self.generation);
+        self.era = self.lineage[&from_version];
+        self.lineage.insert(version, self.era);
     }
 
-    /// In this generation and the later ones, as far as sums have been opened in them.
+    /// In this era and the later ones, as far as sums have been opened in them.
     pub fn exempt(&mut self, sites: &[Name]) {
         let numbers = self.number(sites);
-        for (_, generation) in
-            self.generations.range_mut(self.generation..).filter(|(_, it)| !it.opened.is_empty())
-        {
-            generation.exempt.extend(numbers.iter().copied());
+        for (_, era) in self.eras.range_mut(self.era..).filter(|(_, it)| !it.opened.is_empty()) {
+            era.exempt.extend(numbers.iter().copied());
         }
     }
 
-    fn current(&mut self) -> &mut Generation {
-        self.generations.entry(self.generation).or_default()
+    fn current(&mut self) -> &mut Era {
+        self.eras.entry(self.era).or_default()
     }
 
     fn number(&mut self, sites: &[Name]) -> Vec<u32> {

@@ -25,7 +25,7 @@ enum Phase {
         context: Digest,
     },
     Sealed,
-    /// The votes may be opened.
+    /// The size histograms may be opened.
     Confirmed,
     /// The updates may be opened.
     Opened,
@@ -52,7 +52,7 @@ impl Round {
         self.excused.extend(self.standing.get(site).cloned());
     }
 
-    /// The round's number and counted sites, if its votes or its whole sum were opened.
+    /// The round's number and counted sites, if its size histograms or its whole sum were opened.
     pub fn into_witnesses(self) -> Option<(u64, BTreeSet<Name>)> {
         matches!(self.phase, Phase::Confirmed | Phase::Opened)
             .then(|| (self.number, &self.standing - &self.excused))
@@ -101,8 +101,8 @@ impl Round {
     /// Some reasons can be known only from what was opened, so the line that records the opening must be there.
     pub fn abort(&self, reason: AbortReason) -> Result<(), Flaw> {
         match reason {
-            AbortReason::HeldBack => self.require(Phase::Opened),
-            // The votes alone can show these.
+            AbortReason::RejectedByValidation => self.require(Phase::Opened),
+            // The size histograms alone can show these.
             AbortReason::Garbage | AbortReason::Recalibrate => {
                 self.require(Phase::Confirmed).or(self.require(Phase::Opened))
             }

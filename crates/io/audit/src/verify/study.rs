@@ -143,7 +143,7 @@ impl Study {
             Event::Paused { .. }
             | Event::Resumed { .. }
             | Event::Stopped { .. }
-            | Event::Guarded { .. }
+            | Event::Strict { .. }
             | Event::SpotCheckRequested { .. }
             | Event::LeftOut { .. }
             | Event::Withdrew { .. }

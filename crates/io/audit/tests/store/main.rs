@@ -238,7 +238,7 @@ fn a_fetch_that_breaks_off_resumes_where_it_stopped() {
 }
 
 #[test]
-fn two_nodes_damaged_in_different_places_mend_each_other() {
+fn two_nodes_damaged_in_different_ring_indices_mend_each_other() {
     let nodes = [2, 6].map(|seq| {
         let mut node = Node::with(&log(10));
         node.spoil_line(seq);

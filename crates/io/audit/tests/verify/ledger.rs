@@ -1,7 +1,7 @@
 //! The verifier must accept whatever the real ledger writes.
 
 use wardround_identity::{Membership, Role, Time};
-use wardround_ledger::{Authority, Command, Decision, Entry, Ledger, Life, Refused};
+use wardround_ledger::{Authority, BootId, Command, Decision, Entry, Ledger, Refused};
 use wardround_protocol::{AbortReason, Event, Operation, Refusal, Steering};
 
 use crate::story::*;
@@ -36,7 +36,7 @@ fn two_aborted_rounds(story: &mut Story) -> Vec<Command> {
     let enrol = |memberships: Vec<_>| {
         Operation::Enrol(memberships.into_iter().map(|body| story.root.sign(body)).collect())
     };
-    let life = Life { node: 1, nonce: 1 };
+    let boot_id = BootId { node: 1, nonce: 1 };
     vec![
         Command::Refuse {
             id: 0,
@@ -47,9 +47,9 @@ fn two_aborted_rounds(story: &mut Story) -> Vec<Command> {
                 count: 7,
             }],
         },
-        Command::Join { life, replaces: None },
+        Command::Join { boot_id, replaces: None },
         operate(enrol(["a", "b", "c", "d"].map(membership).into())),
-        Command::StartStudy { by: operator(), charter, settings, bytes: 100, keepers: vec![life] },
+        Command::StartStudy { by: operator(), charter, settings, bytes: 100, storing_nodes: vec![boot_id] },
         decide(1, Decision::Invite(names("a b c d"))),
         operate(Operation::Revoke(name("d"))),
         decide(1, Decision::Abort(AbortReason::TooFewKeys)),

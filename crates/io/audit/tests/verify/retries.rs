@@ -70,7 +70,7 @@ fn a_retry_that_isolates_one_or_two_sites_is_rejected() {
 }
 
 #[test]
-fn a_round_that_opened_only_its_votes_binds_no_retry_but_may_be_followed_by_an_inquest() {
+fn a_round_that_opened_only_its_histograms_binds_no_retry_but_may_be_followed_by_an_inquest() {
     let mut story =
         retry("a b c", |_| vec![Event::InquestOpened { round: 2, cause: InquestCause::SpotCheck }]);
     assert_eq!(flaw(&story), Some(Flaw::UnsafeRetry(3)));
@@ -170,7 +170,7 @@ fn leaving_out_the_lines_that_open_a_sum_does_not_hide_an_unsafe_retry() {
     for (reason, left_out, phase) in [
         (AbortReason::Garbage, vec![&confirmed, &opened], "sealed"),
         (AbortReason::Recalibrate, vec![&confirmed, &opened], "sealed"),
-        (AbortReason::HeldBack, vec![&opened], "confirmed"),
+        (AbortReason::RejectedByValidation, vec![&opened], "confirmed"),
     ] {
         let mut story = retry("a b c d e", |_| vec![]);
         *story.event("2 abort") = Event::Aborted { round: 2, reason };

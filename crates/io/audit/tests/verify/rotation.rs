@@ -66,10 +66,10 @@ fn against(story: &Story, export: &[String], held: &[String], waived: bool) -> R
 #[test]
 fn each_key_signs_its_own_part_of_the_log_and_no_other() {
     let (story, key) = rotated();
-    assert_eq!(story.verify(&text(&signed_from(&story, "new", &key))).unwrap().generation, 2);
-    let too_late = (story.line_of("3 checkpoint"), Flaw::WrongGeneration { current: 2, found: 1 });
+    assert_eq!(story.verify(&text(&signed_from(&story, "new", &key))).unwrap().epoch, 2);
+    let too_late = (story.line_of("3 checkpoint"), Flaw::WrongEpoch { current: 2, found: 1 });
     assert_eq!(story.verify(&text(&story.lines())), Err(too_late));
-    let too_early = (story.line_of("1 checkpoint"), Flaw::WrongGeneration { current: 1, found: 2 });
+    let too_early = (story.line_of("1 checkpoint"), Flaw::WrongEpoch { current: 1, found: 2 });
     assert_eq!(story.verify(&text(&signed_from(&story, "start", &key))), Err(too_early));
 }
 

@@ -5,7 +5,8 @@ use wardround_identity::{Digest, Membership, Name, Role, Root, Signed, SigningKe
 use wardround_merkle::Frontier;
 use wardround_model::UpdateLimits;
 use wardround_protocol::{
-    AbortReason, Charter, Checkpoint, Event, Graph, Line, Recipe, Refusal, Settings, Subject, Target, Upload,
+    AbortReason, Charter, Checkpoint, Event, Graph, Hyperparameters, Line, Refusal, Settings, Subject,
+    Target, Upload,
 };
 
 pub const START: u64 = 1_000;
@@ -199,7 +200,10 @@ pub fn charter() -> Charter {
         limits: UpdateLimits::uniform(0.1),
         max_rounds: 10,
         least_training_ms: 150_000,
-        recipe: Recipe { trainer_settings: "{\"note\":\n\"é\"}".into(), ..Recipe::default() },
+        hyperparameters: Hyperparameters {
+            trainer_settings: "{\"note\":\n\"é\"}".into(),
+            ..Hyperparameters::default()
+        },
         answer_deadline_s: 86_400,
     }
 }
@@ -224,7 +228,7 @@ pub fn started(charter: Signed<Charter>, quorum: u32) -> Event {
         graph: Graph::Ring,
         optimizer: wardround_model::Optimizer::default(),
         target: Target::default(),
-        trainer_settings: charter.body.recipe.trainer_settings.clone(),
+        trainer_settings: charter.body.hyperparameters.trainer_settings.clone(),
     };
     Event::StudyStarted { digest: charter.body.digest(), charter, settings, by: name("operator") }
 }

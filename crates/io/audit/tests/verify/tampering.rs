@@ -114,7 +114,7 @@ fn the_last_line_has_one_spelling_and_no_free_field() {
 fn only_a_cluster_key_of_this_root_can_sign_a_log() {
     let story = Story::new();
     let rejected = Err((story.line_of("1 checkpoint"), Flaw::CheckpointSignature));
-    let as_cluster = Membership { role: Role::Cluster { generation: 1 }, ..membership("a") };
+    let as_cluster = Membership { role: Role::Cluster { epoch: 1 }, ..membership("a") };
     let real_cluster = story.root.cluster.membership.clone();
     for claimed in [story.root.sign(membership("a")), key("a").sign(as_cluster), real_cluster] {
         let lines = story.lines_with(|line| {

@@ -1,4 +1,4 @@
-//! Calls to peers: timeouts, the gossip of lives, and the tally of what replies promise.
+//! Calls to peers: timeouts, the gossip of incarnations, and the tally of what replies promise.
 
 use std::io;
 use std::sync::Mutex;
@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use openraft::LogIdOptionExt;
 use wardround_planted::{Bug, is_planted};
 
-use super::lives::Lives;
+use super::incarnations::Incarnations;
 use super::tally::Tally;
 use super::wire::{self, Reply, Request};
 use crate::types::{lock, term_of};
@@ -34,21 +34,22 @@ pub(crate) struct Link {
 
 /// Under one lock, so that no reply is counted between learning of a restart and acting on it.
 pub(crate) struct Known {
-    pub lives: Lives,
+    pub incarnations: Incarnations,
     pub tally: Tally,
 }
 
 impl Link {
     pub fn new(me: NodeId, network: impl Network) -> Self {
-        let known = Known { lives: Lives::at_start(me), tally: Tally::new(me, Members::default()) };
+        let known =
+            Known { incarnations: Incarnations::at_start(me), tally: Tally::new(me, Members::default()) };
         Self { me, network: Box::new(network), known: Mutex::new(known) }
     }
 
-    pub fn lives(&self) -> Lives {
-        lock(&self.known).lives.clone()
+    pub fn incarnations(&self) -> Incarnations {
+        lock(&self.known).incarnations.clone()
     }
 
-    pub fn learn(&self, heard: &Lives) {
+    pub fn learn(&self, heard: &Incarnations) {
         lock(&self.known).learn(self.me, heard);
     }
 
@@ -61,36 +62,36 @@ impl Link {
         lock(&self.known).tally_of(term).map(work)
     }
 
-    /// Returns the reply, and the lives that the peer knew of as it replied.
+    /// Returns the reply, and the incarnations that the peer knew of as it replied.
     pub async fn call(
         &self,
         to: NodeId,
         request: &Request,
-        patience: Duration,
-    ) -> io::Result<(Lives, Reply)> {
-        let body = wire::pack(&self.lives(), request)?;
-        let patience = patience + Duration::from_secs_f64(body.len() as f64 / SLOWEST_BYTES_PER_S);
-        let bytes = tokio::time::timeout(patience, self.network.call(to, body)).await??;
-        let (lives, reply) = wire::unpack(&bytes)?;
+        timeout: Duration,
+    ) -> io::Result<(Incarnations, Reply)> {
+        let body = wire::pack(&self.incarnations(), request)?;
+        let timeout = timeout + Duration::from_secs_f64(body.len() as f64 / SLOWEST_BYTES_PER_S);
+        let bytes = tokio::time::timeout(timeout, self.network.call(to, body)).await??;
+        let (incarnations, reply) = wire::unpack(&bytes)?;
 
-        lock(&self.known).accept_reply(self.me, to, &lives, request, &reply)?;
-        Ok((lives, reply))
+        lock(&self.known).accept_reply(self.me, to, &incarnations, request, &reply)?;
+        Ok((incarnations, reply))
     }
 }
 
 impl Known {
-    /// Learns the `lives` that came with a peer's reply, and counts the reply. Fails if Raft must not see it.
+    /// Learns the `incarnations` that came with a peer's reply, and counts the reply. Fails if Raft must not see it.
     pub fn accept_reply(
         &mut self,
         me: NodeId,
         peer: NodeId,
-        lives: &Lives,
+        incarnations: &Incarnations,
         request: &Request,
         reply: &Reply,
     ) -> io::Result<()> {
-        self.learn(me, lives);
-        if lives.of(peer) < self.lives.of(peer) && !is_planted(Bug::StaleReplyAccepted) {
-            return Err(io::Error::other("the reply is from the peer's earlier life"));
+        self.learn(me, incarnations);
+        if incarnations.of(peer) < self.incarnations.of(peer) && !is_planted(Bug::StaleReplyAccepted) {
+            return Err(io::Error::other("the reply is from the peer's earlier incarnation"));
         }
         if let Some(term) = term_at_stake(request, reply) {
             let tally = self.tally_of(term).filter(|tally| !tally.given_up);
@@ -99,8 +100,8 @@ impl Known {
         Ok(())
     }
 
-    pub fn learn(&mut self, me: NodeId, heard: &Lives) {
-        for voter in self.lives.learn(me, heard) {
+    pub fn learn(&mut self, me: NodeId, heard: &Incarnations) {
+        for voter in self.incarnations.learn(me, heard) {
             self.tally.voter_restarted(voter);
         }
     }

@@ -64,7 +64,7 @@ impl Tally {
     }
 
     /// A majority that was complete before any of it knew of the restart is safe, because the voter's probe
-    /// meets it. One that is still forming must not include the earlier life, even a learner's,
+    /// meets it. One that is still forming must not include the earlier incarnation, even a learner's,
     /// which may be made a voter meanwhile.
     pub fn voter_restarted(&mut self, voter: NodeId) {
         if let Some(support) = self.support.remove(&voter)
@@ -76,9 +76,9 @@ impl Tally {
 
     /// Gives the term up if no majority has answered for too long. A leader that can send but not hear would
     /// otherwise keep its followers from electing another for ever.
-    pub fn check_quorum(&mut self, patience: Duration, now: Instant) {
+    pub fn check_quorum(&mut self, timeout: Duration, now: Instant) {
         let since = self.majority_heard_at(now).or(self.leading_since);
-        self.given_up |= since.is_some_and(|since| now.saturating_duration_since(since) > patience);
+        self.given_up |= since.is_some_and(|since| now.saturating_duration_since(since) > timeout);
     }
 
     pub fn heard_at(&self, peer: NodeId) -> Option<Instant> {

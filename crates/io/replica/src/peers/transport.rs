@@ -114,10 +114,10 @@ impl Peer {
     /// `None` if the term is given up. Otherwise, how long ago both this peer and a majority were heard, if ever.
     fn standing(&self, append: &AppendEntriesRequest<Types>) -> Option<Option<Duration>> {
         let now = Instant::now();
-        let patience = self.transport.timers.quorum_timeout() + self.transport.store.slack();
+        let timeout = self.transport.timers.quorum_timeout() + self.transport.store.slack();
         self.transport.link.tally(term_of(&append.vote), |tally| {
             tally.lead(append.leader_commit.index(), now);
-            tally.check_quorum(patience, now);
+            tally.check_quorum(timeout, now);
             let heard_at = tally.majority_heard_at(now).min(tally.heard_at(self.id));
             (!tally.given_up).then(|| heard_at.map(|at| now.saturating_duration_since(at)))
         })?

@@ -10,7 +10,7 @@ use openraft::raft::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::lives::Lives;
+use super::incarnations::Incarnations;
 use crate::Members;
 use crate::codec::{decode, encode};
 use crate::store::Position;
@@ -58,18 +58,18 @@ pub(crate) enum Reply {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Answer {
     pub position: Position,
-    /// Whether the position is known to cover all that the voter did in its earlier lives.
+    /// Whether the position is known to cover all that the voter did in its earlier incarnations.
     pub caught_up: bool,
     /// At that position, or as configured if the log is empty.
     pub members: Members,
 }
 
-/// Every message carries the lives that its sender knows of.
-pub(crate) fn pack(lives: &Lives, message: &impl Serialize) -> io::Result<Vec<u8>> {
-    encode(&(FORMAT, lives, message))
+/// Every message carries the incarnations that its sender knows of.
+pub(crate) fn pack(incarnations: &Incarnations, message: &impl Serialize) -> io::Result<Vec<u8>> {
+    encode(&(FORMAT, incarnations, message))
 }
 
-pub(crate) fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<(Lives, T)> {
+pub(crate) fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<(Incarnations, T)> {
     match bytes.split_first() {
         Some((&FORMAT, rest)) => decode(rest),
         _ => Err(io::Error::other("the peer speaks another format; run the same version on every node")),

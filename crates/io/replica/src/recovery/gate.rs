@@ -19,8 +19,8 @@ use wardround_planted::{Bug, is_planted};
 
 use super::standing::{Standing, term_to_enter};
 use super::survey::Survey;
+use crate::peers::incarnations::{Incarnation, Incarnations};
 use crate::peers::link::Link;
-use crate::peers::lives::{Life, Lives};
 use crate::peers::wire::{Answer, Reply, Request};
 use crate::store::{Position, Store};
 use crate::types::{Entry, LogId, NOBODY, Vote, first_log_id, lock, term_of};
@@ -37,8 +37,8 @@ pub(crate) struct Gate {
 #[derive(Default)]
 struct State {
     standing: Standing,
-    /// The life of this node that enough voters know of. It speaks in no other.
-    announced: Life,
+    /// The incarnation of this node that enough voters know of. It speaks in no other.
+    announced: Incarnation,
     /// By the best log that the latest probes found.
     members: Members,
     voting_allowed: bool,
@@ -48,13 +48,13 @@ struct State {
 enum Round {
     Enough {
         best: Position,
-        life: Life,
+        incarnation: Incarnation,
         members: Members,
     },
     TooFew {
         silent: BTreeMap<NodeId, String>,
     },
-    /// Somebody learned of a new life meanwhile, so the answers may be from before and after a loss.
+    /// Somebody learned of a new incarnation meanwhile, so the answers may be from before and after a loss.
     Unsettled,
 }
 
@@ -71,9 +71,9 @@ impl Gate {
         waiting_for: impl Fn(Vec<NodeId>),
     ) -> io::Result<()> {
         let mut complained_at = Instant::now();
-        let (best, life, members) = loop {
+        let (best, incarnation, members) = loop {
             match self.probe(link, store).await {
-                Round::Enough { best, life, members } => break (best, life, members),
+                Round::Enough { best, incarnation, members } => break (best, incarnation, members),
                 Round::Unsettled => {}
                 Round::TooFew { silent } => {
                     waiting_for(silent.keys().copied().collect());
@@ -89,7 +89,7 @@ impl Gate {
         self.prepare(store, best).await?;
         let mut state = lock(&self.state);
         state.standing.note_survey(best);
-        (state.announced, state.members) = (life, members);
+        (state.announced, state.members) = (incarnation, members);
         Ok(())
     }
 
@@ -98,10 +98,10 @@ impl Gate {
     pub async fn keep_watch(&self, link: &Link, store: &Store) -> ! {
         loop {
             tokio::time::sleep(2 * PROBE_PAUSE).await;
-            let settled = self.has_caught_up(store) && self.has_announced(&link.lives());
-            if !settled && let Round::Enough { best, life, members } = self.probe(link, store).await {
+            let settled = self.has_caught_up(store) && self.has_announced(&link.incarnations());
+            if !settled && let Round::Enough { best, incarnation, members } = self.probe(link, store).await {
                 let mut state = lock(&self.state);
-                (state.announced, state.members) = (life, members);
+                (state.announced, state.members) = (incarnation, members);
                 state.standing.note_survey(best);
             }
         }
@@ -132,8 +132,8 @@ impl Gate {
         state.voting_allowed && state.standing.may_vote_for(candidate_last)
     }
 
-    pub fn has_announced(&self, lives: &Lives) -> bool {
-        lock(&self.state).announced == lives.of(self.config.id)
+    pub fn has_announced(&self, incarnations: &Incarnations) -> bool {
+        lock(&self.state).announced == incarnations.of(self.config.id)
     }
 
     fn has_caught_up(&self, store: &Store) -> bool {
@@ -157,14 +157,14 @@ impl Gate {
     }
 
     async fn probe(&self, link: &Link, store: &Store) -> Round {
-        let (lives, me) = (link.lives(), self.config.id);
-        let patience = self.config.timers.probe_timeout() + store.slack();
-        let ask = |peer| async move { (peer, link.call(peer, &Request::Probe, patience).await) };
+        let (incarnations, me) = (link.incarnations(), self.config.id);
+        let timeout = self.config.timers.probe_timeout() + store.slack();
+        let ask = |peer| async move { (peer, link.call(peer, &Request::Probe, timeout).await) };
         let mut survey = Survey::new(me, self.describe(store, false));
         if is_planted(Bug::NoGate) && store.durable().last.is_some() {
             return Round::Enough {
                 best: store.durable(),
-                life: lives.of(me),
+                incarnation: incarnations.of(me),
                 members: survey.members().clone(),
             };
         }
@@ -175,8 +175,8 @@ impl Gate {
             calls.extend(worth_asking.into_iter().filter(|&peer| asked.insert(peer)).map(ask));
             let Some((peer, reply)) = calls.next().await else { break };
             let noted = match reply {
-                Ok((theirs, Reply::Probed(answer))) if theirs == lives => survey.note(peer, answer),
-                Ok(_) if link.lives() != lives => return Round::Unsettled,
+                Ok((theirs, Reply::Probed(answer))) if theirs == incarnations => survey.note(peer, answer),
+                Ok(_) if link.incarnations() != incarnations => return Round::Unsettled,
                 Ok(_) => Err("its answer makes no sense".to_owned()),
                 Err(error) => Err(error.to_string()),
             };
@@ -184,10 +184,10 @@ impl Gate {
         }
         let members = survey.members().clone();
         let trusted = self.config.trust_disk && !store.was_lost() && survey.has_bare_majority();
-        if link.lives() != lives {
+        if link.incarnations() != incarnations {
             Round::Unsettled
         } else if trusted || survey.is_complete() {
-            Round::Enough { best: survey.best(), life: lives.of(me), members }
+            Round::Enough { best: survey.best(), incarnation: incarnations.of(me), members }
         } else {
             silent.retain(|peer, _| members.voters().contains(peer));
             Round::TooFew { silent }

@@ -1,7 +1,7 @@
 //! Keeps Raft safe when a disk comes back old or empty. `journal/recovery-gate.md` has the argument.
 //!
 //! - [`gate`] keeps a starting voter silent until its [`survey`] shows the most that it may have promised before;
-//! - [`crate::peers::lives`] and [`crate::peers::tally`] keep others from counting on what it said in an earlier life.
+//! - [`crate::peers::incarnations`] and [`crate::peers::tally`] keep others from counting on what it said in an earlier incarnation.
 //!
 //! [`standing`] says what a voter may do until it has caught up. The tests in `model` check these rules together, in
 //! every order of events on small clusters.

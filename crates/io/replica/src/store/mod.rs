@@ -1,4 +1,4 @@
-//! The log, the vote and the snapshot: in memory for reading, and on disk for the next life.
+//! The log, the vote and the snapshot: in memory for reading, and on disk for the next incarnation.
 //!
 //! Changes go to the `image` at once. One writer task makes whatever has gathered durable, in one transaction,
 //! so a burst shares an fsync and the disk always holds a state that the image once had. The disk is read only at

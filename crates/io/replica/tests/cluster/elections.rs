@@ -65,11 +65,11 @@ async fn a_node_follows_but_neither_votes_nor_stands_until_it_is_allowed() {
     let cluster = Cluster::running(3).await;
     let [leader, b, c] = cluster.roles().await;
     cluster.kill(b).await;
-    let held_back = cluster.start_without_voting(cluster.config(b));
+    let non_voting = cluster.start_without_voting(cluster.config(b));
     cluster.agree().await;
     cluster.kill(leader).await;
     cluster.commits_nothing(&[b, c]).await;
-    held_back.allow_voting();
+    non_voting.allow_voting();
     cluster.commit(b, 1).await;
 }
 

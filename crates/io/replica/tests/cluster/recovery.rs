@@ -121,7 +121,7 @@ async fn two_wiped_voters_of_five_do_not_vouch_for_each_other() {
 /// The execution of Michael et al.: B acknowledges, forgets, and recovers from three voters that have yet to see
 /// the entry. If the leader then counts B and C, the other three go on to overwrite a committed command.
 #[tokio::test(flavor = "multi_thread")]
-async fn a_leader_does_not_count_an_acknowledgement_from_an_earlier_life() {
+async fn a_leader_does_not_count_an_acknowledgement_from_an_earlier_incarnation() {
     let cluster = Cluster::running(5).await;
     let [a, b, c, d, e] = cluster.roles().await;
     cluster.network.cut(&[a], &[c, d, e]);

@@ -62,7 +62,7 @@ impl<Act> Attempt<Act> {
                 _ => true,
             }),
             Point::BeforeMaskKeys if self.first_with_mask_keys.is_some_and(|first| first != site) => {
-                awaited.all(|at| at != Moment::OpeningVotes)
+                awaited.all(|at| at != Moment::OpeningHistograms)
             }
             Point::BeforeRelease if !self.releasing.contains(&site) => awaited.all(|at| match at {
                 Moment::Unmasking => self.releasing.is_empty(),
@@ -98,7 +98,7 @@ impl<Act> Attempt<Act> {
     /// For when sites have waited too long, because one that was let through has failed: counts those as done.
     pub fn stop_waiting(&mut self, point: Point) -> Vec<Act> {
         let moment = match point {
-            Point::BeforeMaskKeys => Moment::OpeningVotes,
+            Point::BeforeMaskKeys => Moment::OpeningHistograms,
             Point::BeforeRelease => self.release_moment(self.releasing.len()),
             _ => Moment::Uploads(self.finishing.len()),
         };
@@ -127,7 +127,7 @@ impl<Act> Attempt<Act> {
             Point::Closed => return Moment::IntakeClosed,
             Point::BeforeLastByte => _ = self.finishing.insert(site),
             Point::BeforeMaskKeys => _ = self.first_with_mask_keys.get_or_insert(site),
-            Point::MaskKeysReleased => return Moment::OpeningVotes,
+            Point::MaskKeysReleased => return Moment::OpeningHistograms,
             Point::BeforeRelease => _ = self.releasing.insert(site),
             Point::Released if self.released.insert(site) => return self.release_moment(self.released.len()),
             _ => {}
@@ -184,7 +184,7 @@ mod tests {
 
     #[test]
     fn opening_votes_comes_with_the_first_shares_of_mask_keys_while_the_others_are_held() {
-        let mut attempt = attempt(Moment::OpeningVotes);
+        let mut attempt = attempt(Moment::OpeningHistograms);
         assert_eq!(admit(&mut attempt, Point::BeforeMaskKeys), 1);
         assert_eq!(attempt.reach(0, Point::MaskKeysReleased), ["fault"]);
         assert_eq!(admit(&mut attempt, Point::BeforeMaskKeys), 10);

@@ -49,8 +49,8 @@ impl Upkeep {
         });
     }
 
-    pub async fn finish(&mut self, patience: Duration) -> anyhow::Result<()> {
-        while let Some(done) = timeout(patience, self.actions.join_next()).await.context("upkeep stalled")? {
+    pub async fn finish(&mut self, limit: Duration) -> anyhow::Result<()> {
+        while let Some(done) = timeout(limit, self.actions.join_next()).await.context("upkeep stalled")? {
             done??;
         }
         Ok(())
@@ -62,7 +62,7 @@ async fn replace(stage: &Stage, cluster: &Cluster, old: u64) -> anyhow::Result<(
     let new = newcomer.id;
     stage.recorder.note(Fact::Replacing { old, new });
     stage.operate(Operation::ChangeNodes(NodeChange { add: Some(newcomer), remove: Some(old) })).await?;
-    while !stage.operator.cluster().await?.lineup.removed.contains(&old) {
+    while !stage.operator.cluster().await?.cluster_config.removed.contains(&old) {
         sleep(PAUSE).await;
     }
     stage.recorder.note(Fact::Replaced { old });
@@ -88,7 +88,7 @@ async fn back_up(stage: &Stage) -> anyhow::Result<()> {
 
 /// The nodes that are yet to join get a copy too, since their kits were made at the start.
 async fn rotate_key(stage: &Stage, root: &mut Root) -> anyhow::Result<()> {
-    let removed = stage.operator.cluster().await?.lineup.removed;
+    let removed = stage.operator.cluster().await?.cluster_config.removed;
     let nodes =
         stage.wiring.with_newcomers().into_iter().map(|node| node.id).filter(|id| !removed.contains(id));
     let anchor = last_checkpoint(stage).await?.into();

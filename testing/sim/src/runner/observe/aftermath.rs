@@ -49,12 +49,12 @@ pub async fn fetch_models(
     stage: &Stage,
     members: &[u64],
     newest: u64,
-    patience: Duration,
+    timeout: Duration,
 ) -> anyhow::Result<()> {
     let mut replicas = nodes_among(stage, members);
     replicas.retain(|node| stage.replicas().iter().any(|replica| replica.id == node.id()));
     for version in 1..=newest {
-        let deadline = Instant::now() + patience;
+        let deadline = Instant::now() + timeout;
         let copies =
             try_join_all(replicas.iter().map(|node| fetch_model(stage, node, version, deadline))).await?;
         fs::write(stage.folder.model(version), &copies[0])?;

@@ -37,7 +37,7 @@ struct Watcher {
 
 const SHORTEST_GAP: Duration = Duration::from_millis(2);
 const LONGEST_GAP: Duration = Duration::from_millis(100);
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Lookout {
     /// Each audit line comes out of the channel once, in order.
@@ -92,12 +92,12 @@ impl Watcher {
     async fn run(self, mut hurry: watch::Receiver<()>) {
         let mut gap = LONGEST_GAP;
         loop {
-            let _ = timeout(PATIENCE, self.read_new_lines()).await;
-            let status = timeout(PATIENCE, self.node.status()).await;
+            let _ = timeout(TIMEOUT, self.read_new_lines()).await;
+            let status = timeout(TIMEOUT, self.node.status()).await;
             if let Ok(Err(Error::Refused { reason: Refusal::CertificateExpired, .. })) = status {
                 // A rotation of the cluster key ends every certificate. The operator's client renews its own when it is
                 // refused, which a request to one node does not. If this reaches a node that lags, the next look tries again.
-                let _ = timeout(PATIENCE, self.stage.operator.cluster()).await;
+                let _ = timeout(TIMEOUT, self.stage.operator.cluster()).await;
             }
             match status {
                 Ok(Ok(status)) => self.view.lock().statuses.insert(self.node.id(), status),

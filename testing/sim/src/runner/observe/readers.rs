@@ -14,7 +14,7 @@ use crate::runner::stage::Stage;
 use crate::world::seconds;
 
 /// A frozen replica costs a reader this long.
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Records every answer as it came. Like any reader, it fetches only versions above the highest that it holds.
 pub async fn read(stage: Arc<Stage>, kit: Kit, first_node: usize, saw_a_save: watch::Sender<()>) {
@@ -24,7 +24,7 @@ pub async fn read(stage: Arc<Stage>, kit: Kit, first_node: usize, saw_a_save: wa
     for node in replicas.iter().cycle().skip(first_node) {
         sleep(seconds(stage.world.scenario.readers.poll_s)).await;
         let exchange = recorder.begin(&name, node.id(), Request::Version { number: None });
-        let Ok(newest) = timeout(PATIENCE, node.version(None)).await else { continue };
+        let Ok(newest) = timeout(TIMEOUT, node.version(None)).await else { continue };
         exchange.end(&newest, |version| Reply::Version { version: *version });
         renew_if_expired(&kit, node, &newest).await;
         if let Some(newest) = newest.ok().flatten().filter(|newest| newest.number > held) {
@@ -46,7 +46,7 @@ pub async fn pry(stage: Arc<Stage>, kit: Kit, replica: usize) {
         sleep(seconds(stage.world.scenario.readers.poll_s)).await;
         let exchange = recorder.begin(&name, node.id(), Request::Model { version, offset: 0 });
         let Ok(answer) =
-            timeout(PATIENCE, node.model(ModelQuery { version, offset: 0, compact: false })).await
+            timeout(TIMEOUT, node.model(ModelQuery { version, offset: 0, compact: false })).await
         else {
             continue;
         };
@@ -55,7 +55,7 @@ pub async fn pry(stage: Arc<Stage>, kit: Kit, replica: usize) {
         if answer.is_ok() {
             version += 1;
             let exchange = recorder.begin(&name, node.id(), Request::Version { number: None });
-            if let Ok(newest) = timeout(PATIENCE, node.version(None)).await {
+            if let Ok(newest) = timeout(TIMEOUT, node.version(None)).await {
                 exchange.end(&newest, |version| Reply::Version { version: *version });
             }
         }
@@ -73,11 +73,11 @@ pub async fn fetch(
     let mut exchange = recorder.begin(party, node.id(), Request::Model { version, offset: 0 });
     let silent = |_| Error::Unavailable("the node went silent".into());
     let download = async {
-        let mut download = timeout(PATIENCE, node.model(ModelQuery { version, offset: 0, compact: false }))
+        let mut download = timeout(TIMEOUT, node.model(ModelQuery { version, offset: 0, compact: false }))
             .await
             .map_err(silent)??;
         let mut hasher = blake3::Hasher::new();
-        while let Some(piece) = timeout(PATIENCE, download.next()).await.map_err(silent)?? {
+        while let Some(piece) = timeout(TIMEOUT, download.next()).await.map_err(silent)?? {
             exchange.exchange.down_bytes += piece.len() as u64;
             hasher.update(&piece);
             take(&piece);
@@ -92,7 +92,7 @@ pub async fn fetch(
 /// A rotation of the cluster key ends every certificate. If this attempt fails, the next refusal brings another.
 async fn renew_if_expired<T>(kit: &Kit, node: &Node, answer: &Result<T, Error>) {
     if let Err(Error::Refused { reason: Refusal::CertificateExpired, .. }) = answer
-        && let Ok(Ok(certificate)) = timeout(PATIENCE, node.renew()).await
+        && let Ok(Ok(certificate)) = timeout(TIMEOUT, node.renew()).await
     {
         _ = kit.renewed(certificate);
     }

@@ -73,7 +73,7 @@ impl Stage {
             },
             recorder,
             operator_name: operator.name(),
-            operator: Client::new(&operator).with_patience(Duration::from_secs(365 * 24 * 3600)),
+            operator: Client::new(&operator).with_timeout(Duration::from_secs(365 * 24 * 3600)),
             world,
             folder,
             venue,

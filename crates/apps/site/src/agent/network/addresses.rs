@@ -6,7 +6,7 @@ use parking_lot::Mutex;
 use wardround_client::failover::Picker;
 use wardround_identity::{Kit, NodeAddress};
 use wardround_net::blocking;
-use wardround_protocol::Lineup;
+use wardround_protocol::ClusterConfig;
 
 use super::link::Link;
 
@@ -36,7 +36,7 @@ impl<L: Link> Addresses<L> {
         self.kit.is_pinned()
     }
 
-    /// The revision of the last lineup learned.
+    /// The revision of the last cluster configuration learned.
     pub fn revision(&self) -> u64 {
         self.book.lock().revision
     }
@@ -50,21 +50,21 @@ impl<L: Link> Addresses<L> {
     }
 
     /// Stores the addresses in the kit, for the next start.
-    pub async fn store(&self, lineup: Lineup) {
+    pub async fn store(&self, cluster_config: ClusterConfig) {
         let kit = self.kit.clone();
-        blocking(move || kit.store_addresses(|known| lineup.update(known))).await;
+        blocking(move || kit.store_addresses(|known| cluster_config.update(known))).await;
     }
 
-    /// Makes a link to each new node, and returns all of the lineup's nodes in this site's order of preference. It returns
-    /// `None` if the lineup is old, or of no use.
-    pub fn link_up(&self, lineup: &Lineup) -> Option<Vec<usize>> {
+    /// Makes a link to each new node, and returns all of the cluster configuration's nodes in this site's order of preference. It returns
+    /// `None` if the cluster configuration is old, or of no use.
+    pub fn link_up(&self, cluster_config: &ClusterConfig) -> Option<Vec<usize>> {
         let mut book = self.book.lock();
-        let nodes = lineup.update(&self.kit.nodes);
+        let nodes = cluster_config.update(&self.kit.nodes);
         let fits = self.links.count() + nodes.len() <= MOST_LINKS && NodeAddress::check_all(&nodes).is_ok();
-        if lineup.revision <= book.revision || !fits {
+        if cluster_config.revision <= book.revision || !fits {
             return None;
         }
-        book.revision = lineup.revision;
+        book.revision = cluster_config.revision;
         let index = |node: NodeAddress| {
             let key = (node.id, node.url.clone());
             if !book.indexes.contains_key(&key) {

@@ -10,7 +10,8 @@ use wardround_identity::{Certificate, NodeAddress, Signed};
 use wardround_merkle::Hash;
 use wardround_net::reqwest::Body;
 use wardround_protocol::{
-    ConsistencyQuery, Lineup, ModelQuery, News, Offer, Poll, Receipt, SiteMessage, Upload, UploadQuery,
+    ClusterConfig, ConsistencyQuery, ModelQuery, Offer, Poll, Receipt, SiteEvents, SiteMessage, Upload,
+    UploadQuery,
 };
 
 /// A request's body. The agent takes each piece that is drawn as progress. An error breaks the connection.
@@ -21,7 +22,7 @@ pub type ModelPieces = BoxStream<'static, Result<Bytes, Error>>;
 
 /// Single attempts at one node, as [`Node`] makes them. A call may hang: the agent drops it when it has waited enough.
 pub trait Link: Sized + Send + Sync + 'static {
-    fn poll(&self, poll: &Poll) -> impl Future<Output = Result<News, Error>> + Send;
+    fn poll(&self, poll: &Poll) -> impl Future<Output = Result<SiteEvents, Error>> + Send;
 
     fn send(&self, message: &SiteMessage) -> impl Future<Output = Result<(), Error>> + Send;
 
@@ -43,7 +44,7 @@ pub trait Link: Sized + Send + Sync + 'static {
     fn limit_idleness(&self, _limit: Duration) {}
 
     /// Without this and [`Self::beside`], the site keeps to the nodes that its kit lists.
-    fn lineup(&self) -> impl Future<Output = Option<Lineup>> + Send {
+    fn cluster_config(&self) -> impl Future<Output = Option<ClusterConfig>> + Send {
         async { None }
     }
 
@@ -54,7 +55,7 @@ pub trait Link: Sized + Send + Sync + 'static {
 }
 
 impl Link for Node {
-    async fn poll(&self, poll: &Poll) -> Result<News, Error> {
+    async fn poll(&self, poll: &Poll) -> Result<SiteEvents, Error> {
         Node::poll(self, poll).await
     }
 
@@ -89,8 +90,8 @@ impl Link for Node {
         self.connections().limit_idleness(limit);
     }
 
-    async fn lineup(&self) -> Option<Lineup> {
-        Node::lineup(self).await.ok()
+    async fn cluster_config(&self) -> Option<ClusterConfig> {
+        Node::cluster_config(self).await.ok()
     }
 
     fn beside(&self, address: NodeAddress) -> Option<Self> {

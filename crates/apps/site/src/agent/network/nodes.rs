@@ -9,7 +9,7 @@ use tracing::{debug, info, warn};
 use wardround_client::Error;
 use wardround_client::failover::{Backoff, Picker};
 use wardround_identity::Kit;
-use wardround_protocol::{Lineup, News, Poll, Refusal, Timing};
+use wardround_protocol::{ClusterConfig, Poll, Refusal, SiteEvents, Timing};
 
 use super::addresses::Addresses;
 use super::allowance::Allowance;
@@ -27,8 +27,8 @@ pub struct Nodes<L> {
     pub(super) longest_hold: Duration,
     /// Its current node is the one that gets the long poll.
     picker: watch::Sender<Picker>,
-    /// The revision of the list of nodes, as the last news named it.
-    lineup_revision: watch::Sender<u64>,
+    /// The revision of the list of nodes, as the last site events named it.
+    cluster_config_revision: watch::Sender<u64>,
     learned: Mutex<Learned>,
 }
 
@@ -64,7 +64,7 @@ impl<L: Link> Nodes<L> {
             renewal: Renewal::new(kit),
             longest_hold,
             picker: watch::Sender::new(picker),
-            lineup_revision: watch::Sender::default(),
+            cluster_config_revision: watch::Sender::default(),
             learned: Mutex::new(Learned {
                 silence: Silence::new(longest_hold),
                 allowance: Allowance::new(timing.answer_allowance()),
@@ -75,17 +75,17 @@ impl<L: Link> Nodes<L> {
     }
 
     /// Polls until some node answers.
-    pub async fn news(&self, poll: Poll, hold: Duration) -> Result<News, Stopped> {
+    pub async fn site_events(&self, poll: Poll, hold: Duration) -> Result<SiteEvents, Stopped> {
         self.learned().last_poll = poll;
         let (mut backoff, mut outage) = (self.backoff(), Outage::new(self.timers.outage_warning()));
         loop {
             let (node, hold, began) = (self.polled(), self.learned().silence.hold(hold), Instant::now());
             let error = match self.poll(node, poll, hold).await {
-                Ok(news) => {
+                Ok(site_events) => {
                     outage.end();
-                    self.lineup_revision.send_replace(news.lineup_revision);
+                    self.cluster_config_revision.send_replace(site_events.cluster_config_revision);
                     self.note_answer();
-                    return Ok(news);
+                    return Ok(site_events);
                 }
                 Err(error) => error,
             };
@@ -147,12 +147,12 @@ impl<L: Link> Nodes<L> {
     }
 
     /// Takes a new list of the cluster's nodes, and stores their addresses in the kit for the next start.
-    pub(super) async fn learn(&self, lineup: Lineup) {
-        let Some(ranking) = self.addresses.link_up(&lineup) else { return };
+    pub(super) async fn learn(&self, cluster_config: ClusterConfig) {
+        let Some(ranking) = self.addresses.link_up(&cluster_config) else { return };
         let count = ranking.len();
         if self.picker.send_if_modified(|picker| picker.rerank(ranking)) {
             info!("the coordinator's nodes have changed; there are {count} now");
-            self.addresses.store(lineup).await;
+            self.addresses.store(cluster_config).await;
         }
     }
 
@@ -171,9 +171,9 @@ impl<L: Link> Nodes<L> {
         _ = self.picker.subscribe().wait_for(condition).await;
     }
 
-    /// Watches the choice of nodes, and the revision of their list that the news names.
+    /// Watches the choice of nodes, and the revision of their list that the site events name.
     pub(super) fn subscribe(&self) -> (watch::Receiver<Picker>, watch::Receiver<u64>) {
-        (self.picker.subscribe(), self.lineup_revision.subscribe())
+        (self.picker.subscribe(), self.cluster_config_revision.subscribe())
     }
 
     pub(super) fn picker(&self) -> watch::Ref<'_, Picker> {
@@ -194,21 +194,26 @@ impl<L: Link> Nodes<L> {
         self.learned().allowance.get()
     }
 
-    async fn poll(&self, node: usize, poll: Poll, hold: Duration) -> Result<News, Error> {
+    async fn poll(&self, node: usize, poll: Poll, hold: Duration) -> Result<SiteEvents, Error> {
         let poll = Poll { hold_ms: hold.as_millis().try_into().unwrap_or(u32::MAX), ..poll };
         let (began, limit) = (Instant::now(), hold + self.allowance());
         let Ok(answer) = timeout(limit, self.link(node).poll(&poll)).await else {
             self.learned().allowance.timed_out();
             return Err(Error::Unavailable(format!("a node was silent for {limit:.1?}")));
         };
-        let news = answer?;
+        let site_events = answer?;
         self.learned().allowance.answered(began.elapsed().saturating_sub(hold));
         // A node that keeps answering at once, with nothing new, must not make the site spin.
-        let is_summoned = news.docket.as_ref().is_some_and(|new| new.digest != poll.docket);
-        if news.cursor <= poll.after && !news.finished && !is_summoned && began.elapsed() < hold / 10 {
+        let is_summoned =
+            site_events.pending_proofs.as_ref().is_some_and(|new| new.digest != poll.pending_proofs);
+        if site_events.cursor <= poll.after
+            && !site_events.finished
+            && !is_summoned
+            && began.elapsed() < hold / 10
+        {
             sleep(hold / 10).await;
         }
-        Ok(news)
+        Ok(site_events)
     }
 
     fn note_answer(&self) {

@@ -18,7 +18,7 @@ pub async fn run(nodes: &Nodes<impl Link>) -> Stopped {
     tokio::select! {
         stopped = renew_at_half_life(nodes) => stopped,
         never = fail_back(nodes) => never,
-        never = follow_the_lineup(nodes) => never,
+        never = follow_the_cluster_config(nodes) => never,
         never = greet_other_nodes(nodes) => never,
     }
 }
@@ -54,9 +54,9 @@ async fn fail_back(nodes: &Nodes<impl Link>) -> ! {
     }
 }
 
-/// Asks who the nodes are, when the news says that they have changed or the site has to leave one. Even a node that was
+/// Asks who the nodes are, when the site events say that they have changed or the site has to leave one. Even a node that was
 /// removed answers that.
-async fn follow_the_lineup(nodes: &Nodes<impl Link>) -> ! {
+async fn follow_the_cluster_config(nodes: &Nodes<impl Link>) -> ! {
     if nodes.addresses.are_pinned() {
         std::future::pending().await
     }
@@ -68,12 +68,14 @@ async fn follow_the_lineup(nodes: &Nodes<impl Link>) -> ! {
         }
         let candidates = picker.borrow_and_update().candidates();
         for node in candidates {
-            if let Ok(Some(lineup)) = timeout(nodes.allowance(), nodes.link(node).lineup()).await {
-                nodes.learn(lineup).await;
+            if let Ok(Some(cluster_config)) =
+                timeout(nodes.allowance(), nodes.link(node).cluster_config()).await
+            {
+                nodes.learn(cluster_config).await;
                 break;
             }
         }
-        sleep(nodes.timers.between_lineups()).await;
+        sleep(nodes.timers.between_cluster_configs()).await;
     }
 }
 
@@ -83,6 +85,7 @@ async fn greet_other_nodes(nodes: &Nodes<impl Link>) -> ! {
     loop {
         sleep(jittered(nodes.longest_hold * HOLDS_BETWEEN_GREETINGS)).await;
         let others = nodes.addresses.links().enumerate().filter(|(node, _)| *node != nodes.polled());
-        join_all(others.map(|(_, link)| timeout(nodes.timers.dead_connection(), link.lineup()))).await;
+        join_all(others.map(|(_, link)| timeout(nodes.timers.dead_connection(), link.cluster_config())))
+            .await;
     }
 }

@@ -33,7 +33,7 @@ pub fn run(Args { file, kit, root, against, waive_retired_keys }: Args, output: 
         Some(root) => (root, Evidence::default()),
         None => {
             let kit = Kit::load(kit.context("say which alliance to trust, with --kit DIR or --root KEY")?)?;
-            (kit.root, Evidence::since_generation(kit.generation()))
+            (kit.root, Evidence::since_epoch(kit.epoch()))
         }
     };
     if waive_retired_keys {
@@ -56,8 +56,8 @@ pub fn run(Args { file, kit, root, against, waive_retired_keys }: Args, output: 
         );
     }
     if output.json {
-        let Report { checkpoint, until, generation, by_retired_keys, tally } = report;
-        let summary = json!({ "root": root, "checkpoint": checkpoint, "until": until, "generation": generation, "tally": tally, "checkpoints_by_retired_keys": by_retired_keys, "checkpoints_borne_out": checkpoints });
+        let Report { checkpoint, until, epoch, by_retired_keys, tally } = report;
+        let summary = json!({ "root": root, "checkpoint": checkpoint, "until": until, "epoch": epoch, "tally": tally, "checkpoints_by_retired_keys": by_retired_keys, "checkpoints_borne_out": checkpoints });
         println!("{summary}");
         return Ok(());
     }

@@ -101,7 +101,7 @@ pub enum Command {
 }
 
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
-const NODE_PATIENCE: Duration = Duration::from_secs(5);
+const NODE_TIMEOUT: Duration = Duration::from_secs(5);
 /// For one request, which moves a few hundred megabytes to the archive and back.
 const ARCHIVE_STEP: Duration = Duration::from_secs(900);
 
@@ -116,13 +116,13 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
             change(&session, NodeChange { add: None, remove: Some(id) }).await?
         }
         Command::Replace { old_id, new_id, url, session } => {
-            let replicas = look(&session).await?.lineup.replicas;
+            let replicas = look(&session).await?.cluster_config.replicas;
             // The second holds if the command is given again after it took effect.
             let add = address(new_id, &url, replicas.contains(&old_id) || replicas.contains(&new_id));
             change(&session, NodeChange { add: Some(add), remove: Some(old_id) }).await?
         }
         Command::Cancel(session) => {
-            let pending = look(&session).await?.lineup.change.context("no change is under way")?;
+            let pending = look(&session).await?.cluster_config.change.context("no change is under way")?;
             operate(&session, Operation::CancelChange(pending)).await?
         }
         Command::Move { id, url, session } => {
@@ -140,7 +140,8 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
 pub async fn revoke(session: &Session, id: u64) -> Result<ClusterStatus> {
     session.operate(Operation::RevokeNode(id)).await?;
     wait(session, |status| {
-        let is_out = status.lineup.removed.contains(&id) && !status.lineup.nodes().contains(&id);
+        let is_out =
+            status.cluster_config.removed.contains(&id) && !status.cluster_config.nodes().contains(&id);
         let doing = || what_is_changing(status).unwrap_or("waiting for a leader".into());
         (!is_out).then(|| format!("node {id} is shut out; {}", doing()))
     })
@@ -175,12 +176,11 @@ async fn change(session: &Session, change: NodeChange) -> Result<ClusterStatus> 
     let ids = |change: &NodeChange| (change.add.as_ref().map(|new| new.id), change.remove);
     let status = wait(session, |status| match status.leader {
         None => Some("waiting for a leader".into()),
-        Some(_) => {
-            what_is_changing(status).filter(|_| status.lineup.change.as_ref().map(ids) == Some(ids(&change)))
-        }
+        Some(_) => what_is_changing(status)
+            .filter(|_| status.cluster_config.change.as_ref().map(ids) == Some(ids(&change))),
     })
     .await?;
-    let nodes = status.lineup.nodes();
+    let nodes = status.cluster_config.nodes();
     let is_made = change.add.iter().all(|new| nodes.contains(&new.id))
         && change.remove.iter().all(|old| !nodes.contains(old));
     ensure!(is_made, "the change was cancelled");
@@ -190,13 +190,13 @@ async fn change(session: &Session, change: NodeChange) -> Result<ClusterStatus> 
 /// A stolen node could answer that it is done, and do nothing. So this waits for a handshake that shows the new key.
 async fn rotate_key(session: &Session, path: &Path) -> Result<ClusterStatus> {
     let rotation = read_rotation(path)?;
-    let generation = rotation.body.generation();
+    let epoch = rotation.body.epoch();
     session.operate(Operation::RotateKey(Box::new(rotation))).await?;
     let kit = &session.kit()?;
-    let client = Client::new(kit).with_patience(session.patience());
-    let shown = client.retry(NODE_PATIENCE, |node| async move {
+    let client = Client::new(kit).with_timeout(session.timeout());
+    let shown = client.retry(NODE_TIMEOUT, |node| async move {
         let status = node.cluster().await?;
-        if kit.generation() < generation {
+        if kit.epoch() < epoch {
             let id = node.id();
             return Err(Error::Unavailable(format!(
                 "node {id} does not show the new key; try another --replica"
@@ -223,13 +223,13 @@ async fn wait(
     }
 }
 
-fn what_is_changing(ClusterStatus { lineup, .. }: &ClusterStatus) -> Option<String> {
-    let NodeChange { add, remove } = lineup.change.as_ref()?;
+fn what_is_changing(ClusterStatus { cluster_config, .. }: &ClusterStatus) -> Option<String> {
+    let NodeChange { add, remove } = cluster_config.change.as_ref()?;
     let (add, remove) = (
         add.iter().map(|new| format!("adding node {}", new.id)),
         remove.map(|id| format!("removing node {id}")),
     );
-    let stage = match (lineup.committed, lineup.newcomer()) {
+    let stage = match (cluster_config.committed, cluster_config.newcomer()) {
         (true, _) => "copying what is kept, and changing over".into(),
         (false, Some(new)) => format!("waiting for it to start at {} and catch up", new.url),
         (false, None) => "waiting until most of the other replicas are ready".into(),
@@ -239,7 +239,7 @@ fn what_is_changing(ClusterStatus { lineup, .. }: &ClusterStatus) -> Option<Stri
 
 fn what_is_not_ready(status: &ClusterStatus) -> Option<String> {
     let is_ready = |id: &u64| status.nodes.iter().any(|node| node.id == *id && node.ready);
-    let late = status.lineup.nodes().into_iter().find(|id| !is_ready(id));
+    let late = status.cluster_config.nodes().into_iter().find(|id| !is_ready(id));
     what_is_changing(status).or(late.map(|id| format!("waiting for node {id}")))
 }
 
@@ -256,12 +256,12 @@ async fn archive(session: &StudySession, before: u64, output: Output) -> Result<
 }
 
 fn describe(status: &ClusterStatus) -> String {
-    let lineup = &status.lineup;
+    let cluster_config = &status.cluster_config;
     let row = |id: u64| {
         let role = match status.leader {
             Some(leader) if leader == id => "leader",
-            _ if lineup.replicas.contains(&id) => "replica",
-            _ if lineup.aggregators.contains(&id) => "aggregator",
+            _ if cluster_config.replicas.contains(&id) => "replica",
+            _ if cluster_config.aggregators.contains(&id) => "aggregator",
             _ => "joining",
         };
         let Some(node) = status.nodes.iter().find(|node| node.id == id) else {
@@ -277,7 +277,7 @@ fn describe(status: &ClusterStatus) -> String {
         format!(
             "node {id:<3} {role:<10}  {state:<8}  release {}  cluster key {}  {}",
             node.release,
-            node.key_generation,
+            node.key_epoch,
             space(node)
         )
     };
@@ -286,10 +286,10 @@ fn describe(status: &ClusterStatus) -> String {
         .archived_before
         .iter()
         .map(|(study, before)| format!("the versions of {study} before {before} are archived"));
-    let moves = (lineup.moves.iter()).map(|(id, url)| {
+    let moves = (cluster_config.moves.iter()).map(|(id, url)| {
         format!("node {id} moves to {url} once it answers there, and not at its old address")
     });
-    let lines = lineup
+    let lines = cluster_config
         .nodes()
         .into_iter()
         .map(row)

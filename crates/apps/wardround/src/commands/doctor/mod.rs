@@ -34,7 +34,7 @@ pub struct Args {
     study_file: Option<PathBuf>,
     /// How long to wait for a node's answer
     #[arg(long, default_value = "30s", value_parser = humantime::parse_duration, value_name = "TIME")]
-    patience: Duration,
+    timeout: Duration,
     /// How long the trainer may take to reach its loop
     #[arg(long, default_value = "5min", value_parser = humantime::parse_duration, value_name = "TIME")]
     start_within: Duration,
@@ -52,7 +52,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
     let (kit, found) = kit::check(&args.kit);
     report(found);
     if let Some(kit) = &kit {
-        let (found, status) = route::check(kit, args.patience).await;
+        let (found, status) = route::check(kit, args.timeout).await;
         report(found);
         if kit.role() == Role::Site {
             report(vec![approval::check(&args.kit, args.study.as_ref(), status.as_ref())]);

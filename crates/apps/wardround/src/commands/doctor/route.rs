@@ -22,7 +22,7 @@ const CAUSES: [(&str, &str, &str); 9] = [
     (
         "proxy authorization required",
         "route_proxy_password",
-        "Set HTTPS_PROXY=http://USER:PASSWORD@HOST:PORT.",
+        "Set HTTPS_PROXY=http://USER:PASSWORDROST:PORT.",
     ),
     (
         "tunnel error: failed to create",
@@ -59,10 +59,10 @@ const CAUSES: [(&str, &str, &str); 9] = [
 ];
 
 /// Also returns the cluster's status, if it gave one.
-pub async fn check(kit: &Kit, patience: Duration) -> (Vec<Finding>, Option<Status>) {
+pub async fn check(kit: &Kit, timeout: Duration) -> (Vec<Finding>, Option<Status>) {
     let http = &wardround_net::client(kit, None);
     let visits = kit.nodes.iter().map(async |node| {
-        let answer = http.get(format!("{}{}", node.url, route::STATUS)).timeout(patience).send().await;
+        let answer = http.get(format!("{}{}", node.url, route::STATUS)).timeout(timeout).send().await;
         match answer {
             Ok(response) => (Finding::ok("route_ok", format!("{} answers", node.url)), skew(&response)),
             Err(error) => (diagnose(&node.url, &error), None),
@@ -77,7 +77,7 @@ pub async fn check(kit: &Kit, patience: Duration) -> (Vec<Finding>, Option<Statu
         }
         findings.extend(skews.into_iter().flatten().min_by_key(|skew| skew.size).map(judge_clock));
         // It asks for the status only. A poll would make the site count as online, and get it invited.
-        let answer = Client::new(kit).with_patience(patience).status().await;
+        let answer = Client::new(kit).with_timeout(timeout).status().await;
         findings.push(standing(&answer));
         status = answer.ok();
     }

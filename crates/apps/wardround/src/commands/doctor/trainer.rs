@@ -8,7 +8,7 @@ use anyhow::Result;
 use tokio::time::timeout;
 use wardround_identity::Time;
 use wardround_protocol::{Definition, StudyFile};
-use wardround_trainer::{ChildTrainer, Patience, Task, Trainer};
+use wardround_trainer::{ChildTrainer, Task, Timeouts, Trainer};
 
 use super::{Finding, Level};
 
@@ -18,7 +18,7 @@ pub async fn check(
     study: Option<&Path>,
 ) -> Result<Vec<Finding>> {
     let study = study.map(|path| StudyFile::load(path)?.define(Time::now())).transpose()?;
-    let mut trainer = match ChildTrainer::spawn(command, Patience::default()) {
+    let mut trainer = match ChildTrainer::spawn(command, Timeouts::default()) {
         Ok(trainer) => trainer,
         Err(error) => {
             let fix = "Give the program's whole path. A service has a shorter PATH than a shell.";

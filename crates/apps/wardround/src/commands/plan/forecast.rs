@@ -100,9 +100,10 @@ impl<'a> Model<'a> {
     fn round(&self, rng: &mut StdRng) -> Option<Saved> {
         let Args { invite, quorum, dropouts, time_boxed, training_s, .. } = *self.args;
         let live: Vec<_> = (0..invite as usize).filter(|_| !rng.random_bool(dropouts)).collect();
-        let mut seats: Vec<_> = (0..invite as usize).map(|site| site < live.len()).collect();
-        seats.shuffle(rng);
-        if seats[..self.holders as usize].iter().filter(|&&answers| answers).count() < self.threshold as usize
+        let mut holder_indices: Vec<_> = (0..invite as usize).map(|site| site < live.len()).collect();
+        holder_indices.shuffle(rng);
+        if holder_indices[..self.holders as usize].iter().filter(|&&answers| answers).count()
+            < self.threshold as usize
         {
             return None;
         }

@@ -41,8 +41,8 @@ struct Look {
     waits_for_operator: Option<Waiting>,
 }
 
-const GUARDED: &str = "guarded, because a round was lost and nobody has been convicted for it";
-const NODES_PATIENCE: Duration = Duration::from_secs(2);
+const STRICT: &str = "strict, because a round was lost and nobody has been convicted for it";
+const NODES_TIMEOUT: Duration = Duration::from_secs(2);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(500);
 
 pub async fn run(Args { session, watch }: Args, output: Output) -> Result<()> {
@@ -94,13 +94,13 @@ async fn node_statuses(client: &Client, status: &Status) -> Vec<NodeStatus> {
     else {
         return Vec::new();
     };
-    let answer = tokio::time::timeout(NODES_PATIENCE, node.cluster()).await;
+    let answer = tokio::time::timeout(NODES_TIMEOUT, node.cluster()).await;
     answer.ok().and_then(Result::ok).map(|cluster| cluster.nodes).unwrap_or_default()
 }
 
 async fn follow(session: &Session, mut study: Option<Name>, output: Output) -> Result<()> {
     // An outage should show at once, and not leave the last good news standing.
-    let mut client = study.iter().fold(session.client()?, Client::about).with_patience(Duration::ZERO);
+    let mut client = study.iter().fold(session.client()?, Client::about).with_timeout(Duration::ZERO);
     let mut screen = Screen::new(output);
     loop {
         match Look::take(session, &client).await {
@@ -166,7 +166,7 @@ fn describe(status: &Status) -> String {
     let rows = [
         ("study", Some(study)),
         ("now", status.study.is_some().then(|| activity(status))),
-        ("mode", (status.mode == Mode::Guarded).then(|| GUARDED.into())),
+        ("mode", (status.mode == Mode::Strict).then(|| STRICT.into())),
         ("model", quality(status)),
         ("sites", Some(sites(status))),
         ("others", (!others.is_empty()).then(|| others.join(", "))),
@@ -187,7 +187,7 @@ fn activity(status: &Status) -> String {
         },
         Stage::Keys | Stage::Deal => format!("round {round}: {invited} sites are exchanging keys"),
         Stage::Upload => format!("round {round}: {accepted} updates from {invited} sites, {quorum} needed"),
-        Stage::Confirm | Stage::Votes | Stage::Unmask => {
+        Stage::Confirm | Stage::Histograms | Stage::Unmask => {
             format!("round {round}: unmasking the sum of {accepted} updates")
         }
         Stage::Ended if status.paused => "paused; go on with `wardround study resume`".into(),

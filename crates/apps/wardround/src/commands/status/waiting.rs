@@ -19,12 +19,12 @@ pub struct Waiting {
     pub advice: String,
 }
 
-const PATIENCE: Duration = Duration::from_secs(2);
+const TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Waiting {
     /// Asks every node. Call it only when there is no leader, since a node may also wait because it alone is cut off.
     pub async fn find(client: &Client) -> Option<Self> {
-        let ask = async |node: &Node| tokio::time::timeout(PATIENCE, node.recovery()).await.ok()?.ok();
+        let ask = async |node: &Node| tokio::time::timeout(TIMEOUT, node.recovery()).await.ok()?.ok();
         let answers = join_all(client.nodes().iter().map(ask)).await;
         let (mut restarted, mut silent) = (BTreeSet::new(), BTreeSet::new());
         for answer in answers.into_iter().flatten().filter(|answer| !answer.waiting_for.is_empty()) {

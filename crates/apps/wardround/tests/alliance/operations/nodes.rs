@@ -61,7 +61,7 @@ async fn an_aggregator_joins_serves_sites_and_leaves() {
     let url = cluster.issue_node(4).await;
     cluster.start_node(4);
     cluster.run(&format!("cluster add 4 {url} --aggregator --kit operator")).await;
-    assert_eq!(nodes(&cluster).await.lineup.aggregators, [4].into());
+    assert_eq!(nodes(&cluster).await.cluster_config.aggregators, [4].into());
 
     let mut only_the_aggregator = cluster.office.kit("reader");
     only_the_aggregator.nodes = cluster.office.kit("node-4").nodes.split_off(3);
@@ -124,7 +124,7 @@ async fn three_grow_to_five_past_a_frozen_leader_and_shrink_again() {
     cluster.run("status --kit auditor").await;
     cluster.kill(3).await;
     goes_on(&cluster).await;
-    assert_eq!(nodes(&cluster).await.lineup.replicas, [3, 4, 5].into());
+    assert_eq!(nodes(&cluster).await.cluster_config.replicas, [3, 4, 5].into());
     log_verifies(&cluster).await;
 }
 
@@ -164,7 +164,7 @@ async fn a_wrong_address_is_corrected_and_a_node_that_never_comes_is_cancelled()
     let mut command = order(&cluster, "add 5 https://127.0.0.1:2").await;
     cluster.run(&format!("cluster move 5 {url} --kit operator")).await;
     assert!(command.wait().await.unwrap().success());
-    assert_eq!(nodes(&cluster).await.lineup.replicas, [1, 2, 3, 5].into());
+    assert_eq!(nodes(&cluster).await.cluster_config.replicas, [1, 2, 3, 5].into());
     lost_no_round(&cluster).await;
 }
 
@@ -177,7 +177,7 @@ async fn an_operator_cannot_end_the_cluster_by_moving_its_nodes() {
     cluster.office.write("thief/cluster.toml", addresses.replace("pinned = false", "pinned = true"));
     let leader = cluster.leader().await;
     for id in [leader % 3 + 1, leader, (leader + 1) % 3 + 1] {
-        let order = format!("cluster move {id} https://127.0.0.1:{id} --kit thief --patience 5s");
+        let order = format!("cluster move {id} https://127.0.0.1:{id} --kit thief --timeout 5s");
         _ = cluster.office.attempt(&order).await;
     }
     sleep(Duration::from_secs(3)).await;
@@ -204,7 +204,7 @@ async fn a_new_address_is_used_only_once_the_node_has_left_its_old_one() {
         tokio::spawn(async move { copy_bidirectional(&mut caller, &mut node).await });
     }
     drop(relay);
-    assert_eq!(nodes(&cluster).await.lineup.addresses, [].into());
+    assert_eq!(nodes(&cluster).await.cluster_config.addresses, [].into());
 
     let new = format!("127.0.0.1:{}", free_ports(1).unwrap()[0]);
     cluster.run(&format!("cluster move {id} https://{new} --kit operator")).await;
@@ -212,7 +212,7 @@ async fn a_new_address_is_used_only_once_the_node_has_left_its_old_one() {
     cluster.node_options = format!("--listen {new}");
     cluster.start_node(id);
     cluster.run("cluster wait --kit operator").await;
-    assert_eq!(nodes(&cluster).await.lineup.addresses, [(id, format!("https://{new}"))].into());
+    assert_eq!(nodes(&cluster).await.cluster_config.addresses, [(id, format!("https://{new}"))].into());
     cluster.kill(id % 3 + 1).await;
     goes_on(&cluster).await;
     log_verifies(&cluster).await;
@@ -222,14 +222,14 @@ async fn replace(cluster: &mut Cluster, old: u64, new: u64) {
     let url = cluster.issue_node(new).await;
     cluster.start_node(new);
     cluster.run(&format!("cluster replace {old} {new} {url} --kit operator")).await;
-    let replicas = nodes(cluster).await.lineup.replicas;
+    let replicas = nodes(cluster).await.cluster_config.replicas;
     assert!(replicas.len() == 3 && replicas.contains(&new) && !replicas.contains(&old), "{replicas:?}");
 }
 
 /// Returns the command, once the log has its order.
 async fn order(cluster: &Cluster, change: &str) -> Child {
     let command =
-        cluster.office.command(&format!("cluster {change} --kit operator --patience 180s")).spawn().unwrap();
-    eventually("the change is ordered", async || nodes(cluster).await.lineup.change).await;
+        cluster.office.command(&format!("cluster {change} --kit operator --timeout 180s")).spawn().unwrap();
+    eventually("the change is ordered", async || nodes(cluster).await.cluster_config.change).await;
     command
 }

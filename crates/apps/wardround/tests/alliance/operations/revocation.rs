@@ -15,7 +15,7 @@ async fn a_revoked_leader_gets_no_more_of_the_log_and_the_study_goes_on() {
     goes_on(&cluster).await;
     let its_log = fs::read_to_string(cluster.office.path(&format!("data-{revoked}/audit/audit.jsonl")));
     assert!(!its_log.unwrap().contains("newcomer"), "the revoked node still follows the log");
-    assert!(!nodes(&cluster).await.lineup.nodes().contains(&revoked));
+    assert!(!nodes(&cluster).await.cluster_config.nodes().contains(&revoked));
 
     // The two that remain take in a third, and then survive a failure again.
     cluster.kill(revoked).await;
@@ -36,7 +36,7 @@ async fn a_revoked_node_does_not_make_a_majority() {
     cluster.run(&revoke_node(revoked)).await;
     cluster.kill(other).await;
     cluster.office.admit("mercy", "").await;
-    cluster.office.fails("roster add mercy.admission --kit operator --patience 3s", "unavailable").await;
+    cluster.office.fails("roster add mercy.admission --kit operator --timeout 3s", "unavailable").await;
 
     cluster.start_node(other);
     cluster.run("roster add mercy.admission --kit operator").await;
@@ -53,7 +53,7 @@ async fn a_revocation_that_would_leave_no_majority_is_refused() {
     cluster.run(&revoke_node(3)).await;
     cluster.office.fails(&revoke_node(2), "no majority").await;
     cluster.enrol("mercy").await;
-    assert_eq!(nodes(&cluster).await.lineup.replicas, [1, 2].into());
+    assert_eq!(nodes(&cluster).await.cluster_config.replicas, [1, 2].into());
 }
 
 pub fn revoke_node(id: u64) -> String {

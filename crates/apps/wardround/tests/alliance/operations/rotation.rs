@@ -12,7 +12,9 @@ use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use wardround_client::{Error, Node};
 use wardround_identity::{Anchor, Kit, Root, Rotation, Signed, Time, codec};
-use wardround_protocol::{Checkpoint, Cursor, Event, Line, News, Notice, Poll, Refusal, Stage, route};
+use wardround_protocol::{
+    Checkpoint, Cursor, Event, Line, Poll, Refusal, SiteEvent, SiteEvents, Stage, route,
+};
 
 use super::revocation::revoke_node;
 use super::{SITES, goes_on, log_verifies, lost_no_round, nodes, pause, running_study};
@@ -72,7 +74,7 @@ async fn sites_that_the_thief_keeps_waiting_find_the_new_key_by_themselves() {
         let poll: Poll = codec::decode(&body).unwrap();
         counter.fetch_add(1, Ordering::Relaxed);
         tokio::time::sleep(Duration::from_millis(poll.hold_ms.into())).await;
-        codec::encode(&News::nothing(poll.after))
+        codec::encode(&SiteEvents::nothing(poll.after))
     };
     let _thief = serve_as(&cluster.office.kit("node-3"), Router::new().route(route::POLL, post(nothing_new)));
     let _agents = SITES
@@ -95,21 +97,24 @@ async fn one_invitation_from_a_stolen_node_does_not_end_a_sites_part_in_the_stud
     let node = &Node::all(&cluster.office.kit("a"))[0];
     let mut invitation = eventually("the site is invited", async || {
         let study = node.status().await.ok()?.charter?;
-        let notices = node.poll(&Poll { study, hold_ms: 1_000, ..Poll::default() }).await.ok()?.notices;
-        notices.into_iter().find_map(|notice| match notice {
-            Notice::Invited(invitation) => Some(invitation),
+        let events = node.poll(&Poll { study, hold_ms: 1_000, ..Poll::default() }).await.ok()?.events;
+        events.into_iter().find_map(|event| match event {
+            SiteEvent::Invited(invitation) => Some(invitation),
             _ => None,
         })
     })
     .await;
     invitation.round = u64::MAX - 1;
     let cursor = Cursor { round: invitation.round, stage: Stage::Keys, voidings: 0 };
-    let news = codec::encode(&News { notices: vec![Notice::Invited(invitation)], ..News::nothing(cursor) });
+    let site_events = codec::encode(&SiteEvents {
+        events: vec![SiteEvent::Invited(invitation)],
+        ..SiteEvents::nothing(cursor)
+    });
     cluster.kill(3).await;
     let (stolen, joined) = (cluster.office.kit("node-3"), Arc::new(Notify::new()));
     let on_keys = joined.clone();
     let router = Router::new()
-        .route(route::POLL, post(async move || news))
+        .route(route::POLL, post(async move || site_events))
         .route(route::MESSAGE, post(async move || on_keys.notify_one()));
     let thief = serve_as(&stolen, router);
     let only_the_thief = |node: Node| node.beside(address_of(&stolen).clone());
@@ -172,7 +177,7 @@ async fn a_retired_kit_gets_neither_the_new_key_nor_a_certificate_and_its_signat
     (*checkpoint, *signer) = (old_key.key.sign::<Checkpoint>(checkpoint.body), old_key.membership.clone());
     let office = &cluster.office;
     office.write("forged.jsonl", format!("{above}\n{}\n", last.to_json()));
-    office.fails("audit verify forged.jsonl --kit auditor", "generation 1, where that of 2 belongs").await;
+    office.fails("audit verify forged.jsonl --kit auditor", "key epoch 1, where that of 2 belongs").await;
     office.fails("audit verify before.jsonl --kit auditor", "retired node's kit").await;
     office.write("whole.jsonl", &export);
     office.run("audit verify whole.jsonl --kit auditor --against before.jsonl").await;
@@ -193,14 +198,14 @@ async fn rotations_outlive_a_leader_that_is_killed_midway() {
     // At once, while the entry is on its way, and as soon as the leader itself has changed over.
     for delay_ms in [Some(0), Some(20), Some(50), None, None] {
         cluster.run("cluster wait --kit operator").await;
-        let (leader, generation) = (cluster.leader().await, make(&cluster, "1,2,3").await.body.generation());
+        let (leader, epoch) = (cluster.leader().await, make(&cluster, "1,2,3").await.body.epoch());
         let mut command =
-            cluster.office.command("cluster rotate-key rotation.json --kit operator --patience 180s");
+            cluster.office.command("cluster rotate-key rotation.json --kit operator --timeout 180s");
         let command = command.stdout(std::process::Stdio::null()).spawn().unwrap();
         match delay_ms {
             Some(delay_ms) => tokio::time::sleep(Duration::from_millis(delay_ms)).await,
             None => {
-                let has_changed = || cluster.office.kit(&format!("node-{leader}")).generation() == generation;
+                let has_changed = || cluster.office.kit(&format!("node-{leader}")).epoch() == epoch;
                 timeout(GIVE_UP, async {
                     while !has_changed() {
                         tokio::time::sleep(Duration::from_millis(1)).await;
@@ -276,7 +281,7 @@ async fn a_rotation_must_be_the_roots_the_newest_and_for_exactly_the_nodes_that_
     office.fails(apply, "node 3, which was removed").await;
     rotate(&cluster, "1,2").await;
     cluster.run(apply).await;
-    office.fails("cluster rotate-key earlier.json --kit operator", "already of generation 5").await;
+    office.fails("cluster rotate-key earlier.json --kit operator", "already of key epoch 5").await;
     office.fails("cluster rotate-key rotation.json --kit auditor", "role may not").await;
     assert_eq!(cluster.audit("--kind key_rotated").await.len(), 1);
 }
@@ -316,7 +321,7 @@ async fn a_thief_who_says_that_the_rotation_is_done_is_not_believed() {
     cluster.kill(3).await;
     let _thief = impersonate(&cluster.office.kit("node-3"));
     make(&cluster, "1,2").await;
-    let to_the_thief = "cluster rotate-key rotation.json --kit operator --replica 3 --patience 1s";
+    let to_the_thief = "cluster rotate-key rotation.json --kit operator --replica 3 --timeout 1s";
     cluster.office.fails(to_the_thief, "does not show the new key").await;
 }
 
@@ -341,7 +346,7 @@ async fn a_backup_from_before_a_rotation_is_restored_under_the_new_key() {
     (1..=3).for_each(|id| cluster.start_node(id));
     cluster.run("cluster rotate-key rotation.json --kit operator").await;
     cluster.office.write("audit.jsonl", &cluster.run("audit export --kit auditor").await);
-    assert!(cluster.office.run("audit verify audit.jsonl --kit auditor").await.contains("generation 3"));
+    assert!(cluster.office.run("audit verify audit.jsonl --kit auditor").await.contains("key epoch 3"));
 }
 
 /// Writes `rotation.json`.
@@ -365,7 +370,7 @@ async fn rotate(cluster: &Cluster, nodes: &str) -> Signed<Rotation> {
 /// Serves at the stolen node's address. It says yes to every operation, and describes a cluster with the new key.
 fn impersonate(stolen: &Kit) -> JoinHandle<std::io::Result<()>> {
     let status = serde_json::json!({
-        "lineup": wardround_protocol::Lineup::default(), "leader": 3, "nodes": [], "archived_before": {},
+        "cluster_config": wardround_protocol::ClusterConfig::default(), "leader": 3, "nodes": [], "archived_before": {},
     });
     let router = Router::new()
         .route(route::OPERATE, post(async || ()))
@@ -391,11 +396,11 @@ fn address_of(node: &Kit) -> &wardround_identity::NodeAddress {
     node.nodes.iter().find(|address| format!("node-{}", address.id) == node.name().as_str()).unwrap()
 }
 
-async fn all_replicas_agree(cluster: &Cluster, generation: u32) {
+async fn all_replicas_agree(cluster: &Cluster, epoch: u32) {
     cluster.run("cluster wait --kit operator").await;
     pause(cluster).await;
     let status = nodes(cluster).await;
-    assert!(status.nodes.iter().all(|node| node.key_generation == generation), "{status:?}");
+    assert!(status.nodes.iter().all(|node| node.key_epoch == epoch), "{status:?}");
     log_verifies(cluster).await;
     let first = cluster.office.read("audit.jsonl");
     for id in cluster.running() {

@@ -14,7 +14,7 @@ use crate::round::{Dealt, require};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Shares {
-    /// By place, what the dealer's parcels are bound to.
+    /// By place, what the dealer's encrypted shares are bound to.
     bindings: Vec<Digest>,
     /// Indexed by [`Secret`].
     openings: [Opening; 3],
@@ -23,20 +23,20 @@ pub(crate) struct Shares {
 /// What has been released of one kind of secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Opening {
-    /// The seats that have answered.
+    /// The holder indices that have answered.
     pub released: BTreeSet<u32>,
-    /// For each place of which the seal opens this secret: the shares that match the dealer's commitments, with their seats.
-    by_place: BTreeMap<u32, Vec<(u32, Share)>>,
+    /// For each place of which the seal opens this secret: the shares that match the dealer's commitments, with their holder indices.
+    by_ring_index: BTreeMap<u32, Vec<(u32, Share)>>,
 }
 
 impl Shares {
     /// `counted` is by place.
     pub fn new(dealt: &Dealt, counted: &[bool]) -> Self {
         let opening = |secret: Secret| {
-            let places = (0..).zip(counted).filter(|&(_, &counted)| secret.may_open(counted));
+            let ring_indices = (0..).zip(counted).filter(|&(_, &counted)| secret.may_open(counted));
             Opening {
                 released: BTreeSet::new(),
-                by_place: places.map(|(place, _)| (place, Vec::new())).collect(),
+                by_ring_index: ring_indices.map(|(ring_index, _)| (ring_index, Vec::new())).collect(),
             }
         };
         let bindings = dealt.cohort.members.iter().map(|member| member.dealing.body.binding()).collect();
@@ -51,7 +51,7 @@ impl Shares {
 impl Opening {
     /// The fewest good shares that any place has. `None` if the seal opens this secret of no site.
     pub fn fewest_shares(&self) -> Option<usize> {
-        self.by_place.values().map(Vec::len).min()
+        self.by_ring_index.values().map(Vec::len).min()
     }
 }
 
@@ -59,50 +59,53 @@ impl Sealed {
     /// Whether every place has a threshold of good shares of this secret, where the seal opens it.
     pub fn has_enough(&self, secret: Secret) -> bool {
         let threshold = self.intake.dealt.seated.threshold as usize;
-        self.shares.of(secret).by_place.values().all(|shares| shares.len() >= threshold)
+        self.shares.of(secret).by_ring_index.values().all(|shares| shares.len() >= threshold)
     }
 
     /// Whether this holder's shares of this secret could still make a difference.
-    pub fn wants(&self, seat: u32, secret: Secret) -> bool {
-        !self.shares.of(secret).released.contains(&seat) && !self.has_enough(secret)
+    pub fn wants(&self, holder_index: u32, secret: Secret) -> bool {
+        !self.shares.of(secret).released.contains(&holder_index) && !self.has_enough(secret)
     }
 
     /// Whether this holder has released all that the pass asks of it.
-    pub fn has_answered(&self, seat: u32, pass: Pass) -> bool {
+    pub fn has_answered(&self, holder_index: u32, pass: Pass) -> bool {
         let mut openings = pass.secrets().map(|secret| self.shares.of(secret));
-        openings.all(|opening| opening.by_place.is_empty() || opening.released.contains(&seat))
+        openings.all(|opening| opening.by_ring_index.is_empty() || opening.released.contains(&holder_index))
     }
 
-    /// Keeps the good shares of a release, and convicts the holder in `seat` if any was never dealt to it.
+    /// Keeps the good shares of a release, and convicts the holder in `holder_index` if any was never dealt to it.
     pub(in crate::round) fn take_shares(
         &mut self,
         holder: &Signed<Membership>,
-        seat: u32,
+        holder_index: u32,
         release: Signed<Release>,
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<(), Refusal> {
         let dealt = &self.intake.dealt;
         let body = release.verify(&holder.body.key).map_err(|_| Refusal::BadSignature)?;
-        let expected = (dealt.context.study, dealt.context_digest, seat);
-        require((body.study, body.context, body.seat) == expected, Refusal::WrongContext)?;
-        require(body.shares.len() == dealt.parcels.len(), Refusal::Malformed)?;
+        let expected = (dealt.context.study, dealt.context_digest, holder_index);
+        require((body.study, body.context, body.holder_index) == expected, Refusal::WrongContext)?;
+        require(body.shares.len() == dealt.encrypted_shares.len(), Refusal::Malformed)?;
         let opening = &mut self.shares.openings[body.secret as usize];
-        opening.released.insert(seat);
+        opening.released.insert(holder_index);
         let mut forged = None;
-        for (&place, good) in &mut opening.by_place {
-            let Some(share) = &body.shares[place as usize] else { continue };
-            let (parcel, binding) =
-                (dealt.parcels[place as usize].of(seat), self.shares.bindings[place as usize]);
-            if parcel.commits_to(binding.as_bytes(), seat, body.secret, share) {
-                good.push((seat, share.clone()));
+        for (&ring_index, good) in &mut opening.by_ring_index {
+            let Some(share) = &body.shares[ring_index as usize] else { continue };
+            let (ciphertext, binding) = (
+                dealt.encrypted_shares[ring_index as usize].of(holder_index),
+                self.shares.bindings[ring_index as usize],
+            );
+            if ciphertext.commits_to(binding.as_bytes(), holder_index, body.secret, share) {
+                good.push((holder_index, share.clone()));
             } else {
-                forged.get_or_insert(place);
+                forged.get_or_insert(ring_index);
             }
         }
-        if let Some(place) = forged {
-            let offence =
-                Offence::WrongShare(WrongShare { release, exhibit: dealt.exhibit(place, seat) }.into());
+        if let Some(ring_index) = forged {
+            let offence = Offence::WrongShare(
+                WrongShare { release, exhibit: dealt.exhibit(ring_index, holder_index) }.into(),
+            );
             roster.convict(
                 Conviction { round: dealt.context.round, membership: holder.clone(), offence },
                 audit,
@@ -113,33 +116,33 @@ impl Sealed {
 
     /// The cohort by place, with the shares of one pass.
     pub fn dealers(&self, pass: Pass) -> Vec<Dealer> {
-        let places = (0..).zip(&self.intake.dealt.cohort.members).zip(self.seal.counted());
-        let dealers = places.map(|((place, member), counted)| Dealer {
+        let ring_indices = (0..).zip(&self.intake.dealt.cohort.members).zip(self.seal.counted());
+        let dealers = ring_indices.map(|((ring_index, member), counted)| Dealer {
             mask_key: member.dealing.body.mask_key,
             terms: member.dealing.body.terms,
-            binding: *self.shares.bindings[place as usize].as_bytes(),
+            binding: *self.shares.bindings[ring_index as usize].as_bytes(),
             counted,
             shares: pass
                 .secret(counted)
-                .map_or_else(Vec::new, |it| self.shares.of(it).by_place[&place].clone()),
+                .map_or_else(Vec::new, |it| self.shares.of(it).by_ring_index[&ring_index].clone()),
         });
         dealers.collect()
     }
 
     /// The evidence against a dealer whose shares in this pass do not give its secret.
-    pub(in crate::round) fn wrong_secret(&self, place: u32, pass: Pass) -> Option<WrongSecret> {
+    pub(in crate::round) fn wrong_secret(&self, ring_index: u32, pass: Pass) -> Option<WrongSecret> {
         let dealt = &self.intake.dealt;
-        let secret = pass.secret(self.seal.uploads[place as usize].is_some())?;
-        let traced = |(seat, share): (u32, Share)| DealtShare {
-            seat,
+        let secret = pass.secret(self.seal.uploads[ring_index as usize].is_some())?;
+        let traced = |(holder_index, share): (u32, Share)| DealtShare {
+            holder_index,
             share,
-            holder: dealt.seated.committee.share_key(seat),
-            delivery: dealt.delivery(place, seat),
+            holder: dealt.seated.committee.share_key(holder_index),
+            delivery: dealt.delivery(ring_index, holder_index),
         };
         Some(WrongSecret {
-            dealing: dealt.cohort.members[place as usize].dealing.clone(),
+            dealing: dealt.cohort.members[ring_index as usize].dealing.clone(),
             secret,
-            shares: self.shares.of(secret).by_place[&place].iter().cloned().map(traced).collect(),
+            shares: self.shares.of(secret).by_ring_index[&ring_index].iter().cloned().map(traced).collect(),
         })
     }
 }

@@ -1,22 +1,22 @@
-//! A conductor on a clock that the test moves.
+//! A scheduler on a clock that the test moves.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use wardround_identity::Time;
-use wardround_ledger::{Command, Conductor, Decision, Ledger, Life, Sight};
+use wardround_ledger::{BootId, Command, Decision, Ledger, Liveness, Scheduler};
 use wardround_protocol::Timing;
 
-use super::{Rig, lives};
+use super::{Rig, boot_ids};
 
 pub struct Leader {
     pub now: Duration,
     pub online: Range<usize>,
-    pub alive: BTreeSet<Life>,
+    pub alive: BTreeSet<BootId>,
     /// Whether some node lists the round's batches.
     pub sees_batches: bool,
-    conductor: Conductor,
+    scheduler: Scheduler,
 }
 
 const TICK: Duration = Duration::from_millis(100);
@@ -29,27 +29,27 @@ impl Leader {
     }
 
     pub fn with_timing(online: Range<usize>, timing: Timing) -> Self {
-        let alive = lives(&[0, 1, 2]).into_iter().collect();
+        let alive = boot_ids(&[0, 1, 2]).into_iter().collect();
         Self {
             now: Duration::ZERO,
             online,
             alive,
             sees_batches: true,
-            conductor: Conductor::new(1, 0, timing),
+            scheduler: Scheduler::new(1, 0, timing),
         }
     }
 
     pub fn look(&mut self, ledger: &Ledger, wall_clock: Time) -> Option<Decision> {
         let batches =
             ledger.round().filter(|_| self.sees_batches).into_iter().flat_map(|round| round.batches());
-        let sight = Sight {
+        let liveness = Liveness {
             now: self.now,
             wall_clock,
             online: &|site| self.online.contains(&(site as usize)),
             alive: &self.alive,
             held: &batches.map(|(id, _)| *id).collect(),
         };
-        let Command::Decide { decision, .. } = self.conductor.decide(ledger, &sight)? else {
+        let Command::Decide { decision, .. } = self.scheduler.decide(ledger, &liveness)? else {
             panic!("no decision")
         };
         Some(decision)

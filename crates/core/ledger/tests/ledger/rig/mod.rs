@@ -11,10 +11,10 @@ use std::time::Duration;
 pub use wardround_fixtures::{MEMBERSHIPS_END, START, admit, operator, root};
 use wardround_fixtures::{authority, founding};
 use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Time, codec};
-use wardround_ledger::{Authority, Command, Decision, Entry, Ledger, Life, Outcome};
+use wardround_ledger::{Authority, BootId, Command, Decision, Entry, Ledger, Outcome};
 use wardround_model::{DType, Model, Optimizer, Tensor, UpdateLimits};
 use wardround_protocol::{
-    Charter, Event, Graph, Line, Operation, Range, Recipe, Settings, SiteMessage, Steering, Target,
+    Charter, Event, Graph, Hyperparameters, Line, Operation, Range, Settings, SiteMessage, Steering, Target,
 };
 
 pub use self::leader::Leader;
@@ -73,11 +73,11 @@ impl Rig {
             serial: 0,
         };
         let sites = (0..=invited).map(|site| membership(site, &key(site))).collect();
-        founding(&lives(&[0, 1, 2]), sites).into_iter().for_each(|command| _ = rig.apply(command));
+        founding(&boot_ids(&[0, 1, 2]), sites).into_iter().for_each(|command| _ = rig.apply(command));
         rig
     }
 
-    pub fn start_study(&self, keepers: &[u64]) -> Command {
+    pub fn start_study(&self, storing_nodes: &[u64]) -> Command {
         let charter = root().sign(Charter {
             name: "sepsis".parse().unwrap(),
             signed_at: START,
@@ -89,7 +89,7 @@ impl Rig {
             limits: UpdateLimits::uniform(1.0),
             max_rounds: 1_000,
             least_training_ms: 250,
-            recipe: Recipe {
+            hyperparameters: Hyperparameters {
                 amendable: [("expected_training_s".into(), Range::new(1.0, 600.0))].into(),
                 ..Default::default()
             },
@@ -109,7 +109,13 @@ impl Rig {
             trainer_settings: "{}".into(),
         };
         let bytes = self.model.bytes().len() as u64;
-        Command::StartStudy { by: operator(), charter, settings, bytes, keepers: lives(keepers) }
+        Command::StartStudy {
+            by: operator(),
+            charter,
+            settings,
+            bytes,
+            storing_nodes: boot_ids(storing_nodes),
+        }
     }
 
     pub fn apply(&mut self, command: Command) -> Outcome {
@@ -161,12 +167,12 @@ impl Rig {
         self.apply(Command::Decide { term: self.term, study: self.study(), round, decision })
     }
 
-    /// The node comes back in a new life.
-    pub fn restart(&mut self, node: u64) -> Life {
-        let replaces = self.ledger.life_of(node);
-        let life = Life { node, nonce: self.entries.len() as u64 };
-        assert_eq!(self.apply(Command::Join { life, replaces }), Outcome::Done);
-        life
+    /// The node comes back in a new boot.
+    pub fn restart(&mut self, node: u64) -> BootId {
+        let replaces = self.ledger.boot_id_of(node);
+        let boot_id = BootId { node, nonce: self.entries.len() as u64 };
+        assert_eq!(self.apply(Command::Join { boot_id, replaces }), Outcome::Done);
+        boot_id
     }
 
     pub fn round(&self) -> u64 {
@@ -216,7 +222,7 @@ pub fn membership(site: usize, key: &SigningKey) -> Signed<Membership> {
     admit(name(site).as_str(), Role::Site, key)
 }
 
-/// The first lives of these nodes.
-pub fn lives(nodes: &[u64]) -> Vec<Life> {
-    nodes.iter().map(|&node| Life { node, nonce: 0 }).collect()
+/// The first boots of these nodes.
+pub fn boot_ids(nodes: &[u64]) -> Vec<BootId> {
+    nodes.iter().map(|&node| BootId { node, nonce: 0 }).collect()
 }

@@ -1,11 +1,11 @@
-//! What honest sites would send, given the ledger's news.
+//! What honest sites would send, given the ledger's site events.
 
 use std::sync::Arc;
 
 use wardround_identity::{Digest, Signed};
 use wardround_model::Evaluation;
 use wardround_protocol::{
-    Committee, Confirm, Confirmation, Deal, Dealing, Holding, Keys, Notice, Placement, Poll, Release,
+    Committee, Confirm, Confirmation, Deal, Dealing, Holding, Keys, Placement, Poll, Release, SiteEvent,
     SiteMessage, Upload, Withdrawal, WithdrawalCause, binding,
 };
 use wardround_secagg::encoding::Rounding;
@@ -15,9 +15,9 @@ use super::{Rig, key, name};
 
 macro_rules! heard {
     ($rig:expr, $site:expr, $kind:path) => {
-        $rig.notices($site)
+        $rig.events($site)
             .into_iter()
-            .find_map(|notice| if let $kind(it) = notice { Some(it) } else { None })
+            .find_map(|event| if let $kind(it) = event { Some(it) } else { None })
             .unwrap()
     };
 }
@@ -25,20 +25,22 @@ macro_rules! heard {
 const WEIGHT: u32 = 10;
 
 impl Rig {
-    pub fn notices(&self, site: usize) -> Vec<Notice> {
-        self.ledger.news(&name(site), self.poll()).map_or_else(Vec::new, |news| news.notices)
+    pub fn events(&self, site: usize) -> Vec<SiteEvent> {
+        self.ledger
+            .site_events(&name(site), self.poll())
+            .map_or_else(Vec::new, |site_events| site_events.events)
     }
 
     pub fn placement(&self, site: usize) -> Placement {
-        heard!(self, site, Notice::Placement)
+        heard!(self, site, SiteEvent::Placement)
     }
 
     pub fn holding(&self, site: usize) -> Holding {
-        heard!(self, site, Notice::Holding)
+        heard!(self, site, SiteEvent::Holding)
     }
 
     pub fn committee(&self) -> Arc<Committee> {
-        heard!(self, 0, Notice::Committee)
+        heard!(self, 0, SiteEvent::Committee)
     }
 
     pub fn secrets(&self, site: usize) -> Secrets {
@@ -53,10 +55,10 @@ impl Rig {
     }
 
     pub fn deal(&self, site: usize, edit: impl FnOnce(&mut Dealing)) -> Deal {
-        let (seated, secrets) = (heard!(self, site, Notice::Committee), self.secrets(site));
+        let (seated, secrets) = (heard!(self, site, SiteEvent::Committee), self.secrets(site));
         let (study, round, committee) = (self.study(), self.round(), seated.digest());
         let binding = binding(&study, round, &committee, &name(site), &key(site).public());
-        let (terms, parcels) =
+        let (terms, encrypted_shares) =
             secrets.deal(binding.as_bytes(), &seated.share_keys(), seated.threshold(1)).unwrap();
         let (mask_key, possession) = (secrets.mask_key(), secrets.prove_mask_key(binding.as_bytes()));
         let mut dealing = Dealing {
@@ -71,7 +73,7 @@ impl Rig {
             terms,
         };
         edit(&mut dealing);
-        Deal { dealing: key(site).sign(dealing), parcels }
+        Deal { dealing: key(site).sign(dealing), encrypted_shares }
     }
 
     /// The ledger never sees the bytes, so any hash will do.
@@ -103,16 +105,16 @@ impl Rig {
                 update,
                 WEIGHT,
                 &Evaluation::to_words(None),
-                &Rounding { seed: own.place, split_key: [0; 32].into() },
+                &Rounding { seed: own.ring_index, split_key: [0; 32].into() },
             )
             .unwrap()
             .words;
         let keys: Vec<_> =
-            neighbours.iter().map(|other| (other.place, other.member.dealing.body.mask_key)).collect();
+            neighbours.iter().map(|other| (other.ring_index, other.member.dealing.body.mask_key)).collect();
         let (secrets, context) = (self.secrets(site), context.digest());
-        let pairwise = secrets.pairwise_masks(context.as_bytes(), own.place, &keys).unwrap();
+        let pairwise = secrets.pairwise_masks(context.as_bytes(), own.ring_index, &keys).unwrap();
         pairwise
-            .and(secrets.own_masks(context.as_bytes(), own.place, encoding.vote_words().start))
+            .and(secrets.own_masks(context.as_bytes(), own.ring_index, encoding.histogram_words().start))
             .apply(0, &mut words);
         words
     }
@@ -120,10 +122,10 @@ impl Rig {
     pub fn confirmation(&self, site: usize, edit: impl FnOnce(&mut Confirmation)) -> Confirm {
         // `site` may hold no shares, so what it signs is taken from one that does.
         let holder = (0..=self.invited)
-            .find(|&site| self.notices(site).iter().any(|it| matches!(it, Notice::Holding(_))))
+            .find(|&site| self.events(site).iter().any(|it| matches!(it, SiteEvent::Holding(_))))
             .unwrap();
         let (context, seal) =
-            (heard!(self, holder, Notice::Holding).context, heard!(self, holder, Notice::Sealed));
+            (heard!(self, holder, SiteEvent::Holding).context, heard!(self, holder, SiteEvent::Sealed));
         let mut confirmation = Confirmation {
             study: self.study(),
             round: self.round(),
@@ -131,14 +133,14 @@ impl Rig {
             seal: seal.digest(),
         };
         edit(&mut confirmation);
-        // A site without a seat has no shares of its own, and sends that holder's.
-        let holder = if heard!(self, holder, Notice::Committee).seat_of(&name(site)).is_some() {
+        // A site without a holder index has no shares of its own, and sends that holder's.
+        let holder = if heard!(self, holder, SiteEvent::Committee).holder_index_of(&name(site)).is_some() {
             site
         } else {
             holder
         };
-        let vote_seeds = key(site).sign(self.release_of(Secret::VoteSeed, holder, |_| {}).body);
-        Confirm { confirmation: key(site).sign(confirmation), vote_seeds }
+        let histogram_seeds = key(site).sign(self.release_of(Secret::HistogramSeed, holder, |_| {}).body);
+        Confirm { confirmation: key(site).sign(confirmation), histogram_seeds }
     }
 
     /// Of the self seeds.
@@ -152,13 +154,19 @@ impl Rig {
         site: usize,
         edit: impl FnOnce(&mut Release),
     ) -> Signed<Release> {
-        let (holding, seal) = (heard!(self, site, Notice::Holding), heard!(self, site, Notice::Sealed));
-        let seat = heard!(self, site, Notice::Committee).seat_of(&name(site)).unwrap();
-        let dealt = holding.cohort.members.iter().zip(&holding.parcels).zip(seal.counted());
+        let (holding, seal) = (heard!(self, site, SiteEvent::Holding), heard!(self, site, SiteEvent::Sealed));
+        let holder_index = heard!(self, site, SiteEvent::Committee).holder_index_of(&name(site)).unwrap();
+        let dealt = holding.cohort.members.iter().zip(&holding.encrypted_shares).zip(seal.counted());
         let shares = dealt.map(|((member, delivery), counted)| {
             let dealing = &member.dealing.body;
             self.secrets(site)
-                .open(dealing.binding().as_bytes(), &dealing.terms, seat, &delivery.parcel, secret)
+                .open(
+                    dealing.binding().as_bytes(),
+                    &dealing.terms,
+                    holder_index,
+                    &delivery.ciphertext,
+                    secret,
+                )
                 .ok()
                 .filter(|_| secret.may_open(counted))
         });
@@ -166,7 +174,7 @@ impl Rig {
             study: self.study(),
             round: self.round(),
             context: holding.context.digest(),
-            seat,
+            holder_index,
             secret,
             shares: shares.collect(),
         };

@@ -3,23 +3,23 @@
 use std::ops::Range;
 
 use wardround_identity::{Digest, Signed};
-use wardround_ledger::{Batch, Command, Decision, Inquiry, Life, NewVersion, Outcome, Unmasked, Verdict};
+use wardround_ledger::{Batch, BootId, Command, Decision, Inquiry, NewVersion, Outcome, Unmasked, Verdict};
 use wardround_protocol::{InquestCause, SiteMessage, Stage, Upload};
 use wardround_secagg::inquest::{Scope, Shape};
 use wardround_secagg::{Pass, Secret};
 
-use super::{Rig, lives, name};
+use super::{Rig, boot_ids, name};
 
-/// A decision to open the updates, whatever the votes say.
+/// A decision to open the updates, whatever the size histograms say.
 pub fn opening() -> Decision {
     Decision::Open(Default::default())
 }
 
 impl Rig {
-    /// A decision to repeat the round after this pass, whatever the votes say. It opens no inquest.
+    /// A decision to repeat the round after this pass, whatever the size histograms say. It opens no inquest.
     pub fn repeat_after(&self, after: Pass) -> Decision {
         let shape = Shape { elements: 0, limbs: 0, extra_words: 0, tensors: 0 };
-        let scope = Scope { votes: Default::default(), update: false };
+        let scope = Scope { histograms: Default::default(), update: false };
         let inquiry =
             Inquiry { cause: InquestCause::SizeChange, after, shape, scope, claims: Default::default() };
         Decision::Recalibrate(Default::default(), inquiry)
@@ -45,7 +45,7 @@ impl Rig {
                     self.seal();
                 }
                 Stage::Confirm => _ = self.send_confirmations(everyone.clone()),
-                Stage::Votes => self.send_mask_keys(everyone.clone()).order(opening()),
+                Stage::Histograms => self.send_mask_keys(everyone.clone()).order(opening()),
                 Stage::Unmask => {
                     let new = self.send_releases(everyone.clone()).new_version(&[0, 1]);
                     self.order(Decision::Save(new));
@@ -63,15 +63,15 @@ impl Rig {
     pub fn seal(&mut self) {
         self.order(Decision::Close);
         for node in [0, 1] {
-            self.store(self.ledger.life_of(node).unwrap());
+            self.store(self.ledger.boot_id_of(node).unwrap());
         }
         assert_eq!(self.ledger.cursor().stage, Stage::Confirm);
     }
 
     /// The node says that it has all of the round's batches on disk.
-    pub fn store(&mut self, keeper: Life) -> Outcome {
+    pub fn store(&mut self, storing_node: BootId) -> Outcome {
         let batches = self.ledger.round().unwrap().batches().map(|(id, _)| *id).collect();
-        self.apply(Command::Stored { study: self.study(), keeper, batches })
+        self.apply(Command::Stored { study: self.study(), storing_node, batches })
     }
 
     pub fn send_keys(&mut self, sites: Range<usize>) -> &mut Self {
@@ -100,18 +100,18 @@ impl Rig {
 
     /// Node 0's next batch, which node 1 keeps too.
     pub fn batch_of(&mut self, uploads: Vec<Signed<Upload>>) -> Batch {
-        let (round, keepers) = (self.round(), lives(&[0, 1]));
+        let (round, storing_nodes) = (self.round(), boot_ids(&[0, 1]));
         self.serial += 1;
         let projections = vec![Default::default(); uploads.len()];
         Batch {
             study: self.study(),
             round,
-            maker: keepers[0],
+            maker: storing_nodes[0],
             serial: self.serial,
             parent: None,
             uploads,
             projections,
-            keepers,
+            storing_nodes,
         }
     }
 
@@ -139,22 +139,25 @@ impl Rig {
         (0..self.quorum).map(|site| self.masked_update(site)).reduce(add).unwrap()
     }
 
-    /// What the leader decides from the votes of the first quorum.
-    pub fn review_votes(&self) -> Decision {
-        self.ledger.unmasking_after(Pass::Votes).unwrap().run_votes(&[&self.masked_sum()], &self.model)
+    /// What the leader decides from the size histograms of the first quorum.
+    pub fn review_histograms(&self) -> Decision {
+        self.ledger
+            .unmasking_after(Pass::Histograms)
+            .unwrap()
+            .run_histograms(&[&self.masked_sum()], &self.model)
     }
 
     pub fn unmask(&self, sum: &[u32]) -> Result<Unmasked, Decision> {
         self.ledger.unmasking().unwrap().run(&[sum], &self.model, None)
     }
 
-    pub fn new_version(&self, keepers: &[u64]) -> NewVersion {
-        NewVersion { keepers: lives(keepers), ..self.unmask(&self.masked_sum()).unwrap().new }
+    pub fn new_version(&self, storing_nodes: &[u64]) -> NewVersion {
+        NewVersion { storing_nodes: boot_ids(storing_nodes), ..self.unmask(&self.masked_sum()).unwrap().new }
     }
 
     fn send_each(&mut self, sites: Range<usize>, message: impl Fn(&Self, usize) -> SiteMessage) -> &mut Self {
         for site in sites {
-            assert!(matches!(self.send(site, message(self, site)), Outcome::Done | Outcome::Moot));
+            assert!(matches!(self.send(site, message(self, site)), Outcome::Done | Outcome::NoOp));
         }
         self
     }

@@ -17,30 +17,32 @@ use crate::peers::{check_member, distinct};
 use crate::round::{Round, Turn};
 use crate::{Effect, Misbehaviour};
 
-/// A cohort of distinct, real sites that all dealt to this committee, with what they dealt to this seat.
+/// A cohort of distinct, real sites that all dealt to this committee, with what they dealt to this holder index.
 pub(crate) struct CheckedCohort {
     context: Context,
     cohort: Arc<Cohort>,
-    seat: u32,
-    /// By place. `None` where the parcel did not open.
+    holder_index: u32,
+    /// By place. `None` where the ciphertext did not open.
     shares: Vec<Option<[Share; 3]>>,
 }
 
 impl Round {
     pub fn holding(&mut self, turn: &mut Turn, holding: Holding) -> Result<(), SitOut> {
-        let seat = self.checked_committee()?.own_seat().ok_or(Misbehaviour::NotAHolder)?;
-        let Holding { context, cohort, parcels } = &holding;
+        let holder_index = self.checked_committee()?.own_holder_index().ok_or(Misbehaviour::NotAHolder)?;
+        let Holding { context, cohort, encrypted_shares } = &holding;
         self.adopt(turn, context)?;
         let size = context.ring.size() as usize;
-        let matches =
-            cohort.members.len() == size && parcels.len() == size && cohort.tree().root() == context.cohort;
+        let matches = cohort.members.len() == size
+            && encrypted_shares.len() == size
+            && cohort.tree().root() == context.cohort;
         require(matches, Misbehaviour::WrongCohort)?;
         distinct(cohort.members.iter().map(|member| &member.membership))?;
         cohort.members.iter().try_for_each(|member| check_member(turn.peers, context, member))?;
         require(cohort.weights() == context.weights, Misbehaviour::WrongWeights)?;
         require(Cohort::arrange(cohort.members.clone()) == **cohort, Misbehaviour::ChosenOrder)?;
-        let shares = unpack(turn, &holding, seat)?;
-        self.cohort = Some(CheckedCohort { context: holding.context, cohort: holding.cohort, seat, shares });
+        let shares = unpack(turn, &holding, holder_index)?;
+        self.cohort =
+            Some(CheckedCohort { context: holding.context, cohort: holding.cohort, holder_index, shares });
         Ok(())
     }
 }
@@ -55,9 +57,9 @@ impl CheckedCohort {
         &self.cohort.members
     }
 
-    /// The shares of the counted sites' vote seeds. These are the only ones that need no endorsement.
-    pub fn vote_seeds(&self, seal: &CheckedSeal) -> Release {
-        self.release(seal, Secret::VoteSeed)
+    /// The shares of the counted sites' histogram seeds. These are the only ones that need no endorsement.
+    pub fn histogram_seeds(&self, seal: &CheckedSeal) -> Release {
+        self.release(seal, Secret::HistogramSeed)
     }
 
     /// The shares of `secret` for the sites of which the endorsed seal opens it.
@@ -71,32 +73,37 @@ impl CheckedCohort {
         };
         let Confirmation { study, round, context, .. } = *seal.confirmation();
         let shares = self.shares.iter().zip(seal.counted()).map(pick).collect();
-        Release { study, round, context, seat: self.seat, secret, shares }
+        Release { study, round, context, holder_index: self.holder_index, secret, shares }
     }
 }
 
-/// Opens every parcel now, while others train: the release is then quick, and a bad dealer is named early.
-fn unpack(turn: &mut Turn, holding: &Holding, seat: u32) -> Result<Vec<Option<[Share; 3]>>, Misbehaviour> {
-    let dealt = || holding.cohort.members.iter().zip(&holding.parcels);
-    let (secrets, round, context) = (&turn.pledges.secrets, holding.context.round, holding.context.digest());
-    // A share from any other parcel could be shown as a wrong one, and a complaint of it would open the true one.
+/// Opens every ciphertext now, while others train: the release is then quick, and a bad dealer is named early.
+fn unpack(
+    turn: &mut Turn,
+    holding: &Holding,
+    holder_index: u32,
+) -> Result<Vec<Option<[Share; 3]>>, Misbehaviour> {
+    let dealt = || holding.cohort.members.iter().zip(&holding.encrypted_shares);
+    let (secrets, round, context) =
+        (&turn.write_ahead.secrets, holding.context.round, holding.context.digest());
+    // A share from any other ciphertext could be shown as a wrong one, and a complaint of it would open the true one.
     let key = secrets.share_key();
     if let Some((member, _)) =
-        dealt().find(|(member, it)| !member.dealing.body.terms.delivers(seat, &key, it))
+        dealt().find(|(member, it)| !member.dealing.body.terms.delivers(holder_index, &key, it))
     {
-        return Err(Misbehaviour::ForgedParcel { site: member.site().clone() });
+        return Err(Misbehaviour::ForgedShares { site: member.site().clone() });
     }
-    let unpack = |(place, (member, delivery)): (u32, (&Member, &Delivery))| {
+    let unpack = |(ring_index, (member, delivery)): (u32, (&Member, &Delivery))| {
         let (binding, terms) = (member.dealing.body.binding(), &member.dealing.body.terms);
-        let shares = secrets.unpack(binding.as_bytes(), terms, seat, &delivery.parcel).ok();
+        let shares = secrets.unpack(binding.as_bytes(), terms, holder_index, &delivery.ciphertext).ok();
         if shares.is_none() {
             let disclosure = secrets.complain(binding.as_bytes(), terms);
             let complaint = turn.me.key.sign(Complaint {
                 study: holding.context.study,
                 round,
                 context,
-                seat,
-                place,
+                holder_index,
+                ring_index,
                 disclosure,
             });
             turn.effects.push(Effect::Send(SiteMessage::Complain(complaint)));

@@ -1,7 +1,7 @@
 //! Phase 6, for a holder: release shares, once a threshold of holders has confirmed the same set.
 //!
 //! Two such thresholds overlap in an honest holder, so no other set can ever be endorsed in this round. The coordinator
-//! asks first for the absent sites' mask keys, and for the counted sites' self seeds only if the votes let it go on.
+//! asks first for the absent sites' mask keys, and for the counted sites' self seeds only if the size histograms let it go on.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -49,17 +49,18 @@ impl<'a> Endorsed<'a> {
         endorsement: &Endorsement,
         committee: &CheckedCommittee,
     ) -> Result<Self, Misbehaviour> {
-        let by_seat: BTreeMap<_, _> = endorsement.signatures.iter().copied().collect();
-        let (signed, threshold) = (by_seat.len(), committee.threshold());
+        let by_holder_index: BTreeMap<_, _> = endorsement.signatures.iter().copied().collect();
+        let (signed, threshold) = (by_holder_index.len(), committee.threshold());
         require(signed >= threshold as usize, Misbehaviour::TooFewConfirmations { signed, threshold })?;
         let mut confirmations = Vec::new();
-        for (seat, signature) in by_seat {
-            let key = committee.signer(seat).ok_or(Misbehaviour::ForgedConfirmation { seat })?;
-            confirmations.push((seat, Signed { body: seal.confirmation().clone(), signature }, key));
+        for (holder_index, signature) in by_holder_index {
+            let key =
+                committee.signer(holder_index).ok_or(Misbehaviour::ForgedConfirmation { holder_index })?;
+            confirmations.push((holder_index, Signed { body: seal.confirmation().clone(), signature }, key));
         }
         let with_keys: Vec<_> = confirmations.iter().map(|(_, signed, key)| (signed, *key)).collect();
         match Signed::first_forged(&with_keys) {
-            Some(index) => Err(Misbehaviour::ForgedConfirmation { seat: confirmations[index].0 }),
+            Some(index) => Err(Misbehaviour::ForgedConfirmation { holder_index: confirmations[index].0 }),
             None => Ok(Self(seal)),
         }
     }

@@ -72,8 +72,9 @@ impl Cluster {
         let is_recovering = |&id: &Id| {
             let own = self.voter(id).own;
             // A peer knows of a start of this voter that the voter's own probes did not reveal.
-            let must_probe_again =
-                self.ids().any(|peer| self.voter(peer).lives[usize::from(id)] > own.announced_life);
+            let must_probe_again = self
+                .ids()
+                .any(|peer| self.voter(peer).incarnations[usize::from(id)] > own.announced_incarnation);
             match own.recovery {
                 Recovery::Probing => true,
                 Recovery::Behind(floor) => must_probe_again || best_log < Some(floor),

@@ -9,11 +9,11 @@ use openraft::LogIdOptionExt;
 use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
 
 use super::state::{
-    Answered, Cluster, Disk, FIRST_LIFE, History, Id, KnownLives, Log, Message, Recovery, Role, Subject,
-    Tallied, Term, Voter,
+    Answered, Cluster, Disk, FIRST_INCARNATION, History, Id, KnownIncarnations, Log, Message, Recovery, Role,
+    Subject, Tallied, Term, Voter,
 };
+use crate::peers::incarnations::Incarnations;
 use crate::peers::link::Known;
-use crate::peers::lives::Lives;
 use crate::peers::tally::Tally;
 use crate::peers::wire::{Answer, Reply, Request};
 use crate::recovery::standing::{Standing, term_to_enter};
@@ -105,11 +105,11 @@ impl Cluster {
 }
 
 impl Voter {
-    /// Learns the lives that came with a message.
-    pub fn learn(&mut self, me: Id, heard: KnownLives) {
+    /// Learns the incarnations that came with a message.
+    pub fn learn(&mut self, me: Id, heard: KnownIncarnations) {
         // Most messages tell nothing new, and building the real values is most of the checker's work.
-        if heard != self.lives {
-            self.with_known(me, heard, |known| known.learn(me.into(), &real_lives(heard)));
+        if heard != self.incarnations {
+            self.with_known(me, heard, |known| known.learn(me.into(), &real_incarnations(heard)));
         }
     }
 
@@ -132,16 +132,16 @@ impl Voter {
             }
             Subject::Probe => unreachable!("answers to probes go to the survey"),
         };
-        let lives = real_lives(message.lives);
-        self.with_known(me, message.lives, |known| {
-            known.accept_reply(me.into(), message.from.into(), &lives, &request, &reply).is_ok()
+        let incarnations = real_incarnations(message.incarnations);
+        self.with_known(me, message.incarnations, |known| {
+            known.accept_reply(me.into(), message.from.into(), &incarnations, &request, &reply).is_ok()
         })
     }
 
-    fn with_known<T>(&mut self, me: Id, heard: KnownLives, work: impl FnOnce(&mut Known) -> T) -> T {
-        let mut known = Known { lives: real_lives(self.lives), tally: self.tally(me) };
+    fn with_known<T>(&mut self, me: Id, heard: KnownIncarnations, work: impl FnOnce(&mut Known) -> T) -> T {
+        let mut known = Known { incarnations: real_incarnations(self.incarnations), tally: self.tally(me) };
         let result = work(&mut known);
-        self.store_lives(me, &known.lives, heard[usize::from(me)]);
+        self.store_incarnations(me, &known.incarnations, heard[usize::from(me)]);
         if matches!(self.own.role, Role::Candidate | Role::Leader) {
             self.own.given_up = known.tally.given_up;
             for (id, peer) in (0..).zip(&mut self.peers) {
@@ -175,30 +175,33 @@ impl Voter {
         tally
     }
 
-    /// When a voter moves past an earlier life of its own, the real code takes a random step. The model needs the same
-    /// step every time. It is short at first, so that the new life can still be below another earlier one.
-    fn store_lives(&mut self, me: Id, lives: &Lives, own_life_heard: u8) {
-        let before = self.lives;
-        for (id, life) in (0..).zip(&mut self.lives) {
-            let learned = lives.of(id);
+    /// When a voter moves past an earlier incarnation of its own, the real code takes a random step. The model needs the same
+    /// step every time. It is short at first, so that the new incarnation can still be below another earlier one.
+    fn store_incarnations(&mut self, me: Id, incarnations: &Incarnations, own_incarnation_heard: u8) {
+        let before = self.incarnations;
+        for (id, incarnation) in (0..).zip(&mut self.incarnations) {
+            let learned = incarnations.of(id);
             if id != NodeId::from(me) {
-                *life = learned as u8;
-            } else if learned != u64::from(*life) {
-                let short_step = 2 * FIRST_LIFE - self.own.restarts;
-                *life =
-                    if own_life_heard < short_step { short_step } else { highest_life(self.own.restarts) };
+                *incarnation = learned as u8;
+            } else if learned != u64::from(*incarnation) {
+                let short_step = 2 * FIRST_INCARNATION - self.own.restarts;
+                *incarnation = if own_incarnation_heard < short_step {
+                    short_step
+                } else {
+                    highest_incarnation(self.own.restarts)
+                };
             }
         }
-        // A round of probes counts only if the prober learned of no new life during it.
-        if self.lives != before {
+        // A round of probes counts only if the prober learned of no new incarnation during it.
+        if self.incarnations != before {
             self.forget_answers();
         }
     }
 }
 
-/// A life above all of a voter's earlier ones.
-pub fn highest_life(restarts: u8) -> u8 {
-    if restarts == 1 { 2 * FIRST_LIFE - 1 } else { 2 * FIRST_LIFE + restarts }
+/// An incarnation above all of a voter's earlier ones.
+pub fn highest_incarnation(restarts: u8) -> u8 {
+    if restarts == 1 { 2 * FIRST_INCARNATION - 1 } else { 2 * FIRST_INCARNATION + restarts }
 }
 
 impl Log {
@@ -211,8 +214,8 @@ impl Log {
     }
 }
 
-fn real_lives(lives: KnownLives) -> Lives {
-    let mut real = Lives(Default::default());
-    real.0.extend((0..).zip(lives.map(u64::from)).filter(|&(_, life)| life > 0));
+fn real_incarnations(incarnations: KnownIncarnations) -> Incarnations {
+    let mut real = Incarnations(Default::default());
+    real.0.extend((0..).zip(incarnations.map(u64::from)).filter(|&(_, incarnation)| incarnation > 0));
     real
 }

@@ -118,7 +118,11 @@ impl Search {
         let may_lose_data =
             own.has_lost_data || cluster.each().filter(|own| own.has_lost_data).count() < cluster.minority();
         for disk in cluster.disks_of(voter).into_iter().filter(|&disk| may_lose_data || disk == own.disk) {
-            steps.extend([true, false].map(|life_is_higher| Step::Restart { voter, disk, life_is_higher }));
+            steps.extend([true, false].map(|incarnation_is_higher| Step::Restart {
+                voter,
+                disk,
+                incarnation_is_higher,
+            }));
         }
     }
 }

@@ -6,11 +6,11 @@ pub const MAX_TERM: usize = 7;
 /// A voter's place in [`Cluster::voters`]. It is also its node id.
 pub type Id = u8;
 pub type Term = u8;
-/// The latest life that a voter knows of for each voter. Zero means that it knows of none.
-pub type KnownLives = [u8; MAX_VOTERS];
+/// The latest incarnation that a voter knows of for each voter. Zero means that it knows of none.
+pub type KnownIncarnations = [u8; MAX_VOTERS];
 
-/// The life in which every voter begins.
-pub const FIRST_LIFE: u8 = 10;
+/// The incarnation in which every voter begins.
+pub const FIRST_INCARNATION: u8 = 10;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Cluster {
@@ -38,7 +38,7 @@ pub struct History {
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Voter {
     pub own: Own,
-    pub lives: KnownLives,
+    pub incarnations: KnownIncarnations,
     pub peers: [Peer; MAX_VOTERS],
 }
 
@@ -49,7 +49,7 @@ pub struct Own {
     pub role: Role,
     pub given_up: bool,
     pub recovery: Recovery,
-    pub announced_life: u8,
+    pub announced_incarnation: u8,
     /// The highest term and the best log that the current round of probes has found.
     pub best_heard: Disk,
     pub restarts: u8,
@@ -123,7 +123,7 @@ pub struct Message {
     /// Who a reply is for. A request has no addressee, and may reach any voter.
     pub reply_to: Option<Id>,
     pub subject: Subject,
-    pub lives: KnownLives,
+    pub incarnations: KnownIncarnations,
 }
 
 /// What a request asks for, with the sender's term and log. A reply carries the subject that it agrees to.
@@ -142,8 +142,8 @@ impl Cluster {
         for voter in &mut cluster.voters[..size.into()] {
             voter.own.disk.log = Log::FOUNDED;
             voter.own.recovery = Recovery::CaughtUp;
-            voter.own.announced_life = FIRST_LIFE;
-            voter.lives[..size.into()].fill(FIRST_LIFE);
+            voter.own.announced_incarnation = FIRST_INCARNATION;
+            voter.incarnations[..size.into()].fill(FIRST_INCARNATION);
         }
         cluster
     }
@@ -171,7 +171,7 @@ impl Cluster {
 
 impl Voter {
     pub fn has_announced(&self, me: Id) -> bool {
-        self.own.announced_life == self.lives[usize::from(me)]
+        self.own.announced_incarnation == self.incarnations[usize::from(me)]
     }
 
     pub fn forget_answers(&mut self) {

@@ -2,9 +2,9 @@
 //!
 //! A voter that is down or cut off needs no step of its own, since it is one that the checker does not pick.
 
-use super::real::highest_life;
+use super::real::highest_incarnation;
 use super::state::{
-    Answered, Cluster, Disk, FIRST_LIFE, Id, Log, Message, Own, Recovery, Role, Subject, Voter,
+    Answered, Cluster, Disk, FIRST_INCARNATION, Id, Log, Message, Own, Recovery, Role, Subject, Voter,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -32,11 +32,11 @@ pub enum Step {
         to: Id,
         reply: Fate,
     },
-    /// A new life is a random number, so it may be above or below the earlier ones.
+    /// A new incarnation is a random number, so it may be above or below the earlier ones.
     Restart {
         voter: Id,
         disk: Disk,
-        life_is_higher: bool,
+        incarnation_is_higher: bool,
     },
     /// The run ends, and the voters whose bits are set are gone for good.
     End {
@@ -66,7 +66,9 @@ impl Cluster {
                 message @ Message { reply_to: None, .. } => self.deliver_request(message, to, reply),
                 message => self.deliver_reply(message, to),
             },
-            Step::Restart { voter, disk, life_is_higher } => self.restart(voter, disk, life_is_higher),
+            Step::Restart { voter, disk, incarnation_is_higher } => {
+                self.restart(voter, disk, incarnation_is_higher)
+            }
             Step::End { gone } => self.end(gone),
         }
     }
@@ -93,7 +95,7 @@ impl Cluster {
     }
 
     fn request(&self, from: Id, subject: Subject) -> Message {
-        Message { from, reply_to: None, subject, lives: self.voter(from).lives }
+        Message { from, reply_to: None, subject, incarnations: self.voter(from).incarnations }
     }
 
     fn delay(&mut self, message: Message) {
@@ -103,14 +105,14 @@ impl Cluster {
 
     /// This follows `Node::handle`.
     fn deliver_request(&mut self, request: Message, to: Id, fate: Fate) {
-        self.voter_mut(to).learn(to, request.lives);
+        self.voter_mut(to).learn(to, request.incarnations);
         let agreed = self.voter_mut(to).serve(request.subject);
         self.note_log(to);
         if agreed && self.voter(to).has_announced(to) {
             let reply = Message { reply_to: Some(request.from), ..self.request(to, request.subject) };
             // A reply goes to the call that asked, so it is lost if the sender has restarted since.
             let sender = usize::from(request.from);
-            let is_awaited = request.lives[sender] == self.voters[sender].lives[sender];
+            let is_awaited = request.incarnations[sender] == self.voters[sender].incarnations[sender];
             match fate {
                 Fate::Arrives if is_awaited => self.deliver_reply(reply, request.from),
                 Fate::Delayed if is_awaited => self.delay(reply),
@@ -150,11 +152,11 @@ impl Cluster {
         self.voter_mut(id).begin(Role::CommittedLeader);
     }
 
-    /// This follows `Gate::probe`. An answer counts only if the peer knows the same lives as the round began with.
+    /// This follows `Gate::probe`. An answer counts only if the peer knows the same incarnations as the round began with.
     fn probe(&mut self, from: Id, to: Id) {
-        let ours = self.voter(from).lives;
+        let ours = self.voter(from).incarnations;
         self.voter_mut(to).learn(to, ours);
-        let theirs = self.voter(to).lives;
+        let theirs = self.voter(to).incarnations;
         self.voter_mut(from).learn(from, theirs);
         if theirs == ours && self.note_answer(from, to) {
             self.finish_probes(from);
@@ -174,7 +176,7 @@ impl Cluster {
             }
         }
         own.recovery = own.recovery.after_survey(best, &history);
-        own.announced_life = voter.lives[usize::from(id)];
+        own.announced_incarnation = voter.incarnations[usize::from(id)];
         voter.forget_answers();
         self.note_log(id);
     }
@@ -188,14 +190,14 @@ impl Cluster {
         }
     }
 
-    fn restart(&mut self, id: Id, disk: Disk, life_is_higher: bool) {
+    fn restart(&mut self, id: Id, disk: Disk, incarnation_is_higher: bool) {
         let before = self.voter(id).own;
         let restarts = before.restarts + 1;
         let has_lost_data = before.has_lost_data || disk != before.disk;
         let voter = self.voter_mut(id);
         *voter = Voter { own: Own { disk, restarts, has_lost_data, ..Own::default() }, ..Voter::default() };
-        voter.lives[usize::from(id)] =
-            if life_is_higher { highest_life(restarts) } else { FIRST_LIFE - restarts };
+        voter.incarnations[usize::from(id)] =
+            if incarnation_is_higher { highest_incarnation(restarts) } else { FIRST_INCARNATION - restarts };
         self.delayed.take_if(|message| message.reply_to == Some(id));
     }
 

@@ -14,11 +14,11 @@ impl Hash for Cluster {
         let mut views = [[0; MAX_VOTERS]; MAX_VOTERS];
         for (id, voter) in self.voters[..size].iter().enumerate() {
             let in_delayed = self.delayed.map(|message| {
-                (message.from == id as Id, message.reply_to == Some(id as Id), message.lives[id])
+                (message.from == id as Id, message.reply_to == Some(id as Id), message.incarnations[id])
             });
-            owns[id] = digest((voter.own, voter.lives[id], in_delayed));
+            owns[id] = digest((voter.own, voter.incarnations[id], in_delayed));
             for (other, &Peer { answer, tallied, counted }) in voter.peers[..size].iter().enumerate() {
-                let flags = [voter.lives[other], answer as u8, tallied as u8, counted.into()];
+                let flags = [voter.incarnations[other], answer as u8, tallied as u8, counted.into()];
                 views[id][other] = u32::from_le_bytes(flags);
             }
         }

@@ -25,7 +25,7 @@ impl Command {
 /// The index and the id of each command applied.
 type Applied = Vec<(u64, u64)>;
 
-/// Shared by all nodes and all their lives, so it sees a fork even if one side of it is later wiped.
+/// Shared by all nodes and all their incarnations, so it sees a fork even if one side of it is later wiped.
 #[derive(Default)]
 pub struct Witness {
     history: Mutex<Applied>,

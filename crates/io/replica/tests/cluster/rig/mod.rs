@@ -21,7 +21,7 @@ pub use self::machine::{Command, List, Witness};
 use self::network::{Port, Switch};
 
 /// Only turns a hang into a failure. No test measures time.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// Long enough for several elections, for tests that show that something does not happen.
 pub const A_WHILE: Duration = Duration::from_secs(4);
 
@@ -126,7 +126,7 @@ impl Cluster {
         self.network.replicas.lock().unwrap().keys().copied().collect()
     }
 
-    /// The node's replica and machine, from one and the same life.
+    /// The node's replica and machine, from one and the same incarnation.
     pub fn node(&self, id: NodeId) -> Option<(Replica<List>, Arc<List>)> {
         let machines = self.machines.lock().unwrap();
         Some((self.network.replicas.lock().unwrap().get(&id)?.clone(), machines[&id].clone()))
@@ -203,7 +203,7 @@ impl Cluster {
                 }
             }
         };
-        tokio::time::timeout(PATIENCE, attempts).await.unwrap_or_else(|_| {
+        tokio::time::timeout(TIMEOUT, attempts).await.unwrap_or_else(|_| {
             let describe = |&id: &NodeId| (id, self.status(id), self.replica(id).failed().now_or_never());
             panic!("waited in vain for {what}: {:#?}", self.up().iter().map(describe).collect::<Vec<_>>())
         })

@@ -1,0 +1,40 @@
+//! A site's answer to an inquest. Its proofs are checked here, and only the finding goes in the log.
+
+use std::sync::Arc;
+
+use tokio::sync::Semaphore;
+use wardround_identity::Name;
+use wardround_net::blocking;
+use wardround_protocol::InquestProof;
+
+use super::call::Call;
+use super::failure::Reply;
+
+/// Bounds the cores that check answers to inquests, so that rounds go on meanwhile.
+#[derive(Clone)]
+pub struct Examiners(Arc<Semaphore>);
+
+impl Default for Examiners {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(rayon::current_num_threads().div_ceil(2))))
+    }
+}
+
+pub async fn hear(call: &Call, examiners: &Examiners, sender: Name, proof: InquestProof) -> Reply<()> {
+    if !call.judge(|ledger| ledger.examination(&sender, &proof).map(|wanted| wanted.is_some())).await? {
+        return Ok(());
+    }
+    // The permit goes with the work, which runs on even if its caller hangs up.
+    let permit = Arc::clone(&examiners.0).acquire_owned().await.expect("the semaphore is never closed");
+    let log = call.log.clone();
+    let examined = blocking(move || {
+        let _permit = permit;
+        let examination = log.ledger().examination(&sender, &proof)?;
+        examination.map(|examination| examination.run()).transpose()
+    });
+    match examined.await {
+        Ok(Some(finding)) => call.propose(finding).await,
+        Ok(None) => Ok(()),
+        Err(reason) => Err(call.refuse(reason).await),
+    }
+}

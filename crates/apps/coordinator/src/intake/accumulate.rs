@@ -1,0 +1,217 @@
+//! Adds whole uploads to this node's running sum, copies it to other nodes, and has the log accept it.
+//!
+//! One batch is under way at a time, and takes all the uploads that became whole during the last. So batches grow
+//! with the load, and each supersedes the one before: what is kept grows with nodes, not with sites.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rayon::prelude::*;
+use tokio::time::Instant;
+use tracing::warn;
+use wardround_identity::{Digest, Time};
+use wardround_ledger::{Admission, Batch, BootId, Command, Outcome, Round, Verdict};
+use wardround_net::blocking;
+use wardround_planted::{Bug, is_planted};
+use wardround_protocol::Stage;
+use wardround_secagg::inquest::{BLOCK_WORDS, Projections, Projector};
+
+use super::Intake;
+use super::slot::{Room, Slot};
+use super::words::Words;
+use crate::log::Log;
+use crate::peers::BatchLabel;
+use crate::peers::gossip::Gossip;
+use crate::peers::spread::spread;
+
+/// Few enough to stay in a core's cache while every upload is added.
+const PIECE_WORDS: usize = 1 << 15;
+const LONGEST_REST: Duration = Duration::from_secs(2);
+
+/// The task that makes this node's batches.
+pub struct Batcher {
+    pub log: Arc<Log>,
+    pub gossip: Arc<Gossip>,
+    pub intake: Arc<Intake>,
+}
+
+type Whole = (Arc<Slot>, Arc<Room>);
+
+/// Copies share the link with uploads, so under load they are made half of the time at most.
+#[derive(Default)]
+struct Rest {
+    last_batch: Duration,
+}
+
+impl Batcher {
+    pub async fn run(self) {
+        let (mut last_accepted, mut rest_until) = (None, Instant::now());
+        let mut rest = Rest::default();
+        for serial in 0.. {
+            let (uploads, began) = (self.welcome_uploads(rest_until).await, Instant::now());
+            let round = uploads[0].0.upload.body.round_id();
+            let parent = last_accepted.and_then(|id| Some((id, self.standing_sum(&id)?)));
+            let batch = Batch {
+                study: round.study,
+                round: round.number,
+                maker: self.log.boot_id,
+                serial,
+                parent: parent.as_ref().map(|(id, _)| *id),
+                uploads: uploads.iter().map(|(slot, _)| slot.upload.clone()).collect(),
+                projections: Vec::new(),
+                storing_nodes: Vec::new(),
+            };
+            let id = batch.id();
+            let verdicts = tokio::select! {
+                verdicts = self.commit(batch, parent.map(|(_, sum)| sum), &uploads) => verdicts,
+                () = self.log.machine.past(round, Stage::Upload) => continue,
+            };
+            rest_until = Instant::now() + rest.after(began.elapsed());
+            if self.standing_sum(&id).is_some() {
+                last_accepted = Some(id);
+            }
+            if is_planted(Bug::DuplicateCounted) && serial == 0 {
+                continue;
+            }
+            self.settle(uploads, verdicts).await;
+        }
+    }
+
+    /// Waits for uploads that the log would accept. Those of one call are all for one round.
+    async fn welcome_uploads(&self, rest_until: Instant) -> Vec<Whole> {
+        loop {
+            let whole = self.intake.staging.whole_uploads(rest_until).await;
+            // A closed round takes no batch, but may open again, so the uploads stay staged until the seal.
+            if self.log.machine.keeping().borrow().awaits_seal {
+                drop(whole);
+                _ = self.log.machine.keeping().wait_for(|keeping| !keeping.awaits_seal).await;
+                continue;
+            }
+            let (ledger, now) = (self.log.ledger(), Time::now());
+            let is_welcome = |(slot, _): &Whole| ledger.admit(&slot.upload, now) == Ok(Admission::Welcome);
+            let (welcome, others): (Vec<_>, Vec<_>) = whole.into_iter().partition(is_welcome);
+            others.iter().for_each(|(slot, _)| self.intake.staging.close(slot, Verdict::Again));
+            if !welcome.is_empty() {
+                return welcome;
+            }
+        }
+    }
+
+    /// The batch's sum, if the log still counts that batch.
+    fn standing_sum(&self, id: &Digest) -> Option<Arc<Words>> {
+        let stands = self.log.ledger().round()?.batches().any(|(standing, _)| standing == id);
+        self.intake.batches.get(id).filter(|_| stands)
+    }
+
+    async fn commit(
+        &self,
+        mut batch: Batch,
+        parent: Option<Arc<Words>>,
+        uploads: &[Whole],
+    ) -> io::Result<Vec<Verdict>> {
+        let words = uploads[0].0.len / 4;
+        let rooms: Vec<_> = uploads.iter().map(|(_, room)| room.clone()).collect();
+        let round = uploads[0].0.upload.body.round_id();
+        let challenge = self.log.ledger().open_round(round).and_then(Round::challenge);
+        let Some(challenge) = challenge else { return Ok(vec![Verdict::Again; uploads.len()]) };
+        let (projector, whole) =
+            (Projector::new(&challenge, self.intake.shapes.of_round(round).await?), rooms.clone());
+        let projecting = blocking(move || {
+            whole.par_iter().map(|upload| project(&projector, upload, words)).collect::<io::Result<_>>()
+        });
+        let sum = self.intake.pool.take(words);
+        let sum = Arc::new(blocking(move || add_up(sum, parent.as_deref(), &rooms)).await?);
+        let Batch { study, round, parent, serial, .. } = batch;
+        let label = BatchLabel {
+            id: batch.id(),
+            study,
+            round,
+            parent,
+            maker_nonce: self.log.boot_id.nonce,
+            serial,
+            words,
+        };
+        // Copying waits for the network, so projecting meanwhile delays nothing.
+        let (storing_nodes, projections) = tokio::join!(self.keep(label, sum), projecting);
+        (batch.storing_nodes, batch.projections) = (storing_nodes, projections?);
+        match self.log.insist(Command::Batch(batch)).await {
+            Outcome::Judged(verdicts) => Ok(verdicts),
+            other => unreachable!("the ledger judges every batch, but answered {other:?}"),
+        }
+    }
+
+    /// Copies go to the next nodes by id, so that each node carries about as many as it makes.
+    async fn keep(&self, label: BatchLabel, sum: Arc<Words>) -> Vec<BootId> {
+        self.intake.batches.keep_proposed(&label, sum.clone());
+        let mut peers: Vec<_> = self.gossip.peers.all().collect();
+        peers.sort_by_key(|peer| (peer.id < self.log.boot_id.node, peer.id));
+        let copies = self.log.ledger().cluster_config().copies() - 1;
+        let mut storing_nodes =
+            spread(&self.gossip, &peers, copies, |peer| peer.keep_batch(label, sum.share())).await;
+        storing_nodes.push(self.log.boot_id);
+        storing_nodes
+    }
+
+    /// Uploads that got no verdict of their own stay staged for the next batch.
+    async fn settle(&self, uploads: Vec<Whole>, verdicts: io::Result<Vec<Verdict>>) {
+        let slots = uploads.into_iter().map(|(slot, _)| slot);
+        match verdicts {
+            Ok(verdicts) if verdicts.iter().all(|verdict| *verdict == Verdict::Again) => {
+                tokio::time::sleep(self.log.timing.retry_pause()).await;
+            }
+            Ok(verdicts) => {
+                let judged = slots.zip(verdicts).filter(|(_, verdict)| *verdict != Verdict::Again);
+                judged.for_each(|(slot, verdict)| self.intake.staging.close(&slot, verdict));
+            }
+            Err(error) => {
+                warn!("cannot read staged uploads back, so their sites will send them again: {error}");
+                slots.for_each(|slot| self.intake.staging.close(&slot, Verdict::Again));
+            }
+        }
+    }
+}
+
+impl Rest {
+    /// One slow batch was held up by a failure and not by its bytes, and resting would pay for that twice.
+    fn after(&mut self, batch: Duration) -> Duration {
+        batch.min(std::mem::replace(&mut self.last_batch, batch)).min(LONGEST_REST)
+    }
+}
+
+fn add_up(mut sum: Words, parent: Option<&Words>, uploads: &[Arc<Room>]) -> io::Result<Words> {
+    sum.par_chunks_mut(PIECE_WORDS).enumerate().try_for_each(|(index, piece)| {
+        let first = index * PIECE_WORDS;
+        match parent {
+            Some(parent) => piece.copy_from_slice(&parent[first..][..piece.len()]),
+            None => piece.fill(0),
+        }
+        if is_planted(Bug::AddedTwice) {
+            uploads[0].add_to(first, piece)?;
+        }
+        uploads.iter().try_for_each(|upload| upload.add_to(first, piece))
+    })?;
+    Ok(sum)
+}
+
+/// Taken now, because an upload is gone once it is part of a sum.
+fn project(projector: &Projector, upload: &Room, words: usize) -> io::Result<Projections> {
+    let mut sketch = projector.sketch();
+    for first in (0..words).step_by(BLOCK_WORDS) {
+        sketch.absorb(&upload.read(first, BLOCK_WORDS.min(words - first))?);
+    }
+    Ok(sketch.finish())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_that_an_election_held_up_earns_no_longer_rest_than_the_one_before() {
+        let mut rest = Rest::default();
+        let rests =
+            [300, 300, 1400, 300, 900, 900].map(|ms| rest.after(Duration::from_millis(ms)).as_millis());
+        assert_eq!(rests, [0, 300, 300, 300, 300, 900]);
+    }
+}

@@ -1,0 +1,182 @@
+//! Keeps every accepted batch on enough nodes as they come and go.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, sleep_until};
+use tracing::debug;
+use wardround_identity::Digest;
+use wardround_ledger::{BootId, Kept, NodeId};
+use wardround_protocol::{RoundId, Stage};
+
+use super::batches::Batches;
+use super::{Intake, store};
+use crate::lifecycle::Lifecycle;
+use crate::log::Log;
+use crate::peers::gossip::Gossip;
+
+/// Sees to this node's share of the copies.
+pub struct BatchReplication {
+    pub log: Arc<Log>,
+    pub gossip: Arc<Gossip>,
+    pub lifecycle: Arc<Lifecycle>,
+    pub intake: Arc<Intake>,
+}
+
+/// A batch that this node should have and does not.
+struct Lacking {
+    id: Digest,
+    round: RoundId,
+    source: NodeId,
+}
+
+/// Watches the progress of storing a closed round's batches.
+#[derive(Default)]
+struct Storing {
+    /// How many copies the log knows to be stored, while this node is waiting for others to store more.
+    copies: Option<usize>,
+    deadline: Option<Instant>,
+}
+
+impl BatchReplication {
+    pub async fn run(self) {
+        let mut cursors = self.log.machine.cursors();
+        let mut under_way = BTreeSet::new();
+        let mut fetches = FuturesUnordered::new();
+        let mut storing = Storing::default();
+        let (mut keeping, mut held) = (self.log.machine.keeping(), self.intake.batches.changes());
+        let mut reports = self.gossip.changes();
+        loop {
+            self.intake.batches.sweep(&self.log.ledger());
+            if cursors.borrow().open_rounds().all(|(_, stage)| stage > Stage::Upload) {
+                // Unmasking needs several more buffers, which would otherwise come on top of staging's.
+                self.intake.pool.drain();
+            }
+            let (deadline, now) = (storing.deadline(&self.log, &self.intake.batches), Instant::now());
+            let is_overdue = deadline.is_some_and(|deadline| deadline <= now);
+            fetches.extend(
+                self.lacking(is_overdue)
+                    .into_iter()
+                    .filter(|batch| under_way.insert(batch.id))
+                    .map(|batch| self.fetch(batch)),
+            );
+            tokio::select! {
+                Some(id) = fetches.next() => under_way.retain(|other| *other != id),
+                _ = cursors.changed() => {}
+                _ = keeping.changed() => {}
+                _ = held.changed() => {}
+                _ = reports.changed() => {}
+                () = sleep_until(deadline.unwrap_or(now)), if deadline > Some(now) => {}
+            }
+        }
+    }
+
+    /// Whether each accepted batch has all its copies on nodes that are staying, or is on all of those.
+    pub fn batches_are_safe(&self) -> bool {
+        let mut inventories = self.gossip.inventories();
+        inventories.insert(self.log.boot_id, self.intake.batches.ids());
+        let leavers = self.leavers();
+        let ledger = self.log.ledger();
+        let staying = || inventories.iter().filter(|(boot_id, _)| !leavers.contains(&boot_id.node));
+        let needed = ledger.cluster_config().copies().min(staying().count());
+        let is_safe = |(id, kept): (_, &Kept)| {
+            staying()
+                .filter(|(boot_id, batches)| batches.contains(id) || kept.storing_nodes.contains(boot_id))
+                .count()
+                >= needed
+        };
+        ledger.round().is_none_or(|round| round.batches().all(is_safe))
+    }
+
+    /// Resolves once [`Self::batches_are_safe`] and `also` are both true. It looks again whenever the batches, the
+    /// peers' reports, the cluster configuration or the replica's status change.
+    pub async fn until_safe_and(&self, also: impl Fn() -> bool) {
+        let (mut keeping, mut cluster_configs) =
+            (self.log.machine.keeping(), self.log.machine.cluster_configs());
+        let (mut held, mut reports) = (self.intake.batches.changes(), self.gossip.changes());
+        let mut status = self.log.replica.status();
+        while !(also() && self.batches_are_safe()) {
+            tokio::select! {
+                _ = keeping.changed() => {}
+                _ = cluster_configs.changed() => {}
+                _ = held.changed() => {}
+                _ = reports.changed() => {}
+                _ = status.changed() => {}
+            }
+        }
+    }
+
+    /// The nodes whose copies will soon be gone.
+    fn leavers(&self) -> Vec<u64> {
+        let stopping = self.gossip.statuses().into_iter().filter(|peer| peer.leaving).map(|peer| peer.id);
+        let this = self.lifecycle.is_leaving().then_some(self.log.boot_id.node);
+        stopping.chain(this).chain(self.log.ledger().cluster_config().leaver()).collect()
+    }
+
+    fn lacking(&self, storing_is_overdue: bool) -> Vec<Lacking> {
+        let (inventories, own) = (self.gossip.inventories(), self.intake.batches.ids());
+        let leavers = self.leavers();
+        let stays = |boot_id: &BootId| !leavers.contains(&boot_id.node);
+        let ledger = self.log.ledger();
+        let Some(round) = ledger.round() else { return Vec::new() };
+        let lacks = |(&id, kept): (&Digest, &Kept)| {
+            let (holders, others): (Vec<_>, Vec<_>) = inventories.iter().partition(|(boot_id, batches)| {
+                batches.contains(&id) || kept.storing_nodes.contains(boot_id)
+            });
+            // Of the nodes without it, those with the lowest ids make up the number.
+            let ahead = others
+                .iter()
+                .filter(|(boot_id, _)| boot_id.node < self.log.boot_id.node && stays(boot_id))
+                .count();
+            let staying = holders.iter().filter(|(boot_id, _)| stays(boot_id)).count();
+            let is_short = stays(&self.log.boot_id) && staying + ahead < ledger.cluster_config().copies();
+            // The log goes on only while a majority of the replicas work, and those are enough to store every batch.
+            let must_step_in = storing_is_overdue
+                && ledger.cluster_config().keeps_versions(self.log.boot_id.node)
+                && !ledger.is_stored(kept);
+            let source = holders.get(rand::random_range(0..holders.len().max(1)))?.0.node;
+            (is_short || must_step_in).then_some(Lacking { id, round: round.id(), source })
+        };
+        round.batches().filter(|(id, _)| !own.contains(*id)).filter_map(lacks).collect()
+    }
+
+    async fn fetch(&self, Lacking { id, round, source }: Lacking) -> Digest {
+        let copy = async {
+            let mut sum = self.intake.pool.take(self.intake.shapes.of_round(round).await?.words());
+            let peer = self.gossip.peers.get(source).ok_or(io::ErrorKind::NotFound)?;
+            peer.batch(id, 0, &mut sum).await?;
+            self.intake.batches.keep_accepted(id, round, Arc::new(sum));
+            io::Result::Ok(())
+        };
+        let has_other_source = || self.gossip.inventories().values().any(|batches| batches.contains(&id));
+        let source_gone = self.gossip.until(|| !self.gossip.is_alive(source) && has_other_source());
+        tokio::select! {
+            copied = copy => if let Err(error) = copied {
+                debug!("cannot fetch batch {id} from node {source}: {error}");
+                sleep(self.log.timing.retry_pause()).await;
+            },
+            () = source_gone => {}
+        }
+        id
+    }
+}
+
+impl Storing {
+    /// When the replicas should copy the batches of a closed round that are still not stored. A storing node may answer its
+    /// peers and yet be cut off from the log, or have a disk that hangs.
+    ///
+    /// There is no such time while this node is still writing, since other disks are probably as slow as its own.
+    fn deadline(&mut self, log: &Log, batches: &Batches) -> Option<Instant> {
+        let is_writing = !store::unstored(log, batches).is_empty();
+        let ledger = log.ledger();
+        let waiting = ledger.round().filter(|round| round.awaits_seal() && !is_writing);
+        let copies = waiting.map(|round| round.batches().map(|(_, kept)| kept.stored_by.len()).sum());
+        if copies != self.copies {
+            *self = Self { copies, deadline: copies.map(|_| Instant::now() + log.timing.round_trips(20)) };
+        }
+        self.deadline
+    }
+}

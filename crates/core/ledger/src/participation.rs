@@ -1,0 +1,57 @@
+//! Each site's part in the rounds of one study.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Name};
+use wardround_protocol::Participation;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ParticipationBySite(BTreeMap<Name, SiteRecord>);
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct SiteRecord {
+    pub participation: Participation,
+    pub last_acceptance: Option<Acceptance>,
+}
+
+/// An accepted upload. It outlives its round, so that a site that missed the answer still gets its receipt.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Acceptance {
+    pub round: u64,
+    pub hash: Digest,
+    pub seq: u64,
+}
+
+/// How far an invited site got in a round that has ended.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Part {
+    Silent,
+    Answered,
+    Counted,
+}
+
+impl ParticipationBySite {
+    /// The record is empty for a site that the study has never invited.
+    pub fn of(&self, site: &Name) -> SiteRecord {
+        self.0.get(site).copied().unwrap_or_default()
+    }
+
+    pub fn set_acceptance(&mut self, site: &Name, acceptance: Option<Acceptance>) {
+        self.0.entry(site.clone()).or_default().last_acceptance = acceptance;
+    }
+
+    pub fn note_round_end(&mut self, site: &Name, round: u64, part: Part, lasted: Duration) {
+        let participation = &mut self.0.entry(site.clone()).or_default().participation;
+        participation.invited += 1;
+        participation.last_invited = round;
+        match part {
+            Part::Silent => {}
+            Part::Answered => {
+                participation.wasted_ms = participation.wasted_ms.saturating_add(lasted.as_millis() as u64)
+            }
+            Part::Counted => participation.counted += 1,
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! All that one of the leader's decisions depends on.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use wardround_identity::{Digest, Name, Time};
+use wardround_secagg::retry::Rule;
+
+use super::closing::Closing;
+use super::pace::Pace;
+use super::waits::Waits;
+use crate::{BootId, Roster, Round, Study};
+
+/// What the leader knows beside the ledger. It may be stale or wrong.
+pub struct Liveness<'a> {
+    /// From any fixed moment, by a clock that never goes back.
+    pub now: Duration,
+    pub wall_clock: Time,
+    /// Whether the site of this enrolment number has polled any node lately.
+    pub online: &'a dyn Fn(u32) -> bool,
+    /// The nodes that answer, this one included.
+    pub alive: &'a BTreeSet<BootId>,
+    /// The batches that any of them has.
+    pub held: &'a BTreeSet<Digest>,
+}
+
+/// The ledger, the leader's view and its memory, at one look.
+pub(super) struct SchedulerContext<'a> {
+    pub roster: &'a Roster,
+    pub study: &'a Study,
+    /// The retry rule, for the newest version.
+    pub rule: Rule<&'a Name>,
+    pub waits: Waits,
+    pub liveness: &'a Liveness<'a>,
+    pub pace: &'a mut Pace,
+    pub closing: &'a mut Closing,
+}
+
+impl<'a> SchedulerContext<'a> {
+    /// `None` if the site can take no further part, and otherwise whether it is online.
+    pub fn presence(&self, round: &Round, site: &Name) -> Option<bool> {
+        let enrolment = self.roster.authorize(site, self.liveness.wall_clock).ok()?;
+        let is_left_out = round.intake().is_some_and(|intake| intake.left_out.contains(site));
+        (!round.withdrawn.contains(site) && !is_left_out).then(|| (self.liveness.online)(enrolment.number))
+    }
+
+    /// The best set of these sites that has a quorum and that the retry rule allows. Earlier sites are preferred.
+    pub fn allowed_set(&self, sites: impl IntoIterator<Item = &'a Name>) -> Option<BTreeSet<&'a Name>> {
+        self.study.allowed_sets(&self.rule, sites.into_iter().collect()).next()
+    }
+
+    /// Whether nothing has arrived for so long that the sites which the round needs are taken to be gone.
+    pub fn has_timed_out(&self) -> bool {
+        self.pace.quiet() > self.waits.abort_timeout
+    }
+
+    /// Whether this leader has wanted a round for long enough that sites which were about to answer have done so.
+    pub fn has_stood_still(&self) -> bool {
+        self.pace.wanted_for() > self.waits.abort_timeout
+    }
+}

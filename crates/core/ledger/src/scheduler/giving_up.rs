@@ -1,0 +1,41 @@
+//! When a round is given up for want of sites.
+//!
+//! An abort costs every site its training. So a round is given up at once if it can no longer finish, and otherwise
+//! only at a deadline. Deadlines stand still during an outage, because no new round could start then either.
+//! `journal/giving-up.md` has the alternatives.
+
+use std::time::Duration;
+
+use wardround_protocol::AbortReason;
+
+use super::context::SchedulerContext;
+use crate::Round;
+use crate::round::Phase;
+
+impl SchedulerContext<'_> {
+    /// The reason to abort at once, if the holders could never release enough shares to unmask the sum.
+    pub(super) fn lack_of_holders(&self, round: &Round) -> Option<AbortReason> {
+        let has_enough = round.may_get_enough_shares(self.roster, self.liveness.wall_clock);
+        (!has_enough).then_some(match round.phase {
+            Phase::Unmask(_) => AbortReason::TooFewShares,
+            _ => AbortReason::TooFewConfirmations,
+        })
+    }
+
+    /// Stops the deadlines for the time since the last look, if the round is waiting for sites in an outage.
+    pub(super) fn wait_out_an_outage(&mut self, round: &Round, since_last_look: Duration) {
+        let (arrived, needed) = round.count();
+        if arrived < needed && self.is_in_an_outage(round) {
+            self.pace.stand_still(since_last_look, self.waits.outage);
+        }
+    }
+
+    /// Whether too few sites are online for a new round to start. Before the seal, at least half of all sites must be
+    /// gone too: with fewer, a small study's next round may be one site's return away, while this one may need several.
+    fn is_in_an_outage(&self, round: &Round) -> bool {
+        let sites = self.roster.in_good_standing(self.liveness.wall_clock);
+        let (online, offline): (Vec<_>, Vec<_>) =
+            sites.partition(|(_, site)| (self.liveness.online)(site.number));
+        online.len() < round.quorum() && (round.is_sealed() || offline.len() >= online.len())
+    }
+}

@@ -1,0 +1,197 @@
+//! Whom the next round invites. The whole choice is in this file, in the order of [`SchedulerContext::choose_sites`].
+//!
+//! All of it is policy. The ledger itself strikes from an invitation any site whose [`Standing`] forbids one, and
+//! seals no set that the retry rule forbids.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use wardround_identity::{Digest, Name};
+use wardround_protocol::AbortReason::{
+    RejectedByValidation, RetryRule, TooFewDeals, TooFewKeys, TooFewUploads, WindowRule,
+};
+use wardround_protocol::Standing;
+
+use super::context::SchedulerContext;
+use crate::study::STRIKES_TO_BENCH;
+
+/// A site that the ledger would let the round invite.
+#[derive(Clone, Copy)]
+struct Candidate<'a> {
+    name: &'a Name,
+    online: bool,
+    standing: Standing,
+}
+
+impl<'a> SchedulerContext<'a> {
+    /// The sites to invite, or `None` if no round that started now could finish.
+    pub(super) fn choose_sites(&self, seed: u64) -> Option<BTreeSet<&'a Name>> {
+        let mut sites = self.candidates();
+        self.leave_out_suspended(&mut sites);
+        self.bench_for_strikes(&mut sites);
+        let benched = self.bench_for_validation(&mut sites, seed);
+        if online(&sites).len() < self.study.settings.quorum as usize {
+            return None;
+        }
+        self.rank(&mut sites, seed);
+        let places = sites.len().min(self.study.settings.invite as usize);
+        let first_choice = online(&sites[..places]);
+        if let Some(invited) = self.least_implicated_retry(&first_choice, &benched) {
+            return Some(invited);
+        }
+        let mut invited = self.allowed_set(first_choice).or_else(|| self.second_choice(online(&sites)))?;
+        // The other places are filled too. If a site drops out, the spare ones may make another allowed set.
+        for site in sites {
+            if invited.len() < places {
+                invited.insert(site.name);
+            }
+        }
+        Some(invited)
+    }
+
+    fn candidates(&self) -> Vec<Candidate<'a>> {
+        let sites = self.study.standings(self.roster, self.liveness.wall_clock);
+        sites
+            .filter(|(_, _, standing)| standing.may_be_invited())
+            .map(|(name, site, standing)| Candidate {
+                name,
+                online: (self.liveness.online)(site.number),
+                standing,
+            })
+            .collect()
+    }
+
+    /// Leaves out the suspended sites, except as few online ones as the study needs to go on. It takes those back
+    /// because a site that has lost its state can never give its proof, and mere chance can open an inquest.
+    fn leave_out_suspended(&self, sites: &mut Vec<Candidate>) {
+        let free = sites.iter().filter(|site| site.online && !site.standing.owes_proof()).count();
+        let mut lacking = self.sites_needed().saturating_sub(free);
+        sites.retain(|site| {
+            if site.standing != Standing::Suspended {
+                return true;
+            }
+            let is_needed = site.online && lacking > 0;
+            lacking -= usize::from(is_needed);
+            is_needed
+        });
+    }
+
+    /// The number of online sites up to which suspended ones are taken back: none, until the study has stood still.
+    ///
+    /// A bare quorum never gets through a round in which sites drop out. So a second abort for want of sites calls for
+    /// half of the usual margin, and a third for all of it.
+    fn sites_needed(&self) -> usize {
+        let (settings, attempts) = (&self.study.settings, &self.study.attempts);
+        let lacked_sites = matches!(
+            attempts.last_abort,
+            Some(TooFewKeys | TooFewDeals | TooFewUploads | WindowRule | RetryRule)
+        );
+        match attempts.aborts {
+            2 if lacked_sites => self.half_margin(),
+            3.. if lacked_sites => settings.invite as usize,
+            _ if self.has_stood_still() => settings.quorum as usize,
+            _ => 0,
+        }
+    }
+
+    /// Rests the sites that may be hiding garbage behind absent neighbours, those with the most strikes first.
+    fn bench_for_strikes(&self, sites: &mut Vec<Candidate>) {
+        // The counts are needed beside the standing: they give the order, and a suspended site may have strikes too.
+        let strikes = self.study.strikes();
+        let strikes_of = |site: &Candidate| strikes.get(site.name).copied().unwrap_or(0);
+        let mut spare = self.spare(sites);
+        sites.sort_by_key(|site| Reverse(strikes_of(site)));
+        sites.retain(|site| {
+            let rests = strikes_of(site) >= STRIKES_TO_BENCH && (!site.online || spare > 0);
+            spare -= usize::from(rests && site.online);
+            !rests
+        });
+    }
+
+    /// Rests half of the implicated sites, by turns, and returns the online ones that it rested. `study::rejected`
+    /// explains how this finds a site that spoils sums.
+    fn bench_for_validation(&self, sites: &mut Vec<Candidate<'a>>, seed: u64) -> Vec<&'a Name> {
+        let implicated: BTreeSet<&Name> = self.study.implicated().collect();
+        let mut benched = online(sites);
+        benched.retain(|name| implicated.contains(name));
+        benched.sort_by_cached_key(|name| Reverse(self.turn(name, seed)));
+        benched.truncate(benched.len().div_ceil(2).min(self.spare(sites)));
+        // One that is offline would be invited to fill a place, and could return in time to spoil the round.
+        sites.retain(|site| {
+            if site.online { !benched.contains(&site.name) } else { !implicated.contains(site.name) }
+        });
+        benched
+    }
+
+    /// Sorts the sites so that those to invite come first.
+    fn rank(&self, sites: &mut [Candidate<'a>], seed: u64) {
+        sites.sort_by_cached_key(|site| {
+            let misses = self.study.attempts.misses.get(site.name).copied().unwrap_or(0);
+            (
+                // Offline sites fill the places that are left. Nobody waits for them, and one may be back in time.
+                !site.online,
+                // A retry does without the sites that keep letting it down. Once may be chance.
+                misses.max(1),
+                // It favours the sites that no opened sum holds, so that its own differs from those by many.
+                self.rule.protects(site.name),
+                misses,
+                // Otherwise it goes by turns, so that a slow site is asked as often as a fast one.
+                self.turn(site.name, seed),
+            )
+        });
+    }
+
+    /// The sites for the round right after a rejected sum, if the retry rule forbids the `first_choice`, as it does
+    /// when fewer than three rest. They are the allowed set that holds the fewest implicated sites.
+    ///
+    /// The rule allows only a few different sums on one model, so each must clear as many sites as it can. The set has
+    /// no site to spare, so if its round fails for another reason, the next one invites as usual.
+    fn least_implicated_retry(
+        &self,
+        first_choice: &[&'a Name],
+        benched: &[&'a Name],
+    ) -> Option<BTreeSet<&'a Name>> {
+        if self.study.attempts.last_abort != Some(RejectedByValidation)
+            || self.rule.allows(first_choice.iter().copied())
+        {
+            return None;
+        }
+        let implicated: BTreeSet<&Name> = self.study.implicated().collect();
+        let mut sites = [first_choice, benched].concat();
+        sites.sort_by_key(|site| implicated.contains(site));
+        self.study.allowed_sets(&self.rule, sites).min_by_key(|set| set.intersection(&implicated).count())
+    }
+
+    /// The set that a round is built around if the retry rule allows none among the first choice. It comes from all the
+    /// `ranked` sites or, once the study has stood still, from the benched and suspended ones as well.
+    fn second_choice(&self, mut ranked: Vec<&'a Name>) -> Option<BTreeSet<&'a Name>> {
+        let allowed = self.allowed_set(ranked.iter().copied());
+        if allowed.is_some() || !self.has_stood_still() {
+            return allowed;
+        }
+        let mut reserves = online(&self.candidates());
+        reserves.retain(|site| !ranked.contains(site));
+        ranked.extend(reserves);
+        self.allowed_set(ranked)
+    }
+
+    /// A key that is lower for a site that has waited longer for an invitation. Ties are drawn.
+    fn turn(&self, name: &Name, seed: u64) -> (u64, Digest) {
+        let last_invited = self.study.participation(name).last_invited;
+        (last_invited, Digest::of_value("wardround invitation v1", &(seed, self.study.last_round, name)))
+    }
+
+    /// How many of the online sites may rest.
+    fn spare(&self, sites: &[Candidate]) -> usize {
+        online(sites).len().saturating_sub(self.half_margin())
+    }
+
+    /// The quorum, and half of the sites that are usually invited beyond it.
+    fn half_margin(&self) -> usize {
+        (self.study.settings.quorum + self.study.settings.invite).div_ceil(2) as usize
+    }
+}
+
+fn online<'a>(sites: &[Candidate<'a>]) -> Vec<&'a Name> {
+    sites.iter().filter(|site| site.online).map(|site| site.name).collect()
+}

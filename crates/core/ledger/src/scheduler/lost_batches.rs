@@ -1,0 +1,49 @@
+//! Notices batches that no node has any more.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use wardround_identity::Digest;
+
+use super::context::Liveness;
+use super::waits::Waits;
+use crate::{Kept, Round};
+
+#[derive(Default)]
+pub(super) struct LostBatches {
+    unseen_since: BTreeMap<Digest, Duration>,
+}
+
+impl LostBatches {
+    /// Before the seal, losing a batch only makes its sites send again. After it the round is lost too, so a node that
+    /// has the batch on disk gets the time that a site would get to come back.
+    pub fn lost_batch(
+        &mut self,
+        round: &Round,
+        liveness: &Liveness,
+        now: Duration,
+        waits: &Waits,
+    ) -> Option<Digest> {
+        let unseen = || round.batches().filter(|(id, _)| !liveness.held.contains(id));
+        self.unseen_since =
+            unseen().map(|(id, _)| (*id, self.unseen_since.get(id).copied().unwrap_or(now))).collect();
+        let wait = |kept| match kept {
+            _ if round.is_sealed() && is_on_a_silent_node(kept, liveness) => {
+                waits.abort_timeout.max(waits.unlisted_batch)
+            }
+            _ if has_live_storing_node(kept, liveness) => waits.unlisted_batch,
+            _ => waits.lost_batch,
+        };
+        unseen().find(|(id, kept)| now - self.unseen_since[id] >= wait(kept)).map(|(id, _)| *id)
+    }
+}
+
+fn is_on_a_silent_node(kept: &Kept, liveness: &Liveness) -> bool {
+    kept.stored_by
+        .iter()
+        .any(|storing_node| liveness.alive.iter().all(|alive| alive.node != storing_node.node))
+}
+
+fn has_live_storing_node(kept: &Kept, liveness: &Liveness) -> bool {
+    kept.storing_nodes.iter().chain(&kept.stored_by).any(|storing_node| liveness.alive.contains(storing_node))
+}

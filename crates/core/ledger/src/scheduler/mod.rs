@@ -1,0 +1,132 @@
+//! The leader's policy: whom to invite, and when to stop waiting.
+//!
+//! The ledger checks every decision against its safety rules, so a bad one costs time and never a right answer.
+//! Deadlines live here and not in the log. A new leader makes a new scheduler, so none runs out during an election.
+//!
+//! - `invite` chooses each round's sites.
+//! - `waits` is the table of how long to wait for what.
+//! - `start`, `setup` and `uploads` say which wait applies, in the order of a round.
+
+mod closing;
+mod context;
+mod giving_up;
+mod invite;
+mod lost_batches;
+mod pace;
+mod retry;
+mod setup;
+mod start;
+mod uploads;
+mod waits;
+
+use std::time::Duration;
+
+use wardround_protocol::{AbortReason, Stage, Timing};
+
+use self::closing::Closing;
+pub use self::context::Liveness;
+use self::context::SchedulerContext;
+use self::lost_batches::LostBatches;
+use self::pace::Pace;
+use self::waits::Waits;
+use crate::round::Phase;
+use crate::{Command, Decision, Ledger, Round};
+
+/// Time in which the leader was not looking, such as while it was frozen, counts against nobody.
+const LONGEST_BLINK: Duration = Duration::from_millis(500);
+
+/// Call [`Scheduler::decide`] whenever the ledger changes, and about ten times a second.
+pub struct Scheduler {
+    term: u64,
+    /// For drawing invitations.
+    seed: u64,
+    timing: Timing,
+    last_look: Option<Duration>,
+    /// The time for which this leader has been looking.
+    clock: Duration,
+    pace: Pace,
+    closing: Closing,
+    lost_batches: LostBatches,
+}
+
+impl Scheduler {
+    pub fn new(term: u64, seed: u64, timing: Timing) -> Self {
+        Self {
+            term,
+            seed,
+            timing,
+            last_look: None,
+            clock: Duration::ZERO,
+            pace: Pace::default(),
+            closing: Closing::default(),
+            lost_batches: LostBatches::default(),
+        }
+    }
+
+    /// The next step to propose, if it is time for one. Unmasking is not among them: see [`Ledger::unmasking`].
+    pub fn decide(&mut self, ledger: &Ledger, liveness: &Liveness) -> Option<Command> {
+        let since_last_look =
+            self.last_look.replace(liveness.now).map(|last| liveness.now.saturating_sub(last));
+        let since_last_look = since_last_look.unwrap_or_default().min(LONGEST_BLINK);
+        self.clock += since_last_look;
+        self.pace.observe(
+            self.clock,
+            ledger.cursor(),
+            ledger
+                .study()
+                .map_or(0, |study| study.round().map_or(study.inquests.findings, |round| round.count().0)),
+        );
+        let study = ledger.study()?;
+        let roster = ledger.roster();
+        let rule = study.retry_rule(roster);
+        let waits = Waits::new(study, self.timing, self.pace.last_sealed_at_age);
+        let mut context = SchedulerContext {
+            roster,
+            study,
+            rule,
+            waits,
+            liveness,
+            pace: &mut self.pace,
+            closing: &mut self.closing,
+        };
+        let (round, decision) = match study.round() {
+            None => (study.last_round + 1, context.start_round(self.seed)?),
+            Some(round) => {
+                context.wait_out_an_outage(round, since_last_look);
+                let lost =
+                    self.lost_batches.lost_batch(round, liveness, self.clock, &waits).map(Decision::Void);
+                (round.number(), lost.or_else(|| context.conduct(round))?)
+            }
+        };
+        Some(Command::Decide { term: self.term, study: study.digest, round, decision })
+    }
+}
+
+impl SchedulerContext<'_> {
+    fn conduct(&mut self, round: &Round) -> Option<Decision> {
+        match self.next_step(round) {
+            // A round that lacks both sites and holders is aborted for the sites, so that its retry does without them.
+            Some(abort @ Decision::Abort(_)) => Some(abort),
+            step => self.lack_of_holders(round).map(Decision::Abort).or(step),
+        }
+    }
+
+    fn next_step(&mut self, round: &Round) -> Option<Decision> {
+        let give_up =
+            |reason, abort_timeout| (self.pace.quiet() > abort_timeout).then_some(Decision::Abort(reason));
+        match &round.phase {
+            _ if round.is_beyond_unmasking() => Some(Decision::Abort(AbortReason::BadShares)),
+            Phase::Keys => self.gather_keys(round),
+            Phase::Deal(_) => self.gather_deals(round),
+            Phase::Upload(intake) if intake.closed => None,
+            Phase::Upload(intake) => self.gather_uploads(round, intake),
+            Phase::Confirm(_) => give_up(AbortReason::TooFewConfirmations, self.waits.abort_timeout),
+            Phase::Unmask(_) if round.completed_pass().is_some() => None,
+            Phase::Unmask(_) if round.stage() == Stage::Histograms => {
+                give_up(AbortReason::TooFewShares, self.waits.abort_timeout)
+            }
+            // The sum counts as revealed by now, which constrains every retry, so finishing is worth a longer wait.
+            Phase::Unmask(_) => give_up(AbortReason::TooFewShares, self.waits.opened_sum),
+        }
+    }
+}

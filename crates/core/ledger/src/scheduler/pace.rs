@@ -1,0 +1,96 @@
+//! How long things have been taking.
+
+use std::time::Duration;
+
+use wardround_protocol::{Cursor, Stage};
+
+use super::waits::Wait;
+
+/// Each moment is by the scheduler's clock.
+#[derive(Default)]
+pub(super) struct Pace {
+    now: Duration,
+    cursor: Cursor,
+    arrivals: usize,
+    round_began: Duration,
+    phase_began: Duration,
+    last_arrival: Duration,
+    last_paused: Duration,
+    short_since: Option<Duration>,
+    /// For how long the deadlines have stood still since the last arrival.
+    stood_still: Duration,
+    most_online: (usize, Duration),
+    /// The age at which the last round that this leader sealed was sealed.
+    pub last_sealed_at_age: Duration,
+}
+
+impl Pace {
+    pub fn observe(&mut self, now: Duration, cursor: Cursor, arrivals: usize) {
+        self.now = now;
+        if cursor.round != self.cursor.round {
+            self.round_began = now;
+        }
+        if self.cursor.stage == Stage::Upload && cursor.stage == Stage::Confirm {
+            self.last_sealed_at_age = self.round_age();
+        }
+        if cursor != self.cursor {
+            (self.phase_began, self.short_since, self.most_online) = (now, None, (0, now));
+        }
+        if (cursor, arrivals) != (self.cursor, self.arrivals) {
+            (self.cursor, self.arrivals, self.last_arrival) = (cursor, arrivals, now);
+            self.stood_still = Duration::ZERO;
+        }
+    }
+
+    /// Takes the `span` that has just passed out of the present phase's waits, up to `limit` between two arrivals.
+    pub fn stand_still(&mut self, span: Duration, limit: Duration) {
+        let span = span.min(self.quiet()).min(limit.saturating_sub(self.stood_still));
+        self.stood_still += span;
+        self.phase_began += span;
+        self.last_arrival += span;
+        self.short_since = self.short_since.map(|since| (since + span).min(self.now));
+    }
+
+    pub fn round_age(&self) -> Duration {
+        self.now - self.round_began
+    }
+
+    pub fn phase_age(&self) -> Duration {
+        self.now - self.phase_began
+    }
+
+    /// The study wants no round now, as when it is paused.
+    pub fn pause(&mut self) {
+        self.last_paused = self.now;
+    }
+
+    /// For how long the study has wanted the next round.
+    pub fn wanted_for(&self) -> Duration {
+        self.now - self.phase_began.max(self.last_paused)
+    }
+
+    /// Since the last arrival, or the phase's beginning.
+    pub fn quiet(&self) -> Duration {
+        self.now - self.last_arrival
+    }
+
+    /// Whether the round is old enough, and arrivals have stopped for long enough, to end this wait.
+    pub fn has_passed(&self, wait: Wait) -> bool {
+        let were_coming_for = self.last_arrival - self.phase_began;
+        self.round_age() >= wait.floor && self.quiet() >= were_coming_for.clamp(wait.quiet, wait.ceiling)
+    }
+
+    /// For how long `short` has been true at every look.
+    pub fn short_for(&mut self, short: bool) -> Duration {
+        self.short_since = short.then(|| self.short_since.unwrap_or(self.now));
+        self.short_since.map_or(Duration::ZERO, |since| self.now - since)
+    }
+
+    /// For how long `online` has not reached a new height.
+    pub fn steady_for(&mut self, online: usize) -> Duration {
+        if online > self.most_online.0 {
+            self.most_online = (online, self.now);
+        }
+        self.now - self.most_online.1
+    }
+}

@@ -1,0 +1,54 @@
+//! When the next round starts. [`super::invite`] chooses its sites.
+
+use wardround_identity::Name;
+use wardround_protocol::RetryWait;
+
+use super::context::SchedulerContext;
+use crate::Decision;
+
+impl SchedulerContext<'_> {
+    pub(super) fn start_round(&mut self, seed: u64) -> Option<Decision> {
+        if !self.study.wants_round() {
+            self.pace.pause();
+            return None;
+        }
+        if self.awaits_proofs() || self.pace.phase_age() < self.waits.backoff {
+            return None;
+        }
+        if let Some(start) = self.study.misdated_wait(self.liveness.wall_clock) {
+            return Some(Decision::RestartDeadline(start));
+        }
+        if let Some(sites) = self.overdue_sites() {
+            return self.has_stood_still().then_some(Decision::Exempt(sites));
+        }
+        if self.study.last_round == 0 && self.sites_are_gathering() {
+            return None;
+        }
+        let invited = self.choose_sites(seed)?;
+        Some(Decision::Invite(invited.into_iter().cloned().collect()))
+    }
+
+    /// Whether online sites that the next round would have to go without are still sending their proofs.
+    fn awaits_proofs(&self) -> bool {
+        let is_online = |site| self.roster.get(site).is_some_and(|site| (self.liveness.online)(site.number));
+        self.study.inquests.newly_overdue(self.study.last_round).any(is_online)
+            && !self.pace.has_passed(self.waits.proofs)
+    }
+
+    /// Whether the round has places to fill, and more sites are still coming online.
+    fn sites_are_gathering(&mut self) -> bool {
+        let sites = || self.roster.in_good_standing(self.liveness.wall_clock);
+        let online = sites().filter(|(_, site)| (self.liveness.online)(site.number)).count();
+        let places = sites().count().min(self.study.settings.invite as usize);
+        online < places && self.pace.steady_for(online) < self.waits.gathering
+    }
+
+    /// Once the charter's deadline has passed: the sites whose exemption frees the study, if the retry rule holds it up.
+    fn overdue_sites(&self) -> Option<Vec<Name>> {
+        self.study.retry_deadline().filter(|&due| due <= self.liveness.wall_clock)?;
+        match self.study.retry_wait(self.roster, self.liveness.wall_clock, self.liveness.online)? {
+            RetryWait::Sites { exposed, .. } => Some(exposed),
+            RetryWait::WaiverAfterBackup { .. } => None,
+        }
+    }
+}

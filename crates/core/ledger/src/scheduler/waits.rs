@@ -1,0 +1,143 @@
+//! The table of all the leader's waits.
+//!
+//! A wait for messages is a multiple of the network's round trip, which [`Timing`] holds. A wait for training is a
+//! multiple of the study's training time. The figures in the comments are for the default round trip of 100 ms.
+//! `journal/heuristics.md` records what happened when each rule was taken out.
+
+use std::time::Duration;
+
+use wardround_protocol::Timing;
+
+use crate::Study;
+
+/// A wait for answers that the round can do without. It ends once they have stopped coming.
+///
+/// The silence must last as long as the answers had been coming, so a busy machine or a slow network stretches the
+/// wait by itself. `quiet` and `ceiling` bound that silence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct Wait {
+    /// The round's least age when the wait ends.
+    pub floor: Duration,
+    /// The shortest silence that ends the wait.
+    pub quiet: Duration,
+    /// A silence that is always long enough.
+    pub ceiling: Duration,
+}
+
+/// The waits of one study as it stands now, in the order in which a round meets them.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Waits {
+    /// Before the first round, for one more site to come online. A study's sites start at about the same time.
+    pub gathering: Duration,
+    /// After two or more aborts in a row. Rounds that fail at once must not fill the audit log.
+    pub backoff: Duration,
+    /// For the proofs that online sites owe to an inquest. Without this wait, a site that answers at once with a false
+    /// proof could spoil a second round.
+    pub proofs: Wait,
+    /// For the keys of further sites, once a quorum has sent them. A site that misses this can still deal.
+    pub keys: Wait,
+    /// The round's age until which further keys are awaited although every holder index is taken. They spread the
+    /// holders over more regions.
+    pub spread_of_holders: Duration,
+    /// The round's age until which keys and deals are awaited if many are missing. A frozen node may hold their polls.
+    pub site_failover: Duration,
+    /// For the deals of sites that the round has not heard from, if it has sites to spare.
+    pub unheard_deals: Wait,
+    /// For the deals of sites that have sent keys, or for any deals if the round has few sites to spare.
+    pub deals: Wait,
+    /// For the deals of sites that have sent keys, if the round has few sites to spare.
+    pub needed_deals: Wait,
+    /// For the uploads of online sites, while the round lacks its quorum. Then it is aborted.
+    pub trainers: Wait,
+    /// For sites without which the round fails: time for a link to return or a server to reboot.
+    pub abort_timeout: Duration,
+    /// For holders' shares once the sum counts as opened. An abort would then constrain every retry.
+    pub opened_sum: Duration,
+    /// The longest that the other waits stand still in an outage. There is a limit because the sites that are gone may
+    /// never return, and a lower quorum takes effect only between rounds.
+    pub outage: Duration,
+    /// For a batch whose storing nodes are all gone: time for a node that copied it from them to say so.
+    pub lost_batch: Duration,
+    /// For a batch that a living storing node does not list: time for the slowest report to arrive.
+    pub unlisted_batch: Duration,
+}
+
+/// The highest rate that we assume for a cluster handing out a model. It sets the least wait for deals.
+const FAST_BYTES_PER_MS: u64 = 10_000_000;
+/// The rate at which a model is fetched and sent back over a link of 1 Mbit/s.
+const THIN_LINK_BYTES_PER_S: u64 = 62_500;
+/// The slowest honest site of a few hundred trains about this many times as long as the median site.
+const TAIL: u32 = 30;
+
+impl Waits {
+    /// `last_sealed_at_age` is how long the last round that this leader sealed took to get there.
+    pub fn new(study: &Study, timing: Timing, last_sealed_at_age: Duration) -> Self {
+        let seconds = Duration::from_secs;
+        let training = Duration::from_millis(study.settings.expected_training_ms);
+        // Half of the training time, from 15 s to 5 min.
+        let abort_timeout = (training / 2).min(seconds(300)).max(5 * timing.site_failover());
+        // A tenth of the training time, from 0.4 to 5 s.
+        let deal_grace = (training / 10).clamp(timing.round_trips(4), timing.silence());
+        // Hardly any site has finished training before the round is this old, so waiting until then is free.
+        let idle_time = (training / 4).min(timing.silence());
+        let busy_time = busy_time(study).min(seconds(30));
+        Self {
+            gathering: timing.reconnection(),
+            backoff: backoff(study.attempts.aborts).min(seconds(30)),
+            proofs: Wait::after_silence(timing.silence()),
+            // The ceiling keeps a node's freeze from being paid for twice: once as the freeze, and once as a silence.
+            keys: Wait {
+                floor: Duration::ZERO,
+                quiet: timing.round_trip() / 2,
+                ceiling: timing.round_trips(3),
+            },
+            spread_of_holders: idle_time / 10,
+            site_failover: timing.site_failover(),
+            unheard_deals: Wait::until_age(busy_time.max(idle_time).max(deal_grace)),
+            deals: Wait { floor: busy_time, ..Wait::after_silence(deal_grace) },
+            needed_deals: Wait { floor: busy_time, ..Wait::after_silence(4 * deal_grace) },
+            trainers: Wait::after_silence(slowest_trainer(study, training, last_sealed_at_age)),
+            abort_timeout,
+            opened_sum: 3 * abort_timeout,
+            // The least is time for a router or a server to restart.
+            outage: training.saturating_mul(6).max(seconds(90)),
+            lost_batch: timing.lost_batch(),
+            unlisted_batch: 10 * timing.lost_batch(),
+        }
+    }
+}
+
+impl Wait {
+    fn after_silence(quiet: Duration) -> Self {
+        Self { floor: Duration::ZERO, quiet, ceiling: Duration::MAX }
+    }
+
+    fn until_age(floor: Duration) -> Self {
+        Self { floor, quiet: Duration::ZERO, ceiling: Duration::ZERO }
+    }
+}
+
+/// Nothing after one abort, a quarter of a second after two, and twice as long after each further one.
+fn backoff(aborts_in_a_row: u32) -> Duration {
+    match aborts_in_a_row.checked_sub(2) {
+        Some(doublings) => Duration::from_millis(250).saturating_mul(2u32.saturating_pow(doublings)),
+        None => Duration::ZERO,
+    }
+}
+
+/// The time that sites may need to answer when rounds are slow for other reasons than training, as on crowded machines
+/// or links. Beside such a round this wait is small, and an abort would be dear.
+fn busy_time(study: &Study) -> Duration {
+    let invited = study.round().map_or(0, |round| round.invited.len() as u64);
+    let downloads = Duration::from_millis(study.newest().bytes.saturating_mul(invited) / FAST_BYTES_PER_MS);
+    let usual_round = Duration::from_millis(study.recent_rounds_ms.into_iter().min().unwrap_or(0));
+    downloads.max(usual_round / 4)
+}
+
+/// The longest that an honest site may take to fetch the model, train and upload. A study may understate its training
+/// time, so this is at least twice what the last round took, and doubles with each attempt that lacked uploads.
+fn slowest_trainer(study: &Study, training: Duration, last_sealed_at_age: Duration) -> Duration {
+    let transfers = Duration::from_secs((study.newest().bytes / THIN_LINK_BYTES_PER_S).min(300));
+    let declared = training.saturating_mul(TAIL).max(Duration::from_secs(20)).saturating_add(transfers);
+    declared.max(2 * last_sealed_at_age).saturating_mul(1 << study.attempts.short_of_uploads.min(7))
+}

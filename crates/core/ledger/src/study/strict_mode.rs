@@ -1,0 +1,101 @@
+//! How far a study still trusts its sites.
+//!
+//! Every check that can fail a round must name a site or repair the result, or it is a way to stall the study.
+//! An inquest names most culprits. A lost round that no conviction explains makes the next ones *strict*: their words
+//! are so small that no few sites can pass an inquest with garbage, and they repair whatever is less than that.
+//! A repaired step is not the sites' mean, so it is the last resort: an inquest that could have named the culprit must
+//! have failed to.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::Digest;
+use wardround_secagg::inquest::Challenge;
+
+use super::Study;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct StrictMode {
+    /// Lost rounds that no conviction explains, by their numbers.
+    unexplained: BTreeMap<u64, LostRound>,
+    /// How many spells of strict mode have run to their end.
+    lapsed: u32,
+    pub spot_check_requested: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct LostRound {
+    /// The version at which strict mode ends for it.
+    strict_until: u64,
+    /// Whether its inquest asked every site to prove bounds that an oversized update cannot meet.
+    had_tight_bounds: bool,
+}
+
+/// It doubles each time, so sites that cannot be named cost a number of rounds that is logarithmic in the study's.
+const FIRST_STRICT_MODE_VERSIONS: u64 = 16;
+
+impl Study {
+    /// For the round with this challenge, of which its sites know nothing. After the last, they are gone.
+    pub(crate) fn wants_spot_check(&self, challenge: &Challenge) -> bool {
+        let [a, b, c, d, ..] = *Digest::of_value("wardround spot check v1", challenge).as_bytes();
+        let is_drawn = u32::from_le_bytes([a, b, c, d]) % 1_000_000 < self.settings.spot_check_millionths;
+        (is_drawn || self.strict_mode.spot_check_requested) && self.newest().number + 1 < self.settings.rounds
+    }
+
+    pub(crate) fn allows_repair(&self) -> bool {
+        self.strict_mode.allows_repair()
+    }
+
+    pub(crate) fn is_unexplained(&self, round: u64) -> bool {
+        self.strict_mode.unexplained.contains_key(&round)
+    }
+}
+
+impl StrictMode {
+    pub fn has_unexplained_rounds(&self) -> bool {
+        !self.unexplained.is_empty()
+    }
+
+    /// Whether a strict round may save a sum that is too large, cut down to size.
+    pub fn allows_repair(&self) -> bool {
+        self.unexplained.values().any(|lost| lost.had_tight_bounds)
+    }
+
+    /// `version` is the newest.
+    pub fn note_failure(&mut self, round: u64, version: u64, had_tight_bounds: bool) {
+        let strict_until = version + (FIRST_STRICT_MODE_VERSIONS << self.lapsed.min(32));
+        self.unexplained.insert(round, LostRound { strict_until, had_tight_bounds });
+    }
+
+    /// Records that a site was convicted for this round.
+    pub fn explain(&mut self, round: u64) {
+        self.unexplained.remove(&round);
+    }
+
+    pub fn note_version(&mut self, version: u64) {
+        let was_strict = !self.unexplained.is_empty();
+        self.unexplained.retain(|_, lost| version < lost.strict_until);
+        self.lapsed += u32::from(was_strict && self.unexplained.is_empty());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many versions, from `first` on, are strict after a failure.
+    fn strict_versions(strict_mode: &mut StrictMode, first: u64) -> usize {
+        strict_mode.note_failure(first, first - 1, true);
+        let is_strict =
+            |&version: &u64| (!strict_mode.unexplained.is_empty(), strict_mode.note_version(version)).0;
+        (first..).take_while(is_strict).count()
+    }
+
+    #[test]
+    fn each_strict_mode_lasts_twice_as_long_as_the_last_unless_a_conviction_ends_it() {
+        let mut strict_mode = StrictMode::default();
+        strict_mode.note_failure(1, 0, true);
+        strict_mode.explain(1);
+        assert_eq!([1, 100, 200].map(|first| strict_versions(&mut strict_mode, first)), [16, 32, 64]);
+    }
+}

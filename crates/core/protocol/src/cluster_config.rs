@@ -1,0 +1,140 @@
+//! Which nodes make up the coordinator, and how each is doing.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Name, NodeAddress};
+use wardround_planted::{Bug, is_planted};
+
+/// The nodes, as the log has them. It is empty until the cluster has formed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterConfig {
+    /// Grows with each step of each change, and is 0 while the founders are as they were.
+    pub revision: u64,
+    #[serde(rename = "voters")]
+    pub replicas: BTreeSet<u64>,
+    pub aggregators: BTreeSet<u64>,
+    /// Only those that an operator gave. Each party reaches the founders as its own kit says.
+    pub addresses: BTreeMap<u64, String>,
+    /// The addresses to which nodes are about to move. Nobody uses one until its node has been found there.
+    pub moves: BTreeMap<u64, String>,
+    /// An id is never used again, so that a removed node's kit and disk count for nothing. A revoked replica is listed
+    /// here at once, and among the replicas too until the others have voted it out.
+    pub removed: BTreeSet<u64>,
+    /// One at a time.
+    pub change: Option<NodeChange>,
+    /// The newcomer has caught up, and the change can no longer be cancelled.
+    pub committed: bool,
+}
+
+/// With both, a replacement.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeChange {
+    pub add: Option<NodeAddress>,
+    pub remove: Option<u64>,
+}
+
+/// What a node says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub id: u64,
+    pub release: String,
+    /// Of the cluster key that it uses.
+    pub key_epoch: u32,
+    /// It serves, votes if it should, and has its share of what is kept, so another node may be stopped.
+    pub ready: bool,
+    /// It is being stopped or removed.
+    pub leaving: bool,
+    pub free_bytes: Option<u64>,
+    /// How many more versions like the newest fit. An aggregator keeps only one.
+    pub versions_left: Option<u64>,
+    pub low_on_space: bool,
+}
+
+/// What keeps a node that has restarted from taking part again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Recovery {
+    pub node: u64,
+    /// The silent replicas that it must hear first, in case its own disk is old. Empty once it has heard enough.
+    pub waiting_for: Vec<u64>,
+}
+
+/// One node's view of them all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterStatus {
+    pub cluster_config: ClusterConfig,
+    pub leader: Option<u64>,
+    /// Those that answer.
+    pub nodes: Vec<NodeStatus>,
+    /// For each study that has archived versions, the first version that is not archived.
+    pub archived_before: BTreeMap<Name, u64>,
+}
+
+impl ClusterConfig {
+    pub fn newcomer(&self) -> Option<&NodeAddress> {
+        self.change.as_ref()?.add.as_ref()
+    }
+
+    /// The node that is on its way out, once that is certain.
+    pub fn leaver(&self) -> Option<u64> {
+        self.change.as_ref().filter(|_| self.committed)?.remove
+    }
+
+    /// All that follow the log, the newcomer too.
+    pub fn nodes(&self) -> BTreeSet<u64> {
+        self.replicas
+            .iter()
+            .chain(&self.aggregators)
+            .copied()
+            .chain(self.newcomer().map(|new| new.id))
+            .collect()
+    }
+
+    /// The replicas once the change is made.
+    pub fn next_replicas(&self) -> BTreeSet<u64> {
+        let leaver = self.change.as_ref().and_then(|change| change.remove);
+        let newcomer = self.newcomer().filter(|new| new.voter).map(|new| new.id);
+        self.replicas.iter().copied().filter(|&id| Some(id) != leaver).chain(newcomer).collect()
+    }
+
+    /// Whether the nodes that are `able`, and not removed, are a majority of each electorate.
+    pub fn has_majority_of(&self, able: impl Fn(u64) -> bool) -> bool {
+        self.electorates().iter().all(|replicas| {
+            replicas.iter().filter(|&&id| able(id) && !self.removed.contains(&id)).count()
+                > replicas.len() / 2
+        })
+    }
+
+    /// A model is saved once a majority of each of these has it, since either may be voting by then.
+    pub fn electorates(&self) -> Vec<BTreeSet<u64>> {
+        [self.replicas.clone()].into_iter().chain(self.committed.then(|| self.next_replicas())).collect()
+    }
+
+    /// How many nodes keep each batch: one more than may fail.
+    pub fn copies(&self) -> usize {
+        if is_planted(Bug::BatchWithoutCopies) {
+            return 1;
+        }
+        self.electorates().iter().map(|replicas| replicas.len().div_ceil(2)).fold(1, usize::max)
+    }
+
+    /// Whether the node votes or is about to, and so keeps every version.
+    pub fn keeps_versions(&self, node: u64) -> bool {
+        self.replicas.contains(&node) || self.newcomer().is_some_and(|new| new.id == node && new.voter)
+    }
+
+    /// Brings a kit's list up to date. Nobody is sent to a newcomer before it has joined.
+    pub fn update(&self, known: &[NodeAddress]) -> Vec<NodeAddress> {
+        if self.revision == 0 {
+            return known.to_vec();
+        }
+        let mut urls: BTreeMap<_, _> = known.iter().map(|node| (node.id, &node.url)).collect();
+        urls.extend(self.addresses.iter().map(|(&id, url)| (id, url)));
+        let address = |(id, url): (u64, &String)| NodeAddress {
+            id,
+            url: url.clone(),
+            voter: self.replicas.contains(&id),
+        };
+        urls.into_iter().filter(|(id, _)| !self.removed.contains(id)).map(address).collect()
+    }
+}

@@ -1,0 +1,122 @@
+//! How a site, which only dials out, hears of a round: it says how far it has got, and waits for what follows.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Name};
+use wardround_secagg::Delivery;
+
+use crate::{Cohort, Committee, Context, Endorsement, Invitation, PendingProofs, Placement, Seal, Version};
+
+/// How far a site has heard of its study. Cursors only grow, so a node that lags has nothing to say rather than something old.
+///
+/// The default cursor is before everything: a site that reboots hears its whole round again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Cursor {
+    pub round: u64,
+    pub stage: Stage,
+    /// How many batches this round has lost. When it grows, a site offers its accepted upload again.
+    pub voidings: u32,
+}
+
+/// What a round is waiting for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Stage {
+    Keys,
+    Deal,
+    Upload,
+    /// The holders' confirmations of the seal.
+    Confirm,
+    /// The shares that open the sum of the size histograms, and then the leader's review of it.
+    Histograms,
+    /// The shares that open the sum of the updates, and then the new version.
+    Unmask,
+    #[default]
+    Ended,
+}
+
+/// A long poll. It also tells the coordinator that the site is online.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Poll {
+    /// The digest of the charter that the site works for.
+    pub study: Digest,
+    pub after: Cursor,
+    /// The node answers by then even if nothing happened, so that silence means trouble.
+    pub hold_ms: u32,
+    /// The digest of the last [`PendingProofs`] heard.
+    pub pending_proofs: Digest,
+}
+
+/// What a site has not heard yet. A later round, or [`Stage::Ended`], ends the round that it was in.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SiteEvents {
+    pub cursor: Cursor,
+    /// About `cursor.round`, in order. A site that is not invited gets none but [`SiteEvent::KeepUp`].
+    #[serde(deserialize_with = "crate::bounded::events")]
+    pub events: Vec<SiteEvent>,
+    /// The study that the poll names has saved its last version.
+    pub finished: bool,
+    /// The poll was after a round that the cluster has not begun, and `cursor` is where the cluster really is. A node
+    /// says so only once a majority has confirmed that it is up to date.
+    pub behind: bool,
+    /// `None` if there are no site events, and `cursor` may be only the poll's own.
+    pub pending_proofs: Option<PendingProofs>,
+    /// When it grows, the nodes have changed, and the site should ask for the [`ClusterConfig`](crate::ClusterConfig).
+    pub cluster_config_revision: u64,
+    /// Empty unless the poll names a study that has not been started. Then these are the studies that have been, each
+    /// with the digest of its charter.
+    pub other_studies: Vec<(Name, Digest)>,
+}
+
+impl SiteEvents {
+    /// For a poll that has been held for long enough.
+    pub fn nothing(cursor: Cursor) -> Self {
+        Self {
+            cursor,
+            events: Vec::new(),
+            finished: false,
+            behind: false,
+            pending_proofs: None,
+            cluster_config_revision: 0,
+            other_studies: Vec::new(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum SiteEvent {
+    Invited(Invitation),
+    /// Deal to these holders.
+    Committee(Arc<Committee>),
+    /// For a member of the cohort: mask with these neighbours.
+    Placement(Placement),
+    /// For a holder: the whole cohort, and the shares dealt to it.
+    Holding(Holding),
+    /// No upload from this site can be accepted any more, so it should stop training and sending.
+    Closed,
+    /// For a holder: confirm this set, and release the shares of its histogram seeds.
+    Sealed(Arc<Seal>),
+    /// For a holder: release the shares of the absent sites' mask keys.
+    Endorsed(Arc<Endorsement>),
+    /// For a holder: the size histograms let the round go on, so release the shares of the self seeds.
+    Opened(Arc<Endorsement>),
+    /// For a site that is not invited, and whose turn comes soon.
+    KeepUp(KeepUp),
+}
+
+/// Advice to fetch the compact step to the round's base version, so that the next version is only a step away too.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KeepUp {
+    pub base: Version,
+    /// By then the invited sites have their models, and most are still training.
+    pub after_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Holding {
+    pub context: Context,
+    pub cohort: Arc<Cohort>,
+    /// By place.
+    pub encrypted_shares: Vec<Delivery>,
+}
