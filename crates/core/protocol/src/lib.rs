@@ -43,7 +43,7 @@ pub use standing::{Mode, Standing};
 pub use status::{Health, Participation, PeerHealth, Progress, SiteStatus, Status};
 pub use study::{
     Charter, Graph, InvalidStudy, MAX_COLLUDERS, MAX_INVITED, MAX_MODEL_BYTES, Settings, Target, Version,
-    usual_colluders,
+    layout_digest, usual_colluders,
 };
 pub use study_file::{BadLimits, Definition, StudyFile, StudyFileError, TargetTable, read_clip_norm};
 pub use timing::Timing;

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Statement, Time};
-use wardround_model::{Optimizer, UpdateLimits};
+use wardround_model::{Layout, Optimizer, UpdateLimits};
 
 use crate::{ForbiddenChange, Hyperparameters};
 
@@ -25,6 +25,9 @@ pub struct Charter {
     pub first_model: Digest,
     /// The length of the first model's file, and so of every version's. No site fetches more on a node's word.
     pub model_bytes: u64,
+    /// The [`layout_digest`] of the first model, and so of every version. Without it a coordinator could hand out the
+    /// model in a coarser number format, or rename a tensor so that another limit applies to it.
+    pub layout: Digest,
     /// No sum of fewer sites is ever unmasked.
     pub least_quorum: u32,
     /// How many sites may side with a lying coordinator before privacy is lost.
@@ -134,6 +137,11 @@ pub enum InvalidStudy {
 /// 5% of the invited, from 1 to 30, and no more than the quorum can bear.
 pub fn usual_colluders(invite: u32, quorum: u32) -> u32 {
     wardround_secagg::default_colluders(invite).min(quorum.saturating_sub(2)).max(1)
+}
+
+/// The digest of a model's tensor names, shapes and number formats.
+pub fn layout_digest(layout: &Layout) -> Digest {
+    Digest::of_value("wardround layout v1", layout)
 }
 
 impl Charter {

@@ -11,7 +11,9 @@ use wardround_identity::{Digest, Name, Time};
 use wardround_model::{Model, ModelError, OptimizerError, OptimizerSettings};
 
 pub use self::limits::{BadLimits, read_clip_norm};
-use crate::{Charter, Graph, Hyperparameters, InvalidStudy, Range, Settings, Target, usual_colluders};
+use crate::{
+    Charter, Graph, Hyperparameters, InvalidStudy, Range, Settings, Target, layout_digest, usual_colluders,
+};
 
 /// Enough to wait out the rush at the end of a time box, and too little to wait for a long tail.
 const DEFAULT_INCLUSION: f64 = 0.5;
@@ -149,6 +151,7 @@ impl StudyFile {
             signed_at: now,
             first_model: Digest::of(first_model.bytes()),
             model_bytes: first_model.bytes().len() as u64,
+            layout: layout_digest(first_model.layout()),
             least_quorum: self.quorum,
             colluders: self.colluders.unwrap_or(usual_colluders(self.invite, self.quorum)),
             max_weight: self.max_samples.ok_or(StudyFileError::NoMaxSamples)?,

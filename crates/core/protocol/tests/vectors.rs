@@ -9,7 +9,7 @@ use serde::Serialize;
 use wardround_identity::{
     Anchor, Digest, EncryptedKeys, Membership, Name, Role, Rotation, Signed, SigningKey, Time, codec,
 };
-use wardround_model::UpdateLimits;
+use wardround_model::{DType, Layout, Tensor, UpdateLimits};
 use wardround_protocol::*;
 use wardround_secagg::{Ring, Secret, Secrets};
 
@@ -35,11 +35,13 @@ fn the_committed_vectors_are_what_the_code_makes() {
 fn vectors() -> BTreeMap<&'static str, String> {
     let root = SigningKey::from_seed([100; 32]);
     let sites: Vec<_> = (0..3).map(|index| Site::new(index, &root)).collect();
+    let layout = layout_digest(&Layout::new(vec![Tensor::new("w", [2, 3], DType::F32)]));
     let charter = root.sign(Charter {
         name: "sepsis".parse().unwrap(),
         signed_at: Time(1_000),
         first_model: Digest::of(b"model"),
         model_bytes: 5,
+        layout,
         least_quorum: 3,
         colluders: 1,
         max_weight: 1_000,

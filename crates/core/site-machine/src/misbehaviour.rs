@@ -28,6 +28,8 @@ pub enum Misbehaviour {
     WrongFirstModel,
     #[error("it named a model of {bytes} bytes, and the charter's has {signed}")]
     WrongModelSize { bytes: u64, signed: u64 },
+    #[error("it sent a model whose tensor names, shapes or number formats are not the charter's")]
+    WrongLayout,
     #[error("it named version {} as the newest, after version {}", told.number, seen.number)]
     VersionWentBack { seen: Version, told: Version },
     #[error("version {} had the hash {}, and now has {}", seen.number, seen.hash, told.hash)]

@@ -7,9 +7,10 @@
 use std::time::Duration;
 
 use wardround_model::{Model, Task};
-use wardround_protocol::Invitation;
+use wardround_protocol::{Invitation, layout_digest};
 
 use super::invitation::Invited;
+use super::misbehaviour::{Misbehaviour, require};
 
 /// An order to train, from an invitation that the site has checked.
 #[derive(Clone, Debug, PartialEq)]
@@ -22,9 +23,12 @@ impl TrainJob {
 
     /// All that the trainer is told. `model` is the file with the invitation's hash, and `time_left` is what the
     /// site's own link leaves of the invitation's training time.
-    pub fn into_task(self, model: Model, time_left: Option<Duration>) -> Task {
+    ///
+    /// The invitation names the model only by its hash, so this is where its layout is held to the charter.
+    pub fn into_task(self, model: Model, time_left: Option<Duration>) -> Result<Task, Misbehaviour> {
         let (Self(invitation), layout) = (self, model.layout());
-        Task {
+        require(layout_digest(layout) == invitation.charter.body.layout, Misbehaviour::WrongLayout)?;
+        Ok(Task {
             study: invitation.charter.body.name.to_string(),
             version: invitation.base.number,
             round: invitation.round,
@@ -34,7 +38,7 @@ impl TrainJob {
             // The round's encoding is not known yet. Room that is never written takes no memory.
             spare_words: layout.most_upload_words() - layout.parameters(),
             model,
-        }
+        })
     }
 
     pub(super) fn new(invited: &Invited) -> Self {

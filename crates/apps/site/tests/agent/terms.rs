@@ -1,8 +1,12 @@
 //! The agent holds to the terms that its hospital approved.
 
-use wardround_protocol::{Charter, Stage};
+use wardround_identity::Digest;
+use wardround_model::{DType, Model, Tensor};
+use wardround_protocol::{Charter, Stage, WithdrawalCause};
 use wardround_site::Stopped;
 
+use crate::fake::Cluster;
+use crate::play::PARAMETERS;
 use crate::rig::*;
 
 #[tokio::test(start_paused = true)]
@@ -15,6 +19,23 @@ async fn a_delayed_download_does_not_shorten_training_below_the_signed_least() {
     rig.invite().await;
     assert!(rig.until(|_| rig.script.borrow().begun == 1).await > 30 * SECOND);
     assert_eq!(rig.script.borrow().time_left, Some(40 * SECOND));
+}
+
+/// The sum of updates in half precision is easier to take apart, and a tensor's name decides its limit.
+#[tokio::test(start_paused = true)]
+async fn a_model_of_the_signed_length_with_another_layout_never_reaches_the_trainer() {
+    for tensor in [Tensor::new("w", [2 * PARAMETERS], DType::F16), Tensor::new("v", [PARAMETERS], DType::F32)]
+    {
+        let mut rig = Rig::new();
+        let crafted = Model::from_tensors([(tensor, vec![0x3c; 4 * PARAMETERS])]).unwrap().bytes().clone();
+        assert_eq!(crafted.len(), rig.play.model.bytes().len());
+        rig.play.invitation.base.hash = Digest::of(&crafted);
+        rig.cluster = Cluster::new(rig.play.root.cluster.clone(), rig.play.kits[0].clone(), crafted);
+        rig.boot();
+        rig.announce(Stage::Keys, [rig.play.invitation()]);
+        rig.until(|state| withdrew(state, WithdrawalCause::CoordinatorMisbehaved)).await;
+        assert_eq!(rig.script.borrow().begun, 0);
+    }
 }
 
 /// The hospital once approved a pilot as well, but this agent was started for the study.

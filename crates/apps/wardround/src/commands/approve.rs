@@ -78,6 +78,7 @@ pub fn in_plain_words(charter: &Charter) -> String {
         signed_at,
         first_model,
         model_bytes,
+        layout,
         least_quorum,
         colluders,
         max_weight,
@@ -125,6 +126,7 @@ pub fn in_plain_words(charter: &Charter) -> String {
          \n\
          Training\n\
          - It starts from a model of {model_bytes} bytes, with the hash {first_model}.\n\
+         - Every version must have the same tensor names, shapes and number formats, whose digest is {layout}.\n\
          - Every trainer gets these settings: {trainer_settings}\n\
          - The average update is applied with {optimizer} ({hyperparameters}).\n\
          - {changes}\n\

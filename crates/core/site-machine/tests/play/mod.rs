@@ -71,6 +71,7 @@ impl Play {
             signed_at: Time(1000),
             first_model: Digest::of(b"the first model"),
             model_bytes: base.bytes,
+            layout: layout_digest(model.layout()),
             least_quorum: QUORUM,
             colluders: COLLUDERS,
             max_weight: 100,

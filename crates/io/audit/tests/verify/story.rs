@@ -194,6 +194,7 @@ pub fn charter() -> Charter {
         signed_at: Time(START),
         first_model: model(0),
         model_bytes: 1,
+        layout: Digest::of(b"layout"),
         least_quorum: 3,
         colluders: 1,
         max_weight: 1_000,

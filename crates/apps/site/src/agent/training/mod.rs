@@ -55,7 +55,13 @@ impl<T: Trainer> Bench<T> {
         let time_left =
             self.time_box.time_left(Duration::from_millis(expected_training_ms), invited.elapsed());
         let limits = job.invitation().charter.body.limits.clone();
-        let task = job.into_task(model, time_left);
+        let task = match job.into_task(model, time_left) {
+            Ok(task) => task,
+            Err(lie) => {
+                let why = format!("the coordinator broke the protocol: {lie}. Tell the alliance");
+                return Ok(withdraw(round, WithdrawalCause::CoordinatorMisbehaved, why));
+            }
+        };
         let trained = match self.trainer.train(task).await {
             Ok(trained) => trained,
             Err(failure) => return Ok(withdraw(round, cause_of(&failure), failure)),

@@ -83,6 +83,7 @@ impl Rig {
             signed_at: START,
             first_model: Digest::of(self.model.bytes()),
             model_bytes: self.model.bytes().len() as u64,
+            layout: wardround_protocol::layout_digest(self.model.layout()),
             least_quorum: self.quorum as u32,
             colluders: 1,
             max_weight: 100,
