@@ -40,6 +40,8 @@ impl Roster {
             (Role::Site, _) if self.keys.contains(&member.key) => Err(Refusal::Revoked),
             (Role::Site, _) if self.revoked.contains(&member.name) => Err(Refusal::Revoked),
             (Role::Site, _) => Err(Refusal::NotEnrolled),
+            // A cluster key only issues certificates. As a caller, a stolen one could never be revoked.
+            (Role::Cluster { .. }, _) => Err(Refusal::Forbidden),
             (Role::Node { id }, _) if self.revoked_nodes.contains(&id) => Err(Refusal::Revoked),
             (role, _) if self.revoked_staff.contains(&(role, member.name.clone())) => Err(Refusal::Revoked),
             _ if member.not_after < now => Err(Refusal::MembershipEnded),

@@ -167,6 +167,12 @@ async fn a_retired_kit_gets_neither_the_new_key_nor_a_certificate_and_its_signat
     let node = &Node::all(&accomplice)[0];
     assert_eq!(verdict(async || node.status().await).await, Err(Refusal::CertificateExpired));
 
+    // The old key has a membership of its own, for which it can issue itself a certificate.
+    let certificate = old_key.issue(&old_key.membership, Time::now(), Duration::from_secs(3600));
+    let itself = Kit::new(accomplice.root, old_key.key.clone(), certificate, accomplice.nodes).unwrap();
+    let node = &Node::all(&itself)[0];
+    assert_eq!(verdict(async || node.renew().await).await.map(drop), Err(Refusal::Forbidden));
+
     // The thief signs the true log afresh, and also offers the log from before the rotation as the whole truth.
     let export = cluster.run("audit export --kit auditor").await;
     let (above, last) = export.trim_end().rsplit_once('\n').unwrap();
