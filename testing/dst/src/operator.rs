@@ -53,7 +53,7 @@ async fn start_study() -> Result<(), Error> {
     });
     let client = client();
     client.operate(&Operation::Enrol(memberships)).await?;
-    client.start_study(&study, |_| {}).await
+    client.start_study(&study, |_| {}).await.map(drop)
 }
 
 async fn end_own_pauses() {

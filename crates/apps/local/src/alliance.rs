@@ -107,6 +107,6 @@ impl LocalAlliance {
         }
         let first_model = first_model.bytes().to_vec().into();
         let study = NewStudy { charter, settings, first_model };
-        client.start_study(&study, |_| {}).await.context("cannot start the study")
+        client.start_study(&study, |_| {}).await.map(drop).context("cannot start the study")
     }
 }

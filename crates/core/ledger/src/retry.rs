@@ -83,6 +83,11 @@ impl OpenedSums {
         }
     }
 
+    /// Whether a sum of updates to this version, or to another of its era, has been opened.
+    pub fn has_opened_on(&self, version: u64) -> bool {
+        !self.eras[self.lineage[version as usize] as usize].opened.is_empty()
+    }
+
     pub fn newest(&self) -> usize {
         *self.lineage.last().expect("a study starts with its first model") as usize
     }

@@ -138,12 +138,13 @@ impl Client {
         self.retry(2 * self.silence(), |node| node.operate(id, operation)).await
     }
 
-    /// `progress` is told how many bytes have gone out.
+    /// Returns the other studies that have trained on the same first model. `progress` is told how many bytes have
+    /// gone out.
     pub async fn start_study(
         &self,
         study: &NewStudy,
         progress: impl Fn(u64) + Clone + Send + Sync + 'static,
-    ) -> Result<(), Error> {
+    ) -> Result<Vec<Name>, Error> {
         const SLOW_LINK_BYTES_PER_S: usize = 1 << 20;
         let sending = Duration::from_secs((study.first_model.len() / SLOW_LINK_BYTES_PER_S) as u64);
         self.retry(2 * self.silence() + sending, |node| node.start_study(study, progress.clone())).await

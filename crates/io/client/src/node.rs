@@ -144,7 +144,6 @@ impl Node {
         self.post(&format!("{}?id={id}", route::OPERATE), operation).await
     }
 
-    /// `progress` is told how many bytes have gone out.
     pub async fn cluster_config(&self) -> Result<ClusterConfig, Error> {
         self.get(route::NODES, &()).await
     }
@@ -163,11 +162,12 @@ impl Node {
         self.start(self.http.post(self.at(route::BACKUP))).await
     }
 
+    /// See [`Client::start_study`](crate::Client::start_study).
     pub async fn start_study(
         &self,
         study: &NewStudy,
         progress: impl Fn(u64) + Send + 'static,
-    ) -> Result<(), Error> {
+    ) -> Result<Vec<Name>, Error> {
         const PIECE_BYTES: usize = 256 << 10;
         let bytes = Bytes::from(codec::encode(study));
         let pieces = (0..bytes.len()).step_by(PIECE_BYTES).map(move |sent| {
@@ -175,7 +175,7 @@ impl Node {
             Ok::<_, Infallible>(bytes.slice(sent..bytes.len().min(sent + PIECE_BYTES)))
         });
         let request = self.http.post(self.at(route::STUDY)).body(Body::wrap_stream(stream::iter(pieces)));
-        self.start(request).await?.whole().await.map(drop)
+        codec::decode(&self.start(request).await?.whole().await?).map_err(|error| self.unavailable(error))
     }
 
     /// Sends any request, and tells a verdict from trouble.

@@ -7,7 +7,7 @@ use axum::extract::State;
 use futures::future::join_all;
 use tokio::time::timeout;
 use wardround_identity::{Role, Time, codec};
-use wardround_ledger::Command;
+use wardround_ledger::{Command, Study};
 use wardround_model::Model;
 use wardround_net::blocking;
 use wardround_protocol::{MAX_MODEL_BYTES, NewStudy, OperateQuery, Operation, Refusal, Steering};
@@ -61,6 +61,7 @@ pub async fn operate(
     Ok(codec::encode(&()))
 }
 
+/// Answers with the names of the other studies that have trained on the same first model.
 pub async fn start_study(
     State(gossip): State<Arc<Gossip>>,
     State(files): State<Files>,
@@ -90,8 +91,11 @@ pub async fn start_study(
         storing_nodes = keep_on_majority(&call.log, &gossip, &files, &first) => storing_nodes?,
         () = call.log.cut_off() => return Err(Failure::cut_off()),
     };
+    let name = charter.body.name.clone();
     call.propose(Command::StartStudy { by, charter, settings, bytes, storing_nodes }).await?;
-    Ok(codec::encode(&()))
+    let ledger = call.log.ledger();
+    let others = ledger.studies().iter().filter(|study| *study.name() != name && study.trains_on(hash));
+    Ok(codec::encode(&Vec::from_iter(others.map(Study::name))))
 }
 
 /// Needs a majority, so that a node that has not heard of a revocation prolongs nobody's access.

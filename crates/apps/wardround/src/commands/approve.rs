@@ -122,6 +122,8 @@ pub fn in_plain_words(charter: &Charter) -> String {
          such a hospital, or of one that takes its place. Only the nodes see the failed sum.\n\
          - The root can allow such a repeat at any time, or let the study go back to an earlier version. After that, or if the model moves slowly, \
          an operator could work out one hospital's update by comparing versions.\n\
+         - If another study has trained on this study's first model, such as a pilot, the two first steps can be subtracted. \
+         That gives anyone who reads both studies the update of a hospital that took part in only one of them. Ask the alliance whether this model is new.\n\
          - The coordinator sees how many samples each hospital has, up to {max_weight}. None weighs more than that in the average.\n\
          \n\
          Training\n\

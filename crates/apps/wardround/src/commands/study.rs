@@ -233,11 +233,21 @@ async fn start(study: &Path, charter_path: &Path, session: &Session, output: Out
     let study = NewStudy { charter, settings, first_model: first_model.bytes().to_vec().into() };
     let bar = output::progress("the first model".into(), Some(study.first_model.len() as u64));
     let sending = bar.clone();
-    session.client()?.start_study(&study, move |bytes| sending.set_position(bytes)).await?;
+    let earlier = session.client()?.start_study(&study, move |bytes| sending.set_position(bytes)).await?;
     bar.finish_and_clear();
     let name = &study.charter.body.name;
+    if !earlier.is_empty() {
+        let earlier = Vec::from_iter(earlier.iter().map(Name::as_str)).join(", ");
+        eprintln!(
+            "warning: the first model of {name} has been trained on before, in {earlier}. If nearly the same hospitals \
+             train on it in the same way again, anyone who can read both studies' versions and the audit log can \
+             subtract the two steps, and get the update of a hospital that was in only one of them. Unless the alliance \
+             accepts that, run `wardround study stop --study {name}` now, before the first round ends. Then sign a study \
+             that starts from new random weights, or from the last version of a finished study."
+        );
+    }
     output.print(
-        json!({ "study": name }),
+        json!({ "study": name, "same_model_as": earlier }),
         format!("Started {name}. Follow it with `wardround status --watch`."),
     )
 }

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use wardround_identity::{Name, Signed, Time};
+use wardround_identity::{Digest, Name, Signed, Time};
 use wardround_protocol::{Event, RetryWait, RetryWaiver};
 use wardround_secagg::retry::{Rule, SiteSet};
 
@@ -56,6 +56,14 @@ impl Study {
             deadline: self.retry_deadline(),
             exposed: rule.exemptions_needed(&ready, quorum).into_iter().cloned().collect(),
         })
+    }
+
+    /// Whether this study has opened a sum of updates to the model with this hash, or is about to. The retry rule
+    /// does not compare the sums of different studies, so another study from that model can expose a site.
+    pub fn trains_on(&self, model: Digest) -> bool {
+        let is_next = !self.finished && self.newest().hash == model;
+        let mut copies = self.versions.iter().filter(|version| version.hash == model);
+        is_next || copies.any(|version| self.opened_sums.has_opened_on(version.number))
     }
 
     /// Only the leader knows who is online, so it chooses the sites. The deadline then starts again, so that a site

@@ -5,7 +5,7 @@ use std::fs;
 use tokio::time::timeout;
 use wardround_site::Stopped;
 
-use super::{Agents, SITES, goes_on, log_verifies, running_study};
+use super::{Agents, SITES, goes_on, log_verifies, pause, running_study};
 use crate::cluster::Cluster;
 use crate::office::{GIVE_UP, eventually};
 use crate::sites::run_site;
@@ -89,6 +89,24 @@ async fn a_studys_name_and_an_agents_state_folder_serve_one_study() {
     }
 }
 
+/// Two first steps whose sites differ by one give that site's update, and the retry rule sees only one study.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn starting_a_study_from_a_model_that_was_trained_on_before_warns() {
+    let (cluster, agents) = running_study().await;
+    let last = pause(&cluster).await;
+    stop(&cluster, agents).await;
+    for (name, version, is_reused) in [("again", 0, true), ("midway", 1, true), ("onward", last, false)] {
+        let options = format!("--study sepsis --version {version}");
+        cluster.office.write("first.safetensors", model(&cluster, &options).await);
+        sign_as(&cluster, name).await;
+        let started = cluster.office.command(START).output().await.unwrap();
+        let said = String::from_utf8(started.stderr).unwrap();
+        assert!(started.status.success(), "{said}");
+        assert_eq!(said.contains("has been trained on before, in sepsis."), is_reused, "{name}: {said}");
+        cluster.run("study stop --kit operator").await;
+    }
+}
+
 async fn stop(cluster: &Cluster, agents: Agents) {
     cluster.run("study stop --kit operator").await;
     for agent in agents {
@@ -97,8 +115,9 @@ async fn stop(cluster: &Cluster, agents: Agents) {
 }
 
 async fn sign_as(cluster: &Cluster, name: &str) {
-    let study = cluster.office.read("study.toml").replace(r#"name = "sepsis""#, &format!("name = {name:?}"));
-    cluster.office.write("study.toml", study);
+    let study = cluster.office.read("study.toml");
+    let rest = study.lines().filter(|line| !line.starts_with("name = "));
+    cluster.office.write("study.toml", format!("name = {name:?}\n{}", Vec::from_iter(rest).join("\n")));
     cluster.office.run("study sign study.toml --root root --out charter.json").await;
 }
 
