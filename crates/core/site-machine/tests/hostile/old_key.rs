@@ -19,20 +19,22 @@ const DISGUISES: [fn(&mut Dealing, &Kit); 2] = [|_, _| (), |dealing, old| dealin
 fn it_provokes_complaints_that_would_open_a_victims_encrypted_shares() {
     for disguise in DISGUISES {
         let mut liar = Coordinator::new(Play::dealt());
-        let (old, junk) =
-            (old_kit(&liar.play), vec![EncryptedShares::from_bytes([0; EncryptedShares::BYTES]); HOLDERS]);
-        let root = shares_tree(&liar.play.committee().share_keys(), &junk).root();
-        let deal = liar.play.sent.deals.get_mut(&VICTIM).unwrap();
-        // `docs/protocol.md` gives the place of the encrypted shares' root in the terms.
-        let mut terms = codec::encode(&deal.dealing.body.terms);
-        terms[34..66].copy_from_slice(&codec::encode(&root));
-        (deal.dealing.body.terms, deal.encrypted_shares) = (codec::decode(&terms).unwrap(), junk);
-
+        let old = old_kit(&liar.play);
+        spoil_shares(&mut liar.play);
         let shown = with_impostor(&liar.play, &old, disguise);
         liar.hold(HONEST_HOLDERS, &shown);
-        let disclosures = liar.play.sent.complaints.iter().filter(|it| it.body.disclosure.is_some());
-        assert_eq!(disclosures.count(), 0);
+        assert_eq!(disclosures(&liar.play), 0);
     }
+}
+
+/// The control for the test above: the junk does reach the holders, and only the key that signs it decides what they do.
+#[test]
+fn the_same_junk_under_the_victims_own_key_brings_a_disclosure_from_every_holder() {
+    let mut liar = Coordinator::new(Play::dealt());
+    spoil_shares(&mut liar.play);
+    let shown = with_impostor(&liar.play, &liar.play.kits[VICTIM], |_, _| ());
+    assert!(liar.hold(HONEST_HOLDERS, &shown).is_empty());
+    assert_eq!(disclosures(&liar.play), HONEST_HOLDERS.len());
 }
 
 /// The victim uploads in the true cohort. The holders see another, in which the coordinator signs the victim's upload
@@ -67,6 +69,22 @@ fn it_waits_for_a_victim_to_change_its_key_in_mid_round() {
     count_impostor(&mut liar, &old, &shown);
     assert_eq!(liar.secrets_of_victim(&shown), (true, false));
     assert!(!has_uploaded, "the victim masked an update with a self seed that its old key can have released");
+}
+
+/// Swaps the victim's encrypted shares for junk, and the root of their tree in its terms for the junk's.
+fn spoil_shares(play: &mut Play) {
+    let keys = play.committee().share_keys();
+    let root_of = |shares: &[EncryptedShares]| codec::encode(&shares_tree(&keys, shares).root());
+    let deal = play.sent.deals.get_mut(&VICTIM).unwrap();
+    let junk = vec![EncryptedShares::from_bytes([0; EncryptedShares::BYTES]); HOLDERS];
+    let (true_root, mut terms) = (root_of(&deal.encrypted_shares), codec::encode(&deal.dealing.body.terms));
+    let at = terms.windows(true_root.len()).position(|bytes| bytes == true_root).unwrap();
+    terms[at..at + true_root.len()].copy_from_slice(&root_of(&junk));
+    (deal.dealing.body.terms, deal.encrypted_shares) = (codec::decode(&terms).unwrap(), junk);
+}
+
+fn disclosures(play: &Play) -> usize {
+    play.sent.complaints.iter().filter(|complaint| complaint.body.disclosure.is_some()).count()
 }
 
 /// Another kit that the root signed for the victim's name.
