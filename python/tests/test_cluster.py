@@ -253,7 +253,9 @@ def test_a_validation_command_holds_a_version_back(model):
     options = ["--validate", shlex.join([sys.executable, "-c", check])]
     with running(model.parent, scripts(body), options, rounds=1) as cluster:
         np.testing.assert_allclose(finish(cluster)["w"], 1.25, rtol=1e-5)
-        assert [(line["round"], line["reason"]) for line in cluster.audit("aborted")] == [(1, "rejected_by_validation")]
+        assert [(line["round"], line["reason"]) for line in cluster.audit("aborted")] == [
+            (1, "rejected_by_validation")
+        ]
 
 
 def test_one_site_cannot_hold_back_version_after_version(model):
