@@ -1,5 +1,6 @@
 //! A bad study file gets an error that names the fix.
 
+use std::collections::BTreeSet;
 use std::fs;
 
 use wardround_identity::Time;
@@ -173,4 +174,33 @@ fn a_charter_keeps_its_digest_through_json() {
     let charter = define(&format!("{SMALLEST}{HYPERPARAMETERS}"), 0.0).unwrap().charter;
     let read: Charter = serde_json::from_str(&serde_json::to_string(&charter).unwrap()).unwrap();
     assert_eq!(read.digest(), charter.digest());
+}
+
+const REFERENCE: &str = include_str!("../../../../docs/study-file.md");
+
+/// Every key that the table `prefix` accepts, and those of the tables inside it. The parser lists them when it is given
+/// an unknown key, so a new key or table needs no change here.
+fn accepted_keys(prefix: &str) -> BTreeSet<String> {
+    let error = toml::from_str::<StudyFile>(&format!("{prefix}no_such_key = 0")).unwrap_err();
+    let Some(expected) = error.message().strip_prefix("unknown field `no_such_key`") else {
+        return BTreeSet::new();
+    };
+    let keys = expected.split('`').skip(1).step_by(2).map(|key| format!("{prefix}{key}"));
+    keys.flat_map(|key| accepted_keys(&format!("{key}.")).into_iter().chain([key])).collect()
+}
+
+#[test]
+fn the_reference_has_a_row_for_each_key_and_for_no_other() {
+    let rows = REFERENCE.lines().filter_map(|line| line.strip_prefix("| `")?.split('`').next());
+    let (listed, accepted) = (BTreeSet::from_iter(rows.map(String::from)), accepted_keys(""));
+    let missing = Vec::from_iter(accepted.difference(&listed));
+    assert!(missing.is_empty(), "add a row to docs/study-file.md for each of {missing:?}");
+    let stale = Vec::from_iter(listed.difference(&accepted));
+    assert!(stale.is_empty(), "remove the rows for {stale:?} from docs/study-file.md");
+}
+
+#[test]
+fn the_example_in_the_reference_is_a_valid_study() {
+    let example = REFERENCE.split("```").find_map(|block| block.strip_prefix("toml\n")).unwrap();
+    define(example, 0.0).unwrap();
 }
