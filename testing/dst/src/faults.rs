@@ -1,6 +1,7 @@
 //! What goes wrong during the storm. Any number of nodes may fail at once, but only a minority lose their disks.
 
 use rand::RngExt;
+use wardround_fixtures::CurrentStudy;
 use wardround_ledger::NodeId;
 use wardround_protocol::{Cursor, Operation, Stage, Steering};
 

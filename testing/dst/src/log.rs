@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Digest, codec};
 use wardround_ledger::{Applied, BootId, Command, Decision, Entry, Ledger, NodeId, Outcome, Round, Verdict};
 use wardround_protocol::{AbortReason, Line};

@@ -5,6 +5,7 @@ use std::net::Ipv4Addr;
 use axum::Router;
 use wardround_coordinator::simulation::{self, Inspector, Observer, RaftStatus};
 use wardround_coordinator::{Config, UpkeepConfig};
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::Digest;
 use wardround_ledger::{Applied, BootId, Entry, Ledger, NodeId};
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
 use wardround_client::{Client, Download, Error, Node};
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::Digest;
 use wardround_protocol::{AuditQuery, ModelQuery, NewStudy, Operation, Stage, Steering};
 

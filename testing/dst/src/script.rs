@@ -4,6 +4,7 @@
 //! the log to show its moment, and then strikes once. The seed still draws the rest, such as the number of nodes.
 
 use clap::ValueEnum;
+use wardround_fixtures::CurrentStudy;
 use wardround_protocol::{Event, Operation, Stage};
 
 use crate::Plan;

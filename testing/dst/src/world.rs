@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use rayon::ThreadPoolBuilder;
 use serde::{Deserialize, Serialize};
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Approvals, Digest};
 
 use crate::check::{self, Watch};

@@ -12,7 +12,7 @@ use futures::stream::{self, FuturesUnordered};
 use tokio::time::{Instant, sleep};
 use tracing::{info, warn};
 use wardround_identity::Digest;
-use wardround_ledger::{Command, Cursors, Study};
+use wardround_ledger::{Command, Cursors, Ledger};
 use wardround_planted::{Bug, is_planted};
 
 use crate::files::{Files, PARALLEL_RESTORES};
@@ -167,21 +167,21 @@ impl CatchUp {
         }
     }
 
-    /// Replicas keep every version that is not archived, and other nodes only the current study's newest. The cursors are those of the same ledger.
+    /// Replicas keep every version that is not archived, and other nodes only the newest of each study that is in use.
+    /// The cursors are those of the same ledger.
     fn wanted_files(&self) -> (BTreeSet<Digest>, Cursors) {
         let ledger = self.log.ledger();
-        let files = match ledger.study() {
-            Some(_) if ledger.cluster_config().keeps_versions(self.log.boot_id.node) => {
-                ledger.studies().files().collect()
-            }
-            study => study.map(|study| study.newest().hash).into_iter().collect(),
+        let files = if ledger.cluster_config().keeps_versions(self.log.boot_id.node) {
+            ledger.studies().files().collect()
+        } else {
+            newest_models(&ledger).collect()
         };
         (files, ledger.studies().cursors())
     }
 
     fn has_newest(&self) -> bool {
-        let newest = self.log.ledger().study().map(Study::newest);
-        newest.is_none_or(|newest| self.files.on_disk().contains(&newest.hash))
+        let on_disk = self.files.on_disk();
+        newest_models(&self.log.ledger()).all(|hash| on_disk.contains(&hash))
     }
 
     async fn fetch_missing(&self) -> bool {
@@ -198,4 +198,9 @@ impl CatchUp {
             stream::iter(files).map(|hash| self.files.restore(hash)).buffer_unordered(PARALLEL_RESTORES);
         fetches.fold(true, |all, fetched| async move { all && fetched.is_ok() }).await
     }
+}
+
+/// The hash of the newest version of each study that is in use.
+fn newest_models(ledger: &Ledger) -> impl Iterator<Item = Digest> {
+    ledger.studies().in_use().map(|study| study.newest().hash)
 }

@@ -10,6 +10,7 @@
 //! |---|---|
 //! | `budget`, `throttle`, `presence` | Ration memory and the link, and know which sites are online |
 //! | `peers` | Calls the other nodes, and knows which of them are alive |
+//! | `signals` | Wakes each study's tasks and polls when the ledger changes for that study |
 //! | `machine` | Applies the log's entries to the ledger and the audit log |
 //! | `log` | Proposes commands, and rides out elections |
 //! | `lifecycle`, `files`, `refusals` | Know whether the node serves; store models; record refusals |
@@ -32,6 +33,7 @@ mod node;
 mod peers;
 mod presence;
 mod refusals;
+mod signals;
 pub mod simulation;
 mod throttle;
 mod unmask_range;

@@ -11,13 +11,14 @@ use tracing::warn;
 use wardround_audit::{Damaged, Rewound, Store};
 use wardround_disk::Disk;
 use wardround_identity::{ClusterKey, Digest, Kit, Rotation, Signed, codec};
-use wardround_ledger::{Applied, Authority, Cursors, Entry, Ledger, Outcome, Round};
+use wardround_ledger::{Applied, Authority, Cursors, Entry, Ledger, Outcome};
 use wardround_merkle::Frontier;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{ClusterConfig, RoundId, Stage};
 
 use crate::peers::Peers;
+use crate::signals::{Signals, send_if_different};
 
 /// Is told of every change to a node's ledger, so that the deterministic simulation can compare the nodes.
 pub trait Observer: Send + Sync {
@@ -40,28 +41,10 @@ pub struct Machine {
     repairing: Mutex<()>,
     changes: watch::Sender<()>,
     cursors: watch::Sender<Cursors>,
-    milestones: watch::Sender<(Cursors, u64)>,
-    keeping: watch::Sender<Keeping>,
+    pub signals: Signals,
     cluster_config: watch::Sender<ClusterConfig>,
     peers: Peers,
     observer: Option<Box<dyn Observer>>,
-}
-
-/// The state of the open round's batches. It changes far less often than the ledger, so their storing nodes wait on it.
-#[derive(Default, PartialEq)]
-pub struct Keeping {
-    /// The round takes no batch now, but may open again.
-    pub awaits_seal: bool,
-    is_closed: bool,
-    /// Each batch, with the number of disks that the log knows it to be on.
-    batches: Vec<(Digest, usize)>,
-}
-
-impl Keeping {
-    fn of(round: &Round) -> Self {
-        let batches = round.batches().map(|(id, kept)| (*id, kept.stored_by.len())).collect();
-        Self { awaits_seal: round.awaits_seal(), is_closed: round.is_closed(), batches }
-    }
 }
 
 impl Machine {
@@ -75,8 +58,7 @@ impl Machine {
             repairing: Mutex::default(),
             changes: watch::Sender::default(),
             cursors: watch::Sender::default(),
-            milestones: watch::Sender::default(),
-            keeping: watch::Sender::default(),
+            signals: Signals::default(),
             cluster_config: watch::Sender::default(),
             peers,
             observer,
@@ -96,16 +78,6 @@ impl Machine {
     /// Changes with every entry.
     pub fn changes(&self) -> watch::Receiver<()> {
         self.changes.subscribe()
-    }
-
-    /// Changes with the cursor and with new disputes. That is a few times a round, so thousands of long polls can wait on it.
-    pub fn milestones(&self) -> watch::Receiver<(Cursors, u64)> {
-        self.milestones.subscribe()
-    }
-
-    /// Changes when the round closes or opens again, and when a batch is accepted, stored or retired.
-    pub fn keeping(&self) -> watch::Receiver<Keeping> {
-        self.keeping.subscribe()
     }
 
     pub fn cluster_configs(&self) -> watch::Receiver<ClusterConfig> {
@@ -182,23 +154,19 @@ impl Machine {
         Ok(())
     }
 
-    fn announce(&self) {
+    /// Wakes whoever waits for the ledger. `study` is the only study that has changed, if that is known.
+    fn announce(&self, study: Option<Digest>) {
         let ledger = self.ledger();
-        let (now, disputes) = (ledger.studies().cursors(), ledger.disputes_raised());
-        let finished = ledger.study().is_some_and(|study| study.finished);
         // A revoked node must not get the entries that follow, so this cannot wait for the list of addresses.
         self.peers.forget(&ledger.cluster_config().removed);
         if *self.cluster_config.borrow() != *ledger.cluster_config() {
             self.cluster_config.send_replace(ledger.cluster_config().clone());
             self.peers.hear(ledger.cluster_config());
         }
-        let keeping = ledger.round().map(Keeping::of).unwrap_or_default();
+        self.signals.announce(&ledger, study);
+        let cursors = ledger.studies().cursors();
         drop(ledger);
-        self.keeping.send_if_modified(|before| std::mem::replace(before, keeping) != *before);
-        self.cursors.send_if_modified(|before| std::mem::replace(before, now.clone()) != now);
-        // A study that is stopped between rounds is news to every site, though the cursor stays.
-        let now = (now, disputes);
-        self.milestones.send_if_modified(|before| std::mem::replace(before, now.clone()) != now || finished);
+        send_if_different(&self.cursors, cursors);
         self.changes.send_replace(());
     }
 }
@@ -215,6 +183,7 @@ impl wardround_replica::Machine for Machine {
         if is_planted(Bug::SkippedEntry) && rand::random_bool(0.01) {
             return Ok(Outcome::NoOp);
         }
+        let study = entry.command.only_study();
         let mut ledger = self.ledger.write();
         let observed = self.observer.as_ref().map(|observer| (observer, entry.clone()));
         let applied = ledger.apply(&self.authority.read(), entry);
@@ -224,7 +193,7 @@ impl wardround_replica::Machine for Machine {
             observer.applied(index, entry, &applied, &ledger);
         }
         drop(ledger);
-        self.announce();
+        self.announce(study);
         Ok(applied.outcome)
     }
 
@@ -244,7 +213,7 @@ impl wardround_replica::Machine for Machine {
         self.follow_rotation(&ledger)?;
         *current = ledger;
         drop(current);
-        self.announce();
+        self.announce(None);
         Ok(())
     }
 }

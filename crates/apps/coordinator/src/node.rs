@@ -173,7 +173,7 @@ impl Node {
         tasks.spawn(catch_up.run());
         tasks.spawn(Batcher { log: log.clone(), gossip: gossip.clone(), intake: intake.clone() }.run());
         tasks.spawn(self.replication().run());
-        tasks.spawn(self.leader().run());
+        tasks.spawn(Arc::new(self.leader()).run());
         tasks.spawn(tidy::run(log.clone(), intake.clone(), files.clone()));
         tasks
     }
@@ -205,7 +205,7 @@ impl Node {
             lifecycle: self.lifecycle.clone(),
             presence: self.presence.clone(),
             batches: intake.batches.clone(),
-            finisher,
+            finisher: Arc::new(finisher),
             reconfiguration,
         }
     }

@@ -109,6 +109,21 @@ pub enum Command {
     },
 }
 
+impl Command {
+    /// The study whose round this command is about, if it can change nothing that another study waits for.
+    pub fn only_study(&self) -> Option<Digest> {
+        match self {
+            Self::Site { message, .. } => Some(message.round_id().study),
+            Self::Batch(Batch { study, .. })
+            | Self::Stored { study, .. }
+            | Self::Examined { study, .. }
+            | Self::Decide { study, .. } => Some(*study),
+            // Saying that a command may concern any study is always safe.
+            _ => None,
+        }
+    }
+}
+
 /// A running sum that `storing_nodes` hold in memory: the batch `parent`, which it supersedes, plus `uploads`.
 ///
 /// A sum cannot be split, so all the uploads are accepted or none.

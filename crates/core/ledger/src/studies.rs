@@ -40,9 +40,14 @@ impl Studies {
         self.iter().find(|study| !study.finished)
     }
 
-    /// The study that is unfinished, or else the one that was started last.
+    /// The study that a request means if it names none: the one that is unfinished, or else the one started last.
     pub fn current(&self) -> Option<&Study> {
         self.running().or_else(|| self.named(self.last_started.as_ref()?))
+    }
+
+    /// The studies whose models are in demand: those that are unfinished, and the one that was started last.
+    pub fn in_use(&self) -> impl Iterator<Item = &Study> {
+        self.iter().filter(|study| !study.finished || Some(study.name()) == self.last_started.as_ref())
     }
 
     /// The hashes of all the files that the replicas must keep.

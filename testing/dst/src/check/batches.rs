@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::Digest;
 use wardround_ledger::BootId;
 use wardround_protocol::{AbortReason, Event};

@@ -1,5 +1,7 @@
 //! At every moment each saved file would outlast a power cut, and the loss of as many more disks as may still be lost.
 
+use wardround_fixtures::CurrentStudy;
+
 use super::{Finding, ensure};
 use crate::env::Env;
 

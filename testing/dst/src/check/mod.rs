@@ -17,6 +17,8 @@ mod retry;
 mod seal;
 mod write_ahead;
 
+use wardround_fixtures::CurrentStudy;
+
 use serde::{Deserialize, Serialize};
 
 use crate::env::Env;

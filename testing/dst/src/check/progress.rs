@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::Name;
 use wardround_protocol::{Cursor, Event, Stage};
 

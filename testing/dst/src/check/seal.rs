@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::Digest;
 use wardround_ledger::NodeId;
 use wardround_protocol::{AbortReason, Event, Stage};

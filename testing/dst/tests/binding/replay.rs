@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use wardround_fixtures::zeros;
+use wardround_fixtures::{CurrentStudy, zeros};
 use wardround_identity::Digest;
 use wardround_model::UpdateLimits;
 use wardround_protocol::{KeepUp, SiteEvent, SiteEvents, Stage, Steering};

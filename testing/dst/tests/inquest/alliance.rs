@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use rand::prelude::*;
 use rayon::prelude::*;
-use wardround_fixtures::{START, admit, authority, define, founding, operator, root, start_study, zeros};
+use wardround_fixtures::{
+    CurrentStudy, START, admit, authority, define, founding, operator, root, start_study, zeros,
+};
 use wardround_identity::{Digest, Name, Role, Signed, Time, codec};
 use wardround_ledger::{
     Authority, Batch, BootId, Command, Decision, Entry, Ledger, Liveness, NewVersion, Outcome, Scheduler,
@@ -176,7 +178,7 @@ impl Alliance {
         let online = &|site: u32| self.hospitals[site as usize].is_online(&self.ledger);
         let liveness =
             Liveness { now: self.clock, wall_clock: self.now, online, alive: &[NODE].into(), held: &held };
-        let command = self.scheduler.decide(&self.ledger, &liveness);
+        let command = self.scheduler.decide(self.ledger.study().unwrap(), self.ledger.roster(), &liveness);
         command.into_iter().for_each(|command| _ = self.apply(command));
         if self.ledger.round().is_some_and(|round| round.awaits_seal()) {
             self.apply(Command::Stored {

@@ -1,6 +1,6 @@
 //! Each kind of garbage, and each way of denying it.
 
-use wardround_fixtures::{admit, root};
+use wardround_fixtures::{CurrentStudy, admit, root};
 use wardround_protocol::{Conviction, Event, InquestCause, Offence, RetryWait, RetryWaiver, Steering};
 use wardround_site::machine::Input;
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::prelude::*;
-use wardround_fixtures::root;
+use wardround_fixtures::{CurrentStudy, root};
 use wardround_identity::{Digest, Signed, SigningKey};
 use wardround_ledger::{Command, Ledger};
 use wardround_model::Model;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wardround_fixtures::{admit, root};
+use wardround_fixtures::{CurrentStudy, admit, root};
 use wardround_identity::{Digest, Role};
 use wardround_protocol::{
     Answer, Attestation, Conviction, FalseEdge, InquestProof, Offence, Poll, ProofRequest,

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use rand::prelude::*;
+use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Command, Finding, Ledger};
 use wardround_model::{Model, UpdateLimits};
 use wardround_protocol::{

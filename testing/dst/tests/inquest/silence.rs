@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use wardround_fixtures::CurrentStudy;
 use wardround_protocol::{Event, RetryWait};
 use wardround_site::machine::Input;
 

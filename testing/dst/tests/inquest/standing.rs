@@ -1,5 +1,6 @@
 //! What inquests make of a site's standing and of the study's mode.
 
+use wardround_fixtures::CurrentStudy;
 use wardround_protocol::{Mode, Standing};
 
 use crate::alliance::{Alliance, NOW};

@@ -1,5 +1,6 @@
 //! Honest sites and honest coordinators that fail in the middle of an inquest.
 
+use wardround_fixtures::CurrentStudy;
 use wardround_protocol::{Event, Operation, Steering};
 use wardround_site::machine::Memory;
 

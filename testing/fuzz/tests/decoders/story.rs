@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use wardround_fixtures::{START, admit, authority, define, founding, root, start_study};
+use wardround_fixtures::{CurrentStudy, START, admit, authority, define, founding, root, start_study};
 use wardround_identity::{Digest, Role, SigningKey, Time};
 use wardround_ledger::{Authority, Batch, BootId, Command, Decision, Entry, Ledger};
 use wardround_model::{DType, Model, Tensor};

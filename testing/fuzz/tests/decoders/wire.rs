@@ -5,6 +5,7 @@ use rand::rngs::StdRng;
 use ron::extensions::Extensions;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use wardround_fixtures::CurrentStudy;
 use wardround_fuzz::{Shape, fuzz};
 use wardround_identity::codec;
 use wardround_ledger::Command;

@@ -156,7 +156,9 @@ impl Call {
     /// The digest of the study that the query names, or else of the current one. It is `None` before the first study.
     pub async fn study(&self) -> Reply<Option<Digest>> {
         let StudyQuery { study } = self.query().await?;
-        let Some(name) = study else { return Ok(self.log.ledger().study().map(|study| study.digest)) };
+        let Some(name) = study else {
+            return Ok(self.log.ledger().studies().current().map(|study| study.digest));
+        };
         let look = || self.log.ledger().studies().named(&name).map(|study| study.digest);
         // The caller may have heard of the study from a node that is a moment ahead of this one.
         if look().is_none() {

@@ -35,7 +35,7 @@ impl Downloads {
     pub async fn send(&self, study: Digest, version: Version, offset: u64) -> Reply<Response> {
         // Only the model that sites train on earns a place in memory.
         let is_newest =
-            self.log.ledger().study().is_some_and(|current| current.newest().hash == version.hash);
+            self.log.ledger().studies().get(study).is_some_and(|study| study.newest().hash == version.hash);
         if offset < version.bytes
             && self.log.ledger().studies().get(study).is_some_and(|study| study.is_archived(version))
         {

@@ -23,7 +23,7 @@ pub async fn model(State(downloads): State<Arc<Downloads>>, call: Call) -> Reply
     let ModelQuery { version, compact, offset } = call.query().await?;
     if is_planted(Bug::ModelServedBeforeSaved) {
         let is_next = |open: &&Round| open.invitation().base.number + 1 == version;
-        let open = call.log.ledger().round().filter(is_next).map(Round::id);
+        let open = call.log.ledger().open_rounds().find(is_next).map(Round::id);
         if let Some(draft) = open.and_then(|open| downloads.files.draft(open)) {
             return Ok(Response::new(draft.into()));
         }

@@ -16,6 +16,7 @@ use super::proof::{self, Examiners};
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
+use crate::signals::StudySignals;
 
 const LONGEST_HOLD: Duration = Duration::from_secs(30);
 const MAX_POLL_BYTES: usize = 96;
@@ -76,12 +77,12 @@ async fn next_site_events(
     poll: Poll,
     mut at_each_milestone: impl FnMut(),
 ) -> SiteEvents {
-    let mut milestones = log.machine.milestones();
     loop {
+        let next_milestone = log.machine.signals.next_change(poll.study, StudySignals::milestones);
         if let Some(site_events) = log.ledger().site_events(site, poll) {
             return site_events;
         }
-        _ = milestones.changed().await;
+        next_milestone.await;
         at_each_milestone();
     }
 }

@@ -18,6 +18,7 @@ use crate::intake::slot::{Interrupted, Slot};
 use crate::intake::staging::Staging;
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
+use crate::signals::StudySignals;
 
 const MAX_OFFER_BYTES: usize = 512;
 
@@ -114,10 +115,11 @@ async fn make_room(call: &Call, intake: &Intake, gossip: &Gossip, upload: &Signe
 async fn admit_once_settled(call: &Call, gossip: &Gossip, upload: &Signed<Upload>) -> Reply<Admission> {
     let is_elsewhere = || gossip.is_about_to_be_judged(&upload.body.hash);
     // The other node may answer its peers and yet be unable to reach the leader, so the wait has an end.
-    let (mut keeping, mut deadline) = (call.log.machine.keeping(), None);
+    let mut deadline = None;
     loop {
         let was_elsewhere = is_elsewhere();
         call.log.barrier().await?;
+        let next_batch = call.log.machine.signals.next_change(upload.body.study, StudySignals::keeping);
         let admission = call.judge(|ledger| ledger.admit(upload, Time::now())).await?;
         let deadline = *deadline.get_or_insert(Instant::now() + call.log.timing.round_trips(20));
         if admission != Admission::Welcome || !(was_elsewhere || is_elsewhere()) || Instant::now() >= deadline
@@ -125,7 +127,7 @@ async fn admit_once_settled(call: &Call, gossip: &Gossip, upload: &Signed<Upload
             return Ok(admission);
         }
         tokio::select! {
-            _ = keeping.changed() => {}
+            () = next_batch => {}
             () = gossip.until(|| !is_elsewhere()) => {}
             () = sleep_until(deadline) => {}
         }
@@ -155,7 +157,7 @@ async fn fill(call: &Call, staging: &Staging, slot: &Arc<Slot>, offset: u64, bod
     };
     match filled {
         Ok(()) => {
-            staging.note_completed();
+            staging.note_completed(slot.upload.body.study);
             Ok(())
         }
         Err(Interrupted::Superseded) => Err(offer_again()),

@@ -1,6 +1,6 @@
 //! Adds whole uploads to this node's running sum, copies it to other nodes, and has the log accept it.
 //!
-//! One batch is under way at a time, and takes all the uploads that became whole during the last. So batches grow
+//! A study has one batch under way at a time, which takes all the uploads that became whole during the last. So batches grow
 //! with the load, and each supersedes the one before: what is kept grows with nodes, not with sites.
 
 use std::io;
@@ -14,7 +14,7 @@ use wardround_identity::{Digest, Time};
 use wardround_ledger::{Admission, Batch, BootId, Command, Outcome, Round, Verdict};
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::Stage;
+use wardround_protocol::{RoundId, Stage};
 use wardround_secagg::inquest::{BLOCK_WORDS, Projections, Projector};
 
 use super::Intake;
@@ -24,12 +24,14 @@ use crate::log::Log;
 use crate::peers::BatchLabel;
 use crate::peers::gossip::Gossip;
 use crate::peers::spread::spread;
+use crate::signals::StudySignals;
 
 /// Few enough to stay in a core's cache while every upload is added.
 const PIECE_WORDS: usize = 1 << 15;
 const LONGEST_REST: Duration = Duration::from_secs(2);
 
-/// The task that makes this node's batches.
+/// Makes this node's batches, with a task for each study.
+#[derive(Clone)]
 pub struct Batcher {
     pub log: Arc<Log>,
     pub gossip: Arc<Gossip>,
@@ -46,12 +48,16 @@ struct Rest {
 
 impl Batcher {
     pub async fn run(self) {
+        self.log.machine.signals.for_each_study(|signals| self.clone().make_batches(signals)).await;
+    }
+
+    async fn make_batches(self, signals: Arc<StudySignals>) {
         let (mut last_accepted, mut rest_until) = (None, Instant::now());
         let mut rest = Rest::default();
         for serial in 0.. {
-            let (uploads, began) = (self.welcome_uploads(rest_until).await, Instant::now());
+            let (uploads, began) = (self.welcome_uploads(&signals, rest_until).await, Instant::now());
             let round = uploads[0].0.upload.body.round_id();
-            let parent = last_accepted.and_then(|id| Some((id, self.standing_sum(&id)?)));
+            let parent = last_accepted.and_then(|id| Some((id, self.standing_sum(round, &id)?)));
             let batch = Batch {
                 study: round.study,
                 round: round.number,
@@ -65,10 +71,10 @@ impl Batcher {
             let id = batch.id();
             let verdicts = tokio::select! {
                 verdicts = self.commit(batch, parent.map(|(_, sum)| sum), &uploads) => verdicts,
-                () = self.log.machine.past(round, Stage::Upload) => continue,
+                () = signals.past(round.number, Stage::Upload) => continue,
             };
             rest_until = Instant::now() + rest.after(began.elapsed());
-            if self.standing_sum(&id).is_some() {
+            if self.standing_sum(round, &id).is_some() {
                 last_accepted = Some(id);
             }
             if is_planted(Bug::DuplicateCounted) && serial == 0 {
@@ -79,13 +85,13 @@ impl Batcher {
     }
 
     /// Waits for uploads that the log would accept. Those of one call are all for one round.
-    async fn welcome_uploads(&self, rest_until: Instant) -> Vec<Whole> {
+    async fn welcome_uploads(&self, signals: &StudySignals, rest_until: Instant) -> Vec<Whole> {
         loop {
-            let whole = self.intake.staging.whole_uploads(rest_until).await;
+            let whole = self.intake.staging.whole_uploads(signals.study, rest_until).await;
             // A closed round takes no batch, but may open again, so the uploads stay staged until the seal.
-            if self.log.machine.keeping().borrow().awaits_seal {
+            if signals.keeping().borrow().awaits_seal {
                 drop(whole);
-                _ = self.log.machine.keeping().wait_for(|keeping| !keeping.awaits_seal).await;
+                _ = signals.keeping().wait_for(|keeping| !keeping.awaits_seal).await;
                 continue;
             }
             let (ledger, now) = (self.log.ledger(), Time::now());
@@ -99,8 +105,8 @@ impl Batcher {
     }
 
     /// The batch's sum, if the log still counts that batch.
-    fn standing_sum(&self, id: &Digest) -> Option<Arc<Words>> {
-        let stands = self.log.ledger().round()?.batches().any(|(standing, _)| standing == id);
+    fn standing_sum(&self, round: RoundId, id: &Digest) -> Option<Arc<Words>> {
+        let stands = self.log.ledger().open_round(round)?.batches().any(|(standing, _)| standing == id);
         self.intake.batches.get(id).filter(|_| stands)
     }
 

@@ -41,12 +41,14 @@ impl Batches {
         held.expect("this store holds the sender")[id].sum.clone()
     }
 
-    /// Keeps a batch that is about to be proposed. Its maker has one at a time, so of its earlier ones all but the
+    /// Keeps a batch that is about to be proposed. Its maker has one at a time for a study, so of its earlier ones all but the
     /// parent were turned down or superseded, even if the ledger here does not show that yet.
     pub fn keep_proposed(&self, label: &BatchLabel, sum: Arc<Words>) {
         let made = (label.maker_nonce, label.serial);
-        let is_earlier =
-            |held: &Held| held.made.is_some_and(|(maker, serial)| maker == made.0 && serial < made.1);
+        let is_earlier = |held: &Held| {
+            held.round.study == label.study
+                && held.made.is_some_and(|(maker, serial)| maker == made.0 && serial < made.1)
+        };
         self.0.send_modify(|batches| {
             batches.retain(|id, held| !is_earlier(held) || Some(*id) == label.parent);
             batches.insert(

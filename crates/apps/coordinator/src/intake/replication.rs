@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, sleep_until};
 use tracing::debug;
 use wardround_identity::Digest;
-use wardround_ledger::{BootId, Kept, NodeId};
+use wardround_ledger::{BootId, Kept, NodeId, Round};
 use wardround_protocol::{RoundId, Stage};
 
 use super::batches::Batches;
@@ -17,8 +17,10 @@ use super::{Intake, store};
 use crate::lifecycle::Lifecycle;
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
+use crate::signals::StudySignals;
 
-/// Sees to this node's share of the copies.
+/// Sees to this node's share of the copies, with a task for each study.
+#[derive(Clone)]
 pub struct BatchReplication {
     pub log: Arc<Log>,
     pub gossip: Arc<Gossip>,
@@ -43,32 +45,33 @@ struct Storing {
 
 impl BatchReplication {
     pub async fn run(self) {
-        let mut cursors = self.log.machine.cursors();
+        self.log.machine.signals.for_each_study(|signals| self.clone().replicate(signals)).await;
+    }
+
+    async fn replicate(self, signals: Arc<StudySignals>) {
+        let (study, mut milestones) = (signals.study, signals.milestones());
         let mut under_way = BTreeSet::new();
         let mut fetches = FuturesUnordered::new();
         let mut storing = Storing::default();
-        let (mut keeping, mut held) = (self.log.machine.keeping(), self.intake.batches.changes());
+        let (mut keeping, mut held) = (signals.keeping(), self.intake.batches.changes());
         let mut reports = self.gossip.changes();
         loop {
             self.intake.batches.sweep(&self.log.ledger());
-            if cursors.borrow().open_rounds().all(|(_, stage)| stage > Stage::Upload) {
-                // Unmasking needs several more buffers, which would otherwise come on top of staging's.
-                self.intake.pool.drain();
-            }
-            let (deadline, now) = (storing.deadline(&self.log, &self.intake.batches), Instant::now());
+            let (deadline, now) = (storing.deadline(&self.log, study, &self.intake.batches), Instant::now());
             let is_overdue = deadline.is_some_and(|deadline| deadline <= now);
             fetches.extend(
-                self.lacking(is_overdue)
+                self.lacking(study, is_overdue)
                     .into_iter()
                     .filter(|batch| under_way.insert(batch.id))
                     .map(|batch| self.fetch(batch)),
             );
+            let has_round = milestones.borrow().cursor.stage != Stage::Ended;
             tokio::select! {
                 Some(id) = fetches.next() => under_way.retain(|other| *other != id),
-                _ = cursors.changed() => {}
+                _ = milestones.changed() => {}
                 _ = keeping.changed() => {}
                 _ = held.changed() => {}
-                _ = reports.changed() => {}
+                _ = reports.changed(), if has_round => {}
                 () = sleep_until(deadline.unwrap_or(now)), if deadline > Some(now) => {}
             }
         }
@@ -88,20 +91,18 @@ impl BatchReplication {
                 .count()
                 >= needed
         };
-        ledger.round().is_none_or(|round| round.batches().all(is_safe))
+        ledger.open_rounds().flat_map(Round::batches).all(is_safe)
     }
 
-    /// Resolves once [`Self::batches_are_safe`] and `also` are both true. It looks again whenever the batches, the
-    /// peers' reports, the cluster configuration or the replica's status change.
+    /// Resolves once [`Self::batches_are_safe`] and `also` are both true. It looks again whenever the ledger, the
+    /// batches, the peers' reports or the replica's status change.
     pub async fn until_safe_and(&self, also: impl Fn() -> bool) {
-        let (mut keeping, mut cluster_configs) =
-            (self.log.machine.keeping(), self.log.machine.cluster_configs());
+        let mut entries = self.log.machine.changes();
         let (mut held, mut reports) = (self.intake.batches.changes(), self.gossip.changes());
         let mut status = self.log.replica.status();
         while !(also() && self.batches_are_safe()) {
             tokio::select! {
-                _ = keeping.changed() => {}
-                _ = cluster_configs.changed() => {}
+                _ = entries.changed() => {}
                 _ = held.changed() => {}
                 _ = reports.changed() => {}
                 _ = status.changed() => {}
@@ -116,12 +117,12 @@ impl BatchReplication {
         stopping.chain(this).chain(self.log.ledger().cluster_config().leaver()).collect()
     }
 
-    fn lacking(&self, storing_is_overdue: bool) -> Vec<Lacking> {
+    fn lacking(&self, study: Digest, storing_is_overdue: bool) -> Vec<Lacking> {
         let (inventories, own) = (self.gossip.inventories(), self.intake.batches.ids());
         let leavers = self.leavers();
         let stays = |boot_id: &BootId| !leavers.contains(&boot_id.node);
         let ledger = self.log.ledger();
-        let Some(round) = ledger.round() else { return Vec::new() };
+        let Some(round) = ledger.round_of(study) else { return Vec::new() };
         let lacks = |(&id, kept): (&Digest, &Kept)| {
             let (holders, others): (Vec<_>, Vec<_>) = inventories.iter().partition(|(boot_id, batches)| {
                 batches.contains(&id) || kept.storing_nodes.contains(boot_id)
@@ -169,10 +170,10 @@ impl Storing {
     /// peers and yet be cut off from the log, or have a disk that hangs.
     ///
     /// There is no such time while this node is still writing, since other disks are probably as slow as its own.
-    fn deadline(&mut self, log: &Log, batches: &Batches) -> Option<Instant> {
-        let is_writing = !store::unstored(log, batches).is_empty();
+    fn deadline(&mut self, log: &Log, study: Digest, batches: &Batches) -> Option<Instant> {
+        let is_writing = !store::unstored(log, study, batches).is_empty();
         let ledger = log.ledger();
-        let waiting = ledger.round().filter(|round| round.awaits_seal() && !is_writing);
+        let waiting = ledger.round_of(study).filter(|round| round.awaits_seal() && !is_writing);
         let copies = waiting.map(|round| round.batches().map(|(_, kept)| kept.stored_by.len()).sum());
         if copies != self.copies {
             *self = Self { copies, deadline: copies.map(|_| Instant::now() + log.timing.round_trips(20)) };

@@ -1,5 +1,6 @@
 //! Works out the length and layout of a round's uploads from the study's model, and remembers them.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -15,21 +16,23 @@ use crate::machine::Machine;
 pub struct Shapes {
     machine: Arc<Machine>,
     files: Files,
-    /// The layout of a study's model, with that study's digest.
-    layout: Mutex<Option<(Digest, Layout)>>,
-    /// The shape of a round's uploads, with that round.
-    shape: Mutex<Option<(RoundId, Shape)>>,
+    /// The layout of each study's model.
+    layouts: Mutex<BTreeMap<Digest, Layout>>,
+    /// For each study, a round's number and the shape of that round's uploads.
+    shapes: Mutex<BTreeMap<Digest, (u64, Shape)>>,
 }
 
 impl Shapes {
     pub fn new(machine: Arc<Machine>, files: Files) -> Self {
-        Self { machine, files, layout: Mutex::default(), shape: Mutex::default() }
+        Self { machine, files, layouts: Mutex::default(), shapes: Mutex::default() }
     }
 
     /// The shape of every upload and every sum of this round, which gives their length. It is an error if the round is not
     /// under way or has no cohort yet.
     pub async fn of_round(&self, round: RoundId) -> io::Result<Shape> {
-        if let Some((_, shape)) = self.shape.lock().filter(|&(known, _)| known == round) {
+        if let Some(&(_, shape)) =
+            self.shapes.lock().get(&round.study).filter(|(known, _)| *known == round.number)
+        {
             return Ok(shape);
         }
         let layout = self.layout(round.study).await?;
@@ -37,7 +40,7 @@ impl Shapes {
         let shape = encoding
             .ok_or_else(|| io::Error::other(format!("round {} takes no uploads", round.number)))?
             .shape();
-        *self.shape.lock() = Some((round, shape));
+        self.shapes.lock().insert(round.study, (round.number, shape));
         Ok(shape)
     }
 
@@ -45,11 +48,11 @@ impl Shapes {
     async fn layout(&self, study: Digest) -> io::Result<Layout> {
         let newest = self.machine.ledger().studies().get(study).map(|study| study.newest());
         let newest = newest.ok_or_else(|| io::Error::other("the study has not started"))?;
-        if let Some((_, layout)) = self.layout.lock().as_ref().filter(|(known, _)| *known == study) {
+        if let Some(layout) = self.layouts.lock().get(&study) {
             return Ok(layout.clone());
         }
         let model = Model::parse(self.files.load(newest.hash).await?).map_err(io::Error::other)?;
-        *self.layout.lock() = Some((study, model.layout().clone()));
+        self.layouts.lock().insert(study, model.layout().clone());
         Ok(model.layout().clone())
     }
 }

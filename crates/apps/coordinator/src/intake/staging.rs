@@ -37,7 +37,8 @@ pub struct Staging {
     memory_kib: Arc<Semaphore>,
     bytes_to_memory: AtomicU64,
     bytes_to_scratch: AtomicU64,
-    completed: Notify,
+    /// By study. It is notified when an upload has become whole.
+    completed: Mutex<BTreeMap<Digest, Arc<Notify>>>,
     pool: Pool,
     scratch: Scratch,
     throttle: Arc<Throttle>,
@@ -99,21 +100,24 @@ impl Staging {
         total.fetch_add(bytes as u64, Relaxed);
     }
 
-    pub fn note_completed(&self) {
-        self.completed.notify_one();
+    pub fn note_completed(&self, study: Digest) {
+        self.completed(study).notify_one();
     }
 
-    /// Waits until there are some, and up to `rest_until` for as long as most are still coming. They stay until they
-    /// are closed.
-    pub async fn whole_uploads(&self, rest_until: Instant) -> Vec<(Arc<Slot>, Arc<Room>)> {
-        while self.is_mostly_filling() && timeout_at(rest_until, self.completed.notified()).await.is_ok() {}
+    /// Returns the study's uploads that are whole. It waits until there are some, and up to `rest_until` for as long
+    /// as most are still coming. They stay here until they are closed.
+    pub async fn whole_uploads(&self, study: Digest, rest_until: Instant) -> Vec<(Arc<Slot>, Arc<Room>)> {
+        let completed = self.completed(study);
+        let slots =
+            || self.all().into_iter().filter(|slot| slot.upload.body.study == study).collect::<Vec<_>>();
+        while are_mostly_filling(&slots()) && timeout_at(rest_until, completed.notified()).await.is_ok() {}
         loop {
             let whole: Vec<_> =
-                self.all().into_iter().filter_map(|slot| slot.whole().map(|room| (slot, room))).collect();
+                slots().into_iter().filter_map(|slot| slot.whole().map(|room| (slot, room))).collect();
             if !whole.is_empty() {
                 return whole;
             }
-            self.completed.notified().await;
+            completed.notified().await;
         }
     }
 
@@ -141,6 +145,10 @@ impl Staging {
             .close_before(RoundId { study, number: cursor.round + u64::from(cursor.stage > Stage::Upload) });
     }
 
+    fn completed(&self, study: Digest) -> Arc<Notify> {
+        self.completed.lock().entry(study).or_default().clone()
+    }
+
     fn all(&self) -> Vec<Arc<Slot>> {
         self.slots.lock().by_site.values().cloned().collect()
     }
@@ -159,7 +167,7 @@ impl Staging {
         }
         let (memory, scratch) = received();
         let links_are_slow =
-            memory - memory_before < BUSY_BYTES_PER_S * hold.as_secs() && self.is_mostly_filling();
+            memory - memory_before < BUSY_BYTES_PER_S * hold.as_secs() && are_mostly_filling(&self.all());
         let disk_keeps_up = scratch - scratch_before < SCRATCH_BYTES_PER_S * hold.as_secs();
         // If peers answer late too, it is this node's own link that is slow, and more uploads would only crowd it.
         if !(links_are_slow && disk_keeps_up) || self.throttle.is_crowded() {
@@ -174,12 +182,6 @@ impl Staging {
         Ok(Room::Memory(self.pool.take_for_upload(words).await, permit))
     }
 
-    /// Otherwise memory is waiting for a batch, as during an election, and will be free as soon as anything can count.
-    fn is_mostly_filling(&self) -> bool {
-        let slots = self.all();
-        2 * slots.iter().filter(|slot| slot.whole().is_some()).count() < slots.len()
-    }
-
     async fn evict_stalled(&self) -> io::Result<()> {
         let Some(slot) = self.all().into_iter().find(|slot| slot.idles_in_memory(self.stalled)) else {
             return Ok(());
@@ -187,6 +189,12 @@ impl Staging {
         let Some(file) = self.scratch.file(slot.len as u64)? else { return Ok(()) };
         blocking(move || slot.move_to(file)).await
     }
+}
+
+/// Whether most of these uploads are still arriving. If not, their memory is waiting for a batch, as during an
+/// election, and will be free as soon as anything can count.
+fn are_mostly_filling(slots: &[Arc<Slot>]) -> bool {
+    2 * slots.iter().filter(|slot| slot.whole().is_some()).count() < slots.len()
 }
 
 impl Slots {

@@ -23,6 +23,7 @@ use super::batches::Batches;
 use super::words::{Pool, Words};
 use crate::files;
 use crate::log::Log;
+use crate::signals::StudySignals;
 
 pub struct Store {
     disk: Disk,
@@ -38,10 +39,23 @@ pub struct Unstored {
 }
 
 /// Runs until the disk fails. The node must then stop, so that others take its batches over.
-pub async fn run(log: &Log, store: &Arc<Store>, batches: &Batches) -> io::Error {
-    let (mut keeping, mut held) = (log.machine.keeping(), batches.changes());
+pub async fn run(log: &Arc<Log>, store: &Arc<Store>, batches: &Batches) -> io::Error {
+    let store_batches = |signals: Arc<StudySignals>| {
+        let (log, store, batches) = (log.clone(), store.clone(), batches.clone());
+        async move { store_for_study(&signals, &log, &store, &batches).await }
+    };
+    log.machine.signals.for_each_study(store_batches).await
+}
+
+async fn store_for_study(
+    signals: &StudySignals,
+    log: &Log,
+    store: &Arc<Store>,
+    batches: &Batches,
+) -> io::Error {
+    let (study, mut keeping, mut held) = (signals.study, signals.keeping(), batches.changes());
     loop {
-        if let Err(error) = store_and_tell(log, store, batches).await
+        if let Err(error) = store_and_tell(log, study, store, batches).await
             && !files::is_shortage(&error)
         {
             return error;
@@ -51,7 +65,7 @@ pub async fn run(log: &Log, store: &Arc<Store>, batches: &Batches) -> io::Error 
             let store = store.clone();
             blocking(move || store.remove(&unwanted)).await;
         }
-        let must_retry = !unstored(log, batches).is_empty();
+        let must_retry = !unstored(log, study, batches).is_empty();
         tokio::select! {
             _ = keeping.changed() => {}
             _ = held.changed() => {}
@@ -60,17 +74,19 @@ pub async fn run(log: &Log, store: &Arc<Store>, batches: &Batches) -> io::Error 
     }
 }
 
-pub fn unstored(log: &Log, batches: &Batches) -> Vec<Unstored> {
+pub fn unstored(log: &Log, study: Digest, batches: &Batches) -> Vec<Unstored> {
     let ledger = log.ledger();
-    let Some(round) = ledger.round().filter(|round| round.is_closed()) else { return Vec::new() };
+    let Some(round) = ledger.round_of(study).filter(|round| round.is_closed()) else { return Vec::new() };
     let untold = round.batches().filter(|(_, kept)| !kept.stored_by.contains(&log.boot_id));
     let at_hand = |id| Some(Unstored { id, round: round.id(), sum: batches.get(&id)? });
     untold.filter_map(|(id, _)| at_hand(*id)).collect()
 }
 
-async fn store_and_tell(log: &Log, store: &Arc<Store>, batches: &Batches) -> io::Result<()> {
-    let unstored = unstored(log, batches);
-    let Some(study) = unstored.first().map(|batch| batch.round.study) else { return Ok(()) };
+async fn store_and_tell(log: &Log, study: Digest, store: &Arc<Store>, batches: &Batches) -> io::Result<()> {
+    let unstored = unstored(log, study, batches);
+    if unstored.is_empty() {
+        return Ok(());
+    }
     let writes = unstored.into_iter().map(|Unstored { id, round, sum }| {
         let store = store.clone();
         blocking(move || store.write(round, id, sum.bytes()).map(|()| id))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tokio::time::sleep;
 use tracing::warn;
-use wardround_ledger::{Command, Cursors, Decision, NodeId, Outcome, Unmasked};
+use wardround_ledger::{Command, Decision, NodeId, Outcome, Unmasked};
 use wardround_protocol::{AbortReason, RoundId, Stage};
 
 use super::unmask::Unmasker;
@@ -16,8 +16,9 @@ use crate::files::{Files, relay};
 use crate::log::Log;
 use crate::peers::FileLabel;
 use crate::peers::gossip::Gossip;
+use crate::signals::StudySignals;
 
-/// Finishes each sealed round while this node leads.
+/// Finishes each of a study's sealed rounds while this node leads.
 pub struct Finisher {
     pub log: Arc<Log>,
     pub gossip: Arc<Gossip>,
@@ -27,15 +28,14 @@ pub struct Finisher {
 }
 
 impl Finisher {
-    pub async fn run(&self, term: u64) {
-        let mut cursors = self.log.machine.cursors();
-        let sealed = |cursors: &Cursors| cursors.open_rounds().find(|&(_, stage)| stage >= Stage::Confirm);
-        while let Ok(Some((round, _))) =
-            cursors.wait_for(|now| sealed(now).is_some()).await.map(|now| sealed(&now))
-        {
+    pub async fn run(self: Arc<Self>, signals: Arc<StudySignals>, term: u64) {
+        loop {
+            let sealed =
+                signals.until(|now| (Stage::Confirm..Stage::Ended).contains(&now.cursor.stage)).await;
+            let round = RoundId { study: signals.study, number: sealed.cursor.round };
             tokio::select! {
                 biased;
-                () = self.log.machine.past(round, Stage::Unmask) => {}
+                () = signals.past(round.number, Stage::Unmask) => {}
                 finished = self.finish(term, round) => if let Err(error) = finished {
                     warn!("cannot finish round {} yet: {error}", round.number);
                     sleep(10 * self.log.timing.retry_pause()).await;

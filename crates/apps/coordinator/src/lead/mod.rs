@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::info;
-use wardround_identity::Time;
+use wardround_identity::{Digest, Time};
 use wardround_ledger::{Command, Liveness, Outcome, Scheduler};
 use wardround_protocol::Stage;
 
@@ -21,6 +21,7 @@ use crate::lifecycle::Lifecycle;
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
+use crate::signals::StudySignals;
 use crate::upkeep::reconfiguration::Reconfiguration;
 
 /// How often the scheduler is asked while the ledger does not change, so that its deadlines can pass.
@@ -33,21 +34,21 @@ pub struct Leader {
     pub lifecycle: Arc<Lifecycle>,
     pub presence: Arc<Presence>,
     pub batches: Batches,
-    pub finisher: Finisher,
+    pub finisher: Arc<Finisher>,
     pub reconfiguration: Reconfiguration,
 }
 
 impl Leader {
-    pub async fn run(self) {
+    pub async fn run(self: Arc<Self>) {
         self.lifecycle.until_caught_up().await;
         // When every node has just started, none has heard from the sites yet, and a round must not go on without them.
         let sites_back_at = Instant::now() + self.log.timing.reconnection();
-        let mut status = self.log.replica.status();
+        let (mut status, signals) = (self.log.replica.status(), &self.log.machine.signals);
         while let Ok(term) = status.wait_for(|status| status.is_leader).await.map(|status| status.term) {
             info!("node {} leads in term {term}", self.log.boot_id.node);
             tokio::select! {
-                () = self.conduct(term, sites_back_at) => {}
-                () = self.finisher.run(term) => {}
+                () = signals.for_each_study(|study| self.clone().schedule(study, term, sites_back_at)) => {}
+                () = signals.for_each_study(|study| self.finisher.clone().run(study, term)) => {}
                 () = self.reconfiguration.run(term) => {}
                 _ = status.wait_for(|status| !status.is_leader || status.term != term) => {}
             }
@@ -56,23 +57,23 @@ impl Leader {
         std::future::pending().await
     }
 
-    async fn conduct(&self, term: u64, sites_back_at: Instant) {
+    /// Asks one study's scheduler for the next step whenever something has changed, and proposes it.
+    async fn schedule(self: Arc<Self>, signals: Arc<StudySignals>, term: u64, sites_back_at: Instant) {
         // The waits for keys and deals are so short that they could run out before the sites are back.
-        if self.log.ledger().cursor().stage < Stage::Upload {
+        if signals.milestones().borrow().cursor.stage < Stage::Upload {
             sleep_until(sites_back_at).await;
         }
-        let (mut scheduler, began) = (Scheduler::new(term, rand::random(), self.log.timing), Instant::now());
-        let mut changes = self.log.machine.changes();
-        let mut conducted = None;
+        let mut scheduler = Scheduler::new(term, rand::random(), self.log.timing);
+        let (mut changes, began) = (signals.changes(), Instant::now());
         loop {
+            signals.until(|milestone| !milestone.finished).await;
             changes.mark_unchanged();
-            // A scheduler's clocks and guesses are about one study's rounds.
-            let study = self.log.ledger().study().map(|study| study.digest);
-            if std::mem::replace(&mut conducted, study).is_some_and(|before| Some(before) != study) {
-                scheduler = Scheduler::new(term, rand::random(), self.log.timing);
-            }
             let looked = Instant::now();
-            let command = if self.log.in_touch() { self.look(&mut scheduler, began.elapsed()) } else { None };
+            let command = if self.log.in_touch() {
+                self.look(signals.study, &mut scheduler, began.elapsed())
+            } else {
+                None
+            };
             match command {
                 Some(command) => {
                     if self.log.propose(command).await != Ok(Outcome::Done) {
@@ -92,7 +93,7 @@ impl Leader {
         }
     }
 
-    fn look(&self, scheduler: &mut Scheduler, now: Duration) -> Option<Command> {
+    fn look(&self, study: Digest, scheduler: &mut Scheduler, now: Duration) -> Option<Command> {
         let mut inventories = self.gossip.inventories();
         inventories.insert(self.log.boot_id, self.batches.ids());
         let online = self.presence.online();
@@ -103,6 +104,7 @@ impl Leader {
             alive: &inventories.keys().copied().collect(),
             held: &inventories.into_values().flatten().collect(),
         };
-        scheduler.decide(&self.log.ledger(), &liveness)
+        let ledger = self.log.ledger();
+        scheduler.decide(ledger.studies().get(study)?, ledger.roster(), &liveness)
     }
 }

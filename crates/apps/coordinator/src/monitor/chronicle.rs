@@ -42,7 +42,10 @@ async fn starting_point(log: &Log, lifecycle: &Lifecycle) -> (u64, Time) {
     loop {
         let point = {
             let ledger = log.ledger();
-            (ledger.audit_frontier().size(), ledger.round().map_or(Time::now(), |round| round.began()))
+            (
+                ledger.audit_frontier().size(),
+                ledger.open_rounds().next().map_or(Time::now(), |round| round.began()),
+            )
         };
         tokio::select! {
             _ = changes.changed() => {}

@@ -96,8 +96,11 @@ impl Monitor {
 
     fn bytes_to_come(&self) -> u64 {
         let keeps_all = self.log.keeps_versions();
-        self.log.ledger().study().filter(|study| keeps_all && !study.finished).map_or(0, |study| {
+        let to_come = |study: &Study| {
             study.settings.rounds.saturating_sub(study.newest().number).saturating_mul(study.newest().bytes)
-        })
+        };
+        let ledger = self.log.ledger();
+        let running = ledger.studies().iter().filter(|study| keeps_all && !study.finished);
+        running.map(to_come).fold(0, u64::saturating_add)
     }
 }

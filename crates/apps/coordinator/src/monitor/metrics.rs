@@ -13,7 +13,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use serde::Serialize;
 use wardround_identity::Time;
-use wardround_ledger::{Ledger, Round};
+use wardround_ledger::{Ledger, Round, Study};
 use wardround_protocol::{Health, Stage, Status};
 
 use super::health::Monitor;
@@ -35,14 +35,16 @@ pub struct ByReason(Family<[(&'static str, String); 1], Counter>);
 
 pub fn encode(monitor: &Monitor, tallies: &Tallies) -> String {
     let mut registry = Registry::with_prefix("wardround");
-    let study = monitor.log.ledger().study().map(|study| study.digest);
+    let study = monitor.log.ledger().studies().current().map(|study| study.digest);
     let status = monitor.status(study);
     let mut gauges = of_node(monitor, &monitor.health());
     // Until then its ledger is from the past, and would set off alerts about the study.
     if monitor.lifecycle.is_caught_up() {
-        gauges.extend(of_study(&status, &monitor.log.ledger(), tallies));
-        gauges.extend(of_round(monitor.log.ledger().round()));
-        gauges.extend(of_sites(&status, &monitor.log.ledger()));
+        let ledger = monitor.log.ledger();
+        let study = study.and_then(|digest| ledger.studies().get(digest));
+        gauges.extend(of_study(&status, study, tallies));
+        gauges.extend(of_round(study.and_then(Study::round)));
+        gauges.extend(of_sites(&status, &ledger, study));
         registry.register("round_stage", "1 for the stage that the round is in", stages(status.stage));
     }
     for (name, help, value) in gauges {
@@ -124,10 +126,10 @@ fn of_node(monitor: &Monitor, health: &Health) -> Gauges {
     ]
 }
 
-fn of_study(status: &Status, ledger: &Ledger, tallies: &Tallies) -> Gauges {
+fn of_study(status: &Status, study: Option<&Study>, tallies: &Tallies) -> Gauges {
     let running = status.study.is_some() && !status.finished && !status.paused && !status.retry_blocked;
-    let time_box_ms = ledger.study().map_or(0, |study| study.settings.expected_training_ms);
-    let aborts = ledger.study().map_or(0, |study| study.aborts_in_a_row());
+    let time_box_ms = study.map_or(0, |study| study.settings.expected_training_ms);
+    let aborts = study.map_or(0, |study| study.aborts_in_a_row());
     let wait = tallies.waiting_since.lock().elapsed();
     vec![
         ("study_running", "1 if the study should be saving versions", running.into()),
@@ -154,7 +156,8 @@ fn of_round(round: Option<&Round>) -> Gauges {
     ]
 }
 
-fn of_sites(status: &Status, ledger: &Ledger) -> Gauges {
+fn of_sites(status: &Status, ledger: &Ledger, study: Option<&Study>) -> Gauges {
+    let suspended = study.map_or(0, |study| study.suspended().len());
     let ends = ledger.roster().in_good_standing(Time::now()).map(|(_, site)| site.membership.body.not_after);
     vec![
         ("sites_enrolled", "Sites in good standing", status.sites_enrolled.into()),
@@ -164,7 +167,7 @@ fn of_sites(status: &Status, ledger: &Ledger) -> Gauges {
             "Sites shut out by their own signed words",
             ledger.roster().convicted().len() as f64,
         ),
-        ("sites_suspended", "Sites that owe an inquest their answer", ledger.suspended().len() as f64),
+        ("sites_suspended", "Sites that owe an inquest their answer", suspended as f64),
         (
             "sites_membership_end_seconds",
             "When the first one ends",

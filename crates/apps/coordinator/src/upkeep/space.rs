@@ -32,7 +32,7 @@ impl Gauge {
     /// `None` if the file system does not say.
     pub fn measure(&self) -> Option<Space> {
         let free_bytes = self.disk.free_bytes().ok()?;
-        let version_bytes = self.log.ledger().study().map(|study| study.newest().bytes);
+        let version_bytes = self.log.ledger().studies().in_use().map(|study| study.newest().bytes).max();
         let versions_left = version_bytes
             .filter(|_| self.log.keeps_versions())
             .and_then(|bytes| free_bytes.checked_div(bytes));

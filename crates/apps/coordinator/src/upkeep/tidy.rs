@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wardround_ledger::{Cursors, Ledger};
+use wardround_ledger::{Cursors, Ledger, Round, Study};
 use wardround_protocol::Stage;
 
 use crate::files::Files;
@@ -16,6 +16,10 @@ pub async fn run(log: Arc<Log>, intake: Arc<Intake>, files: Files) {
     while cursors.changed().await.is_ok() {
         let now = cursors.borrow_and_update().clone();
         now.iter().for_each(|(study, cursor)| intake.staging.close_before(study, cursor));
+        if now.open_rounds().all(|(_, stage)| stage > Stage::Upload) {
+            // Unmasking needs several more buffers, which would otherwise come on top of staging's.
+            intake.pool.drain();
+        }
         forget_earlier_versions(&log.ledger(), &files);
         // A whole round may have passed between two looks, so any other round or an end calls for compaction.
         let rounds = |cursors: &Cursors| Vec::from_iter(cursors.open_rounds().map(|(round, _)| round));
@@ -28,8 +32,10 @@ pub async fn run(log: Arc<Log>, intake: Arc<Intake>, files: Files) {
 
 /// Drops earlier models from the cache. Uploads need the memory, and no new version is on its way while they come.
 fn forget_earlier_versions(ledger: &Ledger, files: &Files) {
-    if let Some(study) = ledger.study().filter(|_| ledger.cursor().stage == Stage::Upload) {
-        let in_use = [Some(study.newest().hash), study.compact_step, study.optimizer_state];
-        files.cache().keep_only(&in_use.into_iter().flatten().collect());
+    let is_uploading = |round: &Round| round.stage() == Stage::Upload;
+    let is_saving = |round: &Round| round.stage() > Stage::Upload;
+    if ledger.open_rounds().any(is_uploading) && !ledger.open_rounds().any(is_saving) {
+        let files_of = |study: &Study| [Some(study.newest().hash), study.compact_step, study.optimizer_state];
+        files.cache().keep_only(&ledger.studies().in_use().flat_map(files_of).flatten().collect());
     }
 }

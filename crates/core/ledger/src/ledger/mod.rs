@@ -1,7 +1,6 @@
 //! The ledger: what all studies share, and the one function that changes anything.
 
 mod backup;
-mod current;
 mod operate;
 mod rotation;
 mod views;
@@ -224,7 +223,7 @@ impl Ledger {
     fn record_refusal(&self, Refused { caller, round, reason, count }: Refused, audit: &mut Audit) -> u64 {
         let (study, round) = match round {
             Some(round) => (self.studies.get(round.study), round.number),
-            None => (self.study(), self.cursor().round),
+            None => (self.studies.current(), self.studies.current().map_or(0, |study| study.cursor().round)),
         };
         audit.about(study.map(Study::name), |audit| {
             audit.record(Event::Refused { round, site: caller, reason, count })

@@ -6,9 +6,19 @@ use wardround_protocol::{InquestProof, Poll, Refusal, RoundId, SiteEvents, SiteM
 use crate::{Admission, Enrolment, Examination, Ledger, Round, Study};
 
 impl Ledger {
+    /// The round that this study has under way.
+    pub fn round_of(&self, study: Digest) -> Option<&Round> {
+        self.studies.get(study)?.round()
+    }
+
+    /// The rounds that are under way, in all studies.
+    pub fn open_rounds(&self) -> impl Iterator<Item = &Round> {
+        self.studies.iter().filter_map(Study::round)
+    }
+
     /// This round, if it is under way.
     pub fn open_round(&self, id: RoundId) -> Option<&Round> {
-        self.studies.get(id.study)?.round().filter(|round| round.number() == id.number)
+        self.round_of(id.study).filter(|round| round.number() == id.number)
     }
 
     /// What `site` has yet to hear, or `None` if nothing since the poll's cursor and list of pending proofs concerns it.

@@ -30,12 +30,12 @@ use self::lost_batches::LostBatches;
 use self::pace::Pace;
 use self::waits::Waits;
 use crate::round::Phase;
-use crate::{Command, Decision, Ledger, Round};
+use crate::{Command, Decision, Roster, Round, Study};
 
 /// Time in which the leader was not looking, such as while it was frozen, counts against nobody.
 const LONGEST_BLINK: Duration = Duration::from_millis(500);
 
-/// Call [`Scheduler::decide`] whenever the ledger changes, and about ten times a second.
+/// The leader's policy for one study. Call [`Scheduler::decide`] whenever the ledger changes, and about ten times a second.
 pub struct Scheduler {
     term: u64,
     /// For drawing invitations.
@@ -63,21 +63,14 @@ impl Scheduler {
         }
     }
 
-    /// The next step to propose, if it is time for one. Unmasking is not among them: see [`Ledger::unmasking`].
-    pub fn decide(&mut self, ledger: &Ledger, liveness: &Liveness) -> Option<Command> {
+    /// The next step to propose, if it is time for one. Unmasking is not among them: see [`Study::unmasking`].
+    pub fn decide(&mut self, study: &Study, roster: &Roster, liveness: &Liveness) -> Option<Command> {
         let since_last_look =
             self.last_look.replace(liveness.now).map(|last| liveness.now.saturating_sub(last));
         let since_last_look = since_last_look.unwrap_or_default().min(LONGEST_BLINK);
         self.clock += since_last_look;
-        self.pace.observe(
-            self.clock,
-            ledger.cursor(),
-            ledger
-                .study()
-                .map_or(0, |study| study.round().map_or(study.inquests.findings, |round| round.count().0)),
-        );
-        let study = ledger.study()?;
-        let roster = ledger.roster();
+        let arrivals = study.round().map_or(study.inquests.findings, |round| round.count().0);
+        self.pace.observe(self.clock, study.cursor(), arrivals);
         let rule = study.retry_rule(roster);
         let waits = Waits::new(study, self.timing, self.pace.last_sealed_at_age);
         let mut context = SchedulerContext {

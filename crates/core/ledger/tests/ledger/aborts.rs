@@ -1,5 +1,6 @@
 //! Each way in which a round can fail. All leave the version as it was.
 
+use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Decision, Outcome};
 use wardround_protocol::{AbortReason, Event, InquestCause, Stage, Steering};
 

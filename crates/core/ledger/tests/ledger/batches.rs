@@ -1,5 +1,6 @@
 //! A sum cannot be split, and counts only while enough nodes keep it.
 
+use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Admission, Batch, Decision, Outcome, Verdict};
 use wardround_protocol::{AbortReason, Event, Operation, Poll, Refusal, Stage, WithdrawalCause};
 

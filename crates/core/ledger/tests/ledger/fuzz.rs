@@ -9,6 +9,7 @@ use std::time::Duration;
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Name, Signed, SigningKey, Statement, Time, codec};
 use wardround_ledger::{Command, Decision, Entry, Ledger};
 use wardround_protocol::{AbortReason, Poll, SiteMessage};

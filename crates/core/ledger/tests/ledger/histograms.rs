@@ -1,5 +1,6 @@
 //! The size histograms are opened first, and the updates only if the leader then decides so.
 
+use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Decision, Outcome};
 use wardround_protocol::{
     AbortReason, Confirm, Event, InquestCause, Poll, Refusal, SiteEvent, SiteMessage, Stage,

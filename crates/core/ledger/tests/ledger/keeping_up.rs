@@ -1,5 +1,6 @@
 //! Who is advised to fetch a step while it sits a round out.
 
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::Digest;
 use wardround_ledger::{Decision, NewVersion};
 use wardround_protocol::{Cursor, KeepUp, Operation, Poll, SiteEvent, Stage};

@@ -1,5 +1,6 @@
 //! What the operator may do, and what is rejected.
 
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::Role;
 use wardround_ledger::{Command, Decision, Outcome, Rejection};
 use wardround_protocol::{Charter, Event, InvalidStudy, Operation, Refusal, Settings, Stage, Steering};

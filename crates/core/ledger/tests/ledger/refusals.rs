@@ -1,6 +1,7 @@
 //! Each refusal has its reason, and changes nothing in the round. A message's has its audit line, and an upload's is
 //! left to the node that tells the site.
 
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Digest, Signed, Time, codec};
 use wardround_ledger::{Command, Decision, Outcome, Refused, Verdict};
 use wardround_protocol::{Confirm, Event, Operation, Refusal, SiteMessage, Stage, Upload};

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Digest, Name};
 use wardround_ledger::{Decision, NewVersion};
 use wardround_protocol::{AbortReason, Operation, Settings, Stage, Steering, Version};

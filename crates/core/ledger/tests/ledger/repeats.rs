@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::mem::discriminant;
 
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::codec;
 use wardround_ledger::{Command, Decision, Entry, Ledger, Outcome, Refused, Verdict};
 use wardround_protocol::{AbortReason, Operation, Refusal, Settings, Stage, Steering};

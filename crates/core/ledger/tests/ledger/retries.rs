@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Digest, Name, Signed};
 use wardround_ledger::{Backup, Command, Decision, Outcome, Rejection};
 use wardround_protocol::{

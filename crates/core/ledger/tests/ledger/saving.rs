@@ -1,5 +1,6 @@
 //! A version is saved only whole, in order, on a majority, and not by a leader that has been overtaken.
 
+use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Command, Decision, NewVersion, Outcome};
 use wardround_model::{DType, Model};
 use wardround_protocol::{AbortReason, Event, Poll, Stage};

@@ -1,5 +1,6 @@
 //! A round is sealed only once its batches are on disk, so that a sealed round can always finish.
 
+use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{BootId, Command, Decision, Outcome, Verdict};
 use wardround_protocol::{Cursor, Event, Poll, SiteEvent, Stage};
 

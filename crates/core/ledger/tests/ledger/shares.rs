@@ -1,5 +1,6 @@
 //! Whoever spoils a share is convicted, on evidence that holds against nobody else.
 
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Signed, codec};
 use wardround_ledger::{Decision, Outcome};
 use wardround_protocol::{

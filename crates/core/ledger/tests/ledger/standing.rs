@@ -1,5 +1,6 @@
 //! Each site's standing. `testing/dst/tests/inquest` has the standings that only real sabotage brings about.
 
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::Time;
 use wardround_ledger::Decision;
 use wardround_protocol::{AbortReason, Operation, Stage, Standing, Steering};

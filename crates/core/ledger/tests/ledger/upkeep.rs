@@ -1,5 +1,6 @@
 //! Changes of nodes, the archive and backups.
 
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::{NodeAddress, codec};
 use wardround_ledger::{Backup, Command, Decision, NewVersion, Outcome, Rejection};
 use wardround_protocol::{NodeChange, Operation, RetryWait, Stage, Steering};

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Decision, Outcome};
 use wardround_protocol::{AbortReason, Operation, Settings, Stage, Steering, Timing};
 

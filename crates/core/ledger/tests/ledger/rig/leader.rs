@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::Time;
 use wardround_ledger::{BootId, Command, Decision, Ledger, Liveness, Scheduler};
 use wardround_protocol::Timing;
@@ -49,7 +50,9 @@ impl Leader {
             alive: &self.alive,
             held: &batches.map(|(id, _)| *id).collect(),
         };
-        let Command::Decide { decision, .. } = self.scheduler.decide(ledger, &liveness)? else {
+        let Command::Decide { decision, .. } =
+            self.scheduler.decide(ledger.study()?, ledger.roster(), &liveness)?
+        else {
             panic!("no decision")
         };
         Some(decision)

@@ -8,8 +8,8 @@ pub use steps::opening;
 
 use std::time::Duration;
 
+use wardround_fixtures::{CurrentStudy, authority, founding};
 pub use wardround_fixtures::{MEMBERSHIPS_END, START, admit, operator, root};
-use wardround_fixtures::{authority, founding};
 use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Time, codec};
 use wardround_ledger::{Authority, BootId, Command, Decision, Entry, Ledger, Outcome};
 use wardround_model::{DType, Model, Optimizer, Tensor, UpdateLimits};

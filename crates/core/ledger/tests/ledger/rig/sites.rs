@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Digest, Signed};
 use wardround_model::Evaluation;
 use wardround_protocol::{

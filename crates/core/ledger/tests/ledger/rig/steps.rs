@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Digest, Signed};
 use wardround_ledger::{Batch, BootId, Command, Decision, Inquiry, NewVersion, Outcome, Unmasked, Verdict};
 use wardround_protocol::{InquestCause, SiteMessage, Stage, Upload};
