@@ -55,7 +55,7 @@ impl Cast {
     pub fn draw(plan: &Plan, approvals: &Approvals, rng: &mut StdRng) -> Self {
         let address = |id| NodeAddress { id, url: format!("https://node-{id}"), voter: true };
         let root = Root::generate((1..=plan.nodes).map(address).collect());
-        let first_model = tiny_model(rng);
+        let first_model = tiny_model(plan.parameters, rng);
         let settings = settings(plan);
         let sizes: &[f32] = if plan.drift { &[0.5, 0.02, 0.001, 0.000_05] } else { &[0.05] };
         let charter = root.sign(Charter {
@@ -120,8 +120,8 @@ fn settings(plan: &Plan) -> Settings {
     }
 }
 
-fn tiny_model(rng: &mut StdRng) -> Model {
-    let tensors = [("bias", 3), ("weight", 12)].map(|(name, len)| {
+fn tiny_model(parameters: usize, rng: &mut StdRng) -> Model {
+    let tensors = [("bias", 3), ("weight", parameters - 3)].map(|(name, len)| {
         let bytes: Vec<_> = (0..len).flat_map(|_| rng.random_range(-0.1..0.1f32).to_le_bytes()).collect();
         (Tensor::new(name, [len], DType::F32), bytes)
     });

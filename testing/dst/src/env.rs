@@ -78,6 +78,10 @@ pub struct Ailments {
     pub cut_off_from_raft: Ms,
     /// Half of a node's blocking work hangs, such as applying an entry or writing a file.
     pub lagging: Ms,
+    /// All of a node's blocking work hangs. The simulation cannot tell work on the disk from other blocking work.
+    pub disk_hung: Ms,
+    /// One of the network's cuts keeps some peer from reaching the node, or from being reached by it.
+    pub half_reachable: Ms,
     /// What it says may still rest on a reading of a wrong clock.
     pub misled_by_clock: Ms,
     pub clock_error_ms: i64,
@@ -173,7 +177,26 @@ impl Env {
 impl Ailments {
     /// Until when other machines cannot count on this one.
     pub fn absent(&self) -> Ms {
-        self.down.max(self.frozen).max(self.cut_off)
+        self.down.max(self.frozen).max(self.cut_off).max(self.half_reachable)
+    }
+
+    /// Ends them all, and sets the clock right. Blocking work that already hangs still takes the time that it was given.
+    pub fn end(&mut self, now: Ms) {
+        let Self {
+            down,
+            frozen,
+            cut_off,
+            cut_off_from_raft,
+            lagging,
+            disk_hung,
+            half_reachable,
+            misled_by_clock,
+            clock_error_ms,
+        } = self;
+        for until in [down, frozen, cut_off, cut_off_from_raft, lagging, disk_hung, half_reachable] {
+            *until = now.min(*until);
+        }
+        (*misled_by_clock, *clock_error_ms) = ((now + TICK).min(*misled_by_clock), 0);
     }
 }
 

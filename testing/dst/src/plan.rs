@@ -22,6 +22,9 @@ pub struct Plan {
     pub quorum: u32,
     pub colluders: u32,
     pub versions: u64,
+    /// Of the model. Most seeds have 15, and those with slow links have enough for a transfer to take seconds.
+    pub parameters: usize,
+    pub links: Links,
     /// Of the server's optimizer. Any but 0 gives each version a second file.
     pub momentum: f64,
     /// Whether updates change their size from one version to the next, so that scales must be learned again.
@@ -40,7 +43,15 @@ pub struct Plan {
     pub narrate: bool,
 }
 
-/// Chances are for each tick or packet.
+/// The rate of each machine's link, which is the same in both directions and holds for the whole run.
+#[derive(Clone, Debug)]
+pub struct Links {
+    /// By site. The list repeats if there are more sites.
+    pub site_bytes_per_s: Vec<u64>,
+    pub node_bytes_per_s: u64,
+}
+
+/// Chances are for each tick, or for each burst of bytes.
 #[derive(Clone, Debug)]
 pub struct Storm {
     pub longest: Ms,
@@ -78,6 +89,8 @@ impl Plan {
             quorum,
             colluders,
             versions: rng.random_range(2..=3),
+            parameters: 15,
+            links: Links::fast(),
             momentum: pick(rng, &[0.0, 0.0, 0.5]),
             drift: rng.random_bool(0.2),
             membership_ends: rng.random_bool(0.15).then(|| pick(rng, &[2_000, 5_000, 10_000, 3_600_000])),
@@ -93,7 +106,28 @@ impl Plan {
         plan.storm.faults.extend(rng.random_bool(0.2).then_some((Fault::Amnesia, 0.003)));
         plan.storm.faults.extend(rng.random_bool(0.15).then_some((Fault::SpoiledRetry, 0.5)));
         plan.storm.faults.extend(rng.random_bool(0.3).then_some((Fault::CrashInAWrite, 0.01)));
+        if rng.random_bool(0.25) {
+            (plan.parameters, plan.links) = (pick(rng, &[1_500, 6_000]), Links::draw(rng));
+        }
+        for fault in [Fault::OneWayCut, Fault::PartialPartition, Fault::DiskHung] {
+            plan.storm.faults.extend(rng.random_bool(0.25).then(|| (fault, pick(rng, &[0.003, 0.01]))));
+        }
         plan
+    }
+}
+
+impl Links {
+    const FAST_BYTES_PER_S: u64 = 1 << 30;
+
+    pub fn fast() -> Self {
+        Self { site_bytes_per_s: vec![Self::FAST_BYTES_PER_S], node_bytes_per_s: Self::FAST_BYTES_PER_S }
+    }
+
+    fn draw(rng: &mut StdRng) -> Self {
+        Self {
+            site_bytes_per_s: (0..4).map(|_| pick(rng, &[15_000, 50_000, 200_000, 1_000_000])).collect(),
+            node_bytes_per_s: pick(rng, &[500_000, 2_000_000, Self::FAST_BYTES_PER_S]),
+        }
     }
 }
 

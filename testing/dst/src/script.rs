@@ -10,7 +10,7 @@ use wardround_protocol::{Event, Operation, Stage};
 use crate::Plan;
 use crate::env::{Env, Ms, Party};
 use crate::faults::{Aftermath, Fault};
-use crate::plan::{Storm, Weather};
+use crate::plan::{Links, Storm, Weather};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Script {
@@ -44,6 +44,8 @@ impl Script {
             invite: 4,
             quorum: 3,
             colluders: 1,
+            parameters: 15,
+            links: Links::fast(),
             drift: false,
             membership_ends: None,
             script: Some(self),

@@ -29,9 +29,11 @@ pub struct Summary {
     pub virtual_ms: Ms,
     /// By seed.
     pub failures: BTreeMap<u64, Vec<Violation>>,
+    /// The seeds that broke no rule, but in which the retry's deadline exposed a site or a pair of sites.
+    pub exposures: BTreeMap<u64, String>,
 }
 
-const FAILURES_SHOWN: usize = 20;
+const SEEDS_SHOWN: usize = 20;
 
 impl Runner {
     /// With `narrate`, the run has its story.
@@ -71,6 +73,8 @@ impl Summary {
         self.coverage.add(run.coverage);
         if !run.violations.is_empty() {
             self.failures.insert(seed, run.violations);
+        } else if let Some(exposure) = run.exposure {
+            self.exposures.insert(seed, exposure);
         }
     }
 }
@@ -78,15 +82,20 @@ impl Summary {
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(f, "{}", self.coverage)?;
-        for (seed, violations) in self.failures.iter().take(FAILURES_SHOWN) {
+        for (seed, exposure) in self.exposures.iter().take(SEEDS_SHOWN) {
+            writeln!(f, "--replay {seed}: after the retry's deadline, {exposure}")?;
+        }
+        for (seed, violations) in self.failures.iter().take(SEEDS_SHOWN) {
             violations.iter().try_for_each(|violation| writeln!(f, "--replay {seed}: {violation}"))?;
         }
-        let virtual_s = self.virtual_ms / 1_000;
+        let (failed, exposed) = (self.failures.len() as u64, self.exposures.len() as u64);
         write!(
             f,
-            "{} of {} seeds failed, over {virtual_s} s of virtual time",
-            self.failures.len(),
-            self.seeds
+            "{failed} of {} seeds failed, {exposed} exposed a site after the retry's deadline, and {} kept every \
+             promise, over {} s of virtual time",
+            self.seeds,
+            self.seeds - failed - exposed,
+            self.virtual_ms / 1_000
         )
     }
 }

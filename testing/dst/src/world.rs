@@ -17,6 +17,8 @@ use crate::{Coverage, Plan, Promise, Violation, node, operator, site};
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
     pub violations: Vec<Violation>,
+    /// What the sums opened on one model isolate, because the retry's deadline exempted a site. The rules allow it.
+    pub exposure: Option<String>,
     pub coverage: Coverage,
     /// Of every entry of the log, and of how many random numbers the simulation and the programs drew.
     pub fingerprint: Digest,
@@ -87,13 +89,13 @@ impl World {
         let (now, entries) = env::with(|env| (env.now, env.log.entries.len()));
         self.let_faults_strike();
         self.boot_and_halt();
-        while let Some(packet) = env::with(Env::receive) {
-            match (packet.to, self.machines.get(&packet.to)) {
+        for request in env::with(Env::carry_traffic) {
+            match (request.server(), self.machines.get(&request.server())) {
                 (Party::Node(id), Some(machine)) => {
                     let router = env::with(|env| Some(env.node(id).process.as_ref()?.router.clone()));
-                    machine.enter(|| packet.deliver(router));
+                    machine.enter(|| request.accept(router));
                 }
-                _ => packet.deliver(None),
+                _ => request.accept(None),
             }
         }
         for (&party, machine) in &self.machines {
@@ -202,6 +204,7 @@ impl Env {
         let entries: Vec<_> = self.log.entries.values().map(|committed| committed.entry).collect();
         Run {
             violations: [self.history.violations.clone(), check::judge(self)].concat(),
+            exposure: check::exposure(self),
             coverage: std::mem::take(&mut self.coverage),
             fingerprint: Digest::of_value(
                 "wardround simulated log",

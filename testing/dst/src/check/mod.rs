@@ -21,6 +21,7 @@ use wardround_fixtures::CurrentStudy;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::retry::exposure;
 use crate::env::Env;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

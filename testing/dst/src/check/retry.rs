@@ -13,10 +13,6 @@ use crate::env::Env;
 pub fn check(env: &Env) -> Finding {
     let mut exempt = Vec::new();
     let mut opened: Vec<&Vec<Name>> = Vec::new();
-    let is_open = |round: &u64| {
-        Pool::of(&env.history.rounds[round]).has_self_seeds()
-            || env.history.events().any(|event| *event == Event::Opened { round: *round })
-    };
     for event in env.history.events() {
         match event {
             Event::Saved { .. } => (opened, exempt) = Default::default(),
@@ -27,20 +23,50 @@ pub fn check(env: &Env) -> Finding {
                 exempts_few_enough(sites, last, &exempt, env)?;
             }
             Event::RetryDeadlineRestarted => exempt.clear(),
-            Event::Sealed { round, sites } if is_open(round) => {
+            Event::Sealed { round, sites } if is_open(*round, env) => {
                 opened.push(sites);
-                let names = || env.cast.hospitals.iter().map(|hospital| &hospital.name);
-                let row = |set: &&Vec<_>| {
-                    names().map(|site| (set.contains(site) && !exempt.contains(&site)).into()).collect()
-                };
-                let sets: Vec<Vec<i64>> = opened.iter().map(row).collect();
-                let pair = newly_isolated_pair(&sets);
+                let pair = newly_isolated_pair(&rows(&opened, &exempt, env));
                 ensure!(pair.is_none(), "round {round} and those before it isolate sites among {pair:?}");
             }
             _ => {}
         }
     }
     Ok(())
+}
+
+/// What the opened sums isolate when nobody is exempt. If [`check`] passes, it is the price of the retry's deadline.
+pub fn exposure(env: &Env) -> Option<String> {
+    let mut opened = Vec::new();
+    for event in env.history.events() {
+        match event {
+            Event::Saved { .. } => opened.clear(),
+            Event::Sealed { round, sites } if is_open(*round, env) => {
+                opened.push(sites);
+                let sets = rows(&opened, &[], env);
+                let alone = (0..env.plan.sites).find(|&site| revealed(&sets, &[site]) > 0);
+                let pair =
+                    newly_isolated_pair(&sets).map(|[a, b]| format!("the sum of site-{a} and site-{b}"));
+                if let Some(exposed) = alone.map(|site| format!("the update of site-{site}")).or(pair) {
+                    return Some(format!("round {round} and those before it expose {exposed}"));
+                }
+            }
+            _ => {}
+        }
+    }
+    None
+}
+
+fn is_open(round: u64, env: &Env) -> bool {
+    Pool::of(&env.history.rounds[&round]).has_self_seeds()
+        || env.history.events().any(|event| *event == Event::Opened { round })
+}
+
+/// A row for each set, with a 1 for each of its sites that is not exempt.
+fn rows(sets: &[&Vec<Name>], exempt: &[&Name], env: &Env) -> Vec<Vec<i64>> {
+    let names = || env.cast.hospitals.iter().map(|hospital| &hospital.name);
+    let row =
+        |set: &&Vec<_>| names().map(|site| (set.contains(site) && !exempt.contains(&site)).into()).collect();
+    sets.iter().map(row).collect()
 }
 
 /// The deadline may exempt only the absent sites of the `last` opened set, and the stand-ins that the quorum then lacks.
@@ -61,11 +87,14 @@ fn exempts_few_enough(named: &[Name], last: &[Name], exempt: &[&Name], env: &Env
 /// The earlier sets can isolate a pair by themselves, both while a site is exempt and after its exemption has ended.
 fn newly_isolated_pair(sets: &[Vec<i64>]) -> Option<[usize; 2]> {
     let (sites, known) = (sets[0].len(), sets.len() - 1);
-    let revealed = |sets: &[Vec<i64>], pair: &[usize; 2]| {
-        rank(sets, 0..sites) - rank(sets, (0..sites).filter(|site| !pair.contains(site)))
-    };
     let mut pairs = (0..sites).flat_map(|second| (0..second).map(move |first| [first, second]));
     pairs.find(|pair| revealed(sets, pair) > revealed(&sets[..known], pair))
+}
+
+/// How many independent combinations of the sets weigh only these sites.
+fn revealed(sets: &[Vec<i64>], among: &[usize]) -> usize {
+    let sites = 0..sets.first().map_or(0, Vec::len);
+    rank(sets, sites.clone()) - rank(sets, sites.filter(|site| !among.contains(site)))
 }
 
 /// By fraction-free elimination, in which every division is exact.

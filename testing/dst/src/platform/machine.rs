@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Runtime};
 use tokio::time::{Instant, advance, sleep_until};
 
-use crate::env::{self, Env, Ms, STEP};
+use crate::env::{self, Ailments, Env, Ms, STEP};
 
 pub struct Machine {
     runtime: Runtime,
@@ -52,8 +52,10 @@ pub fn blocking_time() -> Duration {
 
 impl Env {
     fn blocking_ms(&mut self) -> Ms {
-        let lagging = self.ailments_of(self.running).lagging;
-        if self.now < lagging && self.chance(0.5) {
+        let Ailments { lagging, disk_hung, .. } = self.ailments_of(self.running);
+        if self.now < disk_hung {
+            disk_hung - self.now
+        } else if self.now < lagging && self.chance(0.5) {
             lagging - self.now
         } else if self.is_stormy() && self.chance(self.plan.storm.slow_work) {
             self.draw(0..300)

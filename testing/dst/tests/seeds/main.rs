@@ -32,7 +32,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "node: stored a batch for a slow storing node",
         "node: upload put in another batch",
         "round: batch voided",
-        "round: ended by its votes",
+        "round: ended by its size histograms",
         "round: saved after every storing node of a sealed batch restarted",
         "round: sites left out",
         "round: sparse ring",

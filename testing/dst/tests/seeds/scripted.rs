@@ -21,6 +21,15 @@ fn a_revoked_site_of_an_opened_sum_is_exempted_at_the_deadline_and_the_study_goe
     assert_finishes_by(Script::RevokedAfterOpening, "study: retry deadline passed");
 }
 
+/// The retry counts the same sites but the revoked one, so in some seeds the two sums differ by just that site.
+#[test]
+fn a_sweep_reports_apart_the_runs_in_which_the_deadline_exposed_a_site() {
+    let summary =
+        Runner { script: Some(Script::RevokedAfterOpening), ..runner(None) }.sweep(0..SEEDS, threads());
+    assert!(summary.exposures.values().any(|it| it.ends_with("the update of site-0")), "{summary}");
+    assert!(summary.to_string().contains(&format!("{} exposed a site", summary.exposures.len())));
+}
+
 /// Every seed must keep every promise, which includes finishing the study, and must take this path.
 #[track_caller]
 fn assert_finishes_by(script: Script, path: &str) {

@@ -1,5 +1,7 @@
 //! What goes wrong during the storm. Any number of nodes may fail at once, but only a minority lose their disks.
 
+mod partitions;
+
 use rand::RngExt;
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::NodeId;
@@ -39,6 +41,12 @@ pub enum Fault {
     /// The disk of a node or a site fails at one of its next changes, such as between a write and its sync. The
     /// machine crashes a moment later.
     CrashInAWrite,
+    /// Nobody can reach a node although it reaches them, or the other way round.
+    OneWayCut,
+    /// A node reaches some of its peers and not the others.
+    PartialPartition,
+    /// All of a node's blocking work hangs, while it still answers from memory.
+    DiskHung,
 }
 
 /// What the faults of one tick leave to do, since it takes more than the [`Env`].
@@ -58,7 +66,7 @@ const BACKUP_INTERVAL: Ms = 2_000;
 const DAY_MS: i64 = 86_400_000;
 
 impl Fault {
-    /// All but the last three, which each come in two halves.
+    /// Those that each seed draws with the same chances. [`crate::Plan::draw`] adds the others.
     pub const SIMPLE: [Self; 17] = [
         Self::NodeCrash,
         Self::DiskWiped,
@@ -133,22 +141,10 @@ impl Env {
 
     /// Ends every ailment and sets every clock right.
     pub(crate) fn heal(&mut self) {
-        let settled_at = self.ailments.values().map(|it| it.lagging).fold(self.now + LONGEST_DELAY, Ms::max);
-        for ailments in self.ailments.values_mut() {
-            let Ailments {
-                down,
-                frozen,
-                cut_off,
-                cut_off_from_raft,
-                lagging,
-                misled_by_clock,
-                clock_error_ms,
-            } = ailments;
-            for until in [down, frozen, cut_off, cut_off_from_raft, lagging] {
-                *until = self.now.min(*until);
-            }
-            (*misled_by_clock, *clock_error_ms) = ((self.now + TICK).min(*misled_by_clock), 0);
-        }
+        let held_up = self.ailments.values().map(|it| it.lagging.max(it.disk_hung));
+        let settled_at = held_up.fold(self.now + LONGEST_DELAY, Ms::max);
+        self.ailments.values_mut().for_each(|ailments| ailments.end(self.now));
+        self.network.cuts.clear();
         let disks =
             self.nodes.values().map(|node| &node.disk).chain(self.sites.iter().map(|site| &site.disk));
         disks.for_each(|disk| disk.fail_after(None));
@@ -174,6 +170,15 @@ impl Env {
             Fault::NodeFrozen => self.afflict(node, |ailments| &mut ailments.frozen),
             Fault::NodeCutOff => self.afflict(node, |ailments| &mut ailments.cut_off),
             Fault::NodeLagging => self.afflict(node, |ailments| &mut ailments.lagging),
+            Fault::DiskHung => self.afflict(node, |ailments| &mut ailments.disk_hung),
+            Fault::OneWayCut => {
+                let until = self.end_of_a_fault();
+                self.cut_one_way(id, until);
+            }
+            Fault::PartialPartition => {
+                let until = self.end_of_a_fault();
+                self.cut_from_some_peers(id, until);
+            }
             Fault::Election => {
                 let Some(leader) = self.leader() else { return false };
                 self.ailments_mut(Party::Node(leader)).cut_off_from_raft = self.after(1_000..2_500);
@@ -219,10 +224,14 @@ impl Env {
     }
 
     fn afflict(&mut self, party: Party, ailment: fn(&mut Ailments) -> &mut Ms) {
-        let longest = pick(&mut self.rng, &[200, 1_000, 3_000, 8_000]);
-        let until = self.after(1..longest);
+        let until = self.end_of_a_fault();
         let ailment = ailment(self.ailments_mut(party));
         *ailment = until.max(*ailment);
+    }
+
+    fn end_of_a_fault(&mut self) -> Ms {
+        let longest = pick(&mut self.rng, &[200, 1_000, 3_000, 8_000]);
+        self.after(1..longest)
     }
 
     /// Sometimes only the program dies, and the kernel still has what it did not sync. In any case the machine gets a

@@ -1,0 +1,54 @@
+//! Cuts that leave a node half reachable. They are harder than a clean partition, since the node still seems alive.
+
+use rand::seq::SliceRandom;
+use wardround_ledger::NodeId;
+
+use crate::env::{Env, Ms, Party};
+use crate::plan::pick;
+use crate::platform::network::{Cut, Hop};
+
+impl Env {
+    /// Cuts the hops that lead to the node, or those that lead from it. Half of the time the sites are cut too.
+    pub(super) fn cut_one_way(&mut self, id: NodeId, until: Ms) {
+        let (node, cut) = (Party::Node(id), pick(&mut self.rng, &[Cut::Calls, Cut::Bytes]));
+        let (is_inbound, sites) = (self.chance(0.5), if self.chance(0.5) { self.sites.len() } else { 0 });
+        let others = self.other_nodes(id).into_iter().map(Party::Node).chain((0..sites).map(Party::Site));
+        let way = if is_inbound { "to" } else { "from" };
+        self.tell(|| format!("FAULT {cut:?} {way} {node} are cut, also for {sites} sites, until {until}"));
+        for other in others {
+            let (from, to) = if is_inbound { (other, node) } else { (node, other) };
+            self.cut(cut, Hop { from, to }, until);
+        }
+        self.note_half_reachable(id, until);
+    }
+
+    /// Cuts the node off from some of its peers, in both directions, and leaves it at least one.
+    pub(super) fn cut_from_some_peers(&mut self, id: NodeId, until: Ms) {
+        let mut peers = self.other_nodes(id);
+        peers.shuffle(&mut self.rng);
+        let lost = self.draw(1..peers.len().max(2) as u64);
+        peers.truncate(lost as usize);
+        self.tell(|| format!("FAULT node {id} cannot reach nodes {peers:?} until {until}"));
+        for peer in peers {
+            let (node, other) = (Party::Node(id), Party::Node(peer));
+            self.cut(Cut::Bytes, Hop { from: node, to: other }, until);
+            self.cut(Cut::Bytes, Hop { from: other, to: node }, until);
+            self.note_half_reachable(peer, until);
+        }
+        self.note_half_reachable(id, until);
+    }
+
+    fn cut(&mut self, cut: Cut, hop: Hop, until: Ms) {
+        let lasts = self.network.cuts.entry((cut, hop)).or_default();
+        *lasts = until.max(*lasts);
+    }
+
+    fn note_half_reachable(&mut self, id: NodeId, until: Ms) {
+        let lasts = &mut self.ailments_mut(Party::Node(id)).half_reachable;
+        *lasts = until.max(*lasts);
+    }
+
+    fn other_nodes(&self, id: NodeId) -> Vec<NodeId> {
+        self.nodes.keys().copied().filter(|&other| other != id).collect()
+    }
+}
