@@ -49,3 +49,17 @@ everything included, and was left on one core, since it is run rarely and a plai
 
 **Known limit.** A repair while running proves the peer's lines with a few stored hashes of later lines. If one of those is damaged
 too, it refuses until it is offered the lines up to there; a restart also mends it.
+
+## A new line or setting must not break `verify`
+
+**The problem.** An independent review added one setting and one kind of line, as a newcomer would. All 53 tests of the verifier passed, and yet `audit verify` was broken twice.
+A wildcard arm rejected every true log with the new line. And the verifier wrote each line out again and compared the bytes, so the new key's `null` made every older log look edited.
+
+| Question | Options | Choice |
+|---|---|---|
+| How does the compiler list what a new line must touch? | Two enums under a third, or only the 15 lines about the alliance in an enum of their own | The second. Both make the verifier's two matches exhaustive, and Clippy now denies a wildcard in either. The first would have changed several hundred patterns and gained nothing more. |
+| What does "as stored" mean? | Accept any JSON that parses, or accept our own spelling with keys missing | The second. The tree already hashes the stored bytes, so the comparison is only there against a coordinator that signs a line which two parsers read differently, such as one with both `quorum` and `Quorum`. That protection stays. A checkpoint must still match byte for byte, since nothing signs an export's last line. |
+| How are absent settings left out? | `skip_serializing_if`, or a pass over the JSON text | The second. `Settings` also goes through postcard, which cannot read a value with a field skipped. The other fields of a line keep their `null`, because scripts read `site` in a `refused` line. |
+
+`tests/verify/stored.jsonl` is a log from an earlier commit. It also catches what no spelling rule can allow: a new field in the charter changes the bytes that the root signed, so a release that adds one needs a second version of the charter.
+Two tests in `crates/core/protocol/tests/documents.rs` compare the hand-written lists of lines and of amendable settings with the code.

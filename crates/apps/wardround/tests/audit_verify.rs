@@ -5,7 +5,7 @@ use std::process::Command;
 
 use wardround_identity::{NodeAddress, Role, Root, Terms, Time};
 use wardround_merkle::Frontier;
-use wardround_protocol::{Checkpoint, Event, Line, Refusal};
+use wardround_protocol::{AllianceEvent, Checkpoint, Event, Line, Refusal};
 
 /// That many refusals, each followed by a checkpoint.
 fn export(root: &Root, refusals: u64) -> String {
@@ -14,7 +14,10 @@ fn export(root: &Root, refusals: u64) -> String {
         let checkpoint = root.cluster.key.sign(Checkpoint { size: seq, root: frontier.root() });
         let event = match seq % 2 {
             0 => Event::Refused { round: 0, site: None, reason: Refusal::UnknownCredential, count: 1 },
-            _ => Event::Checkpoint { checkpoint, signer: root.cluster.membership.clone() },
+            _ => Event::Alliance(AllianceEvent::Checkpoint {
+                checkpoint,
+                signer: root.cluster.membership.clone(),
+            }),
         };
         let line = Line { seq, at: Time(1), study: None, event }.to_json();
         frontier.push(line.as_bytes());

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, PublicKey, Signed, SigningKey, Time};
 use wardround_merkle::Frontier;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{Checkpoint, Event, Line, Subject};
+use wardround_protocol::{AllianceEvent, Checkpoint, Event, Line, Subject};
 
 /// What all nodes are given alike with an entry. The cluster key is that of [`Ledger::rotation`](crate::Ledger::rotation), or else the first.
 #[derive(Clone, Debug)]
@@ -57,7 +57,8 @@ impl Audit {
         self.at.max(self.tail.last_at)
     }
 
-    pub fn record(&mut self, event: Event) -> u64 {
+    pub fn record(&mut self, event: impl Into<Event>) -> u64 {
+        let event = event.into();
         if is_planted(Bug::LostAuditLine) && matches!(event, Event::Saved { .. }) {
             return self.next_seq();
         }
@@ -72,7 +73,10 @@ impl Audit {
         if *signed_size < frontier.size() {
             let checkpoint =
                 authority.cluster_key.sign(Checkpoint { size: frontier.size(), root: frontier.root() });
-            self.push(Event::Checkpoint { checkpoint, signer: authority.cluster_membership.clone() });
+            self.push(Event::Alliance(AllianceEvent::Checkpoint {
+                checkpoint,
+                signer: authority.cluster_membership.clone(),
+            }));
             self.tail.signed_size = self.next_seq();
         }
     }

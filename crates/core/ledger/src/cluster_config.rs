@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use wardround_identity::{Name, NodeAddress};
-use wardround_protocol::{ClusterConfig, Event, NodeChange};
+use wardround_protocol::{AllianceEvent, ClusterConfig, NodeChange};
 
 use crate::audit::Audit;
 use crate::nodes::Nodes;
@@ -46,7 +46,7 @@ impl Nodes {
         let is_newcomer = cluster_config.newcomer().is_some_and(|new| new.id == node);
         if is_newcomer && !cluster_config.committed {
             cluster_config.change = None;
-            audit.record(Event::NodeChangeCancelled { by: by.clone() });
+            audit.record(AllianceEvent::NodeChangeCancelled { by: by.clone() });
         }
         cluster_config.revision += 1;
         self.remove(node);
@@ -65,7 +65,7 @@ impl Nodes {
             return Ok(());
         }
         check(cluster_config, &change)?;
-        audit.record(Event::NodeChangeOrdered { change: change.clone(), by: by.clone() });
+        audit.record(AllianceEvent::NodeChangeOrdered { change: change.clone(), by: by.clone() });
         cluster_config.change = Some(change);
         cluster_config.revision += 1;
         Ok(())
@@ -84,7 +84,7 @@ impl Nodes {
         if let Some(NodeChange { add, .. }) = cluster_config.change.take_if(|pending| pending == change) {
             cluster_config.revision += 1;
             add.into_iter().for_each(|newcomer| self.remove(newcomer.id));
-            audit.record(Event::NodeChangeCancelled { by: by.clone() });
+            audit.record(AllianceEvent::NodeChangeCancelled { by: by.clone() });
             self.order_removal_of_a_revoked_replica();
         }
         Ok(())
@@ -104,7 +104,7 @@ impl Nodes {
         NodeAddress::check_url(node, &url).map_err(Rejection::BadAddress)?;
         if cluster_config.moves.insert(node, url.clone()).as_ref() != Some(&url) {
             cluster_config.revision += 1;
-            audit.record(Event::NodeMoveOrdered { node, url: url.clone(), by: by.clone() });
+            audit.record(AllianceEvent::NodeMoveOrdered { node, url: url.clone(), by: by.clone() });
         }
         // Nothing depends on a newcomer until the change is committed, so a wrong address for it does no harm.
         if !cluster_config.committed && cluster_config.newcomer().is_some_and(|new| new.id == node) {
@@ -129,7 +129,7 @@ impl Nodes {
             None => _ = cluster_config.addresses.insert(node, url.clone()),
         }
         cluster_config.revision += 1;
-        audit.record(Event::NodeMoved { node, url });
+        audit.record(AllianceEvent::NodeMoved { node, url });
         Outcome::Done
     }
 
@@ -155,7 +155,7 @@ impl Nodes {
         }
         remove.into_iter().for_each(|node| self.remove(node));
         let ClusterConfig { replicas, aggregators, .. } = self.cluster_config.clone();
-        audit.record(Event::NodesChanged { replicas, aggregators });
+        audit.record(AllianceEvent::NodesChanged { replicas, aggregators });
         self.order_removal_of_a_revoked_replica();
         Outcome::Done
     }

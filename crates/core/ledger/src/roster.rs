@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, PublicKey, Role, Signed, Time};
-use wardround_protocol::{Conviction, Event, Refusal, Standing};
+use wardround_protocol::{AllianceEvent, Conviction, Event, Refusal, Standing};
 
 use crate::audit::Audit;
 use crate::{NodeId, Rejection};
@@ -126,7 +126,7 @@ impl Roster {
         let key =
             self.sites.get(&site).ok_or_else(|| Rejection::UnknownSite(site.clone()))?.membership.body.key;
         if self.revoked.insert(site.clone()) {
-            audit.record(Event::Revoked { site, key: Some(key), by: by.clone() });
+            audit.record(AllianceEvent::Revoked { site, key: Some(key), by: by.clone() });
         }
         Ok(())
     }
@@ -145,14 +145,14 @@ impl Roster {
             _ => return Err(Rejection::NotStaff),
         }
         if self.revoked_staff.insert((role, name.clone())) {
-            audit.record(Event::StaffRevoked { role, name, by: by.clone() });
+            audit.record(AllianceEvent::StaffRevoked { role, name, by: by.clone() });
         }
         Ok(())
     }
 
     pub(crate) fn revoke_node(&mut self, node: NodeId, by: &Name, audit: &mut Audit) {
         if self.revoked_nodes.insert(node) {
-            audit.record(Event::NodeRevoked { node, by: by.clone() });
+            audit.record(AllianceEvent::NodeRevoked { node, by: by.clone() });
         }
     }
 
@@ -188,7 +188,11 @@ impl Roster {
         let number = before.map_or(self.sites.len() as u32, |site| site.number);
         self.keys.insert(membership.body.key);
         self.revoked.remove(&name);
-        audit.record(Event::Enrolled { site: name.clone(), membership: membership.clone(), by: by.clone() });
+        audit.record(AllianceEvent::Enrolled {
+            site: name.clone(),
+            membership: membership.clone(),
+            by: by.clone(),
+        });
         self.sites.insert(name, Enrolment { number, membership });
     }
 }

@@ -8,7 +8,7 @@ use wardround_model::Metrics;
 
 use crate::{
     AbortReason, Charter, Checkpoint, Conviction, InquestCause, NodeChange, Refusal, RetryWaiver, Settings,
-    WithdrawalCause,
+    WithdrawalCause, spelling,
 };
 
 /// One line of JSON, and one leaf of the audit tree.
@@ -25,51 +25,35 @@ pub struct Line {
     pub event: Event,
 }
 
+/// What a line says. All kinds but those of [`AllianceEvent`] are about one study, or a request to one.
+///
+/// A new kind needs a row in `docs/audit.md` and an arm in the verifier. A new field must be an `Option` or have a
+/// default, or the logs that were written before it can no longer be verified. Tests check both.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(tag = "kind", rename_all = "snake_case")]
+#[serde(
+    tag = "kind",
+    rename_all = "snake_case",
+    expecting = "its kind is unknown, or a field is missing or wrong"
+)]
 pub enum Event {
-    Enrolled {
-        site: Name,
-        membership: Signed<Membership>,
-        by: Name,
-    },
-    /// The site can return only by being enrolled with a new key.
-    Revoked {
-        site: Name,
-        key: Option<PublicKey>,
-        by: Name,
-    },
-    /// An operator, an auditor or a reader is shut out for good.
-    StaffRevoked {
-        role: Role,
-        name: Name,
-        by: Name,
-    },
-    /// The other nodes no longer talk to this one. If it was a replica, a `nodes_changed` line follows.
-    NodeRevoked {
-        node: u64,
-        by: Name,
-    },
     /// From here on the site is not invited, and all that it sends is refused. What was accepted stays counted.
     Convicted {
         site: Name,
         #[serde(flatten)]
         conviction: Conviction,
     },
-    Reinstated {
-        site: Name,
-        by: Name,
-    },
     /// The charter's first model is the study's version 0. `digest` is the charter's, by which sites name the study in
     /// all that they sign.
     StudyStarted {
         digest: Digest,
         charter: Signed<Charter>,
+        #[serde(serialize_with = "spelling::without_absent_keys")]
         settings: Settings,
         by: Name,
     },
     /// For the rounds invited from here on.
     Amended {
+        #[serde(serialize_with = "spelling::without_absent_keys")]
         settings: Settings,
         by: Name,
     },
@@ -211,6 +195,47 @@ pub enum Event {
     StudyFinished {
         version: u64,
     },
+    /// The versions from `from` up to `before` were read back from `location`, and the nodes may drop them.
+    Archived {
+        from: u64,
+        before: u64,
+        location: String,
+        by: Name,
+    },
+    #[serde(untagged)]
+    Alliance(AllianceEvent),
+}
+
+/// What a line about the roster, the nodes or the log itself says. Such a line names no study.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum AllianceEvent {
+    Enrolled {
+        site: Name,
+        membership: Signed<Membership>,
+        by: Name,
+    },
+    /// The site can return only by being enrolled with a new key.
+    Revoked {
+        site: Name,
+        key: Option<PublicKey>,
+        by: Name,
+    },
+    /// An operator, an auditor or a reader is shut out for good.
+    StaffRevoked {
+        role: Role,
+        name: Name,
+        by: Name,
+    },
+    /// The other nodes no longer talk to this one. If it was a replica, a `nodes_changed` line follows.
+    NodeRevoked {
+        node: u64,
+        by: Name,
+    },
+    Reinstated {
+        site: Name,
+        by: Name,
+    },
     NodeChangeOrdered {
         #[serde(flatten)]
         change: NodeChange,
@@ -234,13 +259,6 @@ pub enum Event {
     NodeMoved {
         node: u64,
         url: String,
-    },
-    /// The versions from `from` up to `before` were read back from `location`, and the nodes may drop them.
-    Archived {
-        from: u64,
-        before: u64,
-        location: String,
-        by: Name,
     },
     BackedUp {
         by: Name,
@@ -278,53 +296,16 @@ pub enum Subject {
 impl Event {
     pub fn subject(&self) -> Subject {
         match self {
-            Self::Enrolled { .. }
-            | Self::Revoked { .. }
-            | Self::StaffRevoked { .. }
-            | Self::NodeRevoked { .. }
-            | Self::Reinstated { .. }
-            | Self::NodeChangeOrdered { .. }
-            | Self::NodeChangeCancelled { .. }
-            | Self::NodesChanged { .. }
-            | Self::NodeMoveOrdered { .. }
-            | Self::NodeMoved { .. }
-            | Self::BackedUp { .. }
-            | Self::ClusterRestored { .. }
-            | Self::RestoredClusterFormed
-            | Self::KeyRotated { .. }
-            | Self::Checkpoint { .. } => Subject::Alliance,
+            Self::Alliance(_) => Subject::Alliance,
             Self::Refused { .. } => Subject::Request,
-            Self::Convicted { .. }
-            | Self::StudyStarted { .. }
-            | Self::Amended { .. }
-            | Self::Restored { .. }
-            | Self::Stopped { .. }
-            | Self::Paused { .. }
-            | Self::Resumed { .. }
-            | Self::RetryAllowed { .. }
-            | Self::RetryDeadlinePassed { .. }
-            | Self::RetryDeadlineRestarted
-            | Self::Invited { .. }
-            | Self::CohortFormed { .. }
-            | Self::Withdrew { .. }
-            | Self::Accepted { .. }
-            | Self::LeftOut { .. }
-            | Self::Voided { .. }
-            | Self::Sealed { .. }
-            | Self::Confirmed { .. }
-            | Self::Opened { .. }
-            | Self::Saved { .. }
-            | Self::Aborted { .. }
-            | Self::Strict { .. }
-            | Self::SpotCheckRequested { .. }
-            | Self::InquestOpened { .. }
-            | Self::Answered { .. }
-            | Self::Suspended { .. }
-            | Self::Excused { .. }
-            | Self::InquestClosed { .. }
-            | Self::StudyFinished { .. }
-            | Self::Archived { .. } => Subject::Study,
+            _ => Subject::Study,
         }
+    }
+}
+
+impl From<AllianceEvent> for Event {
+    fn from(event: AllianceEvent) -> Self {
+        Self::Alliance(event)
     }
 }
 
@@ -335,5 +316,13 @@ impl Line {
 
     pub fn to_json(&self) -> String {
         serde_json::to_string(self).expect("audit lines hold only strings and finite numbers")
+    }
+
+    /// Whether `stored`, from which this line was read, is spelled as a coordinator writes it. It may lack the keys
+    /// that a later release added, but it may have no other key, none twice, and no other order or spacing.
+    pub fn is_spelled_as(&self, stored: &[u8]) -> bool {
+        let written = self.to_json();
+        written.as_bytes() == stored
+            || str::from_utf8(stored).is_ok_and(|stored| spelling::with_keys_of(&written, stored) == stored)
     }
 }

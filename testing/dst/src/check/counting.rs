@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use wardround_protocol::{Event, Upload};
+use wardround_protocol::{AllianceEvent, Event, Upload};
 
 use super::{Finding, ensure};
 use crate::env::Env;
@@ -16,7 +16,7 @@ fn log_adds_up(env: &Env) -> Finding {
     let (mut open, mut accepted, mut revoked) = (None, BTreeSet::new(), BTreeSet::new());
     for event in env.history.events() {
         match event {
-            Event::Revoked { site, .. } => _ = revoked.insert(site),
+            Event::Alliance(AllianceEvent::Revoked { site, .. }) => _ = revoked.insert(site),
             Event::Invited { round, .. } => {
                 ensure!(open.replace(round).is_none(), "round {round} began before the last had ended");
             }

@@ -11,7 +11,7 @@ use wardround_audit::Store;
 use wardround_identity::{PublicKey, Role, Rotation, Signed};
 use wardround_ledger::{Command, Rejection};
 use wardround_merkle::Hash;
-use wardround_protocol::{AuditQuery, ConsistencyQuery, Event, Line};
+use wardround_protocol::{AllianceEvent, AuditQuery, ConsistencyQuery, Event, Line};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
@@ -61,7 +61,7 @@ pub async fn check_anchor(log: &Log, root: &PublicKey, rotation: &Signed<Rotatio
     if let Some(anchor) = rotation.anchor.filter(|anchor| anchor.size < size(log)) {
         let read = move |store: &Store| store.lines(anchor.size, anchor.size + 1, PAGE_BYTES);
         let line = serde_json::from_slice(&log.machine.read_audit(read).await?);
-        if let Ok(Line { event: Event::Checkpoint { checkpoint, .. }, .. }) = line
+        if let Ok(Line { event: Event::Alliance(AllianceEvent::Checkpoint { checkpoint, .. }), .. }) = line
             && anchor == checkpoint.body.into()
         {
             return Ok(());

@@ -13,7 +13,7 @@ use wardround_identity::{
 };
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::{Checkpoint, Event, Line};
+use wardround_protocol::{AllianceEvent, Checkpoint, Event, Line};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -238,7 +238,8 @@ fn last_checkpoint(export: &Path, root: &PublicKey) -> Result<(Checkpoint, Time)
     let read = |file| BufReader::new(file).lines().try_fold(String::new(), |_, line| line);
     let last =
         File::open(export).and_then(read).with_context(|| format!("cannot read {}", export.display()))?;
-    let Ok(Line { at, event: Event::Checkpoint { checkpoint, signer }, .. }) = serde_json::from_str(&last)
+    let Ok(Line { at, event: Event::Alliance(AllianceEvent::Checkpoint { checkpoint, signer }), .. }) =
+        serde_json::from_str(&last)
     else {
         bail!("{} does not end with a checkpoint; make it with `wardround audit export`", export.display());
     };

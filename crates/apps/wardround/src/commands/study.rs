@@ -54,7 +54,7 @@ pub enum Command {
     /// Change the settings of later rounds to those in a study file
     ///
     /// You may change invite, inclusion, compact_steps, spot_check_rate, graph and `[target]`. Within the charter's limits
-    /// you may change rounds, quorum, and the numbers that it names under `[amendable]`. Any other
+    /// you may change rounds, quorum, and the numbers that it names under `[amendable]`, such as expected_training_s. Any other
     /// change to `[settings]` or `[optimizer]` is refused, and so is one to max_samples, max_abs_update or clip_norm. The
     /// name says which study to amend, and the rest of the file is not read.
     ///

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Rotation, Signed};
 use wardround_merkle::Frontier;
-use wardround_protocol::Event;
+use wardround_protocol::AllianceEvent;
 
 use crate::audit::Audit;
 use crate::{Applied, Authority, Ledger, NodeId, Outcome, Studies, Study};
@@ -49,7 +49,7 @@ impl Backup {
         let at = ledger.audit.last_at;
         let Applied { lines, .. } = ledger.audited(at, |ledger, audit| {
             let versions = ledger.studies.iter().map(|study| (study.name().clone(), study.newest().number));
-            audit.record(Event::ClusterRestored { versions: versions.collect() });
+            audit.record(AllianceEvent::ClusterRestored { versions: versions.collect() });
             // The new cluster's terms start afresh.
             (ledger.nodes, ledger.term) = (ledger.nodes.of_a_new_cluster(), 0);
             ledger.in_each_study(authority, audit, |study, shared| {
@@ -72,7 +72,7 @@ impl Ledger {
             (*restored_at, was_restored) = (audit.at, true);
         }
         if was_restored {
-            audit.record(Event::RestoredClusterFormed);
+            audit.record(AllianceEvent::RestoredClusterFormed);
         }
     }
 }

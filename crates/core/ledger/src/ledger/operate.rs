@@ -1,7 +1,7 @@
 //! The operator's acts. Each is passed on to the roster, the nodes or a study.
 
 use wardround_identity::{Membership, Name, PublicKey, Signed};
-use wardround_protocol::{Charter, Event, Operation, Settings, Steering};
+use wardround_protocol::{AllianceEvent, Charter, Event, Operation, Settings, Steering};
 
 use crate::audit::Audit;
 use crate::{Authority, Ledger, Outcome, Rejection, Study};
@@ -62,7 +62,7 @@ impl Ledger {
             Operation::RotateKey(rotation) => self.rotate_key(*rotation, &authority.root, by, audit)?,
             Operation::Steer { study, act } => self.steer(study, act, by, authority, audit)?,
             Operation::NoteBackup => {
-                audit.record(Event::BackedUp { by: by.clone() });
+                audit.record(AllianceEvent::BackedUp { by: by.clone() });
                 audit.checkpoint(authority);
             }
         }
@@ -115,7 +115,7 @@ impl Ledger {
             has_changed |= study.inquests.excuse(&site);
         }
         if has_changed {
-            audit.record(Event::Reinstated { site, by: by.clone() });
+            audit.record(AllianceEvent::Reinstated { site, by: by.clone() });
         }
         Ok(())
     }

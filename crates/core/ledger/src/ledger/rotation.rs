@@ -5,7 +5,7 @@
 //! key that [`Ledger::rotation`] names.
 
 use wardround_identity::{FIRST_EPOCH, Name, PublicKey, Rotation, Signed};
-use wardround_protocol::Event;
+use wardround_protocol::AllianceEvent;
 
 use crate::audit::Audit;
 use crate::{Ledger, Rejection};
@@ -43,7 +43,7 @@ impl Ledger {
         if rotation.anchor.is_none_or(|anchor| anchor.size >= audit.next_seq()) {
             return Err(Rejection::RotationForAnotherLog);
         }
-        audit.record(Event::KeyRotated { rotation: Box::new(signed.clone()), by: by.clone() });
+        audit.record(AllianceEvent::KeyRotated { rotation: Box::new(signed.clone()), by: by.clone() });
         self.rotation = Some(signed);
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use wardround_identity::{Digest, Name, PublicKey, Signed, Time};
-use wardround_protocol::{Charter, Event, Line, Settings, Subject};
+use wardround_protocol::{AllianceEvent, Charter, Event, Line, Settings, Subject};
 
 use super::flaw::{Flaw, ensure};
 use super::inquests::Inquests;
@@ -32,7 +32,7 @@ impl History {
                 self.tally.refused = self.tally.refused.saturating_add(*count);
                 ensure(study.iter().all(|name| self.studies.contains_key(name)), Flaw::NoStudy)
             }
-            (event, None) if event.subject() == Subject::Alliance => self.record_for_all(line, root_key),
+            (Event::Alliance(event), None) => self.record_for_all(event, &line, root_key),
             (event, Some(name)) if event.subject() == Subject::Study => {
                 // A conviction in one study shuts the site out of all.
                 let convicted =
@@ -56,33 +56,48 @@ impl History {
     }
 
     /// Takes a line about the roster, the nodes or the log itself.
-    fn record_for_all(&mut self, line: Line, root_key: &PublicKey) -> Result<(), Flaw> {
-        match line.event {
-            Event::Enrolled { site, membership, .. } => {
-                if self.roster.key_of(&site) != Some(membership.body.key) {
-                    self.excuse(&site);
+    #[deny(clippy::wildcard_enum_match_arm)]
+    fn record_for_all(
+        &mut self,
+        event: &AllianceEvent,
+        line: &Line,
+        root_key: &PublicKey,
+    ) -> Result<(), Flaw> {
+        match event {
+            AllianceEvent::Enrolled { site, membership, .. } => {
+                if self.roster.key_of(site) != Some(membership.body.key) {
+                    self.excuse(site);
                 }
-                self.roster.enrol(site, &membership, root_key, line.seq)?;
+                self.roster.enrol(site.clone(), membership, root_key, line.seq)?;
             }
-            Event::Revoked { site, key, .. } => {
-                self.excuse(&site);
-                self.roster.revoke(&site, key, line.seq);
+            AllianceEvent::Revoked { site, key, .. } => {
+                self.excuse(site);
+                self.roster.revoke(site, *key, line.seq);
             }
-            Event::Reinstated { site, .. } => {
-                self.excuse_from_inquests(&site);
-                self.roster.convicted.remove(&site);
+            AllianceEvent::Reinstated { site, .. } => {
+                self.excuse_from_inquests(site);
+                self.roster.convicted.remove(site);
             }
             // A backup leaves the open inquests out.
-            Event::ClusterRestored { .. } => {
+            AllianceEvent::ClusterRestored { .. } => {
                 for study in self.studies.values_mut() {
                     (study.inquests, study.retries.restored_at) = (Inquests::default(), Some(line.at));
                 }
             }
-            Event::RestoredClusterFormed => {
+            AllianceEvent::RestoredClusterFormed => {
                 self.studies.values_mut().for_each(|study| study.retries.restored_at = Some(line.at));
             }
-            // The other kinds change neither who may be counted nor who was.
-            _ => {}
+            // The verifier has checked these against the tree.
+            AllianceEvent::Checkpoint { .. } | AllianceEvent::KeyRotated { .. } => {}
+            // These change neither who may be counted nor who was.
+            AllianceEvent::StaffRevoked { .. }
+            | AllianceEvent::NodeRevoked { .. }
+            | AllianceEvent::NodeChangeOrdered { .. }
+            | AllianceEvent::NodeChangeCancelled { .. }
+            | AllianceEvent::NodesChanged { .. }
+            | AllianceEvent::NodeMoveOrdered { .. }
+            | AllianceEvent::NodeMoved { .. }
+            | AllianceEvent::BackedUp { .. } => {}
         }
         Ok(())
     }

@@ -17,7 +17,7 @@ use std::io::BufRead;
 
 use wardround_identity::{Anchor, FIRST_EPOCH, Membership, PublicKey, Rotation, Signed, Time};
 use wardround_merkle::Frontier;
-use wardround_protocol::{Checkpoint, Event, Line};
+use wardround_protocol::{AllianceEvent, Checkpoint, Event, Line};
 
 pub use self::evidence::Evidence;
 use self::evidence::Signer;
@@ -82,15 +82,16 @@ impl Verifier<'_> {
     fn check(&mut self, text: &[u8]) -> Result<(), Flaw> {
         let line: Line = serde_json::from_slice(text)?;
         // One spelling for each line, so that no other parser can read something else into it.
-        ensure(line.to_json().as_bytes() == text, Flaw::NotCanonical)?;
+        ensure(line.is_spelled_as(text), Flaw::NotCanonical)?;
         let expected = self.frontier.size();
         ensure(line.seq == expected, Flaw::OutOfSequence { expected, found: line.seq })?;
-        if let Event::Checkpoint { checkpoint, signer } = &line.event {
+        if let Event::Alliance(AllianceEvent::Checkpoint { checkpoint, signer }) = &line.event {
             self.check_checkpoint(checkpoint, signer)?;
-            // Nothing signs an export's last line, so none of its fields may be free.
+            // Nothing signs an export's last line, so neither its spelling nor any of its fields may be free.
+            ensure(line.to_json().as_bytes() == text, Flaw::NotCanonical)?;
             ensure(line.at == self.at, Flaw::CheckpointTime)?;
         }
-        if let Event::KeyRotated { rotation, .. } = &line.event {
+        if let Event::Alliance(AllianceEvent::KeyRotated { rotation, .. }) = &line.event {
             self.check_rotation(rotation)?;
         }
         self.at = line.at;

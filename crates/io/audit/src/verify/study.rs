@@ -77,6 +77,7 @@ impl Study {
         (self.models.len() as u64 - 1, *self.models.last().expect("a study starts with version 0"))
     }
 
+    #[deny(clippy::wildcard_enum_match_arm)]
     pub fn record(&mut self, line: Line, shared: Shared) -> Result<(), Flaw> {
         let Shared { root_key, roster, tally, deadline_start } = shared;
         match line.event {
@@ -148,7 +149,10 @@ impl Study {
             | Event::LeftOut { .. }
             | Event::Withdrew { .. }
             | Event::Archived { .. } => {}
-            _ => return Err(Flaw::WrongStudy),
+            // `History` takes these itself, so they come here only if they name a study wrongly.
+            Event::StudyStarted { .. } | Event::Refused { .. } | Event::Alliance(_) => {
+                return Err(Flaw::WrongStudy);
+            }
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use wardround_audit::{Evidence, Flaw, VerifyError, verify};
 use wardround_merkle::Tree;
-use wardround_protocol::{Event, Line, Receipt};
+use wardround_protocol::{AllianceEvent, Event, Line, Receipt};
 
 use crate::story::{Story, rejection, text};
 
@@ -10,7 +10,9 @@ use crate::story::{Story, rejection, text};
 fn receipt(story: &Story, round: u64) -> String {
     let (lines, size) = (story.lines(), story.position(&format!("{round} checkpoint")));
     let line: Line = serde_json::from_str(&lines[size]).unwrap();
-    let Event::Checkpoint { checkpoint, signer } = line.event else { unreachable!() };
+    let Event::Alliance(AllianceEvent::Checkpoint { checkpoint, signer }) = line.event else {
+        unreachable!()
+    };
     let proof = Tree::new(&lines[..size]).prove(size as u64 - 1);
     serde_json::to_string(&Receipt { line: lines[size - 1].clone(), proof, checkpoint, signer }).unwrap()
 }

@@ -3,7 +3,9 @@
 use wardround_audit::Flaw;
 use wardround_identity::{Membership, Role, Time};
 use wardround_model::{Optimizer, Real};
-use wardround_protocol::{AbortReason, Charter, Event, ForbiddenChange, InvalidStudy, Settings};
+use wardround_protocol::{
+    AbortReason, AllianceEvent, Charter, Event, ForbiddenChange, InvalidStudy, Settings,
+};
 
 use crate::story::*;
 
@@ -31,7 +33,8 @@ fn the_coordinator_cannot_invent_a_site() {
     });
     rejected("enrol a", flaw, |story| {
         let membership = story.root.sign(Membership { name: name("b"), ..membership("a") });
-        *story.event("enrol a") = Event::Enrolled { site: name("a"), membership, by: name("operator") };
+        *story.event("enrol a") =
+            Event::Alliance(AllianceEvent::Enrolled { site: name("a"), membership, by: name("operator") });
     });
 }
 

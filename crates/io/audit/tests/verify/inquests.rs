@@ -2,7 +2,7 @@
 
 use wardround_audit::Flaw;
 use wardround_identity::{Digest, Membership};
-use wardround_protocol::{Conviction, Dealing, Event, InquestCause, Offence, binding};
+use wardround_protocol::{AllianceEvent, Conviction, Dealing, Event, InquestCause, Offence, binding};
 use wardround_secagg::Secrets;
 
 use crate::story::*;
@@ -27,7 +27,7 @@ fn suspended(site: &str) -> Event {
 }
 
 fn reinstated(site: &str) -> Event {
-    Event::Reinstated { site: name(site), by: name("operator") }
+    Event::Alliance(AllianceEvent::Reinstated { site: name(site), by: name("operator") })
 }
 
 #[test]

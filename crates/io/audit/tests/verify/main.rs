@@ -7,6 +7,7 @@ mod ledger;
 mod retries;
 mod rotation;
 mod scale;
+mod stored;
 mod story;
 mod studies;
 mod tampering;

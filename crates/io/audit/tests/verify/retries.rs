@@ -2,7 +2,9 @@
 
 use wardround_audit::Flaw;
 use wardround_identity::{Signed, SigningKey, Time};
-use wardround_protocol::{AbortReason, Charter, Event, InquestCause, Line, Restoration, RetryWaiver};
+use wardround_protocol::{
+    AbortReason, AllianceEvent, Charter, Event, InquestCause, Line, Restoration, RetryWaiver,
+};
 
 use crate::story::*;
 
@@ -108,12 +110,14 @@ fn a_restored_cluster_starts_no_round_without_a_waiver_for_that() {
     let missing = Some(Flaw::WaiverMissing);
     for (after_backup, expected) in [(None, missing.clone()), (Some(earlier), missing), (Some(formed), None)]
     {
-        let restored = Event::ClusterRestored { versions: [(name("sepsis"), 1)].into() };
+        let restored =
+            Event::Alliance(AllianceEvent::ClusterRestored { versions: [(name("sepsis"), 1)].into() });
         let waiver = RetryWaiver { after_backup, ..waiver("a") };
-        let story =
-            retry("a b c e", |story| vec![restored, Event::RestoredClusterFormed, allowed(story, waiver)]);
+        let story = retry("a b c e", |story| {
+            vec![restored, Event::Alliance(AllianceEvent::RestoredClusterFormed), allowed(story, waiver)]
+        });
         let lines = story.lines_with(|line| {
-            if line.event == Event::RestoredClusterFormed {
+            if line.event == Event::Alliance(AllianceEvent::RestoredClusterFormed) {
                 line.at = formed;
             }
         });

@@ -3,7 +3,7 @@
 use wardround_audit::{Evidence, Flaw, Report, verify};
 use wardround_identity::{Anchor, ClusterKey, Rotation, Signed, Terms};
 use wardround_merkle::{Hash, Tree};
-use wardround_protocol::{Checkpoint, Event, Line};
+use wardround_protocol::{AllianceEvent, Checkpoint, Event, Line};
 
 use crate::story::{Story, name, rejection, text};
 
@@ -26,14 +26,14 @@ fn rotate(story: &mut Story, checkpoint: &str) -> (Signed<Rotation>, ClusterKey)
 }
 
 fn key_rotated(rotation: Signed<Rotation>) -> Event {
-    Event::KeyRotated { rotation: rotation.into(), by: name("operator") }
+    Event::Alliance(AllianceEvent::KeyRotated { rotation: rotation.into(), by: name("operator") })
 }
 
 /// `key` signs the checkpoints from this label on.
 fn signed_from(story: &Story, label: &str, key: &ClusterKey) -> Vec<String> {
     let from = story.position(label) as u64;
     story.lines_with(|line| match &mut line.event {
-        Event::Checkpoint { checkpoint, signer } if line.seq >= from => {
+        Event::Alliance(AllianceEvent::Checkpoint { checkpoint, signer }) if line.seq >= from => {
             (*checkpoint, *signer) = (key.key.sign(checkpoint.body), key.membership.clone());
         }
         _ => {}
@@ -49,7 +49,7 @@ fn against_a_forgery(
     waived: bool,
 ) -> Result<Report, (u64, Flaw)> {
     let checkpoint = forger.key.sign(Checkpoint { size, root: Hash::default() });
-    let event = Event::Checkpoint { checkpoint, signer: forger.membership.clone() };
+    let event = Event::Alliance(AllianceEvent::Checkpoint { checkpoint, signer: forger.membership.clone() });
     let forgery = Line { seq: size, at: Default::default(), study: None, event }.to_json();
     against(story, &signed_from(story, "new", new), &[forgery], waived)
 }
@@ -76,7 +76,7 @@ fn each_key_signs_its_own_part_of_the_log_and_no_other() {
 #[test]
 fn only_the_root_can_name_a_new_key_and_never_an_old_one() {
     let (mut story, _) = rotated();
-    let (first, Event::KeyRotated { rotation, .. }) =
+    let (first, Event::Alliance(AllianceEvent::KeyRotated { rotation, .. })) =
         (story.root.cluster.clone(), story.event("new").clone())
     else {
         unreachable!()

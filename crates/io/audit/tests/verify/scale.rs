@@ -8,7 +8,7 @@ use wardround_audit::{Evidence, Rewound, Store, verify};
 use wardround_disk::Disk;
 use wardround_identity::{Root, Time};
 use wardround_merkle::{Frontier, verify_inclusion};
-use wardround_protocol::{Checkpoint, Event};
+use wardround_protocol::{AllianceEvent, Checkpoint, Event};
 
 use crate::story::*;
 
@@ -54,7 +54,13 @@ fn write_study(store: &Store, root: &Root) -> Frontier {
     for events in [opening].into_iter().chain((1..=ROUNDS).map(|round| round_events(round, &sites))) {
         events.into_iter().for_each(|event| record(&mut frontier, event));
         let checkpoint = root.cluster.key.sign(Checkpoint { size: frontier.size(), root: frontier.root() });
-        record(&mut frontier, Event::Checkpoint { checkpoint, signer: root.cluster.membership.clone() });
+        record(
+            &mut frontier,
+            Event::Alliance(AllianceEvent::Checkpoint {
+                checkpoint,
+                signer: root.cluster.membership.clone(),
+            }),
+        );
     }
     println!("append, a line at a time: {appending:.2?}");
     store.sync().unwrap();

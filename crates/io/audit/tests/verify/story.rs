@@ -5,8 +5,8 @@ use wardround_identity::{Digest, Membership, Name, Role, Root, Signed, SigningKe
 use wardround_merkle::Frontier;
 use wardround_model::UpdateLimits;
 use wardround_protocol::{
-    AbortReason, Charter, Checkpoint, Event, Graph, Hyperparameters, Line, Refusal, Settings, Subject,
-    Target, Upload,
+    AbortReason, AllianceEvent, Charter, Checkpoint, Event, Graph, Hyperparameters, Line, Refusal, Settings,
+    Subject, Target, Upload,
 };
 
 pub const START: u64 = 1_000;
@@ -89,6 +89,18 @@ impl Story {
 
     /// Lets `edit` change each line before it enters the tree.
     pub fn lines_with(&self, edit: impl Fn(&mut Line)) -> Vec<String> {
+        self.write(|mut line| {
+            edit(&mut line);
+            line.to_json()
+        })
+    }
+
+    /// Lets `edit` change each line's text before it enters the tree.
+    pub fn respelled(&self, edit: impl Fn(String) -> String) -> Vec<String> {
+        self.write(|line| edit(line.to_json()))
+    }
+
+    fn write(&self, spell: impl Fn(Line) -> String) -> Vec<String> {
         let (cluster, mut frontier, mut at) = (&self.root.cluster, Frontier::default(), Time(START));
         let write = |(_, step): &(String, Step)| {
             let event = match step {
@@ -96,14 +108,12 @@ impl Story {
                     at.0 += 1;
                     (**event).clone()
                 }
-                Step::Sign => Event::Checkpoint {
+                Step::Sign => Event::Alliance(AllianceEvent::Checkpoint {
                     checkpoint: cluster.key.sign(Checkpoint { size: frontier.size(), root: frontier.root() }),
                     signer: cluster.membership.clone(),
-                },
+                }),
             };
-            let mut line = self::line(frontier.size(), at, event);
-            edit(&mut line);
-            let text = line.to_json();
+            let text = spell(self::line(frontier.size(), at, event));
             frontier.push(text.as_bytes());
             text
         };
@@ -210,11 +220,19 @@ pub fn charter() -> Charter {
 }
 
 pub fn enrolled(membership: Signed<Membership>) -> Event {
-    Event::Enrolled { site: membership.body.name.clone(), membership, by: name("operator") }
+    Event::Alliance(AllianceEvent::Enrolled {
+        site: membership.body.name.clone(),
+        membership,
+        by: name("operator"),
+    })
 }
 
 pub fn revoked(site: &str) -> Event {
-    Event::Revoked { site: name(site), key: Some(key(site).public()), by: name("operator") }
+    Event::Alliance(AllianceEvent::Revoked {
+        site: name(site),
+        key: Some(key(site).public()),
+        by: name("operator"),
+    })
 }
 
 pub fn started(charter: Signed<Charter>, quorum: u32) -> Event {

@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use wardround_audit::{Flaw, Tally};
 use wardround_identity::{Membership, Role};
-use wardround_protocol::Event;
+use wardround_protocol::{AllianceEvent, Event};
 
 use crate::story::{Story, key, membership, model, text};
 
@@ -118,7 +118,7 @@ fn only_a_cluster_key_of_this_root_can_sign_a_log() {
     let real_cluster = story.root.cluster.membership.clone();
     for claimed in [story.root.sign(membership("a")), key("a").sign(as_cluster), real_cluster] {
         let lines = story.lines_with(|line| {
-            if let Event::Checkpoint { checkpoint, signer } = &mut line.event {
+            if let Event::Alliance(AllianceEvent::Checkpoint { checkpoint, signer }) = &mut line.event {
                 (*checkpoint, *signer) = (key("a").sign(checkpoint.body), claimed.clone());
             }
         });

@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use wardround_coordinator::backup::Snapshot;
 use wardround_identity::Root;
-use wardround_protocol::{AuditQuery, Checkpoint, Event, Line, NodeChange, Operation};
+use wardround_protocol::{AllianceEvent, AuditQuery, Checkpoint, Event, Line, NodeChange, Operation};
 
 use crate::record::Fact;
 use crate::runner::processes::cluster::Cluster;
@@ -99,7 +99,9 @@ async fn rotate_key(stage: &Stage, root: &mut Root) -> anyhow::Result<()> {
 async fn last_checkpoint(stage: &Stage) -> anyhow::Result<Checkpoint> {
     let mut last = None;
     let visit = |line: &[u8]| {
-        if let Ok(Line { event: Event::Checkpoint { checkpoint, .. }, .. }) = serde_json::from_slice(line) {
+        if let Ok(Line { event: Event::Alliance(AllianceEvent::Checkpoint { checkpoint, .. }), .. }) =
+            serde_json::from_slice(line)
+        {
             last = Some(checkpoint.body);
         }
         ControlFlow::<()>::Continue(())

@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use wardround_client::{Error, Node};
 use wardround_identity::{Anchor, Kit, Root, Rotation, Signed, Time, codec};
 use wardround_protocol::{
-    Checkpoint, Cursor, Event, Line, Poll, Refusal, SiteEvent, SiteEvents, Stage, route,
+    AllianceEvent, Checkpoint, Cursor, Event, Line, Poll, Refusal, SiteEvent, SiteEvents, Stage, route,
 };
 
 use super::revocation::revoke_node;
@@ -177,7 +177,7 @@ async fn a_retired_kit_gets_neither_the_new_key_nor_a_certificate_and_its_signat
     let export = cluster.run("audit export --kit auditor").await;
     let (above, last) = export.trim_end().rsplit_once('\n').unwrap();
     let mut last: Line = serde_json::from_str(last).unwrap();
-    let Event::Checkpoint { checkpoint, signer } = &mut last.event else {
+    let Event::Alliance(AllianceEvent::Checkpoint { checkpoint, signer }) = &mut last.event else {
         panic!("it ends with a checkpoint")
     };
     (*checkpoint, *signer) = (old_key.key.sign::<Checkpoint>(checkpoint.body), old_key.membership.clone());
@@ -190,7 +190,7 @@ async fn a_retired_kit_gets_neither_the_new_key_nor_a_certificate_and_its_signat
 
     // The thief's word for lines after the rotation is set aside only when the auditor says so.
     let checkpoint = old_key.key.sign(Checkpoint { size: last.seq, root: Default::default() });
-    last.event = Event::Checkpoint { checkpoint, signer: old_key.membership };
+    last.event = Event::Alliance(AllianceEvent::Checkpoint { checkpoint, signer: old_key.membership });
     office.write("thiefs.jsonl", last.to_json() + "\n");
     let check = "audit verify whole.jsonl --kit auditor --against thiefs.jsonl";
     office.fails(check, "--waive-retired-keys").await;

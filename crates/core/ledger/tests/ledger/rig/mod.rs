@@ -14,7 +14,8 @@ use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Tim
 use wardround_ledger::{Authority, BootId, Command, Decision, Entry, Ledger, Outcome};
 use wardround_model::{DType, Model, Optimizer, Tensor, UpdateLimits};
 use wardround_protocol::{
-    Charter, Event, Graph, Hyperparameters, Line, Operation, Range, Settings, SiteMessage, Steering, Target,
+    AllianceEvent, Charter, Event, Graph, Hyperparameters, Line, Operation, Range, Settings, SiteMessage,
+    Steering, Target,
 };
 
 pub use self::leader::Leader;
@@ -194,7 +195,10 @@ impl Rig {
 
     /// Checkpoints aside.
     pub fn last_event(&self) -> &Event {
-        self.events.iter().rfind(|event| !matches!(event, Event::Checkpoint { .. })).unwrap()
+        self.events
+            .iter()
+            .rfind(|event| !matches!(event, Event::Alliance(AllianceEvent::Checkpoint { .. })))
+            .unwrap()
     }
 }
 

@@ -1,0 +1,71 @@
+//! The lists that are written by hand name all that the code has.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use wardround_protocol::StudyFile;
+
+#[test]
+fn the_page_on_the_audit_log_has_a_row_for_each_kind_of_line() {
+    let (source, page) = (read("crates/core/protocol/src/event.rs"), read("docs/audit.md"));
+    for (name, heading) in [("Event", "Lines about a study"), ("AllianceEvent", "Lines about the alliance")] {
+        let variants = between(&source, &format!("pub enum {name} {{"), "\n}");
+        let kinds: BTreeSet<_> = variants.lines().filter_map(kind_of_variant).collect();
+        let rows = between(&page, &format!("### {heading}"), "\n#").lines();
+        let first_cells = rows.filter_map(|row| row.strip_prefix('|')?.split('|').next());
+        let listed: BTreeSet<_> = first_cells.flat_map(quoted).filter(|kind| kind != "kind").collect();
+        assert!(kinds.len() > 10, "the variants of {name} were not found");
+        let differing: Vec<_> = kinds.symmetric_difference(&listed).collect();
+        assert!(differing.is_empty(), "{name} and \"{heading}\" in docs/audit.md differ in {differing:?}");
+    }
+}
+
+#[test]
+fn the_help_and_the_guide_say_of_each_setting_whether_it_may_be_amended() {
+    let file = "name = 'sepsis'\nmodel = 'model.safetensors'\nrounds = 1\ninvite = 3\nquorum = 3\n\
+                expected_training_s = 60\nmax_abs_update = 1.0";
+    let settings = toml::from_str::<StudyFile>(file).unwrap().operator_settings().unwrap();
+    let settings = serde_json::to_value(settings).unwrap();
+    let (command, guide) =
+        (read("crates/apps/wardround/src/commands/study.rs"), read("docs/guides/data-scientist.md"));
+    let help = between(&command, "/// Change the settings of later rounds", "Amend {");
+    let table = between(&guide, "| In `study.toml` | The operator may |", "\n\n");
+    for field in settings.as_object().unwrap().keys() {
+        // A study file gives the same key in other units.
+        let units = ["_ms", "_hundredths", "_millionths"];
+        let key = units.iter().find_map(|unit| field.strip_suffix(unit)).unwrap_or(field);
+        let key = if key == "trainer_settings" { "[settings]" } else { key };
+        assert!(help.contains(key), "the help of `study amend` does not name {key}");
+        assert!(table.contains(key), "the table in docs/guides/data-scientist.md does not name {key}");
+    }
+}
+
+fn read(path: &str) -> String {
+    std::fs::read_to_string(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..").join(path)).unwrap()
+}
+
+fn between<'a>(text: &'a str, start: &str, end: &str) -> &'a str {
+    let (_, rest) = text.split_once(start).unwrap_or_else(|| panic!("{start:?} was not found"));
+    rest.split(end).next().unwrap()
+}
+
+/// The `kind` of the variant that this line of source begins, if it begins one that is a kind of its own.
+fn kind_of_variant(line: &str) -> Option<String> {
+    let name = line.strip_prefix("    ")?.split([' ', ',']).next()?;
+    if !name.starts_with(char::is_uppercase) || name.starts_with("Alliance(") {
+        return None;
+    }
+    let mut kind = String::new();
+    for letter in name.chars() {
+        if letter.is_uppercase() && !kind.is_empty() {
+            kind.push('_');
+        }
+        kind.push(letter.to_ascii_lowercase());
+    }
+    Some(kind)
+}
+
+/// The words of `text` that are in backticks.
+fn quoted(text: &str) -> impl Iterator<Item = String> {
+    text.split('`').skip(1).step_by(2).map(str::to_owned)
+}
