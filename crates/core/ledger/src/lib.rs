@@ -21,6 +21,7 @@ mod retry;
 mod roster;
 mod round;
 mod scheduler;
+mod setup;
 mod studies;
 mod study;
 mod unmasking;

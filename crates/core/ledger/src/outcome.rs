@@ -35,3 +35,8 @@ pub enum Verdict {
     /// Nothing is wrong with this upload, but its batch was turned down. Put it in another.
     Again,
 }
+
+/// Refuses a site's request unless the condition holds.
+pub(crate) fn require(holds: bool, otherwise: Refusal) -> Result<(), Refusal> {
+    if holds { Ok(()) } else { Err(otherwise) }
+}

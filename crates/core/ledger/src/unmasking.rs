@@ -84,7 +84,7 @@ impl Study {
             optimizer: self.settings.optimizer,
             compact_steps: self.settings.compact_steps,
             context: dealt.context.clone(),
-            threshold: dealt.seated.threshold,
+            threshold: dealt.holders.threshold,
             dealers: [Pass::Histograms, Pass::Updates].map(|pass| sealed.dealers(pass)),
             counted: weights_of(
                 dealt.cohort.members.iter().filter(|member| intake.accepted.contains_key(member.site())),

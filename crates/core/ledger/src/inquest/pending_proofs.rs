@@ -62,7 +62,7 @@ impl Duty<'_> {
         let Self { record, ring_index, wants_answer, ref disputes } = *self;
         ProofRequest {
             placement: record.dealt.placement(ring_index),
-            committee: record.dealt.seated.committee.clone(),
+            committee: record.dealt.holders.committee.clone(),
             seal: record.seal.clone(),
             endorsement: record.endorsement.clone(),
             challenge: record.question.challenge,

@@ -17,7 +17,7 @@ impl Round {
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
         let dealt = &self.intake().ok_or(Refusal::WrongRound)?.dealt;
-        let own_holder_index = dealt.seated.holder_index_of(&sender.body)?;
+        let own_holder_index = dealt.holders.holder_index_of(&sender.body)?;
         let &Complaint { round, context, holder_index, ring_index, .. } =
             complaint.verify(&sender.body.key).map_err(|_| Refusal::BadSignature)?;
         require((context, holder_index) == (dealt.context_digest, own_holder_index), Refusal::WrongContext)?;
@@ -45,7 +45,7 @@ impl Round {
     /// Whether too few holders can read some dealer's encrypted shares for its masks ever to come off.
     pub(crate) fn is_beyond_unmasking(&self) -> bool {
         let spare =
-            self.seated().map_or(0, |seated| seated.committee.size().saturating_sub(seated.threshold));
+            self.holders().map_or(0, |holders| holders.committee.size().saturating_sub(holders.threshold));
         self.unreadable.values().any(|holder_indices| holder_indices.len() > spare as usize)
     }
 }

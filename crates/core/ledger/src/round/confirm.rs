@@ -10,7 +10,7 @@ use wardround_identity::{Membership, Signature, Signed};
 use wardround_protocol::{Confirm, Endorsement, Event, Refusal};
 use wardround_secagg::{Pass, Secret};
 
-use super::{Phase, Releasing, Round, Sealed, SeatedHolder, require};
+use super::{Phase, Releasing, Round, Sealed, require};
 use crate::audit::Audit;
 use crate::{Outcome, Roster};
 
@@ -34,7 +34,7 @@ impl Round {
             // The seal needs no more signatures, but some of the shares that came with them may have been bad.
             return self.take_release(sender, histogram_seeds, roster, audit);
         };
-        let holder_index = sealed.intake.dealt.seated.holder_index_of(&sender.body)?;
+        let holder_index = sealed.intake.dealt.holders.holder_index_of(&sender.body)?;
         require(confirmation.body == sealed.confirmation, Refusal::WrongContext)?;
         confirmation.verify(&sender.body.key).map_err(|_| Refusal::BadSignature)?;
         if signatures.contains_key(&holder_index) {
@@ -42,7 +42,7 @@ impl Round {
         }
         sealed.take_shares(sender, holder_index, histogram_seeds, roster, audit)?;
         signatures.insert(holder_index, confirmation.signature);
-        if signatures.len() >= sealed.intake.dealt.seated.threshold as usize {
+        if signatures.len() >= sealed.intake.dealt.holders.threshold as usize {
             audit.record(Event::Confirmed { round: self.number() });
             self.advance(|phase| match phase {
                 Phase::Confirm(Confirming { sealed, signatures }) => {
@@ -53,17 +53,5 @@ impl Round {
             });
         }
         Ok(Outcome::Done)
-    }
-}
-
-impl SeatedHolder {
-    /// The other holders know a holder index by its key, so a site that was given a new one has lost its holder index.
-    pub(super) fn holder_index_of(&self, site: &Membership) -> Result<u32, Refusal> {
-        let holder_index = self.committee.holder_index_of(&site.name);
-        holder_index
-            .filter(|&holder_index| {
-                self.committee.holders[holder_index as usize].membership.body.key == site.key
-            })
-            .ok_or(Refusal::Forbidden)
     }
 }

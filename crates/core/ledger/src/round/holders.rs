@@ -13,13 +13,13 @@ impl Round {
     /// Whether every secret could still get a threshold of shares, if each holder that is able to answer does so.
     /// A holder that is only offline may come back, so it counts as able.
     pub(crate) fn may_get_enough_shares(&self, roster: &Roster, now: Time) -> bool {
-        let Some(seated) = self.seated() else { return true };
-        let holder_indices = (0..).zip(&seated.committee.holders);
+        let Some(holders) = self.holders() else { return true };
+        let holder_indices = (0..).zip(&holders.committee.holders);
         let able: BTreeSet<u32> = holder_indices
             .filter(|(_, holder)| self.can_answer(holder, roster, now))
             .map(|(holder_index, _)| holder_index)
             .collect();
-        let threshold = seated.threshold as usize;
+        let threshold = holders.threshold as usize;
         let Some(sealed) = self.sealed() else { return able.len() >= threshold };
         Secret::ALL.into_iter().map(|secret| sealed.shares.of(secret)).all(|opening| {
             let to_come = able.difference(&opening.released).count();

@@ -1,10 +1,9 @@
 //! One attempt at the next version. Each phase has a file, and holds what the phases before it fixed.
 
+mod cohort;
 mod complaint;
 mod confirm;
-mod deal;
 mod holders;
-mod keys;
 mod progress;
 mod release;
 mod seal;
@@ -17,19 +16,21 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Signed, Time};
 use wardround_model::Layout;
 use wardround_protocol::{
-    Context, Event, Holder, Invitation, Refusal, RoundId, SiteMessage, Stage, WithdrawalCause,
+    Charter, Context, Event, Invitation, Refusal, RoundId, SiteMessage, Stage, WithdrawalCause,
 };
 use wardround_secagg::Pass;
 use wardround_secagg::encoding::Encoding;
 use wardround_secagg::inquest::Challenge;
 
+pub(crate) use self::cohort::Dealt;
 pub(crate) use self::confirm::Confirming;
-pub(crate) use self::deal::{Dealt, SeatedHolder, Taking};
 pub(crate) use self::release::Releasing;
 pub(crate) use self::seal::Sealed;
 pub(crate) use self::upload::Intake;
 pub use self::upload::{Admission, Kept};
 use crate::audit::Audit;
+pub(crate) use crate::outcome::require;
+use crate::setup::{Holders, Setup};
 use crate::{Outcome, Roster};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,21 +40,19 @@ pub struct Round {
     pub(crate) invitation: Invitation,
     pub(crate) began: Time,
     pub(crate) invited: BTreeSet<Name>,
-    /// Keys that come too late for the committee still show that their site is alive.
-    pub(crate) answered: BTreeMap<Name, Holder>,
+    /// The sites whose keys or deal the round has taken.
+    pub(crate) answered: BTreeSet<Name>,
     pub(crate) withdrawn: BTreeSet<Name>,
     /// The sites that have said that they no longer have their secrets, and so cannot answer as holders.
     without_secrets: BTreeSet<Name>,
-    /// By place, the holder indices whose complaints were upheld.
+    /// By ring index, the holder indices whose complaints were upheld.
     unreadable: BTreeMap<u32, BTreeSet<u32>>,
     pub(crate) phase: Phase,
 }
 
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Phase {
-    #[default]
-    Keys,
-    Deal(Taking),
+    Setup(Setup),
     Upload(Intake),
     Confirm(Confirming),
     Unmask(Releasing),
@@ -90,8 +89,7 @@ impl Round {
 
     pub fn stage(&self) -> Stage {
         match &self.phase {
-            Phase::Keys => Stage::Keys,
-            Phase::Deal(_) => Stage::Deal,
+            Phase::Setup(setup) => setup.stage(),
             Phase::Upload(_) => Stage::Upload,
             Phase::Confirm(_) => Stage::Confirm,
             Phase::Unmask(releasing) if releasing.pass == Pass::Histograms => Stage::Histograms,
@@ -149,11 +147,11 @@ impl Round {
             invitation,
             began,
             invited,
-            answered: BTreeMap::new(),
+            answered: BTreeSet::new(),
             withdrawn: BTreeSet::new(),
             without_secrets: BTreeSet::new(),
             unreadable: BTreeMap::new(),
-            phase: Phase::Keys,
+            phase: Phase::Setup(Setup::default()),
         }
     }
 
@@ -169,8 +167,12 @@ impl Round {
         }
         match message {
             SiteMessage::Prove(_) => Err(Refusal::WrongRound),
-            SiteMessage::Keys(keys) => self.take_keys(sender, keys),
-            SiteMessage::Deal(deal) => self.take_deal(sender, deal, roster, audit),
+            SiteMessage::Keys(keys) => {
+                self.in_setup(sender, |setup, charter| setup.take_keys(sender, keys, charter.digest()))
+            }
+            SiteMessage::Deal(deal) => {
+                self.in_setup(sender, |setup, charter| setup.take_deal(sender, deal, charter, roster, audit))
+            }
             SiteMessage::Confirm(confirm) => self.take_confirmation(sender, confirm, roster, audit),
             SiteMessage::Release(release) => self.take_release(sender, release, roster, audit),
             SiteMessage::Complain(complaint) => self.take_complaint(sender, complaint, roster, audit),
@@ -178,6 +180,12 @@ impl Round {
                 Ok(self.take_withdrawal(&sender.body.name, withdrawal.cause, audit))
             }
         }
+    }
+
+    pub(crate) fn form_committee(&mut self) -> Outcome {
+        let (number, quorum, colluders) = (self.number(), self.quorum(), self.colluders());
+        let Phase::Setup(setup) = &mut self.phase else { return Outcome::NoOp };
+        setup.form_committee(number, quorum, colluders)
     }
 
     /// The sites that withdrew; and those that had their time to send keys or to upload, unless withdrawals had decided
@@ -190,7 +198,7 @@ impl Round {
         };
         let delivered = |site: &Name| match self.intake() {
             Some(intake) => intake.accepted.contains_key(site) || intake.left_out.contains(site),
-            None => self.answered.contains_key(site),
+            None => self.answered.contains(site),
         };
         self.invited.iter().filter(move |site| !stayed(site) || staying >= self.quorum() && !delivered(site))
     }
@@ -209,7 +217,7 @@ impl Round {
 
     pub(crate) fn has_dealt(&self, site: &Name) -> bool {
         match &self.phase {
-            Phase::Deal(taking) => taking.deals.contains_key(site),
+            Phase::Setup(setup) => setup.has_dealt(site),
             _ => self.intake().is_some_and(|intake| intake.dealt.ring_indices.contains_key(site)),
         }
     }
@@ -223,10 +231,10 @@ impl Round {
         !is_settled && !self.withdrawn.contains(site)
     }
 
-    pub(crate) fn seated(&self) -> Option<&SeatedHolder> {
+    pub(crate) fn holders(&self) -> Option<&Holders> {
         match &self.phase {
-            Phase::Deal(taking) => Some(&taking.seated),
-            _ => self.intake().map(|intake| &intake.dealt.seated),
+            Phase::Setup(setup) => setup.holders(),
+            _ => self.intake().map(|intake| &intake.dealt.holders),
         }
     }
 
@@ -239,7 +247,7 @@ impl Round {
 
     fn intake_mut(&mut self) -> Option<&mut Intake> {
         match &mut self.phase {
-            Phase::Keys | Phase::Deal(_) => None,
+            Phase::Setup(_) => None,
             Phase::Upload(intake) => Some(intake),
             Phase::Confirm(Confirming { sealed, .. }) | Phase::Unmask(Releasing { sealed, .. }) => {
                 Some(&mut sealed.intake)
@@ -255,9 +263,23 @@ impl Round {
         }
     }
 
+    /// Passes a site's message to the set-up. Once the set-up has ended, the message merely comes too late.
+    fn in_setup(
+        &mut self,
+        sender: &Signed<Membership>,
+        take: impl FnOnce(&mut Setup, &Charter) -> Result<Outcome, Refusal>,
+    ) -> Result<Outcome, Refusal> {
+        let Phase::Setup(setup) = &mut self.phase else { return Ok(Outcome::NoOp) };
+        let outcome = take(setup, &self.invitation.charter.body)?;
+        if outcome == Outcome::Done {
+            self.answered.insert(sender.body.name.clone());
+        }
+        Ok(outcome)
+    }
+
     /// Lets the next phase consume this one.
     fn advance(&mut self, next: impl FnOnce(Phase) -> Phase) {
-        self.phase = next(mem::take(&mut self.phase));
+        self.phase = next(mem::replace(&mut self.phase, Phase::Setup(Setup::default())));
     }
 
     /// An accepted upload stays accepted: it is part of a sum by now.
@@ -282,8 +304,4 @@ impl Round {
         audit.record(Event::Withdrew { round: self.number(), site: site.clone(), cause });
         self.withdrawn.insert(site);
     }
-}
-
-pub(crate) fn require(holds: bool, otherwise: Refusal) -> Result<(), Refusal> {
-    if holds { Ok(()) } else { Err(otherwise) }
 }

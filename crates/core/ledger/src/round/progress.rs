@@ -19,7 +19,7 @@ impl Round {
             needed: needed as u32,
             awaited: self.awaited().into_iter().filter(|site| !self.withdrawn.contains(site)).collect(),
             invited: self.invited.iter().cloned().collect(),
-            holders: self.holders().map(|(_, site)| site.clone()).collect(),
+            holders: self.indexed_holders().map(|(_, site)| site.clone()).collect(),
             dealt: self.invited.iter().filter(|site| self.has_dealt(site)).cloned().collect(),
             accepted: self.intake().into_iter().flat_map(|intake| intake.accepted.keys().cloned()).collect(),
             withdrawn: self.withdrawn.iter().cloned().collect(),
@@ -28,14 +28,15 @@ impl Round {
 
     /// How many answers the present stage has, and the least with which it can end.
     pub fn count(&self) -> (usize, usize) {
-        let threshold = self.seated().map_or(0, |seated| seated.threshold as usize);
+        let threshold = self.holders().map_or(0, |holders| holders.threshold as usize);
         match &self.phase {
-            Phase::Keys => (self.answered.len(), self.quorum()),
-            Phase::Deal(taking) => (taking.deals.len(), self.quorum()),
+            Phase::Setup(setup) => (setup.answers(), self.quorum()),
             Phase::Upload(intake) => (intake.accepted.len(), self.quorum()),
             Phase::Confirm(confirming) => (confirming.signatures.len(), threshold),
             Phase::Unmask(releasing) => (
-                self.holders().filter(|&(holder_index, _)| releasing.has_answered(holder_index)).count(),
+                self.indexed_holders()
+                    .filter(|&(holder_index, _)| releasing.has_answered(holder_index))
+                    .count(),
                 threshold,
             ),
         }
@@ -45,14 +46,13 @@ impl Round {
         let sites =
             |owes: &dyn Fn(&Name) -> bool| self.invited.iter().filter(|site| owes(site)).cloned().collect();
         let holders = |answered: &dyn Fn(u32) -> bool| {
-            self.holders()
+            self.indexed_holders()
                 .filter(|&(holder_index, _)| !answered(holder_index))
                 .map(|(_, site)| site.clone())
                 .collect()
         };
         match &self.phase {
-            Phase::Keys => sites(&|site| !self.answered.contains_key(site)),
-            Phase::Deal(_) => sites(&|site| !self.has_dealt(site)),
+            Phase::Setup(setup) => sites(&|site| !setup.has_answered(site)),
             Phase::Upload(intake) => {
                 sites(&|site| self.has_dealt(site) && !intake.accepted.contains_key(site))
             }
@@ -63,9 +63,9 @@ impl Round {
         }
     }
 
-    /// Each with its holder index.
-    fn holders(&self) -> impl Iterator<Item = (u32, &Name)> {
-        let holders = self.seated().into_iter().flat_map(|seated| &seated.committee.holders);
+    /// The holders, each with its holder index.
+    fn indexed_holders(&self) -> impl Iterator<Item = (u32, &Name)> {
+        let holders = self.holders().into_iter().flat_map(|holders| &holders.committee.holders);
         (0..).zip(holders.map(|holder| &holder.keys.body.site))
     }
 }

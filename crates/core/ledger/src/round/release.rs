@@ -32,7 +32,7 @@ impl Round {
     ) -> Result<Outcome, Refusal> {
         let Phase::Unmask(Releasing { sealed, pass, .. }) = &mut self.phase else { return Ok(Outcome::NoOp) };
         let (holder_index, secret) =
-            (sealed.intake.dealt.seated.holder_index_of(&sender.body)?, release.body.secret);
+            (sealed.intake.dealt.holders.holder_index_of(&sender.body)?, release.body.secret);
         if secret.pass() != *pass || !sealed.wants(holder_index, secret) {
             return Ok(Outcome::NoOp);
         }
@@ -54,7 +54,7 @@ impl Round {
     pub(crate) fn convict_wrong_dealers(&self, roster: &mut Roster, audit: &mut Audit) {
         let Phase::Unmask(Releasing { sealed, pass, .. }) = &self.phase else { return };
         let dealt = &sealed.intake.dealt;
-        for ring_index in wrong_dealers(dealt.seated.threshold, *pass, &sealed.dealers(*pass)) {
+        for ring_index in wrong_dealers(dealt.holders.threshold, *pass, &sealed.dealers(*pass)) {
             let Some(evidence) = sealed.wrong_secret(ring_index, *pass) else { continue };
             let membership = dealt.cohort.members[ring_index as usize].membership.clone();
             let offence = Offence::WrongSecret(evidence.into());

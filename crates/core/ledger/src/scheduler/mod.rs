@@ -109,8 +109,8 @@ impl SchedulerContext<'_> {
             |reason, abort_timeout| (self.pace.quiet() > abort_timeout).then_some(Decision::Abort(reason));
         match &round.phase {
             _ if round.is_beyond_unmasking() => Some(Decision::Abort(AbortReason::BadShares)),
-            Phase::Keys => self.gather_keys(round),
-            Phase::Deal(_) => self.gather_deals(round),
+            Phase::Setup(setup) if setup.stage() == Stage::Keys => self.gather_keys(round),
+            Phase::Setup(_) => self.gather_deals(round),
             Phase::Upload(intake) if intake.closed => None,
             Phase::Upload(intake) => self.gather_uploads(round, intake),
             Phase::Confirm(_) => give_up(AbortReason::TooFewConfirmations, self.waits.abort_timeout),

@@ -22,7 +22,7 @@ struct Answers {
 
 impl SchedulerContext<'_> {
     pub(super) fn gather_keys(&self, round: &Round) -> Option<Decision> {
-        let answers = self.answers(round, |site| round.answered.contains_key(site));
+        let answers = self.answers(round, |site| round.answered.contains(site));
         if answers.done < round.quorum() {
             return self.give_up(round, &answers, AbortReason::TooFewKeys);
         }
@@ -71,7 +71,7 @@ impl SchedulerContext<'_> {
             match self.presence(round, site) {
                 None => {}
                 Some(_) if is_done(site) => answers.done += 1,
-                Some(true) if round.answered.contains_key(site) => answers.under_way += 1,
+                Some(true) if round.answered.contains(site) => answers.under_way += 1,
                 Some(true) => answers.expected += 1,
                 Some(false) => answers.offline += 1,
             }

@@ -177,7 +177,7 @@ impl Study {
         for site in &ended.invited {
             let part = if counted.binary_search(site).is_ok() {
                 Part::Counted
-            } else if ended.answered.contains_key(site) || ended.has_dealt(site) {
+            } else if ended.answered.contains(site) {
                 Part::Answered
             } else {
                 Part::Silent

@@ -43,21 +43,16 @@ impl Study {
 impl Round {
     fn screen(&self, sender: &Name, message: &SiteMessage) -> Result<bool, Refusal> {
         let holder_index = || {
-            self.seated()
-                .and_then(|seated| seated.committee.holder_index_of(sender))
+            self.holders()
+                .and_then(|holders| holders.committee.holder_index_of(sender))
                 .ok_or(Refusal::Forbidden)
         };
         let wanted_in = match (message, &self.phase) {
             (SiteMessage::Withdraw(withdrawal), _) => {
                 return Ok(self.may_withdraw(sender) || self.reports_lost_secrets(sender, withdrawal.cause));
             }
-            (SiteMessage::Keys(keys), Phase::Keys | Phase::Deal(_)) => {
-                return Ok(self.answered.get(sender).is_none_or(|before| before.keys != *keys));
-            }
-            (SiteMessage::Deal(deal), Phase::Deal(taking)) => {
-                of_length(&deal.encrypted_shares, taking.seated.committee.holders.len())?;
-                return Ok(taking.deals.get(sender).is_none_or(|(before, _)| before.dealing != deal.dealing));
-            }
+            (SiteMessage::Keys(keys), Phase::Setup(setup)) => return Ok(setup.wants_keys(sender, keys)),
+            (SiteMessage::Deal(deal), Phase::Setup(setup)) => return setup.wants_deal(sender, deal),
             (SiteMessage::Confirm(confirm), Phase::Confirm(confirming)) => {
                 of_length(&confirm.histogram_seeds.body.shares, confirming.sealed.seal.uploads.len())?;
                 return Ok(!confirming.signatures.contains_key(&holder_index()?));

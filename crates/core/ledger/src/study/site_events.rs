@@ -68,13 +68,13 @@ impl Study {
 impl Round {
     fn events(&self, site: &Name, heard: Option<Stage>) -> Vec<SiteEvent> {
         let is_new = |stage| Some(stage) > heard;
-        let holder_index = self.seated().and_then(|seated| seated.committee.holder_index_of(site));
+        let holder_index = self.holders().and_then(|holders| holders.committee.holder_index_of(site));
         let mut events = Vec::new();
         if is_new(Stage::Keys) {
             events.push(SiteEvent::Invited(self.invitation.clone()));
         }
-        if let Some(seated) = self.seated().filter(|_| is_new(Stage::Deal)) {
-            events.push(SiteEvent::Committee(seated.committee.clone()));
+        if let Some(holders) = self.holders().filter(|_| is_new(Stage::Deal)) {
+            events.push(SiteEvent::Committee(holders.committee.clone()));
         }
         if let Some(dealt) = self.intake().map(|intake| &intake.dealt).filter(|_| is_new(Stage::Upload)) {
             let ring_index = dealt.ring_indices.get(site);

@@ -58,7 +58,7 @@ impl Opening {
 impl Sealed {
     /// Whether every place has a threshold of good shares of this secret, where the seal opens it.
     pub fn has_enough(&self, secret: Secret) -> bool {
-        let threshold = self.intake.dealt.seated.threshold as usize;
+        let threshold = self.intake.dealt.holders.threshold as usize;
         self.shares.of(secret).by_ring_index.values().all(|shares| shares.len() >= threshold)
     }
 
@@ -136,7 +136,7 @@ impl Sealed {
         let traced = |(holder_index, share): (u32, Share)| DealtShare {
             holder_index,
             share,
-            holder: dealt.seated.committee.share_key(holder_index),
+            holder: dealt.holders.committee.share_key(holder_index),
             delivery: dealt.delivery(ring_index, holder_index),
         };
         Some(WrongSecret {

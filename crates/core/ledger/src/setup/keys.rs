@@ -3,47 +3,52 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wardround_identity::{Digest, Membership, Signed};
+use wardround_identity::{Digest, Membership, Name, Signed};
 use wardround_protocol::{Committee, Holder, Keys, Refusal};
 use wardround_secagg::MAX_HOLDERS;
 
-use super::{Phase, Round, SeatedHolder, Taking, require};
+use super::{Holders, Setup};
 use crate::Outcome;
+use crate::outcome::require;
 
-impl Round {
-    pub(super) fn take_keys(
+impl Setup {
+    /// Whether these keys are worth an entry in the log. They are not if the log has them already.
+    pub fn wants_keys(&self, site: &Name, keys: &Signed<Keys>) -> bool {
+        self.keys.get(site).is_none_or(|before| before.keys != *keys)
+    }
+
+    /// `study` is the digest of the charter.
+    pub fn take_keys(
         &mut self,
         sender: &Signed<Membership>,
         keys: Signed<Keys>,
+        study: Digest,
     ) -> Result<Outcome, Refusal> {
-        if !matches!(self.phase, Phase::Keys | Phase::Deal(_)) {
-            return Ok(Outcome::NoOp);
-        }
         let site = &sender.body.name;
         require(keys.body.site == *site, Refusal::WrongSender)?;
-        if let Some(before) = self.answered.get(site) {
+        if let Some(before) = self.keys.get(site) {
             return require(before.keys == keys, Refusal::Duplicate).map(|()| Outcome::Done);
         }
         let body = keys.verify(&sender.body.key).map_err(|_| Refusal::BadSignature)?;
-        require(body.study == self.study, Refusal::WrongContext)?;
+        require(body.study == study, Refusal::WrongContext)?;
         require(body.share_key.is_valid(), Refusal::Malformed)?;
-        self.answered.insert(site.clone(), Holder { membership: sender.clone(), keys });
+        self.keys.insert(site.clone(), Holder { membership: sender.clone(), keys });
         Ok(Outcome::Done)
     }
 
-    pub(crate) fn form_committee(&mut self) -> Outcome {
-        if !matches!(self.phase, Phase::Keys) || self.answered.len() < self.quorum() {
+    /// Chooses the holders among the sites that have sent keys, if those are a quorum.
+    pub fn form_committee(&mut self, round: u64, quorum: usize, colluders: u32) -> Outcome {
+        if self.holders.is_some() || self.keys.len() < quorum {
             return Outcome::NoOp;
         }
-        let committee = Committee { holders: choose_holders(self.number(), self.answered.values()) };
-        let (digest, threshold) = (committee.digest(), committee.threshold(self.colluders()));
-        let seated = SeatedHolder { committee: Arc::new(committee), digest, threshold };
-        self.phase = Phase::Deal(Taking { seated, deals: BTreeMap::new() });
+        let committee = Committee { holders: choose_holders(round, self.keys.values()) };
+        let (digest, threshold) = (committee.digest(), committee.threshold(colluders));
+        self.holders = Some(Holders { committee: Arc::new(committee), digest, threshold });
         Outcome::Done
     }
 }
 
-/// Takes from each region in turn, so that one region's outage silences as few holders as it can.
+/// Chooses the holders. It takes from each region in turn, so that one region's outage silences as few holders as it can.
 fn choose_holders<'a>(round: u64, candidates: impl Iterator<Item = &'a Holder>) -> Vec<Holder> {
     let mut shuffled: Vec<_> = candidates.collect();
     shuffled

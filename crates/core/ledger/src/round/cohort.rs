@@ -1,47 +1,30 @@
-//! Sites deal their shares to the committee. Those that do so in time are the cohort.
-
-mod encrypted_shares;
+//! The cohort: the sites that had dealt their shares when the round's set-up ended. Only they can upload.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Membership, Name, Signed, Statement};
+use wardround_identity::{Digest, Name, Statement};
 use wardround_merkle::Tree;
 use wardround_protocol::{
-    Cohort, Committee, Context, Conviction, Deal, Event, Graph, Holding, Invitation, Member, Offence, Placed,
-    Placement, Refusal,
+    Cohort, Context, Event, Exhibit, Graph, Holding, Invitation, Member, Placed, Placement,
 };
-use wardround_secagg::Ring;
 use wardround_secagg::encoding::Calibration;
 use wardround_secagg::inquest::Challenge;
+use wardround_secagg::{Delivery, Ring};
 
-use self::encrypted_shares::ShareTable;
-use super::{Phase, Round, require};
+use super::{Phase, Round};
 use crate::audit::Audit;
-use crate::{Authority, Outcome, Roster};
-
-/// The committee, with what follows from it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct SeatedHolder {
-    pub committee: Arc<Committee>,
-    pub digest: Digest,
-    pub threshold: u32,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Taking {
-    pub seated: SeatedHolder,
-    pub deals: BTreeMap<Name, (Member, ShareTable)>,
-}
+use crate::setup::{Holders, Setup, ShareTable};
+use crate::{Authority, Outcome};
 
 /// All that is fixed before anyone uploads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Dealt {
-    pub seated: SeatedHolder,
+    pub holders: Holders,
     pub cohort: Arc<Cohort>,
     pub ring_indices: BTreeMap<Name, u32>,
-    /// By place.
+    /// By ring index.
     pub encrypted_shares: Vec<ShareTable>,
     pub context: Context,
     pub context_digest: Digest,
@@ -51,44 +34,6 @@ pub(crate) struct Dealt {
 }
 
 impl Round {
-    pub(super) fn take_deal(
-        &mut self,
-        sender: &Signed<Membership>,
-        deal: Deal,
-        roster: &mut Roster,
-        audit: &mut Audit,
-    ) -> Result<Outcome, Refusal> {
-        let Phase::Deal(Taking { seated, deals }) = &mut self.phase else { return Ok(Outcome::NoOp) };
-        let (site, charter) = (&sender.body.name, &self.invitation.charter.body);
-        require(deal.dealing.body.site == *site, Refusal::WrongSender)?;
-        if let Some((before, _)) = deals.get(site) {
-            return require(before.dealing == deal.dealing, Refusal::Duplicate).map(|()| Outcome::Done);
-        }
-        let dealing = deal.dealing.verify(&sender.body.key).map_err(|_| Refusal::BadSignature)?;
-        require(dealing.is_by(&sender.body), Refusal::WrongSender)?;
-        require(
-            dealing.study == charter.digest() && dealing.committee == seated.digest,
-            Refusal::WrongContext,
-        )?;
-        let well_formed = (1..=charter.max_weight).contains(&dealing.weight) && dealing.mask_key.is_valid();
-        require(well_formed, Refusal::Malformed)?;
-        let encrypted_shares =
-            ShareTable::under(&dealing.terms, deal.encrypted_shares, seated).ok_or(Refusal::Malformed)?;
-        // Sites refuse a cohort in which a key occurs twice, so a copied key would let one site stall the study.
-        let copied = deals.values().any(|(other, _)| other.dealing.body.mask_key == dealing.mask_key);
-        require(!copied, Refusal::Duplicate)?;
-        if !dealing.owns_mask_key() {
-            let (round, offence) = (dealing.round, Offence::UnownedKey(deal.dealing.into()));
-            roster.convict(Conviction { round, membership: sender.clone(), offence }, audit);
-            return Err(Refusal::Convicted);
-        }
-        deals.insert(
-            site.clone(),
-            (Member { membership: sender.clone(), dealing: deal.dealing }, encrypted_shares),
-        );
-        Ok(Outcome::Done)
-    }
-
     pub(crate) fn form_cohort(
         &mut self,
         graph: Graph,
@@ -97,21 +42,29 @@ impl Round {
         audit: &mut Audit,
     ) -> Outcome {
         let quorum = self.quorum();
-        let Phase::Deal(taking) = &mut self.phase else { return Outcome::NoOp };
-        // One that has withdrawn already would only cost the recovery of its masks.
-        let staying = taking.deals.iter().filter(|(site, _)| !self.withdrawn.contains(*site));
-        let members: Vec<_> = staying.map(|(_, (member, _))| member.clone()).collect();
+        let Phase::Setup(setup) = &mut self.phase else { return Outcome::NoOp };
+        let Some(holders) = setup.holders().cloned() else { return Outcome::NoOp };
+        // A dealer that has withdrawn already would only cost the recovery of its masks.
+        let staying = setup.dealers().filter(|member| !self.withdrawn.contains(member.site()));
+        let members: Vec<_> = staying.cloned().collect();
         if members.len() < quorum {
             return Outcome::NoOp;
         }
-        let dealt =
-            Dealt::new(Cohort::arrange(members), taking, &self.invitation, graph, calibration, authority);
+        let dealt = Dealt::new(
+            Cohort::arrange(members),
+            holders,
+            setup,
+            &self.invitation,
+            graph,
+            calibration,
+            authority,
+        );
         audit.record(Event::CohortFormed {
             round: self.invitation.round,
             context: dealt.context_digest,
             sites: dealt.context.ring.size(),
-            holders: dealt.seated.committee.size(),
-            threshold: dealt.seated.threshold,
+            holders: dealt.holders.committee.size(),
+            threshold: dealt.holders.threshold,
             neighbours: dealt.context.ring.neighbours(0).count() as u32,
         });
         self.phase = Phase::uploading(dealt);
@@ -145,9 +98,24 @@ impl Dealt {
         }
     }
 
+    /// The shares that this member dealt to this holder, with the proof that they are the dealer's.
+    pub fn delivery(&self, ring_index: u32, holder_index: u32) -> Delivery {
+        self.encrypted_shares[ring_index as usize].delivery(&self.holders.committee, holder_index)
+    }
+
+    pub(super) fn exhibit(&self, ring_index: u32, holder_index: u32) -> Exhibit {
+        Exhibit {
+            context: self.context.clone(),
+            dealer: self.placed(ring_index),
+            holder: self.holders.committee.share_key(holder_index),
+            delivery: self.delivery(ring_index, holder_index),
+        }
+    }
+
     fn new(
         cohort: Cohort,
-        taking: &mut Taking,
+        holders: Holders,
+        setup: &mut Setup,
         invitation: &Invitation,
         graph: Graph,
         calibration: Calibration,
@@ -160,7 +128,7 @@ impl Dealt {
             study: charter.digest(),
             round: invitation.round,
             invitation: invitation.digest(),
-            committee: taking.seated.digest,
+            committee: holders.digest,
             cohort: tree.root(),
             ring: match graph {
                 Graph::Ring => Ring::for_cohort(size, quorum, charter.colluders),
@@ -172,12 +140,9 @@ impl Dealt {
         };
         let sites = || cohort.members.iter().map(Member::site);
         Self {
-            seated: taking.seated.clone(),
+            holders,
             ring_indices: sites().cloned().zip(0..).collect(),
-            encrypted_shares: sites()
-                .filter_map(|site| taking.deals.remove(site))
-                .map(|(_, encrypted_shares)| encrypted_shares)
-                .collect(),
+            encrypted_shares: sites().filter_map(|site| setup.take_shares(site)).collect(),
             context_digest: context.digest(),
             challenge: draw_challenge(context.digest(), authority),
             context,

@@ -1,0 +1,57 @@
+//! Sites deal their encrypted shares to the committee.
+
+use wardround_identity::{Membership, Name, Signed};
+use wardround_protocol::{Charter, Conviction, Deal, Member, Offence, Refusal};
+
+use super::{Setup, ShareTable};
+use crate::audit::Audit;
+use crate::outcome::require;
+use crate::{Outcome, Roster};
+
+impl Setup {
+    /// Whether a deal is worth an entry in the log. It is not if the log has it already.
+    pub fn wants_deal(&self, site: &Name, deal: &Deal) -> Result<bool, Refusal> {
+        let holders = self.holders.as_ref().ok_or(Refusal::WrongRound)?;
+        require(deal.encrypted_shares.len() == holders.committee.holders.len(), Refusal::Malformed)?;
+        Ok(self.deals.get(site).is_none_or(|(before, _)| before.dealing != deal.dealing))
+    }
+
+    pub fn take_deal(
+        &mut self,
+        sender: &Signed<Membership>,
+        deal: Deal,
+        charter: &Charter,
+        roster: &mut Roster,
+        audit: &mut Audit,
+    ) -> Result<Outcome, Refusal> {
+        let Self { holders: Some(holders), deals, .. } = self else { return Ok(Outcome::NoOp) };
+        let site = &sender.body.name;
+        require(deal.dealing.body.site == *site, Refusal::WrongSender)?;
+        if let Some((before, _)) = deals.get(site) {
+            return require(before.dealing == deal.dealing, Refusal::Duplicate).map(|()| Outcome::Done);
+        }
+        let dealing = deal.dealing.verify(&sender.body.key).map_err(|_| Refusal::BadSignature)?;
+        require(dealing.is_by(&sender.body), Refusal::WrongSender)?;
+        require(
+            dealing.study == charter.digest() && dealing.committee == holders.digest,
+            Refusal::WrongContext,
+        )?;
+        let well_formed = (1..=charter.max_weight).contains(&dealing.weight) && dealing.mask_key.is_valid();
+        require(well_formed, Refusal::Malformed)?;
+        let encrypted_shares =
+            ShareTable::under(&dealing.terms, deal.encrypted_shares, holders).ok_or(Refusal::Malformed)?;
+        // Sites refuse a cohort in which a key occurs twice, so a copied key would let one site stall the study.
+        let copied = deals.values().any(|(other, _)| other.dealing.body.mask_key == dealing.mask_key);
+        require(!copied, Refusal::Duplicate)?;
+        if !dealing.owns_mask_key() {
+            let (round, offence) = (dealing.round, Offence::UnownedKey(deal.dealing.into()));
+            roster.convict(Conviction { round, membership: sender.clone(), offence }, audit);
+            return Err(Refusal::Convicted);
+        }
+        deals.insert(
+            site.clone(),
+            (Member { membership: sender.clone(), dealing: deal.dealing }, encrypted_shares),
+        );
+        Ok(Outcome::Done)
+    }
+}
