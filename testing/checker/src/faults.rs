@@ -93,11 +93,15 @@ impl Faults {
 
 impl Fault {
     /// A one-way partition stops either the question or its answer. A partition of all nodes leaves each alone.
+    /// A node that only half works may still help to save a version, so such a fault separates nobody.
     fn separates(&self, a: u64, b: u64, nodes: u64) -> bool {
         let (hits_a, hits_b) = (self.nodes.contains(&a), self.nodes.contains(&b));
         match self.action.as_str() {
             "partition" | "partition_one_way" if self.nodes.len() as u64 == nodes => a != b,
             "partition" | "partition_one_way" => hits_a != hits_b,
+            "refuse_connections" | "block_outgoing" => a != b && hits_a && hits_b,
+            "partition_from_followers" | "partition_from_sites" | "drop_new_connections" => false,
+            "hang_disk" | "slow" => false,
             _ => hits_a || hits_b,
         }
     }

@@ -1,10 +1,11 @@
-//! A disk that loses power, fills up and slows down, for tests and the simulator.
+//! A disk that loses power, fills up, slows down and hangs, for tests and the simulator.
 //!
 //! It writes real files with real fsyncs, but before each change it notes how to undo it, in a journal beside the
 //! folder (`<folder>.undo`). A sync drops the notes that it covers. A note is always complete before its change
 //! begins, so the journal is right wherever the process is killed, and another process can then play it back.
 
 mod bytes;
+mod hindrance;
 mod names;
 
 use std::fs;
@@ -16,13 +17,19 @@ use std::time::Duration;
 use wardround_disk::{Device, Disk, Explain, Plain};
 
 use self::bytes::ByteJournal;
+pub use self::hindrance::Hindrance;
+use self::hindrance::{Marker, QUICKEST_SYNC, Target};
 use self::names::NameJournal;
 
 /// Like [`Disk::open`]. What an earlier process left unsynced stays unsynced, as it would in the kernel's cache.
 pub fn open(path: impl AsRef<Path>) -> io::Result<Disk> {
     let path = path.as_ref();
     if !path.exists() {
+        // A disk that hangs or is slow stays so when it is wiped.
+        let marker = Faulty::beside(path)?.hindrance;
+        let hindrance = marker.get();
         forget(path)?;
+        hindrance.iter().try_for_each(|hindrance| set_hindrance(path, hindrance))?;
     }
     Disk::open_on(path, Arc::new(Faulty::beside(path)?))
 }
@@ -49,6 +56,12 @@ pub fn set_slow(path: impl AsRef<Path>, delay: Duration) -> io::Result<()> {
     fs::write(&marker, delay.as_millis().to_string()).explain("set", &marker)
 }
 
+/// Makes changes hang, or take many times as long. It is set, and lasts, like [`set_full`].
+pub fn set_hindrance(path: impl AsRef<Path>, hindrance: &Hindrance) -> io::Result<()> {
+    let marker = Faulty::beside(path.as_ref())?.hindrance;
+    marker.set(hindrance).explain("set", &marker.file)
+}
+
 /// Takes the folder as durable just as it is. Call it after wiping the folder or putting an old copy back.
 pub fn forget(path: impl AsRef<Path>) -> io::Result<()> {
     let journal = journal_of(path.as_ref())?;
@@ -61,6 +74,7 @@ struct Faulty {
     names: NameJournal,
     full_marker: PathBuf,
     slow_marker: PathBuf,
+    hindrance: Marker,
 }
 
 impl Faulty {
@@ -71,6 +85,7 @@ impl Faulty {
             names: NameJournal::open(journal.join("names")).explain("create", &journal)?,
             full_marker: journal.join("full"),
             slow_marker: journal.join("slow"),
+            hindrance: Marker { file: journal.join("hindrance") },
         })
     }
 
@@ -99,6 +114,7 @@ impl Faulty {
 impl Device for Faulty {
     fn open_or_create(&self, path: &Path) -> io::Result<fs::File> {
         if !path.exists() {
+            self.hindrance.wait_while_hanging(Target::Name(path));
             self.check_space()?;
             // The file may reuse a removed one's inode, so it gets its name only once that one's notes are gone.
             self.names.create(path, |file| self.bytes.forget(file))?;
@@ -107,11 +123,14 @@ impl Device for Faulty {
     }
 
     fn write_at(&self, file: &fs::File, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.hindrance.wait_while_hanging(Target::File(file));
         self.check_space()?;
-        self.bytes.change(file, offset..offset + bytes.len() as u64, || Plain.write_at(file, offset, bytes))
+        let write = || self.hindrance.slowly(Duration::ZERO, || Plain.write_at(file, offset, bytes));
+        self.bytes.change(file, offset..offset + bytes.len() as u64, write)
     }
 
     fn set_len(&self, file: &fs::File, len: u64) -> io::Result<()> {
+        self.hindrance.wait_while_hanging(Target::File(file));
         if len > file.metadata()?.len() {
             self.check_space()?;
         }
@@ -119,22 +138,26 @@ impl Device for Faulty {
     }
 
     fn sync(&self, file: &fs::File) -> io::Result<()> {
+        self.hindrance.wait_while_hanging(Target::File(file));
         self.begin_sync()?;
-        Plain.sync(file)?;
+        self.hindrance.slowly(QUICKEST_SYNC, || Plain.sync(file))?;
         self.bytes.forget(file)
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.hindrance.wait_while_hanging(Target::Name(from));
         self.names.change(&[from, to], || Plain.rename(from, to))
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
+        self.hindrance.wait_while_hanging(Target::Name(path));
         self.names.change(&[path], || Plain.remove(path))
     }
 
     fn sync_dir(&self, folder: &Path) -> io::Result<()> {
+        self.hindrance.wait_while_hanging(Target::Name(folder));
         self.begin_sync()?;
-        Plain.sync_dir(folder)?;
+        self.hindrance.slowly(QUICKEST_SYNC, || Plain.sync_dir(folder))?;
         self.names.forget(folder)
     }
 }

@@ -58,15 +58,9 @@ async fn node(
             .filter(|node| node.id == peer.id)
             .for_each(|node| node.url.clone_from(&peer.url));
     }
-    // Only a scenario with power losses pays for a disk that can suffer one.
-    let loses_power = folder
-        .world()?
-        .scenario
-        .coordinator_faults
-        .iter()
-        .any(|fault| fault.action == FaultAction::PowerLoss);
-    let disk =
-        if loses_power { faulty::open(folder.node_data(id)) } else { Disk::open(folder.node_data(id)) }?;
+    // Only a scenario with faults of the disk pays for a disk that can suffer them.
+    let is_faulty = folder.world()?.scenario.has_fault(FaultAction::affects_disk);
+    let disk = if is_faulty { faulty::open(folder.node_data(id)) } else { Disk::open(folder.node_data(id)) }?;
     let certificate_lifetime = Terms::default().certificate_lifetime;
     let (monitor, validate) = Default::default();
     let upkeep = UpkeepConfig { archive: Some(folder.archive().display().to_string()), ..Default::default() };

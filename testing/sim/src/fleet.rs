@@ -14,7 +14,7 @@ use crate::child::exit_on_panic;
 use crate::control::Welcome;
 use crate::folder::RunFolder;
 use crate::record::{self, Fact, Fault, Recorder};
-use crate::scenario::{DiskOnReturn, FaultAction};
+use crate::scenario::FaultAction;
 use crate::site;
 
 const CALLS: u32 = 600;
@@ -44,19 +44,8 @@ pub fn note_fault(folder: &Path, action: FaultAction, nodes: Vec<u64>) -> anyhow
         Fact::Attempt { round, version, .. } => Some((*round, *version)),
         _ => None,
     });
-    let ((round, version), event, moment) = (attempt.unwrap_or_default(), "by hand".into(), "any".into());
-    let disk = DiskOnReturn::Kept;
-    recorder.note(Fact::Fault(Fault {
-        fault,
-        event,
-        round,
-        version,
-        moment,
-        action,
-        nodes,
-        disk,
-        disk_lost: None,
-    }));
+    let (round, version) = attempt.unwrap_or_default();
+    recorder.note(Fact::Fault(Fault { fault, round, version, ..Fault::by_hand(action, nodes) }));
     Ok(())
 }
 

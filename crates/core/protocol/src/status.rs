@@ -47,6 +47,8 @@ pub struct Status {
     pub leader: Option<u64>,
     /// Whether the node hears from a majority. If not, all the rest may be old.
     pub in_touch: bool,
+    /// The Raft term, which rises with each election.
+    pub term: u64,
 }
 
 /// One node's own condition.

@@ -3,5 +3,5 @@
 mod proxy;
 mod rate;
 
-pub use proxy::{Direction, Path, Proxy};
+pub use proxy::{Direction, Firewall, Path, Proxy};
 pub use rate::Rate;

@@ -26,12 +26,27 @@ pub struct Path {
     pub inbound: Direction,
     /// Each notification resets the connections open at the time.
     pub resets: Arc<Notify>,
+    /// Without one, every connection is let through.
+    pub firewall: Option<watch::Receiver<Firewall>>,
+}
+
+/// What becomes of the caller's connections. Of two rules that overlap, the later one here holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Firewall {
+    #[default]
+    Open,
+    /// New connections wait without an answer, and those that are open go on.
+    DropsNew,
+    /// All connections are reset.
+    Refuses,
 }
 
 #[derive(Clone, Default)]
 pub struct Direction {
     pub rates: Vec<Rate>,
     pub delay: Duration,
+    /// What a fault adds to the delay at present.
+    pub extra_delay: Option<watch::Receiver<Duration>>,
     /// While true nothing gets through, not even a close. Afterwards it all does, as TCP would send it again.
     pub cut: Option<watch::Receiver<bool>>,
 }
@@ -55,7 +70,22 @@ impl Proxy {
     }
 }
 
+impl Path {
+    /// Waits until the firewall is in a state for which `holds` is true.
+    async fn until_firewall(&self, holds: impl Fn(Firewall) -> bool) {
+        if let Some(mut firewall) = self.firewall.clone() {
+            let _ = firewall.wait_for(|firewall| holds(*firewall)).await;
+        } else if !holds(Firewall::Open) {
+            std::future::pending().await
+        }
+    }
+}
+
 impl Direction {
+    fn delay(&self) -> Duration {
+        self.delay + self.extra_delay.as_ref().map_or(Duration::ZERO, |extra| *extra.borrow())
+    }
+
     async fn uncut(&self) {
         if let Some(mut cut) = self.cut.clone() {
             let _ = cut.wait_for(|cut| !cut).await;
@@ -69,7 +99,7 @@ impl Direction {
             loop {
                 let piece = self.next_piece(&mut from).await;
                 let last = !piece.as_ref().is_ok_and(|piece| !piece.is_empty());
-                if departures.send((Instant::now() + self.delay, piece)).await.is_err() || last {
+                if departures.send((Instant::now() + self.delay(), piece)).await.is_err() || last {
                     return std::future::pending().await;
                 }
             }
@@ -117,6 +147,7 @@ async fn connection(mut caller: TcpStream, to: SocketAddr, path: Arc<Path>) {
     let closed_cleanly = tokio::select! {
         result = relay(&mut caller, to, &path) => result.is_ok(),
         () = path.resets.notified() => false,
+        () = path.until_firewall(|firewall| firewall == Firewall::Refuses) => false,
     };
     if !closed_cleanly {
         let _ = caller.set_zero_linger();
@@ -125,7 +156,8 @@ async fn connection(mut caller: TcpStream, to: SocketAddr, path: Arc<Path>) {
 
 async fn relay(caller: &mut TcpStream, to: SocketAddr, path: &Path) -> io::Result<()> {
     // TCP's own handshake takes a round trip, and needs both directions.
-    wait_until(Instant::now() + path.outbound.delay + path.inbound.delay).await;
+    wait_until(Instant::now() + path.outbound.delay() + path.inbound.delay()).await;
+    path.until_firewall(|firewall| firewall == Firewall::Open).await;
     path.outbound.uncut().await;
     path.inbound.uncut().await;
     let mut callee = TcpStream::connect(to).await?;
@@ -173,6 +205,18 @@ mod tests {
         assert!(tokio::time::timeout(Duration::from_millis(200), caller.read_u8()).await.is_err());
         cut.send_replace(false);
         assert_eq!(caller.read_u8().await.unwrap(), 2);
+    }
+
+    #[tokio::test]
+    async fn a_firewall_that_drops_new_connections_spares_open_ones_and_one_that_refuses_does_not() {
+        let (rule, firewall) = watch::channel(Firewall::Open);
+        let (mut caller, mut callee, _proxy) =
+            connect(Path { firewall: Some(firewall), ..Path::default() }).await;
+        rule.send_replace(Firewall::DropsNew);
+        callee.write_u8(1).await.unwrap();
+        assert_eq!(caller.read_u8().await.unwrap(), 1);
+        rule.send_replace(Firewall::Refuses);
+        assert_eq!(caller.read_u8().await.unwrap_err().kind(), io::ErrorKind::ConnectionReset);
     }
 
     #[tokio::test]

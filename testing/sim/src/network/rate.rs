@@ -9,7 +9,7 @@ use tokio::time::Instant;
 /// One direction of one link. Clones share the capacity.
 #[derive(Clone, Debug)]
 pub struct Rate {
-    bytes_per_s: f64,
+    bytes_per_s: Arc<Mutex<f64>>,
     free_at: Arc<Mutex<Instant>>,
 }
 
@@ -18,19 +18,28 @@ const SLACK: Duration = Duration::from_millis(3);
 
 impl Rate {
     pub fn mbit(mbit: f64) -> Self {
-        Self { bytes_per_s: mbit * 1e6 / 8.0, free_at: Arc::new(Mutex::new(Instant::now())) }
+        Self {
+            bytes_per_s: Arc::new(Mutex::new(mbit * 1e6 / 8.0)),
+            free_at: Arc::new(Mutex::new(Instant::now())),
+        }
+    }
+
+    /// Changes the capacity for all clones.
+    pub fn set_mbit(&self, mbit: f64) {
+        *self.bytes_per_s.lock() = mbit * 1e6 / 8.0;
     }
 
     /// Queues bytes behind those already waiting, and says when they will have crossed.
     pub fn reserve(&self, bytes: usize, now: Instant) -> Instant {
         let mut free_at = self.free_at.lock();
-        *free_at = (*free_at).max(now - SLACK) + Duration::from_secs_f64(bytes as f64 / self.bytes_per_s);
+        *free_at =
+            (*free_at).max(now - SLACK) + Duration::from_secs_f64(bytes as f64 / *self.bytes_per_s.lock());
         *free_at
     }
 
     /// A piece small enough that connections take turns without long waits.
     pub fn piece_bytes(&self) -> usize {
-        ((self.bytes_per_s * 0.01) as usize).clamp(1500, 64 * 1024)
+        ((*self.bytes_per_s.lock() * 0.01) as usize).clamp(1500, 64 * 1024)
     }
 }
 

@@ -90,7 +90,7 @@ impl<'a> Events<'a> {
         let (round, at) = (self.rng.random_range(1..=self.outline.rounds), self.moment());
         self.add(
             "coordinator_fault",
-            format!("round = {round}\nat = {at:?}\ntarget = {target:?}\naction = {action:?}"),
+            format!("round = {round}\nat = {at:?}\ntarget = {target:?}\naction = {action}"),
         );
     }
 
@@ -100,14 +100,14 @@ impl<'a> Events<'a> {
     }
 
     fn blow(&mut self) -> Blow {
-        Blow::draw(&mut self.rng, self.outline.replicas, self.outline.aggregators)
+        Blow::draw(&mut self.rng, self.seed, self.outline.replicas, self.outline.aggregators)
     }
 
-    fn fault(&mut self, Blow { target, action, .. }: &Blow, rounds: &str) {
-        let (at, duration) = (self.moment(), self.duration());
+    fn fault(&mut self, blow @ Blow { target, action, .. }: &Blow, rounds: &str) {
+        let (at, duration) = (self.moment(), self.stretched_duration(blow.stretch()));
         self.add(
             "coordinator_fault",
-            format!("{rounds}at = {at:?}\n{duration}target = {target:?}\naction = {action:?}"),
+            format!("{rounds}at = {at:?}\n{duration}target = {target:?}\naction = {action}"),
         );
     }
 
@@ -222,7 +222,11 @@ impl<'a> Events<'a> {
     }
 
     fn duration(&mut self) -> String {
-        let longest_s = if self.is_rare() { 20.0 } else { 2.5 };
+        self.stretched_duration(1.0)
+    }
+
+    fn stretched_duration(&mut self, stretch: f64) -> String {
+        let longest_s = if self.is_rare() { 20.0 } else { 2.5 * stretch };
         format!("duration_s = {:.2}\n", self.rng.random_range(0.05..longest_s))
     }
 

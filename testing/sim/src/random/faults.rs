@@ -80,13 +80,14 @@ tensors = [
         aggregators: u64,
         after_lost_disk: bool,
     ) -> bool {
-        let Blow { target, action, may_lose_disk } = Blow::draw(rng, self.replicas, aggregators);
+        let blow = Blow::draw(rng, self.seed, self.replicas, aggregators);
+        let Blow { target, action, may_lose_disk, .. } = blow;
         let loses_disk = may_lose_disk && rng.random_bool(0.5);
         let wait_healthy = loses_disk || after_lost_disk || rng.random_bool(0.3);
         let _ = write!(
             file,
-            "\n[[coordinator_fault]]\n{}target = \"{target}\"\naction = \"{action}\"\nwait_healthy = {wait_healthy}\n{}",
-            timing(rng, round),
+            "\n[[coordinator_fault]]\n{}target = \"{target}\"\naction = {action}\nwait_healthy = {wait_healthy}\n{}",
+            timing(rng, round, blow.stretch()),
             if loses_disk { lost_disk(rng, round) } else { String::new() },
         );
         loses_disk
@@ -110,12 +111,12 @@ fn add_site_event(file: &mut String, rng: &mut impl Rng, round: u64) {
         }
     };
     let count = rng.random_range(1..=4);
-    let _ = write!(file, "\n[[site_event]]\n{}{action}count = {count}\n", timing(rng, round));
+    let _ = write!(file, "\n[[site_event]]\n{}{action}count = {count}\n", timing(rng, round, 1.0));
 }
 
-fn timing(rng: &mut impl Rng, round: u64) -> String {
+fn timing(rng: &mut impl Rng, round: u64, stretch: f64) -> String {
     let at = moment(rng, QUORUM);
-    format!("round = {round}\nat = \"{at}\"\nduration_s = {:.2}\n", rng.random_range(0.05..4.0))
+    format!("round = {round}\nat = \"{at}\"\nduration_s = {:.2}\n", stretch * rng.random_range(0.05..4.0))
 }
 
 #[cfg(test)]
@@ -125,7 +126,7 @@ mod tests {
 
     #[test]
     fn a_seed_gives_one_scenario_and_the_simulator_knows_all_its_words() {
-        for (seed, replicas) in (0..50).zip([3, 5].into_iter().cycle()) {
+        for (seed, replicas) in (0..50).chain(60_000..60_050).zip([3, 5].into_iter().cycle()) {
             let random = RandomScenario { seed, replicas, faults: 25 };
             assert_eq!(random.to_toml(), random.to_toml());
             let scenario = Scenario::parse(&random.to_toml()).unwrap();

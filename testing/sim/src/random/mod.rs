@@ -20,6 +20,8 @@ const FIRST_BLACKOUT_SEED: u64 = 20_000;
 const FIRST_CLIP_NORM_SEED: u64 = 30_000;
 /// Seeds from this one on draw no `delay_upload` for a moment at which its upload is over.
 const FIRST_TIMELY_DELAY_SEED: u64 = 50_000;
+/// Seeds from this one on also draw the faults after which a node half works.
+const FIRST_SICKNESS_SEED: u64 = 60_000;
 
 /// A small world and its events, drawn from the whole vocabulary. Its quorum may be tight, but can be reached.
 pub fn any_scenario(seed: u64) -> String {
@@ -35,7 +37,10 @@ pub fn any_scenario(seed: u64) -> String {
 /// What a coordinator fault does, and to whom.
 struct Blow {
     target: &'static str,
+    /// The value of the `action` key, and any further keys that it needs.
     action: &'static str,
+    /// The node goes on working in part, so the cluster needs a few seconds to notice.
+    is_sickness: bool,
     /// It stops a minority. More lost disks than that would void the promises.
     may_lose_disk: bool,
 }
@@ -46,21 +51,45 @@ const CLIP_NORMS: [&str; 8] =
 const SITE_MOMENTS: [&str; 4] = ["before_keys", "after_sharing_keys", "mid_upload", "after_upload"];
 const COORDINATOR_MOMENTS: [&str; 6] =
     ["invited", "keys_shared", "intake_closed", "unmasking", "before_saved", "saved"];
-const ACTIONS: [&str; 5] = ["kill", "pause", "power_loss", "partition", "partition_one_way"];
+const ACTIONS: [&str; 5] = ["'kill'", "'pause'", "'power_loss'", "'partition'", "'partition_one_way'"];
+const SICKNESSES: [&str; 12] = [
+    "'refuse_connections'",
+    "'drop_new_connections'",
+    "'block_outgoing'",
+    "'partition_from_followers'",
+    "'partition_from_sites'",
+    "'hang_disk'",
+    "'hang_disk'\nfolder = 'log'",
+    "'hang_disk'\nfolder = 'audit'",
+    "'hang_disk'\nfolder = 'models'",
+    "'hang_disk'\nfolder = 'batches'",
+    "'slow'\nfactor = 3",
+    "'slow'\nfactor = 100",
+];
+/// A sickness lasts this many times as long as another fault, so that many outlast the time to notice them.
+const SICKNESS_STRETCH: f64 = 3.0;
 
 impl Blow {
-    fn draw(rng: &mut impl Rng, replicas: u64, aggregators: u64) -> Self {
+    fn draw(rng: &mut impl Rng, seed: u64, replicas: u64, aggregators: u64) -> Self {
         let mut targets = vec!["leader", "leader", "leader", "follower", "leader_and_one_follower", "all"];
         targets.retain(|target| replicas > 1 || !target.contains("follower"));
         targets.extend((replicas >= 4).then_some("three_followers"));
         targets.extend((aggregators > 0).then_some("aggregator"));
-        let (target, action) = (one_of(rng, &targets), one_of(rng, &ACTIONS));
+        let is_sickness = seed >= FIRST_SICKNESS_SEED && rng.random();
+        let (target, action) =
+            (one_of(rng, &targets), one_of(rng, if is_sickness { &SICKNESSES } else { &ACTIONS }));
         let is_minority = match target {
             "leader_and_one_follower" => replicas >= 5,
             "three_followers" | "all" => false,
             _ => replicas >= 3,
         };
-        Self { target, action, may_lose_disk: is_minority && matches!(action, "kill" | "power_loss") }
+        let may_lose_disk = is_minority && matches!(action, "'kill'" | "'power_loss'");
+        Self { target, action, is_sickness, may_lose_disk }
+    }
+
+    /// What the fault's drawn duration is multiplied by.
+    fn stretch(&self) -> f64 {
+        if self.is_sickness { SICKNESS_STRETCH } else { 1.0 }
     }
 }
 
@@ -111,7 +140,9 @@ mod tests {
     #[test]
     fn any_scenario_is_repeatable_and_known_and_together_they_send_every_kind_of_garbage() {
         let mut kinds = BTreeSet::new();
-        for seed in [0, FIRST_WIDE_SEED, FIRST_BLACKOUT_SEED].into_iter().flat_map(|first| first..first + 500)
+        for seed in [0, FIRST_WIDE_SEED, FIRST_BLACKOUT_SEED, FIRST_SICKNESS_SEED]
+            .into_iter()
+            .flat_map(|first| first..first + 500)
         {
             assert_eq!(any_scenario(seed), any_scenario(seed));
             let scenario = Scenario::parse(&any_scenario(seed)).unwrap();

@@ -90,6 +90,11 @@ pub enum Fact {
     Healed {
         fault: usize,
     },
+    /// The operator has seen this node lead, in a later term than any leader before.
+    Elected {
+        node: u64,
+        term: u64,
+    },
     /// The operator is about to order it.
     Replacing {
         old: u64,
@@ -134,6 +139,24 @@ pub struct Fault {
     /// The one node that comes back on `disk`, if the others keep theirs.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub disk_lost: Option<u64>,
+    /// The node that led when the fault began.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub leader: Option<u64>,
+    /// As in the scenario.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub factor: Option<f64>,
+    /// As in the scenario.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub folder: Option<String>,
+}
+
+impl Fault {
+    /// A fault with no details, which no event of the scenario has caused.
+    pub fn by_hand(action: FaultAction, nodes: Vec<u64>) -> Self {
+        let (event, moment, disk) = ("by hand".into(), "any".into(), DiskOnReturn::Kept);
+        let (fault, round, version, disk_lost, leader, factor, folder) = Default::default();
+        Self { fault, event, round, version, moment, action, nodes, disk, disk_lost, leader, factor, folder }
+    }
 }
 
 /// Takes entries from any task. They reach the file at once, so a run that is killed leaves its record.

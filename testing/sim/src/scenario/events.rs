@@ -15,7 +15,14 @@ pub struct CoordinatorFault {
     pub disk: DiskOnReturn,
     /// Of all the nodes that the fault stops, only the leader comes back on `disk`. The others keep theirs.
     pub only_leader_loses_disk: bool,
+    /// For `slow`: how many times slower the target's links and disk are.
+    pub factor: Option<f64>,
+    /// For `hang_disk`: the one part of the data folder that hangs, if not all of it does.
+    pub folder: Option<String>,
 }
+
+/// The parts of a node's data folder.
+const FOLDERS: [&str; 4] = ["log", "audit", "models", "batches"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -39,6 +46,60 @@ pub enum FaultAction {
     PowerLoss,
     Partition,
     PartitionOneWay,
+    /// The target reaches the clients and the node that leads when the fault begins, and no other node.
+    PartitionFromFollowers,
+    /// The target reaches every node, and no site.
+    PartitionFromSites,
+    /// Nobody can connect to the target, and its own connections work.
+    RefuseConnections,
+    /// New connections to the target get no answer, and those that are open go on.
+    DropNewConnections,
+    /// The target can connect to no other node, and the others' connections to it work.
+    BlockOutgoing,
+    /// The target's writes do not return until the fault ends.
+    HangDisk,
+    /// The target's links and disk are slower.
+    Slow,
+}
+
+impl FaultAction {
+    /// Whether the target's process ends.
+    pub fn stops_process(self) -> bool {
+        matches!(self, Self::Kill | Self::PowerLoss)
+    }
+
+    /// Whether the target is sure to lose the lead, because it does not run or no peer hears it.
+    pub fn silences(self) -> bool {
+        self.stops_process() || matches!(self, Self::Pause | Self::Partition | Self::PartitionOneWay)
+    }
+
+    /// Whether the fault needs proxies between the nodes.
+    pub fn affects_node_links(self) -> bool {
+        use FaultAction::*;
+        matches!(
+            self,
+            Partition
+                | PartitionOneWay
+                | PartitionFromFollowers
+                | RefuseConnections
+                | DropNewConnections
+                | BlockOutgoing
+                | Slow
+        )
+    }
+
+    /// Whether the fault needs proxies between the clients and the nodes.
+    pub fn affects_client_links(self) -> bool {
+        matches!(
+            self,
+            Self::PartitionFromSites | Self::RefuseConnections | Self::DropNewConnections | Self::Slow
+        )
+    }
+
+    /// Whether the fault needs the faulty disk.
+    pub fn affects_disk(self) -> bool {
+        matches!(self, Self::PowerLoss | Self::HangDisk | Self::Slow)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,7 +170,7 @@ pub enum ValueChange {
 
 impl CoordinatorFault {
     pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
-        let (when, target, action) =
+        let (when, target, action): (_, _, FaultAction) =
             (When::parse(table)?, table.required("target")?, table.required("action")?);
         let only_leader_loses_disk = match table.optional::<String>("disk_lost")?.as_deref() {
             None => false,
@@ -119,12 +180,23 @@ impl CoordinatorFault {
             }
         };
         let disk = if only_leader_loses_disk { DiskOnReturn::Wiped } else { DiskOnReturn::parse(table)? };
-        if disk != DiskOnReturn::Kept && !matches!(action, FaultAction::Kill | FaultAction::PowerLoss) {
+        if disk != DiskOnReturn::Kept && !action.stops_process() {
             return Err(
                 table.bad("disk", "only a node that was killed or lost power comes back on another disk")
             );
         }
-        Ok(Self { when, target, action, disk, only_leader_loses_disk })
+        let (mut factor, mut folder) = (None, None::<String>);
+        if action == FaultAction::Slow {
+            factor =
+                Some(table.within("factor", 1.0, 1e6)?.ok_or_else(|| table.bad("factor", "is missing"))?);
+        }
+        if action == FaultAction::HangDisk {
+            folder = table.optional("folder")?;
+        }
+        if folder.as_deref().is_some_and(|folder| !FOLDERS.contains(&folder)) {
+            return Err(table.bad("folder", &format!("must be one of {FOLDERS:?}")));
+        }
+        Ok(Self { when, target, action, disk, only_leader_loses_disk, factor, folder })
     }
 }
 

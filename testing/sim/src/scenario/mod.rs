@@ -90,12 +90,14 @@ impl Scenario {
 
     /// Whether the links between nodes are slowed or cut.
     pub fn shapes_node_links(&self) -> bool {
-        let cuts = |action| matches!(action, FaultAction::Partition | FaultAction::PartitionOneWay);
-        self.coordinator_faults
-            .iter()
-            .any(|fault| cuts(fault.action) || fault.target == Target::AllButLaggards)
+        self.has_fault(FaultAction::affects_node_links)
+            || self.coordinator_faults.iter().any(|fault| fault.target == Target::AllButLaggards)
             || self.network.replica_rtt_ms > 0.0
             || self.network.coordinator_mbit.is_some()
+    }
+
+    pub fn has_fault(&self, is_of_kind: impl Fn(FaultAction) -> bool) -> bool {
+        self.coordinator_faults.iter().any(|fault| is_of_kind(fault.action))
     }
 
     pub fn parameters(&self) -> usize {

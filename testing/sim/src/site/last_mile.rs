@@ -27,12 +27,12 @@ impl LastMile {
         let direction = |mbit: Option<f64>| Direction {
             rates: mbit.map(Rate::mbit).into_iter().collect(),
             delay: seconds(region.rtt_ms / 2e3),
-            cut: None,
+            ..Direction::default()
         };
         let path = Path {
             outbound: direction(region.up_mbit),
             inbound: direction(region.down_mbit),
-            resets: Arc::default(),
+            ..Path::default()
         };
         for node in nodes {
             let address = node.url.trim_start_matches("https://").to_socket_addrs()?.next();

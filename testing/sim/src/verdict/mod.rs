@@ -3,6 +3,7 @@
 mod averages;
 mod clipping;
 mod contributions;
+mod elections;
 mod expect;
 mod figures;
 mod replay;
@@ -55,6 +56,7 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
         ideal_s: versions.iter().map(|version| version.ideal_s).sum(),
         versions,
         faults: figures::faults(&timeline),
+        elections: elections::unexplained(&world.scenario, &timeline, &record),
         site: figures::site(&timeline, outcome.sites),
         footprints: outcome.footprints,
         counted_share_by_region: figures::counted_share_by_region(&world, &timeline),

@@ -26,6 +26,8 @@ pub struct Report {
     pub ideal_s: f64,
     pub versions: Vec<VersionReport>,
     pub faults: Vec<FaultReport>,
+    /// The changes of leader that no injected fault explains.
+    pub elections: usize,
     pub coordinator: CoordinatorReport,
     pub site: SiteReport,
     pub footprints: Vec<Footprint>,

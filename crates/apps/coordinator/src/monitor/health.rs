@@ -64,6 +64,7 @@ impl Monitor {
             node: self.log.boot_id.node,
             leader: replica.leader.filter(|_| replica.in_touch),
             in_touch: replica.in_touch,
+            term: replica.term,
         }
     }
 

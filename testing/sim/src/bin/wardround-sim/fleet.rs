@@ -22,7 +22,7 @@ pub enum Command {
         /// The run's folder, as given to `wardround sim --keep`
         #[arg(value_name = "DIR")]
         run: PathBuf,
-        /// kill, pause, power_loss, partition or partition_one_way
+        /// An action of a scenario's coordinator fault, such as kill, power_loss, partition or slow
         #[arg(value_parser = action)]
         action: FaultAction,
         /// The ids of the nodes that it hit

@@ -305,7 +305,10 @@ impl Director {
             *since = Instant::now();
             return Ok(());
         }
-        let Some(status) = self.lookout.agreement(&self.cluster.whole().await, self.saved) else {
+        let leader = self.lookout.leader(&self.cluster.able_to_lead().await);
+        let whole = self.cluster.whole().await;
+        let Some(status) = leader.and_then(|leader| self.lookout.agreement(leader, &whole, self.saved))
+        else {
             return Ok(());
         };
         if status.sites_online > hold.most_online {

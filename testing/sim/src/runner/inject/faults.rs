@@ -55,7 +55,7 @@ impl Faults {
         }
         let Some(Aim { nodes, leader }) = self.aim(event, cast, lookout).await else { return Ok(false) };
         let disk_lost = leader.filter(|_| event.only_leader_loses_disk);
-        let fault = self.begin(Fault { disk_lost, ..describe(event, round, cast, nodes) }).await?;
+        let fault = self.begin(Fault { disk_lost, leader, ..describe(event, round, cast, nodes) }).await?;
         self.heal_after(fault, event.when.duration);
         Ok(true)
     }
@@ -174,7 +174,7 @@ impl Faults {
         let deadline = Instant::now() + AIMING;
         while Instant::now() < deadline {
             let whole = self.cluster.whole().await;
-            let leader = lookout.leader(&whole);
+            let leader = lookout.leader(&self.cluster.able_to_lead().await);
             if let Some(nodes) = choose(event.target, &order, &whole, replicas, leader)
                 && (leader.is_some() || !event.only_leader_loses_disk)
             {
@@ -189,9 +189,9 @@ impl Faults {
 
 /// The event's fault on these nodes, as the record will have it once it has a number.
 fn describe(event: &CoordinatorFault, round: u64, cast: &Cast, nodes: Vec<u64>) -> Fault {
-    let CoordinatorFault { when, action, disk, .. } = event.clone();
+    let CoordinatorFault { when, action, disk, factor, folder, .. } = event.clone();
     let (event, moment, version) = (when.label, when.at.to_string(), cast.version);
-    Fault { fault: 0, event, round, version, moment, action, nodes, disk, disk_lost: None }
+    Fault { event, round, version, moment, disk, factor, folder, ..Fault::by_hand(action, nodes) }
 }
 
 /// Takes nodes in `order`, and those that are `whole` first, so that overlapping faults add up.

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use wardround_client::{Error, Node};
 use wardround_protocol::{AuditQuery, Line, Refusal, Status};
 
-use crate::record::{Reply, Request};
+use crate::record::{Fact, Reply, Request};
 use crate::runner::stage::Stage;
 
 /// Each node is asked by a task of its own, so a frozen one delays nothing.
@@ -26,6 +26,8 @@ struct View {
     /// Of the nodes that answered the last time they were asked.
     statuses: BTreeMap<u64, Status>,
     lines_seen: u64,
+    /// The latest term whose leader is in the record.
+    term: u64,
 }
 
 struct Watcher {
@@ -74,12 +76,11 @@ impl Lookout {
     }
 
     /// The leader's status, if all these nodes follow it and have `version`.
-    pub fn agreement(&self, nodes: &[u64], version: u64) -> Option<Status> {
-        let leader = self.leader(nodes)?;
+    pub fn agreement(&self, leader: u64, nodes: &[u64], version: u64) -> Option<Status> {
         let agrees =
             |status: &Status| status.in_touch && status.leader == Some(leader) && status.version >= version;
-        let statuses = self.statuses(nodes).into_iter().map(|status| status.filter(agrees));
-        statuses.collect::<Option<Vec<_>>>()?.into_iter().find(|status| status.node == leader)
+        let all_agree = self.statuses(nodes).iter().all(|status| status.as_ref().is_some_and(agrees));
+        self.statuses(&[leader]).pop()?.filter(|status| all_agree && agrees(status))
     }
 
     fn statuses(&self, nodes: &[u64]) -> Vec<Option<Status>> {
@@ -100,15 +101,24 @@ impl Watcher {
                 let _ = timeout(TIMEOUT, self.stage.operator.cluster()).await;
             }
             match status {
-                Ok(Ok(status)) => self.view.lock().statuses.insert(self.node.id(), status),
-                _ => self.view.lock().statuses.remove(&self.node.id()),
-            };
+                Ok(Ok(status)) => self.note(status),
+                _ => _ = self.view.lock().statuses.remove(&self.node.id()),
+            }
             gap = if timeout(gap, hurry.changed()).await.is_ok() {
                 SHORTEST_GAP
             } else {
                 LONGEST_GAP.min(2 * gap)
             };
         }
+    }
+
+    fn note(&self, status: Status) {
+        let mut view = self.view.lock();
+        if let Some(node) = status.leader.filter(|_| status.term > view.term) {
+            view.term = status.term;
+            self.stage.recorder.note(Fact::Elected { node, term: status.term });
+        }
+        view.statuses.insert(self.node.id(), status);
     }
 
     async fn read_new_lines(&self) -> Result<(), Error> {

@@ -16,7 +16,6 @@ use crate::record::{Fact, Fault};
 use crate::runner::observe::footprints::Holders;
 use crate::runner::stage::Stage;
 use crate::runner::stage::venue::Venue;
-use crate::runner::stage::wiring::Cut;
 use crate::scenario::{DiskOnReturn, FaultAction};
 
 pub struct Cluster {
@@ -24,13 +23,11 @@ pub struct Cluster {
     nodes: Mutex<BTreeMap<u64, Node>>,
 }
 
-/// Faults may overlap, so each kind is counted, and a node is whole again when all its counts are zero.
 #[derive(Default)]
 struct Node {
     process: Option<Process>,
-    down: u32,
-    frozen: u32,
-    cut_off: u32,
+    /// The faults that are on it now. They may overlap, and it is whole again when none is left.
+    faults: Vec<Fault>,
     /// It was replaced, and stays down.
     is_retired: bool,
     /// By the processes that have been killed.
@@ -55,7 +52,7 @@ impl Cluster {
     pub async fn retire(&self, id: u64) {
         let mut nodes = self.nodes.lock().await;
         let Some(node) = nodes.get_mut(&id) else { return };
-        (node.is_retired, node.down) = (true, node.down + 1);
+        node.is_retired = true;
         if let Some(process) = node.process.take() {
             node.used += process.kill().await;
         }
@@ -68,23 +65,25 @@ impl Cluster {
 
     /// The nodes that no fault is on.
     pub async fn whole(&self) -> Vec<u64> {
-        let nodes = self.nodes.lock().await;
-        nodes
-            .iter()
-            .filter(|(_, node)| node.down + node.frozen + node.cut_off == 0)
-            .map(|(id, _)| *id)
-            .collect()
+        self.members_without(|_| true).await
+    }
+
+    /// The nodes that run and are heard by their peers. They may have lesser faults.
+    pub async fn able_to_lead(&self) -> Vec<u64> {
+        self.members_without(FaultAction::silences).await
     }
 
     pub async fn inject(&self, fault: &Fault) -> anyhow::Result<()> {
         let mut nodes = self.nodes.lock().await;
         let mut dying = Vec::new();
         for (id, node) in nodes.iter_mut().filter(|(id, _)| fault.nodes.contains(id)) {
-            *node.count(fault.action) += 1;
-            node.freeze_as_counted();
-            dying.extend(node.process.take_if(|_| node.down > 0).map(|process| (*id, process)));
+            node.faults.push(fault.clone());
+            node.freeze_as_needed();
+            self.hamper_disk(*id, node)?;
+            let is_down = node.is_down();
+            dying.extend(node.process.take_if(|_| is_down).map(|process| (*id, process)));
         }
-        self.set_cut(fault, true);
+        self.stage.wiring.set_fault(fault, true);
         self.stage.recorder.note(Fact::Fault(fault.clone()));
         for (id, used) in
             join_all(dying.into_iter().map(async |(id, process)| (id, process.kill().await))).await
@@ -98,17 +97,18 @@ impl Cluster {
     pub async fn heal(&self, fault: &Fault) -> anyhow::Result<()> {
         let mut nodes = self.nodes.lock().await;
         self.stage.recorder.note(Fact::Healed { fault: fault.fault });
-        self.set_cut(fault, false);
+        self.stage.wiring.set_fault(fault, false);
         for (id, node) in nodes.iter_mut().filter(|(id, _)| fault.nodes.contains(id)) {
             let (disk, action) = (self.stage.folder.node_data(*id), fault.action);
             let keeps_disk = fault.disk_lost.is_some_and(|loser| loser != *id);
             let on_return = if keeps_disk { DiskOnReturn::Kept } else { fault.disk };
             tokio::task::spawn_blocking(move || damage(&disk, action, on_return)).await??;
-            *node.count(fault.action) -= 1;
-            if node.down == 0 && node.process.is_none() {
+            node.faults.retain(|other| other.fault != fault.fault);
+            self.hamper_disk(*id, node)?;
+            if !node.is_down() && node.process.is_none() {
                 node.process = spawn(&self.stage, *id)?;
             }
-            node.freeze_as_counted();
+            node.freeze_as_needed();
         }
         Ok(())
     }
@@ -119,7 +119,7 @@ impl Cluster {
             node.process.iter().for_each(|process| process.set_frozen(true));
             let disk = self.stage.folder.node_data(*id);
             tokio::task::spawn_blocking(move || disks::remember(&disk, version)).await??;
-            node.freeze_as_counted();
+            node.freeze_as_needed();
         }
         Ok(())
     }
@@ -157,26 +157,42 @@ impl Cluster {
         join_all(nodes.values_mut().filter_map(|node| node.process.take()).map(Process::kill)).await;
     }
 
-    fn set_cut(&self, fault: &Fault, in_place: bool) {
-        let one_way = fault.action == FaultAction::PartitionOneWay;
-        if one_way || fault.action == FaultAction::Partition {
-            self.stage.wiring.set_cut(Cut { side: fault.nodes.clone(), one_way }, in_place);
+    async fn members_without(&self, is_of_kind: fn(FaultAction) -> bool) -> Vec<u64> {
+        let nodes = self.nodes.lock().await;
+        nodes
+            .iter()
+            .filter(|(_, node)| !node.is_retired && !node.has(is_of_kind))
+            .map(|(id, _)| *id)
+            .collect()
+    }
+
+    /// Makes the node's disk as slow, and as much of it hang, as its faults say.
+    fn hamper_disk(&self, id: u64, node: &Node) -> anyhow::Result<()> {
+        if !self.stage.world.scenario.has_fault(FaultAction::affects_disk) {
+            return Ok(());
         }
+        let hangs = node.faults.iter().filter(|fault| fault.action == FaultAction::HangDisk);
+        let hindrance = faulty::Hindrance {
+            hanging: hangs.map(|fault| fault.folder.clone().unwrap_or_default()).collect(),
+            slowdown: node.faults.iter().filter_map(|fault| fault.factor).product(),
+        };
+        Ok(faulty::set_hindrance(self.stage.folder.node_data(id), &hindrance)?)
     }
 }
 
 impl Node {
-    fn count(&mut self, action: FaultAction) -> &mut u32 {
-        match action {
-            FaultAction::Kill | FaultAction::PowerLoss => &mut self.down,
-            FaultAction::Pause => &mut self.frozen,
-            FaultAction::Partition | FaultAction::PartitionOneWay => &mut self.cut_off,
-        }
+    fn has(&self, is_of_kind: impl Fn(FaultAction) -> bool) -> bool {
+        self.faults.iter().any(|fault| is_of_kind(fault.action))
+    }
+
+    fn is_down(&self) -> bool {
+        self.is_retired || self.has(FaultAction::stops_process)
     }
 
     /// A node on its way down is frozen too, so that all of a fault's nodes stop at the same instant.
-    fn freeze_as_counted(&self) {
-        self.process.iter().for_each(|process| process.set_frozen(self.frozen + self.down > 0));
+    fn freeze_as_needed(&self) {
+        let is_frozen = self.is_down() || self.has(|action| action == FaultAction::Pause);
+        self.process.iter().for_each(|process| process.set_frozen(is_frozen));
     }
 }
 

@@ -1,5 +1,6 @@
 //! What stays the same for a whole run: its world, its alliance, its network and its operator.
 
+mod links;
 pub mod venue;
 pub mod wiring;
 
@@ -25,7 +26,7 @@ pub struct Stage {
     pub venue: Venue,
     pub wiring: Wiring,
     pub root: Root,
-    /// It reaches the nodes past every proxy, and never gives up.
+    /// It is not held to the nodes' rates, and never gives up.
     pub operator: Client,
     pub operator_name: Name,
     pub study: NewStudy,
@@ -52,7 +53,7 @@ impl Stage {
         };
         root.round_trip = world.scenario.declared.round_trip;
         let mut operator = root.kit("operator".parse()?, Role::Operator, &Terms::default());
-        operator.nodes = wiring.with_newcomers();
+        operator.nodes = wiring.for_observers(wiring.with_newcomers());
         let nodes = operator.nodes.iter().map(|node| {
             let mut kit = root.node_kit(node.id, &Terms::default());
             kit.nodes = wiring.in_kit_of(node.id);
@@ -110,7 +111,7 @@ impl Stage {
 
     pub fn reader_kit(&self, reader: usize) -> anyhow::Result<Kit> {
         let mut kit = self.root.kit(format!("reader-{reader}").parse()?, Role::Reader, &Terms::default());
-        kit.nodes = self.replicas();
+        kit.nodes = self.wiring.for_observers(self.replicas());
         Ok(kit)
     }
 

@@ -4,13 +4,12 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 
-use parking_lot::Mutex;
-use tokio::sync::watch;
 use wardround_identity::NodeAddress;
 
-use crate::network::{Direction, Path, Proxy, Rate};
-use crate::scenario::Scenario;
-use crate::world::seconds;
+use super::links::{End, Links};
+use crate::network::Proxy;
+use crate::record::Fault;
+use crate::scenario::{FaultAction, Scenario};
 
 #[derive(Default)]
 pub struct Wiring {
@@ -18,35 +17,23 @@ pub struct Wiring {
     /// The replicas that are to replace others, in order.
     newcomers: Vec<NodeAddress>,
     listening: BTreeMap<u64, SocketAddr>,
-    /// By the node that they lead to.
-    for_sites: BTreeMap<u64, Proxy>,
     /// By caller and callee.
-    between_nodes: BTreeMap<(u64, u64), Proxy>,
-    /// By sender and receiver.
-    is_cut: BTreeMap<(u64, u64), watch::Sender<bool>>,
-    cuts: Mutex<Vec<Cut>>,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub struct Cut {
-    pub side: Vec<u64>,
-    /// The side still hears the others.
-    pub one_way: bool,
+    proxies: BTreeMap<(End, u64), Proxy>,
+    links: Links,
 }
 
 impl Wiring {
     pub fn new(scenario: &Scenario) -> io::Result<Self> {
         let founders = scenario.study.replicas + scenario.study.aggregators;
         let listening = free_addresses(founders + scenario.replacements())?;
-        let pairs = listening.keys().flat_map(|a| listening.keys().map(|b| (*a, *b))).filter(|(a, b)| a != b);
-        let is_cut = pairs.map(|pair| (pair, watch::Sender::new(false))).collect();
+        let links = Links::new(scenario, &Vec::from_iter(listening.keys().copied()));
         let address = |(&id, listen)| NodeAddress {
             id,
             url: format!("https://{listen}"),
             voter: id <= scenario.study.replicas || id > founders,
         };
         let (direct, newcomers) = listening.iter().map(address).partition(|node| node.id <= founders);
-        let mut wiring = Self { direct, newcomers, listening, is_cut, ..Self::default() };
+        let mut wiring = Self { direct, newcomers, listening, links, ..Self::default() };
         wiring.start_proxies(scenario)?;
         Ok(wiring)
     }
@@ -71,11 +58,16 @@ impl Wiring {
     }
 
     pub fn for_sites(&self) -> Vec<NodeAddress> {
-        self.addresses(|to| self.for_sites.get(&to))
+        self.as_seen_by(End::Sites, self.direct())
     }
 
     pub fn for_node(&self, from: u64) -> Vec<NodeAddress> {
-        self.addresses(|to| self.between_nodes.get(&(from, to)))
+        self.as_seen_by(End::Node(from), self.direct())
+    }
+
+    /// The addresses at which the operator and the readers reach these nodes.
+    pub fn for_observers(&self, nodes: Vec<NodeAddress>) -> Vec<NodeAddress> {
+        self.as_seen_by(End::Observers, nodes)
     }
 
     /// As in the kit that `alliance issue` makes, a newcomer does not vote until the log says so.
@@ -87,61 +79,31 @@ impl Wiring {
             .collect()
     }
 
-    /// Cuts may overlap: a link works when none of them crosses it.
-    pub fn set_cut(&self, cut: Cut, in_place: bool) {
-        let mut cuts = self.cuts.lock();
-        if in_place {
-            cuts.push(cut);
-        } else if let Some(index) = cuts.iter().position(|other| *other == cut) {
-            cuts.remove(index);
-        }
-        for ((from, to), is_cut) in &self.is_cut {
-            is_cut.send_replace(cuts.iter().any(|cut| cut.stops(*from, *to, self.listening.len())));
-        }
+    /// Puts a fault's effect on the network in place, or lifts it.
+    pub fn set_fault(&self, fault: &Fault, in_place: bool) {
+        self.links.set_fault(fault, in_place);
     }
 
-    fn addresses<'a>(&self, proxy_to: impl Fn(u64) -> Option<&'a Proxy>) -> Vec<NodeAddress> {
-        let address = |node: NodeAddress| match proxy_to(node.id) {
+    fn as_seen_by(&self, caller: End, nodes: Vec<NodeAddress>) -> Vec<NodeAddress> {
+        let address = |node: NodeAddress| match self.proxies.get(&(caller, node.id)) {
             Some(proxy) => NodeAddress { url: format!("https://{}", proxy.address), ..node },
             None => node,
         };
-        self.direct().into_iter().map(address).collect()
+        nodes.into_iter().map(address).collect()
     }
 
     fn start_proxies(&mut self, scenario: &Scenario) -> io::Result<()> {
-        let network = &scenario.network;
-        let rates = || -> BTreeMap<u64, Vec<Rate>> {
-            self.listening
-                .keys()
-                .map(|id| (*id, network.coordinator_mbit.iter().copied().map(Rate::mbit).collect()))
-                .collect()
-        };
-        let (sending, receiving) = (rates(), rates());
-        for (id, address) in self.listening.iter().filter(|_| network.coordinator_mbit.is_some()) {
-            let limited = |rates: &Vec<Rate>| Direction { rates: rates.clone(), ..Direction::default() };
-            let path =
-                Path { outbound: limited(&receiving[id]), inbound: limited(&sending[id]), ..Path::default() };
-            self.for_sites.insert(*id, Proxy::start(*address, path)?);
-        }
-        let direction = |from, to| Direction {
-            rates: [&sending[&from][..], &receiving[&to]].concat(),
-            delay: seconds(network.replica_rtt_ms / 2e3),
-            cut: Some(self.is_cut[&(from, to)].subscribe()),
-        };
-        for &(from, to) in self.is_cut.keys().filter(|_| scenario.shapes_node_links()) {
-            let path =
-                Path { outbound: direction(from, to), inbound: direction(to, from), ..Path::default() };
-            self.between_nodes.insert((from, to), Proxy::start(self.listening[&to], path)?);
+        let hits_clients = scenario.has_fault(FaultAction::affects_client_links);
+        let mut callers = Vec::from_iter(hits_clients.then_some(End::Observers));
+        callers.extend((hits_clients || scenario.network.coordinator_mbit.is_some()).then_some(End::Sites));
+        callers
+            .extend(self.listening.keys().copied().map(End::Node).filter(|_| scenario.shapes_node_links()));
+        for caller in callers {
+            for (&node, &address) in self.listening.iter().filter(|(node, _)| caller != End::Node(**node)) {
+                self.proxies.insert((caller, node), Proxy::start(address, self.links.path(caller, node))?);
+            }
         }
         Ok(())
-    }
-}
-
-impl Cut {
-    /// To partition all nodes is to cut each off from every other.
-    fn stops(&self, from: u64, to: u64, nodes: usize) -> bool {
-        let (leaves, enters) = (self.side.contains(&from), self.side.contains(&to));
-        self.side.len() == nodes || (leaves && !enters) || (enters && !leaves && !self.one_way)
     }
 }
 
@@ -150,19 +112,4 @@ fn free_addresses(nodes: u64) -> io::Result<BTreeMap<u64, SocketAddr>> {
     let host = Ipv4Addr::new(127, rand::random_range(1..255), rand::random(), 1);
     let listeners = (0..nodes).map(|_| TcpListener::bind((host, 0))).collect::<io::Result<Vec<_>>>()?;
     (1..).zip(&listeners).map(|(id, listener)| Ok((id, listener.local_addr()?))).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_partition_stops_both_directions_and_a_one_way_partition_only_what_the_side_sends() {
-        let stopped = |one_way| {
-            let cut = Cut { side: vec![1, 2], one_way };
-            [(1, 2), (1, 3), (3, 1), (3, 4)].map(|(from, to)| cut.stops(from, to, 5))
-        };
-        assert_eq!(stopped(false), [false, true, true, false]);
-        assert_eq!(stopped(true), [false, true, false, false]);
-    }
 }
