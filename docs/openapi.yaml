@@ -488,7 +488,7 @@ components:
     Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
     Name: {type: string, maxLength: 64}
     Names: {type: array, items: {$ref: "#/components/schemas/Name"}}
-    Stage: {enum: [keys, deal, upload, confirm, votes, unmask, ended]}
+    Stage: {enum: [keys, deal, upload, confirm, histograms, unmask, ended]}
     Refusal:
       enum:
         - unknown_credential

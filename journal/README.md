@@ -2,13 +2,14 @@
 
 A file for each key decision: the problem, the options with their numbers, why one won, and the wrong guesses.
 Each tells how things stood when it was written. [The documents](../docs/architecture.md) describe the system as it is.
+Older entries use words that we have since replaced. [One word for one thing](words.md) has the table.
 
 ## The protocol
 
 - [Sizing the ring](ring.md)
 - [Expanding masks](masks.md)
 - [Key-homomorphic masks: measured, and not built](key-homomorphic-masks.md)
-- [Shares and parcels](shares.md)
+- [Shares and their encryption](shares.md)
 - [Binding all that a site is told](binding.md)
 - [Making room for many studies](studies.md)
 - [Only holders see the whole cohort](linear-cohort.md)

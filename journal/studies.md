@@ -38,14 +38,19 @@ So a node files what it keeps under a `RoundId`, and asks `Cursors` whether that
 - An agent for a study that has not been started waits, even while another runs. It used to be invited to the other and stop with an error. It still stops if another charter has taken its study's name.
 - A kit remembers the newest version of each study, and does not accept a node that lacks a study it has seen. Otherwise a lagging node could show the earlier study as the current one.
 
+## Each study's own tasks in the node
+
+A later review found that the formats were ready for many studies and the node was not: 25 lines in 15 files asked the ledger for "the current study", and every log entry woke every waiting task.
+Each study now has its own scheduler, finisher, batcher, replication task and storing task, and [its own channels](../crates/apps/coordinator/src/signals.rs) on which they and its sites' polls wait.
+
+The tasks of a finished study are not stopped. They wait on channels that no longer change, which costs nothing. Stopping them would have needed a rule for who removes the last round's batches, and another for a study that is extended after it has finished.
+
 ## What running several at once still takes
 
-1. **Lift the limit** in `Ledger::check_new_study` and `Ledger::steer`, and the verifier's `SecondStudy`. Then delete `Studies::running`, `Studies::current` and `ledger/src/ledger/current.rs`. The compiler lists what is left.
-2. **The leader** needs a conductor and a finishing task for each study. Today it makes a new conductor when the study changes, and finishes the first sealed round that it finds.
-3. **Intake** stages uploads by study already. But one task folds them and takes all whole uploads for one round's, and custody, storing and the caches of shapes and layouts look at one round.
-4. **Presence** is one bit for each site, and must become one for each site and study. Polls wake at every study's milestones, and should wake only at their own. A finished current study wakes them at every entry.
-5. **Memory and the link** are shared with no regard to studies. The model cache keeps only the current study's files, and so do aggregators. The log is compacted after every study's every round.
-6. **Who may read what.** Every site is invited to every study, and every site and reader may fetch every study's models.
-7. **Metrics** have no `study` label. The dashboard keeps a history for each study, but shows only the current one. `roster list` shows the current study's turnout. `study list` and `model list` are missing, and so is `dev` with several studies.
-8. **A refused poll or download** is filed under the current study, and should be filed under the one that it names.
-9. **The simulator, the checker and the deterministic simulation** play one study in a run. So a change of study is tested in the ledger, the verifier and on real nodes, but not under injected faults.
+1. **Lift the limit** in `Ledger::check_new_study` and `Ledger::steer`, and the verifier's `SecondStudy`. Then delete `Studies::running`.
+2. **Presence** is one bit for each site, and must become one for each site and study.
+3. **Memory and the link** are shared with no regard to studies. The model cache keeps only the current study's files, and so do aggregators. The log is compacted after every study's every round.
+4. **Who may read what.** Every site is invited to every study, and every site and reader may fetch every study's models.
+5. **Metrics** have no `study` label. The dashboard keeps a history for each study, but shows only the current one. `roster list` shows the current study's turnout. `study list` and `model list` are missing, and so is `dev` with several studies.
+6. **A refused poll or download** is filed under the current study, and should be filed under the one that it names.
+7. **The simulator, the checker and the deterministic simulation** play one study in a run. So a change of study is tested in the ledger, the verifier and on real nodes, but not under injected faults.

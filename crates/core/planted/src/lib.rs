@@ -63,7 +63,7 @@ pub enum Bug {
     // No message has room for these extra shares, so the deterministic simulation leaks them on the site's behalf.
     /// Holders also release the share that they should keep back.
     BothShares,
-    /// Holders release the vote seeds of absent sites too.
+    /// Holders release the histogram seeds of absent sites too.
     AllHistogramSeeds,
     /// Holders release the self seeds without waiting for the second pass.
     EarlySelfSeeds,

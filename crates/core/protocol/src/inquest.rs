@@ -87,7 +87,7 @@ pub enum InquestProof {
     Opening(EdgeOpening),
 }
 
-/// A site's word that its upload hid nothing large and no forged vote. It can be checked without anything else.
+/// A site's word that its upload hid nothing large and no forged size histogram. It can be checked without anything else.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Answer {
     pub question: Question,

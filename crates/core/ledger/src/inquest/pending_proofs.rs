@@ -28,7 +28,7 @@ impl Inquests {
         let digest = if asked.is_empty() {
             Digest::default()
         } else {
-            Digest::of_value("wardround docket v1", &asked)
+            Digest::of_value("wardround pending proofs v1", &asked)
         };
         let pressing =
             duties.iter().filter(|duty| digest != heard && (duty.wants_answer || !duty.disputes.is_empty()));

@@ -94,7 +94,7 @@ impl<'a> SchedulerContext<'a> {
         }
     }
 
-    /// Rests the sites that may be hiding garbage behind absent neighbours, those with the most strikes first.
+    /// Benches the sites that may be hiding garbage behind absent neighbours, those with the most strikes first.
     fn bench_for_strikes(&self, sites: &mut Vec<Candidate>) {
         // The counts are needed beside the standing: they give the order, and a suspended site may have strikes too.
         let strikes = self.study.strikes();
@@ -102,13 +102,13 @@ impl<'a> SchedulerContext<'a> {
         let mut spare = self.spare(sites);
         sites.sort_by_key(|site| Reverse(strikes_of(site)));
         sites.retain(|site| {
-            let rests = strikes_of(site) >= STRIKES_TO_BENCH && (!site.online || spare > 0);
-            spare -= usize::from(rests && site.online);
-            !rests
+            let is_benched = strikes_of(site) >= STRIKES_TO_BENCH && (!site.online || spare > 0);
+            spare -= usize::from(is_benched && site.online);
+            !is_benched
         });
     }
 
-    /// Rests half of the implicated sites, by turns, and returns the online ones that it rested. `study::rejected`
+    /// Benches half of the implicated sites, by turns, and returns the online ones that it benched. `study::rejected_sums`
     /// explains how this finds a site that spoils sums.
     fn bench_for_validation(&self, sites: &mut Vec<Candidate<'a>>, seed: u64) -> Vec<&'a Name> {
         let implicated: BTreeSet<&Name> = self.study.implicated().collect();
@@ -142,7 +142,7 @@ impl<'a> SchedulerContext<'a> {
     }
 
     /// The sites for the round right after a rejected sum, if the retry rule forbids the `first_choice`, as it does
-    /// when fewer than three rest. They are the allowed set that holds the fewest implicated sites.
+    /// when fewer than three are benched. They are the allowed set that holds the fewest implicated sites.
     ///
     /// The rule allows only a few different sums on one model, so each must clear as many sites as it can. The set has
     /// no site to spare, so if its round fails for another reason, the next one invites as usual.
@@ -181,7 +181,7 @@ impl<'a> SchedulerContext<'a> {
         (last_invited, Digest::of_value("wardround invitation v1", &(seed, self.study.last_round, name)))
     }
 
-    /// How many of the online sites may rest.
+    /// How many of the online sites may be benched.
     fn spare(&self, sites: &[Candidate]) -> usize {
         online(sites).len().saturating_sub(self.half_margin())
     }

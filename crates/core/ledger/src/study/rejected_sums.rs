@@ -2,7 +2,7 @@
 //!
 //! The masks hide whose update spoiled a sum, and an inquest cannot convict an update that is within its bounds. But a
 //! site that spoils sum after sum is in every one of them. The sites of which that is true are *implicated*. Half of
-//! them sit out each round, by turns, so every further rejected sum clears some, until one is left and rests alone.
+//! them sit out each round, by turns, so every further rejected sum clears some, until one is left and sits out alone.
 
 use std::collections::BTreeSet;
 

@@ -1,0 +1,45 @@
+# One word for one thing
+
+## The problem
+
+An independent review of commit `7d6f251` found that four of our words had two or three meanings, and that a newcomer could not look up twenty others.
+*Vote* meant both a Raft vote and a site's report of its update's size. *Life* was a counter in the replicated log and a random number in the ledger. *Generation* had three meanings, and so had *held back*.
+
+## What we renamed
+
+The names changed in the code, the API, the logs, the audit lines and the documents at once. No release has been deployed, so nothing reads the old ones.
+The journal's older entries keep their words, because each tells how things stood when it was written.
+
+| Before | Now |
+|---|---|
+| votes, ballot | size histograms, histogram row |
+| life | incarnation in the replicated log; boot id in the ledger |
+| generation | key epoch for the cluster key; epoch for connections; era for the retry rule's record |
+| held back | rejected by validation |
+| conductor, scene, sight | scheduler, scheduler context, liveness |
+| steward | reconfiguration |
+| lineup | cluster configuration |
+| keeper | storing node |
+| custody | batch replication; the leader's part is `LostBatches` |
+| seat, place | holder index, ring index |
+| parcel | encrypted shares |
+| pledge | write-ahead record |
+| recipe | hyperparameters |
+| guard, vigil | strict mode |
+| turnout, attendance | participation |
+| patience | abort timeout, or timeout |
+| resting, struck, implicated | benched for strikes, benched for validation |
+| news, notice | site events, site event |
+| docket, summons, testimony | pending proofs, proof request, proof |
+| letdown, moot, strip, fold | miss, no-op, unmask, accumulate |
+
+We kept *inquest*, which is in audit lines, and explain it as a blame protocol. We kept *holder*, *dealer*, *committee* and *cohort*, which are the field's words, and *kit* and *charter*, which the interface fixes.
+
+## What we did not follow
+
+The review proposed deleting `study restore`, which would have taken the retry rule's *generation* with it. The design keeps that command, so this meaning needed a word of its own, and is now *era*.
+
+## What went wrong
+
+We renamed with a script that worked on whole words and their plurals, and the compiler checked the code. It could not check prose. *Place* and *guard* are also ordinary words, so the script produced
+sentences such as "strict mode against", and once renamed the uses of a variable and not its definition. Those had to be found by reading.
