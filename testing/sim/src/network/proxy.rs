@@ -1,6 +1,7 @@
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -12,6 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Rate;
+use crate::record::now_us;
 
 /// Listens until it is dropped, which also ends its connections.
 pub struct Proxy {
@@ -49,18 +51,23 @@ pub struct Direction {
     pub extra_delay: Option<watch::Receiver<Duration>>,
     /// While true nothing gets through, not even a close. Afterwards it all does, as TCP would send it again.
     pub cut: Option<watch::Receiver<bool>>,
+    /// When the sender last had bytes waiting, in microseconds since 1970. Its socket takes megabytes at once, so the
+    /// sender itself cannot tell when the last of them has left.
+    pub backlog_us: Arc<AtomicU64>,
 }
 
-/// Bytes in flight are bounded as by a TCP window: this many pieces.
-const WINDOW: usize = 256;
+/// The most bytes in flight on a path that has no rate.
+const LARGEST_WINDOW: usize = 16 << 20;
+/// Timers fire late, which adds to a path's delay.
+const LATE_TIMERS: Duration = Duration::from_millis(3);
 const LARGEST_PIECE: usize = 64 * 1024;
-/// Loopback buffers grow to megabytes, which would hide a slow link from its sender.
-const RECEIVE_BUFFER: u32 = 256 * 1024;
+/// The size of each of the proxy's socket buffers. Loopback's grow to megabytes, which would hide a slow link from
+/// its sender.
+const SOCKET_BUFFER: u32 = 256 * 1024;
 
 impl Proxy {
     pub fn start(to: SocketAddr, path: Path) -> io::Result<Self> {
-        let socket = TcpSocket::new_v4()?;
-        socket.set_recv_buffer_size(RECEIVE_BUFFER)?;
+        let socket = socket()?;
         socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
         let listener = socket.listen(4096)?;
         let address = listener.local_addr()?;
@@ -94,12 +101,15 @@ impl Direction {
 
     /// Carries bytes until the sender closes. A close or a reset travels behind the bytes before it.
     async fn carry(&self, mut from: ReadHalf<'_>, mut to: WriteHalf<'_>) -> io::Result<()> {
-        let (departures, mut arrivals) = mpsc::channel::<(Instant, io::Result<Bytes>)>(WINDOW);
+        let (departures, mut arrivals) = mpsc::unbounded_channel::<(Instant, io::Result<Bytes>)>();
+        let (in_flight, mut window) = watch::channel(0);
         let send = async {
             loop {
                 let piece = self.next_piece(&mut from).await;
                 let last = !piece.as_ref().is_ok_and(|piece| !piece.is_empty());
-                if departures.send((Instant::now() + self.delay(), piece)).await.is_err() || last {
+                _ = window.wait_for(|bytes| *bytes < self.window_bytes()).await;
+                in_flight.send_modify(|bytes| *bytes += piece.as_ref().map_or(0, Bytes::len));
+                if departures.send((Instant::now() + self.delay(), piece)).is_err() || last {
                     return std::future::pending().await;
                 }
             }
@@ -110,7 +120,10 @@ impl Direction {
                 self.uncut().await;
                 match piece? {
                     piece if piece.is_empty() => break,
-                    piece => to.write_all(&piece).await?,
+                    piece => {
+                        to.write_all(&piece).await?;
+                        in_flight.send_modify(|bytes| *bytes -= piece.len());
+                    }
                 }
             }
             to.shutdown().await
@@ -121,6 +134,13 @@ impl Direction {
         }
     }
 
+    /// The most bytes in flight. As with a TCP window, it is enough to fill the path and little more, so that a slow
+    /// link further on holds the sender back.
+    fn window_bytes(&self) -> usize {
+        let fills_path = self.rates.iter().map(|rate| rate.bytes_in(self.delay() + LATE_TIMERS)).min();
+        fills_path.map_or(LARGEST_WINDOW, |bytes| LARGEST_WINDOW.min(bytes + 2 * LARGEST_PIECE))
+    }
+
     async fn next_piece(&self, from: &mut ReadHalf<'_>) -> io::Result<Bytes> {
         from.readable().await?;
         let size = self.rates.iter().map(Rate::piece_bytes).min().unwrap_or(LARGEST_PIECE);
@@ -128,8 +148,18 @@ impl Direction {
         from.read_buf(&mut piece).await?;
         let now = Instant::now();
         wait_until(self.rates.iter().map(|rate| rate.reserve(piece.len(), now)).max().unwrap_or(now)).await;
+        if piece.len() == size {
+            self.backlog_us.store(now_us(), Relaxed);
+        }
         Ok(piece.freeze())
     }
+}
+
+fn socket() -> io::Result<TcpSocket> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_recv_buffer_size(SOCKET_BUFFER)?;
+    socket.set_send_buffer_size(SOCKET_BUFFER)?;
+    Ok(socket)
 }
 
 async fn accept(listener: TcpListener, to: SocketAddr, path: Path) {
@@ -160,7 +190,7 @@ async fn relay(caller: &mut TcpStream, to: SocketAddr, path: &Path) -> io::Resul
     path.until_firewall(|firewall| firewall == Firewall::Open).await;
     path.outbound.uncut().await;
     path.inbound.uncut().await;
-    let mut callee = TcpStream::connect(to).await?;
+    let mut callee = socket()?.connect(to).await?;
     caller.set_nodelay(true)?;
     callee.set_nodelay(true)?;
     let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
@@ -217,6 +247,15 @@ mod tests {
         assert_eq!(caller.read_u8().await.unwrap(), 1);
         rule.send_replace(Firewall::Refuses);
         assert_eq!(caller.read_u8().await.unwrap_err().kind(), io::ErrorKind::ConnectionReset);
+    }
+
+    #[tokio::test]
+    async fn a_path_hides_few_bytes_from_a_sender_whose_receiver_does_not_read() {
+        let outbound = Direction { rates: vec![Rate::mbit(1000.0)], ..Direction::default() };
+        let (mut caller, _callee, _proxy) = connect(Path { outbound, ..Path::default() }).await;
+        // The two ends' own buffers take up to 10 MiB of it.
+        let bytes = vec![0; 14 << 20];
+        assert!(tokio::time::timeout(Duration::from_millis(500), caller.write_all(&bytes)).await.is_err());
     }
 
     #[tokio::test]

@@ -37,6 +37,11 @@ impl Rate {
         *free_at
     }
 
+    /// How much the link carries in this time.
+    pub fn bytes_in(&self, span: Duration) -> usize {
+        (*self.bytes_per_s.lock() * span.as_secs_f64()) as usize
+    }
+
     /// A piece small enough that connections take turns without long waits.
     pub fn piece_bytes(&self) -> usize {
         ((*self.bytes_per_s.lock() * 0.01) as usize).clamp(1500, 64 * 1024)

@@ -52,6 +52,12 @@ pub enum Fact {
         version: u64,
         attempt: u64,
         ideal_s: f64,
+        /// Each invited site, and how long its whole training would take.
+        #[serde(default)]
+        training_s: Vec<(Name, f64)>,
+        /// The invited sites that `[dropouts]` will silence.
+        #[serde(default)]
+        dropouts: Vec<Name>,
     },
     /// The site's trainer has been given this base version.
     BeganTraining {

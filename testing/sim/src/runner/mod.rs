@@ -27,6 +27,7 @@ use self::processes::sites::Sites;
 use self::stage::Stage;
 pub use self::stage::venue::{Fleet, Venue};
 use crate::folder::RunFolder;
+use crate::record::now_us;
 use crate::world::seconds;
 
 /// What the runner knows that is not in the record.
@@ -36,6 +37,8 @@ pub struct Outcome {
     pub not_run: Vec<String>,
     /// How the venue differed from the real thing, or limited what could be measured.
     pub notes: Vec<String>,
+    /// When the runner gave up on a study that had not finished.
+    pub broke_off_us: Option<u64>,
     pub coordinator: Usage,
     pub unmask_cpu_s: f64,
     pub peak_scratch_mb: f64,
@@ -105,8 +108,9 @@ async fn wind_up(
     played: anyhow::Result<()>,
 ) -> Outcome {
     let (cluster, scenario) = (director.cluster.clone(), &stage.world.scenario);
-    let coordinator = cluster.usage().await;
     let finished = played.is_ok();
+    let broke_off_us = (!finished).then(now_us);
+    let coordinator = cluster.usage().await;
     let timeout = if finished { CATCHING_UP } else { CATCHING_UP / 10 };
     let mut results = vec![played, director.wind_up(), director.faults.heal_all(LAST_FAULTS).await];
     results.push(director.upkeep.finish(timeout).await);
@@ -130,6 +134,7 @@ async fn wind_up(
         violations,
         not_run: [scenario.not_run.clone(), missed, director.script.senders.never_found(scenario)].concat(),
         notes,
+        broke_off_us,
         coordinator,
         unmask_cpu_s: director.meter.unmask_cpu_s,
         peak_scratch_mb: director.meter.peak_scratch_mb(),

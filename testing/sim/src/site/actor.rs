@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use tokio::sync::watch;
 use wardround_client::Error;
@@ -40,6 +41,8 @@ pub struct State {
     pub upload_bytes: BTreeMap<u64, u64>,
     /// The running agent's, whose certificate it shares.
     pub kit: Option<Kit>,
+    /// When the running agent last had bytes waiting for its uplink, in microseconds since 1970.
+    pub backlog_us: Arc<AtomicU64>,
     pub old_certificate: Option<Certificate>,
     pub renew_from: Time,
     /// The last round whose mischief is over.

@@ -2,6 +2,7 @@
 
 use std::net::ToSocketAddrs;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use anyhow::Context;
 use rand::RngExt;
@@ -17,6 +18,8 @@ use crate::world::{Draws, World, seconds};
 pub struct LastMile {
     proxies: Vec<Proxy>,
     resetting: JoinSet<()>,
+    /// When the site last had bytes waiting for its uplink.
+    pub backlog_us: Arc<AtomicU64>,
 }
 
 impl LastMile {
@@ -34,6 +37,7 @@ impl LastMile {
             inbound: direction(region.down_mbit),
             ..Path::default()
         };
+        last_mile.backlog_us = path.outbound.backlog_us.clone();
         for node in nodes {
             let address = node.url.trim_start_matches("https://").to_socket_addrs()?.next();
             let proxy = Proxy::start(address.context("a node's host has no address")?, path.clone())?;

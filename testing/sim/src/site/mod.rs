@@ -133,8 +133,10 @@ async fn run_agent(actor: Arc<Actor>) {
     let host = &actor.host;
     let run = async {
         let mut kit = Kit::load(host.folder.kit(&actor.name))?;
-        let _last_mile = LastMile::lay(&host.world, actor.site, &mut kit.nodes)?;
-        actor.state.send_modify(|state| state.kit = Some(kit.clone()));
+        let last_mile = LastMile::lay(&host.world, actor.site, &mut kit.nodes)?;
+        actor.state.send_modify(|state| {
+            (state.kit, state.backlog_us) = (Some(kit.clone()), last_mile.backlog_us.clone())
+        });
         let approval = Approvals::in_kit(host.folder.kit(&actor.name)).choose(None)?;
         actor.state.send_modify(|state| state.study = approval.charter);
         let agent = Agent::new(kit, approval, host.open_disk(&actor)?, Sleeper(actor.clone()));

@@ -106,7 +106,9 @@ async fn put(
         result = link.actor.aloud(Link::upload(&link.node, query, body.boxed())) => Some(result),
     };
     exchange.exchange.up_bytes = progress.offset.load(Relaxed) - query.offset;
-    exchange.exchange.last_byte_us = Some(progress.last_byte_us.load(Relaxed)).filter(|at| *at > 0);
+    let handed_over_us = Some(progress.last_byte_us.load(Relaxed)).filter(|at| *at > 0);
+    let backlog_us = link.actor.state.borrow().backlog_us.load(Relaxed);
+    exchange.exchange.last_byte_us = handed_over_us.map(|at| at.max(backlog_us));
     exchange.exchange.first_words = progress.first_words.get().cloned().unwrap_or_default();
     Some(exchange.end_with(result?, Reply::of_receipt))
 }

@@ -87,7 +87,17 @@ mod tests {
             "[[site_event]]\nround = 2\naction = 'offline'\n[expect]\nno_save_during_fault_in_rounds = [2]",
         );
         let record = [
-            (10, Fact::Attempt { round: 3, version: 2, attempt: 0, ideal_s: 0.0 }),
+            (
+                10,
+                Fact::Attempt {
+                    round: 3,
+                    version: 2,
+                    attempt: 0,
+                    ideal_s: 0.0,
+                    training_s: vec![],
+                    dropouts: vec![],
+                },
+            ),
             (
                 20,
                 Fact::Struck {

@@ -7,11 +7,19 @@ use wardround_protocol::Event;
 
 use super::report::{FaultReport, SiteReport, VersionReport};
 use super::timeline::{Outage, Saved, Timeline, proposed_us};
-use crate::record::{Exchange, Reply, Request};
+use super::training::Training;
+use super::waste::{self, Finished};
+use crate::record::{Entry, Exchange, Reply, Request};
 use crate::runner::Usage;
 use crate::world::{World, site_index, site_name};
 
-pub fn versions(world: &World, timeline: &Timeline) -> Vec<VersionReport> {
+pub fn versions(
+    world: &World,
+    record: &[Entry],
+    timeline: &Timeline,
+    training: &Training,
+) -> Vec<VersionReport> {
+    let lost = waste::trainings_lost(record, timeline);
     let previous_us = [0].into_iter().chain(timeline.saved.iter().map(|saved| saved.seen_us));
     let report = |(saved, previous_us): (&Saved, u64)| VersionReport {
         version: saved.version,
@@ -20,8 +28,26 @@ pub fn versions(world: &World, timeline: &Timeline) -> Vec<VersionReport> {
         close_to_saved_s: timeline
             .charged_s(close_us(world, timeline, saved).unwrap_or(saved.seen_us), saved.seen_us),
         counted: saved.sites.len(),
+        training_kept: training.kept(Some(saved.round)),
+        training_kept_by_region: training.kept_by_region(Some(saved.round)),
+        trainings_lost: lost.iter().filter(|lost| lost.base_version + 1 == saved.version).count(),
     };
     timeline.saved.iter().zip(previous_us).map(report).collect()
+}
+
+/// The time from the last saved version until the study broke off, if it did.
+pub fn last_stall_s(timeline: &Timeline, broke_off_us: Option<u64>) -> f64 {
+    let last_saved_us = timeline.saved.last().map_or(0, |saved| saved.seen_us);
+    let stall_s = |until_us| timeline.charged_s(last_saved_us, until_us);
+    broke_off_us.filter(|_| timeline.has_started()).map_or(0.0, stall_s)
+}
+
+pub fn count_by_region(world: &World, trainings: Vec<Finished>) -> BTreeMap<String, usize> {
+    let mut counts = BTreeMap::new();
+    for region in trainings.iter().filter_map(|training| world.region(site_index(training.site)?)) {
+        *counts.entry(region.name.clone()).or_default() += 1;
+    }
+    counts
 }
 
 pub fn faults(timeline: &Timeline) -> Vec<FaultReport> {

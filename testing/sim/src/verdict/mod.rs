@@ -9,6 +9,7 @@ mod figures;
 mod replay;
 mod report;
 mod timeline;
+mod training;
 mod waste;
 
 use std::path::Path;
@@ -20,6 +21,7 @@ use self::contributions::Contributions;
 pub use self::replay::Auroc;
 pub use self::report::{CoordinatorReport, FaultReport, Report, SiteReport, VersionReport};
 use self::timeline::Timeline;
+use self::training::Training;
 use crate::folder::RunFolder;
 use crate::record::{self, Entry, Fact};
 use crate::runner::Outcome;
@@ -39,7 +41,9 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
     let (convicted, framed) = convictions(&timeline, &record);
     unmet.extend(framed.iter().map(|site| format!("{site} was convicted, and had sent no garbage")));
     let broken = broken_promises(&folder.root)?;
-    let versions = figures::versions(&world, &timeline);
+    let training = Training::of(&world, &record, &timeline.saved);
+    let versions = figures::versions(&world, &record, &timeline, &training);
+    let last_stall_s = figures::last_stall_s(&timeline, outcome.broke_off_us);
     Ok(Report {
         coordinator: CoordinatorReport::of(&outcome),
         violations: [broken, outcome.violations, timeline.failures.clone(), unmet, averages.violations]
@@ -49,10 +53,14 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
         saved_versions: timeline.saved.len() as u64,
         aborted_rounds: timeline.aborted_rounds(),
         trainings_repeated: waste::trainings_repeated(&record),
+        trainings_lost: waste::trainings_lost(&record, &timeline).len(),
+        trainings_lost_by_region: figures::count_by_region(&world, waste::trainings_lost(&record, &timeline)),
+        training_kept: training.kept(None),
+        training_kept_by_region: training.kept_by_region(None),
         sums_discarded: waste::sums_discarded(&record, &timeline),
         max_rel_l2_error: averages.max_rel_l2_error,
         auroc,
-        wall_s: versions.iter().map(|version| version.seconds).sum(),
+        wall_s: versions.iter().map(|version| version.seconds).sum::<f64>() + last_stall_s,
         ideal_s: versions.iter().map(|version| version.ideal_s).sum(),
         versions,
         faults: figures::faults(&timeline),

@@ -17,6 +17,11 @@ pub struct Report {
     pub saved_versions: u64,
     pub aborted_rounds: usize,
     pub trainings_repeated: usize,
+    pub trainings_lost: usize,
+    pub trainings_lost_by_region: BTreeMap<String, usize>,
+    /// `None` unless the trainers can stop early.
+    pub training_kept: Option<f64>,
+    pub training_kept_by_region: BTreeMap<String, f64>,
     pub sums_discarded: usize,
     pub max_rel_l2_error: f64,
     /// With a `[task]`.
@@ -44,6 +49,10 @@ pub struct VersionReport {
     pub ideal_s: f64,
     pub close_to_saved_s: f64,
     pub counted: usize,
+    pub training_kept: Option<f64>,
+    pub training_kept_by_region: BTreeMap<String, f64>,
+    /// In the aborted attempts at this version.
+    pub trainings_lost: usize,
 }
 
 #[derive(Clone, Debug, Serialize)]

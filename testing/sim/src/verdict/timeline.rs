@@ -53,6 +53,11 @@ impl<'a> Timeline<'a> {
         self.lines.iter().filter(|(_, line)| matches!(line.event, Event::Aborted { .. })).count()
     }
 
+    /// Whether the simulator has let the first round begin.
+    pub fn has_started(&self) -> bool {
+        !self.started_us.is_empty()
+    }
+
     /// The seconds between two times, less those for which the simulator held the study back.
     pub fn charged_s(&self, from_us: u64, until_us: u64) -> f64 {
         let held = self.started_us.iter().map(|(version, started_us)| {

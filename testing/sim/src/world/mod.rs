@@ -88,8 +88,12 @@ impl World {
         self.giants.contains(&site) && events.any(|event| event.pick.among == Among::Giants)
     }
 
+    /// A site that is enrolled in mid-study gets the region of a founding site, drawn at random.
     pub fn region(&self, site: usize) -> Option<&Region> {
-        Some(&self.scenario.network.regions[(*self.regions.get(site)?)?])
+        let founders = self.regions.len();
+        let drawn = || (self.draws.of("region").site(site).uniform() * founders as f64) as usize;
+        let founder = if site < founders { site } else { drawn() };
+        Some(&self.scenario.network.regions[(*self.regions.get(founder)?)?])
     }
 
     pub fn training_s(&self, site: usize, version: u64, attempt: u64) -> f64 {
@@ -160,6 +164,12 @@ mod tests {
         times.sort_by(f64::total_cmp);
         assert!((times[25_000] / 3.0 - 1.0).abs() < 0.03);
         assert!((times[49_500] / 60.0 - 1.0).abs() < 0.08);
+    }
+
+    #[test]
+    fn a_site_that_is_enrolled_in_mid_study_gets_the_link_of_a_region() {
+        let world = World::new(scenario("[network]\nregions = [{ name = 'all', sites = 400, up_mbit = 5 }]"));
+        assert!((400..420).all(|site| world.region(site).is_some()));
     }
 
     #[test]

@@ -29,7 +29,7 @@ use crate::runner::processes::cluster::Cluster;
 use crate::runner::processes::sites::{Ask, Sites};
 use crate::runner::stage::Stage;
 use crate::scenario::{DiskOnReturn, Moment, SiteAction, Until};
-use crate::world::{Cast, site_index};
+use crate::world::{Cast, site_index, site_name};
 
 pub struct Director {
     stage: Arc<Stage>,
@@ -155,7 +155,14 @@ impl Director {
         let mut cast = Cast::new(world, version, attempt, invited);
         self.script.change_values(world, &mut cast, round, &self.stage.recorder);
         let cues = self.script.write(world, &mut cast);
-        self.stage.recorder.note(Fact::Attempt { round, version, attempt, ideal_s: cast.ideal_s(world) });
+        self.stage.recorder.note(Fact::Attempt {
+            round,
+            version,
+            attempt,
+            ideal_s: cast.ideal_s(world),
+            training_s: cast.parts.iter().map(|(site, part)| (site_name(*site), part.training_s)).collect(),
+            dropouts: cast.dropouts.keys().copied().map(site_name).collect(),
+        });
         (self.round, self.playing) = (round, Some(Playing { cast, attempt: cues }));
         if attempt == 0 {
             self.remember_disks(version).await?;

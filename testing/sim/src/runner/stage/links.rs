@@ -110,6 +110,7 @@ impl Links {
             delay,
             extra_delay: Some(wire.extra_delay.subscribe()),
             cut: Some(wire.is_cut.subscribe()),
+            ..Direction::default()
         }
     }
 }

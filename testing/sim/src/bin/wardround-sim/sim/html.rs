@@ -45,6 +45,8 @@ fn outcome(report: &Report) -> Vec<(&'static str, String)> {
         ("Largest relative error", format!("{:.1e}", report.max_rel_l2_error)),
         ("Sites never counted", report.sites_never_counted.to_string()),
     ];
+    figures.push(("Trainings lost", report.trainings_lost.to_string()));
+    figures.extend(report.training_kept.map(|kept| ("Training kept", format!("{:.0}%", 100.0 * kept))));
     if let Some(Auroc { first, saved, plain_replay }) = report.auroc {
         figures.push(("AUROC, first to last", format!("{first:.3} to {saved:.3}")));
         figures.push(("AUROC without masks", format!("{plain_replay:.3}")));

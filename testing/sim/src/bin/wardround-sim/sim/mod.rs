@@ -135,6 +135,7 @@ fn summary(report: &Report) -> String {
         "{saved_versions} versions saved in {wall_s:.1} s (ideal {ideal_s:.1} s), {aborted_rounds} rounds aborted, \
          largest error {max_rel_l2_error:.1e}"
     )];
+    lines.extend(report.training_kept.map(|kept| format!("{:.0}% of the training was kept", 100.0 * kept)));
     lines.extend(report.violations.iter().map(|violation| format!("violation: {violation}")));
     lines.extend(report.not_run.iter().map(|item| format!("not run: {item}")));
     lines.join("\n")
