@@ -43,19 +43,19 @@ pub enum Request {
         round: u64,
         weight: u32,
     },
-    /// `places` has a `1` for each place of whose histogram seed it gives a share, and a `0` for each other.
+    /// `ring_indices` has a `1` for each place of whose histogram seed it gives a share, and a `0` for each other.
     Confirm {
         round: u64,
         context: Digest,
         seal: Digest,
-        places: String,
+        ring_indices: String,
     },
     /// `shares` names the shares without showing them, so that two different releases can be told apart.
     Release {
         round: u64,
         context: Digest,
         secret: Secret,
-        places: String,
+        ring_indices: String,
         shares: Digest,
     },
     /// An answer to an inquest, or the opening of an edge.
@@ -142,7 +142,7 @@ pub enum Reply {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Counted {
     /// For each place on the ring, `1` if it is counted and `0` if not.
-    pub places: String,
+    pub ring_indices: String,
     /// Of the counted names, sorted and joined by newlines.
     pub sites: Digest,
 }
@@ -220,13 +220,19 @@ impl From<&SiteMessage> for Request {
                     round,
                     context,
                     seal,
-                    places: places_of(&confirm.histogram_seeds.body.shares),
+                    ring_indices: ring_indices_of(&confirm.histogram_seeds.body.shares),
                 }
             }
             SiteMessage::Release(signed) => {
                 let shares = Digest::of_value("wardround sim release", &signed.body.shares);
                 let Release { context, secret, .. } = signed.body;
-                Self::Release { round, context, secret, places: places_of(&signed.body.shares), shares }
+                Self::Release {
+                    round,
+                    context,
+                    secret,
+                    ring_indices: ring_indices_of(&signed.body.shares),
+                    shares,
+                }
             }
             SiteMessage::Prove(_) => Self::Prove { round },
             SiteMessage::Complain(signed) => Self::Complain { round, ring_index: signed.body.ring_index },
@@ -267,10 +273,10 @@ impl Counted {
         let mut sites: Vec<_> =
             seal.uploads.iter().flatten().map(|upload| upload.body.site.as_str()).collect();
         sites.sort_unstable();
-        Self { places: places_of(&seal.uploads), sites: Digest::of(sites.join("\n").as_bytes()) }
+        Self { ring_indices: ring_indices_of(&seal.uploads), sites: Digest::of(sites.join("\n").as_bytes()) }
     }
 }
 
-fn places_of<T>(by_place: &[Option<T>]) -> String {
+fn ring_indices_of<T>(by_place: &[Option<T>]) -> String {
     by_place.iter().map(|entry| if entry.is_some() { '1' } else { '0' }).collect()
 }
