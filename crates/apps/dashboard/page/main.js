@@ -9,7 +9,7 @@ import { drawCurves, drawFigures, drawTimes, drawParticipation } from "./study.j
 const INTERVAL_MS = 1000;
 const TIMEOUT_MS = 30_000;
 const PANELS = [drawFigures, drawRound, drawSites, drawCurves, drawTimes, drawParticipation, drawNodes, drawCredentials, drawInquests, drawReasons];
-const SIGN_IN = { level: "idle", title: "Sign in", doing: "Open the newest link that `wardround dashboard` printed. Each works once." };
+const SIGN_IN = { level: "neutral", title: "Sign in", doing: "Open the newest link that `wardround dashboard` printed. Each works once." };
 const STOPPED = { level: "critical", title: "Not connected", doing: "`wardround dashboard` does not answer, so what follows is old." };
 
 class SignedOut extends Error {}

@@ -63,6 +63,6 @@ function condition({ answers, voter, health }) {
   if (!answers) return dot("critical", "down");
   if (!health) return dot("idle", "answers only its peers");
   if (!health.in_touch) return dot("warning", "cut off");
-  if (health.leads) return dot("idle", "leader");
+  if (health.leads) return dot("neutral", "leader");
   return dot("healthy", voter ? "replica" : "aggregator");
 }

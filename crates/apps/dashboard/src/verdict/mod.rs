@@ -33,7 +33,7 @@ enum Level {
     Critical,
     Warning,
     Healthy,
-    Idle,
+    Neutral,
 }
 
 #[derive(Debug, Serialize)]
@@ -55,7 +55,7 @@ impl Verdict {
     pub fn unknown(trouble: Option<String>) -> Self {
         let (level, title, doing) = match trouble {
             Some(trouble) => (Level::Critical, "No answer", format!("Cannot read the cluster: {trouble}.")),
-            None => (Level::Idle, "Connecting", "Asking the cluster.".into()),
+            None => (Level::Neutral, "Connecting", "Asking the cluster.".into()),
         };
         Self { level, title, doing, concerns: Vec::new() }
     }
@@ -72,9 +72,9 @@ impl Scene<'_> {
         let (level, title) = match concerns.first().map(|concern| concern.level) {
             Some(Level::Critical) => (Level::Critical, "Stalled"),
             Some(_) => (Level::Warning, "Needs attention"),
-            None if status.study.is_none() => (Level::Idle, "No study"),
-            None if status.finished => (Level::Idle, "Finished"),
-            None if status.paused && self.look.progress.is_none() => (Level::Idle, "Paused"),
+            None if status.study.is_none() => (Level::Neutral, "No study"),
+            None if status.finished => (Level::Neutral, "Finished"),
+            None if status.paused && self.look.progress.is_none() => (Level::Neutral, "Paused"),
             None => (Level::Healthy, "Healthy"),
         };
         Verdict { level, title, doing: self.doing(), concerns }
