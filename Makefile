@@ -57,7 +57,7 @@ CARGO_TEST = cargo test --workspace --locked
 built:
 	$(CARGO_TEST) --no-run
 
-tools: .venv/ready .venv-flower/ready .venv-moto/ready .tools/promtool
+tools: .venv/ready .venv-frameworks/ready .venv-moto/ready .tools/promtool
 	scripts/test-tools
 
 # Each is a target of its own, such as `make rust/ledger` or `make pytest/doctor`. The longest come first.
@@ -82,9 +82,10 @@ rust-s3: built tools
 pytest/%: built tools
 	WARDROUND=$(CARGO_TARGET_DIR)/debug/wardround .venv/bin/pytest python/tests/test_$*.py
 
-# The command and the Python package in one file, for machines with this one's processor and no older C library.
+# The command, the Python package and the service files in one file, for machines with this one's processor.
+# Zig links it against glibc 2.28, which RHEL 8 has, whatever this machine has. maturin checks the result.
 wheel: .venv-wheel/ready
-	.venv-wheel/bin/maturin build --release --locked --out dist
+	PATH="$(CURDIR)/.venv-wheel/bin:$$PATH" maturin build --release --locked --zig --compatibility manylinux_2_28 --out dist
 
 # First by deterministic simulation and model checking, as `test` does too, and then with real processes, which takes some minutes.
 planted-bugs:
@@ -103,15 +104,23 @@ fuzz:
 	if command -v promtool; then ln -s "$$(command -v promtool)" $@; else \
 		cd .tools && apt-get download -qq prometheus && dpkg-deb -x prometheus_*.deb . && ln -s usr/bin/promtool; fi
 
-# The demo needs no PyTorch, and Flower pins too many packages to share an environment.
+# The demo needs no PyTorch.
 .venv-demo/ready: PACKAGES = 'numpy>=1.24'
-.venv-wheel/ready: PACKAGES = 'maturin>=1.9,<2'
-.venv-flower/ready: PACKAGES = 'flwr~=1.42'
+.venv-wheel/ready: PACKAGES = 'maturin~=1.17' 'ziglang~=0.17.0'
 .venv-moto/ready: PACKAGES = 'moto[server]>=5'
 .venv/ready: PACKAGES = -r python/requirements-test.txt
 .venv/ready: python/requirements-test.txt
 
-.venv/ready .venv-demo/ready .venv-flower/ready .venv-moto/ready .venv-wheel/ready:
+.venv/ready .venv-demo/ready .venv-moto/ready .venv-wheel/ready:
 	$(PYTHON) -m venv $(@D)
 	$(@D)/bin/pip install --quiet $(PACKAGES)
+	touch $@
+
+# Flower and FLARE pin too many packages to go into .venv. Their environment sees all of .venv through a .pth file,
+# so PyTorch is installed only once.
+SITE_PACKAGES = bin/python -c 'import site; print(site.getsitepackages()[0])'
+.venv-frameworks/ready: .venv/ready python/requirements-frameworks.txt
+	$(PYTHON) -m venv $(@D)
+	.venv/$(SITE_PACKAGES) > "$$($(@D)/$(SITE_PACKAGES))/main-environment.pth"
+	$(@D)/bin/pip install --quiet -r python/requirements-frameworks.txt
 	touch $@

@@ -29,8 +29,8 @@ def alliance(tmp_path: Path) -> Iterator[Alliance]:
 
 
 @pytest.fixture
-def flower_python() -> str:
-    """Flower pins many packages, so it has an environment of its own."""
-    python = ROOT / ".venv-flower/bin/python"
-    assert python.exists(), "run `make test`, which installs Flower"
+def frameworks_python() -> str:
+    """The environment that has Flower, NVIDIA FLARE and Jupyter as well as PyTorch."""
+    python = ROOT / ".venv-frameworks/bin/python"
+    assert python.exists(), "run `make tools`, which installs them"
     return str(python)

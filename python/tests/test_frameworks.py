@@ -45,9 +45,9 @@ def test_a_state_dict_goes_round_exactly(model):
     ],
     ids=["recorded in the file", "passed as names", "numbered"],
 )
-def test_a_flower_client_gets_its_parameters_in_order(model, flower_python, save, names, told):
+def test_a_flower_client_gets_its_parameters_in_order(model, frameworks_python, save, names, told):
     save({name: np.full(2, index, np.float32) for index, name in enumerate(names)}, model)
-    with Agent([flower_python, FLOWER_SITE, *(names if told else [])]) as agent:
+    with Agent([frameworks_python, FLOWER_SITE, *(names if told else [])]) as agent:
         agent.give(model, {"step": 0.25})
         evaluation = agent.receive()
         assert (evaluation["loss"], evaluation["records"]) == (0.5, 4)
@@ -55,22 +55,22 @@ def test_a_flower_client_gets_its_parameters_in_order(model, flower_python, save
         agent.finish()
 
 
-def test_an_unknown_order_is_refused_and_not_guessed(model, flower_python):
+def test_an_unknown_order_is_refused_and_not_guessed(model, frameworks_python):
     safetensors.numpy.save_file({name: np.zeros(2, np.float32) for name in BACKWARDS}, model)
-    with Agent([flower_python, FLOWER_SITE]) as agent:
+    with Agent([frameworks_python, FLOWER_SITE]) as agent:
         agent.give(model)
         assert "does not record the order" in agent.receive()["message"]
 
 
-def test_a_flower_client_without_get_parameters_gives_no_first_model(flower_python, tmp_path):
+def test_a_flower_client_without_get_parameters_gives_no_first_model(frameworks_python, tmp_path):
     script = "import flwr.client, wardround.flower as f; f.save_model(flwr.client.NumPyClient(), 'first')"
-    run = subprocess.run([flower_python, "-c", script], cwd=tmp_path, capture_output=True, text=True)
+    run = subprocess.run([frameworks_python, "-c", script], cwd=tmp_path, capture_output=True, text=True)
     assert run.returncode == 1
     assert "get_parameters() returned nothing" in run.stderr
     assert not (tmp_path / "first").exists()
 
 
-def test_a_flower_client_with_only_fit_runs_and_a_long_list_is_refused(model, flower_python):
+def test_a_flower_client_with_only_fit_runs_and_a_long_list_is_refused(model, frameworks_python):
     script = """
         import flwr.client, wardround.flower
         class Client(flwr.client.NumPyClient):
@@ -78,7 +78,7 @@ def test_a_flower_client_with_only_fit_runs_and_a_long_list_is_refused(model, fl
                 return parameters + parameters[: config["extra"]], 1, {}
         wardround.flower.run(Client, samples=1)
     """
-    with Agent.running(script, flower_python) as agent:
+    with Agent.running(script, frameworks_python) as agent:
         for extra, kind in ((0, "update"), (1, "wrong_shape")):
             agent.give(model, {"extra": extra})
             assert agent.receive()["records"] == 0

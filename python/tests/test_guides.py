@@ -98,13 +98,15 @@ def write_and_try_a_study(reader: Reader) -> None:
     desk.mkdir()
     for name, text in blocks(guide, "python") + blocks(guide, "toml"):
         (desk / name).write_text(text)
-    reader.run("data-scientist")
+    for _ in ("init", "the first model", "dev with the trainer", "the trainer alone"):
+        reader.run("data-scientist")
     [dev] = reader.start("data-scientist")
-    wait_for((desk / "trial/cluster.json").exists, "the trial's cluster")
+    wait_for((desk / "by-hand/cluster.json").exists, "the trial's cluster")
     reader.run("data-scientist")
     hang_up(dev)
-    first, second, third = wardround.load_model(desk / "last.safetensors")["w"]
-    assert first > third > 0 > second
+    for model in ("trial/sepsis.safetensors", "last.safetensors"):
+        first, second, third = wardround.load_model(desk / model)["w"]
+        assert first > third > 0 > second
 
 
 def create_the_alliance(reader: Reader) -> None:

@@ -132,7 +132,7 @@ def test_an_evaluation_sends_scores_by_label_and_misuse_is_refused(model):
 def test_a_script_run_by_hand_is_told_how_to_run_and_never_loads_torch():
     script = "import sys, wardround.flower; assert 'torch' not in sys.modules; wardround.connect(samples=1)"
     run = subprocess.run([sys.executable, "-c", script], cwd=ROOT / "python", capture_output=True, text=True)
-    assert "run it as `wardround site" in run.stderr
+    assert "run `wardround site" in run.stderr
 
 
 @pytest.mark.parametrize("samples", [0, -1, 2.5, "9"])

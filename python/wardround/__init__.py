@@ -6,12 +6,26 @@
 Run the script under the site agent, which masks what it submits:
 
     wardround site --kit KIT --state DIR -- python train.py
+
+To try it on one machine, use `wardround dev -- python train.py`, or `wardround.simulate` from Python.
 """
 
 from ._connect import connect
 from ._file import load_model, save_model
 from ._link import AgentError
+from ._simulate import Result, SimulationError, simulate
 from ._task import Task
 from ._tensors import Weights, to_state_dict
 
-__all__ = ["AgentError", "Task", "Weights", "connect", "load_model", "save_model", "to_state_dict"]
+__all__ = [
+    "AgentError",
+    "Result",
+    "SimulationError",
+    "Task",
+    "Weights",
+    "connect",
+    "load_model",
+    "save_model",
+    "simulate",
+    "to_state_dict",
+]

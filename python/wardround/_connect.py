@@ -12,8 +12,9 @@ import time
 from collections.abc import Iterator
 from types import TracebackType
 
+from ._alone import tasks_alone
 from ._file import parse
-from ._link import AgentError, Link
+from ._link import AgentError, Link, has_agent
 from ._task import Task
 
 
@@ -22,10 +23,13 @@ def connect(*, samples: int) -> Iterator[Task]:
 
     `samples` is this site's weight in the average, usually its number of training records. The
     coordinator sees it. Load the records first: the site counts as ready once the loop starts.
+
+    If no agent has started the script, it trains alone for three rounds on `study.toml`, or on the file that
+    `WARDROUND_STUDY_FILE` names. That is for debugging, and sends nothing anywhere.
     """
     if not isinstance(samples, numbers.Integral) or not 0 < samples < 2**64:
         raise ValueError(f"samples is {samples!r}; pass a whole number above 0, such as len(records)")
-    return _tasks(_link(), int(samples))
+    return _tasks(_link(), int(samples)) if has_agent() else tasks_alone()
 
 
 def _tasks(link: Link, samples: int) -> Iterator[Task]:

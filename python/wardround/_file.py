@@ -22,12 +22,7 @@ from ._tensors import Weights, is_bfloat16, to_array
 
 def load_model(path: str | os.PathLike[str]) -> Weights:
     """Reads a model, such as one from `wardround model get`. bfloat16 tensors come as float32."""
-    try:
-        return parse(Path(path).read_bytes()).copy()
-    except (ValueError, KeyError, TypeError, AttributeError) as error:
-        raise ValueError(
-            f"{path} is not a whole safetensors file; fetch one with `wardround model get`"
-        ) from error
+    return read(path).copy()
 
 
 def save_model(weights: Mapping[str, Any], path: str | os.PathLike[str]) -> None:
@@ -64,6 +59,15 @@ class Model:
 
     def copy(self) -> Weights:
         return {name: array.copy() for name, array in self.tensors.items()}
+
+
+def read(path: str | os.PathLike[str]) -> Model:
+    try:
+        return parse(Path(path).read_bytes())
+    except (ValueError, KeyError, TypeError, AttributeError) as error:
+        raise ValueError(
+            f"{path} is not a whole safetensors file; fetch one with `wardround model get`"
+        ) from error
 
 
 def parse(file: bytes | bytearray) -> Model:

@@ -7,16 +7,30 @@ import json
 import os
 import socket
 from collections.abc import Iterator
-from typing import Any
+from typing import Any, Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 PROTOCOL = "1"
+_TAKEN = "taken"
 
 
 class AgentError(RuntimeError):
     """The site agent is absent, has gone, or is of another release."""
+
+
+class Recipient(Protocol):
+    """Where a task sends its results: the agent, or its stand-in when a script runs alone."""
+
+    def send(self, kind: str, *payload: NDArray[np.float32], **fields: Any) -> None: ...
+
+    def has_news(self) -> bool: ...
+
+
+def has_agent() -> bool:
+    """Whether an agent started this process, or the process that started this one."""
+    return "WARDROUND_TRAINER" in os.environ
 
 
 class Link:
@@ -29,12 +43,9 @@ class Link:
     @classmethod
     def inherit(cls) -> Link:
         """Takes over standard input, where the agent put its socket, and hides it from subprocesses."""
-        protocol = os.environ.pop("WARDROUND_TRAINER", None)
-        if protocol is None:
-            raise AgentError(
-                "this script was not started by a site agent; "
-                "run it as `wardround site --kit KIT --state DIR -- python SCRIPT`"
-            )
+        protocol, os.environ["WARDROUND_TRAINER"] = os.environ["WARDROUND_TRAINER"], _TAKEN
+        if protocol == _TAKEN:
+            raise AgentError("the process that started this one has the link to the site agent; loop there")
         if protocol != PROTOCOL:
             raise AgentError(
                 f"the agent speaks protocol {protocol} and this package speaks {PROTOCOL}; "

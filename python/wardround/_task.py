@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from ._file import Model
-from ._link import Link
+from ._link import Recipient
 from ._tensors import Weights, to_array, to_state_dict
 from ._update import WrongShapeError, update
 
@@ -37,7 +37,7 @@ class Task:
 
     def __init__(
         self,
-        link: Link,
+        link: Recipient,
         model: Model,
         study: str,
         version: int,

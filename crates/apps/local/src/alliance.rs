@@ -92,21 +92,32 @@ impl LocalAlliance {
         self.dir.join("charter.json")
     }
 
-    /// Signs the study, approves it in every site's kit, enrols the sites and starts it.
-    pub async fn start_study(&self, Definition { charter, settings, first_model }: Definition) -> Result<()> {
+    /// Enrols the sites, signs and approves the study, and starts it.
+    pub async fn start_study(&self, definition: Definition) -> Result<()> {
+        self.enrol_sites().await?;
+        let study = self.approve_study(definition, &self.charter_file())?;
+        self.client().start_study(&study, |_| {}).await.context("cannot start the study")?;
+        Ok(())
+    }
+
+    pub async fn enrol_sites(&self) -> Result<()> {
         const SITES_PER_ENTRY: usize = 500;
-        let (digest, charter) = (charter.digest(), self.root.sign(charter));
-        std::fs::write(self.charter_file(), serde_json::to_vec_pretty(&charter)?)?;
-        for site in &self.sites {
-            Approvals::in_kit(self.kit_dir(site)).add_unsynced(&charter.body.name, digest)?;
-        }
         let client = self.client();
         for sites in self.sites.chunks(SITES_PER_ENTRY) {
             let enrolment = Operation::Enrol(sites.iter().map(Kit::membership).collect());
             client.operate(&enrolment).await.context("cannot enrol the sites")?;
         }
-        let first_model = first_model.bytes().to_vec().into();
-        let study = NewStudy { charter, settings, first_model };
-        client.start_study(&study, |_| {}).await.map(drop).context("cannot start the study")
+        Ok(())
+    }
+
+    /// Signs the study's charter, writes it to `charter_file`, and approves it in every site's kit.
+    pub fn approve_study(&self, definition: Definition, charter_file: &Path) -> Result<NewStudy> {
+        let Definition { charter, settings, first_model } = definition;
+        let (digest, charter) = (charter.digest(), self.root.sign(charter));
+        std::fs::write(charter_file, serde_json::to_vec_pretty(&charter)?)?;
+        for site in &self.sites {
+            Approvals::in_kit(self.kit_dir(site)).add_unsynced(&charter.body.name, digest)?;
+        }
+        Ok(NewStudy { charter, settings, first_model: first_model.bytes().to_vec().into() })
     }
 }

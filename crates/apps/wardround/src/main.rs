@@ -16,8 +16,8 @@ use tokio::runtime::{Builder, Runtime};
 use wardround_program::output::Output;
 
 use crate::commands::{
-    alliance, approve, audit, cluster, completions, dashboard, dev, doctor, enrol, model, node, plan, roster,
-    sim, site, status, study,
+    alliance, approve, audit, cluster, completions, dashboard, dev, doctor, enrol, init, model, node, plan,
+    roster, sim, site, status, study,
 };
 
 #[cfg(target_os = "linux")]
@@ -40,7 +40,9 @@ struct Cli {
 
 #[derive(Subcommand)]
 enum Command {
-    /// Run a whole local cluster with a study, until interrupted
+    /// Write a small working study to start from: study.toml, train.py and a first model
+    Init(init::Args),
+    /// Try a study on this machine, with real nodes and your trainer at every site
     Dev(dev::Args),
     /// At a hospital: read a study's signed terms, and agree to them
     Approve(approve::Args),
@@ -92,6 +94,7 @@ fn main() -> ExitCode {
 
 async fn run(command: Command, output: Output) -> Result<()> {
     match command {
+        Command::Init(args) => init::run(&args, output),
         Command::Dev(args) => dev::run(args, output).await,
         Command::Approve(args) => approve::run(args, output),
         Command::Site(args) => site::run(args).await,

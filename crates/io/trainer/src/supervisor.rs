@@ -124,7 +124,8 @@ impl Supervisor {
             }
             End::Crashed(failure) => warn!("{failure}; restarting it in {pause:?}"),
             End::FailedToStart(failure) => {
-                warn!("{failure}; it never reached its loop over wardround.connect(); retrying in {pause:?}");
+                // `wardround dev` recognizes a failure by the field `cause`.
+                warn!(cause = %"FailedToStart", "{failure}; it never reached its loop over wardround.connect(); retrying in {pause:?}");
                 self.inbox.fail(&failure);
                 if self.start_took.is_none() {
                     self.declared.send_replace(Some(Err(failure)));

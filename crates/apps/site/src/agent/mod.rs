@@ -83,7 +83,8 @@ impl<T: Trainer, L: Link> Agent<T, L> {
         // A site that polls counts as online, and would be invited to rounds that it cannot train for.
         let samples = samples(&mut trainer, nodes.backoff()).await;
         let (study, charter) = (&approval.study, approval.charter);
-        info!(site = %me.name, %study, %charter, "the trainer is ready; waiting for an invitation");
+        // `wardround dev` recognizes this line by its field `samples`.
+        info!(site = %me.name, %study, %charter, samples, "the trainer is ready; waiting for an invitation");
         Driver::new(nodes, approval, store, receipts, evidence, trainer)
             .run(Site::new(me, charter, memory, samples), witness)
             .await

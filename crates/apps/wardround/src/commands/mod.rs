@@ -9,6 +9,7 @@ pub mod dashboard;
 pub mod dev;
 pub mod doctor;
 pub mod enrol;
+pub mod init;
 pub mod model;
 pub mod node;
 pub mod plan;

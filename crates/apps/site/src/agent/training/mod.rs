@@ -97,7 +97,8 @@ pub fn report(masked: &Masked, layout: &Layout) {
 }
 
 fn withdraw(round: u64, cause: WithdrawalCause, why: impl Display) -> Input {
-    warn!(round, "withdrawing from the round: {why}");
+    // `wardround dev` recognizes a failure by the field `cause`.
+    warn!(round, ?cause, "withdrawing from the round: {why}");
     Input::Failed { round, cause }
 }
 

@@ -176,7 +176,8 @@ fn describe(status: &Status) -> String {
     rows.collect::<Vec<_>>().join("\n")
 }
 
-fn activity(status: &Status) -> String {
+/// What the study is doing now.
+pub fn activity(status: &Status) -> String {
     let Status { round, invited, accepted, quorum, .. } = status;
     match status.stage {
         _ if status.finished => "finished".into(),

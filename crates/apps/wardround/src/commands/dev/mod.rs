@@ -1,0 +1,245 @@
+//! `wardround dev`: a whole alliance on this machine, for trying a trainer.
+//!
+//! Given a trainer, it runs every site until the study ends. Without one it runs only the nodes, until it is
+//! interrupted. It never restarts a node or a site, so that faults can be tried too.
+
+mod folder;
+mod history;
+mod sites;
+mod trial;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use futures::future::try_join_all;
+use serde::Serialize;
+use tokio::process::Child;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
+use wardround_identity::{Name, Time};
+use wardround_local::{LocalAlliance, Plan, Replica, free_ports};
+use wardround_program::files;
+use wardround_program::output::Output;
+use wardround_protocol::{Definition, NewStudy, StudyFile};
+
+use self::folder::Folder;
+use self::sites::Sites;
+use self::trial::Trial;
+use crate::commands::alliance;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder for the kits, the logs, cluster.json and the last version. A new run replaces the last one's cluster
+    #[arg(long, default_value = "trial")]
+    dir: PathBuf,
+    /// The study to start. Repeat it for several studies
+    #[arg(long, default_value = "study.toml", value_name = "FILE")]
+    study: Vec<PathBuf>,
+    /// Nodes that vote
+    #[arg(long, default_value_t = 3, value_name = "N")]
+    replicas: u8,
+    /// Further nodes, which take uploads but do not vote
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    aggregators: u8,
+    /// How many sites to enrol [default: as many as the study invites]
+    #[arg(long, value_name = "N")]
+    sites: Option<u16>,
+    /// A shell command that must succeed before a model is saved, as in `wardround node`
+    #[arg(long, value_name = "CMD")]
+    validate: Option<String>,
+    /// How long certificates last, the first and the renewed
+    #[arg(long, default_value = "24h", value_parser = alliance::certificate_lifetime, value_name = "TIME")]
+    certificate_lifetime: Duration,
+    /// The command that trains, such as `python train.py {site}`. In it, {site} becomes 0, 1, ..., {sites} their
+    /// number, and {study} the study's name. Without a trainer, only the nodes run, until they are interrupted
+    #[arg(last = true, value_name = "TRAINER")]
+    trainer: Vec<String>,
+}
+
+pub async fn run(args: Args, output: Output) -> Result<()> {
+    let define = |path: &PathBuf| StudyFile::load(path)?.define(Time::now());
+    let studies = args.study.iter().map(define).collect::<Result<Vec<_>, _>>()?;
+    let plan = args.plan(&studies)?;
+    let folder = Folder::claim(&args.dir)?;
+    let mut alliance = LocalAlliance::create(&args.dir, &std::env::current_exe()?, &plan)?;
+    folder.mark_as_trial()?;
+    let monitors = monitors(&alliance)?;
+    for (replica, monitor) in alliance.replicas.iter_mut().zip(&monitors) {
+        replica.command.push(format!("--monitor={monitor}"));
+        replica.command.extend(args.validate.iter().map(|command| format!("--validate={command}")));
+    }
+    let interruption = interruption()?;
+    let mut nodes = JoinSet::new();
+    let outcome = tokio::select! {
+        biased;
+        () = interruption => match args.trainer[..] {
+            [] => Ok(()),
+            _ => Err(anyhow!("interrupted before the study ended")),
+        },
+        outcome = supervise(&args, &alliance, &monitors, studies, &mut nodes, output) => outcome,
+    };
+    nodes.shutdown().await;
+    outcome
+}
+
+impl Args {
+    fn plan(&self, studies: &[Definition]) -> Result<Plan> {
+        let names = BTreeSet::from_iter(studies.iter().map(|study| &study.charter.name));
+        ensure!(names.len() == studies.len(), "two of the studies have the same name; rename one");
+        let invite = studies.iter().map(|study| study.settings.invite).max().unwrap_or_default();
+        let quorum = studies.iter().map(|study| study.settings.quorum).max().unwrap_or_default();
+        let sites = self.sites.map_or(invite, u32::from);
+        ensure!(
+            sites >= quorum,
+            "{sites} sites can never make the study's quorum of {quorum}; raise --sites"
+        );
+        Ok(Plan {
+            aggregators: self.aggregators.into(),
+            certificate_lifetime: self.certificate_lifetime,
+            ..Plan::new(self.replicas.into(), sites as usize)
+        })
+    }
+}
+
+/// `cluster.json`.
+#[derive(Serialize)]
+struct Cluster<'a> {
+    replicas: Vec<Running<'a>>,
+    root: PathBuf,
+    charter: PathBuf,
+    operator_kit: PathBuf,
+    auditor_kit: PathBuf,
+    reader_kit: PathBuf,
+    site_kits: BTreeMap<Name, PathBuf>,
+}
+
+#[derive(Serialize)]
+struct Running<'a> {
+    #[serde(flatten)]
+    replica: &'a Replica,
+    monitor: SocketAddr,
+    pid: Option<u32>,
+}
+
+impl<'a> Cluster<'a> {
+    fn of(alliance: &LocalAlliance, replicas: Vec<Running<'a>>) -> Self {
+        Self {
+            replicas,
+            root: alliance.dir.join("root"),
+            charter: alliance.charter_file(),
+            operator_kit: alliance.kit_dir(&alliance.operator),
+            auditor_kit: alliance.kit_dir(&alliance.auditor),
+            reader_kit: alliance.kit_dir(&alliance.reader),
+            site_kits: alliance.sites.iter().map(|site| (site.name(), alliance.kit_dir(site))).collect(),
+        }
+    }
+}
+
+/// An address for each node's metrics.
+fn monitors(alliance: &LocalAlliance) -> Result<Vec<SocketAddr>> {
+    let ports = free_ports(alliance.replicas.len())?;
+    Ok(ports.into_iter().map(|port| SocketAddr::from(([127, 0, 0, 1], port))).collect())
+}
+
+/// Runs the nodes and the studies. Each task in `nodes` owns a process, and ends with a message on how that stopped.
+async fn supervise(
+    args: &Args,
+    alliance: &LocalAlliance,
+    monitors: &[SocketAddr],
+    studies: Vec<Definition>,
+    nodes: &mut JoinSet<String>,
+    output: Output,
+) -> Result<()> {
+    let mut replicas = Vec::new();
+    for (replica, &monitor) in alliance.replicas.iter().zip(monitors) {
+        let child = replica.spawn()?;
+        replicas.push(Running { replica, monitor, pid: child.id() });
+        nodes.spawn(wait_for_exit(replica.clone(), child));
+    }
+    let trials = tokio::select! {
+        trials = start(args, alliance, studies, output) => trials?,
+        Some(exit) = nodes.join_next() => bail!(exit?),
+    };
+    let cluster = Cluster::of(alliance, replicas);
+    files::write_json(&alliance.dir.join("cluster.json"), &cluster)?;
+    output.print(&cluster, greeting(args, alliance.sites.len()))?;
+
+    let watch_nodes = async {
+        while let Some(exit) = nodes.join_next().await {
+            tracing::warn!("{}", exit?);
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        ended = try_join_all(trials.into_iter().map(|trial| trial.finish(&args.dir))), if !args.trainer.is_empty() => {
+            ended.map(drop)
+        }
+        failure = watch_nodes => failure,
+    }
+}
+
+/// Enrols the sites and starts the studies. If there is a trainer, it starts the sites first, and returns their trials.
+async fn start(
+    args: &Args,
+    alliance: &LocalAlliance,
+    studies: Vec<Definition>,
+    output: Output,
+) -> Result<Vec<Trial>> {
+    alliance.enrol_sites().await?;
+    let (mut approved, mut trials) = (Vec::<NewStudy>::new(), Vec::new());
+    for definition in studies {
+        // The first study's charter, states and logs lie in the folder itself, and each further study has a subfolder.
+        let subfolder = args.dir.join("studies").join(definition.charter.name.as_str());
+        let folder = if approved.is_empty() { args.dir.clone() } else { subfolder };
+        fs::create_dir_all(&folder)?;
+        let study = alliance.approve_study(definition, &folder.join("charter.json"))?;
+        if !args.trainer.is_empty() {
+            let sites = Sites::spawn(alliance, &study.charter.body.name, &args.trainer, &folder)?;
+            trials.push(Trial::new(&study, alliance.client(), sites, alliance.sites.len(), output));
+        }
+        approved.push(study);
+    }
+    try_join_all(trials.iter_mut().map(Trial::wait_for_trainers)).await?;
+    for study in &approved {
+        let started = alliance.client().start_study(study, |_| {}).await;
+        started.with_context(|| format!("cannot start the study {}", study.charter.body.name))?;
+    }
+    Ok(trials)
+}
+
+async fn wait_for_exit(replica: Replica, mut child: Child) -> String {
+    let cause = child.wait().await.map_or_else(|error| error.to_string(), |status| status.to_string());
+    format!("replica {} stopped ({cause}); its log is {}", replica.id, replica.log.display())
+}
+
+fn greeting(args: &Args, sites: usize) -> String {
+    let dir = args.dir.display();
+    if args.trainer.is_empty() {
+        format!(
+            "The study is waiting for its {sites} sites; see {dir}/cluster.json. Ctrl-C stops the cluster.\n  \
+             wardround site --kit {dir}/site-0 --state {dir}/state-0 -- python train.py\n  \
+             wardround dashboard --kit {dir}/operator\n  \
+             wardround status --watch --kit {dir}/operator"
+        )
+    } else {
+        format!(
+            "{sites} sites have started. What their trainers print goes to {dir}/site-N.log.\n\
+             Each line's scores are for the model that its round started from."
+        )
+    }
+}
+
+/// Listens from now on, so that no signal can end this process and leave its nodes behind.
+fn interruption() -> Result<impl Future<Output = ()>> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

@@ -1,0 +1,218 @@
+//! One study with the user's trainer at every site: starts it, shows its progress, and keeps its last version.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::Write;
+use std::ops::ControlFlow;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde_json::json;
+use tokio::time::{Instant, interval, timeout};
+use wardround_client::Client;
+use wardround_identity::Name;
+use wardround_program::files;
+use wardround_program::output::Output;
+use wardround_protocol::{AuditQuery, Event, Line, NewStudy};
+
+use super::history::{Row, Scores};
+use super::sites::{Failure, Report, Sites};
+use crate::commands::status;
+
+pub struct Trial {
+    study: Name,
+    quorum: usize,
+    client: Client,
+    output: Output,
+    sites: Sites,
+    site_count: usize,
+    /// The sites whose agent runs, and whose trainer has started at least once.
+    ready: BTreeSet<usize>,
+    /// The sites that have failed at least once.
+    failed: BTreeSet<usize>,
+    /// The sites whose agent has exited because the study has ended.
+    done: BTreeSet<usize>,
+    /// The failures that have been printed, without their digits, so that each is printed only once.
+    shown: BTreeSet<String>,
+    /// Since the last saved version.
+    has_trainer_failed: bool,
+    aborts: u32,
+}
+
+/// A real study would go on trying. A trial gives up after this many aborted rounds in a row, if a trainer is failing.
+const MOST_ABORTS: u32 = 4;
+const MOST_FAILURES_SHOWN: usize = 10;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+/// After this long without anything to print, the trial says what it is waiting for.
+const LONGEST_SILENCE: Duration = Duration::from_secs(30);
+/// Longer than an agent waits for its trainer to exit.
+const WIND_UP: Duration = Duration::from_secs(30);
+
+impl Trial {
+    pub fn new(study: &NewStudy, client: Client, sites: Sites, site_count: usize, output: Output) -> Self {
+        let name = study.charter.body.name.clone();
+        Self {
+            client: client.about(&name),
+            study: name,
+            quorum: study.settings.quorum as usize,
+            output,
+            sites,
+            site_count,
+            ready: BTreeSet::new(),
+            failed: BTreeSet::new(),
+            done: BTreeSet::new(),
+            shown: BTreeSet::new(),
+            has_trainer_failed: false,
+            aborts: 0,
+        }
+    }
+
+    /// Waits until each trainer is ready or has failed. Otherwise the first to load would train the first versions alone.
+    pub async fn wait_for_trainers(&mut self) -> Result<()> {
+        while let Some(site) = self.first_loading_site() {
+            match timeout(LONGEST_SILENCE, self.sites.next()).await {
+                Ok(Some((site, report))) => self.note(site, report),
+                Ok(None) => break,
+                Err(_) => eprintln!(
+                    "Waiting for the trainer of site-{site} to reach its loop over wardround.connect(); see {}",
+                    self.sites.log(site).display()
+                ),
+            }
+        }
+        self.require_quorum()
+    }
+
+    /// Follows the running study to its end. Its history and its last version go in `folder`, under its name.
+    pub async fn finish(mut self, folder: &Path) -> Result<()> {
+        let history = folder.join(format!("{}.history.jsonl", self.study));
+        let file = File::create(&history).with_context(|| format!("cannot write {}", history.display()))?;
+        let last = self.follow(file).await?;
+        let model = folder.join(format!("{}.safetensors", self.study));
+        files::write(&model, &self.client.model(self.client.version(Some(last)).await?).await?)?;
+        // A script may do more after its loop, such as writing a report.
+        let _ = timeout(WIND_UP, self.wait_for_agents()).await;
+
+        let mut text = format!("{}: finished. Version {last} is in {}", self.study, model.display());
+        if !self.failed.is_empty() {
+            text += &format!("\n{} of {} sites failed at least once.", self.failed.len(), self.site_count);
+        }
+        let result = json!({ "study": self.study, "finished": true, "version": last, "model": model, "history": history });
+        self.output.print(result, text)
+    }
+
+    /// Prints each version as the audit log records it, and returns the number of the last.
+    async fn follow(&mut self, mut history: File) -> Result<u64> {
+        let (began, mut looks, mut next_line) = (Instant::now(), interval(BETWEEN_LOOKS), 0);
+        let mut last_printed = began;
+        loop {
+            tokio::select! {
+                Some((site, report)) = self.sites.next() => {
+                    self.note(site, report);
+                    continue;
+                }
+                _ = looks.tick() => {}
+            }
+            for event in self.new_events(&mut next_line).await? {
+                match event {
+                    Event::Saved { round, version, sites, clipped_sites, metrics, .. } => {
+                        let (study, sites) = (self.study.clone(), sites.len());
+                        let seconds = began.elapsed().as_millis() as f64 / 1e3;
+                        let scores = metrics.map(Scores::from).unwrap_or_default();
+                        let row = Row { study, version, round, seconds, sites, clipped_sites, scores };
+                        writeln!(history, "{}", serde_json::to_string(&row)?)?;
+                        self.output.print(&row, &row)?;
+                        (self.aborts, self.has_trainer_failed) = (0, false);
+                    }
+                    Event::Aborted { round, reason, .. } => {
+                        let reason = json!(reason).as_str().unwrap_or_default().replace('_', " ");
+                        let context = if self.has_trainer_failed { " after a trainer failed" } else { "" };
+                        eprintln!("{}: round {round} was aborted{context} ({reason})", self.study);
+                        self.aborts += 1;
+                    }
+                    Event::StudyFinished { version } => return Ok(version),
+                    _ => continue,
+                }
+                last_printed = Instant::now();
+            }
+            self.require_quorum()?;
+            if self.aborts >= MOST_ABORTS && self.has_trainer_failed {
+                bail!(
+                    "{} rounds in a row were aborted while trainers failed; {}",
+                    self.aborts,
+                    self.advice()
+                );
+            }
+            if last_printed.elapsed() > LONGEST_SILENCE {
+                eprintln!("{}: {}", self.study, status::activity(&self.client.status().await?));
+                last_printed = Instant::now();
+            }
+        }
+    }
+
+    /// This study's events in the audit log from `next_line` on.
+    async fn new_events(&self, next_line: &mut u64) -> Result<Vec<Event>> {
+        let mut lines = Vec::new();
+        let read = |line: &[u8]| {
+            lines.push(serde_json::from_slice::<Line>(line));
+            ControlFlow::<()>::Continue(())
+        };
+        let _ = self.client.each_audit_line(AuditQuery { from: *next_line, unsigned: true }, read).await?;
+        *next_line += lines.len() as u64;
+        let lines = lines.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let ours = lines.into_iter().filter(|line| line.study.as_ref() == Some(&self.study));
+        Ok(ours.map(|line| line.event).collect())
+    }
+
+    async fn wait_for_agents(&mut self) {
+        while !self.ready.is_subset(&self.done)
+            && let Some((site, report)) = self.sites.next().await
+        {
+            self.note(site, report);
+        }
+    }
+
+    fn note(&mut self, site: usize, report: Report) {
+        match report {
+            Report::Ready => {
+                self.ready.insert(site);
+            }
+            Report::Failed(failure) => self.show(site, failure),
+            Report::Exited(None) => {
+                self.done.insert(site);
+            }
+            Report::Exited(Some(failure)) => {
+                self.ready.remove(&site);
+                self.show(site, failure);
+            }
+        }
+    }
+
+    fn show(&mut self, site: usize, Failure { message, output }: Failure) {
+        self.failed.insert(site);
+        self.has_trainer_failed = true;
+        let kind = format!("{message}{}", output.lines().last().unwrap_or_default());
+        if self.shown.len() < MOST_FAILURES_SHOWN && self.shown.insert(kind.replace(char::is_numeric, "")) {
+            eprintln!("site-{site}: {message}\n{output}    (from {})", self.sites.log(site).display());
+        }
+    }
+
+    fn first_loading_site(&self) -> Option<usize> {
+        (0..self.site_count).find(|site| !self.ready.contains(site) && !self.failed.contains(site))
+    }
+
+    fn require_quorum(&self) -> Result<()> {
+        let (running, sites, quorum) = (self.ready.len(), self.site_count, self.quorum);
+        ensure!(
+            running >= quorum,
+            "{running} of {sites} trainers are running, and the study's quorum is {quorum}; {}",
+            self.advice()
+        );
+        Ok(())
+    }
+
+    fn advice(&self) -> String {
+        let log = self.sites.log(self.failed.first().copied().unwrap_or_default());
+        format!("see {}. To debug the trainer, run it by itself beside study.toml", log.display())
+    }
+}

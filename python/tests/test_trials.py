@@ -1,0 +1,202 @@
+"""A data scientist's own trainer on one machine: `init`, `dev`, `simulate`, a notebook and a debugger."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import study
+import wardround
+from alliance import SMALLEST_STUDY, command
+from cluster import TIMEOUT_S, wait_for
+
+DEV = f"dev --study study.toml --sites 3 -- {sys.executable} train.py {{site}}"
+
+# Site n moves every weight by (n + 1) / 8 and has n + 1 samples, so the mean step of three is 7 / 24.
+TRAINER = """
+import os, sys, time, wardround
+site = int(sys.argv[1])
+{before}
+for task in wardround.connect(samples=site + 1):
+    {during}
+    task.submit({{name: array + (site + 1) / 8 for name, array in task.weights.items()}})
+"""
+MEAN_STEP = 7 / 24
+
+
+@pytest.fixture(autouse=True)
+def desk(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def prepare(before="pass", during="pass", **changes) -> None:
+    wardround.save_model({"w": np.zeros(4, np.float32)}, "first.safetensors")
+    study.write(Path(), SMALLEST_STUDY | {"clip_norm": "none"} | changes)
+    Path("train.py").write_text(TRAINER.format(before=before, during=during))
+
+
+def run(words: list[str], status=0, **options) -> subprocess.CompletedProcess:
+    result = subprocess.run(words, capture_output=True, text=True, timeout=TIMEOUT_S, **options)
+    assert result.returncode == status, result.stdout + result.stderr
+    return result
+
+
+def processes_in(folder: Path) -> list[str]:
+    """Nodes, agents and trainers all work in the folder in which `dev` was started."""
+    others = [path for path in Path("/proc").glob("[0-9]*") if path.name != str(os.getpid())]
+    return [path.name for path in others if working_folder(path) == folder]
+
+
+def working_folder(process: Path) -> Path | None:
+    try:
+        return (process / "cwd").readlink()
+    except OSError:
+        return None
+
+
+def test_the_study_that_init_writes_learns_and_overwrites_nothing():
+    run(command("init"))
+    printed = run(command(f"dev -- {sys.executable} train.py {{site}}")).stdout
+    rows = list(map(json.loads, Path("trial/example.history.jsonl").read_text().splitlines()))
+    assert [row["version"] for row in rows] == list(range(1, 21))
+    assert rows[0]["auroc"] == 0.5 and rows[-1]["auroc"] > 0.8 and rows[-1]["loss"] < 0.7 * rows[0]["loss"]
+    assert f"AUROC {rows[-1]['auroc']:.4f}" in printed
+    assert "study.toml exists" in run(command("init"), status=1).stderr
+
+
+def test_dev_can_be_run_again_and_leaves_nothing_running(tmp_path):
+    Path("trial").mkdir()
+    Path("trial/notes.txt").write_text("mine")
+    for rounds in (2, 1):
+        prepare(rounds=rounds)
+        run(command(DEV))
+        last = wardround.load_model("trial/test.safetensors")["w"]
+        np.testing.assert_allclose(last, rounds * MEAN_STEP, 1e-3)
+        wait_for(lambda: not processes_in(tmp_path), "all that dev started to end")
+    assert Path("trial/notes.txt").read_text() == "mine"
+
+
+def test_dev_starts_no_round_while_a_trainer_is_loading_even_if_the_others_are_a_quorum():
+    prepare("if site == 3: time.sleep(5); open('loaded', 'w')", "assert os.path.exists('loaded')", invite=4)
+    assert "failed" not in run(command(DEV.replace("--sites 3", "--sites 4"))).stdout
+
+
+def test_dev_removes_no_alliance_and_no_folder_that_it_did_not_make():
+    prepare()
+    run(command("alliance create --root real/root --node https://a:1"))
+    Path("data/site-0").mkdir(parents=True)
+    for folder in ("real/root", "data/site-0") * 2:
+        line = f"dev --dir {Path(folder).parent}"
+        assert f"{folder} was not made by" in run(command(line), status=1).stderr
+        assert Path(folder).is_dir()
+
+
+def test_a_running_dev_keeps_its_folder_and_an_interrupted_one_stops_its_sites(tmp_path):
+    prepare(during="open('training', 'w'); time.sleep(600)")
+    with subprocess.Popen(command(DEV)) as dev:
+        try:
+            wait_for(Path("training").exists, "a round")
+            assert "another `wardround dev` is running" in run(command(DEV), status=1).stderr
+        finally:
+            dev.send_signal(signal.SIGINT)
+    assert dev.returncode == 1
+    wait_for(lambda: not processes_in(tmp_path), "all that dev started to end")
+
+
+@pytest.mark.parametrize(
+    ("fault", "shown"),
+    [
+        ({"before": "import no_such_module"}, 'train.py", line 4'),
+        ({"during": "task.settings['typo']"}, 'train.py", line 6'),
+        ({"during": "task.weights['w'] += 5"}, "`w` moved by"),
+    ],
+    ids=["at the start", "in a round", "steps too far"],
+)
+def test_dev_shows_once_why_every_trainer_fails_and_gives_up(fault, shown):
+    prepare(**fault)
+    printed = run(command(DEV), status=1).stderr
+    assert printed.count(shown) == 1, printed
+    assert not Path("trial/test.safetensors").exists()
+
+
+def test_dev_shows_one_sites_traceback_and_finishes_with_the_others():
+    prepare(during="assert site != 3, 'bad record'", invite=4)
+    printed = run(command(DEV.replace("--sites 3", "--sites 4")))
+    assert "site-3: " in printed.stderr and 'train.py", line 6' in printed.stderr
+    assert "1 of 4 sites failed" in printed.stdout
+    np.testing.assert_allclose(wardround.load_model("trial/test.safetensors")["w"], 2 * MEAN_STEP, 1e-3)
+
+
+def test_a_failed_simulation_raises_with_the_traceback():
+    prepare(before="1 / 0")
+    with pytest.raises(wardround.SimulationError, match="ZeroDivisionError"):
+        wardround.simulate([sys.executable, "train.py", "{site}"], dir="trial", quiet=True)
+
+
+# Runs each argument as a cell of a real kernel, and prints what the notebook would show.
+NOTEBOOK = """
+import sys
+from jupyter_client.manager import start_new_kernel
+
+def show(message):
+    content = message["content"]
+    print(content.get("text", ""), content.get("ename", ""), content.get("evalue", ""), sep="", end="")
+    if "stall: version 1" in content.get("text", ""):
+        kernel.interrupt_kernel()
+
+kernel, client = start_new_kernel(startup_timeout=300)
+try:
+    for cell in sys.argv[1:]:
+        client.execute_interactive(cell, output_hook=show, stop_on_error=False, timeout=300)
+finally:
+    kernel.shutdown_kernel(now=True)
+"""
+
+DEFINITIONS = f"""
+import time, numpy as np, wardround
+steps = [1 / 8, 2 / 8, 3 / 8]
+study = {SMALLEST_STUDY!r} | {{"model": {{"w": np.zeros(4, "float32")}}, "clip_norm": "none"}}
+
+def trainer(site):
+    for task in wardround.connect(samples=site + 1):
+        time.sleep(task.version * task.settings["s"])
+        task.evaluate(loss=task.weights["w"][0], records=10)
+        task.submit({{"w": task.weights["w"] + steps[site]}})
+"""
+
+
+def test_a_notebook_can_interrupt_a_study_and_gets_the_model_and_history_of_the_next(frameworks_python):
+    cells = [
+        DEFINITIONS,
+        "wardround.simulate(trainer, study | {'name': 'stall', 'settings': {'s': 600}}, dir='run')",
+        "result = wardround.simulate(trainer, study | {'settings': {'s': 0}}, sites=3, dir='run')",
+        "import json; print(json.dumps([result.model['w'].tolist(), result.history]))",
+    ]
+    shown = run([frameworks_python, "-c", NOTEBOOK, *cells]).stdout
+    assert "KeyboardInterrupt" in shown and "test: version 2" in shown, shown
+    model, history = json.loads(shown.splitlines()[-1])
+    np.testing.assert_allclose(model, 2 * MEAN_STEP, 1e-3)
+    assert [(row["version"], row["sites"], row["records"]) for row in history] == [(1, 3, 30), (2, 3, 30)]
+    assert [row["loss"] for row in history] == pytest.approx([0, MEAN_STEP], abs=1e-3)
+
+
+def test_a_trainer_runs_alone_and_stops_at_a_breakpoint_in_each_round():
+    prepare(during="breakpoint()", rounds=100)
+    typed = "p 'seen', task.version, float(task.weights['w'][0]), task.should_stop\ncontinue\n" * 3
+    printed = run([sys.executable, "train.py", "1"], input=typed)
+    assert all(f"('seen', {version}, {version / 4}, False)" in printed.stdout for version in range(3))
+    assert printed.stderr.count("the largest step is 0.25, in `w`") == 3
+
+
+@pytest.mark.parametrize(
+    ("mistake", "shown"),
+    [("task.weights['w'] = np.zeros(5)", "has shape"), ("task.weights['w'] *= np.nan", "NaN")],
+)
+def test_a_trainer_that_runs_alone_gets_an_exception_for_bad_weights(mistake, shown):
+    prepare(before="import numpy as np", during=mistake)
+    assert shown in run([sys.executable, "train.py", "0"], status=1).stderr

@@ -1,0 +1,89 @@
+"""A script that no agent has started runs alone, so that it can be stepped through in a debugger.
+
+It trains a few rounds from the study's first model, each on its own last result. Nothing leaves the process.
+"""
+
+from __future__ import annotations
+
+import os
+import sys
+from collections.abc import Iterator
+from copy import deepcopy
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._file import Model, read
+from ._link import AgentError
+from ._task import Task
+
+ROUNDS = 3
+
+
+def tasks_alone() -> Iterator[Task]:
+    path = Path(os.environ.get("WARDROUND_STUDY_FILE", "study.toml"))
+    if not path.is_file():
+        raise AgentError(
+            f"no site agent started this script, and there is no {path} to run it alone with. "
+            "At a hospital, run `wardround site --kit KIT --state DIR -- python SCRIPT`. To debug it, "
+            "run it beside study.toml or set WARDROUND_STUDY_FILE; `wardround init` writes such a file"
+        )
+    if sys.version_info < (3, 11):
+        raise AgentError("running a trainer without a site agent needs Python 3.11, which can read TOML")
+    import tomllib
+
+    study = tomllib.loads(path.read_text())
+    if missing := [key for key in ("name", "model", "rounds") if key not in study]:
+        raise ValueError(f"{path} has no `{missing[0]}`; docs/study-file.md lists the required keys")
+    rounds = min(study["rounds"], ROUNDS)
+    _say(f"no site agent started this script, so it trains alone on {path}, for {rounds} rounds")
+    return _tasks(study, read(path.parent / study["model"]), rounds)
+
+
+def _tasks(study: dict[str, Any], first: Model, rounds: int) -> Iterator[Task]:
+    model = Model(first.copy(), first.has_order)
+    for version in range(rounds):
+        recipient = _Recipient(model, version + 1)
+        settings = deepcopy(study.get("settings", {}))
+        # There is no deadline, because time passes at a breakpoint.
+        base = Model(model.copy(), model.has_order)
+        task = Task(recipient, base, study["name"], version, version + 1, settings, deadline=None)
+        yield task
+        if task._open:
+            _say(f"round {task.round}: nothing was submitted, so an agent would withdraw from the round")
+        task._close()
+
+
+class _Recipient:
+    """Takes the agent's place in one round. Where an agent would log and withdraw, this raises."""
+
+    def __init__(self, model: Model, round: int) -> None:
+        self._tensors = model.tensors
+        self._round = round
+
+    def send(self, kind: str, *payload: NDArray[np.float32], **fields: Any) -> None:
+        if kind == "wrong_shape":
+            raise ValueError(f"the weights do not fit the model: {fields['message']}")
+        if kind == "evaluation" and fields["loss"] is not None:
+            _say(f"round {self._round}: the loss before training is {fields['loss']:.4f}")
+        if kind == "update":
+            self._apply(dict(zip(sorted(self._tensors), payload, strict=True)))
+
+    def has_news(self) -> bool:
+        return False
+
+    def _apply(self, update: dict[str, NDArray[np.float32]]) -> None:
+        for name, step in update.items():
+            if not np.isfinite(step).all():
+                raise ValueError(f"`{name}` holds NaN or infinity; check the inputs and the learning rate")
+            old = self._tensors[name]
+            self._tensors[name] = np.asarray(old + step.reshape(old.shape), old.dtype)
+        moves = {name: float(np.abs(step).max(initial=0)) for name, step in update.items()}
+        furthest = max(moves, key=moves.__getitem__)
+        _say(f"round {self._round}: the largest step is {moves[furthest]:.3g}, in `{furthest}`")
+
+
+def _say(text: str) -> None:
+    print(f"wardround: {text}", file=sys.stderr)
