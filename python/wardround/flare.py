@@ -1,0 +1,195 @@
+"""Runs an unchanged script for NVIDIA FLARE's Client API as a site's trainer.
+
+    python -m wardround.flare --samples 5000 client.py --epochs 2
+
+FLARE's examples build their optimizer once, before the loop. A crafted model could spoil its state for all
+later rounds, so the script is run anew for each round, like FLARE's `launch_once=False`.
+"""
+
+from __future__ import annotations
+
+import argparse
+import itertools
+import os
+import runpy
+import sys
+from collections.abc import Iterator, Mapping, Sequence
+from typing import Any
+
+import nvflare.client.api
+from nvflare.client import FLModel, ParamsType
+from nvflare.client.api_spec import CLIENT_API_KEY
+from nvflare.client.in_process.api import InProcessClientAPI
+from nvflare.fuel.data_event.data_bus import DataBus
+
+from ._connect import connect
+from ._task import Task
+from ._tensors import to_array
+
+__all__ = ["UnsupportedError", "run"]
+
+
+class UnsupportedError(Exception):
+    """The script uses a part of FLARE that has no counterpart here."""
+
+
+def run(
+    script: str,
+    arguments: Sequence[str] = (),
+    *,
+    samples: int,
+    site_name: str = "site-1",
+    params: str | None = None,
+    launch_once: bool = False,
+) -> None:
+    """Runs `script` as `__main__` in each round, until the study ends.
+
+    `samples` is the site's weight, in place of `NUM_STEPS_CURRENT_ROUND`. `params` is "pytorch" or "numpy",
+    and by default "pytorch" if the script has imported that. With `launch_once`, one run of the script serves
+    all rounds, so it must itself keep nothing from one round to the next that depends on the model.
+    """
+    if not os.path.isfile(script):
+        raise FileNotFoundError(f"there is no script {script}")
+    sys.path.insert(0, os.path.dirname(os.path.abspath(script)))
+    tasks = connect(samples=samples)
+    for task in tasks:
+        api = _ClientAPI(task, tasks if launch_once else iter(()), samples, site_name, params)
+        # This is where FLARE's own executor leaves the object that `flare.init()` picks up and remembers.
+        DataBus().put_data(CLIENT_API_KEY, api)
+        nvflare.client.api.context_dict.clear()
+        sys.argv = [script, *arguments]
+        try:
+            runpy.run_path(script, run_name="__main__")
+        except SystemExit as exit:
+            if exit.code:
+                raise
+        if not api.has_sent:
+            raise UnsupportedError(f"{script} ended without calling flare.send() with its new weights")
+        if api.has_seen_the_end and launch_once:
+            return
+
+
+class _ClientAPI(InProcessClientAPI):  # type: ignore[misc]
+    """What the functions in `nvflare.client` call. `flare.init()` accepts only a subclass of this base."""
+
+    def __init__(
+        self, task: Task, later_tasks: Iterator[Task], samples: int, site_name: str, params: str | None
+    ) -> None:
+        self.has_sent = False
+        self.has_seen_the_end = False
+        self._tasks = itertools.chain([task], later_tasks)
+        self._task: Task | None = None
+        self._received: FLModel | None = None
+        self._info = {"site_name": site_name, "job_id": task.study}
+        self._samples = samples
+        self._params = params
+
+    def init(self, rank: str | None = None, config: object = None) -> None:
+        if rank not in (None, "0"):
+            raise UnsupportedError(f"only one process can talk to the agent, and this one has rank {rank}")
+
+    def is_running(self) -> bool:
+        self._task = self._task or next(self._tasks, None)
+        self.has_seen_the_end = self._task is None
+        return not self.has_seen_the_end
+
+    def receive(self, timeout: float | None = None) -> FLModel:
+        if not self.is_running() or self._task is None:
+            # The script loops without asking `is_running()`, and its work is done.
+            raise SystemExit
+        if self._received is None:
+            task = self._task
+            as_torch = self._params == "pytorch" or (self._params is None and "torch" in sys.modules)
+            weights = task.state_dict() if as_torch else task.weights
+            self._received = FLModel(params=weights, current_round=task.version, meta=dict(task.settings))
+        return self._received
+
+    def send(self, model: FLModel, clear_cache: bool = True) -> None:
+        task = self._task
+        if task is None or self._received is None:
+            raise RuntimeError("call flare.receive() before flare.send(), and send once in each round")
+        if not isinstance(model.params, Mapping):
+            raise UnsupportedError(
+                "flare.send() needs params, a dictionary of tensors; every task is to train"
+            )
+        if model.optimizer_params is not None:
+            raise UnsupportedError("optimizer_params cannot be aggregated; only the model's params are")
+        loss = next((model.metrics[key] for key in _LOSSES if key in (model.metrics or {})), None)
+        if loss is not None:
+            task.evaluate(loss=loss, records=self._samples)
+        weights = dict(model.params)
+        if model.params_type == ParamsType.DIFF:
+            # The script may have changed the arrays that it received, so this takes the originals.
+            old = task._model.tensors
+            weights = {name: _add(old.get(name), step) for name, step in weights.items()}
+        # As in FLARE, a script may leave out the tensors that it does not train.
+        task.submit(weights, partial=True)
+        self.has_sent = True
+        self._task = self._received = None
+
+    def system_info(self) -> dict[str, str]:
+        return dict(self._info)
+
+    def get_config(self) -> dict[str, Any]:
+        return {**self._info, "TASK_NAME": "train", "TASK_EXCHANGE": {"train_task_name": "train"}}
+
+    def get_job_id(self) -> str:
+        return self._info["job_id"]
+
+    def get_site_name(self) -> str:
+        return self._info["site_name"]
+
+    def get_task_name(self) -> str:
+        return "train"
+
+    def is_train(self) -> bool:
+        return True
+
+    def is_evaluate(self) -> bool:
+        return False
+
+    def is_submit_model(self) -> bool:
+        return False
+
+    def log(self, key: str, value: Any, data_type: object, **details: Any) -> None:
+        """FLARE streams these to its server. They describe one hospital, so here they stay in its own log."""
+        print(f"{key}: {value}", file=sys.stderr)
+
+    def clear(self) -> None:
+        self._received = None
+
+    def shutdown(self) -> None:
+        pass
+
+
+# By FLARE's convention, `metrics` are about the model that was received.
+_LOSSES = ("val_loss", "eval_loss", "loss")
+
+
+def _add(old: Any, step: Any) -> Any:
+    """A step of an unknown tensor or of the wrong shape is passed on, so that `submit` can name it."""
+    step = to_array(step)
+    return old + step.astype("float64") if old is not None and old.shape == step.shape else step
+
+
+def _main() -> None:
+    parser = argparse.ArgumentParser("python -m wardround.flare", description=__doc__.splitlines()[0])
+    parser.add_argument("--samples", type=int, required=True, help="this site's weight in the average")
+    parser.add_argument("--site-name", default="site-1", help="what flare.get_site_name() returns")
+    parser.add_argument(
+        "--params",
+        choices=("pytorch", "numpy"),
+        help="the type of the received tensors (default: pytorch if the script has imported it)",
+    )
+    parser.add_argument(
+        "--launch-once",
+        action="store_true",
+        help="keep the script running between rounds; it must then build a new optimizer in each",
+    )
+    parser.add_argument("script")
+    parser.add_argument("arguments", nargs=argparse.REMAINDER, help="passed to the script")
+    run(**vars(parser.parse_args()))
+
+
+if __name__ == "__main__":
+    _main()

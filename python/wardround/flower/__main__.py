@@ -1,0 +1,48 @@
+"""Runs the ClientApp of a Flower app as a site's trainer. The app's files need no change."""
+
+from __future__ import annotations
+
+import argparse
+import pkgutil
+import sys
+from pathlib import Path
+
+from . import run
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser("python -m wardround.flower", description=__doc__)
+    parser.add_argument(
+        "app", nargs="?", default=".", help="the folder with the app's pyproject.toml, or MODULE:NAME"
+    )
+    parser.add_argument("--samples", type=int, required=True, help="this site's weight in the average")
+    parser.add_argument(
+        "--node-config",
+        action="append",
+        metavar="PAIRS",
+        help="context.node_config, written as for Flower: 'partition-id=0 num-partitions=10'",
+    )
+    parser.add_argument("--no-evaluate", action="store_true", help="do not evaluate before training")
+    arguments = parser.parse_args()
+
+    from flwr.common.config import get_project_config, parse_config_args
+
+    reference, run_config = arguments.app, {}
+    if ":" not in reference:
+        folder = Path(arguments.app).resolve()
+        if not (folder / "pyproject.toml").is_file():
+            parser.error(f"{folder} has no pyproject.toml; name the app's folder, or give MODULE:NAME")
+        app = get_project_config(folder)["tool"]["flwr"]["app"]
+        reference, run_config = app["components"]["clientapp"], app.get("config", {})
+        sys.path.insert(0, str(folder))
+    run(
+        pkgutil.resolve_name(reference),
+        samples=arguments.samples,
+        node_config=parse_config_args(arguments.node_config),
+        run_config=run_config,
+        evaluate=not arguments.no_evaluate,
+    )
+
+
+if __name__ == "__main__":
+    main()

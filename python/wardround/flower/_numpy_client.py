@@ -1,0 +1,47 @@
+"""Plays a round with a `NumPyClient`, by calling its methods. This needs no Flower."""
+
+from __future__ import annotations
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from .._task import Task
+from ._common import Config, Options, Parameters, UnsupportedError, config, is_a
+
+
+class NumPyClient(Protocol):
+    """What is used of `flwr.client.NumPyClient`."""
+
+    def get_parameters(self, config: Config) -> Parameters: ...
+
+    def fit(self, parameters: Parameters, config: Config) -> tuple[Parameters, int, Config]: ...
+
+    def evaluate(self, parameters: Parameters, config: Config) -> tuple[float, int, Config]: ...
+
+
+@dataclass(frozen=True)
+class NumPyClientAdapter:
+    make_client: Callable[[], Any]
+    options: Options
+
+    def play_round(self, task: Task) -> None:
+        order = self.options.order(task)
+        client = self._build()
+        if self.options.evaluate:
+            loss, records, _ = client.evaluate([task.weights[name].copy() for name in order], config(task))
+            task.evaluate(loss=loss, records=records)
+        parameters, counted, _ = client.fit([task.weights[name] for name in order], config(task))
+        self.options.check_count(counted)
+        self.options.submit_list(task, parameters)
+
+    def _build(self) -> NumPyClient:
+        built = self.make_client()
+        # `NumPyClient.to_client()` wraps the client in another.
+        client: NumPyClient = getattr(built, "numpy_client", built)
+        if not hasattr(client, "fit") or is_a(client, "Client"):
+            raise UnsupportedError(
+                f"the function built a {type(client).__name__}, which is not a NumPyClient. Pass a ClientApp "
+                "itself, and for Flower's low-level Client pass a client_fn that takes the context"
+            )
+        return client
