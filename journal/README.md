@@ -51,6 +51,9 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Fewer bytes for thin links](compact-steps.md)
 - [The sepsis example's model and settings](sepsis-model.md)
 - [Poison in the sepsis example](poison.md)
+- [Trying a trainer in one command, in a notebook and under a debugger](trying-a-trainer.md)
+- [Running Flower's and NVIDIA FLARE's clients unchanged](other-frameworks.md)
+- [A wheel for older Linux](wheel.md)
 
 ## Running a study
 

@@ -90,11 +90,11 @@ def test_a_pytorch_state_dict_is_averaged_and_keeps_its_types(model):
     assert torch.equal(saved["frozen.weight"], first["frozen.weight"])
 
 
-def test_a_flower_client_runs_unchanged(model, flower_python):
+def test_a_flower_client_runs_unchanged(model, frameworks_python):
     here = Path(__file__).parent
     save = f"import flower_site, wardround.flower as f; f.save_model(flower_site.Client(), {str(model)!r})"
-    subprocess.run([flower_python, "-c", save], cwd=here, check=True)
-    trainers = [[flower_python, here / "flower_site.py"]] * 3
+    subprocess.run([frameworks_python, "-c", save], cwd=here, check=True)
+    trainers = [[frameworks_python, here / "flower_site.py"]] * 3
     with running(model.parent, trainers, settings={"step": 0.01}) as cluster:
         final = [array[0] for array in finish(cluster).values()]
         np.testing.assert_allclose(final, np.arange(12) * 1.03, rtol=1e-5)

@@ -45,3 +45,14 @@ def test_an_installed_wardround_still_plans_and_says_how_to_get_the_simulator(tm
         run = subprocess.run([installed, *line.split()], capture_output=True, text=True)
         assert run.returncode == 1
         assert "wardround-sim does not exist" in run.stderr and "cargo build --release" in run.stderr
+
+
+def test_the_wheel_has_every_service_file_and_the_image_is_given_them():
+    """Building a wheel takes minutes, so `scripts/check-wheel` tests the result, in the release workflow."""
+    data = ROOT / tomllib.loads((ROOT / "pyproject.toml").read_text())["tool"]["maturin"]["data"]
+    links = list((data / "data/share/wardround").iterdir())
+    files = {link.resolve(strict=True) for link in links}
+    assert files >= set((ROOT.resolve() / "deploy/systemd").iterdir())
+    rules = (ROOT / "deploy/Dockerfile.dockerignore").read_text().splitlines()
+    given = [ROOT.resolve() / rule[1:] for rule in rules if rule.startswith("!")]
+    assert [file for file in {data.resolve(), *files} if not any(map(file.is_relative_to, given))] == []
