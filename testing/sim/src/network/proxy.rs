@@ -138,7 +138,7 @@ impl Direction {
     /// link further on holds the sender back.
     fn window_bytes(&self) -> usize {
         let fills_path = self.rates.iter().map(|rate| rate.bytes_in(self.delay() + LATE_TIMERS)).min();
-        fills_path.map_or(LARGEST_WINDOW, |bytes| LARGEST_WINDOW.min(bytes + 2 * LARGEST_PIECE))
+        fills_path.map_or(LARGEST_WINDOW, |bytes| LARGEST_WINDOW.min(bytes.saturating_add(2 * LARGEST_PIECE)))
     }
 
     async fn next_piece(&self, from: &mut ReadHalf<'_>) -> io::Result<Bytes> {
