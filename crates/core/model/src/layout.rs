@@ -61,8 +61,13 @@ impl Tensor {
     /// Whether gradients move this tensor. Counters and batch normalization's running statistics are
     /// measured instead, and momentum could carry a variance below zero.
     pub fn is_trained(&self) -> bool {
+        self.dtype.is_float() && self.statistic().is_none()
+    }
+
+    /// Which of batch normalization's running statistics this is, as PyTorch or Keras names it.
+    pub(crate) fn statistic(&self) -> Option<&'static str> {
         const STATISTICS: [&str; 4] = ["running_mean", "running_var", "moving_mean", "moving_variance"];
-        self.dtype.is_float() && !STATISTICS.iter().any(|statistic| self.name.contains(statistic))
+        STATISTICS.into_iter().find(|statistic| self.name.contains(statistic))
     }
 }
 

@@ -24,7 +24,8 @@ pub struct UpdateLimits {
 #[derive(Clone, Debug, PartialEq)]
 pub struct BeyondLimits {
     tensors: Vec<Excess>,
-    default_limit: f32,
+    /// Limits under which this update would pass, with room for other sites and rounds.
+    wider: UpdateLimits,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -40,6 +41,11 @@ const COUNTER_LIMIT: f32 = (1 << f32::MANTISSA_DIGITS) as f32;
 
 /// A message names this many tensors, and counts the rest.
 const MOST_NAMED: usize = 5;
+
+/// A suggested limit is at least this many times the step that one site took, since sites and rounds differ.
+const ROOM_FOR_WEIGHTS: f32 = 2.0;
+/// A variance goes with the square of a layer's inputs, which differ between hospitals and grow as the model learns.
+const ROOM_FOR_STATISTICS: f32 = 100.0;
 
 impl UpdateLimits {
     /// One limit for all tensors, and the default clipping.
@@ -74,10 +80,11 @@ impl UpdateLimits {
 
     /// Checks an update as the encoding will, but finds every tensor that moved too far. It passes over NaN.
     pub fn check(&self, layout: &Layout, mut update: &[f32]) -> Result<(), BeyondLimits> {
-        let mut tensors = Vec::new();
+        let (mut steps, mut tensors) = (Vec::new(), Vec::new());
         for tensor in layout.tensors() {
             let values = update.split_off(..tensor.elements()).unwrap_or_default();
             let (largest, limit) = (largest_magnitude(values), self.of(tensor));
+            steps.push((tensor, largest));
             if largest > limit * LIMIT_TOLERANCE {
                 tensors.push(Excess { name: tensor.name.clone(), largest, limit });
             }
@@ -86,21 +93,59 @@ impl UpdateLimits {
         if tensors.is_empty() {
             Ok(())
         } else {
-            Err(BeyondLimits { tensors, default_limit: self.max_abs_update })
+            Err(BeyondLimits { tensors, wider: self.widened_for(&steps) })
         }
+    }
+
+    /// These limits, with room for each tensor's largest step. A new charter is costly, so the first try must do for
+    /// all sites. Running statistics are therefore widened in all layers at once, and by far.
+    fn widened_for(&self, steps: &[(&Tensor, f32)]) -> Self {
+        let is_beyond = |limits: &Self, tensor, largest| largest > limits.of(tensor) * LIMIT_TOLERANCE;
+        let (statistics, others): (Vec<_>, Vec<_>) =
+            steps.iter().copied().partition(|(tensor, _)| tensor.statistic().is_some());
+        let mut wider = self.clone();
+        if statistics.iter().any(|&(tensor, largest)| is_beyond(self, tensor, largest)) {
+            for (tensor, largest) in statistics {
+                let limit = round_up(ROOM_FOR_STATISTICS * largest).max(self.of(tensor));
+                wider.raise(tensor, pattern_for(tensor), limit);
+            }
+        }
+        let others = Vec::from_iter(others.into_iter().filter(|&(it, largest)| is_beyond(self, it, largest)));
+        for &(tensor, largest) in &others {
+            let limit = round_up(ROOM_FOR_WEIGHTS * largest);
+            if others.len() > MOST_NAMED && tensor.dtype.is_float() && self.pattern_of(tensor).is_none() {
+                wider.max_abs_update = wider.max_abs_update.max(limit);
+            } else {
+                wider.raise(tensor, tensor.name.clone(), limit);
+            }
+        }
+        wider
+    }
+
+    /// Gives the tensor at least this limit, under `pattern` or under a longer one that applies to it already.
+    fn raise(&mut self, tensor: &Tensor, pattern: String, limit: f32) {
+        let longer = self.pattern_of(tensor).filter(|other| other.len() >= pattern.len());
+        let entry = self.by_name.entry(longer.map_or(pattern, String::from)).or_default();
+        *entry = entry.max(limit);
+    }
+
+    /// The longest pattern that matches the tensor's name.
+    fn pattern_of(&self, tensor: &Tensor) -> Option<&str> {
+        let matching = self.by_name.keys().filter(|pattern| matches(pattern, &tensor.name));
+        matching.max_by_key(|pattern| pattern.len()).map(String::as_str)
     }
 }
 
 impl BeyondLimits {
     /// What to set in `study.toml`, in full sentences.
     pub fn advice(&self) -> String {
-        let entry = |Excess { name, largest, .. }: &Excess| format!(", {name:?} = {}", roomy_limit(*largest));
-        let entries: String = self.tensors.iter().take(MOST_NAMED).map(entry).collect();
+        let entry = |(pattern, limit): (&String, &f32)| format!(", {pattern:?} = {limit:?}");
+        let entries: String = self.wider.by_name.iter().map(entry).collect();
         format!(
             "If such steps are normal, as they are for running statistics, the study needs a new charter with \
-             `max_abs_update = {{ default = {}{entries} }}`, where `*` in a name matches any text. \
+             `max_abs_update = {{ default = {:?}{entries} }}`, where `*` in a name matches any text. \
              Otherwise lower the learning rate.",
-            self.default_limit
+            self.wider.max_abs_update
         )
     }
 }
@@ -134,9 +179,16 @@ fn largest_magnitude(values: &[f32]) -> f32 {
     f32::from_bits(magnitudes.fold(0, i32::max).cast_unsigned())
 }
 
-/// The first of ..., 0.3, 1, 3, 10, 30, ... that leaves room for twice the step, since sites and rounds differ.
-fn roomy_limit(largest: f32) -> f32 {
+/// A pattern for one running statistic in all layers.
+fn pattern_for(tensor: &Tensor) -> String {
+    let statistic = tensor.statistic().unwrap_or(&tensor.name);
+    let usual = format!("*.{statistic}");
+    if matches(&usual, &tensor.name) { usual } else { format!("*{statistic}*") }
+}
+
+/// The first of ..., 0.3, 1, 3, 10, 30, ... that is at least `value`.
+fn round_up(value: f32) -> f32 {
     let round_numbers =
         (-30..30).flat_map(|power| [1.0, 3.0].map(|digit| (digit * 10f64.powi(power)) as f32));
-    round_numbers.into_iter().find(|limit| *limit >= 2.0 * largest).unwrap_or(largest)
+    round_numbers.into_iter().find(|limit| *limit >= value).unwrap_or(value)
 }

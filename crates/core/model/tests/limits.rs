@@ -40,8 +40,24 @@ fn the_message_names_the_worst_tensors_and_limits_that_would_do() {
     let found = "`b` moved by 13.1 (limit 1), `h` moved by 0.1 (limit 0.01), `e` moved by 4 (limit 1), \
                  `d` moved by 3 (limit 1), `a` moved by 2 (limit 1), and 2 more";
     assert!(beyond.to_string().ends_with(found), "{beyond}");
-    let setting = r#"max_abs_update = { default = 1, "b" = 30, "h" = 0.3, "e" = 10, "d" = 10, "a" = 10 }"#;
+    let setting = r#"max_abs_update = { default = 30.0, "h" = 0.3 }"#;
     assert!(beyond.advice().contains(setting), "{}", beyond.advice());
+}
+
+#[test]
+fn the_advice_for_batch_normalization_covers_every_layer_and_keeps_the_other_limits() {
+    let layout =
+        scalars(&["a.running_mean", "a.running_var", "b.running_mean", "b.running_var", "head", "w"]);
+    let advice = |by_name, update: [f32; 6]| limits(by_name).check(&layout, &update).unwrap_err().advice();
+    for (advice, setting) in [
+        (
+            advice(&[("head", 0.5)], [0.9, 2.5, 0.0, 0.4, 0.1, 0.1]),
+            r#"{ default = 1.0, "*.running_mean" = 100.0, "*.running_var" = 300.0, "head" = 0.5 }"#,
+        ),
+        (advice(&[], [0.9, 0.9, 0.0, 0.4, 0.1, 4.0]), r#"{ default = 1.0, "w" = 10.0 }"#),
+    ] {
+        assert!(advice.contains(setting), "{advice}");
+    }
 }
 
 #[test]
