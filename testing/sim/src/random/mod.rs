@@ -2,6 +2,7 @@
 
 mod events;
 mod faults;
+mod hospitals;
 mod world;
 
 use rand::seq::IndexedRandom;
@@ -22,11 +23,16 @@ const FIRST_CLIP_NORM_SEED: u64 = 30_000;
 const FIRST_TIMELY_DELAY_SEED: u64 = 50_000;
 /// Seeds from this one on also draw the faults after which a node half works.
 const FIRST_SICKNESS_SEED: u64 = 60_000;
+/// Seeds from this one on may also have honest hospitals that differ from the rest.
+const FIRST_UNUSUAL_HOSPITALS_SEED: u64 = 70_000;
 
 /// A small world and its events, drawn from the whole vocabulary. Its quorum may be tight, but can be reached.
 pub fn any_scenario(seed: u64) -> String {
     let draws = Draws::new(seed).of("any scenario");
-    let outline = Outline::draw(&mut draws.of("outline").rng(), seed >= FIRST_WIDE_SEED);
+    let mut outline = Outline::draw(&mut draws.of("outline").rng(), seed >= FIRST_WIDE_SEED);
+    if seed >= FIRST_UNUSUAL_HOSPITALS_SEED {
+        outline.draw_hospitals(&mut draws.of("hospitals").rng());
+    }
     let events = Events::draw(draws.of("events").rng(), &outline, seed);
     let clip_norms = if seed >= FIRST_CLIP_NORM_SEED { &CLIP_NORMS[..] } else { &CLIP_NORMS[..1] };
     let clip_norm = one_of(&mut draws.of("clip norm").rng(), clip_norms);
@@ -169,6 +175,18 @@ mod tests {
             Moment::MidUpload,
         ];
         assert_eq!(moments_of_delays(FIRST_TIMELY_DELAY_SEED), timely.into());
+    }
+
+    #[test]
+    fn only_later_seeds_have_a_hospital_that_alone_trains_a_head_and_some_of_their_models_are_packed() {
+        let parameters = |first: u64| -> Vec<usize> {
+            let scenarios = (first..first + 300).map(|seed| Scenario::parse(&any_scenario(seed)).unwrap());
+            let unusual = scenarios.filter(|it| it.tensors.iter().any(|tensor| tensor.name == "head"));
+            unusual.inspect(|it| assert_eq!(it.not_run, [""; 0])).map(|it| it.parameters()).collect()
+        };
+        assert!(parameters(FIRST_UNUSUAL_HOSPITALS_SEED - 300).is_empty());
+        let later = parameters(FIRST_UNUSUAL_HOSPITALS_SEED);
+        assert!(later.iter().any(|&count| count > 1 << 20) && later.iter().any(|&count| count < 1 << 20));
     }
 
     #[test]

@@ -4,6 +4,7 @@ use std::fmt::Write;
 
 use rand::{Rng, RngExt};
 
+use super::hospitals::Hospitals;
 use super::{SITE_MOMENTS, one_of};
 
 /// What events must know of the world.
@@ -22,6 +23,7 @@ pub struct Outline {
     has_task: bool,
     /// They are named `t0`, `t1` and so on.
     pub tensors: u64,
+    hospitals: Hospitals,
 }
 
 const DISTS: [&str; 6] = ["normal", "laplace", "student3", "positive", "sparse_rows", "zero"];
@@ -63,6 +65,15 @@ impl Outline {
             is_wide,
             has_task: rng.random_bool(0.15),
             tensors: one_of(rng, &[1, 2, 3, 5, 40]),
+            hospitals: Hospitals::default(),
+        }
+    }
+
+    /// Makes some hospitals unusual, in half of the worlds. Only a few sites on fast links get a large model.
+    pub fn draw_hospitals(&mut self, rng: &mut impl Rng) {
+        if rng.random() {
+            let large = !self.has_regions && self.enrolled <= 16 && rng.random();
+            self.hospitals = Hospitals::draw(rng, self.enrolled, self.rounds, large);
         }
     }
 
@@ -99,6 +110,7 @@ impl Outline {
             rng.random_range(0..3),
         );
         [file, self.dropouts(rng), self.network(rng), self.model(rng), self.expect()].concat()
+            + &self.hospitals.value_events
     }
 
     fn study(&self, rng: &mut impl Rng, absent: u64) -> String {
@@ -124,8 +136,15 @@ impl Outline {
     }
 
     fn network(&self, rng: &mut impl Rng) -> String {
-        if !self.has_regions {
+        let region = |&(name, sites): &(&str, u64)| {
+            format!("  {{ name = {name:?}, sites = {sites}, up_mbit = 200, down_mbit = 200, rtt_ms = 5 }},\n")
+        };
+        let unusual: String = self.hospitals.groups.iter().map(region).collect();
+        let usual = self.enrolled - self.hospitals.sites();
+        if !self.has_regions && unusual.is_empty() {
             return String::new();
+        } else if !self.has_regions {
+            return format!("\n[network]\nregions = [\n{}{unusual}]\n", region(&("usual", usual)));
         }
         let rural = self.enrolled / 3;
         format!(
@@ -137,12 +156,12 @@ contiguous_regions = {}
 regions = [
   {{ name = "city", sites = {}, up_mbit = 50, down_mbit = 200, rtt_ms = 10 }},
   {{ name = "Far North", sites = {rural}, up_mbit = {}, down_mbit = 10, rtt_ms = {}, connection_reset_mean_gap_s = {} }},
-]
+{unusual}]
 "#,
             one_of(rng, &[100, 1000]),
             one_of(rng, &[0, 2, 30, 80]),
             rng.random::<bool>(),
-            self.enrolled - rural,
+            usual - rural,
             one_of(rng, &[2, 10]),
             one_of(rng, &[40, 150]),
             one_of(rng, &[2, 10]),
@@ -160,6 +179,9 @@ regions = [
         for index in 0..self.tensors {
             let scale = one_of(rng, &[1e-4, 1e-3, 5e-3, 0.05, 0.3]);
             add(&format!("t{index}"), one_of(rng, &SHAPES), one_of(rng, &DISTS), scale);
+        }
+        for &(name, shape, dist, scale) in &self.hospitals.tensors {
+            add(name, shape, dist, scale);
         }
         add("witness", &format!("[{}]", self.enrolled), "witness", 0.02);
         if self.has_task {

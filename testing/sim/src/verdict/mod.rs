@@ -52,6 +52,7 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
         notes: [outcome.notes, notes(folder, &timeline)].concat(),
         saved_versions: timeline.saved.len() as u64,
         aborted_rounds: timeline.aborted_rounds(),
+        clipped_versions: timeline.saved.iter().filter(|saved| saved.clipped_sites > 0).count(),
         trainings_repeated: waste::trainings_repeated(&record),
         trainings_lost: waste::trainings_lost(&record, &timeline).len(),
         trainings_lost_by_region: figures::count_by_region(&world, waste::trainings_lost(&record, &timeline)),

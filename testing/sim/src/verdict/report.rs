@@ -16,6 +16,8 @@ pub struct Report {
     pub notes: Vec<String>,
     pub saved_versions: u64,
     pub aborted_rounds: usize,
+    /// Saved versions in which a site was clipped as an outlier.
+    pub clipped_versions: usize,
     pub trainings_repeated: usize,
     pub trainings_lost: usize,
     pub trainings_lost_by_region: BTreeMap<String, usize>,
