@@ -549,6 +549,7 @@ components:
         finished: {type: boolean}
         paused: {type: boolean}
         mode: {description: "`strict` while a lost round is unexplained", enum: [normal, strict]}
+        aborts: {oneOf: [{$ref: "#/components/schemas/Aborts"}, {type: "null"}]}
         retry_blocked: {type: boolean}
         retry_wait: {oneOf: [{$ref: "#/components/schemas/RetryWait"}, {type: "null"}]}
         metrics: {oneOf: [{$ref: "#/components/schemas/Metrics"}, {type: "null"}]}
@@ -562,6 +563,16 @@ components:
         node: {$ref: "#/components/schemas/Count"}
         leader: {$ref: "#/components/schemas/MaybeCount"}
         in_touch: {type: boolean}
+    Aborts:
+      description: The rounds that have been aborted since the newest version.
+      type: object
+      properties:
+        rounds: {$ref: "#/components/schemas/Count"}
+        last_reason: {description: "As in the audit log's `aborted` lines", type: string}
+        withdrawals:
+          description: How many sites withdrew from the last of those rounds, for each cause.
+          type: object
+          additionalProperties: {$ref: "#/components/schemas/Count"}
     UpdateLimits:
       description: The charter's limits on one site's update. `by_name` gives `max_abs_update` for tensors whose names match a pattern.
       type: object

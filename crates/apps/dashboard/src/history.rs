@@ -31,7 +31,6 @@ pub struct History {
     pub inquests: VecDeque<Inquest>,
     pub aborts: BTreeMap<AbortReason, u64>,
     pub refusals: BTreeMap<Refusal, u64>,
-    pub aborts_in_a_row: u64,
 }
 
 /// The counted sites' pooled evaluation of one version.
@@ -100,7 +99,6 @@ impl History {
                 self.begin(Round { round, began: at, quorum, invited: sites.len(), ..Round::default() })
             }
             Event::Saved { version, metrics, .. } => {
-                self.aborts_in_a_row = 0;
                 let Some(metrics) = metrics else { return };
                 let figure = |millionths: Option<u64>| millionths.map(|value| value as f64 / 1e6);
                 self.curve.push(Point {
@@ -110,11 +108,7 @@ impl History {
                     loss: figure(metrics.loss_millionths),
                 });
             }
-            Event::Restored { .. } => self.aborts_in_a_row = 0,
-            Event::Aborted { reason, .. } => {
-                *self.aborts.entry(reason).or_default() += 1;
-                self.aborts_in_a_row += 1;
-            }
+            Event::Aborted { reason, .. } => *self.aborts.entry(reason).or_default() += 1,
             Event::Refused { reason, count, .. } => *self.refusals.entry(reason).or_default() += count,
             _ => {}
         }

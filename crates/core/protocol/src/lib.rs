@@ -1,5 +1,6 @@
 //! What sites, readers, operators and the coordinator say to each other. `wardround-client` carries it over HTTP.
 
+mod aborts;
 mod api;
 mod bounded;
 mod checkpoint;
@@ -24,6 +25,7 @@ mod study;
 mod study_file;
 mod timing;
 
+pub use aborts::Aborts;
 pub use api::*;
 pub use checkpoint::Checkpoint;
 pub use cluster_config::{ClusterConfig, ClusterStatus, NodeChange, NodeStatus, Recovery};

@@ -173,7 +173,7 @@ pub struct Withdrawal {
 }
 
 /// Coarse on purpose: the details stay in the site's own log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum WithdrawalCause {
     TrainerFailed,

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Time};
 use wardround_model::{Metrics, UpdateLimits};
 
-use crate::{Mode, RetryWait, Stage, Standing};
+use crate::{Aborts, Mode, RetryWait, Stage, Standing};
 
 /// One node's view, which may be stale.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -32,6 +32,8 @@ pub struct Status {
     pub finished: bool,
     pub paused: bool,
     pub mode: Mode,
+    /// There are none if no round has been aborted since the newest version.
+    pub aborts: Option<Aborts>,
     /// A quorum is online, but the retry rule lets no round start, or none finish without a site that keeps failing.
     pub retry_blocked: bool,
     /// What it waits for. This names sites, so only operators and auditors are told.

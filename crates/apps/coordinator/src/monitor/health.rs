@@ -55,6 +55,7 @@ impl Monitor {
             finished: study.is_some_and(|study| study.finished),
             paused: study.is_some_and(|study| study.paused()),
             mode: study.map(Study::mode).unwrap_or_default(),
+            aborts: study.and_then(Study::aborts),
             retry_blocked: retry_wait.is_some(),
             retry_wait,
             metrics: study.and_then(|study| study.metrics),

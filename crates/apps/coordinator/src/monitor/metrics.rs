@@ -129,7 +129,7 @@ fn of_node(monitor: &Monitor, health: &Health) -> Gauges {
 fn of_study(status: &Status, study: Option<&Study>, tallies: &Tallies) -> Gauges {
     let running = status.study.is_some() && !status.finished && !status.paused && !status.retry_blocked;
     let time_box_ms = study.map_or(0, |study| study.settings.expected_training_ms);
-    let aborts = study.map_or(0, |study| study.aborts_in_a_row());
+    let aborts = status.aborts.as_ref().map_or(0, |aborts| aborts.rounds);
     let wait = tallies.waiting_since.lock().elapsed();
     vec![
         ("study_running", "1 if the study should be saving versions", running.into()),

@@ -14,7 +14,7 @@ const GRACE: Duration = Duration::from_secs(10);
 /// The root is offline, and a hospital's change process is slow.
 const RENEWAL_NOTICE: Duration = Duration::from_secs(30 * 86_400);
 const DISK_RESERVE_BYTES: u64 = 2 << 30;
-const MANY_ABORTS: u64 = 3;
+const MANY_ABORTS: u32 = 3;
 
 impl Scene<'_> {
     pub(super) fn concerns(&self) -> Vec<Concern> {
@@ -65,9 +65,8 @@ impl Scene<'_> {
     }
 
     fn aborts(&self) -> Option<Concern> {
-        let count = self.history.aborts_in_a_row;
-        let text = format!("The last {count} rounds were all aborted.");
-        concern(count >= MANY_ABORTS && !self.look.status.finished, Warning, "RoundsKeepAborting", text)
+        let aborts = self.look.status.aborts.as_ref().filter(|_| !self.look.status.finished)?;
+        concern(aborts.rounds >= MANY_ABORTS, Warning, "RoundsKeepAborting", aborts.to_string())
     }
 
     fn nodes_down(&self) -> Option<Concern> {

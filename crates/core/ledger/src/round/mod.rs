@@ -43,6 +43,8 @@ pub struct Round {
     /// The sites whose keys or deal the round has taken.
     pub(crate) answered: BTreeSet<Name>,
     pub(crate) withdrawn: BTreeSet<Name>,
+    /// How many of them gave each cause.
+    pub(crate) withdrawals: BTreeMap<WithdrawalCause, u32>,
     /// The sites that have said that they no longer have their secrets, and so cannot answer as holders.
     without_secrets: BTreeSet<Name>,
     /// By ring index, the holder indices whose complaints were upheld.
@@ -149,6 +151,7 @@ impl Round {
             invited,
             answered: BTreeSet::new(),
             withdrawn: BTreeSet::new(),
+            withdrawals: BTreeMap::new(),
             without_secrets: BTreeSet::new(),
             unreadable: BTreeMap::new(),
             phase: Phase::Setup(Setup::default()),
@@ -303,5 +306,6 @@ impl Round {
     fn withdraw(&mut self, site: Name, cause: WithdrawalCause, audit: &mut Audit) {
         audit.record(Event::Withdrew { round: self.number(), site: site.clone(), cause });
         self.withdrawn.insert(site);
+        *self.withdrawals.entry(cause).or_default() += 1;
     }
 }

@@ -19,7 +19,8 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signed};
 use wardround_model::Metrics;
 use wardround_protocol::{
-    AbortReason, Charter, Event, Invitation, Mode, Participation, Settings, Target, Version,
+    AbortReason, Aborts, Charter, Event, Invitation, Mode, Participation, Settings, Target, Version,
+    WithdrawalCause,
 };
 use wardround_secagg::encoding::Calibration;
 
@@ -83,6 +84,8 @@ pub(crate) struct Attempts {
     pub aborts: u32,
     pub short_of_uploads: u32,
     pub last_abort: Option<AbortReason>,
+    /// How many sites withdrew from the last of them, for each cause.
+    pub withdrawals: BTreeMap<WithdrawalCause, u32>,
     /// For each site, how many rounds failed for want of updates while it withheld its own.
     pub misses: BTreeMap<Name, u32>,
 }
@@ -124,8 +127,10 @@ impl Study {
         self.pause_at_version.is_some_and(|version| self.newest().number >= version)
     }
 
-    pub fn aborts_in_a_row(&self) -> u32 {
-        self.attempts.aborts
+    /// The rounds that have been aborted since the newest version, if any.
+    pub fn aborts(&self) -> Option<Aborts> {
+        let Attempts { aborts, last_abort, withdrawals, .. } = &self.attempts;
+        Some(Aborts { rounds: *aborts, last_reason: (*last_abort)?, withdrawals: withdrawals.clone() })
     }
 
     pub(crate) fn wants_round(&self) -> bool {
@@ -261,6 +266,7 @@ impl Study {
         self.attempts.aborts += 1;
         self.attempts.short_of_uploads += u32::from(reason == AbortReason::TooFewUploads);
         self.attempts.last_abort = Some(reason);
+        self.attempts.withdrawals = ended.withdrawals.clone();
         let culprits: Vec<_> = match reason {
             // Such a retry is given up at once, before the other sites have had their time.
             AbortReason::RetryRule if !ended.withdrawn.is_empty() => ended.withdrawn.iter().collect(),

@@ -166,6 +166,7 @@ fn describe(status: &Status) -> String {
     let rows = [
         ("study", Some(study)),
         ("now", status.study.is_some().then(|| activity(status))),
+        ("aborts", status.aborts.as_ref().filter(|_| !status.finished).map(ToString::to_string)),
         ("mode", (status.mode == Mode::Strict).then(|| STRICT.into())),
         ("model", quality(status)),
         ("sites", Some(sites(status))),
@@ -192,6 +193,7 @@ pub fn activity(status: &Status) -> String {
             format!("round {round}: unmasking the sum of {accepted} updates")
         }
         Stage::Ended if status.paused => "paused; go on with `wardround study resume`".into(),
+        Stage::Ended if status.sites_online >= *quorum => "between rounds".into(),
         Stage::Ended => format!("between rounds; the next needs {quorum} sites online"),
     }
 }

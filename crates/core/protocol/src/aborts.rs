@@ -1,0 +1,62 @@
+//! Why a study's latest rounds were aborted, in words for those who watch it.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{AbortReason, WithdrawalCause};
+
+/// The rounds that have been aborted since the newest version was saved.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Aborts {
+    pub rounds: u32,
+    pub last_reason: AbortReason,
+    /// How many sites withdrew from the last of those rounds, for each cause.
+    pub withdrawals: BTreeMap<WithdrawalCause, u32>,
+}
+
+impl fmt::Display for Aborts {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let why = why_aborted(self.last_reason);
+        match self.rounds {
+            1 => write!(f, "The last round was aborted, because {why}.")?,
+            rounds => write!(f, "The last {rounds} rounds were aborted, the latest because {why}.")?,
+        }
+        self.withdrawals.iter().try_for_each(|(&cause, &sites)| {
+            let plural = if sites == 1 { "" } else { "s" };
+            write!(f, " {sites} site{plural} withdrew from it {}.", why_withdrawn(cause))
+        })
+    }
+}
+
+fn why_aborted(reason: AbortReason) -> &'static str {
+    match reason {
+        AbortReason::TooFewKeys | AbortReason::TooFewDeals => "too few sites answered the invitation",
+        AbortReason::TooFewUploads => "too few updates arrived",
+        AbortReason::WindowRule => "too many neighbouring sites dropped out to unmask safely",
+        AbortReason::RetryRule => "its sum, beside an earlier one, would have exposed a site",
+        AbortReason::TooFewConfirmations | AbortReason::TooFewShares => "too few sites helped to unmask it",
+        AbortReason::BadShares => "a site dealt false shares of its secrets",
+        AbortReason::BatchLost => "every disk that held some of its uploads was lost",
+        AbortReason::Recalibrate => "its encoding did not fit the updates",
+        AbortReason::Garbage => "its sum was not one that honest sites could have made",
+        AbortReason::RejectedByValidation => "the validation command rejected its model",
+        AbortReason::Operator => "an operator ordered that",
+    }
+}
+
+fn why_withdrawn(cause: WithdrawalCause) -> &'static str {
+    match cause {
+        WithdrawalCause::TrainerFailed => {
+            "after a failure of the trainer, which the site's own log describes"
+        }
+        WithdrawalCause::WrongShape => "with an update of the wrong shape",
+        WithdrawalCause::OutOfRange => {
+            "with a NaN or a step beyond max_abs_update; the site's own log names the tensors and suggests limits"
+        }
+        WithdrawalCause::UpdateLost => "after losing the update in a restart",
+        WithdrawalCause::KeysLost => "after losing the round's keys",
+        WithdrawalCause::CoordinatorMisbehaved => "after seeing the coordinator break the protocol",
+    }
+}
