@@ -3,10 +3,13 @@
 //! `openraft`'s own timer is off. It knows nothing of the gate or of slow disks, and would make a new cluster wait
 //! out a leader that never was. Timing affects only progress, never safety.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
+use crate::NodeId;
 use crate::timers::Timers;
+use crate::types::LogId;
 
 const MAX_DOUBLINGS: u32 = 3;
 
@@ -19,6 +22,9 @@ pub(crate) struct ElectionTimer {
     term: u64,
     /// The latest term for which this node has let a pre-candidate go first.
     yielded_term: u64,
+    /// The latest term for which this node has withdrawn its own requests for pre-votes, and how often it has done so.
+    withdrawn_term: u64,
+    withdrawals: u64,
     /// Terms in a row without a leader. The wait doubles with each, in case it is too short for some link.
     failed_terms: u32,
 }
@@ -43,14 +49,28 @@ impl ElectionTimer {
         }
     }
 
-    /// A candidate asks for no votes until it has written its own, and meanwhile all the others could stand too.
-    /// Yields only once a term, since the pre-candidate may be unable to hear its answers.
-    pub fn granted_pre_vote(&mut self, term: u64, now: Instant) {
+    /// Lets a peer go first to which this node has granted a pre-vote. The peer asks for no votes until it has written
+    /// its own, and meanwhile all the others could stand too.
+    ///
+    /// This node may have asked for pre-votes at the same moment. If both went on, each would vote for itself and
+    /// neither would win. So the one of lower rank withdraws, and ignores the answers that are on their way.
+    ///
+    /// It does each only once a term, since the peer may be unable to hear its answers.
+    pub fn granted_pre_vote(&mut self, term: u64, is_outranked: bool, now: Instant) {
+        if is_outranked && term > self.withdrawn_term {
+            self.withdrawn_term = term;
+            self.withdrawals += 1;
+        }
         if term > self.yielded_term {
             self.yielded_term = term;
             self.due = self.due.max(Some(now + random(self.timers.wait_after_vote())));
             self.electing = true;
         }
+    }
+
+    /// A request for a pre-vote was withdrawn if this number has changed since it was sent.
+    pub fn withdrawals(&self) -> u64 {
+        self.withdrawals
     }
 
     /// Gives a candidate, this node or another, time to win.
@@ -76,6 +96,11 @@ impl ElectionTimer {
         }
         is_due
     }
+}
+
+/// The order in which nodes that ask for pre-votes at once go first: the better log, and then the lower id.
+pub(crate) fn rank(last: Option<LogId>, id: NodeId) -> impl Ord {
+    (last, Reverse(id))
 }
 
 fn random(range: Range<Duration>) -> Duration {

@@ -21,7 +21,7 @@ pub(crate) struct Node {
     pub store: OnceLock<Store>,
     /// Set only once the gate is passed. Until then, nothing is there to vote or to acknowledge.
     pub raft: OnceLock<Raft>,
-    pub election_timer: Mutex<ElectionTimer>,
+    pub election_timer: Arc<Mutex<ElectionTimer>>,
     pub contact: Mutex<Option<Contact>>,
     pub applied_index: watch::Sender<Option<u64>>,
     pub status: watch::Sender<Status>,
@@ -41,7 +41,7 @@ impl Node {
         Self {
             link: Arc::new(Link::new(config.id, network)),
             gate: Gate::new(config.clone()),
-            election_timer: Mutex::new(ElectionTimer::new(config.timers)),
+            election_timer: Arc::new(Mutex::new(ElectionTimer::new(config.timers))),
             config,
             store: OnceLock::new(),
             raft: OnceLock::new(),

@@ -8,6 +8,7 @@ use openraft::ReadPolicy;
 use openraft::raft::{AppendEntriesRequest, AppendError, TransferLeaderRequest, VoteRequest, VoteResponse};
 
 use crate::applier::Raft;
+use crate::elections::rank;
 use crate::node::{Contact, Node};
 use crate::peers::wire::{self, Reply, Request};
 use crate::store::Store;
@@ -70,9 +71,11 @@ impl Node {
 
     async fn serve_pre_vote(&self, ask: VoteRequest<Types>) -> io::Result<Reply> {
         let term = term_of(&ask.vote);
+        let is_outranked = rank(ask.last_log_id, ask.vote.leader_id.voted_for)
+            > rank(self.store()?.durable().last, self.config.id);
         let response = self.raft()?.pre_vote(ask).await.map_err(io::Error::other)?;
         if response.vote_granted {
-            lock(&self.election_timer).granted_pre_vote(term, Instant::now());
+            lock(&self.election_timer).granted_pre_vote(term, is_outranked, Instant::now());
         }
         Ok(Reply::Voted(response))
     }

@@ -73,7 +73,12 @@ impl Node {
             failure: self.failure.clone(),
         };
         let timers = self.config.timers;
-        let transport = Transport { link: self.link.clone(), store: store.clone(), timers };
+        let transport = Transport {
+            link: self.link.clone(),
+            store: store.clone(),
+            timers,
+            election_timer: self.election_timer.clone(),
+        };
         let raft =
             Raft::new(self.config.id, Arc::new(raft_config(timers)), transport, store.clone(), applier).await;
         raft.map_err(|fatal| Error::Raft(fatal.to_string()))

@@ -1,7 +1,7 @@
 //! `openraft`'s view of a peer.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -16,15 +16,17 @@ use openraft::{EmptyNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 use super::link::Link;
 use super::wire::{Reply, Request, mismatched};
 use crate::NodeId;
+use crate::elections::ElectionTimer;
 use crate::store::Store;
 use crate::timers::Timers;
-use crate::types::{NOBODY, Snapshot, Types, Vote, term_of};
+use crate::types::{NOBODY, Snapshot, Types, Vote, lock, term_of};
 
 #[derive(Clone)]
 pub(crate) struct Transport {
     pub link: Arc<Link>,
     pub store: Store,
     pub timers: Timers,
+    pub election_timer: Arc<Mutex<ElectionTimer>>,
 }
 
 pub(crate) struct Peer {
@@ -78,7 +80,13 @@ impl RaftNetworkV2<Types> for Peer {
         ask: VoteRequest<Types>,
         _: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.canvass(Request::PreVote(ask)).await
+        let withdrawals = || lock(&self.transport.election_timer).withdrawals();
+        let before = withdrawals();
+        let response = self.canvass(Request::PreVote(ask)).await?;
+        if response.vote_granted && withdrawals() != before {
+            return Err(unreachable(io::Error::other("this node has let another stand first")).into());
+        }
+        Ok(response)
     }
 
     async fn transfer_leader(

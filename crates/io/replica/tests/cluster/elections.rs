@@ -2,6 +2,7 @@ use std::time::Duration;
 
 use tokio::time::sleep;
 use wardround_faulty_disk as faulty;
+use wardround_replica::{Config, Timers};
 
 use crate::rig::{A_WHILE, Cluster, Command};
 
@@ -15,6 +16,37 @@ async fn five_voters_outlive_two_leaders_but_not_three() {
     cluster.agree().await;
     cluster.kill(cluster.leader_among(&cluster.up()).await).await;
     cluster.commits_nothing(&cluster.up()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pre_votes_that_cross_elect_a_leader_in_one_term() {
+    let round_trip = Duration::from_millis(600);
+    let (cluster, timers) = (Cluster::stopped(3, 0), Timers::for_round_trip(round_trip));
+    for id in 1..=3 {
+        cluster.start_without_voting(Config { timers, ..cluster.config(id) }).allow_voting();
+    }
+    cluster.agree().await;
+    let [leader, b, c] = cluster.roles().await;
+    let term = cluster.status(leader).term;
+    // The cut holds both survivors' pre-votes, and delivers them at the same moment.
+    *cluster.network.one_way_delay.lock().unwrap() = round_trip / 2;
+    cluster.network.cut(&[b], &[c]);
+    cluster.kill(leader).await;
+    sleep(timers.election_timeout().end + 2 * round_trip).await;
+    cluster.network.heal();
+    let winner = cluster.leader_among(&[b, c]).await;
+    assert_eq!(cluster.status(winner).term, term + 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_that_can_ask_for_pre_votes_but_not_hear_the_answers_does_not_prevent_an_election() {
+    let cluster = Cluster::running(5).await;
+    let leader = cluster.leader_among(&cluster.up()).await;
+    // It has the lowest id, so the others give way to it.
+    let [deaf, others @ ..]: [_; 4] = cluster.others(leader).try_into().unwrap();
+    cluster.network.cut_one_way(&others, &[deaf]);
+    cluster.kill(leader).await;
+    cluster.commit(others[0], 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
