@@ -50,6 +50,7 @@ impl CatchUp {
             () = by_the_log => {}
             () = self.copy_peers_files() => {}
         }
+        self.lifecycle.set_unheard_replicas(Vec::new());
         self.log.replica.allow_voting();
     }
 
@@ -105,11 +106,17 @@ impl CatchUp {
             replicas.map(|peer| async { (peer.id, peer.files().await) }).collect();
         let (mut heard, mut files) = (BTreeSet::new(), BTreeSet::new());
         while !is_enough(&heard) {
-            if let (peer, Ok(list)) = asking.next().await? {
+            let Some(answer) = asking.next().await else {
+                let unheard = members.voters().into_iter().filter(|id| *id != me && !heard.contains(id));
+                self.lifecycle.set_unheard_replicas(unheard.collect());
+                return None;
+            };
+            if let (peer, Ok(list)) = answer {
                 heard.insert(peer);
                 files.extend(list);
             }
         }
+        self.lifecycle.set_unheard_replicas(Vec::new());
         // A replica that has stopped knows of no members.
         (!members.electorates.is_empty()).then_some(files)
     }

@@ -1,12 +1,14 @@
 //! How far this node has come between its start and its stop. Each step is taken once and never undone.
 
 use tokio::sync::watch;
+use wardround_ledger::NodeId;
 
 use crate::log::Log;
 
 #[derive(Default)]
 pub struct Lifecycle {
     caught_up: watch::Sender<bool>,
+    unheard: watch::Sender<Vec<NodeId>>,
     settled: watch::Sender<bool>,
     leaving: watch::Sender<bool>,
 }
@@ -23,6 +25,15 @@ impl Lifecycle {
 
     pub fn set_caught_up(&self) {
         self.caught_up.send_replace(true);
+    }
+
+    /// The silent replicas whose lists of models this node needs before it may vote.
+    pub fn unheard_replicas(&self) -> Vec<NodeId> {
+        self.unheard.borrow().clone()
+    }
+
+    pub fn set_unheard_replicas(&self, unheard: Vec<NodeId>) {
+        self.unheard.send_replace(unheard);
     }
 
     /// Notes that this node votes if it should, and has made the copies of batches that its absence cost.

@@ -70,7 +70,7 @@ fn publish(node: &Node, metrics: &RaftMetrics<Types>, store: &Store) {
             recovering,
             may_vote,
             members,
-            waiting_for: Vec::new(),
+            waiting_for: node.gate.waiting_for(store),
         };
         std::mem::replace(status, fresh) != *status
     });

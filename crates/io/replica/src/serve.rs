@@ -17,16 +17,14 @@ use crate::types::{NOBODY, Snapshot, Types, Vote, lock, term_of};
 impl Node {
     pub async fn handle(&self, body: &[u8]) -> io::Result<Vec<u8>> {
         let (incarnations, request) = wire::unpack(body)?;
-        let is_probe = matches!(request, Request::Probe);
         self.link.learn(&incarnations);
+        if !matches!(request, Request::Probe) && !self.link.has_announced() {
+            return Err(starting());
+        }
         let reply = self.serve(request).await?;
         // Read after the work is done: either a probe's answer includes that work, or this reply tells of the
         // prober's new incarnation.
-        let incarnations = self.link.incarnations();
-        if !is_probe && !self.gate.has_announced(&incarnations) {
-            return Err(starting());
-        }
-        wire::pack(&incarnations, &reply)
+        wire::pack(&self.link.incarnations(), &reply)
     }
 
     /// Boxed, since `openraft`'s futures nest deeply enough to overflow the compiler's limit in the owner's crate.

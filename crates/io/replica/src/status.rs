@@ -21,7 +21,7 @@ pub struct Status {
     pub may_vote: bool,
     /// By the best log that this node knows of, committed or not. Empty until it has passed the gate.
     pub members: Members,
-    /// The voters whose silence keeps this node from starting.
+    /// The voters whose silence keeps this node from starting, or from knowing that it has caught up.
     pub waiting_for: Vec<NodeId>,
 }
 

@@ -38,7 +38,10 @@ pub async fn cluster_config(call: Call) -> Reply<Json<ClusterConfig>> {
 /// Answered by a node that is starting too, since only such a node has anything to tell.
 pub async fn recovery(call: Call) -> Reply<Json<Recovery>> {
     call.member_at_any_time().await?;
-    let waiting_for = call.log.replica.status().borrow().waiting_for.clone();
+    let mut waiting_for = call.log.replica.status().borrow().waiting_for.clone();
+    if waiting_for.is_empty() {
+        waiting_for = call.access.lifecycle.unheard_replicas();
+    }
     Ok(Json(Recovery { node: call.log.boot_id.node, waiting_for }))
 }
 

@@ -4,39 +4,72 @@
 //! carry the latest incarnations that their sender knows of, so whoever hears from a node that answered a starting
 //! voter's probe also hears of that start. These are the crash vectors of Michael, Ports, Sharma and Szekeres,
 //! "Recovering shared objects without stable storage" (DISC 2017).
+//!
+//! A node takes part only once it has *announced* its incarnation, which means that enough voters know of it. Announced
+//! incarnations of one node always rise. A start that ended before its announcement is in no such order, and its
+//! number may be above those of later starts. So each such number is kept beside the announced one, and hides none.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use crate::NodeId;
 
-/// Later incarnations are greater. Zero is no incarnation at all.
+/// Zero is no incarnation at all.
 pub(crate) type Incarnation = u64;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Incarnations(pub(crate) BTreeMap<NodeId, Incarnation>);
+pub(crate) struct Incarnations(pub(crate) BTreeMap<NodeId, Starts>);
+
+/// What is known of one node's starts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Starts {
+    pub announced: Incarnation,
+    /// The greater incarnations that are not known to be announced. The node's next announcement clears them.
+    pub unannounced: BTreeSet<Incarnation>,
+}
 
 impl Incarnations {
     pub fn at_start(me: NodeId) -> Self {
-        Self(BTreeMap::from([(me, after(0))]))
+        Self(BTreeMap::from([(me, Starts { announced: 0, unannounced: [after(0)].into() })]))
     }
 
-    pub fn of(&self, node: NodeId) -> Incarnation {
-        self.0.get(&node).copied().unwrap_or(0)
+    pub fn greatest(&self, node: NodeId) -> Incarnation {
+        self.0.get(&node).map_or(0, |starts| *starts.unannounced.last().unwrap_or(&starts.announced))
     }
 
-    /// Takes in what a peer knows, and returns the other nodes that turn out to have started again. On hearing
-    /// of a greater incarnation of its own, which must be an earlier one, this node moves past it.
-    pub fn learn(&mut self, me: NodeId, heard: &Self) -> Vec<NodeId> {
-        let mut restarted = Vec::new();
-        for (&node, &incarnation) in &heard.0 {
-            if incarnation > self.of(node) {
-                self.0.insert(node, if node == me { after(incarnation) } else { incarnation });
-                restarted.extend((node != me).then_some(node));
-            }
+    /// Whether both know of the same starts of `node`.
+    pub fn agree_on(&self, node: NodeId, other: &Self) -> bool {
+        self.0.get(&node) == other.0.get(&node)
+    }
+
+    /// Takes in what a peer knows, and returns the nodes that may have started again.
+    pub fn learn(&mut self, heard: &Self) -> Vec<NodeId> {
+        let is_news = |(node, starts): &(&NodeId, &Starts)| self.0.entry(**node).or_default().merge(starts);
+        heard.0.iter().filter(is_news).map(|(&node, _)| node).collect()
+    }
+
+    /// Gives this node an incarnation above all that it has heard of, which must be earlier ones.
+    pub fn move_past_earlier_starts(&mut self, me: NodeId) {
+        let next = after(self.greatest(me));
+        self.0.entry(me).or_default().unannounced.insert(next);
+    }
+
+    pub fn announce(&mut self, me: NodeId, incarnation: Incarnation) {
+        self.0.entry(me).or_default().merge(&Starts { announced: incarnation, ..Starts::default() });
+    }
+}
+
+impl Starts {
+    /// Returns whether anything was new.
+    fn merge(&mut self, heard: &Self) -> bool {
+        let mut is_news = heard.announced > self.announced;
+        self.announced = self.announced.max(heard.announced);
+        self.unannounced.retain(|&incarnation| incarnation > self.announced);
+        for &incarnation in heard.unannounced.iter().filter(|&&incarnation| incarnation > self.announced) {
+            is_news |= self.unannounced.insert(incarnation);
         }
-        restarted
+        is_news
     }
 }
 

@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use openraft::LogIdOptionExt;
 use wardround_planted::{Bug, is_planted};
 
-use super::incarnations::Incarnations;
+use super::incarnations::{Incarnation, Incarnations};
 use super::tally::Tally;
 use super::wire::{self, Reply, Request};
 use crate::types::{lock, term_of};
@@ -35,13 +35,18 @@ pub(crate) struct Link {
 /// Under one lock, so that no reply is counted between learning of a restart and acting on it.
 pub(crate) struct Known {
     pub incarnations: Incarnations,
+    /// Whether this node has announced its incarnation, which then stays as it is.
+    pub has_announced: bool,
     pub tally: Tally,
 }
 
 impl Link {
     pub fn new(me: NodeId, network: impl Network) -> Self {
-        let known =
-            Known { incarnations: Incarnations::at_start(me), tally: Tally::new(me, Members::default()) };
+        let known = Known {
+            incarnations: Incarnations::at_start(me),
+            has_announced: false,
+            tally: Tally::new(me, Members::default()),
+        };
         Self { me, network: Box::new(network), known: Mutex::new(known) }
     }
 
@@ -51,6 +56,15 @@ impl Link {
 
     pub fn learn(&self, heard: &Incarnations) {
         lock(&self.known).learn(self.me, heard);
+    }
+
+    /// Notes that enough voters know of this node's `incarnation`.
+    pub fn announce(&self, incarnation: Incarnation) {
+        lock(&self.known).announce(self.me, incarnation);
+    }
+
+    pub fn has_announced(&self) -> bool {
+        lock(&self.known).has_announced
     }
 
     pub fn set_members(&self, members: Members) {
@@ -90,7 +104,8 @@ impl Known {
         reply: &Reply,
     ) -> io::Result<()> {
         self.learn(me, incarnations);
-        if incarnations.of(peer) < self.incarnations.of(peer) && !is_planted(Bug::StaleReplyAccepted) {
+        // A peer that has heard of all its starts, and still runs, is the last of them.
+        if !incarnations.agree_on(peer, &self.incarnations) && !is_planted(Bug::StaleReplyAccepted) {
             return Err(io::Error::other("the reply is from the peer's earlier incarnation"));
         }
         if let Some(term) = term_at_stake(request, reply) {
@@ -101,9 +116,18 @@ impl Known {
     }
 
     pub fn learn(&mut self, me: NodeId, heard: &Incarnations) {
-        for voter in self.incarnations.learn(me, heard) {
+        let own = self.incarnations.greatest(me);
+        for voter in self.incarnations.learn(heard).into_iter().filter(|&voter| voter != me) {
             self.tally.voter_restarted(voter);
         }
+        if !self.has_announced && self.incarnations.greatest(me) > own {
+            self.incarnations.move_past_earlier_starts(me);
+        }
+    }
+
+    pub fn announce(&mut self, me: NodeId, incarnation: Incarnation) {
+        self.incarnations.announce(me, incarnation);
+        self.has_announced = true;
     }
 
     fn tally_of(&mut self, term: u64) -> Option<&mut Tally> {

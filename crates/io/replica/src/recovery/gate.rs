@@ -19,7 +19,7 @@ use wardround_planted::{Bug, is_planted};
 
 use super::standing::{Standing, term_to_enter};
 use super::survey::Survey;
-use crate::peers::incarnations::{Incarnation, Incarnations};
+use crate::peers::incarnations::Incarnation;
 use crate::peers::link::Link;
 use crate::peers::wire::{Answer, Reply, Request};
 use crate::store::{Position, Store};
@@ -37,8 +37,8 @@ pub(crate) struct Gate {
 #[derive(Default)]
 struct State {
     standing: Standing,
-    /// The incarnation of this node that enough voters know of. It speaks in no other.
-    announced: Incarnation,
+    /// The voters that did not answer the latest probes, if too few did.
+    silent: Vec<NodeId>,
     /// By the best log that the latest probes found.
     members: Members,
     voting_allowed: bool,
@@ -89,7 +89,8 @@ impl Gate {
         self.prepare(store, best).await?;
         let mut state = lock(&self.state);
         state.standing.note_survey(best);
-        (state.announced, state.members) = (incarnation, members);
+        state.members = members;
+        link.announce(incarnation);
         Ok(())
     }
 
@@ -98,13 +99,26 @@ impl Gate {
     pub async fn keep_watch(&self, link: &Link, store: &Store) -> ! {
         loop {
             tokio::time::sleep(2 * PROBE_PAUSE).await;
-            let settled = self.has_caught_up(store) && self.has_announced(&link.incarnations());
-            if !settled && let Round::Enough { best, incarnation, members } = self.probe(link, store).await {
-                let mut state = lock(&self.state);
-                (state.announced, state.members) = (incarnation, members);
-                state.standing.note_survey(best);
+            if self.has_caught_up(store) {
+                continue;
+            }
+            let round = self.probe(link, store).await;
+            let mut state = lock(&self.state);
+            match round {
+                Round::Enough { best, members, .. } => {
+                    state.standing.note_survey(best);
+                    (state.members, state.silent) = (members, Vec::new());
+                }
+                Round::TooFew { silent } => state.silent = silent.into_keys().collect(),
+                Round::Unsettled => {}
             }
         }
+    }
+
+    /// The silent voters that could lower the floor, while this node is behind. If only they hold the floor, no leader
+    /// can be elected without them.
+    pub fn waiting_for(&self, store: &Store) -> Vec<NodeId> {
+        if self.has_caught_up(store) { Vec::new() } else { lock(&self.state).silent.clone() }
     }
 
     /// Waits for writes under way, since a leader may already have sent them out.
@@ -130,10 +144,6 @@ impl Gate {
     pub fn may_vote_for(&self, candidate_last: Option<LogId>) -> bool {
         let state = lock(&self.state);
         state.voting_allowed && state.standing.may_vote_for(candidate_last)
-    }
-
-    pub fn has_announced(&self, incarnations: &Incarnations) -> bool {
-        lock(&self.state).announced == incarnations.of(self.config.id)
     }
 
     fn has_caught_up(&self, store: &Store) -> bool {
@@ -164,7 +174,7 @@ impl Gate {
         if is_planted(Bug::NoGate) && store.durable().last.is_some() {
             return Round::Enough {
                 best: store.durable(),
-                incarnation: incarnations.of(me),
+                incarnation: incarnations.greatest(me),
                 members: survey.members().clone(),
             };
         }
@@ -187,7 +197,7 @@ impl Gate {
         if link.incarnations() != incarnations {
             Round::Unsettled
         } else if trusted || survey.is_complete() {
-            Round::Enough { best: survey.best(), incarnation: incarnations.of(me), members }
+            Round::Enough { best: survey.best(), incarnation: incarnations.greatest(me), members }
         } else {
             silent.retain(|peer, _| members.voters().contains(peer));
             Round::TooFew { silent }

@@ -213,3 +213,25 @@ async fn the_operators_word_does_not_cover_a_damaged_disk() {
     cluster.commits_nothing(&[1, 2]).await;
     assert!(cluster.folder(1).join("log.redb.damaged").exists());
 }
+
+/// B cannot tell whether A committed the entry with help that B has forgotten, so this wait is needed.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_whose_floor_only_a_lost_peer_holds_says_whom_it_waits_for() {
+    let cluster = Cluster::running(3).await;
+    let [a, b, c] = cluster.roles().await;
+    cluster.network.cut(&[a], &[c]);
+    let backup = cluster.back_up(b);
+    cluster.commit(a, 1).await;
+    cluster.kill(b).await;
+    cluster.roll_back(b, &backup);
+    cluster.kill(a).await;
+    cluster.start_without_voting(cluster.config(a));
+    cluster.start(b);
+    cluster.until_status(b, |status| status.term > 0).await;
+    cluster.kill(a).await;
+    cluster.until_status(b, |status| status.waiting_for == [a]).await;
+    cluster.network.heal();
+    cluster.start(a);
+    assert!(cluster.agree().await.contains(&1));
+    assert!(cluster.status(b).waiting_for.is_empty());
+}

@@ -69,19 +69,10 @@ impl Cluster {
         let caught_up = self.each().filter(|own| own.recovery == Recovery::CaughtUp);
         let best_log = caught_up.map(|own| own.disk.log).max();
         let gone = self.each().filter(|own| own.is_gone).count();
-        let is_recovering = |&id: &Id| {
-            let own = self.voter(id).own;
-            // A peer knows of a start of this voter that the voter's own probes did not reveal.
-            let must_probe_again = self
-                .ids()
-                .any(|peer| self.voter(peer).incarnations[usize::from(id)] > own.announced_incarnation);
-            match own.recovery {
-                Recovery::Probing => true,
-                Recovery::Behind(floor) => must_probe_again || best_log < Some(floor),
-                Recovery::CaughtUp => {
-                    must_probe_again && gone == self.minority() && best_log > Some(own.disk.log)
-                }
-            }
+        let is_recovering = |&id: &Id| match self.voter(id).own.recovery {
+            Recovery::Probing => true,
+            Recovery::Behind(floor) => best_log < Some(floor),
+            Recovery::CaughtUp => false,
         };
         let recovering = self.survivors().filter(is_recovering).count();
         matches!((self.size, gone, recovering), (3, 1, 1..) | (5, 1, 2..) | (5, 2, 1..))
@@ -129,7 +120,7 @@ impl Cluster {
             before = *self;
             for from in before.survivors() {
                 for to in before.survivors().filter(|&to| to != from) {
-                    if self.voter(from).is_probing(from) {
+                    if self.voter(from).is_probing() {
                         self.take(Step::Probe { from, to });
                     }
                 }

@@ -9,10 +9,10 @@ use openraft::LogIdOptionExt;
 use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
 
 use super::state::{
-    Answered, Cluster, Disk, FIRST_INCARNATION, History, Id, KnownIncarnations, Log, Message, Recovery, Role,
-    Subject, Tallied, Term, Voter,
+    Answered, Cluster, Disk, FIRST_INCARNATION, History, Id, KnownIncarnations, KnownStarts, Log, Message,
+    NO_START, Recovery, Role, Subject, Tallied, Term, Voter,
 };
-use crate::peers::incarnations::Incarnations;
+use crate::peers::incarnations::{Incarnations, Starts};
 use crate::peers::link::Known;
 use crate::peers::tally::Tally;
 use crate::peers::wire::{Answer, Reply, Request};
@@ -109,7 +109,7 @@ impl Voter {
     pub fn learn(&mut self, me: Id, heard: KnownIncarnations) {
         // Most messages tell nothing new, and building the real values is most of the checker's work.
         if heard != self.incarnations {
-            self.with_known(me, heard, |known| known.learn(me.into(), &real_incarnations(heard)));
+            self.with_known(me, |known| known.learn(me.into(), &real_incarnations(heard)));
         }
     }
 
@@ -133,15 +133,24 @@ impl Voter {
             Subject::Probe => unreachable!("answers to probes go to the survey"),
         };
         let incarnations = real_incarnations(message.incarnations);
-        self.with_known(me, message.incarnations, |known| {
+        self.with_known(me, |known| {
             known.accept_reply(me.into(), message.from.into(), &incarnations, &request, &reply).is_ok()
         })
     }
 
-    fn with_known<T>(&mut self, me: Id, heard: KnownIncarnations, work: impl FnOnce(&mut Known) -> T) -> T {
-        let mut known = Known { incarnations: real_incarnations(self.incarnations), tally: self.tally(me) };
+    /// Announces the incarnation in which the voter has just completed its first round of probes.
+    pub fn announce(&mut self, me: Id) {
+        self.with_known(me, |known| known.announce(me.into(), known.incarnations.greatest(me.into())));
+    }
+
+    fn with_known<T>(&mut self, me: Id, work: impl FnOnce(&mut Known) -> T) -> T {
+        let mut known = Known {
+            incarnations: real_incarnations(self.incarnations),
+            has_announced: self.own.recovery != Recovery::Probing,
+            tally: self.tally(me),
+        };
         let result = work(&mut known);
-        self.store_incarnations(me, &known.incarnations, heard[usize::from(me)]);
+        self.store_incarnations(&known.incarnations);
         if matches!(self.own.role, Role::Candidate | Role::Leader) {
             self.own.given_up = known.tally.given_up;
             for (id, peer) in (0..).zip(&mut self.peers) {
@@ -177,20 +186,20 @@ impl Voter {
 
     /// When a voter moves past an earlier incarnation of its own, the real code takes a random step. The model needs the same
     /// step every time. It is short at first, so that the new incarnation can still be below another earlier one.
-    fn store_incarnations(&mut self, me: Id, incarnations: &Incarnations, own_incarnation_heard: u8) {
-        let before = self.incarnations;
-        for (id, incarnation) in (0..).zip(&mut self.incarnations) {
-            let learned = incarnations.of(id);
-            if id != NodeId::from(me) {
-                *incarnation = learned as u8;
-            } else if learned != u64::from(*incarnation) {
-                let short_step = 2 * FIRST_INCARNATION - self.own.restarts;
-                *incarnation = if own_incarnation_heard < short_step {
-                    short_step
-                } else {
-                    highest_incarnation(self.own.restarts)
-                };
+    fn store_incarnations(&mut self, incarnations: &Incarnations) {
+        let (before, restarts) = (self.incarnations, self.own.restarts);
+        for (&id, Starts { announced, unannounced }) in &incarnations.0 {
+            let mut known: KnownStarts = 1 << announced;
+            for &incarnation in unannounced {
+                let short_step = 2 * FIRST_INCARNATION - restarts;
+                known |= 1
+                    << match incarnation {
+                        ..16 => incarnation as u8,
+                        _ if known < 1 << short_step => short_step,
+                        _ => highest_incarnation(restarts),
+                    };
             }
+            self.incarnations[id as usize] = known;
         }
         // A round of probes counts only if the prober learned of no new incarnation during it.
         if self.incarnations != before {
@@ -215,7 +224,10 @@ impl Log {
 }
 
 fn real_incarnations(incarnations: KnownIncarnations) -> Incarnations {
-    let mut real = Incarnations(Default::default());
-    real.0.extend((0..).zip(incarnations.map(u64::from)).filter(|&(_, incarnation)| incarnation > 0));
-    real
+    let starts = |known: KnownStarts| {
+        let announced = u64::from(known.trailing_zeros());
+        Starts { announced, unannounced: (announced + 1..16).filter(|bit| known >> bit & 1 == 1).collect() }
+    };
+    let heard_of = (0..).zip(incarnations).filter(|&(_, known)| known > NO_START);
+    Incarnations(heard_of.map(|(id, known)| (id, starts(known))).collect())
 }

@@ -103,7 +103,7 @@ impl Search {
             }
             steps.extend(may_delay.then_some(Step::Delay { from, subject }));
         }
-        if voter.is_probing(from) {
+        if voter.is_probing() {
             steps.extend(peers.filter(|&to| !voter.has_heard(to)).map(|to| Step::Probe { from, to }));
             steps.push(Step::AbandonProbes(from));
             steps.extend(may_delay.then_some(Step::Delay { from, subject: Subject::Probe }));

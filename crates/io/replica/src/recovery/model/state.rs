@@ -6,11 +6,14 @@ pub const MAX_TERM: usize = 7;
 /// A voter's place in [`Cluster::voters`]. It is also its node id.
 pub type Id = u8;
 pub type Term = u8;
-/// The latest incarnation that a voter knows of for each voter. Zero means that it knows of none.
-pub type KnownIncarnations = [u8; MAX_VOTERS];
+/// The starts of one voter that are known, with one bit for each incarnation. The lowest is the announced one.
+pub type KnownStarts = u16;
+pub type KnownIncarnations = [KnownStarts; MAX_VOTERS];
 
 /// The incarnation in which every voter begins.
-pub const FIRST_INCARNATION: u8 = 10;
+pub const FIRST_INCARNATION: u8 = 4;
+/// What is known of a voter before any of its starts is heard of.
+pub const NO_START: KnownStarts = 1;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Cluster {
@@ -49,7 +52,6 @@ pub struct Own {
     pub role: Role,
     pub given_up: bool,
     pub recovery: Recovery,
-    pub announced_incarnation: u8,
     /// The highest term and the best log that the current round of probes has found.
     pub best_heard: Disk,
     pub restarts: u8,
@@ -123,6 +125,8 @@ pub struct Message {
     /// Who a reply is for. A request has no addressee, and may reach any voter.
     pub reply_to: Option<Id>,
     pub subject: Subject,
+    /// Whether a request's sender has restarted since, so that nobody waits for the reply.
+    pub is_orphaned: bool,
     pub incarnations: KnownIncarnations,
 }
 
@@ -142,8 +146,8 @@ impl Cluster {
         for voter in &mut cluster.voters[..size.into()] {
             voter.own.disk.log = Log::FOUNDED;
             voter.own.recovery = Recovery::CaughtUp;
-            voter.own.announced_incarnation = FIRST_INCARNATION;
-            voter.incarnations[..size.into()].fill(FIRST_INCARNATION);
+            voter.incarnations.fill(NO_START);
+            voter.incarnations[..size.into()].fill(1 << FIRST_INCARNATION);
         }
         cluster
     }
@@ -170,10 +174,6 @@ impl Cluster {
 }
 
 impl Voter {
-    pub fn has_announced(&self, me: Id) -> bool {
-        self.own.announced_incarnation == self.incarnations[usize::from(me)]
-    }
-
     pub fn forget_answers(&mut self) {
         self.own.best_heard = Disk::default();
         self.peers.iter_mut().for_each(|peer| peer.answer = Answered::NotYet);

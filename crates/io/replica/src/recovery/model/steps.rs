@@ -4,7 +4,8 @@
 
 use super::real::highest_incarnation;
 use super::state::{
-    Answered, Cluster, Disk, FIRST_INCARNATION, Id, Log, Message, Own, Recovery, Role, Subject, Voter,
+    Answered, Cluster, Disk, FIRST_INCARNATION, Id, Log, Message, NO_START, Own, Recovery, Role, Subject,
+    Voter,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -95,7 +96,13 @@ impl Cluster {
     }
 
     fn request(&self, from: Id, subject: Subject) -> Message {
-        Message { from, reply_to: None, subject, incarnations: self.voter(from).incarnations }
+        Message {
+            from,
+            reply_to: None,
+            subject,
+            is_orphaned: false,
+            incarnations: self.voter(from).incarnations,
+        }
     }
 
     fn delay(&mut self, message: Message) {
@@ -108,15 +115,12 @@ impl Cluster {
         self.voter_mut(to).learn(to, request.incarnations);
         let agreed = self.voter_mut(to).serve(request.subject);
         self.note_log(to);
-        if agreed && self.voter(to).has_announced(to) {
+        if agreed && !request.is_orphaned {
             let reply = Message { reply_to: Some(request.from), ..self.request(to, request.subject) };
-            // A reply goes to the call that asked, so it is lost if the sender has restarted since.
-            let sender = usize::from(request.from);
-            let is_awaited = request.incarnations[sender] == self.voters[sender].incarnations[sender];
             match fate {
-                Fate::Arrives if is_awaited => self.deliver_reply(reply, request.from),
-                Fate::Delayed if is_awaited => self.delay(reply),
-                _ => {}
+                Fate::Arrives => self.deliver_reply(reply, request.from),
+                Fate::Delayed => self.delay(reply),
+                Fate::Lost => {}
             }
         }
     }
@@ -168,6 +172,9 @@ impl Cluster {
         let history = self.history;
         let voter = self.voter_mut(id);
         let best = voter.own.best_heard;
+        if voter.own.recovery == Recovery::Probing {
+            voter.announce(id);
+        }
         let own = &mut voter.own;
         if own.recovery == Recovery::Probing {
             own.disk.term = own.disk.term_after_survey(best);
@@ -176,7 +183,6 @@ impl Cluster {
             }
         }
         own.recovery = own.recovery.after_survey(best, &history);
-        own.announced_incarnation = voter.incarnations[usize::from(id)];
         voter.forget_answers();
         self.note_log(id);
     }
@@ -185,7 +191,7 @@ impl Cluster {
         let voter = &mut self.voters[usize::from(id)];
         voter.own.recovery = voter.own.recovery.with_log(voter.own.disk.log, &self.history);
         voter.own.has_lost_data &= voter.own.recovery != Recovery::CaughtUp;
-        if !voter.is_probing(id) {
+        if !voter.is_probing() {
             voter.forget_answers();
         }
     }
@@ -196,9 +202,14 @@ impl Cluster {
         let has_lost_data = before.has_lost_data || disk != before.disk;
         let voter = self.voter_mut(id);
         *voter = Voter { own: Own { disk, restarts, has_lost_data, ..Own::default() }, ..Voter::default() };
-        voter.incarnations[usize::from(id)] =
+        let incarnation =
             if incarnation_is_higher { highest_incarnation(restarts) } else { FIRST_INCARNATION - restarts };
+        voter.incarnations = [NO_START; _];
+        voter.incarnations[usize::from(id)] |= 1 << incarnation;
         self.delayed.take_if(|message| message.reply_to == Some(id));
+        if let Some(request @ Message { reply_to: None, .. }) = &mut self.delayed {
+            request.is_orphaned |= request.from == id;
+        }
     }
 
     /// Lets every call and election that is under way time out, so that only lasting state remains.
@@ -225,8 +236,8 @@ impl Voter {
         }
     }
 
-    pub fn is_probing(&self, me: Id) -> bool {
-        self.own.recovery != Recovery::CaughtUp || !self.has_announced(me)
+    pub fn is_probing(&self) -> bool {
+        self.own.recovery != Recovery::CaughtUp
     }
 
     pub fn has_heard(&self, peer: Id) -> bool {

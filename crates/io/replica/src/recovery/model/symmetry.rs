@@ -18,8 +18,8 @@ impl Hash for Cluster {
             });
             owns[id] = digest((voter.own, voter.incarnations[id], in_delayed));
             for (other, &Peer { answer, tallied, counted }) in voter.peers[..size].iter().enumerate() {
-                let flags = [voter.incarnations[other], answer as u8, tallied as u8, counted.into()];
-                views[id][other] = u32::from_le_bytes(flags);
+                let flags = answer as u32 | (tallied as u32) << 2 | u32::from(counted) << 4;
+                views[id][other] = u32::from(voter.incarnations[other]) << 8 | flags;
             }
         }
 
@@ -30,7 +30,7 @@ impl Hash for Cluster {
         }
         order[..size].sort_unstable();
 
-        (self.history, self.delayed.map(|message| message.subject)).hash(hasher);
+        (self.history, self.delayed.map(|message| (message.subject, message.is_orphaned))).hash(hasher);
         for &(_, id) in &order[..size] {
             hasher.write_u64(owns[id]);
             order[..size].iter().for_each(|&(_, other)| hasher.write_u32(views[id][other]));
