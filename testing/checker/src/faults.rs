@@ -13,6 +13,7 @@ struct Fault {
     nodes: Vec<u64>,
     /// Those of the nodes that came back with an empty or an old disk.
     disks_lost: Vec<u64>,
+    clock_error_ms: i64,
     during_us: Range<u64>,
 }
 
@@ -21,14 +22,18 @@ impl Faults {
         let mut faults = BTreeMap::new();
         for Entry { at_us, fact } in record {
             match fact {
-                Fact::Fault { fault, action, nodes, disk, disk_lost } => {
+                Fact::Fault { fault, action, nodes, disk, disk_lost, hours } => {
                     let disks_lost = match disk_lost {
                         Some(node) => vec![*node],
                         None if disk.is_null() || disk == "kept" => Vec::new(),
                         None => nodes.clone(),
                     };
                     let (action, nodes) = (action.clone(), nodes.clone());
-                    faults.insert(fault, Fault { action, nodes, disks_lost, during_us: *at_us..u64::MAX });
+                    let clock_error_ms = (hours.unwrap_or(0.0) * 3600.0).round() as i64 * 1000;
+                    faults.insert(
+                        fault,
+                        Fault { action, nodes, disks_lost, clock_error_ms, during_us: *at_us..u64::MAX },
+                    );
                 }
                 Fact::Healed { fault } => {
                     faults.entry(fault).and_modify(|fault| fault.during_us.end = *at_us);
@@ -39,9 +44,10 @@ impl Faults {
         Self(faults.into_values().collect())
     }
 
-    /// The nodes that suffered any fault at some time in the span.
+    /// The nodes that suffered any fault at some time in the span. A wrong clock excuses nothing, and is left out.
     pub fn nodes_hit(&self, span_us: Range<u64>) -> BTreeSet<u64> {
-        self.within(span_us).flat_map(|fault| fault.nodes.iter().copied()).collect()
+        let faults = self.within(span_us).filter(|fault| fault.action != "shift_clock");
+        faults.flat_map(|fault| fault.nodes.iter().copied()).collect()
     }
 
     /// The nodes that lost their disks in the span, and those that were still out of reach at its end.
@@ -55,6 +61,30 @@ impl Faults {
         let kills = |fault: &Fault| matches!(fault.action.as_str(), "kill" | "power_loss");
         let stops = self.0.iter().filter(|fault| kills(fault) && fault.nodes.contains(&node));
         stops.map(|fault| fault.during_us.end).filter(|&end_us| end_us < before_us).max()
+    }
+
+    pub fn shifts_a_clock(&self) -> bool {
+        self.0.iter().any(|fault| fault.action == "shift_clock")
+    }
+
+    /// The errors that the cluster's time may have had: those of the nodes' clocks, while as many were wrong as make a
+    /// majority of the replicas.
+    pub fn errors_of_the_cluster_ms(&self, replicas: u64) -> BTreeSet<i64> {
+        let mut errors = BTreeSet::new();
+        for at_us in self.0.iter().flat_map(|fault| [fault.during_us.start, fault.during_us.end]) {
+            let mut by_node = BTreeMap::<u64, i64>::new();
+            for fault in self.within(at_us..at_us.saturating_add(1)).filter(|fault| fault.clock_error_ms != 0)
+            {
+                fault
+                    .nodes
+                    .iter()
+                    .for_each(|&node| *by_node.entry(node).or_default() += fault.clock_error_ms);
+            }
+            if by_node.len() as u64 > replicas / 2 {
+                errors.extend(by_node.into_values());
+            }
+        }
+        errors
     }
 
     pub fn all_healed_us(&self) -> u64 {
@@ -101,7 +131,7 @@ impl Fault {
             "partition" | "partition_one_way" => hits_a != hits_b,
             "refuse_connections" | "block_outgoing" => a != b && hits_a && hits_b,
             "partition_from_followers" | "partition_from_sites" | "drop_new_connections" => false,
-            "hang_disk" | "slow" => false,
+            "hang_disk" | "slow" | "shift_clock" => false,
             _ => hits_a || hits_b,
         }
     }

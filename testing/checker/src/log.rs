@@ -1,5 +1,8 @@
 //! An audit export, read as `docs/audit.md` describes it.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
 use serde::Deserialize;
 
 use crate::record::Upload;
@@ -16,8 +19,11 @@ pub struct Line {
     #[serde(skip)]
     pub text: String,
     pub seq: usize,
-    /// Milliseconds, by the clock of the node that proposed it.
+    /// Milliseconds, by the cluster's time.
     pub at: u64,
+    /// How far ahead the cluster's time was, because most of its clocks were wrong.
+    #[serde(skip)]
+    pub clock_error_ms: i64,
     pub study: Option<String>,
     #[serde(flatten)]
     pub event: Event,
@@ -137,7 +143,14 @@ pub struct Saved {
 impl Log {
     pub fn parse(export: &str) -> Self {
         let lines = export.lines().enumerate().map(|(seq, text)| {
-            let unreadable = Line { text: String::new(), seq, at: 0, study: None, event: Event::Unreadable };
+            let unreadable = Line {
+                text: String::new(),
+                seq,
+                at: 0,
+                clock_error_ms: 0,
+                study: None,
+                event: Event::Unreadable,
+            };
             Line { text: text.into(), ..serde_json::from_str(text).unwrap_or(unreadable) }
         });
         Self { lines: lines.collect(), tree: Tree::of(export.lines()) }
@@ -174,8 +187,18 @@ impl Log {
 }
 
 impl Line {
+    /// Of the `errors_ms` that the cluster's time may have had, takes the one that puts this line nearest to the run.
+    pub fn allow_for(&mut self, errors_ms: &BTreeSet<i64>, run_us: &Range<u64>) {
+        let distance = |error_ms: &i64| {
+            let at_us = self.at.saturating_add_signed(-error_ms).saturating_mul(1000);
+            at_us.abs_diff(at_us.clamp(run_us.start, run_us.end))
+        };
+        self.clock_error_ms =
+            [0].into_iter().chain(errors_ms.iter().copied()).min_by_key(distance).unwrap_or(0);
+    }
+
     /// No later than the line was proposed, on the record's clock.
     pub fn proposed_us(&self) -> u64 {
-        self.at.saturating_mul(1000)
+        self.at.saturating_add_signed(-self.clock_error_ms).saturating_mul(1000)
     }
 }

@@ -35,6 +35,8 @@ pub enum Fact {
         disk: Value,
         /// The one node that `disk` is true of, if the others kept theirs.
         disk_lost: Option<u64>,
+        /// How far the nodes' clocks were put ahead.
+        hours: Option<f64>,
     },
     Healed {
         fault: u64,

@@ -60,16 +60,11 @@ impl Run {
         let exports: BTreeMap<_, _> =
             cluster_config.last_nodes().filter_map(|node| Some((node, export_of(node)?))).collect();
         let longest = exports.values().max_by_key(|export| export.len());
-        let log = longest.map_or_else(|| Log::parse(&lines_seen(&record)), |export| Log::parse(export));
-        Ok(Self {
-            alliance,
-            cluster_config,
-            faults: Faults::of(&record),
-            hostile: Hostile::of(&record),
-            record,
-            exports,
-            log,
-        })
+        let mut log = longest.map_or_else(|| Log::parse(&lines_seen(&record)), |export| Log::parse(export));
+        let faults = Faults::of(&record);
+        let errors_ms = faults.errors_of_the_cluster_ms(alliance.replicas);
+        log.lines.iter_mut().for_each(|line| line.allow_for(&errors_ms, &span_us(&record)));
+        Ok(Self { alliance, cluster_config, faults, hostile: Hostile::of(&record), record, exports, log })
     }
 
     /// Each with the time at which its reply came.
@@ -121,4 +116,9 @@ fn lines_seen(record: &[Entry]) -> String {
         }
     }
     seen.join("\n")
+}
+
+/// From the first entry of a sorted record to its last.
+pub(crate) fn span_us(record: &[Entry]) -> Range<u64> {
+    record.first().map_or(0, |entry| entry.at_us)..record.last().map_or(0, |entry| entry.at_us)
 }

@@ -12,7 +12,7 @@ use wardround_identity::{Kit, NodeAddress, Terms};
 use crate::control::Role;
 use crate::folder::RunFolder;
 use crate::scenario::FaultAction;
-use crate::site;
+use crate::{clock, site};
 
 /// Parsed from the last argument of the [`Launcher`](crate::Launcher)'s command line.
 #[derive(Clone, Debug)]
@@ -50,6 +50,10 @@ async fn node(
     listen: SocketAddr,
     peers: Vec<NodeAddress>,
 ) -> anyhow::Result<()> {
+    let scenario = folder.world()?.scenario;
+    if scenario.has_fault(|action| action == FaultAction::ShiftClock) {
+        clock::follow(folder.node_clock(id));
+    }
     let mut kit = Kit::load(folder.kit(&format!("node-{id}").parse()?))?;
     // The node keeps its kit's list up with the cluster configuration, so only the ways to those on it are the runner's to say.
     for peer in peers {
@@ -59,7 +63,7 @@ async fn node(
             .for_each(|node| node.url.clone_from(&peer.url));
     }
     // Only a scenario with faults of the disk pays for a disk that can suffer them.
-    let is_faulty = folder.world()?.scenario.has_fault(FaultAction::affects_disk);
+    let is_faulty = scenario.has_fault(FaultAction::affects_disk);
     let disk = if is_faulty { faulty::open(folder.node_data(id)) } else { Disk::open(folder.node_data(id)) }?;
     let certificate_lifetime = Terms::default().certificate_lifetime;
     let (monitor, validate) = Default::default();

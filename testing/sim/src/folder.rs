@@ -61,6 +61,11 @@ impl RunFolder {
         self.root.join(format!("nodes/node-{node}"))
     }
 
+    /// The file that says how wrong the node's clock is.
+    pub fn node_clock(&self, node: u64) -> PathBuf {
+        self.log(&format!("node-{node}")).with_extension("clock")
+    }
+
     pub fn archive(&self) -> PathBuf {
         self.root.join("archive")
     }

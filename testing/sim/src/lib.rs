@@ -4,6 +4,7 @@
 //! the study, injects each event at its moment and writes the [`record`]. The verdict is worked out afterwards.
 
 mod child;
+pub mod clock;
 mod control;
 pub mod fleet;
 mod folder;

@@ -24,6 +24,16 @@ fn a_study_survives_every_kind_of_fault() {
 }
 
 #[test]
+fn wrong_clocks_lock_nobody_out_and_one_of_them_costs_nothing() {
+    let (_, audit) = pass_with_audit("wrong_clocks.toml");
+    // Until version 9 is saved, only one clock is wrong at a time.
+    for line in audit.iter().take_while(|line| line["version"] != 9) {
+        let blames_a_date = ["certificate_expired", "membership_ended", "unknown_credential"];
+        assert!(blames_a_date.iter().all(|reason| line["reason"] != *reason), "{line}");
+    }
+}
+
+#[test]
 fn a_saved_version_survives_losing_one_disk_while_a_majority_is_down() {
     let (_, record) = pass_and_read("lost_disks.toml", "record.jsonl");
     let faults: Vec<_> = record.iter().filter(|entry| entry["fact"] == "fault").collect();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use parking_lot::RwLockReadGuard;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
-use wardround_identity::{Kit, Role, Time};
+use wardround_identity::{Clock, Kit, Role, Time};
 use wardround_ledger::{BootId, Command, Entry, Ledger, Outcome};
 use wardround_protocol::Timing;
 use wardround_replica::{Replica, Timers, Unavailable};
@@ -16,6 +16,7 @@ use crate::machine::Machine;
 pub struct Log {
     /// This node's id, and the random number that tells this start of it from all others.
     pub boot_id: BootId,
+    pub clock: Clock,
     pub machine: Arc<Machine>,
     pub replica: Replica<Machine>,
     pub timing: Timing,
@@ -25,6 +26,11 @@ impl Log {
     /// This node's copy of the ledger, which may lag. Never hold it across an `await`.
     pub fn ledger(&self) -> RwLockReadGuard<'_, Ledger> {
         self.machine.ledger()
+    }
+
+    /// The cluster's agreed time. A node never judges or dates anything by its own clock, which may be wrong.
+    pub fn now(&self) -> Time {
+        self.clock.now()
     }
 
     /// Whether this node keeps every version, as a replica does, or only the newest.
@@ -56,7 +62,7 @@ impl Log {
 
     /// Rides out an election. An error is no verdict: the command may yet take effect.
     pub async fn propose(&self, command: Command) -> Result<Outcome, Unavailable> {
-        self.through_election(|| self.replica.propose(Entry { at: Time::now(), command: command.clone() }))
+        self.through_election(|| self.replica.propose(Entry { at: self.now(), command: command.clone() }))
             .await
     }
 

@@ -69,7 +69,7 @@ impl Node {
         let intake = Intake::open(disk, budget, throttle.clone(), shapes, timing)?;
         let replica = Replica::start(raft, disk.sub("log")?, machine.clone(), RaftNetwork(peers.clone()));
         Ok(Self {
-            log: Arc::new(Log { boot_id, machine, replica, timing }),
+            log: Arc::new(Log { boot_id, clock: kit.clock.clone(), machine, replica, timing }),
             gossip: Arc::new(Gossip::new(peers)),
             lifecycle: Arc::default(),
             files,

@@ -48,6 +48,8 @@ impl Certificate {
     /// How far a verifier's clock may lag the issuer's. Expiry gets no such allowance.
     pub const CLOCK_SKEW: Duration = Duration::from_secs(15 * 60);
 
+    pub(crate) const USUAL_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+
     pub fn from_der(der: &[u8]) -> Result<Self, BadCertificate> {
         Parsed::new(der).map(|parsed| Self(Arc::new(parsed))).ok_or(BadCertificate::Malformed)
     }

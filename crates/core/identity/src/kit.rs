@@ -6,8 +6,8 @@ use parking_lot::RwLock;
 use crate::cluster::ClusterFile;
 use crate::files::Folder;
 use crate::{
-    BadCertificate, Certificate, ClusterKey, FIRST_EPOCH, Keyring, KitError, Membership, Name, NodeAddress,
-    PublicKey, Role, Rotation, RoundTrip, Signed, SigningKey, Time,
+    BadCertificate, Certificate, Clock, ClusterKey, FIRST_EPOCH, Keyring, KitError, Membership, Name,
+    NodeAddress, PublicKey, Role, Rotation, RoundTrip, Signed, SigningKey, Time,
 };
 
 /// One party's credentials and the cluster's addresses. Clones share the certificate and the newest cluster key, so a
@@ -20,6 +20,8 @@ pub struct Kit {
     pub round_trip: RoundTrip,
     /// Only nodes have cluster keys.
     pub cluster: Option<Keyring>,
+    /// The time by which this party issues and judges certificates.
+    pub clock: Clock,
     certificate: Arc<RwLock<Certificate>>,
     /// The newest cluster key that this party has heard of, unless that is the first. It trusts no older one.
     newest_key: Arc<RwLock<Option<Signed<Membership>>>>,
@@ -44,6 +46,7 @@ impl Kit {
             nodes,
             round_trip: RoundTrip::default(),
             cluster: None,
+            clock: Clock::default(),
             newest_key: Arc::new(RwLock::new(
                 certificate.issuer().filter(|_| certificate.epoch() > FIRST_EPOCH).cloned(),
             )),
@@ -127,15 +130,19 @@ impl Kit {
             tracing::warn!(%error, "the new cluster key is kept in memory only");
         }
         self.hear_of(membership);
-        self.renew_with_cluster_key(Time::now())
+        self.renew_with_cluster_key(self.clock.now())
     }
 
-    /// After a rotation of the cluster key; and from half-life on, which leaves the other half to ride out an outage,
-    /// unless renewing would gain nothing.
+    /// Whether the certificate should be renewed. It should from half its life on, which leaves the other half to ride
+    /// out an outage, unless renewing would gain nothing. It should at once if the cluster key was rotated, or if a
+    /// wrong clock dated it in the future.
     pub fn renewal_due(&self, now: Time) -> bool {
         let certificate = self.certificate();
         let is_half_over = now >= certificate.issued_at() + certificate.lifetime() / 2;
-        certificate.epoch() < self.epoch() || (certificate.can_be_extended() && is_half_over)
+        let is_from_the_future = matches!(certificate.check_time(now), Err(BadCertificate::NotYetValid(_)));
+        certificate.epoch() < self.epoch()
+            || is_from_the_future
+            || (certificate.can_be_extended() && is_half_over)
     }
 
     /// Uses `certificate` for new connections, and stores it in the folder that the kit was loaded from.
@@ -178,7 +185,9 @@ impl Kit {
     pub fn renew_with_cluster_key(&self, now: Time) -> Result<(), KitError> {
         let (Some(cluster), true) = (self.cluster_key(), self.renewal_due(now)) else { return Ok(()) };
         let old = self.certificate();
-        self.renewed(cluster.issue(old.membership(), now, old.lifetime()))
+        // A certificate that the end of the membership has cut short does not tell what the lifetime should be.
+        let lifetime = if old.can_be_extended() { old.lifetime() } else { Certificate::USUAL_LIFETIME };
+        self.renewed(cluster.issue(old.membership(), now, lifetime))
     }
 
     /// `membership` is one that the root has signed for a cluster key.

@@ -6,6 +6,7 @@
 mod approval;
 mod caller;
 mod certificate;
+mod clock;
 mod cluster;
 pub mod codec;
 mod digest;
@@ -24,6 +25,7 @@ mod time;
 pub use approval::{Approval, Approvals, NoApproval};
 pub use caller::Caller;
 pub use certificate::{BadCertificate, Certificate};
+pub use clock::Clock;
 pub use cluster::{ClusterKey, NodeAddress};
 pub use digest::Digest;
 pub use enrolment::{Admission, EnrolmentRequest};

@@ -33,7 +33,11 @@ pub struct Terms {
 impl Default for Terms {
     /// A member for a year, with a certificate for a day.
     fn default() -> Self {
-        Self { region: None, not_after: Time::now() + 365 * DAY, certificate_lifetime: DAY }
+        Self {
+            region: None,
+            not_after: Time::now() + 365 * DAY,
+            certificate_lifetime: Certificate::USUAL_LIFETIME,
+        }
     }
 }
 

@@ -166,3 +166,15 @@ fn the_roots_round_trip_reaches_every_kit_and_outlasts_a_change_of_addresses() {
     let kit = Kit::load(&hospital).unwrap();
     assert_eq!((kit.nodes.len(), kit.round_trip), (1, slow));
 }
+
+#[test]
+fn a_node_replaces_a_certificate_that_a_wrong_clock_dated_in_the_future() {
+    let (root, now, hour) = (Root::generate(vec![]), Time::now(), Duration::from_secs(3600));
+    for hours_ahead in [13, 25, 20_000] {
+        let kit = root.node_kit(1, &Terms::default());
+        kit.renew_with_cluster_key(now + hours_ahead * hour).unwrap();
+        assert!(kit.certificate().check_time(now).is_err());
+        kit.renew_with_cluster_key(now).unwrap();
+        assert_eq!((kit.certificate().issued_at(), kit.certificate().lifetime()), (now, 24 * hour));
+    }
+}

@@ -17,7 +17,7 @@ use tokio::time::timeout;
 use tokio_io_timeout::TimeoutStream;
 use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
-use wardround_identity::{Caller, Kit, Membership, Name, PublicKey, Role, Time};
+use wardround_identity::{Caller, Kit, Membership, Name, PublicKey, Role};
 
 use crate::pool::Pool;
 use crate::socket::Socket;
@@ -80,7 +80,7 @@ impl Server {
         let accept = self.tls.accept(Socket::new(socket).ok()?);
         let stream = timeout(self.limits.handshake_timeout, accept).await.ok()?.ok()?;
         let caller = match stream.get_ref().1.peer_certificates() {
-            Some([certificate, ..]) => Caller::proved_by(certificate, &self.root, Time::now()),
+            Some([certificate, ..]) => Caller::proved_by(certificate, &self.root),
             _ => Caller::Stranger,
         };
         Some((stream, caller))

@@ -9,7 +9,7 @@ use axum::Router;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
-use wardround_identity::{Kit, Time};
+use wardround_identity::Kit;
 
 use crate::connection::{Runtimes, Server};
 use crate::threads::Threads;
@@ -78,10 +78,10 @@ async fn keep_renewed(kit: &Kit) {
 }
 
 async fn renew(kit: &Kit) {
-    if kit.cluster.is_some() && kit.renewal_due(Time::now()) {
+    if kit.cluster.is_some() && kit.renewal_due(kit.clock.now()) {
         let kit = kit.clone();
         if let Ok(Err(error)) =
-            tokio::task::spawn_blocking(move || kit.renew_with_cluster_key(Time::now())).await
+            tokio::task::spawn_blocking(move || kit.renew_with_cluster_key(kit.clock.now())).await
         {
             tracing::error!(%error, "this node cannot renew its certificate");
         }

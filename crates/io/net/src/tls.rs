@@ -15,7 +15,7 @@ use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, PeerIncompatible,
     ServerConfig, SignatureScheme,
 };
-use wardround_identity::{Certificate, Kit, Role, Time};
+use wardround_identity::{Certificate, Kit, Membership, Role};
 
 use crate::lanes::Lane;
 
@@ -156,8 +156,13 @@ struct NodeOfAlliance {
 impl NodeOfAlliance {
     fn check(&self, der: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
         let certificate = Certificate::from_der(der)?;
-        let role = certificate.verify(&self.kit.root)?.role;
-        certificate.check_time(Time::now())?;
+        let &Membership { role, not_after, .. } = certificate.verify(&self.kit.root)?;
+        if self.kit.cluster.is_none() {
+            certificate.check_time(self.kit.clock.now())?;
+        } else if not_after < self.kit.clock.earliest() {
+            // Nodes issue their own certificates, so between them only the root's date counts.
+            return Err(format!("its membership ended at {not_after}; check the clocks at both ends").into());
+        }
         if matches!(role, Role::Node { .. }) {
             self.kit.check_epoch(&certificate)?;
         }

@@ -45,12 +45,7 @@ fn lapse(root: &Root, kit: &Kit) {
 }
 
 fn member(kit: &Kit) -> Caller {
-    let certificate = kit.certificate();
-    Caller::Member {
-        membership: kit.membership(),
-        certificate_not_after: certificate.not_after(),
-        epoch: certificate.epoch(),
-    }
+    Caller::Member(kit.certificate())
 }
 
 async fn who(client: &Client, address: SocketAddr) -> Result<Caller, String> {

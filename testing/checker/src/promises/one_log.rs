@@ -5,12 +5,28 @@ use crate::findings::{Findings, require};
 use crate::log::Event;
 use crate::record::{Reply, Request};
 use crate::rounds;
+use crate::run::span_us;
 
 pub fn check(run: &Run, found: &mut Findings) {
     identical(run, found);
     signed(run, found);
     append_only(run, found);
     names_the_study(run, found);
+    if run.faults.shifts_a_clock() {
+        dated(run, found);
+    }
+}
+
+/// A minority of wrong clocks does not show in the times of the lines.
+fn dated(run: &Run, found: &mut Findings) {
+    /// The cluster forms a little before the record begins, and signs its exports a little after it ends.
+    const MARGIN_US: u64 = 300_000_000;
+    let span_us = span_us(&run.record);
+    let plausible = span_us.start.saturating_sub(MARGIN_US)..span_us.end + MARGIN_US;
+    for line in &run.log.lines {
+        let is_plausible = plausible.contains(&line.proposed_us());
+        require!(found, "one_log.dated", is_plausible, "line {} is dated by a wrong clock", line.seq);
+    }
 }
 
 fn identical(run: &Run, found: &mut Findings) {

@@ -34,6 +34,15 @@ fn a_log_that_all_replicas_rewrote_and_signed_afresh_is_caught() {
 }
 
 #[test]
+fn a_line_that_one_wrong_clock_has_dated_is_caught() {
+    breaks("one_log.dated", |story| {
+        story.note(json!({"fact": "fault", "fault": 9, "action": "shift_clock", "nodes": [1], "hours": 1.0}));
+        let line = story.line(json!({"kind": "study_finished"}));
+        line["at"] = json!(line["at"].as_u64().unwrap() + 3_600_000);
+    });
+}
+
+#[test]
 fn a_gap_or_a_line_without_its_fields_is_caught() {
     breaks("one_log.well_formed", |story| _ = story.log.remove(3));
     breaks("one_log.well_formed", |story| story.line(json!({"kind": "saved"}))["sites"] = Value::Null);

@@ -22,9 +22,9 @@ fn no_changed_certificate_proves_anything_else() {
     for certificate in
         [kit.certificate(), root.cluster.issue(&kit.membership(), now, kit.certificate().lifetime())]
     {
-        let genuine = Caller::proved_by(certificate.der(), &root.public(), now);
+        let genuine = Caller::proved_by(certificate.der(), &root.public());
         fuzz("certificate", Shape::Binary, &[certificate.der().to_vec()], |der| {
-            let caller = Caller::proved_by(der, &root.public(), now);
+            let caller = Caller::proved_by(der, &root.public());
             assert!(caller == genuine || caller == Caller::Stranger);
             caller != Caller::Stranger
         });

@@ -58,7 +58,7 @@ const SITE_MOMENTS: [&str; 4] = ["before_keys", "after_sharing_keys", "mid_uploa
 const COORDINATOR_MOMENTS: [&str; 6] =
     ["invited", "keys_shared", "intake_closed", "unmasking", "before_saved", "saved"];
 const ACTIONS: [&str; 5] = ["'kill'", "'pause'", "'power_loss'", "'partition'", "'partition_one_way'"];
-const SICKNESSES: [&str; 12] = [
+const SICKNESSES: [&str; 16] = [
     "'refuse_connections'",
     "'drop_new_connections'",
     "'block_outgoing'",
@@ -71,6 +71,10 @@ const SICKNESSES: [&str; 12] = [
     "'hang_disk'\nfolder = 'batches'",
     "'slow'\nfactor = 3",
     "'slow'\nfactor = 100",
+    "'shift_clock'\nhours = 13",
+    "'shift_clock'\nhours = 25",
+    "'shift_clock'\nhours = -25",
+    "'shift_clock'\nhours = 20000",
 ];
 /// A sickness lasts this many times as long as another fault, so that many outlast the time to notice them.
 const SICKNESS_STRETCH: f64 = 3.0;

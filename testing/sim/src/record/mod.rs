@@ -154,14 +154,31 @@ pub struct Fault {
     /// As in the scenario.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub folder: Option<String>,
+    /// As in the scenario.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hours: Option<f64>,
 }
 
 impl Fault {
     /// A fault with no details, which no event of the scenario has caused.
     pub fn by_hand(action: FaultAction, nodes: Vec<u64>) -> Self {
         let (event, moment, disk) = ("by hand".into(), "any".into(), DiskOnReturn::Kept);
-        let (fault, round, version, disk_lost, leader, factor, folder) = Default::default();
-        Self { fault, event, round, version, moment, action, nodes, disk, disk_lost, leader, factor, folder }
+        let (fault, round, version, disk_lost, leader, factor, folder, hours) = Default::default();
+        Self {
+            fault,
+            event,
+            round,
+            version,
+            moment,
+            action,
+            nodes,
+            disk,
+            disk_lost,
+            leader,
+            factor,
+            folder,
+            hours,
+        }
     }
 }
 

@@ -19,7 +19,12 @@ pub struct CoordinatorFault {
     pub factor: Option<f64>,
     /// For `hang_disk`: the one part of the data folder that hangs, if not all of it does.
     pub folder: Option<String>,
+    /// For `shift_clock`: how far the target's wall clock is ahead, or behind if this is negative.
+    pub hours: Option<f64>,
 }
+
+/// About 45 years, which keeps a clock that is behind after 1970.
+const MOST_HOURS: f64 = 400_000.0;
 
 /// The parts of a node's data folder.
 const FOLDERS: [&str; 4] = ["log", "audit", "models", "batches"];
@@ -60,6 +65,8 @@ pub enum FaultAction {
     HangDisk,
     /// The target's links and disk are slower.
     Slow,
+    /// The target's wall clock is wrong.
+    ShiftClock,
 }
 
 impl FaultAction {
@@ -190,13 +197,18 @@ impl CoordinatorFault {
             factor =
                 Some(table.within("factor", 1.0, 1e6)?.ok_or_else(|| table.bad("factor", "is missing"))?);
         }
+        let mut hours = None;
+        if action == FaultAction::ShiftClock {
+            let given = table.within("hours", -MOST_HOURS, MOST_HOURS)?;
+            hours = Some(given.ok_or_else(|| table.bad("hours", "is missing"))?);
+        }
         if action == FaultAction::HangDisk {
             folder = table.optional("folder")?;
         }
         if folder.as_deref().is_some_and(|folder| !FOLDERS.contains(&folder)) {
             return Err(table.bad("folder", &format!("must be one of {FOLDERS:?}")));
         }
-        Ok(Self { when, target, action, disk, only_leader_loses_disk, factor, folder })
+        Ok(Self { when, target, action, disk, only_leader_loses_disk, factor, folder, hours })
     }
 }
 

@@ -10,7 +10,7 @@ use axum::http::Uri;
 use axum::http::request::Parts;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use wardround_identity::{Caller, Digest, Kit, Membership, Name, Role, Signed, Time, codec};
+use wardround_identity::{Caller, Digest, Kit, Membership, Name, Role, Signed, codec};
 use wardround_ledger::{Command, Ledger, Outcome, Rejection};
 use wardround_net::{BodyError, Pace};
 use wardround_planted::{Bug, is_planted};
@@ -70,7 +70,7 @@ impl Call {
         let Some(member) = self.caller.membership() else {
             return Err(self.refuse(Refusal::UnknownCredential).await);
         };
-        self.judge(|ledger| ledger.roster().check(member, Time::now())).await?;
+        self.judge(|ledger| ledger.roster().check(member, self.log.now())).await?;
         Ok(member.clone())
     }
 
@@ -98,7 +98,9 @@ impl Call {
             Some(Role::Node { id }) if self.is_from_a_replaced_key() => {
                 Err(Failure::unavailable(format_args!("node {id} does not have the new cluster key")))
             }
-            Some(Role::Node { .. }) if !self.has_expired() => Ok(()),
+            // The dates of its certificate say nothing, since it issues that itself. Nodes whose clocks differ must
+            // still talk, in order to agree on the time.
+            Some(Role::Node { .. }) => Ok(()),
             _ => self.member(|_| false).await.and(Err(Failure::Missing)),
         }
     }
@@ -204,10 +206,7 @@ impl Call {
     }
 
     pub fn signed_membership(&self) -> Option<&Signed<Membership>> {
-        match &self.caller {
-            Caller::Member { membership, .. } => Some(membership),
-            Caller::Stranger => None,
-        }
+        self.caller.signed_membership()
     }
 
     async fn or_refuse<T>(&self, decoded: Decoded<T>) -> Reply<T> {
@@ -219,19 +218,21 @@ impl Call {
     }
 
     fn standing_member(&self) -> Option<&Membership> {
-        self.caller
-            .membership()
-            .filter(|member| self.log.ledger().roster().check(member, Time::now()).is_ok())
+        let member = self.caller.membership()?;
+        let is_a_node = matches!(member.role, Role::Node { .. });
+        let now = if is_a_node { self.log.clock.earliest() } else { self.log.now() };
+        self.log.ledger().roster().check(member, now).is_ok().then_some(member)
     }
 
-    /// A rotation of the cluster key ends every certificate. The member then renews, and so hears of the new key.
+    /// Whether the caller must renew its certificate first. That also holds for a certificate that a wrong clock dated
+    /// in the future, and after a rotation of the cluster key, of which the member hears by renewing.
     fn has_expired(&self) -> bool {
-        matches!(self.caller, Caller::Member { certificate_not_after, .. } if certificate_not_after < Time::now())
+        self.caller.certificate().is_some_and(|certificate| certificate.check_time(self.log.now()).is_err())
             || self.is_from_a_replaced_key()
     }
 
     fn is_from_a_replaced_key(&self) -> bool {
-        matches!(self.caller, Caller::Member { epoch, .. } if epoch < self.access.kit.epoch())
+        self.caller.certificate().is_some_and(|certificate| certificate.epoch() < self.access.kit.epoch())
     }
 }
 

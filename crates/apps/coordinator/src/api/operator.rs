@@ -6,7 +6,7 @@ use axum::body::Body;
 use axum::extract::State;
 use futures::future::join_all;
 use tokio::time::timeout;
-use wardround_identity::{Role, Time, codec};
+use wardround_identity::{Role, codec};
 use wardround_ledger::{Command, Study};
 use wardround_model::Model;
 use wardround_net::blocking;
@@ -114,5 +114,5 @@ pub async fn renew(call: Call) -> Reply<Vec<u8>> {
     let cluster_key = call.access.kit.cluster_key();
     let cluster_key =
         cluster_key.ok_or_else(|| Failure::unavailable("it does not have the new cluster key yet"))?;
-    Ok(codec::encode(&cluster_key.issue(membership, Time::now(), lifetime)))
+    Ok(codec::encode(&cluster_key.issue(membership, call.log.now(), lifetime)))
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use axum::response::Response;
-use wardround_identity::{Digest, Role, Time};
+use wardround_identity::{Digest, Role};
 use wardround_ledger::{Round, Study};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Health, ModelQuery, Progress, Refusal, SiteStatus, Status, Version, VersionQuery};
@@ -55,7 +55,7 @@ pub async fn sites(State(presence): State<Arc<Presence>>, call: Call) -> Reply<J
     // An operator expects to see what it has just done. With no majority, a stale list is better than none.
     _ = call.log.replica.barrier().await;
     let study = call.study().await?;
-    let (online, ledger, now) = (presence.online(), call.log.ledger(), Time::now());
+    let (online, ledger, now) = (presence.online(), call.log.ledger(), call.log.now());
     let study = study.and_then(|digest| ledger.studies().get(digest));
     let sites = ledger.standings(study, now).into_iter().map(|(name, site, standing)| SiteStatus {
         membership: site.membership.body.clone(),

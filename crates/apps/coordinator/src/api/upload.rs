@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::body::Body;
 use axum::extract::State;
 use tokio::time::{Instant, sleep_until};
-use wardround_identity::{Signed, Time, codec};
+use wardround_identity::{Signed, codec};
 use wardround_ledger::{Admission, Verdict};
 use wardround_net::{Pace, PacedBody};
 use wardround_planted::{Bug, is_planted};
@@ -73,7 +73,7 @@ pub async fn receive(State(intake): State<Arc<Intake>>, mut call: Call, body: Bo
 /// A refusal can wait a while for its line, and the site's other bytes can give way to these in that time. They may only
 /// have been offered, or their batch may be voided. The site gets its receipt when it offers again.
 fn unless_accepted_meanwhile(log: &Log, upload: &Signed<Upload>, failure: Failure) -> Failure {
-    let is_accepted = || matches!(log.ledger().admit(upload, Time::now()), Ok(Admission::Accepted { .. }));
+    let is_accepted = || matches!(log.ledger().admit(upload, log.now()), Ok(Admission::Accepted { .. }));
     match failure {
         Failure::Refused { reason: Refusal::Duplicate, .. } if is_accepted() => {
             Failure::unavailable("these bytes were accepted meanwhile; offer them again")
@@ -84,7 +84,7 @@ fn unless_accepted_meanwhile(log: &Log, upload: &Signed<Upload>, failure: Failur
 
 /// A node that lags might give a receipt for an acceptance that has been voided, and the site would not send again.
 async fn admit(call: &Call, upload: &Signed<Upload>) -> Reply<Admission> {
-    let admit = || call.judge(|ledger| ledger.admit(upload, Time::now()));
+    let admit = || call.judge(|ledger| ledger.admit(upload, call.log.now()));
     match admit().await? {
         Admission::Welcome => Ok(Admission::Welcome),
         Admission::Accepted { .. } => {
@@ -120,7 +120,7 @@ async fn admit_once_settled(call: &Call, gossip: &Gossip, upload: &Signed<Upload
         let was_elsewhere = is_elsewhere();
         call.log.barrier().await?;
         let next_batch = call.log.machine.signals.next_change(upload.body.study, StudySignals::keeping);
-        let admission = call.judge(|ledger| ledger.admit(upload, Time::now())).await?;
+        let admission = call.judge(|ledger| ledger.admit(upload, call.log.now())).await?;
         let deadline = *deadline.get_or_insert(Instant::now() + call.log.timing.round_trips(20));
         if admission != Admission::Welcome || !(was_elsewhere || is_elsewhere()) || Instant::now() >= deadline
         {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use rayon::prelude::*;
 use tokio::time::Instant;
 use tracing::warn;
-use wardround_identity::{Digest, Time};
+use wardround_identity::Digest;
 use wardround_ledger::{Admission, Batch, BootId, Command, Outcome, Round, Verdict};
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
@@ -94,7 +94,7 @@ impl Batcher {
                 _ = signals.keeping().wait_for(|keeping| !keeping.awaits_seal).await;
                 continue;
             }
-            let (ledger, now) = (self.log.ledger(), Time::now());
+            let (ledger, now) = (self.log.ledger(), self.log.now());
             let is_welcome = |(slot, _): &Whole| ledger.admit(&slot.upload, now) == Ok(Admission::Welcome);
             let (welcome, others): (Vec<_>, Vec<_>) = whole.into_iter().partition(is_welcome);
             others.iter().for_each(|(slot, _)| self.intake.staging.close(slot, Verdict::Again));

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::info;
-use wardround_identity::{Digest, Time};
+use wardround_identity::Digest;
 use wardround_ledger::{Command, Liveness, Outcome, Scheduler};
 use wardround_protocol::Stage;
 
@@ -99,7 +99,7 @@ impl Leader {
         let online = self.presence.online();
         let liveness = Liveness {
             now,
-            wall_clock: Time::now(),
+            wall_clock: self.log.now(),
             online: &|site| online.get(site as usize) == Some(&true),
             alive: &inventories.keys().copied().collect(),
             held: &inventories.into_values().flatten().collect(),

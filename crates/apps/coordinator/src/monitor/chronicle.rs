@@ -44,7 +44,7 @@ async fn starting_point(log: &Log, lifecycle: &Lifecycle) -> (u64, Time) {
             let ledger = log.ledger();
             (
                 ledger.audit_frontier().size(),
-                ledger.open_rounds().next().map_or(Time::now(), |round| round.began()),
+                ledger.open_rounds().next().map_or(log.now(), |round| round.began()),
             )
         };
         tokio::select! {

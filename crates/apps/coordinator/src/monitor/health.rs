@@ -31,12 +31,12 @@ impl Monitor {
         let ledger = self.log.ledger();
         let study = study.and_then(|digest| ledger.studies().get(digest));
         let (round, cursor) = (study.and_then(Study::round), study.map(Study::cursor).unwrap_or_default());
-        let sites = || ledger.roster().in_good_standing(Time::now()).map(|(_, site)| site.number as usize);
+        let sites = || ledger.roster().in_good_standing(self.log.now()).map(|(_, site)| site.number as usize);
         let retry_wait = study.and_then(|study| {
-            study.retry_wait(ledger.roster(), Time::now(), |site| online.get(site as usize) == Some(&true))
+            study.retry_wait(ledger.roster(), self.log.now(), |site| online.get(site as usize) == Some(&true))
         });
         let mut standings = BTreeMap::new();
-        for (_, _, standing) in ledger.standings(study, Time::now()) {
+        for (_, _, standing) in ledger.standings(study, self.log.now()) {
             *standings.entry(standing).or_default() += 1;
         }
         Status {

@@ -44,7 +44,7 @@ pub fn encode(monitor: &Monitor, tallies: &Tallies) -> String {
         let study = study.and_then(|digest| ledger.studies().get(digest));
         gauges.extend(of_study(&status, study, tallies));
         gauges.extend(of_round(study.and_then(Study::round)));
-        gauges.extend(of_sites(&status, &ledger, study));
+        gauges.extend(of_sites(&status, &ledger, study, monitor.log.now()));
         registry.register("round_stage", "1 for the stage that the round is in", stages(status.stage));
     }
     for (name, help, value) in gauges {
@@ -156,9 +156,9 @@ fn of_round(round: Option<&Round>) -> Gauges {
     ]
 }
 
-fn of_sites(status: &Status, ledger: &Ledger, study: Option<&Study>) -> Gauges {
+fn of_sites(status: &Status, ledger: &Ledger, study: Option<&Study>, now: Time) -> Gauges {
     let suspended = study.map_or(0, |study| study.suspended().len());
-    let ends = ledger.roster().in_good_standing(Time::now()).map(|(_, site)| site.membership.body.not_after);
+    let ends = ledger.roster().in_good_standing(now).map(|(_, site)| site.membership.body.not_after);
     vec![
         ("sites_enrolled", "Sites in good standing", status.sites_enrolled.into()),
         ("sites_online", "Those of them that poll any node", status.sites_online.into()),

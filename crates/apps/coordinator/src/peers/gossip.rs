@@ -84,6 +84,7 @@ impl Gossip {
     }
 
     fn pass_over(&self, peer: NodeId) {
+        self.peers.hear_clock(peer, None);
         self.reports.send_modify(|reports| _ = reports.remove(&peer));
     }
 
@@ -111,6 +112,9 @@ impl Gossip {
                             timing.round_trip()
                         );
                     }
+                    // A slow report tells the time of a while ago.
+                    let is_prompt = began.elapsed() < timing.suspicion();
+                    self.peers.hear_clock(peer.id, is_prompt.then_some(report.clock));
                     throttle.note_answer(peer.id, began.elapsed());
                     presence.seen_elsewhere(&report.sites);
                     self.reports.send_modify(|reports| _ = reports.insert(peer.id, report));

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, RoundTrip};
+use wardround_identity::{Digest, RoundTrip, Time};
 use wardround_ledger::BootId;
 use wardround_protocol::{NodeStatus, RoundId};
 use wardround_secagg::Masks;
@@ -67,6 +67,8 @@ pub struct Report {
     pub status: NodeStatus,
     /// The setting in the node's kit, which should be the same on all nodes.
     pub round_trip: RoundTrip,
+    /// What the machine's own clock says, and not the agreed time.
+    pub clock: Time,
 }
 
 /// Announces a model that is being passed down a chain of nodes.

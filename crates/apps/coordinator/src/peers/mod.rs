@@ -17,7 +17,7 @@ use parking_lot::RwLock;
 use serde::Serialize;
 use tokio::sync::watch;
 use tokio::time::timeout;
-use wardround_identity::{Digest, Kit, NodeAddress, Rotation, Signed, codec};
+use wardround_identity::{Digest, Kit, NodeAddress, Rotation, Signed, Time, codec};
 use wardround_ledger::{BootId, NodeId};
 use wardround_net::reqwest::{Body, Method, RequestBuilder};
 use wardround_protocol::{ClusterConfig, Timing};
@@ -118,6 +118,16 @@ impl Peers {
             }
             is_newer
         });
+    }
+
+    /// Gives the cluster's [`Clock`](wardround_identity::Clock) what a peer's clock has just said, if anything.
+    fn hear_clock(&self, peer: NodeId, time: Option<Time>) {
+        let Directory { kit, own, cluster_config, .. } = &*self.0;
+        let mut replicas = cluster_config.borrow().replicas.clone();
+        if replicas.is_empty() {
+            replicas.extend(kit.nodes.iter().filter(|node| node.voter).map(|node| node.id));
+        }
+        kit.clock.hear(peer, time, *own, &replicas);
     }
 
     /// Makes no further call to these nodes.

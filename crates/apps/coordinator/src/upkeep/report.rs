@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use tokio::time::timeout;
-use wardround_identity::Kit;
+use wardround_identity::{Kit, Time};
 use wardround_protocol::NodeStatus;
 
 use super::space::Gauge;
@@ -35,6 +35,7 @@ impl Reporter {
             uploads: self.intake.staging.whole_hashes(),
             status: self.status(),
             round_trip: self.kit.round_trip,
+            clock: Time::now(),
         }
     }
 

@@ -1,5 +1,5 @@
 use tokio::time::sleep;
-use wardround_identity::{Role, Terms, Time};
+use wardround_identity::{Membership, Role, Terms, Time};
 use wardround_protocol::Refusal;
 use wardround_site::Stopped;
 
@@ -38,9 +38,24 @@ async fn a_certificate_that_is_refused_as_expired_is_renewed_and_the_round_goes_
 async fn a_site_that_is_shut_out_stops_and_says_why() {
     for reason in [Refusal::Revoked, Refusal::MembershipEnded, Refusal::UnknownCredential] {
         let (mut rig, _) = Rig::running().await;
+        if reason == Refusal::MembershipEnded {
+            let (root, kit) = (&rig.play.root, &rig.play.kits[0]);
+            let ended = root.sign(Membership { not_after: Time::now() - SECOND, ..kit.membership().body });
+            kit.renewed(root.issue(&ended, Time::now() - 60 * SECOND, 3600 * SECOND)).unwrap();
+        }
         rig.state().refusal = Some(reason);
         assert!(matches!(rig.exit().await, Err(Stopped::ShutOut(told)) if told == reason));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_site_outwaits_a_coordinator_whose_clocks_say_that_its_membership_has_ended() {
+    let (mut rig, _) = Rig::running().await;
+    rig.state().refusal = Some(Refusal::MembershipEnded);
+    sleep(600 * SECOND).await;
+    assert!(rig.state().requests.len() < 120);
+    rig.state().refusal = None;
+    rig.invite().await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -83,7 +83,7 @@ proptest! {
         for (index, byte) in changes {
             *index.get_mut(&mut der) = byte;
         }
-        let caller = |der| Caller::proved_by(der, &root.public(), Time::now());
+        let caller = |der| Caller::proved_by(der, &root.public());
         prop_assert!(caller(&der) == Caller::Stranger || caller(&der) == caller(genuine.der()));
     }
 }

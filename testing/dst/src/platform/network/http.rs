@@ -52,12 +52,7 @@ struct Arriving {
 
 /// Sends a request from the machine that is running. See [`wardround_net::simulate`].
 pub fn call(kit: &Kit, request: reqwest::Request) -> BoxFuture<'static, io::Result<reqwest::Response>> {
-    let certificate = kit.certificate();
-    let caller = Caller::Member {
-        membership: certificate.membership().clone(),
-        certificate_not_after: certificate.not_after(),
-        epoch: certificate.epoch(),
-    };
+    let caller = Caller::Member(kit.certificate());
     Box::pin(async move {
         let node = request.url().host_str().and_then(|host| host.strip_prefix("node-")?.parse().ok());
         let server = Party::Node(node.expect("kits list only the simulated nodes"));

@@ -5,6 +5,7 @@
 extern crate anstream;
 
 mod fleet;
+mod interpose;
 mod sim;
 
 use std::process::ExitCode;

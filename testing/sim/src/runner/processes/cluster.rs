@@ -11,6 +11,7 @@ use wardround_identity::NodeAddress;
 
 use super::disks;
 use super::process::{Process, Usage};
+use crate::clock;
 use crate::control::Role;
 use crate::record::{Fact, Fault};
 use crate::runner::observe::footprints::Holders;
@@ -80,6 +81,7 @@ impl Cluster {
             node.faults.push(fault.clone());
             node.freeze_as_needed();
             self.hamper_disk(*id, node)?;
+            self.set_clock(*id, node)?;
             let is_down = node.is_down();
             dying.extend(node.process.take_if(|_| is_down).map(|process| (*id, process)));
         }
@@ -105,6 +107,7 @@ impl Cluster {
             tokio::task::spawn_blocking(move || damage(&disk, action, on_return)).await??;
             node.faults.retain(|other| other.fault != fault.fault);
             self.hamper_disk(*id, node)?;
+            self.set_clock(*id, node)?;
             if !node.is_down() && node.process.is_none() {
                 node.process = spawn(&self.stage, *id)?;
             }
@@ -164,6 +167,17 @@ impl Cluster {
             .filter(|(_, node)| !node.is_retired && !node.has(is_of_kind))
             .map(|(id, _)| *id)
             .collect()
+    }
+
+    /// Makes the node's wall clock as wrong as its faults say.
+    fn set_clock(&self, id: u64, node: &Node) -> anyhow::Result<()> {
+        if self.stage.world.scenario.has_fault(|action| action == FaultAction::ShiftClock) {
+            clock::set(
+                &self.stage.folder.node_clock(id),
+                node.faults.iter().filter_map(|fault| fault.hours).sum(),
+            )?;
+        }
+        Ok(())
     }
 
     /// Makes the node's disk as slow, and as much of it hang, as its faults say.

@@ -115,13 +115,15 @@ impl<L: Link> Nodes<L> {
         error: Error,
         backoff: &mut Backoff,
     ) -> Result<Setback, Stopped> {
-        let pause = match setback(error)? {
+        let pause = match self.setback(error)? {
             Setback::Refused(Refusal::CertificateExpired) => match self.renew(node).await? {
                 Setback::Trouble(trouble) => return Ok(Setback::Trouble(trouble)),
                 Setback::Refused(_) => backoff.after_refusal(),
                 Setback::Again => backoff.after_trouble(),
             },
-            Setback::Refused(reason @ (Refusal::NotEnrolled | Refusal::Convicted)) => {
+            Setback::Refused(
+                reason @ (Refusal::NotEnrolled | Refusal::Convicted | Refusal::MembershipEnded),
+            ) => {
                 warn!("{reason}");
                 backoff.after_refusal()
             }
@@ -135,7 +137,7 @@ impl<L: Link> Nodes<L> {
     pub(super) async fn renew(&self, node: usize) -> Result<Setback, Stopped> {
         match self.renewal.renew(self.link(node), 2 * self.allowance()).await {
             Ok(()) => Ok(Setback::Again),
-            Err(error) => setback(error),
+            Err(error) => self.setback(error),
         }
     }
 
@@ -236,12 +238,18 @@ impl<L: Link> Nodes<L> {
     fn learned(&self) -> MutexGuard<'_, Learned> {
         self.learned.lock()
     }
-}
 
-fn setback(error: Error) -> Result<Setback, Stopped> {
-    match error {
-        Error::Unavailable(trouble) | Error::Rejected(trouble) => Ok(Setback::Trouble(trouble)),
-        Error::Refused { reason, .. } => Stopped::unless_welcome(reason).map(Setback::Refused),
+    fn setback(&self, error: Error) -> Result<Setback, Stopped> {
+        match error {
+            Error::Unavailable(trouble) | Error::Rejected(trouble) => Ok(Setback::Trouble(trouble)),
+            // The coordinator's clocks may be wrong, and then they will be put right.
+            Error::Refused { reason: reason @ Refusal::MembershipEnded, .. }
+                if !self.renewal.has_membership_ended() =>
+            {
+                Ok(Setback::Refused(reason))
+            }
+            Error::Refused { reason, .. } => Stopped::unless_welcome(reason).map(Setback::Refused),
+        }
     }
 }
 

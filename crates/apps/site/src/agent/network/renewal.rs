@@ -32,6 +32,11 @@ impl Renewal {
         self.kit.renewal_due(Time::now())
     }
 
+    /// Whether the site's own clock says that its membership is over.
+    pub fn has_membership_ended(&self) -> bool {
+        self.kit.membership().body.not_after < Time::now()
+    }
+
     pub async fn until_due(&self) {
         while !self.is_due() {
             let certificate = self.kit.certificate();
