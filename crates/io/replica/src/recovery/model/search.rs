@@ -51,6 +51,10 @@ impl Model for Search {
 
     fn actions(&self, cluster: &Cluster, steps: &mut Vec<Step>) {
         if cluster.history.ended {
+            if cluster.each().all(|own| !own.is_gone) {
+                let is_minority = |set: &u8| set.count_ones() as usize <= cluster.minority();
+                steps.extend((1..1 << self.voters).filter(is_minority).map(|gone| Step::Lose { gone }));
+            }
             return;
         }
         let may_delay = cluster.history.delays < self.delays;
@@ -71,11 +75,7 @@ impl Model for Search {
             self.steps_of(cluster, id, may_delay && cluster.delayed.is_none(), steps);
             self.restarts_of(cluster, id, steps);
         }
-        if self.ends_runs {
-            let minorities =
-                (0..1u8 << self.voters).filter(|set| set.count_ones() as usize <= cluster.minority());
-            steps.extend(minorities.map(|gone| Step::End { gone }));
-        }
+        steps.extend(self.ends_runs.then_some(Step::End));
     }
 
     fn next_state(&self, cluster: &Cluster, step: Step) -> Option<Cluster> {

@@ -39,8 +39,10 @@ pub enum Step {
         disk: Disk,
         incarnation_is_higher: bool,
     },
-    /// The run ends, and the voters whose bits are set are gone for good.
-    End {
+    /// The run ends. Many states end alike, so this is a step of its own before the losses.
+    End,
+    /// After the end, the voters whose bits are set are gone for good.
+    Lose {
         gone: u8,
     },
 }
@@ -70,7 +72,8 @@ impl Cluster {
             Step::Restart { voter, disk, incarnation_is_higher } => {
                 self.restart(voter, disk, incarnation_is_higher)
             }
-            Step::End { gone } => self.end(gone),
+            Step::End => self.end(),
+            Step::Lose { gone } => self.lose(gone),
         }
     }
 
@@ -213,12 +216,17 @@ impl Cluster {
     }
 
     /// Lets every call and election that is under way time out, so that only lasting state remains.
-    fn end(&mut self, gone: u8) {
+    fn end(&mut self) {
         (self.history.ended, self.history.elections, self.history.delays) = (true, 0, 0);
         self.delayed = None;
-        for (id, voter) in self.ids().zip(&mut self.voters) {
+        for voter in &mut self.voters {
             voter.begin(Role::Follower);
             voter.forget_answers();
+        }
+    }
+
+    fn lose(&mut self, gone: u8) {
+        for (id, voter) in self.ids().zip(&mut self.voters) {
             if gone >> id & 1 == 1 {
                 *voter = Voter { own: Own { is_gone: true, ..Own::default() }, ..Voter::default() };
             }
