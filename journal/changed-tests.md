@@ -358,3 +358,13 @@ No limit, timing, seed or workload was changed.
 The simulator's readers went on asking after the audit log had been exported, so a refusal could name a line that the checker never saw. The test was wrong, not the node.
 The readers now stop just before the export, after all faults have healed and the models have been fetched. No limit, seed, rule or fault was changed.
 An independent check found the refused request 6 ms after the export, and its line on the disks of all three replicas, and judged the replacement as strict. The scenario then passed 48 runs of 48.
+
+## A masked upload survives a reboot
+
+No limit, timing or seed was changed.
+
+| Test | Change |
+|---|---|
+| The agent's `a_power_cut_in_mid_upload_ends_in_a_withdrawal_and_no_second_training` | It demanded the loss that is now mended. It is two tests with the same fault: one demands the same bytes and a receipt, and one damages the kept file and demands the withdrawal as before. Both still forbid a second training. |
+| The agent's `the_state_folder_never_holds_an_update_or_a_model` | The folder now has the file `masked-upload`. The test demands that it equals the bytes that the node received, and is empty once the round has ended. The other files are searched and bounded as before. |
+| Every scenario that shapes a link | The simulator's proxies held up to 16 MiB of a transfer, and now hold about what the path's rate and delay need. Rates, delays and faults are the same. |

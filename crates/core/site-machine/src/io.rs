@@ -38,7 +38,8 @@ pub enum Effect {
     KeepUp(KeepUp),
     /// Run this job, which takes a while.
     Mask(MaskJob),
-    /// Offer this until it is accepted or refused, in place of any offer under way.
+    /// Offer this until it is accepted or refused, in place of any offer under way. Keep its bytes on disk first, for
+    /// as long as [`Site::needs_upload`](crate::Site::needs_upload).
     Upload(Outgoing),
     /// Warn the hospital that this is upload number `uploads` on one model. Honest retries cause that too, but two
     /// sums on one model can expose an update, and a site cannot see which sums were opened.
@@ -65,8 +66,10 @@ pub enum Effect {
 pub struct Outgoing {
     pub upload: Signed<Upload>,
     pub size: u64,
-    /// `None` after a reboot. If a node then asks for any, report [`WithdrawalCause::UpdateLost`].
+    /// `None` if a reboot has lost them. If a node then asks for any, report [`WithdrawalCause::UpdateLost`].
     pub bytes: Option<Bytes>,
+    /// Whether it was signed before the last boot, so that a node may have accepted it already.
+    pub predates_boot: bool,
 }
 
 impl Outgoing {

@@ -23,6 +23,7 @@ mod proof_request;
 mod round;
 mod train;
 
+use bytes::Bytes;
 use rand::rngs::StdRng;
 use rand::{CryptoRng, SeedableRng};
 use wardround_identity::{Digest, Membership, Name, PublicKey, SigningKey, Time};
@@ -93,6 +94,23 @@ impl Site {
             unsent,
             witness: Witness::default(),
         }
+    }
+
+    /// Gives a site that has just booted the bytes of its last [`Effect::Upload`]. Returns their round, unless they
+    /// are damaged or no longer needed.
+    ///
+    /// With them it can finish its upload, and check what an inquest asks about it.
+    pub fn take_back_upload(&mut self, bytes: Bytes) -> Option<u64> {
+        let hash = Digest::of(&bytes);
+        let (&round, _) = self.memory.cases.iter().find(|(_, case)| case.upload == hash)?;
+        self.witness.upload = Some((round, bytes));
+        Some(round)
+    }
+
+    /// Whether the bytes of the last [`Effect::Upload`] must still be kept for [`Self::take_back_upload`]. They are
+    /// needed until their round has ended, and until an inquest's question has been checked against them.
+    pub fn needs_upload(&self) -> bool {
+        self.witness.upload.as_ref().is_some_and(|(round, _)| self.memory.cases.contains_key(round))
     }
 
     /// What to poll after.
@@ -275,7 +293,10 @@ impl Site {
             return;
         };
         let stage = self.cursor.stage;
-        let mut turn = Turn { me: &self.me, peers: &mut self.peers, write_ahead, stage, effects };
+        let kept_upload =
+            self.witness.upload.clone().filter(|(round, _)| *round == number).map(|(_, bytes)| bytes);
+        let mut turn =
+            Turn { me: &self.me, peers: &mut self.peers, write_ahead, stage, kept_upload, effects };
         if let Err(why) = phase(round, &mut turn) {
             self.sit_out(number, why, effects);
         }

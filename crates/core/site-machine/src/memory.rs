@@ -61,6 +61,8 @@ pub(super) enum Contribution {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Case {
     pub context: Digest,
+    /// The hash of the masked bytes, by which the site knows them again after a reboot.
+    pub upload: Digest,
     pub threshold: u32,
     pub secrets: Secrets,
     pub shape: Shape,

@@ -23,7 +23,7 @@ pub(super) struct Witness {
     /// The digest of the last list of pending proofs.
     pub heard: Digest,
     /// The last upload's round and bytes, kept until its residue has been checked against them.
-    upload: Option<(u64, Bytes)>,
+    pub upload: Option<(u64, Bytes)>,
     /// Each round with the place whose edge was opened, or `None` for the answer.
     given: BTreeSet<(u64, Option<u32>)>,
 }

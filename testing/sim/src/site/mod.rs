@@ -1,6 +1,7 @@
 //! A host process: real site agents, each with a simulated trainer and with its links in the simulator's hands.
 
 mod actor;
+mod disk;
 mod hidden;
 mod last_mile;
 mod link;
@@ -22,11 +23,11 @@ use tokio::task::JoinHandle;
 use tokio_util::task::TaskTracker;
 use tracing::Instrument;
 use wardround_disk::Disk;
-use wardround_faulty_disk as faulty;
 use wardround_identity::{Approvals, Kit};
 use wardround_site::Agent;
 
 use self::actor::Actor;
+pub use self::disk::drops_uploads;
 use self::last_mile::LastMile;
 use self::link::Watched;
 use self::trainer::Sleeper;
@@ -34,7 +35,6 @@ use crate::control::{Order, Point, SiteOrder, Word};
 use crate::folder::RunFolder;
 use crate::record::{Fact, Recorder, json_line};
 use crate::runner::Usage;
-use crate::scenario::SiteAction;
 use crate::world::{Updates, World};
 
 /// What the sites of one process share.
@@ -120,12 +120,8 @@ impl Host {
         std::process::exit(0);
     }
 
-    /// Only a scenario with reboots pays for a disk that can lose power.
     fn open_disk(&self, actor: &Actor) -> io::Result<Disk> {
-        let state = self.folder.site_state(&actor.name);
-        let reboots =
-            self.world.scenario.site_events.iter().any(|event| matches!(event.action, SiteAction::Reboot(_)));
-        if reboots { faulty::open(state) } else { Disk::open(state) }
+        disk::open(&self.world.scenario, &self.folder.site_state(&actor.name))
     }
 }
 

@@ -115,7 +115,7 @@ async fn put(
 
 impl Body {
     fn new(actor: Arc<Actor>, query: UploadQuery, pieces: UploadPieces) -> Self {
-        // A site that has rebooted may not have heard its place again. It has no bytes to send either.
+        // A site that has rebooted may not have heard its place again.
         let length = actor.state.borrow().upload_bytes.get(&query.round).copied().unwrap_or(query.offset);
         let middle = (length as f64 * actor.state.borrow().part.mid_upload) as u64;
         let progress = Arc::new(Progress { offset: query.offset.into(), ..Progress::default() });

@@ -26,6 +26,8 @@ use crate::folder::RunFolder;
 use crate::record::{self, Entry, Fact};
 use crate::runner::Outcome;
 use crate::scenario::{GarbageKind, Moment};
+use crate::site::drops_uploads;
+use crate::world::World;
 
 pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
     let (world, record) = (folder.world()?, record::read(&folder.record())?);
@@ -49,7 +51,7 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
         violations: [broken, outcome.violations, timeline.failures.clone(), unmet, averages.violations]
             .concat(),
         not_run: outcome.not_run,
-        notes: [outcome.notes, notes(folder, &timeline)].concat(),
+        notes: [outcome.notes, notes(&world, folder, &timeline)].concat(),
         saved_versions: timeline.saved.len() as u64,
         aborted_rounds: timeline.aborted_rounds(),
         clipped_versions: timeline.saved.iter().filter(|saved| saved.clipped_sites > 0).count(),
@@ -96,7 +98,7 @@ fn convictions(timeline: &Timeline, record: &[Entry]) -> (Vec<Name>, Vec<Name>) 
     (convicted.clone().collect(), convicted.filter(is_honest).collect())
 }
 
-fn notes(folder: &RunFolder, timeline: &Timeline) -> Vec<String> {
+fn notes(world: &World, folder: &RunFolder, timeline: &Timeline) -> Vec<String> {
     let in_memory =
         (!folder.site_states.starts_with(&folder.root)).then(|| "sites kept their state in memory".into());
     let late =
@@ -109,5 +111,8 @@ fn notes(folder: &RunFolder, timeline: &Timeline) -> Vec<String> {
         );
     let late =
         late.map(|outage| format!("{} came after its round's version was proposed", outage.fault.event));
-    in_memory.into_iter().chain(late).collect()
+    let unkept = drops_uploads(&world.scenario).then(|| {
+        "the sites shared one disk and none was to reboot, so their uploads were not written to it".into()
+    });
+    in_memory.into_iter().chain(unkept).chain(late).collect()
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::OptionFuture;
 use tokio::sync::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, timeout};
@@ -19,6 +20,7 @@ use wardround_protocol::{KeepUp, SiteEvent, SiteEvents, SiteMessage, WithdrawalC
 use wardround_trainer::Trainer;
 
 use super::evidence::{ACCUSATION, Evidence};
+use super::kept_upload::KeptUpload;
 use super::network::link::Link;
 use super::network::nodes::Nodes;
 use super::network::route::Route;
@@ -37,6 +39,7 @@ pub(super) struct Driver<T, L> {
     approval: Approval,
     terms_log: TermsLog,
     store: Store,
+    kept_upload: KeptUpload,
     receipts: Receipts,
     evidence: Evidence,
     bench: Arc<Mutex<Bench<T>>>,
@@ -68,6 +71,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         nodes: Nodes<L>,
         approval: Approval,
         store: Store,
+        kept_upload: KeptUpload,
         receipts: Receipts,
         evidence: Evidence,
         trainer: T,
@@ -79,6 +83,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             approval,
             terms_log: TermsLog::default(),
             store,
+            kept_upload,
             receipts,
             evidence,
             bench: Arc::new(Mutex::new(Bench::new(trainer, time_box.clone()))),
@@ -123,8 +128,12 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                     _ => {}
                 }
                 if self.perform(effect).await?.is_break() {
+                    self.erase_upload();
                     return Ok(());
                 }
+            }
+            if !site.needs_upload() {
+                self.erase_upload();
             }
             if was_site_events {
                 self.poll(&site);
@@ -260,10 +269,22 @@ impl<T: Trainer, L: Link> Driver<T, L> {
 
     fn upload(&mut self, outgoing: Outgoing) {
         let stopwatch = self.time_box.time_upload(outgoing.size);
+        let keeping =
+            outgoing.bytes.clone().map(|bytes| self.kept_upload.keep(outgoing.upload.body.round, bytes));
         let uploader = Uploader::new(self.nodes.clone(), self.receipts.clone(), outgoing);
-        let task = self.spawn(uploader.run(self.round.work_stopped.clone(), stopwatch));
+        let closed = self.round.work_stopped.clone();
+        let task = self.spawn(async move {
+            OptionFuture::from(keeping).await;
+            uploader.run(closed, stopwatch).await
+        });
         if let Some(replaced) = self.round.upload.replace(task) {
             replaced.abort();
+        }
+    }
+
+    fn erase_upload(&mut self) {
+        if let Some(erasing) = self.kept_upload.erase() {
+            self.spawn(erasing.map(|()| Ok(None)));
         }
     }
 

@@ -1,10 +1,12 @@
 //! The shell around the state machine.
 //!
 //! `driver` feeds the machine and acts on its effects. An update comes from `training` and leaves by `upload`, and
-//! every request finds its node through `network`. `store`, `receipts` and `evidence` are what the site keeps on disk.
+//! every request finds its node through `network`. `store`, `kept_upload`, `receipts` and `evidence` are what the site
+//! keeps on disk.
 
 mod driver;
 mod evidence;
+mod kept_upload;
 mod network;
 mod receipts;
 mod restore;
@@ -28,6 +30,7 @@ use wardround_trainer::Trainer;
 use self::driver::Driver;
 pub use self::evidence::ACCUSATION;
 use self::evidence::Evidence;
+use self::kept_upload::KeptUpload;
 pub use self::network::link::{Link, ModelPieces, UploadPieces};
 use self::network::nodes::Nodes;
 use self::receipts::Receipts;
@@ -78,16 +81,16 @@ impl<T: Trainer, L: Link> Agent<T, L> {
         let nodes = Nodes::new(kit, links, longest_hold)?;
         let evidence = Evidence::open(disk.clone())?;
         let (store, memory) = Store::open(&disk, &me, approval.charter)?;
-        let (receipts, witness) = Receipts::open(disk, me.root)?;
+        let (receipts, witness) = Receipts::open(disk.clone(), me.root)?;
 
         // A site that polls counts as online, and would be invited to rounds that it cannot train for.
         let samples = samples(&mut trainer, nodes.backoff()).await;
         let (study, charter) = (&approval.study, approval.charter);
         // `wardround dev` recognizes this line by its field `samples`.
         info!(site = %me.name, %study, %charter, samples, "the trainer is ready; waiting for an invitation");
-        Driver::new(nodes, approval, store, receipts, evidence, trainer)
-            .run(Site::new(me, charter, memory, samples), witness)
-            .await
+        let mut site = Site::new(me, charter, memory, samples);
+        let kept_upload = KeptUpload::open(&disk, |bytes| site.take_back_upload(bytes))?;
+        Driver::new(nodes, approval, store, kept_upload, receipts, evidence, trainer).run(site, witness).await
     }
 }
 

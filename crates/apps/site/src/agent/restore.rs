@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use wardround_disk::Disk;
 use wardround_identity::Time;
 
-use super::{evidence, receipts, store};
+use super::{evidence, kept_upload, receipts, store};
 
 /// Makes the site forget the history that it saw. The hospital calls this when that history is gone for a good reason:
 /// the coordinator was restored from a backup, or the history came from a stolen node. The site's evidence and receipts
@@ -20,6 +20,7 @@ pub fn accept_restore(disk: &Disk) -> io::Result<[PathBuf; 2]> {
     let [kept_receipts, kept_evidence] =
         [receipts::FILE, evidence::FILE].map(|name| format!("before-restore-{}-{name}", Time::now().0));
     disk.remove(store::FILE)?;
+    disk.remove(kept_upload::FILE)?;
     disk.open_or_create(receipts::FILE)?;
     disk.rename(receipts::FILE, &kept_receipts)?;
     disk.sync_dir()?;

@@ -39,7 +39,7 @@ const PIECE_BYTES: usize = 64 * 1024;
 
 impl<L: Link> Uploader<L> {
     pub fn new(nodes: Arc<Nodes<L>>, receipts: Receipts, outgoing: Outgoing) -> Self {
-        let all_sent = Arc::new(outgoing.bytes.is_none().into());
+        let all_sent = Arc::new(outgoing.predates_boot.into());
         Self { nodes, receipts, outgoing, all_sent }
     }
 
@@ -89,7 +89,10 @@ impl<L: Link> Uploader<L> {
                 }
                 Some(Ending::BytesLost) if closed.is_cancelled() => return Ok(None),
                 Some(Ending::BytesLost) => {
-                    warn!(round, "withdrawing from the round: its update was lost in a reboot");
+                    warn!(
+                        round,
+                        "withdrawing from the round: it rebooted, and the state folder does not have its upload"
+                    );
                     return Ok(Some(Input::Failed { round, cause: WithdrawalCause::UpdateLost }));
                 }
             }

@@ -30,8 +30,21 @@ fn damage(rig: &Rig, copy: usize) {
     fs::write(rig.path("memory"), memory).unwrap();
 }
 
+async fn cut_in_mid_upload() -> Rig {
+    let (mut rig, _) = Rig::running().await;
+    let formed = rig.form_cohort().await;
+    rig.until(|_| rig.script.borrow().begun == 1).await;
+    rig.state().piece_time = SECOND;
+    rig.open_uploads(&formed);
+    rig.until(|state| state.bytes_in > 0).await;
+    rig.cut_power().await;
+    rig
+}
+
+/// All files but the masked upload.
 fn state_folder(rig: &Rig) -> Vec<u8> {
-    fs::read_dir(rig.path("")).unwrap().flat_map(|file| fs::read(file.unwrap().path()).unwrap()).collect()
+    let files = fs::read_dir(rig.path("")).unwrap().map(|file| file.unwrap().path());
+    files.filter(|file| !file.ends_with("masked-upload")).flat_map(|file| fs::read(file).unwrap()).collect()
 }
 
 #[tokio::test(start_paused = true)]
@@ -109,14 +122,20 @@ async fn a_confirmation_outlasts_a_power_cut() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_power_cut_in_mid_upload_ends_in_a_withdrawal_and_no_second_training() {
-    let (mut rig, _) = Rig::running().await;
-    let formed = rig.form_cohort().await;
-    rig.until(|_| rig.script.borrow().begun == 1).await;
-    rig.state().piece_time = SECOND;
-    rig.open_uploads(&formed);
-    rig.until(|state| state.bytes_in > 0).await;
-    rig.cut_power().await;
+async fn after_a_power_cut_in_mid_upload_the_rest_of_the_same_bytes_follows() {
+    let mut rig = cut_in_mid_upload().await;
+    rig.boot();
+    // The fake node checks that the offer and the bytes' hash are the same as before.
+    rig.until(|_| rig.receipts().len() == 1).await;
+    assert_eq!((rig.script.borrow().begun, rig.state().bytes_in), (1, rig.upload_bytes()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_power_cut_that_damages_the_kept_upload_ends_in_a_withdrawal_and_no_second_training() {
+    let mut rig = cut_in_mid_upload().await;
+    let mut kept = fs::read(rig.path("masked-upload")).unwrap();
+    *kept.last_mut().unwrap() ^= 1;
+    fs::write(rig.path("masked-upload"), kept).unwrap();
     rig.boot();
     rig.until(|state| withdrew(state, WithdrawalCause::UpdateLost)).await;
     assert_eq!(rig.script.borrow().begun, 1);
@@ -137,14 +156,17 @@ async fn a_power_cut_after_acceptance_ends_in_the_receipt() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_state_folder_never_holds_an_update_or_a_model() {
-    let (mut rig, _) = Rig::running().await;
+async fn the_state_folder_never_holds_an_update_or_a_model_and_a_masked_upload_only_during_its_round() {
+    let (mut rig, home) = Rig::running().await;
     rig.upload().await;
+    assert!(fs::read(rig.path("masked-upload")).unwrap() == rig.state().nodes[home].staged);
     let bytes = state_folder(&rig);
     assert!(bytes.iter().filter(|&&byte| byte != 0).count() < 4096 && bytes.len() < 3 * 4096);
     for planted in [codec::encode(&PLANTED), rig.play.model.bytes()[1000..1008].to_vec()] {
         assert!(!bytes.windows(planted.len()).any(|window| window == planted));
     }
+    rig.next_round();
+    rig.until(|_| fs::read(rig.path("masked-upload")).unwrap().is_empty()).await;
 }
 
 #[tokio::test(start_paused = true)]

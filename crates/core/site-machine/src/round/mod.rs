@@ -7,6 +7,7 @@ mod update;
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use wardround_protocol::{Context, Endorsement, Keys, SiteMessage, Stage};
 
 use self::committee::CheckedCommittee;
@@ -37,6 +38,8 @@ pub(crate) struct Turn<'a> {
     /// Any change is durable before any of `effects` happens.
     pub write_ahead: &'a mut WriteAheadRecord,
     pub stage: Stage,
+    /// The masked bytes that the site has signed in this round, if it has them.
+    pub kept_upload: Option<Bytes>,
     pub effects: &'a mut Vec<Effect>,
 }
 

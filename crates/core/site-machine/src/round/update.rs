@@ -1,7 +1,8 @@
 //! Phase 4, for a member of the cohort: train, mask once, and offer the same bytes until the round is sealed.
 //!
 //! Two updates under one set of masks would reveal their difference. So the signed upload is recorded before its
-//! first byte leaves, and a site that finds that write-ahead record after a reboot trains no more in that round.
+//! first byte leaves, and a site that finds that write-ahead record after a reboot trains no more in that round. It
+//! sends the same bytes again, which its agent has kept on disk.
 
 use std::mem;
 
@@ -68,13 +69,14 @@ impl Round {
         let (State::Masking, Some(context)) = (&self.update.state, &self.context) else { return None };
         let (context, threshold) = (context.digest(), self.committee.as_ref()?.threshold());
         let secrets = turn.write_ahead.secrets.clone();
-        let case =
-            Case { context, threshold, secrets, shape: masked.shape, bounds: masked.bounds, question: None };
+        let (shape, bounds) = (masked.shape, masked.bounds);
         let (hash, bytes) = masked.into_result().inspect_err(|&cause| self.withdraw(turn, cause)).ok()?;
+        let case = Case { context, upload: hash, threshold, secrets, shape, bounds, question: None };
         let (round, site, size) = (self.number(), turn.me.name.clone(), bytes.len() as u64);
         let upload = turn.me.key.sign(Upload { study: self.invited.study(), round, site, context, hash });
         turn.write_ahead.contribution = Some(Contribution::Masked { upload: upload.clone(), size });
-        self.update.state = offer(turn, Outgoing { upload, size, bytes: Some(bytes.clone()) });
+        self.update.state =
+            offer(turn, Outgoing { upload, size, bytes: Some(bytes.clone()), predates_boot: false });
         Some((case, bytes))
     }
 
@@ -119,7 +121,7 @@ impl Round {
                 State::Training
             }
             Some(Contribution::Masked { upload, size }) => {
-                offer(turn, Outgoing { upload, size, bytes: None })
+                offer(turn, Outgoing { upload, size, bytes: turn.kept_upload.clone(), predates_boot: true })
             }
             Some(Contribution::Withdrawn(cause)) => {
                 turn.send(SiteMessage::Withdraw(Withdrawal {

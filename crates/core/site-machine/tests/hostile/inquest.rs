@@ -48,6 +48,15 @@ fn it_is_caught_with_a_false_residue_and_asks_again_after_a_reboot() {
     assert_never_considered(&effects);
 }
 
+#[test]
+fn it_waits_for_a_reboot_before_it_names_a_false_residue() {
+    let (mut play, proof_request) = proof_request_with_false_residue();
+    let bytes = play.sent.uploads[&VICTIM].bytes.clone().unwrap();
+    play.reboot(VICTIM);
+    assert_eq!(play.sites[VICTIM].take_back_upload(bytes), Some(ROUND));
+    assert_never_considered(&tell_victim(&mut play, Stage::Ended, None, Some(proof_request)));
+}
+
 /// A round that was played honestly to its end, and a proof request for the victim in which only the residue is false.
 fn proof_request_with_false_residue() -> (Play, ProofRequest) {
     let (play, formed) = Play::confirmed(&[]);

@@ -33,7 +33,7 @@ pub struct Play {
     pub stored: Vec<Memory>,
     /// The digest of the charter that every hospital has approved.
     pub approved: Digest,
-    sites: Vec<Site>,
+    pub sites: Vec<Site>,
 }
 
 /// The latest of each thing that the sites sent, by site.
