@@ -94,6 +94,8 @@ pub struct Dropouts {
     pub fractions: Vec<(Moment, f64)>,
     pub independent: bool,
     pub off_in_rounds: Vec<u64>,
+    /// Without one, a site that drops is silent until the attempt ends.
+    pub duration_s: Option<f64>,
 }
 
 #[derive(Clone, Debug)]
@@ -260,6 +262,7 @@ impl Dropouts {
             fractions: fractions.into_iter().collect::<Parsed<_>>()?,
             independent: table.or("independent", false)?,
             off_in_rounds: table.or("off_in_rounds", Vec::new())?,
+            duration_s: table.amount("duration_s")?,
         })
     }
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use wardround_identity::Name;
 use wardround_protocol::Event;
 
+use super::records::Records;
 use super::report::{FaultReport, SiteReport, VersionReport};
 use super::timeline::{Outage, Saved, Timeline, proposed_us};
 use super::training::Training;
@@ -18,6 +19,7 @@ pub fn versions(
     record: &[Entry],
     timeline: &Timeline,
     training: &Training,
+    records: &Records,
 ) -> Vec<VersionReport> {
     let lost = waste::trainings_lost(record, timeline);
     let previous_us = [0].into_iter().chain(timeline.saved.iter().map(|saved| saved.seen_us));
@@ -31,6 +33,7 @@ pub fn versions(
         training_kept: training.kept(Some(saved.round)),
         training_kept_by_region: training.kept_by_region(Some(saved.round)),
         trainings_lost: lost.iter().filter(|lost| lost.base_version + 1 == saved.version).count(),
+        records_counted: records.counted_in(saved.version),
     };
     timeline.saved.iter().zip(previous_us).map(report).collect()
 }

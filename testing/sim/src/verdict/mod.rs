@@ -6,6 +6,7 @@ mod contributions;
 mod elections;
 mod expect;
 mod figures;
+mod records;
 mod replay;
 mod report;
 mod timeline;
@@ -18,6 +19,7 @@ use wardround_identity::Name;
 use wardround_protocol::Event;
 
 use self::contributions::Contributions;
+use self::records::Records;
 pub use self::replay::Auroc;
 pub use self::report::{CoordinatorReport, FaultReport, Report, SiteReport, VersionReport};
 use self::timeline::Timeline;
@@ -44,7 +46,8 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
     unmet.extend(framed.iter().map(|site| format!("{site} was convicted, and had sent no garbage")));
     let broken = broken_promises(&folder.root)?;
     let training = Training::of(&world, &record, &timeline.saved);
-    let versions = figures::versions(&world, &record, &timeline, &training);
+    let records = Records::of(&world, &record, &timeline.saved);
+    let versions = figures::versions(&world, &record, &timeline, &training, &records);
     let last_stall_s = figures::last_stall_s(&timeline, outcome.broke_off_us);
     Ok(Report {
         coordinator: CoordinatorReport::of(&outcome),
@@ -70,6 +73,8 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
         elections: elections::unexplained(&world.scenario, &timeline, &record),
         site: figures::site(&timeline, outcome.sites),
         footprints: outcome.footprints,
+        records_counted: records.counted(),
+        heaviest_counted: records.heaviest_counted(),
         counted_share_by_region: figures::counted_share_by_region(&world, &timeline),
         sites_never_counted: figures::sites_never_counted(&world, &timeline),
         convicted: convicted.iter().map(ToString::to_string).collect(),

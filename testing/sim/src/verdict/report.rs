@@ -38,6 +38,8 @@ pub struct Report {
     pub coordinator: CoordinatorReport,
     pub site: SiteReport,
     pub footprints: Vec<Footprint>,
+    pub records_counted: f64,
+    pub heaviest_counted: Vec<Option<f64>>,
     pub counted_share_by_region: BTreeMap<String, f64>,
     pub sites_never_counted: usize,
     pub convicted: Vec<String>,
@@ -55,6 +57,7 @@ pub struct VersionReport {
     pub training_kept_by_region: BTreeMap<String, f64>,
     /// In the aborted attempts at this version.
     pub trainings_lost: usize,
+    pub records_counted: f64,
 }
 
 #[derive(Clone, Debug, Serialize)]

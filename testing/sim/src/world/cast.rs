@@ -14,7 +14,7 @@ pub struct Cast {
     pub attempt: u64,
     /// For each invited site.
     pub parts: BTreeMap<usize, Part>,
-    /// Where these sites go silent until the attempt ends.
+    /// Where these sites go silent, until the attempt ends or for the dropouts' `duration_s`.
     pub dropouts: BTreeMap<usize, Moment>,
     picked: BTreeSet<usize>,
 }

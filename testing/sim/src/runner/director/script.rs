@@ -7,7 +7,7 @@ use crate::record::{Fact, Recorder};
 use crate::runner::inject::senders::{Litter, Senders};
 use crate::runner::inject::strikes::{Blow, Strike};
 use crate::scenario::{Among, Moment, Rounds, SiteAction, SiteEvent, Target, When};
-use crate::world::{Cast, World, site_name};
+use crate::world::{Cast, World, seconds, site_name};
 
 /// What a cue sets off.
 pub enum Act {
@@ -44,7 +44,8 @@ impl Script {
         let mut attempt = Attempt::new(cast.parts.len(), scenario.study.quorum);
         self.cue_garbage(world, cast, &mut attempt);
         for (&site, &moment) in &cast.dropouts {
-            let strike = Strike { site, event: DROPOUT.into(), blow: Blow::Silence, duration: None };
+            let duration = scenario.dropouts.duration_s.map(seconds);
+            let strike = Strike { site, event: DROPOUT.into(), blow: Blow::Silence, duration };
             attempt.cue(moment, Some(site), Act::Strike(strike));
         }
         for (index, fault) in scenario.coordinator_faults.iter().enumerate() {
