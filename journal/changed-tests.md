@@ -251,6 +251,7 @@ It now finds the leader by its id, and expects what it did before.
 | `the_old_key_is_evidence_only_about_the_lines_before_its_rotation`, now `what_the_old_key_signs_for_later_lines_…` | What passed before must now fail without the waiver, and pass with it. |
 | `alliance/operations/rotation.rs`, and the simulator's `rotate_key` | They export a checkpoint for each rotation. Two tests enrol a site first, so that the log has a line. One makes a further rotation, and so expects generation 5 in place of 4. The rotation for a restore is anchored in the backup's log. |
 | `test_nothing_that_can_be_watched_tells_of_one_sites_update` | It failed once under load, and the test was wrong. The dashboard reads the audit log and the cluster's status separately, and rightly shows "Connecting" until it has the status. The test waited only for the log. It now also waits until the view shows version 2. Its assertions are unchanged. |
+
 ## Two passes of shares
 
 These changed when [the votes got a pass of their own](votes-first.md). No limit, seed or workload changed.
@@ -282,6 +283,7 @@ These changed with the behaviour that they test. [one-promise.md](one-promise.md
 | `a_corrupted_word_before_any_bound_is_learned…` | It expects no guarded round, where it expected one. |
 | `recalibrate_when_updates_are_too_fine…` | Updates of 1e-12 need no repeat any more, so it uses 1e-14, and the repeat comes from the votes. |
 | The field-by-field test | It also records a study that clips to the median, so that the calibration's median is heard. |
+
 ## The deterministic simulation runs the real programs
 
 These changed when [the models of the node and the agent were deleted](simulating-the-real-node.md).
@@ -308,6 +310,7 @@ Each seed draws the plan that it drew before, with four additions at its end, bu
 `key_rotation.toml` stalled once after its first rotation, and the fault was the simulator's. It renewed the operator's certificate by making one request after the rotation, and that renewal did not happen.
 One node applied the rotation a quarter of a second after the others, so it probably answered that request. The simulator was then refused the audit log for good, never saw round 4 begin, and held all sites back.
 It now renews whenever it is refused. The scenario, its seed and its expectations are unchanged.
+
 ## One deadline for every blocked retry
 
 | Test | Change |
@@ -368,3 +371,13 @@ No limit, timing or seed was changed.
 | The agent's `a_power_cut_in_mid_upload_ends_in_a_withdrawal_and_no_second_training` | It demanded the loss that is now mended. It is two tests with the same fault: one demands the same bytes and a receipt, and one damages the kept file and demands the withdrawal as before. Both still forbid a second training. |
 | The agent's `the_state_folder_never_holds_an_update_or_a_model` | The folder now has the file `masked-upload`. The test demands that it equals the bytes that the node received, and is empty once the round has ended. The other files are searched and bounded as before. |
 | Every scenario that shapes a link | The simulator's proxies held up to 16 MiB of a transfer, and now hold about what the path's rate and delay need. Rates, delays and faults are the same. |
+
+## Waiting for sites that are at work or may return
+
+Three of the ledger's tests pinned waits that [the new rules](../docs/closing.md#giving-up) lengthen on purpose. Each still pins its wait to the millisecond.
+
+| Test | Change |
+|---|---|
+| `a_few_sites_that_vanish_before_the_seal_are_no_outage` | It required an abort after 15 s although no new round could start, which is the fault that `short_outages.toml` shows. Its replacement requires the abort after 105 s. A new test requires it after 15 s when a new round could start. |
+| `trainers_that_are_online_get_thirty_times_their_training_…` | The three waits were 30, 60 and 120 s, and are 600, 1,200 and 2,400 s. A new test keeps the 30 s for uploads that do not end. |
+| `a_quorum_is_sealed_without_the_stragglers` | Only its name changed. Its study has always had an `inclusion` of 0. |

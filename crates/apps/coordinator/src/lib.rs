@@ -8,7 +8,7 @@
 //!
 //! | Part | What it does |
 //! |---|---|
-//! | `budget`, `throttle`, `presence` | Ration memory and the link, and know which sites are online |
+//! | `budget`, `throttle`, `open_rounds`, `presence` | Ration memory and the link; time the open rounds; know which sites are online |
 //! | `peers` | Calls the other nodes, and knows which of them are alive |
 //! | `signals` | Wakes each study's tasks and polls when the ledger changes for that study |
 //! | `machine` | Applies the log's entries to the ledger and the audit log |
@@ -30,6 +30,7 @@ mod log;
 mod machine;
 mod monitor;
 mod node;
+mod open_rounds;
 mod peers;
 mod presence;
 mod refusals;

@@ -170,6 +170,7 @@ impl Node {
         tasks.spawn(rotation::run(config.kit.clone(), gossip.clone()));
         tasks.spawn(self.space_gauge().watch());
         tasks.spawn(gossip.clone().listen(self.throttle.clone(), self.presence.clone()));
+        tasks.spawn(self.presence.rounds.clone().follow(log.machine.cursors()));
         tasks.spawn(catch_up.run());
         tasks.spawn(Batcher { log: log.clone(), gossip: gossip.clone(), intake: intake.clone() }.run());
         tasks.spawn(self.replication().run());

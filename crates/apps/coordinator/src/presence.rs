@@ -1,12 +1,16 @@
 //! Which sites are online. It only guides waiting, so it lives in memory and may be wrong.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 use wardround_protocol::Timing;
 
+use crate::open_rounds::OpenRounds;
+
 /// Sites are known by their enrolment numbers.
 pub struct Presence {
+    pub rounds: Arc<OpenRounds>,
     sites: Mutex<Vec<Seen>>,
     /// How long a site counts as online after its last poll.
     linger: Duration,
@@ -27,7 +31,7 @@ struct Seen {
 
 impl Presence {
     pub fn new(timing: Timing) -> Self {
-        Self { sites: Mutex::default(), linger: timing.online_after_poll() }
+        Self { rounds: Arc::default(), sites: Mutex::default(), linger: timing.online_after_poll() }
     }
 
     pub fn polling(&self, site: u32) -> Polling<'_> {

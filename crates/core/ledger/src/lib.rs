@@ -35,7 +35,7 @@ pub use outcome::{Outcome, Verdict};
 pub use rejection::Rejection;
 pub use roster::{Enrolment, Roster};
 pub use round::{Admission, Kept, Round};
-pub use scheduler::{Liveness, Scheduler};
+pub use scheduler::{AtWork, ClosingRule, Liveness, Scheduler, Tally};
 pub use studies::{Cursors, Studies};
 pub use study::Study;
 pub use unmasking::{Unmasked, Unmasking};

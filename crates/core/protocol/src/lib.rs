@@ -40,7 +40,7 @@ pub use refusal::{AbortReason, Problem, Refusal};
 pub use retry::{RetryWait, RetryWaiver};
 pub use round::*;
 pub use shares::{Complaint, DealtShare, Exhibit, Grievance, WrongSecret, WrongShare};
-pub use site_events::{Cursor, Holding, KeepUp, Poll, SiteEvent, SiteEvents, Stage};
+pub use site_events::{Cursor, Holding, KeepUp, Poll, SiteEvent, SiteEvents, Stage, Work};
 pub use site_message::SiteMessage;
 pub use standing::{Mode, Standing};
 pub use status::{Health, Participation, PeerHealth, Progress, SiteStatus, Status};

@@ -36,6 +36,22 @@ pub enum Stage {
     Ended,
 }
 
+/// How far a site has got with its update in one round. The nodes could tell the same from its downloads and offers,
+/// so it reveals nothing more about the site's records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Work {
+    /// The site is not invited, or has not said.
+    #[default]
+    Idle,
+    Fetching,
+    Training,
+    /// The trainer has returned, and the site waits for its context or is masking.
+    Trained,
+    /// The site has offered its masked update to a node.
+    Uploading,
+}
+
 /// A long poll. It also tells the coordinator that the site is online.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Poll {
@@ -46,6 +62,8 @@ pub struct Poll {
     pub hold_ms: u32,
     /// The digest of the last [`PendingProofs`] heard.
     pub pending_proofs: Digest,
+    /// In the round of `after`.
+    pub work: Work,
 }
 
 /// What a site has not heard yet. A later round, or [`Stage::Ended`], ends the round that it was in.
@@ -64,6 +82,8 @@ pub struct SiteEvents {
     pub pending_proofs: Option<PendingProofs>,
     /// When it grows, the nodes have changed, and the site should ask for the [`ClusterConfig`](crate::ClusterConfig).
     pub cluster_config_revision: u64,
+    /// The time since the invitation to `cursor.round`, if that round is under way. Its time box counts from then.
+    pub round_age_ms: Option<u64>,
     /// Empty unless the poll names a study that has not been started. Then these are the studies that have been, each
     /// with the digest of its charter.
     pub other_studies: Vec<(Name, Digest)>,
@@ -79,6 +99,7 @@ impl SiteEvents {
             behind: false,
             pending_proofs: None,
             cluster_config_revision: 0,
+            round_age_ms: None,
             other_studies: Vec::new(),
         }
     }

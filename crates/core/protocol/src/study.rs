@@ -57,7 +57,8 @@ pub struct Settings {
     pub quorum: u32,
     /// Also the round's time box: trainers that can stop early are asked to have their updates in by then.
     pub expected_training_ms: u64,
-    /// Once the quorum is in: how much longer a round may take for 1% more sites, in hundredths of a percent.
+    /// After the time box: how much longer a round may take for 1% more records, in hundredths of a percent. At 0 a
+    /// round closes at its quorum, even within the time box.
     pub inclusion_hundredths: u32,
     /// Round each step of a large tensor to 15 bits, so that sites can fetch it in place of the whole model.
     pub compact_steps: bool,

@@ -15,8 +15,8 @@ use crate::{
     Charter, Graph, Hyperparameters, InvalidStudy, Range, Settings, Target, layout_digest, usual_colluders,
 };
 
-/// Enough to wait out the rush at the end of a time box, and too little to wait for a long tail.
-const DEFAULT_INCLUSION: f64 = 0.5;
+/// An even trade of time for records, which counts the most records in an hour.
+const DEFAULT_INCLUSION: f64 = 1.0;
 /// Long enough for a hospital to mend a link or a server.
 const DEFAULT_ANSWER_DEADLINE_S: u64 = 24 * 3600;
 const DEFAULT_SPOT_CHECK_RATE: f64 = 0.01;
@@ -50,7 +50,8 @@ pub struct StudyFile {
     /// How long the retry of an opened and aborted sum waits for a site that it needs. After that the study goes on
     /// without the site, which may expose its update to the coordinator's nodes. Default: a day.
     pub answer_deadline_s: Option<u64>,
-    /// How many percent longer a round may take to count 1% more sites. 0 closes at the quorum. Default: 0.5.
+    /// After the time box, how many percent longer a round may take to count 1% more records. 0 closes at the quorum,
+    /// even within the time box. Default: 1.
     pub inclusion: Option<f64>,
     /// Halves downloads, and adds an error of about 1e-4 of each step. Default: true.
     pub compact_steps: Option<bool>,

@@ -120,7 +120,12 @@ impl Site {
 
     /// What to ask a node next. How long the node may hold it is for the shell to say.
     pub fn poll(&self) -> Poll {
-        Poll { study: self.approved, after: self.cursor, pending_proofs: self.witness.heard, hold_ms: 0 }
+        Poll {
+            study: self.approved,
+            after: self.cursor,
+            pending_proofs: self.witness.heard,
+            ..Poll::default()
+        }
     }
 
     /// The digest of the last list of pending proofs heard, for the poll.

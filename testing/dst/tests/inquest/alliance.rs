@@ -13,7 +13,7 @@ use wardround_ledger::{
     Authority, Batch, BootId, Command, Decision, Entry, Ledger, Liveness, NewVersion, Outcome, Scheduler,
 };
 use wardround_model::Model;
-use wardround_protocol::{Event, Line, Operation, SiteMessage, Steering, Timing, Upload};
+use wardround_protocol::{Event, Line, Operation, SiteMessage, Steering, Timing, Upload, Work};
 use wardround_secagg::Pass;
 use wardround_secagg::inquest::Projector;
 
@@ -42,6 +42,8 @@ pub struct Alliance {
     authority: Authority,
     scheduler: Scheduler,
     clock: Duration,
+    /// By that clock.
+    round_began: Duration,
     export: String,
     /// The round's one batch.
     sum: Option<(Digest, Vec<u32>)>,
@@ -64,6 +66,7 @@ impl Alliance {
             authority: authority(),
             scheduler: Scheduler::new(1, 0, Timing::default()),
             clock: Duration::ZERO,
+            round_began: Duration::ZERO,
             export: String::new(),
             sum: None,
             rng: StdRng::seed_from_u64(1),
@@ -174,10 +177,21 @@ impl Alliance {
 
     pub fn lead(&mut self) {
         let round = self.ledger.cursor().round;
+        if self.ledger.round().is_none() {
+            self.round_began = self.clock;
+        }
         let held: BTreeSet<_> = self.sum.iter().map(|(id, _)| *id).collect();
         let online = &|site: u32| self.hospitals[site as usize].is_online(&self.ledger);
-        let liveness =
-            Liveness { now: self.clock, wall_clock: self.now, online, alive: &[NODE].into(), held: &held };
+        let liveness = Liveness {
+            now: self.clock,
+            wall_clock: self.now,
+            online,
+            sites_have_reconnected: true,
+            work: &|_| Work::Uploading,
+            round_age: self.clock - self.round_began,
+            alive: &[NODE].into(),
+            held: &held,
+        };
         let command = self.scheduler.decide(self.ledger.study().unwrap(), self.ledger.roster(), &liveness);
         command.into_iter().for_each(|command| _ = self.apply(command));
         if self.ledger.round().is_some_and(|round| round.awaits_seal()) {

@@ -8,7 +8,7 @@ use axum::extract::State;
 use tokio::time::sleep;
 use wardround_identity::{Name, codec};
 use wardround_ledger::Study;
-use wardround_protocol::{Poll, SiteEvents, SiteMessage};
+use wardround_protocol::{Poll, RoundId, SiteEvents, SiteMessage};
 
 use super::call::{Call, answer};
 use super::failure::{Failure, Reply};
@@ -32,6 +32,10 @@ pub async fn poll(
     let site = call.site().await?.name;
     let poll: Poll = call.read(body, MAX_POLL_BYTES).await?;
     let number = call.log.ledger().roster().get(&site).map(|enrolment| enrolment.number);
+    let round_id = |number| RoundId { study: poll.study, number };
+    if let Some(number) = number {
+        presence.rounds.note_work(round_id(poll.after.round), number, poll.work);
+    }
     let mut online = None;
     // A site that waits for another study would never answer the running one's invitation, so it is not online for that.
     let mut note_presence = || {
@@ -51,7 +55,9 @@ pub async fn poll(
     // It may have been revoked while it waited.
     call.member_even_if_expired().await?;
     let cluster_config_revision = gossip.peers.known_cluster_config().borrow().revision;
-    Ok(codec::encode(&SiteEvents { cluster_config_revision, ..site_events }))
+    let round_age_ms =
+        presence.rounds.age(round_id(site_events.cursor.round)).map(|age| age.as_millis() as u64);
+    Ok(codec::encode(&SiteEvents { cluster_config_revision, round_age_ms, ..site_events }))
 }
 
 pub async fn message(State(examiners): State<Examiners>, mut call: Call, body: Body) -> Reply<Vec<u8>> {

@@ -9,7 +9,7 @@ use wardround_identity::{Signed, codec};
 use wardround_ledger::{Admission, Verdict};
 use wardround_net::{Pace, PacedBody};
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{Checkpoint, Offer, Receipt, Refusal, Upload, UploadQuery};
+use wardround_protocol::{Checkpoint, Offer, Receipt, Refusal, Upload, UploadQuery, Work};
 
 use super::call::Call;
 use super::failure::{Failure, Reply};
@@ -18,6 +18,7 @@ use crate::intake::slot::{Interrupted, Slot};
 use crate::intake::staging::Staging;
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
+use crate::presence::Presence;
 use crate::signals::StudySignals;
 
 const MAX_OFFER_BYTES: usize = 512;
@@ -25,12 +26,16 @@ const MAX_OFFER_BYTES: usize = 512;
 pub async fn offer(
     State(intake): State<Arc<Intake>>,
     State(gossip): State<Arc<Gossip>>,
+    State(presence): State<Arc<Presence>>,
     mut call: Call,
     body: Body,
 ) -> Reply<Vec<u8>> {
     let (site, upload) =
         call.site_saying(body, MAX_OFFER_BYTES, |upload: &Signed<Upload>| upload.body.round_id()).await?;
     call.insist_on(upload.body.site == site, Refusal::WrongSender).await?;
+    if let Some(number) = call.log.ledger().roster().get(&site).map(|enrolment| enrolment.number) {
+        presence.rounds.note_work(upload.body.round_id(), number, Work::Uploading);
+    }
     let rechecked = |failure| unless_accepted_meanwhile(&call.log, &upload, failure);
     let offer = match admit(&call, &upload).await.map_err(rechecked)? {
         Admission::Accepted { seq } => Offer::Accepted(receipt(&call.log, seq).await?.into()),

@@ -70,7 +70,7 @@ impl Leader {
             changes.mark_unchanged();
             let looked = Instant::now();
             let command = if self.log.in_touch() {
-                self.look(signals.study, &mut scheduler, began.elapsed())
+                self.look(signals.study, &mut scheduler, began.elapsed(), looked >= sites_back_at)
             } else {
                 None
             };
@@ -93,18 +93,29 @@ impl Leader {
         }
     }
 
-    fn look(&self, study: Digest, scheduler: &mut Scheduler, now: Duration) -> Option<Command> {
+    fn look(
+        &self,
+        study: Digest,
+        scheduler: &mut Scheduler,
+        now: Duration,
+        sites_have_reconnected: bool,
+    ) -> Option<Command> {
         let mut inventories = self.gossip.inventories();
         inventories.insert(self.log.boot_id, self.batches.ids());
         let online = self.presence.online();
+        let ledger = self.log.ledger();
+        let study = ledger.studies().get(study)?;
+        let notes = study.round().map(|round| self.presence.rounds.notes(round.id())).unwrap_or_default();
         let liveness = Liveness {
             now,
             wall_clock: self.log.now(),
             online: &|site| online.get(site as usize) == Some(&true),
+            sites_have_reconnected,
+            work: &|site| notes.work(site),
+            round_age: notes.age,
             alive: &inventories.keys().copied().collect(),
             held: &inventories.into_values().flatten().collect(),
         };
-        let ledger = self.log.ledger();
-        scheduler.decide(ledger.studies().get(study)?, ledger.roster(), &liveness)
+        scheduler.decide(study, ledger.roster(), &liveness)
     }
 }

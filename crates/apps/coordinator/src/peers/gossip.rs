@@ -117,6 +117,7 @@ impl Gossip {
                     self.peers.hear_clock(peer.id, is_prompt.then_some(report.clock));
                     throttle.note_answer(peer.id, began.elapsed());
                     presence.seen_elsewhere(&report.sites);
+                    presence.rounds.hear(&report.rounds);
                     self.reports.send_modify(|reports| _ = reports.insert(peer.id, report));
                 }
                 Err(_) => self.pass_over(peer.id),

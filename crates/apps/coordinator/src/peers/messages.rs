@@ -9,6 +9,8 @@ use wardround_ledger::BootId;
 use wardround_protocol::{NodeStatus, RoundId};
 use wardround_secagg::Masks;
 
+use crate::open_rounds::RoundNotes;
+
 pub mod route {
     pub const RAFT: &str = "/peer/raft";
     pub const REPORT: &str = "/peer/report";
@@ -61,6 +63,7 @@ pub struct BatchLabel {
 pub struct Report {
     pub boot_id: BootId,
     pub sites: Vec<u32>,
+    pub rounds: Vec<(RoundId, RoundNotes)>,
     pub batches: BTreeSet<Digest>,
     /// The hashes of the whole uploads that wait here for a verdict.
     pub uploads: BTreeSet<Digest>,

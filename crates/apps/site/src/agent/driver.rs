@@ -16,7 +16,7 @@ use wardround_identity::{Approval, Time};
 use wardround_model::Layout;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{KeepUp, SiteEvent, SiteEvents, SiteMessage, WithdrawalCause};
+use wardround_protocol::{KeepUp, SiteEvent, SiteEvents, SiteMessage, WithdrawalCause, Work};
 use wardround_trainer::Trainer;
 
 use super::evidence::{ACCUSATION, Evidence};
@@ -115,7 +115,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 self.check_other_studies(site_events)?;
                 self.check_approval(site_events).await?;
             }
-            if let Input::Trained { layout, .. } = &input {
+            if let Input::Trained { round, layout, .. } = &input {
+                self.nodes.note_work(*round, Work::Trained);
                 self.round.layout = layout.clone();
             }
             let was_masked = matches!(input, Input::Masked(_));
@@ -243,6 +244,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         let invitation = job.invitation();
         self.terms_log.note(invitation);
         info!(round = invitation.round, version = invitation.base.number, "invited; training");
+        self.nodes.note_work(invitation.round, Work::Fetching);
         self.hold = self.nodes.timers.hold(Duration::from_millis(invitation.expected_training_ms));
         let (nodes, bench) = (self.nodes.clone(), self.bench.clone());
         self.spawn_until(self.round.work_stopped.clone(), async move {
@@ -268,6 +270,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     }
 
     fn upload(&mut self, outgoing: Outgoing) {
+        self.nodes.note_work(outgoing.upload.body.round, Work::Uploading);
         let stopwatch = self.time_box.time_upload(outgoing.size);
         let keeping =
             outgoing.bytes.clone().map(|bytes| self.kept_upload.keep(outgoing.upload.body.round, bytes));

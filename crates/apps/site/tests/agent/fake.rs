@@ -174,6 +174,7 @@ impl Link for FakeNode {
             behind: false,
             pending_proofs: Some(Default::default()),
             cluster_config_revision: 0,
+            round_age_ms: None,
             other_studies: Vec::new(),
         })
     }

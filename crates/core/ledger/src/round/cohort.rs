@@ -77,6 +77,11 @@ impl Dealt {
         self.ring_indices.get(site).map(|&ring_index| &self.cohort.members[ring_index as usize])
     }
 
+    /// The weight in the site's dealing, or 0 if it is not in the cohort.
+    pub fn weight_of(&self, site: &Name) -> u32 {
+        self.member(site).map_or(0, |member| member.dealing.body.weight)
+    }
+
     pub fn placement(&self, ring_index: u32) -> Placement {
         let neighbours =
             self.context.ring.neighbours(ring_index).map(|neighbour| self.placed(neighbour)).collect();

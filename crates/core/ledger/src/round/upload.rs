@@ -184,7 +184,7 @@ impl Intake {
         audit: &mut Audit,
     ) -> Verdict {
         let Upload { round, site, context, hash, .. } = upload.body.clone();
-        let weight = self.dealt.member(&site).map_or(0, |member| member.dealing.body.weight);
+        let weight = self.dealt.weight_of(&site);
         let signature = upload.signature;
         let seq =
             audit.record(Event::Accepted { round, site: site.clone(), weight, context, hash, signature });

@@ -1,168 +1,148 @@
-//! Whether the next update is worth the wait, once the round could be sealed.
+//! When a round that has its quorum stops taking uploads.
 //!
-//! The operator's one setting is a rate of exchange, `inclusion`: how many percent longer a round may take for one
-//! percent more sites. The rule has no time constant of its own, so it holds when all sites slow down.
-//! `journal/closing-rule.md` compares it with others.
+//! A site is *at work* if it is online and still owes its update. The rules are:
+//!
+//! 1. The round closes as soon as no site is at work, or at once if the study's `inclusion` is 0.
+//! 2. Otherwise it stays open until its time box ends, and for a short grace after that.
+//! 3. After that it waits for each further update as long as the update is worth. At an `inclusion` of 1, an update
+//!    that adds 1% to the records is worth 1% of the time that the round has taken.
+//! 4. A site with 30% of the records or more is always worth the wait.
+//! 5. No round stays open for more than ten times its time box, or its time to the quorum if that is longer.
+//!
+//! They are a pure function, so `wardround plan` forecasts with the same code. `journal/closing-rule.md` compares
+//! them with others.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
-/// Arrivals are judged over this share of the round's age, or longer if few would fall in it.
-const WINDOW_SHARE: f64 = 0.04;
-const LEAST_WINDOW_ARRIVALS: f64 = 4.0;
-/// Trainers that stop on time arrive between these shares of the time box.
-const RUSH: (f64, f64) = (0.8, 1.1);
+use wardround_protocol::{Timing, Work};
 
-pub(super) struct Closing {
-    round: u64,
-    /// The round's age at each look that found more accepted uploads, and how many there were before.
-    arrivals: VecDeque<(f64, usize)>,
-    accepted: usize,
-    /// As the rush began, while this round's has yet to be learned from.
-    before_rush: Option<Tally>,
-    /// Of the sites still out as a rush begins, the share that arrives in it. A round that closes before its time box
-    /// ends cannot tell, so the first guess is that all do.
-    punctuality: f64,
-}
+/// The share of a round's records from which a version without the site would be a different model.
+const DOMINANT_SHARE: f64 = 0.3;
+/// The most by which a hung or hostile site can multiply the length of a round.
+const LONGEST_STRETCH: u32 = 10;
 
-#[derive(Clone, Copy)]
-pub(super) struct Tally {
-    pub round: u64,
-    pub age: Duration,
+/// The settings that decide when a study's rounds close.
+#[derive(Clone, Copy, Debug)]
+pub struct ClosingRule {
     pub time_box: Duration,
-    pub accepted: usize,
-    /// Online, and yet to upload.
-    pub awaited: usize,
+    /// How many percent longer a round may take to count 1% more records.
+    pub inclusion: f64,
+    pub timing: Timing,
 }
 
-impl Default for Closing {
-    fn default() -> Self {
-        Self { round: 0, arrivals: VecDeque::new(), accepted: 0, before_rush: None, punctuality: 1.0 }
+/// A round that has its quorum. Each time is an age of the round, counted from its invitation.
+#[derive(Clone, Copy, Debug)]
+pub struct Tally<'a> {
+    pub quorum_at: Duration,
+    pub last_upload_at: Duration,
+    /// Since when the round has had its present leader. No upload can be accepted during an election.
+    pub led_since: Duration,
+    /// The sum of the accepted sites' weights.
+    pub records: u64,
+    pub at_work: &'a [AtWork],
+}
+
+/// A site that is online and still owes its update.
+#[derive(Clone, Copy, Debug)]
+pub struct AtWork {
+    /// The weight in its dealing, which the coordinator knows anyway.
+    pub records: u32,
+    pub work: Work,
+}
+
+impl ClosingRule {
+    /// The age at which the round closes, unless the tally changes first.
+    pub fn closes_at(&self, tally: &Tally) -> Duration {
+        if tally.at_work.is_empty() || self.inclusion == 0.0 {
+            return Duration::ZERO;
+        }
+        let promised = self.time_box.max(tally.led_since) + self.grace();
+        let limit = LONGEST_STRETCH * tally.quorum_at.max(self.time_box);
+        if tally.awaits_a_dominant_site() {
+            return limit.max(promised);
+        }
+        let gain = tally.records_expected_next() / tally.records.max(1) as f64;
+        let waits_from = tally.last_upload_at.max(self.time_box).as_secs_f64();
+        let worth = Duration::try_from_secs_f64(waits_from * (1.0 + self.inclusion * gain));
+        worth.unwrap_or(limit).min(limit).max(promised)
+    }
+
+    /// Time for an upload whose last byte came as the time box ended to be copied to other nodes and accepted.
+    pub fn grace(&self) -> Duration {
+        (self.time_box / 50).max(self.timing.round_trips(3))
     }
 }
 
-impl Closing {
-    pub fn observe(&mut self, tally: Tally) {
-        if tally.round != self.round {
-            // What a new leader finds accepted came at times that it does not know.
-            (self.round, self.accepted, self.before_rush) = (tally.round, tally.accepted, None);
-            self.arrivals.clear();
-        }
-        if tally.accepted > self.accepted {
-            self.arrivals.push_back((tally.age.as_secs_f64(), self.accepted));
-        }
-        self.accepted = tally.accepted;
-        if tally.age < tally.time_box.mul_f64(RUSH.0) {
-            self.before_rush = Some(tally);
-        } else if tally.age >= tally.time_box.mul_f64(RUSH.1) || tally.awaited == 0 {
-            self.learn_from_rush(tally);
-        }
+impl Tally<'_> {
+    fn awaits_a_dominant_site(&self) -> bool {
+        let all = self.records as f64 + records_of(self.at_work.iter());
+        self.at_work.iter().any(|site| f64::from(site.records) >= DOMINANT_SHARE * all)
     }
 
-    pub fn is_worth_waiting(&self, tally: Tally, inclusion: f64) -> bool {
-        // The time that one more site is worth.
-        let price = inclusion * tally.age.as_secs_f64() / tally.accepted as f64;
-        tally.awaited > 0
-            && price > 0.0
-            && (self.arrivals_are_brisk(tally, price) || self.rush_is_near(tally, price))
+    /// Nobody knows which trainer will finish next, so that is taken to be an average one. Updates whose training is
+    /// done will nearly all arrive, so they count together.
+    fn records_expected_next(&self) -> f64 {
+        let average = records_of(self.at_work.iter()) / self.at_work.len() as f64;
+        average.max(records_of(self.at_work.iter().filter(|site| site.work >= Work::Trained)))
     }
+}
 
-    fn arrivals_are_brisk(&self, tally: Tally, price: f64) -> bool {
-        let age = tally.age.as_secs_f64();
-        let window = (WINDOW_SHARE * age).max(LEAST_WINDOW_ARRIVALS * price).min(age / 2.0);
-        let first_in_window = self.arrivals.partition_point(|&(at, _)| at <= age - window);
-        let Some(&(_, before)) = self.arrivals.get(first_in_window) else { return false };
-        // After a burst its rate lingers in the window, so the gap since the last arrival must be worth it too.
-        let quiet = self.arrivals.back().map_or(0.0, |&(at, _)| age - at);
-        tally.accepted.saturating_sub(before) as f64 * price >= window
-            && quiet <= tally.awaited as f64 * price
-    }
-
-    fn rush_is_near(&self, tally: Tally, price: f64) -> bool {
-        let wait = tally.time_box.mul_f64(RUSH.1).saturating_sub(tally.age).as_secs_f64();
-        // Sites that cut their training short to be in time are not turned away for the last moments of the box.
-        let owed = self.punctuality > 0.5 && tally.age >= tally.time_box.mul_f64(RUSH.0);
-        wait > 0.0 && (owed || self.punctuality * tally.awaited as f64 * price >= wait)
-    }
-
-    fn learn_from_rush(&mut self, after: Tally) {
-        if let Some(before) = self.before_rush.take().filter(|before| before.awaited > 0) {
-            let share = after.accepted.saturating_sub(before.accepted) as f64 / before.awaited as f64;
-            self.punctuality = self.punctuality.midpoint(share.min(1.0));
-        }
-    }
+fn records_of<'a>(sites: impl Iterator<Item = &'a AtWork>) -> f64 {
+    sites.map(|site| f64::from(site.records)).sum()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    const QUORUM: usize = 200;
-
-    /// Quantiles of a log-logistic law with median 1 and a 99th percentile of 20.
-    fn long_tail() -> Vec<f64> {
-        (1..=270)
-            .map(|rank| f64::from(rank) / 271.0)
-            .map(|p| (p / (1.0 - p)).powf(20f64.ln() / 99f64.ln()))
-            .collect()
-    }
-
-    /// Plays one round with a time box of `unit`, and returns how many were counted and when, in that unit.
-    fn play(closing: &mut Closing, times: &[f64], unit: f64, inclusion: f64) -> (usize, f64) {
-        let round = closing.round + 1;
-        let ages = (0..).map(|tick| f64::from(tick) / 500.0);
-        let mut tallies = ages.map(|age| {
-            let accepted = times.iter().filter(|&&time| time <= age).count();
-            let (age, time_box) = (Duration::from_secs_f64(age * unit), Duration::from_secs_f64(unit));
-            Tally { round, age, time_box, accepted, awaited: times.len() - accepted }
-        });
-        let closed = tallies.find(|&tally| {
-            closing.observe(tally);
-            tally.accepted >= QUORUM && !closing.is_worth_waiting(tally, inclusion)
-        });
-        closed.map(|tally| (tally.accepted, tally.age.as_secs_f64() / unit)).unwrap()
-    }
-
-    fn counted(times: &[f64], inclusion: f64) -> usize {
-        play(&mut Closing::default(), times, 600.0, inclusion).0
+    /// The second at which a round with a time box of 100 s closes. It has 1,000 records, the last of which came at
+    /// `last_upload_s`.
+    fn closes_at(inclusion: f64, last_upload_s: u64, at_work: &[(u32, Work)]) -> u64 {
+        let rule = ClosingRule { time_box: Duration::from_secs(100), inclusion, timing: Timing::default() };
+        let at_work: Vec<_> = at_work.iter().map(|&(records, work)| AtWork { records, work }).collect();
+        let last_upload_at = Duration::from_secs(last_upload_s);
+        let tally = Tally {
+            quorum_at: last_upload_at,
+            last_upload_at,
+            led_since: Duration::ZERO,
+            records: 1_000,
+            at_work: &at_work,
+        };
+        rule.closes_at(&tally).as_secs_f64().round() as u64
     }
 
     #[test]
-    fn a_long_tail_is_cut_at_the_quorum_unless_inclusion_is_worth_much() {
-        let by_setting = [0.0, 0.5, 5.0, 20.0].map(|inclusion| counted(&long_tail(), inclusion));
-        assert_eq!(by_setting[..2], [QUORUM; 2]);
-        assert!(
-            QUORUM < by_setting[2] && by_setting[2] < by_setting[3] && by_setting[3] < 270,
-            "{by_setting:?}"
-        );
+    fn the_lightest_site_gets_the_whole_time_box_and_its_grace() {
+        assert_eq!(closes_at(0.01, 10, &[(1, Work::Fetching)]), 102);
     }
 
     #[test]
-    fn sites_that_stop_on_time_are_all_waited_for() {
-        let boxed: Vec<_> =
-            (0..).zip(long_tail()).map(|(rank, time)| time.min(0.9 + f64::from(rank % 15) / 100.0)).collect();
-        assert_eq!(counted(&boxed, 0.5), 270);
-        assert!(counted(&boxed, 0.0) < 220);
+    fn a_round_closes_at_once_if_nobody_is_at_work_or_inclusion_is_zero() {
+        assert_eq!(closes_at(1.0, 10, &[]), 0);
+        assert_eq!(closes_at(0.0, 10, &[(900, Work::Uploading)]), 0);
     }
 
     #[test]
-    fn it_closes_alike_when_every_site_is_a_hundred_times_slower() {
-        let play = |unit| play(&mut Closing::default(), &long_tail(), unit, 5.0).0;
-        assert_eq!(play(6.0), play(600.0));
+    fn after_the_time_box_the_wait_follows_the_records() {
+        let waits = [5, 50, 300].map(|records| closes_at(1.0, 200, &[(records, Work::Training)]));
+        assert_eq!(waits, [201, 210, 260]);
+        assert_eq!(closes_at(3.0, 200, &[(50, Work::Training)]), 230);
     }
 
     #[test]
-    fn the_slowest_percent_has_no_say() {
-        let mut slower = long_tail();
-        slower[267..].iter_mut().for_each(|time| *time *= 10.0);
-        assert_eq!(counted(&slower, 5.0), counted(&long_tail(), 5.0));
+    fn a_long_tail_of_trainers_is_worth_one_of_them_and_a_queue_of_uploads_is_worth_all() {
+        assert_eq!(closes_at(1.0, 200, &[(5, Work::Training); 70]), 201);
+        assert_eq!(closes_at(1.0, 200, &[(5, Work::Uploading); 70]), 270);
     }
 
     #[test]
-    fn it_learns_that_no_rush_comes_at_the_end_of_the_time_box() {
-        let early: Vec<_> = long_tail().iter().map(|time| time * 0.49).collect();
-        let mut closing = Closing::default();
-        let closes: Vec<_> = (0..6).map(|_| play(&mut closing, &early, 600.0, 1.0).1).collect();
-        assert!(closes[0] > 1.05 && closes[5] < 1.0, "{closes:?}");
+    fn a_site_with_a_third_of_the_records_is_awaited_up_to_the_limit() {
+        assert_eq!(closes_at(1.0, 10, &[(500, Work::Training)]), 1_000);
+        assert_eq!(closes_at(1.0, 200, &[(500, Work::Training), (1, Work::Training)]), 2_000);
+    }
+
+    #[test]
+    fn no_claim_and_no_setting_holds_a_round_beyond_the_limit() {
+        assert_eq!(closes_at(1_000.0, 10, &[(u32::MAX, Work::Uploading); 10]), 1_000);
     }
 }

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use wardround_identity::{Digest, Name, Time};
+use wardround_protocol::{Timing, Work};
 use wardround_secagg::retry::Rule;
 
-use super::closing::Closing;
 use super::pace::Pace;
 use super::waits::Waits;
 use crate::{BootId, Roster, Round, Study};
@@ -18,6 +18,12 @@ pub struct Liveness<'a> {
     pub wall_clock: Time,
     /// Whether the site of this enrolment number has polled any node lately.
     pub online: &'a dyn Fn(u32) -> bool,
+    /// Whether this node has run for long enough to have heard from every site that is online.
+    pub sites_have_reconnected: bool,
+    /// How far the site of this enrolment number has got in the round under way.
+    pub work: &'a dyn Fn(u32) -> Work,
+    /// The time since that round's invitation, under this leader and earlier ones.
+    pub round_age: Duration,
     /// The nodes that answer, this one included.
     pub alive: &'a BTreeSet<BootId>,
     /// The batches that any of them has.
@@ -33,7 +39,7 @@ pub(super) struct SchedulerContext<'a> {
     pub waits: Waits,
     pub liveness: &'a Liveness<'a>,
     pub pace: &'a mut Pace,
-    pub closing: &'a mut Closing,
+    pub timing: Timing,
 }
 
 impl<'a> SchedulerContext<'a> {

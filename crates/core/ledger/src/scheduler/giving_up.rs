@@ -30,12 +30,9 @@ impl SchedulerContext<'_> {
         }
     }
 
-    /// Whether too few sites are online for a new round to start. Before the seal, at least half of all sites must be
-    /// gone too: with fewer, a small study's next round may be one site's return away, while this one may need several.
+    /// Whether too few sites are online for a new round to start.
     fn is_in_an_outage(&self, round: &Round) -> bool {
         let sites = self.roster.in_good_standing(self.liveness.wall_clock);
-        let (online, offline): (Vec<_>, Vec<_>) =
-            sites.partition(|(_, site)| (self.liveness.online)(site.number));
-        online.len() < round.quorum() && (round.is_sealed() || offline.len() >= online.len())
+        sites.filter(|(_, site)| (self.liveness.online)(site.number)).count() < round.quorum()
     }
 }

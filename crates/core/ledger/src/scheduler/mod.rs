@@ -6,6 +6,7 @@
 //! - `invite` chooses each round's sites.
 //! - `waits` is the table of how long to wait for what.
 //! - `start`, `setup` and `uploads` say which wait applies, in the order of a round.
+//! - `closing` has the rules by which a round with a quorum stops taking uploads.
 
 mod closing;
 mod context;
@@ -23,7 +24,7 @@ use std::time::Duration;
 
 use wardround_protocol::{AbortReason, Stage, Timing};
 
-use self::closing::Closing;
+pub use self::closing::{AtWork, ClosingRule, Tally};
 pub use self::context::Liveness;
 use self::context::SchedulerContext;
 use self::lost_batches::LostBatches;
@@ -45,7 +46,6 @@ pub struct Scheduler {
     /// The time for which this leader has been looking.
     clock: Duration,
     pace: Pace,
-    closing: Closing,
     lost_batches: LostBatches,
 }
 
@@ -58,7 +58,6 @@ impl Scheduler {
             last_look: None,
             clock: Duration::ZERO,
             pace: Pace::default(),
-            closing: Closing::default(),
             lost_batches: LostBatches::default(),
         }
     }
@@ -72,7 +71,7 @@ impl Scheduler {
         let arrivals = study.round().map_or(study.inquests.findings, |round| round.count().0);
         self.pace.observe(self.clock, study.cursor(), arrivals);
         let rule = study.retry_rule(roster);
-        let waits = Waits::new(study, self.timing, self.pace.last_sealed_at_age);
+        let waits = Waits::new(study, self.timing);
         let mut context = SchedulerContext {
             roster,
             study,
@@ -80,7 +79,7 @@ impl Scheduler {
             waits,
             liveness,
             pace: &mut self.pace,
-            closing: &mut self.closing,
+            timing: self.timing,
         };
         let (round, decision) = match study.round() {
             None => (study.last_round + 1, context.start_round(self.seed)?),

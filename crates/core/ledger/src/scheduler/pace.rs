@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wardround_protocol::{Cursor, Stage};
+use wardround_protocol::Cursor;
 
 use super::waits::Wait;
 
@@ -16,25 +16,33 @@ pub(super) struct Pace {
     phase_began: Duration,
     last_arrival: Duration,
     last_paused: Duration,
-    short_since: Option<Duration>,
+    held_up: Option<(Holdup, Duration)>,
     /// For how long the deadlines have stood still since the last arrival.
     stood_still: Duration,
     most_online: (usize, Duration),
-    /// The age at which the last round that this leader sealed was sealed.
-    pub last_sealed_at_age: Duration,
+    /// The round's age when this leader first saw it with enough uploads to close.
+    pub quorum_at: Option<Duration>,
+}
+
+/// What a round without enough uploads is waiting for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Holdup {
+    /// Online sites that are fetching the model or training.
+    Training,
+    /// Online sites that have begun to upload.
+    Uploads,
+    /// Sites that are offline.
+    Absence,
 }
 
 impl Pace {
     pub fn observe(&mut self, now: Duration, cursor: Cursor, arrivals: usize) {
         self.now = now;
         if cursor.round != self.cursor.round {
-            self.round_began = now;
-        }
-        if self.cursor.stage == Stage::Upload && cursor.stage == Stage::Confirm {
-            self.last_sealed_at_age = self.round_age();
+            (self.round_began, self.quorum_at) = (now, None);
         }
         if cursor != self.cursor {
-            (self.phase_began, self.short_since, self.most_online) = (now, None, (0, now));
+            (self.phase_began, self.held_up, self.most_online) = (now, None, (0, now));
         }
         if (cursor, arrivals) != (self.cursor, self.arrivals) {
             (self.cursor, self.arrivals, self.last_arrival) = (cursor, arrivals, now);
@@ -48,9 +56,10 @@ impl Pace {
         self.stood_still += span;
         self.phase_began += span;
         self.last_arrival += span;
-        self.short_since = self.short_since.map(|since| (since + span).min(self.now));
+        self.held_up = self.held_up.map(|(holdup, since)| (holdup, (since + span).min(self.now)));
     }
 
+    /// For how long this leader has been looking at the round.
     pub fn round_age(&self) -> Duration {
         self.now - self.round_began
     }
@@ -80,10 +89,11 @@ impl Pace {
         self.round_age() >= wait.floor && self.quiet() >= were_coming_for.clamp(wait.quiet, wait.ceiling)
     }
 
-    /// For how long `short` has been true at every look.
-    pub fn short_for(&mut self, short: bool) -> Duration {
-        self.short_since = short.then(|| self.short_since.unwrap_or(self.now));
-        self.short_since.map_or(Duration::ZERO, |since| self.now - since)
+    /// For how long every look has found this holdup, and no new arrival.
+    pub fn held_up_for(&mut self, holdup: Holdup) -> Duration {
+        self.held_up.take_if(|(before, _)| *before != holdup);
+        let (_, since) = *self.held_up.get_or_insert((holdup, self.now));
+        self.quiet().min(self.now - since)
     }
 
     /// For how long `online` has not reached a new height.

@@ -2,45 +2,71 @@
 
 use std::time::Duration;
 
-use wardround_protocol::AbortReason;
+use wardround_identity::Name;
+use wardround_protocol::{AbortReason, Work};
 
-use super::closing::Tally;
+use super::closing::{AtWork, ClosingRule, Tally};
 use super::context::SchedulerContext;
+use super::pace::Holdup;
 use crate::round::Intake;
 use crate::{Decision, Round};
 
 impl SchedulerContext<'_> {
     pub(super) fn gather_uploads(&mut self, round: &Round, intake: &Intake) -> Option<Decision> {
         let owing = intake.dealt.ring_indices.keys().filter(|site| !intake.accepted.contains_key(*site));
-        let owing: Vec<bool> = owing.filter_map(|site| self.presence(round, site)).collect();
-        let tally = Tally {
-            round: round.number(),
-            age: self.pace.round_age(),
-            time_box: Duration::from_millis(self.study.settings.expected_training_ms),
-            accepted: intake.accepted.len(),
-            awaited: owing.iter().filter(|&&online| online).count(),
-        };
-        self.closing.observe(tally);
+        let owing: Vec<_> = owing.filter_map(|site| Some((site, self.presence(round, site)?))).collect();
+        let online = owing.iter().filter(|(_, online)| *online || !self.liveness.sites_have_reconnected);
+        let at_work: Vec<_> = online.map(|(site, _)| self.at_work(intake, site)).collect();
         let Err(shortfall) = round.may_seal(&self.rule) else {
-            let inclusion = f64::from(self.study.settings.inclusion_hundredths) / 100.0;
-            let wants_more =
-                self.closing.is_worth_waiting(tally, inclusion) && self.allows_all_uploads(round, intake);
-            return (!wants_more).then_some(Decision::Close);
+            let waits =
+                self.is_too_early_to_close(intake, &at_work) && self.allows_all_uploads(round, intake);
+            return (!waits).then_some(Decision::Close);
         };
         if shortfall == AbortReason::RetryRule
             && let Some(decision) = self.leave_out_extra_sites(round, intake)
         {
             return Some(decision);
         }
-        if tally.accepted + owing.len() >= round.quorum() && self.is_ruled_out(round) {
+        let accepted = intake.accepted.len();
+        if accepted + owing.len() >= round.quorum() && self.is_ruled_out(round) {
             return Some(Decision::Abort(AbortReason::RetryRule));
         }
-        let needed = round.quorum().saturating_sub(tally.accepted).max(1);
+        let needed = round.quorum().saturating_sub(accepted).max(1);
         let hopeless = owing.len() < needed
             || shortfall == AbortReason::WindowRule && !self.may_meet_window_rule(round, intake)
-            || self.pace.short_for(tally.awaited < needed).min(self.pace.quiet()) > self.waits.abort_timeout
-            || self.pace.has_passed(self.waits.trainers);
+            || self.has_waited_out(holdup(accepted, needed, &at_work));
         hopeless.then_some(Decision::Abort(shortfall))
+    }
+
+    fn at_work(&self, intake: &Intake, site: &Name) -> AtWork {
+        let work = self.roster.get(site).map_or(Work::Idle, |site| (self.liveness.work)(site.number));
+        AtWork { records: intake.dealt.weight_of(site), work }
+    }
+
+    fn is_too_early_to_close(&mut self, intake: &Intake, at_work: &[AtWork]) -> bool {
+        let (settings, age) = (&self.study.settings, self.liveness.round_age);
+        let rule = ClosingRule {
+            time_box: Duration::from_millis(settings.expected_training_ms),
+            inclusion: f64::from(settings.inclusion_hundredths) / 100.0,
+            timing: self.timing,
+        };
+        let tally = Tally {
+            quorum_at: *self.pace.quorum_at.get_or_insert(age),
+            last_upload_at: age.saturating_sub(self.pace.quiet()),
+            led_since: age.saturating_sub(self.pace.round_age()),
+            records: intake.accepted.keys().map(|site| u64::from(intake.dealt.weight_of(site))).sum(),
+            at_work,
+        };
+        age < rule.closes_at(&tally)
+    }
+
+    fn has_waited_out(&mut self, holdup: Holdup) -> bool {
+        let limit = match holdup {
+            Holdup::Training => Duration::MAX,
+            Holdup::Uploads => self.waits.uploads,
+            Holdup::Absence => self.waits.abort_timeout,
+        };
+        self.pace.held_up_for(holdup) > limit || self.pace.has_passed(self.waits.trainers)
     }
 
     /// Whether the window rule would hold if every site that can still upload did so.
@@ -48,5 +74,18 @@ impl SchedulerContext<'_> {
         round.window_rule_holds(|site| {
             intake.accepted.contains_key(site) || self.presence(round, site).is_some()
         })
+    }
+}
+
+/// What a round that lacks `needed` uploads is waiting for.
+fn holdup(accepted: usize, needed: usize, at_work: &[AtWork]) -> Holdup {
+    let training = at_work.iter().filter(|site| site.work < Work::Trained).count();
+    // While most of the online sites are still training, the absent ones have that time to return at no cost.
+    if at_work.len() < needed && 2 * training <= accepted + at_work.len() {
+        Holdup::Absence
+    } else if training > 0 {
+        Holdup::Training
+    } else {
+        Holdup::Uploads
     }
 }

@@ -47,8 +47,10 @@ pub(super) struct Waits {
     pub deals: Wait,
     /// For the deals of sites that have sent keys, if the round has few sites to spare.
     pub needed_deals: Wait,
-    /// For the uploads of online sites, while the round lacks its quorum. Then it is aborted.
+    /// For online sites that are still training, while the round lacks its quorum. Then it is aborted.
     pub trainers: Wait,
+    /// For uploads that have begun and do not end, if the round lacks its quorum and no site is training any more.
+    pub uploads: Duration,
     /// For sites without which the round fails: time for a link to return or a server to reboot.
     pub abort_timeout: Duration,
     /// For holders' shares once the sum counts as opened. An abort would then constrain every retry.
@@ -68,10 +70,11 @@ const FAST_BYTES_PER_MS: u64 = 10_000_000;
 const THIN_LINK_BYTES_PER_S: u64 = 62_500;
 /// The slowest honest site of a few hundred trains about this many times as long as the median site.
 const TAIL: u32 = 30;
+/// The least wait for trainers, however badly a study has understated its training time.
+const LEAST_TRAINER_WAIT: Duration = Duration::from_secs(600);
 
 impl Waits {
-    /// `last_sealed_at_age` is how long the last round that this leader sealed took to get there.
-    pub fn new(study: &Study, timing: Timing, last_sealed_at_age: Duration) -> Self {
+    pub fn new(study: &Study, timing: Timing) -> Self {
         let seconds = Duration::from_secs;
         let training = Duration::from_millis(study.settings.expected_training_ms);
         // Half of the training time, from 15 s to 5 min.
@@ -96,7 +99,8 @@ impl Waits {
             unheard_deals: Wait::until_age(busy_time.max(idle_time).max(deal_grace)),
             deals: Wait { floor: busy_time, ..Wait::after_silence(deal_grace) },
             needed_deals: Wait { floor: busy_time, ..Wait::after_silence(4 * deal_grace) },
-            trainers: Wait::after_silence(slowest_trainer(study, training, last_sealed_at_age)),
+            trainers: Wait::after_silence(slowest_site(study, training, LEAST_TRAINER_WAIT)),
+            uploads: slowest_site(study, training, Duration::from_secs(20)),
             abort_timeout,
             opened_sum: 3 * abort_timeout,
             // The least is time for a router or a server to restart.
@@ -130,14 +134,17 @@ fn backoff(aborts_in_a_row: u32) -> Duration {
 fn busy_time(study: &Study) -> Duration {
     let invited = study.round().map_or(0, |round| round.invited.len() as u64);
     let downloads = Duration::from_millis(study.newest().bytes.saturating_mul(invited) / FAST_BYTES_PER_MS);
-    let usual_round = Duration::from_millis(study.recent_rounds_ms.into_iter().min().unwrap_or(0));
-    downloads.max(usual_round / 4)
+    downloads.max(usual_round(study) / 4)
 }
 
 /// The longest that an honest site may take to fetch the model, train and upload. A study may understate its training
-/// time, so this is at least twice what the last round took, and doubles with each attempt that lacked uploads.
-fn slowest_trainer(study: &Study, training: Duration, last_sealed_at_age: Duration) -> Duration {
+/// time, so this is at least twice what recent rounds took, and doubles with each attempt that lacked uploads.
+fn slowest_site(study: &Study, training: Duration, least: Duration) -> Duration {
     let transfers = Duration::from_secs((study.newest().bytes / THIN_LINK_BYTES_PER_S).min(300));
-    let declared = training.saturating_mul(TAIL).max(Duration::from_secs(20)).saturating_add(transfers);
-    declared.max(2 * last_sealed_at_age).saturating_mul(1 << study.attempts.short_of_uploads.min(7))
+    let declared = training.saturating_mul(TAIL).max(least).saturating_add(transfers);
+    declared.max(2 * usual_round(study)).saturating_mul(1 << study.attempts.short_of_uploads.min(7))
+}
+
+fn usual_round(study: &Study) -> Duration {
+    Duration::from_millis(study.recent_rounds_ms.into_iter().min().unwrap_or(0))
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wardround_ledger::Decision;
-use wardround_protocol::{AbortReason, Operation, SiteMessage, Stage, Withdrawal, WithdrawalCause};
+use wardround_protocol::{AbortReason, Operation, SiteMessage, Stage, Withdrawal, WithdrawalCause, Work};
 
 use crate::rig::*;
 
@@ -94,10 +94,29 @@ fn a_sealed_round_waits_whenever_no_new_one_could_start() {
 }
 
 #[test]
-fn a_few_sites_that_vanish_before_the_seal_are_no_outage() {
+fn a_few_sites_that_vanish_before_the_seal_are_awaited_if_no_new_round_could_start_without_them() {
     let mut rig = Rig::sized(12, 10);
     rig.play_until(Stage::Upload);
-    assert_eq!(Leader::new(0..9).next(&rig), (15_100, Decision::Abort(AbortReason::TooFewUploads)));
+    rig.accept(0..9);
+    assert_eq!(Leader::new(0..9).next(&rig), (105_100, Decision::Abort(AbortReason::TooFewUploads)));
+}
+
+#[test]
+fn absent_sites_may_return_for_as_long_as_most_of_the_others_are_training() {
+    // The thirteenth site is online and not invited, so a new round could start.
+    let (mut rig, mut leader) = (Rig::sized(12, 10), Leader::new(3..13));
+    rig.play_until(Stage::Upload);
+    assert_eq!(leader.within(Duration::from_secs(300), &rig), None);
+    rig.accept(3..8);
+    assert_eq!(leader.next(&rig), (15_100, Decision::Abort(AbortReason::TooFewUploads)));
+}
+
+#[test]
+fn sites_that_train_far_longer_than_declared_still_get_their_time_to_upload() {
+    let (rig, mut leader) = (Rig::at(Stage::Upload), Leader::new(0..INVITED));
+    assert_eq!(leader.within(Duration::from_secs(500), &rig), None);
+    leader.work = Work::Uploading;
+    assert_eq!(leader.next(&rig), (30_100, Decision::Abort(AbortReason::TooFewUploads)));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod aborts;
 mod batches;
+mod closing;
 mod fuzz;
 mod giving_up;
 mod histograms;

@@ -135,9 +135,9 @@ fn a_round_that_cannot_reach_its_quorum_is_given_up_at_once() {
 }
 
 #[test]
-fn trainers_that_are_online_get_thirty_times_their_training_and_twice_that_after_each_failure() {
+fn trainers_that_are_online_get_at_least_ten_minutes_and_twice_that_after_each_failure() {
     let mut rig = Rig::new();
-    for seconds in [30, 60, 120] {
+    for seconds in [600, 1_200, 2_400] {
         rig.play_until(Stage::Upload);
         let (waited, abort) = Leader::new(0..INVITED).next(&rig);
         assert_eq!(waited, seconds * 1_000);
@@ -146,7 +146,7 @@ fn trainers_that_are_online_get_thirty_times_their_training_and_twice_that_after
 }
 
 #[test]
-fn a_quorum_is_sealed_without_the_stragglers() {
+fn at_an_inclusion_of_zero_a_round_closes_at_its_quorum() {
     let mut rig = Rig::at(Stage::Upload);
     rig.accept(0..QUORUM);
     assert_eq!(Leader::new(0..INVITED).next(&rig), (0, Decision::Close));

@@ -200,6 +200,7 @@ impl Play {
                 behind: false,
                 pending_proofs: Some(PendingProofs::default()),
                 cluster_config_revision: 0,
+                round_age_ms: None,
             }),
         )
     }

@@ -9,7 +9,7 @@ use tracing::{debug, info, warn};
 use wardround_client::Error;
 use wardround_client::failover::{Backoff, Picker};
 use wardround_identity::Kit;
-use wardround_protocol::{ClusterConfig, Poll, Refusal, SiteEvents, Timing};
+use wardround_protocol::{ClusterConfig, Poll, Refusal, SiteEvents, Timing, Work};
 
 use super::addresses::Addresses;
 use super::allowance::Allowance;
@@ -48,6 +48,8 @@ struct Learned {
     allowance: Allowance,
     /// The last long poll, which a probe repeats without the hold.
     last_poll: Poll,
+    /// How far the site has got in the round of this number. Each poll says so.
+    work: (u64, Work),
     /// Whether the poll last moved because the site's first choice was back, and not because a node failed.
     failed_back: bool,
 }
@@ -69,6 +71,7 @@ impl<L: Link> Nodes<L> {
                 silence: Silence::new(longest_hold),
                 allowance: Allowance::new(timing.answer_allowance()),
                 last_poll: Poll::default(),
+                work: (0, Work::Idle),
                 failed_back: false,
             }),
         })
@@ -101,6 +104,11 @@ impl<L: Link> Nodes<L> {
             self.leave(node);
             sleep(pause).await;
         }
+    }
+
+    /// Notes how far the site has got in this round, for its next polls to report.
+    pub fn note_work(&self, round: u64, work: Work) {
+        self.learned().work = (round, work);
     }
 
     /// The pauses for a new request.
@@ -197,7 +205,9 @@ impl<L: Link> Nodes<L> {
     }
 
     async fn poll(&self, node: usize, poll: Poll, hold: Duration) -> Result<SiteEvents, Error> {
-        let poll = Poll { hold_ms: hold.as_millis().try_into().unwrap_or(u32::MAX), ..poll };
+        let (round, work) = self.learned().work;
+        let work = if round == poll.after.round { work } else { Work::Idle };
+        let poll = Poll { hold_ms: hold.as_millis().try_into().unwrap_or(u32::MAX), work, ..poll };
         let (began, limit) = (Instant::now(), hold + self.allowance());
         let Ok(answer) = timeout(limit, self.link(node).poll(&poll)).await else {
             self.learned().allowance.timed_out();

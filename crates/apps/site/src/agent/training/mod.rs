@@ -10,7 +10,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 use tracing::{info, warn};
 use wardround_model::{Layout, Model};
-use wardround_protocol::{Invitation, Version, WithdrawalCause};
+use wardround_protocol::{Invitation, Version, WithdrawalCause, Work};
 use wardround_trainer::{Failure, Trainer};
 
 use self::download::Download;
@@ -51,6 +51,7 @@ impl<T: Trainer> Bench<T> {
             Ok(model) => model,
             Err(why) => return Ok(withdraw(round, WithdrawalCause::CoordinatorMisbehaved, why)),
         };
+        nodes.note_work(round, Work::Training);
         let layout = model.layout().clone();
         let time_left =
             self.time_box.time_left(Duration::from_millis(expected_training_ms), invited.elapsed());

@@ -7,13 +7,18 @@ use std::time::Duration;
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::Time;
 use wardround_ledger::{BootId, Command, Decision, Ledger, Liveness, Scheduler};
-use wardround_protocol::Timing;
+use wardround_protocol::{Timing, Work};
 
 use super::{Rig, boot_ids};
 
 pub struct Leader {
     pub now: Duration,
     pub online: Range<usize>,
+    /// What every site says that it is doing.
+    pub work: Work,
+    pub sites_have_reconnected: bool,
+    /// How old the round was when this leader took over.
+    pub took_over_at: Duration,
     pub alive: BTreeSet<BootId>,
     /// Whether some node lists the round's batches.
     pub sees_batches: bool,
@@ -34,6 +39,9 @@ impl Leader {
         Self {
             now: Duration::ZERO,
             online,
+            work: Work::Training,
+            sites_have_reconnected: true,
+            took_over_at: Duration::ZERO,
             alive,
             sees_batches: true,
             scheduler: Scheduler::new(1, 0, timing),
@@ -47,6 +55,9 @@ impl Leader {
             now: self.now,
             wall_clock,
             online: &|site| self.online.contains(&(site as usize)),
+            sites_have_reconnected: self.sites_have_reconnected,
+            work: &|_| self.work,
+            round_age: self.took_over_at + self.now,
             alive: &self.alive,
             held: &batches.map(|(id, _)| *id).collect(),
         };

@@ -1,0 +1,119 @@
+//! What the nodes know of each open round beside the log: how old it is, and how far its sites have got.
+//!
+//! Every node times a round on its own monotonic clock, from the moment when it applied the invitation. So a new leader
+//! continues the round's clock, and no wall clock can close a round early. A node that lagged or restarted takes the
+//! round for younger than it is, so the nodes tell each other their figures and keep the highest.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::Instant;
+use wardround_ledger::Cursors;
+use wardround_protocol::{RoundId, Work};
+
+#[derive(Default)]
+pub struct OpenRounds(Mutex<BTreeMap<RoundId, (Instant, RoundNotes)>>);
+
+/// One round at one moment. Each figure only grows.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct RoundNotes {
+    pub age: Duration,
+    /// By enrolment number.
+    work: Vec<Work>,
+}
+
+impl OpenRounds {
+    /// Starts a round's clock when the ledger opens it, and forgets the round when it ends.
+    pub async fn follow(self: Arc<Self>, mut cursors: watch::Receiver<Cursors>) {
+        loop {
+            self.keep_only(cursors.borrow_and_update().open_rounds().map(|(round, _)| round).collect());
+            if cursors.changed().await.is_err() {
+                return std::future::pending().await;
+            }
+        }
+    }
+
+    pub fn age(&self, round: RoundId) -> Option<Duration> {
+        self.0.lock().get(&round).map(|(taken, notes)| notes.age + taken.elapsed())
+    }
+
+    pub fn notes(&self, round: RoundId) -> RoundNotes {
+        self.0.lock().get(&round).map(as_of_now).unwrap_or_default()
+    }
+
+    pub fn note_work(&self, round: RoundId, site: u32, work: Work) {
+        if let Some((_, notes)) = self.0.lock().get_mut(&round) {
+            notes.note_work(site, work);
+        }
+    }
+
+    /// For telling the other nodes.
+    pub fn all(&self) -> Vec<(RoundId, RoundNotes)> {
+        self.0.lock().iter().map(|(&round, entry)| (round, as_of_now(entry))).collect()
+    }
+
+    pub fn hear(&self, from_a_peer: &[(RoundId, RoundNotes)]) {
+        let mut rounds = self.0.lock();
+        for (round, theirs) in from_a_peer {
+            let Some((taken, notes)) = rounds.get_mut(round) else { continue };
+            if theirs.age > notes.age + taken.elapsed() {
+                (*taken, notes.age) = (Instant::now(), theirs.age);
+            }
+            (0..).zip(&theirs.work).for_each(|(site, &work)| notes.note_work(site, work));
+        }
+    }
+
+    fn keep_only(&self, open: Vec<RoundId>) {
+        let mut rounds = self.0.lock();
+        rounds.retain(|round, _| open.contains(round));
+        for round in open {
+            rounds.entry(round).or_insert_with(|| (Instant::now(), RoundNotes::default()));
+        }
+    }
+}
+
+impl RoundNotes {
+    pub fn work(&self, site: u32) -> Work {
+        self.work.get(site as usize).copied().unwrap_or_default()
+    }
+
+    fn note_work(&mut self, site: u32, work: Work) {
+        let site = site as usize;
+        self.work.resize(self.work.len().max(site + 1), Work::Idle);
+        self.work[site] = self.work[site].max(work);
+    }
+}
+
+fn as_of_now((taken, notes): &(Instant, RoundNotes)) -> RoundNotes {
+    RoundNotes { age: notes.age + taken.elapsed(), work: notes.work.clone() }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+    use wardround_identity::Digest;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_restarts_takes_the_clock_and_the_progress_from_its_peers_and_sets_nobody_back() {
+        let round = RoundId { study: Digest::of(b"study"), number: 1 };
+        let (old, restarted) = (OpenRounds::default(), OpenRounds::default());
+        old.keep_only(vec![round]);
+        old.note_work(round, 7, Work::Uploading);
+        advance(Duration::from_secs(500)).await;
+        restarted.keep_only(vec![round]);
+        restarted.note_work(round, 7, Work::Training);
+        old.hear(&restarted.all());
+        restarted.hear(&old.all());
+        advance(Duration::from_secs(1)).await;
+        for node in [old, restarted] {
+            assert_eq!(node.age(round), Some(Duration::from_secs(501)));
+            assert_eq!(node.notes(round).work(7), Work::Uploading);
+        }
+    }
+}

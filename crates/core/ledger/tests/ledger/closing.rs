@@ -1,0 +1,66 @@
+//! A round with a quorum stays open for the sites that are still at work, for a bounded time.
+
+use std::time::Duration;
+
+use wardround_fixtures::CurrentStudy;
+use wardround_ledger::{Decision, Outcome};
+use wardround_protocol::{Settings, Stage, Steering};
+
+use crate::rig::*;
+
+/// A time box of ten minutes, and its grace.
+const PROMISED_MS: u128 = 612_000;
+
+#[test]
+fn one_online_site_keeps_the_round_open_for_the_whole_time_box() {
+    let mut rig = with_a_quorum();
+    rig.accept(QUORUM..INVITED - 1);
+    assert_eq!(Leader::new(0..INVITED).within(Duration::from_millis(PROMISED_MS as u64), &rig), None);
+}
+
+#[test]
+fn a_round_closes_early_once_every_site_has_delivered_withdrawn_or_gone_offline() {
+    let (mut rig, mut leader) = (with_a_quorum(), Leader::new(0..INVITED - 1));
+    rig.send_withdrawals(QUORUM + 1..INVITED - 1);
+    assert_eq!(leader.within(Duration::from_secs(60), &rig), None);
+    rig.accept([QUORUM]);
+    assert_eq!(leader.next(&rig), (0, Decision::Close));
+}
+
+#[test]
+fn a_new_leader_closes_the_round_when_the_old_one_would_have() {
+    let rig = with_a_quorum();
+    let closes = [0, 300_000, 590_000].map(|took_over_ms| {
+        let mut leader = Leader::new(0..INVITED);
+        leader.took_over_at = Duration::from_millis(took_over_ms);
+        u128::from(took_over_ms) + leader.next(&rig).0
+    });
+    assert!(closes[0] >= PROMISED_MS && closes == [closes[0]; 3], "{closes:?}");
+}
+
+#[test]
+fn a_leader_whose_node_has_just_started_does_not_take_the_sites_for_gone() {
+    let (rig, mut leader) = (with_a_quorum(), Leader::new(0..0));
+    leader.sites_have_reconnected = false;
+    assert_eq!(leader.within(Duration::from_secs(2), &rig), None);
+    leader.sites_have_reconnected = true;
+    assert_eq!(leader.next(&rig), (0, Decision::Close));
+}
+
+#[test]
+fn a_hung_site_holds_the_round_only_for_its_share_beyond_the_time_box() {
+    let share_ms = 600_000 / QUORUM as u128;
+    let waited_ms = Leader::new(0..INVITED).next(&with_a_quorum()).0;
+    assert!(waited_ms.abs_diff(600_000 + share_ms) <= 100, "{waited_ms}");
+}
+
+/// A round that has just reached its quorum, in a study with the default `inclusion`.
+fn with_a_quorum() -> Rig {
+    let mut rig = Rig::new();
+    let settings = rig.ledger.study().unwrap().settings.clone();
+    let settings = Settings { expected_training_ms: 600_000, inclusion_hundredths: 100, ..settings };
+    assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
+    rig.play_until(Stage::Upload);
+    rig.accept(0..QUORUM);
+    rig
+}
