@@ -49,3 +49,8 @@ firewall's limit; now two polls in a row that die in silence, each followed by a
 
 **Still open.** A site learns only from polls. If rounds are so short that polls last under the firewall's limit, and that is under 20 s, an offer can
 still meet a dropped connection and wait 30 s, until `--longest-poll` is set.
+
+## A wrong proxy password
+
+Squid answers a wrong password with 407, which our HTTP library reports. Tinyproxy answers with 401, which the library reports as it does a forbidden port, so `doctor` advised opening the port.
+When the library gives no status, `doctor` now sends one `CONNECT` itself and reads the status line. That also tells a dead node behind the proxy (5xx) from a forbidden port (403). The test runs a real Tinyproxy.

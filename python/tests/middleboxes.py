@@ -68,6 +68,16 @@ def start_squid(alliance: Alliance, allowed: list[int]) -> int:
     return port
 
 
+def start_tinyproxy(alliance: Alliance, allowed: list[int]) -> int:
+    """Unlike Squid, it answers a wrong password with 401. The right one is "secret"."""
+    port, settings = free_port(), alliance.folder / "tinyproxy.conf"
+    lines = [f"Port {port}", "Listen 127.0.0.1", "Timeout 60", "BasicAuth mercy secret"]
+    settings.write_text("".join(f"{line}\n" for line in lines + [f"ConnectPort {it}" for it in allowed]))
+    alliance.start("tinyproxy", [tool("tinyproxy"), "-d", "-c", str(settings)])
+    wait_for_port(alliance, "tinyproxy", port)
+    return port
+
+
 class Firewall:
     """Members are routed through it with `WARDROUND_PROXY`. TCP keep-alives do not count as traffic.
 

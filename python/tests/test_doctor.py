@@ -11,7 +11,7 @@ import pytest
 
 from alliance import SITES, Alliance, free_port
 from cluster import wait_for
-from middleboxes import OUTSIDE, start_squid, tool, wait_for_port
+from middleboxes import OUTSIDE, start_squid, start_tinyproxy, tool, wait_for_port
 
 
 @pytest.fixture(scope="module")
@@ -129,6 +129,21 @@ def test_it_finds_a_proxy_that_is_down_wants_a_password_or_forbids_the_port(heal
         (forbidden, f"mercy:secret@127.0.0.1:{squid}", {"route_proxy_refuses": "problem"}),
     ]:
         assert examine(healthy, kit, HTTPS_PROXY=f"http://{proxy}") == expected
+
+
+def test_it_tells_a_wrong_proxy_password_from_a_forbidden_port_and_from_a_dead_node(healthy):
+    dead = free_port()
+    proxy = f"127.0.0.1:{start_tinyproxy(healthy, allowed=[healthy.ports[1], dead])}"
+    allowed, forbidden, down = (
+        via(healthy, "localhost", port) for port in (healthy.ports[1], free_port(), dead)
+    )
+    for kit, password, expected in [
+        (allowed, "secret", {}),
+        (allowed, "oldsecret", {"route_proxy_password": "problem"}),
+        (forbidden, "secret", {"route_proxy_refuses": "problem"}),
+        (down, "secret", {"route_proxy_cannot_connect": "problem"}),
+    ]:
+        assert examine(healthy, kit, WARDROUND_PROXY=f"http://mercy:{password}@{proxy}") == expected
 
 
 def test_it_finds_a_cluster_without_a_majority_and_blames_the_cluster(alliance):

@@ -6,10 +6,11 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, MutexGuard};
 use reqwest::header::{HeaderMap, HeaderName};
-use reqwest::{IntoUrl, Method, NoProxy, Proxy, Request, RequestBuilder, Response};
+use reqwest::{IntoUrl, Method, Proxy, Request, RequestBuilder, Response};
 use wardround_identity::{Certificate, Kit};
 
 use crate::lanes::{LANES, Lane, MOST_MISSES};
+use crate::proxy::{environment, proxy};
 use crate::tls::{self, Target};
 
 /// The version of all that goes over the wire. Raise it with any change that the release before would misread.
@@ -166,25 +167,6 @@ fn build(tls: rustls::ClientConfig, proxy: Option<Proxy>, idle_limit: Duration) 
         .no_proxy();
     let builder = proxy.into_iter().fold(builder, reqwest::ClientBuilder::proxy);
     builder.build().expect("reqwest and this crate use one version of rustls")
-}
-
-fn proxy(variable: impl Fn(&str) -> Option<String>) -> Option<Proxy> {
-    let (url, exceptions) = match variable("WARDROUND_PROXY") {
-        Some(url) => (url, None),
-        None => {
-            let hosts = format!("localhost,127.0.0.0/8,::1,{}", variable("NO_PROXY").unwrap_or_default());
-            (variable("HTTPS_PROXY")?, NoProxy::from_string(hosts.trim_end_matches(',')))
-        }
-    };
-    let proxy =
-        Proxy::https(url).inspect_err(|_| tracing::warn!("the proxy's address is not a URL, and is ignored"));
-    Some(proxy.ok()?.no_proxy(exceptions))
-}
-
-fn environment(name: &str) -> Option<String> {
-    [name, &name.to_lowercase()]
-        .into_iter()
-        .find_map(|name| std::env::var(name).ok().filter(|set| !set.is_empty()))
 }
 
 #[cfg(test)]

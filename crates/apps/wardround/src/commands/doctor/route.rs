@@ -16,13 +16,17 @@ use super::{Finding, Level};
 const NOTABLE_SKEW: Duration = Duration::from_secs(60);
 const SET_THE_CLOCK: &str =
     "Set this machine's clock, as with `timedatectl set-ntp true`. If it is right, tell the operator.";
+const SET_THE_PASSWORD: &str = "The proxy's user name or password is missing or wrong. Set HTTPS_PROXY=http://USER:PASSWORD@HOST:PORT, \
+     and percent-encode any punctuation in the password.";
 
 /// The libraries tell these failures apart only in words. The first that matches counts.
-const CAUSES: [(&str, &str, &str); 9] = [
+const CAUSES: [(&str, &str, &str); 11] = [
+    ("proxy authorization required", "route_proxy_password", SET_THE_PASSWORD),
+    ("the proxy answered 401", "route_proxy_password", SET_THE_PASSWORD),
     (
-        "proxy authorization required",
-        "route_proxy_password",
-        "Set HTTPS_PROXY=http://USER:PASSWORDROST:PORT.",
+        "the proxy answered 5",
+        "route_proxy_cannot_connect",
+        "The proxy could not reach this address. Check it in the kit's cluster.toml. If it is right, the node may be down: tell the operator.",
     ),
     (
         "tunnel error: failed to create",
@@ -65,7 +69,7 @@ pub async fn check(kit: &Kit, timeout: Duration) -> (Vec<Finding>, Option<Status
         let answer = http.get(format!("{}{}", node.url, route::STATUS)).timeout(timeout).send().await;
         match answer {
             Ok(response) => (Finding::ok("route_ok", format!("{} answers", node.url)), skew(&response)),
-            Err(error) => (diagnose(&node.url, &error), None),
+            Err(error) => (diagnose(&node.url, &error, timeout).await, None),
         }
     });
     let (mut findings, skews): (Vec<_>, Vec<_>) = join_all(visits).await.into_iter().unzip();
@@ -84,11 +88,17 @@ pub async fn check(kit: &Kit, timeout: Duration) -> (Vec<Finding>, Option<Status
     (findings, status)
 }
 
-fn diagnose(url: &str, error: &reqwest::Error) -> Finding {
+async fn diagnose(url: &str, error: &reqwest::Error, timeout: Duration) -> Finding {
     let causes: Vec<_> =
         iter::successors(error.source(), |&cause| cause.source()).map(ToString::to_string).collect();
+    let mut last_cause = causes.last().cloned().unwrap_or(error.to_string());
+    if last_cause == "tunnel error: unsuccessful"
+        && let Ok(Ok(status)) = tokio::time::timeout(timeout, wardround_net::proxy_answer(url)).await
+    {
+        last_cause = format!("the proxy answered {status}");
+    }
     let (story, found) =
-        (causes.join(": ").to_lowercase(), format!("{url}: {}", causes.last().unwrap_or(&error.to_string())));
+        (format!("{}: {last_cause}", causes.join(": ")).to_lowercase(), format!("{url}: {last_cause}"));
     match CAUSES.into_iter().find(|(words, ..)| story.contains(words)) {
         Some((_, code, fix)) => Finding::problem(code, found, fix),
         None => Finding::problem(
