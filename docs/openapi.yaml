@@ -561,6 +561,7 @@ components:
           propertyNames: {$ref: "#/components/schemas/Standing"}
           additionalProperties: {$ref: "#/components/schemas/Count"}
         node: {$ref: "#/components/schemas/Count"}
+        silent_nodes: {type: array, items: {$ref: "#/components/schemas/Count"}, description: The other nodes that do not answer this one.}
         leader: {$ref: "#/components/schemas/MaybeCount"}
         in_touch: {type: boolean}
     Aborts:

@@ -46,6 +46,8 @@ pub struct Status {
     pub standings: BTreeMap<Standing, u32>,
     /// The node that answered.
     pub node: u64,
+    /// The other nodes that do not answer it, because they are down or cut off.
+    pub silent_nodes: Vec<u64>,
     pub leader: Option<u64>,
     /// Whether the node hears from a majority. If not, all the rest may be old.
     pub in_touch: bool,

@@ -63,6 +63,7 @@ impl Monitor {
             sites_online: sites().filter(|&site| online.get(site) == Some(&true)).count() as u32,
             standings,
             node: self.log.boot_id.node,
+            silent_nodes: self.silent_nodes(),
             leader: replica.leader.filter(|_| replica.in_touch),
             in_touch: replica.in_touch,
             term: replica.term,
@@ -94,6 +95,10 @@ impl Monitor {
             cluster_key_not_after: self.log.machine.authority().cluster_membership.body.not_after,
             peers: self.gossip.peers.all().map(peer).collect(),
         }
+    }
+
+    fn silent_nodes(&self) -> Vec<u64> {
+        self.gossip.peers.all().map(|peer| peer.id).filter(|&id| !self.gossip.is_alive(id)).collect()
     }
 
     fn bytes_to_come(&self) -> u64 {

@@ -152,7 +152,11 @@ pub fn space(node: &NodeStatus) -> String {
     let free = node
         .free_bytes
         .map_or("free space unknown".into(), |bytes| format!("{:.1} GB free", bytes as f64 / 1e9));
-    let versions = node.versions_left.map(|left| format!(", room for {left} versions")).unwrap_or_default();
+    let versions = match node.versions_left {
+        Some(left @ ..=1_000_000) => format!(", room for {left} versions"),
+        Some(_) => ", room for over a million versions".into(),
+        None => String::new(),
+    };
     format!("{free}{versions}{}", if node.low_on_space { "; RUNNING LOW" } else { "" })
 }
 

@@ -172,6 +172,7 @@ fn describe(status: &Status) -> String {
         ("sites", Some(sites(status))),
         ("others", (!others.is_empty()).then(|| others.join(", "))),
         ("cluster", Some(cluster(status))),
+        ("down", silent_nodes(status)),
     ];
     let rows = rows.into_iter().filter_map(|(label, text)| Some(format!("{label:<8} {}", text?)));
     rows.collect::<Vec<_>>().join("\n")
@@ -202,6 +203,12 @@ fn sites(status: &Status) -> String {
     let others = status.standings.iter().filter(|(standing, _)| **standing != Standing::Clear);
     let others: String = others.map(|(standing, count)| format!("; {count} {}", standing.word())).collect();
     format!("{} online of {} enrolled{others}", status.sites_online, status.sites_enrolled)
+}
+
+fn silent_nodes(status: &Status) -> Option<String> {
+    let nodes = Vec::from_iter(status.silent_nodes.iter().map(|id| format!("node {id}"))).join(", ");
+    (!nodes.is_empty())
+        .then(|| format!("{nodes}: no answer to node {}; see NodeDown in docs/runbook.md", status.node))
 }
 
 fn quality(status: &Status) -> Option<String> {
