@@ -38,3 +38,9 @@ A development build on a busy machine (load 100 to 200 on 32 cores). `wardround 
 
 It is written by hand, since most bodies are binary and the roles are in no type. The test does what a generator would not: it tries every route as every role, closes every schema, and compares the paths with those in the source.
 Writing it showed that the model and the audit log were served without a content type.
+
+## After a new user's review
+
+- At 390 px the audit table's details were two characters wide, and the page was 8,797 px tall. The details now go below each line's number and kind. In a study of three sites the page has 4,609 px.
+- A concern named its section of the runbook, but gave no link. The project has no public address, and an operator's machine may have no checkout, so the dashboard serves the runbook itself, rendered by `pulldown-cmark`.
+- `status` left out a dead node's line. The list of silent nodes is now part of the status itself, taken from the nodes' gossip. Asking the nodes at each look would have slowed `status --watch` whenever one is frozen.

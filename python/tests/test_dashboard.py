@@ -90,6 +90,25 @@ def test_it_is_not_held_up_by_a_frozen_leader(page, tmp_path):
         expect(page.locator("#title")).to_have_text("Healthy")
 
 
+def test_on_a_phone_the_audit_log_is_readable_and_a_concern_leads_to_the_runbook(page, tmp_path):
+    with watched(tmp_path) as cluster:
+        advance(cluster, 1)
+        page.set_viewport_size({"width": 390, "height": 844})
+        page.goto(cluster.start_dashboard())
+        expect(page.locator("#times .finishing")).to_have_count(1)
+        expect(search(page, "kind:saved")).to_have_count(1)
+        details = page.locator("#lines td").last
+        expect(details).to_contain_text(re.compile(r"loss 3\.\d{1,3} "))
+        assert details.bounding_box()["width"] > 300
+        assert page.evaluate("document.documentElement.scrollWidth") <= 390
+
+        cluster.kill_leader()
+        with page.expect_popup(timeout=120_000) as opened:
+            page.get_by_role("link", name="Runbook: NodeDown").click(timeout=120_000)
+        expect(opened.value.locator(":target")).to_have_text("NodeDown")
+        expect(opened.value.locator(":target")).to_be_in_viewport()
+
+
 def test_nothing_is_shown_without_signing_in(page, tmp_path):
     with watched(tmp_path) as cluster:
         link = cluster.start_dashboard()

@@ -1,6 +1,6 @@
 // The audit log, searched from the newest line backwards.
 
-import { byId, count, dot, fill, html, table, words } from "./dom.js";
+import { byId, count, dot, duration, fill, html, table, words } from "./dom.js";
 
 const PAGE_LINES = 25;
 const TONES = { saved: "healthy", accepted: "ready", aborted: "critical", refused: "warning", voided: "warning", convicted: "barred" };
@@ -8,6 +8,10 @@ const TONES = { saved: "healthy", accepted: "ready", aborted: "critical", refuse
 const UNSHOWN = new Set(["seq", "at", "kind", "signature", "signer", "context", "key"]);
 /** The later here, the earlier in a line. */
 const FIRST = ["reason", "site", "version", "round"];
+const LABELS = { auroc: "AUROC", auprc: "AUPRC", not_after: "ends" };
+const UNITS = { millionths: (n) => String(Number((n / 1e6).toPrecision(4))), hundredths: (n) => String(n / 100), ms: duration, s: (n) => duration(1000 * n) };
+const TIMES = new Set(["not_after", "signed_at"]);
+const CODES = new Set(["reason", "cause"]);
 
 export class AuditLog {
   #ask;
@@ -67,8 +71,7 @@ export class AuditLog {
 }
 
 function row(line) {
-  const time = new Date(line.at).toJSON()?.slice(0, 19).replace("T", " ") ?? "";
-  return [count(line.seq), time, dot(TONES[line.kind] ?? "idle", words(line.kind)), html("span", {}, ...details(line))];
+  return [count(line.seq), time(line.at), dot(TONES[line.kind] ?? "idle", words(line.kind)), html("span", {}, ...details(line))];
 }
 
 function details(object) {
@@ -76,7 +79,19 @@ function details(object) {
   const rank = ([name]) => -FIRST.indexOf(name);
   return shown.toSorted((a, b) => rank(a) - rank(b)).flatMap(([name, value]) => {
     if (typeof value === "object" && !Array.isArray(value)) return details(value);
-    const text = [value].flat().join(", ");
-    return [html("small", {}, `${words(name)} `), /^[0-9a-f]{64}/.test(text) ? html("span", { title: text }, text.slice(0, 10)) : text, " "];
+    const [label, text] = plain(name, value);
+    const shortened = /^[0-9a-f]{64}/.test(text) ? html("span", { title: text }, text.slice(0, 10)) : text;
+    return [html("span", { className: "field" }, html("small", {}, `${label} `), shortened), " "];
   });
 }
+
+/** The log keeps whole numbers, with the unit in the field's name. This gives the label and the value that a reader expects. */
+function plain(name, value) {
+  const [, base = name, unit] = name.match(/^(.*)_(millionths|hundredths|ms|s)$/) ?? [];
+  const label = LABELS[base] ?? words(base);
+  if (typeof value === "number" && unit) return [label, UNITS[unit](value)];
+  if (TIMES.has(name)) return [label, time(value)];
+  return [label, CODES.has(name) ? words(String(value)) : [value].flat().join(", ")];
+}
+
+const time = (ms) => new Date(ms).toJSON()?.slice(0, 19).replace("T", " ") ?? "";

@@ -3,7 +3,8 @@
 import { Chart, integers, times } from "./chart.js";
 import { byId, byName, count, duration, fill, html, words } from "./dom.js";
 
-const STAGES = ["keys", "deal", "upload", "confirm", "histograms", "unmask"];
+const STAGE_LABELS = { keys: "keys", deal: "shares", upload: "upload", confirm: "confirm", histograms: "sizes", unmask: "unmask" };
+const STAGES = Object.keys(STAGE_LABELS);
 const STATES = {
   accepted: "update accepted",
   ready: "answered",
@@ -53,8 +54,8 @@ function ending(last) {
 }
 
 function step(stage, ahead, round) {
-  if (round && ahead === 0) return html("li", { className: "awaited" }, `${stage} ${count(round.arrived)} / ${count(round.needed)}`);
-  return html("li", { className: round && ahead < 0 ? "accepted" : "idle" }, stage);
+  if (round && ahead === 0) return html("li", { className: "awaited" }, `${STAGE_LABELS[stage]} ${count(round.arrived)} / ${count(round.needed)}`);
+  return html("li", { className: round && ahead < 0 ? "accepted" : "idle" }, STAGE_LABELS[stage]);
 }
 
 function drawArrivals(round, ageMs, timeBoxMs) {

@@ -18,9 +18,9 @@ export function drawFigures({ status, nodes, history }) {
     "figures",
     figure("Version", count(status.version), `of ${count(status.rounds)}`),
     figure("Sites online", count(status.sites_online), `of ${count(status.sites_enrolled)}`),
-    figure("Last counted", saved.length ? count(saved.at(-1).accepted) : "–", `quorum ${count(status.quorum)}`),
+    figure("Sites in last version", saved.length ? count(saved.at(-1).accepted) : "–", `quorum ${count(status.quorum)}`),
     figure("AUROC", auroc?.toFixed(3) ?? "–", "pooled"),
-    figure("Time a version", saved.length ? duration(perVersionMs) : "–", running ? `${duration(perVersionMs * (status.rounds - status.version))} to go` : ""),
+    figure("Time per version", saved.length ? duration(perVersionMs) : "–", running ? `${duration(perVersionMs * (status.rounds - status.version))} to go` : ""),
     figure("Nodes up", nodes.filter((node) => node.answers).length, `of ${nodes.length}, ${status.leader ? `node ${status.leader} leads` : "no leader"}`),
   );
 }
@@ -58,7 +58,7 @@ export function drawParticipation({ sites }) {
   const never = asked.filter((site) => site.counted === 0).length;
   fill(
     "participation",
-    table(["Least counted", "Rounds", "Share", "Time for nothing"], least.slice(0, MOST_ROWS).map(row), "No such site has been invited."),
+    table(["Least counted", "Rounds", "Share", "Time lost"], least.slice(0, MOST_ROWS).map(row), "No such site has been invited."),
     note(asked.length ? `${count(never)} of ${count(asked.length)} invited sites have never been counted.` : ""),
   );
   if (!asked.length) return Chart.empty("shares", "");

@@ -5,6 +5,7 @@
 
 mod history;
 mod look;
+mod runbook;
 mod search;
 mod server;
 mod sign_in;

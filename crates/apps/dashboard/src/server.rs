@@ -7,12 +7,12 @@ use axum::extract::{DefaultBodyLimit, Query, Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::{Next, from_fn, from_fn_with_state};
-use axum::response::{IntoResponse, Response};
+use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 
 use crate::search::{self, Found, Search};
-use crate::{Dashboard, view};
+use crate::{Dashboard, runbook, view};
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const FILES: [(&str, &str, &str); 10] = [
@@ -43,7 +43,8 @@ pub fn router(dashboard: Arc<Dashboard>) -> Router {
         .route("/api/audit", get(search_audit_log))
         .route("/api/sign-out", post(sign_out))
         .route_layer(from_fn_with_state(dashboard.clone(), require_session))
-        .route("/api/sign-in", post(sign_in));
+        .route("/api/sign-in", post(sign_in))
+        .route("/runbook", get(async || Html(runbook::page())));
     let with_file = |router: Router<_>, (path, kind, text)| {
         router.route(path, get(async move || ([(header::CONTENT_TYPE, kind)], text)))
     };

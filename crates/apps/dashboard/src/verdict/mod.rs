@@ -100,11 +100,11 @@ impl Scene<'_> {
 
     fn round_waits_for(&self, &Progress { round, stage, arrived, needed, .. }: &Progress) -> String {
         let answer = match stage {
-            Stage::Keys => "more key",
-            Stage::Deal => "more deal",
+            Stage::Keys => "more public key",
+            Stage::Deal => "more answer",
             Stage::Upload => "more update",
             Stage::Confirm => "more confirmation",
-            Stage::Histograms | Stage::Unmask | Stage::Ended => "more release",
+            Stage::Histograms | Stage::Unmask | Stage::Ended => "more unmasking answer",
         };
         match needed.saturating_sub(arrived) {
             0 if stage > Stage::Upload => format!("Round {round} is unmasking the sum and saving the model."),
