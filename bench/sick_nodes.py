@@ -77,7 +77,9 @@ def play(program: str, case: str, seconds: int, folder: Path) -> dict:
         )
     )
     command = [program, "sim", scenario, "--report", report, "--keep", folder / "run"]
-    subprocess.run(command, capture_output=True, check=False)
+    run = subprocess.run(command, capture_output=True, text=True, check=False)
+    if not report.exists():
+        sys.exit(f"{case} broke off: {run.stderr[-1000:]}")
     return json.loads(report.read_text())
 
 

@@ -325,11 +325,27 @@ paths:
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
-  /peer/report:
-    get:
-      summary: Which sites the node sees, and which batches and whole uploads it has
+  /peer/echo:
+    post:
+      summary: Sends up to 16 kB back, to show that new connections and full packets get through
       tags: [peer]
       x-roles: [node]
+      requestBody:
+        content: {application/octet-stream: {}}
+      responses:
+        "200":
+          description: The same bytes.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /peer/report:
+    post:
+      summary: Which sites the node sees, which batches and whole uploads it has, and how promptly it works
+      tags: [peer]
+      x-roles: [node]
+      requestBody:
+        description: The caller's `Condition`.
+        content: {application/octet-stream: {}}
       responses:
         "200":
           description: A `Report`.
@@ -564,6 +580,8 @@ components:
         silent_nodes: {type: array, items: {$ref: "#/components/schemas/Count"}, description: The other nodes that do not answer this one.}
         leader: {$ref: "#/components/schemas/MaybeCount"}
         in_touch: {type: boolean}
+        term: {$ref: "#/components/schemas/Count"}
+        sick_nodes: {type: array, items: {$ref: "#/components/schemas/Sickness"}}
     Aborts:
       description: The rounds that have been aborted since the newest version.
       type: object
@@ -574,6 +592,13 @@ components:
           description: How many sites withdrew from the last of those rounds, for each cause.
           type: object
           additionalProperties: {$ref: "#/components/schemas/Count"}
+    Sickness:
+      description: Why a node has stepped aside. Meanwhile it answers members with 503, but for their polls and for the routes that tell of its state.
+      type: object
+      properties:
+        node: {$ref: "#/components/schemas/Count"}
+        cause: {enum: [disk, network, log, threads]}
+        detail: {type: string}
     UpdateLimits:
       description: The charter's limits on one site's update. `by_name` gives `max_abs_update` for tensors whose names match a pattern.
       type: object
@@ -665,6 +690,7 @@ components:
         key_epoch: {type: integer, minimum: 1, description: Of the cluster key that the node uses.}
         ready: {type: boolean}
         leaving: {type: boolean}
+        sickness: {oneOf: [{$ref: "#/components/schemas/Sickness"}, {type: "null"}]}
         free_bytes: {$ref: "#/components/schemas/MaybeCount"}
         versions_left: {$ref: "#/components/schemas/MaybeCount"}
         low_on_space: {type: boolean}

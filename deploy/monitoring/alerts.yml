@@ -16,8 +16,17 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} is down, cut off or still catching up"
+          summary: "{{ $labels.instance }} is down, cut off, sick or still catching up"
           runbook: docs/runbook.md#nodedown
+
+      # A node that is sick only under load comes and goes, so this looks back over two minutes.
+      - alert: NodeSick
+        expr: max by (node, cause) (max_over_time(wardround_sick_node[2m])) == 1
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "Node {{ $labels.node }} has stepped aside, because it waits for its {{ $labels.cause }}"
+          runbook: docs/runbook.md#nodesick
 
       - alert: LeaderKeepsChanging
         expr: max(changes(wardround_node_term[30m])) > 5

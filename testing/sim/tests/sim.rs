@@ -34,6 +34,18 @@ fn wrong_clocks_lock_nobody_out_and_one_of_them_costs_nothing() {
 }
 
 #[test]
+fn nodes_that_half_work_step_aside_say_why_and_serve_again_once_healed() {
+    for (scenario, cause) in [("sick_links.toml", "network"), ("sick_disks.toml", "disk")] {
+        let report = pass(scenario);
+        assert_eq!(report["aborted_rounds"], 0);
+        for fault in report["faults"].as_array().unwrap() {
+            let is_named = |sick: &Value| sick["node"] == fault["nodes"][0] && sick["cause"] == cause;
+            assert!(report["stepped_aside"].as_array().unwrap().iter().any(is_named), "{report:#}");
+        }
+    }
+}
+
+#[test]
 fn a_saved_version_survives_losing_one_disk_while_a_majority_is_down() {
     let (_, record) = pass_and_read("lost_disks.toml", "record.jsonl");
     let faults: Vec<_> = record.iter().filter(|entry| entry["fact"] == "fault").collect();

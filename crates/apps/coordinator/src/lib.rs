@@ -16,6 +16,7 @@
 //! | `lifecycle`, `files`, `refusals` | Know whether the node serves; store models; record refusals |
 //! | `intake`, `catch_up` | Take uploads and keep batches; fetch missing models |
 //! | `unmask_range`, `upkeep`, `monitor` | Unmask a range of the sum; change nodes, keys and archives; report health |
+//! | `sickness` | Has the node step aside while it is late at its work and its peers are not |
 //! | `lead`, `api` | Do the leader's work; answer requests |
 
 mod api;
@@ -34,6 +35,7 @@ mod open_rounds;
 mod peers;
 mod presence;
 mod refusals;
+mod sickness;
 mod signals;
 pub mod simulation;
 mod throttle;

@@ -1,7 +1,8 @@
-//! How far this node has come between its start and its stop. Each step is taken once and never undone.
+//! How far this node has come between its start and its stop. Only sickness comes and goes; the other steps are final.
 
 use tokio::sync::watch;
 use wardround_ledger::NodeId;
+use wardround_protocol::Sickness;
 
 use crate::log::Log;
 
@@ -11,6 +12,7 @@ pub struct Lifecycle {
     unheard: watch::Sender<Vec<NodeId>>,
     settled: watch::Sender<bool>,
     leaving: watch::Sender<bool>,
+    sickness: watch::Sender<Option<Sickness>>,
 }
 
 impl Lifecycle {
@@ -44,7 +46,26 @@ impl Lifecycle {
     /// Whether this node does its full share, so that the cluster can spare another node.
     pub fn is_ready(&self, log: &Log) -> bool {
         let is_settled = *self.settled.borrow();
-        is_settled && log.in_touch() && !self.is_leaving()
+        is_settled && log.in_touch() && !self.is_leaving() && self.sickness().is_none()
+    }
+
+    /// Why this node has stepped aside, if it has.
+    pub fn sickness(&self) -> Option<Sickness> {
+        self.sickness.borrow().clone()
+    }
+
+    pub async fn until_sick(&self) -> Sickness {
+        let mut changes = self.sickness.subscribe();
+        loop {
+            if let Some(sickness) = self.sickness() {
+                return sickness;
+            }
+            _ = changes.changed().await;
+        }
+    }
+
+    pub fn set_sickness(&self, sickness: Option<Sickness>) {
+        self.sickness.send_if_modified(|before| std::mem::replace(before, sickness) != *before);
     }
 
     /// Whether this node is being stopped or removed.

@@ -35,6 +35,9 @@ pub struct Machine {
     authority: RwLock<Arc<Authority>>,
     /// It may hold lines that the ledger has yet to replay, so clients get only those below the ledger's frontier.
     pub audit: Arc<Store>,
+    /// How many of the ledger's audit lines the store has. They are written outside the ledger's lock, so that a disk
+    /// that hangs does not stop everyone who reads the ledger.
+    lines_stored: watch::Sender<u64>,
     ledger: RwLock<Ledger>,
     /// Whether the store has been cut back to the ledger since this process started.
     aligned: AtomicBool,
@@ -53,6 +56,7 @@ impl Machine {
             authority: Arc::new(authority(&kit, None)?).into(),
             kit,
             audit: Arc::new(Store::open(disk)?),
+            lines_stored: watch::Sender::default(),
             ledger: RwLock::default(),
             aligned: AtomicBool::new(false),
             repairing: Mutex::default(),
@@ -103,6 +107,8 @@ impl Machine {
         &self,
         read: impl Fn(&Store) -> io::Result<T> + Clone + Send + 'static,
     ) -> io::Result<T> {
+        let lines = self.ledger().audit_frontier().size();
+        _ = self.lines_stored.subscribe().wait_for(|&stored| stored >= lines).await;
         match self.on_store(read.clone()).await {
             Err(error) if Damaged::caused(&error) => {
                 self.repair_audit().await?;
@@ -187,12 +193,14 @@ impl wardround_replica::Machine for Machine {
         let mut ledger = self.ledger.write();
         let observed = self.observer.as_ref().map(|observer| (observer, entry.clone()));
         let applied = ledger.apply(&self.authority.read(), entry);
-        self.audit.append(&applied.lines)?;
         self.follow_rotation(&ledger)?;
         if let Some((observer, entry)) = observed {
             observer.applied(index, entry, &applied, &ledger);
         }
+        let lines = ledger.audit_frontier().size();
         drop(ledger);
+        self.audit.append(&applied.lines)?;
+        send_if_different(&self.lines_stored, lines);
         self.announce(study);
         Ok(applied.outcome)
     }
@@ -206,6 +214,7 @@ impl wardround_replica::Machine for Machine {
         let ledger: Ledger = codec::decode(snapshot).map_err(io::Error::other)?;
         self.fetch_audit_up_to(ledger.audit_frontier()).await?;
         self.aligned.store(true, Ordering::Relaxed);
+        self.lines_stored.send_replace(ledger.audit_frontier().size());
         if let Some(observer) = &self.observer {
             observer.restored(&ledger);
         }

@@ -30,6 +30,7 @@ use crate::peers::gossip::Gossip;
 use crate::peers::{Peers, RaftNetwork};
 use crate::presence::Presence;
 use crate::refusals::Refusals;
+use crate::sickness::Watchdog;
 use crate::throttle::Throttle;
 use crate::unmask_range::RangeUnmasker;
 use crate::upkeep::addresses::{self, Addresses};
@@ -164,7 +165,14 @@ impl Node {
             files: files.clone(),
             trust_disk: config.trust_disk,
         };
+        let watchdog = Watchdog {
+            disk: config.disk.clone(),
+            log: log.clone(),
+            gossip: gossip.clone(),
+            lifecycle: lifecycle.clone(),
+        };
         let mut tasks = JoinSet::new();
+        tasks.spawn(watchdog.run());
         tasks.spawn(addresses.run());
         tasks.spawn(readiness::settle(log.clone(), gossip.clone(), self.replication(), lifecycle.clone()));
         tasks.spawn(rotation::run(config.kit.clone(), gossip.clone()));

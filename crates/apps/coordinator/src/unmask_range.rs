@@ -41,7 +41,7 @@ impl RangeUnmasker {
         if whole.words.is_empty() {
             return Vec::new();
         }
-        let mut peers: Vec<_> = self.gossip.live_peers().collect();
+        let mut peers: Vec<_> = self.gossip.working_peers().collect();
         peers.truncate(whole.words.len() * whole.masks.len() / LEAST_WORK_WORDS);
         let (began, timeout, parts) = (Instant::now(), SetOnce::new(), peers.len() + 1);
         let own = async {
@@ -85,7 +85,7 @@ impl RangeUnmasker {
         let here = async {
             tokio::select! {
                 _ = failed.wait() => {}
-                () = self.gossip.until(|| !self.gossip.is_alive(peer.id)) => {}
+                () = self.gossip.until(|| !self.gossip.is_working(peer.id)) => {}
                 () = async { sleep_until(*timeout.wait().await).await } => {}
             }
             self.unmask_range(part.clone()).await

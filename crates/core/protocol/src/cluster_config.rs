@@ -45,6 +45,8 @@ pub struct NodeStatus {
     pub ready: bool,
     /// It is being stopped or removed.
     pub leaving: bool,
+    /// Why it has stepped aside, if it has.
+    pub sickness: Option<crate::Sickness>,
     pub free_bytes: Option<u64>,
     /// How many more versions like the newest fit. An aggregator keeps only one.
     pub versions_left: Option<u64>,

@@ -78,6 +78,8 @@ pub struct SiteEvents {
     /// The poll was after a round that the cluster has not begun, and `cursor` is where the cluster really is. A node
     /// says so only once a majority has confirmed that it is up to date.
     pub behind: bool,
+    /// The node is sick, and the answer says nothing else. The site should move its poll and its transfers to another.
+    pub stepped_aside: bool,
     /// `None` if there are no site events, and `cursor` may be only the poll's own.
     pub pending_proofs: Option<PendingProofs>,
     /// When it grows, the nodes have changed, and the site should ask for the [`ClusterConfig`](crate::ClusterConfig).
@@ -97,6 +99,7 @@ impl SiteEvents {
             events: Vec::new(),
             finished: false,
             behind: false,
+            stepped_aside: false,
             pending_proofs: None,
             cluster_config_revision: 0,
             round_age_ms: None,

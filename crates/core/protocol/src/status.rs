@@ -53,6 +53,8 @@ pub struct Status {
     pub in_touch: bool,
     /// The Raft term, which rises with each election.
     pub term: u64,
+    /// The nodes that have stepped aside, as far as this one has heard.
+    pub sick_nodes: Vec<crate::Sickness>,
 }
 
 /// One node's own condition.

@@ -2,30 +2,37 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::OpenFile;
 use crate::error::Explain;
+use crate::waits::Waits;
 
 /// An open file. It has no cursor, so threads can share it.
 #[derive(Debug)]
 pub struct File {
-    pub(crate) file: Box<dyn OpenFile>,
-    pub(crate) path: PathBuf,
+    file: Box<dyn OpenFile>,
+    path: PathBuf,
+    waits: Arc<Waits>,
+    /// What the next sync has to write out.
+    unsynced_bytes: AtomicU64,
 }
 
 impl File {
     /// Fills all of `buffer`, or fails with `UnexpectedEof`.
     pub fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.file.read_at(offset, buffer).explain("read", &self.path)
+        self.perform("read", buffer.len() as u64, || self.file.read_at(offset, buffer))
     }
 
     /// Writes all of `bytes`, growing the file if need be.
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_at(offset, bytes).explain("write", &self.path)
+        self.unsynced_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        self.perform("write", bytes.len() as u64, || self.file.write_at(offset, bytes))
     }
 
     pub fn len(&self) -> io::Result<u64> {
-        self.file.size().explain("measure", &self.path)
+        self.perform("measure", 0, || self.file.size())
     }
 
     pub fn is_empty(&self) -> io::Result<bool> {
@@ -33,11 +40,19 @@ impl File {
     }
 
     pub fn set_len(&self, len: u64) -> io::Result<()> {
-        self.file.set_len(len).explain("resize", &self.path)
+        self.perform("resize", 0, || self.file.set_len(len))
     }
 
     /// Makes the bytes and the length durable, but not the name: see [`crate::Disk::sync_dir`].
     pub fn sync(&self) -> io::Result<()> {
-        self.file.sync().explain("sync", &self.path)
+        self.perform("sync", self.unsynced_bytes.swap(0, Ordering::Relaxed), || self.file.sync())
+    }
+
+    pub(crate) fn new(file: Box<dyn OpenFile>, path: PathBuf, waits: Arc<Waits>) -> Self {
+        Self { file, path, waits, unsynced_bytes: AtomicU64::new(0) }
+    }
+
+    fn perform<T>(&self, action: &str, bytes: u64, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        self.waits.time(&self.path, bytes, work).explain(action, &self.path)
     }
 }

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use crate::device::{Device, Plain};
 use crate::error::Explain;
 use crate::local::{Local, UNFINISHED};
+use crate::waits::{Wait, Waits};
 use crate::{File, Volume};
 
 /// A cheaply cloned handle on a folder of durable files. Names are plain file names, with no `/` and no
@@ -16,6 +17,7 @@ use crate::{File, Volume};
 pub struct Disk {
     path: PathBuf,
     volume: Arc<dyn Volume>,
+    waits: Arc<Waits>,
 }
 
 impl Disk {
@@ -27,12 +29,18 @@ impl Disk {
 
     /// The folder at `path` of another file system than the operating system's.
     pub fn on(volume: Arc<dyn Volume>, path: impl Into<PathBuf>) -> Self {
-        Self { path: path.into(), volume }
+        Self { path: path.into(), volume, waits: Arc::default() }
     }
 
     /// How much more an unprivileged process may write here.
     pub fn free_bytes(&self) -> io::Result<u64> {
-        self.volume.free_bytes(&self.path)
+        self.waits.time(&self.path, 0, || self.volume.free_bytes(&self.path))
+    }
+
+    /// The longest wait of the operations that are under way or have ended since the last call, in the folder that was
+    /// opened and all its subfolders. Unlike the other calls, this one never blocks.
+    pub fn take_longest_wait(&self) -> Option<Wait> {
+        self.waits.take_longest()
     }
 
     pub fn path(&self) -> &Path {
@@ -49,8 +57,8 @@ impl Disk {
     /// Opens a file that exists, for reading and writing.
     pub fn open_file(&self, name: &str) -> io::Result<File> {
         let path = self.path_of(name)?;
-        let file = self.volume.open(&path).explain("open", &path)?;
-        Ok(File { file, path })
+        let file = self.perform("open", &path, || self.volume.open(&path))?;
+        Ok(File::new(file, path, self.waits.clone()))
     }
 
     /// Opens a file and keeps its bytes, or creates it empty.
@@ -68,12 +76,13 @@ impl Disk {
     /// A whole file. A missing one gives `NotFound`.
     pub fn read(&self, name: &str) -> io::Result<Vec<u8>> {
         let path = self.path_of(name)?;
-        self.volume.read(&path).explain("read", &path)
+        let bytes = self.open_file(name).and_then(|file| file.len()).unwrap_or(0);
+        self.waits.time(&path, bytes, || self.volume.read(&path)).explain("read", &path)
     }
 
     /// The names of the files and subfolders, sorted.
     pub fn list(&self) -> io::Result<Vec<String>> {
-        let mut names = self.volume.list(&self.path).explain("list", &self.path)?;
+        let mut names = self.perform("list", &self.path, || self.volume.list(&self.path))?;
         names.retain(|name| !name.starts_with('.'));
         names.sort();
         Ok(names)
@@ -81,22 +90,22 @@ impl Disk {
 
     /// Renames a file, replacing any that is called `to`. Durable after [`Self::sync_dir`].
     pub fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        let from = self.path_of(from)?;
-        self.volume.rename(&from, &self.path_of(to)?).explain("rename", &from)
+        let (from, to) = (self.path_of(from)?, self.path_of(to)?);
+        self.perform("rename", &from, || self.volume.rename(&from, &to))
     }
 
     /// Removes a file, if it is there. Durable after [`Self::sync_dir`].
     pub fn remove(&self, name: &str) -> io::Result<()> {
         let path = self.path_of(name)?;
-        match self.volume.remove(&path) {
+        match self.perform("remove", &path, || self.volume.remove(&path)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
-            result => result.explain("remove", &path),
+            result => result,
         }
     }
 
     /// Makes every creation, rename and removal in this folder durable.
     pub fn sync_dir(&self) -> io::Result<()> {
-        self.volume.sync_dir(&self.path).explain("sync", &self.path)
+        self.perform("sync", &self.path, || self.volume.sync_dir(&self.path))
     }
 
     /// Durably replaces a file. A crash at any moment leaves the old bytes or the new, whole.
@@ -106,7 +115,7 @@ impl Disk {
         let unfinished = self.path.join(format!("{UNFINISHED}{}", WRITES.fetch_add(1, Ordering::Relaxed)));
         let file = self.open_or_create_path(unfinished.clone())?;
         let written = (file.write_at(0, bytes).and_then(|()| file.sync()))
-            .and_then(|()| self.volume.rename(&unfinished, &path).explain("replace", &path));
+            .and_then(|()| self.perform("replace", &path, || self.volume.rename(&unfinished, &path)));
         if written.is_err() {
             // Gives a full disk its space back. If this fails too, the next `open` tidies up.
             let _ = self.volume.remove(&unfinished);
@@ -121,8 +130,12 @@ impl Disk {
     }
 
     fn open_or_create_path(&self, path: PathBuf) -> io::Result<File> {
-        let file = self.volume.open_or_create(&path).explain("create", &path)?;
-        Ok(File { file, path })
+        let file = self.perform("create", &path, || self.volume.open_or_create(&path))?;
+        Ok(File::new(file, path, self.waits.clone()))
+    }
+
+    fn perform<T>(&self, action: &str, path: &Path, work: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        self.waits.time(path, 0, work).explain(action, path)
     }
 
     fn path_of(&self, name: &str) -> io::Result<PathBuf> {

@@ -13,9 +13,11 @@ mod file;
 mod folder;
 mod local;
 mod volume;
+mod waits;
 
 pub use device::{Device, Plain};
 pub use error::Explain;
 pub use file::File;
 pub use folder::Disk;
 pub use volume::{OpenFile, Volume};
+pub use waits::Wait;

@@ -23,8 +23,9 @@ pub(crate) async fn run(node: &Node, raft: &Raft, store: &Store) -> Error {
             if let Err(fatal) = &metrics.running_state {
                 return Error::Raft(fatal.to_string());
             }
+            let may_lead = keep_or_give_up_lead(node, &metrics);
             publish(node, &metrics, store);
-            should_stand(node, &metrics, store)
+            should_stand(node, &metrics, store) && may_lead
         };
         if stand && let Err(fatal) = raft.trigger().elect(true).await {
             return Error::Raft(fatal.to_string());
@@ -42,6 +43,16 @@ pub(crate) async fn finish_recovery(node: Arc<Node>) {
         tokio::time::sleep(TICK).await;
     }
     node.status.send_modify(|status| status.recovering = false);
+}
+
+/// Says whether the owner lets this node lead. If not, a leader gives up its term, and the others elect a new one.
+fn keep_or_give_up_lead(node: &Node, metrics: &RaftMetrics<Types>) -> bool {
+    let has_rivals = metrics.membership_config.voter_ids().any(|voter| voter != node.config.id);
+    let may_lead = !has_rivals || lock(&node.may_lead_until).is_none_or(|until| Instant::now() < until);
+    if !may_lead && metrics.state == ServerState::Leader {
+        node.link.tally(term_of(&metrics.vote), |tally| tally.given_up = true);
+    }
+    may_lead
 }
 
 fn publish(node: &Node, metrics: &RaftMetrics<Types>, store: &Store) {

@@ -23,6 +23,8 @@ pub(crate) struct Node {
     pub raft: OnceLock<Raft>,
     pub election_timer: Arc<Mutex<ElectionTimer>>,
     pub contact: Mutex<Option<Contact>>,
+    /// When the owner's permission to lead ends. `None` if it has set no limit.
+    pub may_lead_until: Mutex<Option<Instant>>,
     pub applied_index: watch::Sender<Option<u64>>,
     pub status: watch::Sender<Status>,
     pub compaction_requests: Notify,
@@ -46,6 +48,7 @@ impl Node {
             store: OnceLock::new(),
             raft: OnceLock::new(),
             contact: Mutex::default(),
+            may_lead_until: Mutex::default(),
             applied_index: watch::Sender::default(),
             status: watch::Sender::new(Status::not_running()),
             compaction_requests: Notify::new(),

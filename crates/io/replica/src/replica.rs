@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::io;
 use std::marker::PhantomData;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use openraft::async_runtime::WatchReceiver;
 use tokio::runtime::{self, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
 use wardround_disk::Disk;
@@ -13,6 +15,7 @@ use crate::codec::{decode, encode};
 use crate::node::Node;
 use crate::proposals::{MAX_QUEUED, Proposal};
 use crate::startup::Parts;
+use crate::types::lock;
 use crate::{Config, Error, MAX_COMMAND_BYTES, Machine, Network, NodeId, Status, Unavailable};
 
 /// One node's share of a replicated [`Machine`]. Clones are cheap, and the node stops when the last is dropped.
@@ -48,6 +51,25 @@ impl<M: Machine> Replica<M> {
     /// it should keep beside the log. It follows a leader meanwhile.
     pub fn allow_voting(&self) {
         self.node.gate.allow_voting();
+    }
+
+    /// Lets this node lead and stand for election for this long from now, and no longer unless it is called again.
+    ///
+    /// Heartbeats have threads of their own, and would keep a node in the lead whose owner has stopped working. A
+    /// replica whose owner never calls this may always lead.
+    pub fn allow_leading_for(&self, span: Duration) {
+        *lock(&self.node.may_lead_until) = Some(Instant::now() + span);
+    }
+
+    /// How many entries this node's machine has applied.
+    pub fn applied_entries(&self) -> u64 {
+        self.node.applied_index.borrow().map_or(0, |index| index + 1)
+    }
+
+    /// How many entries this node's log has had, committed or not.
+    pub fn logged_entries(&self) -> u64 {
+        let last = self.node.raft.get().and_then(|raft| raft.metrics().borrow_watched().last_log_index);
+        last.map_or(0, |index| index + 1)
     }
 
     /// Commits a command from any node, and returns its outcome once this node too has applied it. Proposals

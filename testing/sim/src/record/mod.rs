@@ -11,7 +11,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 pub use exchange::{Counted, Exchange, Pending, Reply, Request};
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, PublicKey};
-use wardround_protocol::Version;
+use wardround_protocol::{Sickness, Version};
 use wardround_secagg::encoding::{Calibration, Weights};
 
 use crate::scenario::{DiskOnReturn, FaultAction};
@@ -101,6 +101,8 @@ pub enum Fact {
         node: u64,
         term: u64,
     },
+    /// The operator has seen a node's status name a sick node that none named before.
+    SteppedAside(Sickness),
     /// The operator is about to order it.
     Replacing {
         old: u64,

@@ -70,6 +70,7 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
         ideal_s: versions.iter().map(|version| version.ideal_s).sum(),
         versions,
         faults: figures::faults(&timeline),
+        stepped_aside: timeline.stepped_aside.clone(),
         elections: elections::unexplained(&world.scenario, &timeline, &record),
         site: figures::site(&timeline, outcome.sites),
         footprints: outcome.footprints,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
+use wardround_protocol::Sickness;
 
 use super::Auroc;
 use crate::runner::{Footprint, Outcome};
@@ -35,6 +36,8 @@ pub struct Report {
     pub faults: Vec<FaultReport>,
     /// The changes of leader that no injected fault explains.
     pub elections: usize,
+    /// Each time that a node stepped aside, in order.
+    pub stepped_aside: Vec<Sickness>,
     pub coordinator: CoordinatorReport,
     pub site: SiteReport,
     pub footprints: Vec<Footprint>,

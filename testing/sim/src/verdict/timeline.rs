@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use wardround_identity::{Digest, Name};
-use wardround_protocol::{Event, Line};
+use wardround_protocol::{Event, Line, Sickness};
 
 use crate::record::{Entry, Exchange, Fact, Fault, Reply};
 
@@ -18,6 +18,7 @@ pub struct Timeline<'a> {
     /// By round.
     pub ideal_s: BTreeMap<u64, f64>,
     pub failures: Vec<String>,
+    pub stepped_aside: Vec<Sickness>,
     /// By version: when the simulator stopped holding it back, and when any client first knew of it.
     started_us: BTreeMap<u64, u64>,
     seen_us: BTreeMap<u64, u64>,
@@ -81,6 +82,7 @@ impl<'a> Timeline<'a> {
                 let healed = self.faults.iter_mut().filter(|outage| outage.fault.fault == *fault);
                 healed.for_each(|outage| outage.until_us = *at_us);
             }
+            Fact::SteppedAside(sickness) => self.stepped_aside.push(sickness.clone()),
             Fact::Failed { party, detail } => self.failures.push(format!("{party} stopped: {detail}")),
             _ => {}
         }

@@ -16,15 +16,19 @@ mod upload;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::FromRef;
+use axum::extract::{FromRef, Request, State};
+use axum::middleware::{Next, from_fn, from_fn_with_state};
+use axum::response::Response;
 use axum::routing::{get, post, put};
 use wardround_protocol::route;
 
 pub use self::call::Access;
 pub use self::download::Downloads;
+use self::failure::{Failure, Reply};
 pub use self::proof::Examiners;
 use crate::files::Files;
 use crate::intake::Intake;
+use crate::lifecycle::Lifecycle;
 use crate::log::Log;
 use crate::monitor::Monitor;
 use crate::peers;
@@ -71,29 +75,32 @@ struct Shared(Arc<Services>);
 
 pub fn router(services: Arc<Services>) -> Router {
     Router::new()
-        .route(route::POLL, post(site::poll))
         .route(route::MESSAGE, post(site::message))
         .route(route::OFFER, post(upload::offer))
         .route(route::UPLOAD, put(upload::receive))
         .route(route::RENEW, post(operator::renew))
         .route(route::MODEL, get(read::model))
         .route(route::VERSION, get(read::version))
-        .route(route::STATUS, get(read::status))
-        .route(route::HEALTH, get(read::health))
         .route(route::ROUND, get(read::round))
         .route(route::SITES, get(read::sites))
         .route(route::AUDIT, get(audit::export))
         .route(route::CONSISTENCY, get(audit::consistency))
         .route(route::OPERATE, post(operator::operate))
         .route(route::STUDY, post(operator::start_study))
-        .route(route::NODES, get(cluster::cluster_config))
-        .route(route::RECOVERY, get(cluster::recovery))
         .route(route::CLUSTER, get(cluster::status))
         .route(route::ARCHIVE, post(cluster::archive))
         .route(route::BACKUP, post(cluster::backup))
+        .route_layer(from_fn_with_state(services.access.lifecycle.clone(), unless_sick))
+        // A sick node still answers the routes below. It tells a poll to go elsewhere, and says what is wrong with it.
+        .route(route::POLL, post(site::poll))
+        .route(route::STATUS, get(read::status))
+        .route(route::HEALTH, get(read::health))
+        .route(route::NODES, get(cluster::cluster_config))
+        .route(route::RECOVERY, get(cluster::recovery))
         .route(peers::route::ARCHIVED, get(peer::archived))
         .route(peers::route::RAFT, post(peer::raft))
-        .route(peers::route::REPORT, get(peer::report))
+        .route(peers::route::REPORT, post(peer::report))
+        .route(peers::route::ECHO, post(peer::echo))
         .route(peers::route::BARRIER, get(peer::barrier))
         .route(peers::route::ROTATION, get(peer::rotation))
         .route(peers::route::FILES, get(peer::files))
@@ -104,6 +111,19 @@ pub fn router(services: Arc<Services>) -> Router {
         .route(peers::route::AUDIT, get(peer::audit))
         .fallback(call::no_such_route)
         .method_not_allowed_fallback(call::no_such_route)
-        .layer(axum::middleware::from_fn(release::check))
+        .layer(from_fn(release::check))
         .with_state(Shared(services))
+}
+
+/// Sends the caller elsewhere if this node has stepped aside, or does so before it has answered.
+async fn unless_sick(
+    State(lifecycle): State<Arc<Lifecycle>>,
+    request: Request,
+    next: Next,
+) -> Reply<Response> {
+    tokio::select! {
+        biased;
+        sickness = lifecycle.until_sick() => Err(Failure::unavailable(sickness)),
+        response = next.run(request) => Ok(response),
+    }
 }

@@ -19,7 +19,7 @@ use super::failure::{Failure, Reply};
 use crate::files::{self, Files, relay};
 use crate::intake::Intake;
 use crate::intake::words::as_bytes;
-use crate::peers::{BatchLabel, FileLabel, Part, Wanted, WantedWords};
+use crate::peers::{BatchLabel, ECHO_BYTES, FileLabel, Part, Wanted, WantedWords};
 use crate::unmask_range::RangeUnmasker;
 use crate::upkeep::archive::OptionalArchive;
 use crate::upkeep::report::Reporter;
@@ -27,6 +27,8 @@ use crate::upkeep::rotation;
 
 /// A snapshot in the middle of the largest round is the longest.
 const MAX_RAFT_BYTES: usize = 1 << 30;
+/// It takes about 20 bytes for each node.
+const MAX_CONDITION_BYTES: usize = 64 << 10;
 /// Its masks take about 22 bytes each.
 const MAX_PART_BYTES: usize = 256 << 20;
 
@@ -35,9 +37,16 @@ pub async fn raft(call: Call, body: Body) -> Reply<Vec<u8>> {
     Ok(call.log.replica.handle(&read(body, MAX_RAFT_BYTES).await?).await?)
 }
 
-pub async fn report(State(reporter): State<Arc<Reporter>>, call: Call) -> Reply<Vec<u8>> {
+pub async fn report(State(reporter): State<Arc<Reporter>>, call: Call, body: Body) -> Reply<Vec<u8>> {
     call.peer().await?;
+    let condition = codec::decode(&read(body, MAX_CONDITION_BYTES).await?).map_err(Failure::unavailable)?;
+    reporter.gossip.vitals.hear(condition);
     Ok(codec::encode(&reporter.report()))
+}
+
+pub async fn echo(call: Call, body: Body) -> Reply<Bytes> {
+    call.peer().await?;
+    read(body, ECHO_BYTES).await
 }
 
 pub async fn barrier(call: Call) -> Reply<()> {

@@ -31,6 +31,22 @@ pub async fn poll(
 ) -> Reply<Vec<u8>> {
     let site = call.site().await?.name;
     let poll: Poll = call.read(body, MAX_POLL_BYTES).await?;
+    tokio::select! {
+        biased;
+        _ = call.access.lifecycle.until_sick() => {
+            Ok(codec::encode(&SiteEvents { stepped_aside: true, ..SiteEvents::nothing(poll.after) }))
+        }
+        answer = answer_poll(&call, &gossip, &presence, site, poll) => answer,
+    }
+}
+
+async fn answer_poll(
+    call: &Call,
+    gossip: &Gossip,
+    presence: &Presence,
+    site: Name,
+    poll: Poll,
+) -> Reply<Vec<u8>> {
     let number = call.log.ledger().roster().get(&site).map(|enrolment| enrolment.number);
     let round_id = |number| RoundId { study: poll.study, number };
     if let Some(number) = number {
@@ -47,7 +63,7 @@ pub async fn poll(
     let site_events = tokio::select! {
         site_events = next_site_events(&call.log, &site, poll, note_presence) => site_events,
         () = call.log.cut_off() => return Err(Failure::cut_off()),
-        () = isolated(&call.log, &gossip) => return Err(Failure::cut_off()),
+        () = isolated(&call.log, gossip) => return Err(Failure::cut_off()),
         () = call.access.lifecycle.until_leaving() => return Err(Failure::leaving()),
         in_touch = hold(&call.log, poll) => in_touch.then(|| latest(&call.log, &site, poll)).ok_or_else(Failure::cut_off)?,
     };

@@ -110,10 +110,12 @@ impl BatchReplication {
         }
     }
 
-    /// The nodes whose copies will soon be gone.
+    /// The nodes whose copies will soon be gone, or may never reach a disk.
     fn leavers(&self) -> Vec<u64> {
-        let stopping = self.gossip.statuses().into_iter().filter(|peer| peer.leaving).map(|peer| peer.id);
-        let this = self.lifecycle.is_leaving().then_some(self.log.boot_id.node);
+        let statuses = self.gossip.statuses().into_iter();
+        let stopping = statuses.filter(|peer| peer.leaving || peer.sickness.is_some()).map(|peer| peer.id);
+        let is_leaving = self.lifecycle.is_leaving() || self.lifecycle.sickness().is_some();
+        let this = is_leaving.then_some(self.log.boot_id.node);
         stopping.chain(this).chain(self.log.ledger().cluster_config().leaver()).collect()
     }
 
@@ -138,7 +140,8 @@ impl BatchReplication {
             let must_step_in = storing_is_overdue
                 && ledger.cluster_config().keeps_versions(self.log.boot_id.node)
                 && !ledger.is_stored(kept);
-            let source = holders.get(rand::random_range(0..holders.len().max(1)))?.0.node;
+            let sources = holders.iter().map(|(boot_id, _)| boot_id.node);
+            let source = sources.max_by_key(|&node| (self.gossip.is_working(node), rand::random::<u32>()))?;
             (is_short || must_step_in).then_some(Lacking { id, round: round.id(), source })
         };
         round.batches().filter(|(id, _)| !own.contains(*id)).filter_map(lacks).collect()
@@ -152,8 +155,12 @@ impl BatchReplication {
             self.intake.batches.keep_accepted(id, round, Arc::new(sum));
             io::Result::Ok(())
         };
-        let has_other_source = || self.gossip.inventories().values().any(|batches| batches.contains(&id));
-        let source_gone = self.gossip.until(|| !self.gossip.is_alive(source) && has_other_source());
+        // A peer that works is better than one that is sick, and that is better than one that is silent.
+        let rank = |node| (self.gossip.is_working(node), self.gossip.is_alive(node));
+        let source_gone = self.gossip.until(|| {
+            let mut inventories = self.gossip.inventories().into_iter();
+            inventories.any(|(other, batches)| batches.contains(&id) && rank(other.node) > rank(source))
+        });
         tokio::select! {
             copied = copy => if let Err(error) = copied {
                 debug!("cannot fetch batch {id} from node {source}: {error}");

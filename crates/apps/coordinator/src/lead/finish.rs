@@ -83,9 +83,9 @@ impl Finisher {
         }
     }
 
-    /// The peers that seem alive, less the first `storing_nodes` replicas, which [`keep_on_majority`] will send to itself.
+    /// The peers that are working, less the first `storing_nodes` replicas, which [`keep_on_majority`] will send to itself.
     fn relay_chain(&self, storing_nodes: usize) -> Vec<NodeId> {
-        let alive = self.gossip.live_peers();
+        let alive = self.gossip.working_peers();
         let replicas = self.log.ledger().cluster_config().replicas.clone();
         let (keeping, others): (Vec<_>, Vec<_>) = alive.partition(|peer| replicas.contains(&peer.id));
         keeping.into_iter().skip(storing_nodes).chain(others).map(|peer| peer.id).collect()

@@ -67,6 +67,7 @@ impl Monitor {
             leader: replica.leader.filter(|_| replica.in_touch),
             in_touch: replica.in_touch,
             term: replica.term,
+            sick_nodes: self.gossip.vitals.sick_nodes(),
         }
     }
 

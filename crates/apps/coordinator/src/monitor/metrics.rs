@@ -14,7 +14,7 @@ use prometheus_client::registry::Registry;
 use serde::Serialize;
 use wardround_identity::Time;
 use wardround_ledger::{Ledger, Round, Study};
-use wardround_protocol::{Health, Stage, Status};
+use wardround_protocol::{Health, SicknessCause, Stage, Status};
 
 use super::health::Monitor;
 
@@ -50,6 +50,7 @@ pub fn encode(monitor: &Monitor, tallies: &Tallies) -> String {
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
     }
+    registry.register("sick_node", "1 if that node has stepped aside for that cause", sick_nodes(monitor));
     tallies.register(&mut registry);
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("a string takes any text");
@@ -113,7 +114,8 @@ fn of_node(monitor: &Monitor, health: &Health) -> Gauges {
         (
             "node_ready",
             "1 if the node serves clients",
-            (monitor.lifecycle.is_caught_up() && health.in_touch).into(),
+            (monitor.lifecycle.is_caught_up() && health.in_touch && monitor.lifecycle.sickness().is_none())
+                .into(),
         ),
         ("node_leads", "1 if the node is the leader", health.leads.into()),
         ("node_term", "The Raft term, which rises with each election", health.term as f64),
@@ -190,6 +192,17 @@ fn stages(now: Stage) -> Family<[(&'static str, String); 1], Gauge<u64, AtomicU6
         stages.get_or_create(&[("stage", name_of(&stage))]).set((stage == now).into());
     }
     stages
+}
+
+/// Every node tells of every other, since whatever ails a node may also keep it from being scraped.
+fn sick_nodes(monitor: &Monitor) -> Family<[(&'static str, String); 2], Gauge<u64, AtomicU64>> {
+    let nodes = Family::<_, Gauge<u64, AtomicU64>>::default();
+    let (sick, all) = (monitor.gossip.vitals.sick_nodes(), monitor.log.ledger().cluster_config().nodes());
+    for (node, cause) in all.into_iter().flat_map(|node| SicknessCause::ALL.map(|cause| (node, cause))) {
+        let is_sick = sick.iter().any(|sick| (sick.node, sick.cause) == (node, cause));
+        nodes.get_or_create(&[("node", node.to_string()), ("cause", name_of(&cause))]).set(is_sick.into());
+    }
+    nodes
 }
 
 fn seconds(time: Time) -> f64 {

@@ -37,16 +37,17 @@ pub async fn run(monitor: Arc<Monitor>, listener: Option<TcpListener>) {
 
 type Watched = State<(Arc<Monitor>, Arc<Tallies>)>;
 
-async fn readiness(State((monitor, _)): Watched) -> (StatusCode, &'static str) {
-    match (monitor.lifecycle.is_caught_up(), monitor.log.in_touch()) {
-        _ if monitor.lifecycle.is_ready(&monitor.log) => (StatusCode::OK, "ready\n"),
-        _ if monitor.lifecycle.is_leaving() => {
-            (StatusCode::SERVICE_UNAVAILABLE, "being stopped or removed\n")
-        }
-        (true, true) => (StatusCode::SERVICE_UNAVAILABLE, "making good the copies that its absence cost\n"),
-        (false, _) => (StatusCode::SERVICE_UNAVAILABLE, "catching up with the other nodes\n"),
-        (true, false) => (StatusCode::SERVICE_UNAVAILABLE, "out of touch with a majority of the replicas\n"),
-    }
+async fn readiness(State((monitor, _)): Watched) -> (StatusCode, String) {
+    let Monitor { lifecycle, log, .. } = &*monitor;
+    let obstacle = match (lifecycle.sickness(), lifecycle.is_caught_up(), log.in_touch()) {
+        _ if lifecycle.is_ready(log) => return (StatusCode::OK, "ready\n".into()),
+        _ if lifecycle.is_leaving() => "being stopped or removed",
+        (Some(sickness), ..) => &sickness.to_string(),
+        (None, true, true) => "making good the copies that its absence cost",
+        (None, false, _) => "catching up with the other nodes",
+        (None, true, false) => "out of touch with a majority of the replicas",
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, format!("{obstacle}\n"))
 }
 
 async fn scrape(State((monitor, tallies)): Watched) -> impl IntoResponse {

@@ -6,6 +6,7 @@ use std::mem;
 use std::sync::Arc;
 
 use futures::StreamExt;
+use futures::future::join;
 use futures::stream::FuturesUnordered;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -14,6 +15,7 @@ use wardround_identity::Digest;
 use wardround_ledger::{BootId, NodeId};
 use wardround_protocol::NodeStatus;
 
+use super::vitals::{Probe, Vitals};
 use super::{Peer, Peers, Report};
 use crate::presence::Presence;
 use crate::throttle::Throttle;
@@ -21,12 +23,13 @@ use crate::throttle::Throttle;
 /// The latest report of each peer that answers.
 pub struct Gossip {
     pub peers: Peers,
+    pub vitals: Vitals,
     reports: watch::Sender<BTreeMap<NodeId, Report>>,
 }
 
 impl Gossip {
     pub fn new(peers: Peers) -> Self {
-        Self { peers, reports: watch::Sender::default() }
+        Self { vitals: Vitals::new(peers.0.own, peers.timing()), peers, reports: watch::Sender::default() }
     }
 
     /// The peers that answer, by id.
@@ -36,6 +39,15 @@ impl Gossip {
 
     pub fn is_alive(&self, peer: NodeId) -> bool {
         self.reports.borrow().contains_key(&peer)
+    }
+
+    /// The peers that answer and have not stepped aside, by id. Only these are worth waiting for.
+    pub fn working_peers(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.all().filter(|peer| self.is_working(peer.id))
+    }
+
+    pub fn is_working(&self, peer: NodeId) -> bool {
+        self.reports.borrow().get(&peer).is_some_and(|report| report.status.sickness.is_none())
     }
 
     /// Changes with each report, and whenever a peer fails to give one.
@@ -52,7 +64,10 @@ impl Gossip {
     }
 
     pub fn is_about_to_be_judged(&self, upload: &Digest) -> bool {
-        self.reports.borrow().values().any(|report| report.uploads.contains(upload))
+        self.reports
+            .borrow()
+            .values()
+            .any(|report| report.status.sickness.is_none() && report.uploads.contains(upload))
     }
 
     pub fn statuses(&self) -> Vec<NodeStatus> {
@@ -74,10 +89,10 @@ impl Gossip {
                 self.peers
                     .all()
                     .filter(|peer| known.insert(peer.id))
-                    .map(|peer| self.listen_to(peer, &throttle, &presence)),
+                    .map(|peer| join(self.listen_to(peer, &throttle, &presence), self.call_for_echoes(peer))),
             );
             tokio::select! {
-                Some(()) = listening.next() => {}
+                Some(_) = listening.next() => {}
                 _ = additions.changed() => {}
             }
         }
@@ -88,11 +103,20 @@ impl Gossip {
         self.reports.send_modify(|reports| _ = reports.remove(&peer));
     }
 
+    async fn call_for_echoes(&self, peer: &Peer) {
+        while peer.is_in_the_cluster() {
+            let echo = self.vitals.time(peer.id, Probe::Echo, peer.echo()).await;
+            let timing = self.peers.timing();
+            sleep(if echo.is_ok() { timing.suspicion() } else { timing.report_interval() }).await;
+        }
+    }
+
     async fn listen_to(&self, peer: &Peer, throttle: &Throttle, presence: &Presence) {
         let (timing, mut has_warned) = (self.peers.timing(), false);
         while peer.is_in_the_cluster() {
             // A slow report is still awaited, so that a peer on a long or crowded link is not shut out for good.
-            let (began, mut asking) = (Instant::now(), std::pin::pin!(peer.report()));
+            let asking = self.vitals.time(peer.id, Probe::Report, peer.report(self.vitals.own()));
+            let (began, mut asking) = (Instant::now(), std::pin::pin!(asking));
             let answer = match timeout(timing.suspicion(), &mut asking).await {
                 Ok(answer) => answer,
                 Err(_) => {
@@ -115,6 +139,7 @@ impl Gossip {
                     // A slow report tells the time of a while ago.
                     let is_prompt = began.elapsed() < timing.suspicion();
                     self.peers.hear_clock(peer.id, is_prompt.then_some(report.clock));
+                    self.vitals.hear(report.condition.clone());
                     throttle.note_answer(peer.id, began.elapsed());
                     presence.seen_elsewhere(&report.sites);
                     presence.rounds.hear(&report.rounds);

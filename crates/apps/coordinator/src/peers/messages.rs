@@ -9,11 +9,16 @@ use wardround_ledger::BootId;
 use wardround_protocol::{NodeStatus, RoundId};
 use wardround_secagg::Masks;
 
+use super::vitals::Condition;
 use crate::open_rounds::RoundNotes;
+
+/// The length of an echo. It is more than the largest packet, since a broken path may lose only full ones.
+pub const ECHO_BYTES: usize = 16 << 10;
 
 pub mod route {
     pub const RAFT: &str = "/peer/raft";
     pub const REPORT: &str = "/peer/report";
+    pub const ECHO: &str = "/peer/echo";
     pub const BARRIER: &str = "/peer/barrier";
     pub const ROTATION: &str = "/peer/rotation";
     pub const FILES: &str = "/peer/files";
@@ -68,6 +73,7 @@ pub struct Report {
     /// The hashes of the whole uploads that wait here for a verdict.
     pub uploads: BTreeSet<Digest>,
     pub status: NodeStatus,
+    pub condition: Condition,
     /// The setting in the node's kit, which should be the same on all nodes.
     pub round_trip: RoundTrip,
     /// What the machine's own clock says, and not the agreed time.

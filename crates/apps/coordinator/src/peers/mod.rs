@@ -5,6 +5,7 @@ pub mod gossip;
 mod messages;
 pub mod spread;
 mod transfer;
+pub mod vitals;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -19,12 +20,16 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 use wardround_identity::{Digest, Kit, NodeAddress, Rotation, Signed, Time, codec};
 use wardround_ledger::{BootId, NodeId};
+use wardround_net::reqwest::header::CONNECTION;
 use wardround_net::reqwest::{Body, Method, RequestBuilder};
 use wardround_protocol::{ClusterConfig, Timing};
 
 use self::first::first_to_answer;
-pub use self::messages::{BatchLabel, FileLabel, Part, Relay, Report, Wanted, WantedWords, route};
+pub use self::messages::{
+    BatchLabel, ECHO_BYTES, FileLabel, Part, Relay, Report, Wanted, WantedWords, route,
+};
 use self::transfer::{Answer, decode, read_all, read_words, send, time_to_push};
+use self::vitals::Condition;
 
 #[derive(Clone)]
 pub struct Peers(Arc<Directory>);
@@ -48,6 +53,8 @@ pub struct Peer {
     http: wardround_net::Client,
     /// So that Raft never waits for a connection behind a transfer.
     raft_http: wardround_net::Client,
+    /// Only for echoes, so that it never has an open connection.
+    echo_http: wardround_net::Client,
 }
 
 pub struct RaftNetwork(pub Peers);
@@ -79,7 +86,7 @@ impl Peers {
             }
         }
         for (id, url) in urls {
-            let [http, raft_http] = [(); 2].map(|()| wardround_net::client(kit, Some(id)));
+            let [http, raft_http, echo_http] = [(); 3].map(|()| wardround_net::client(kit, Some(id)));
             peers.push(Peer {
                 id,
                 timing: self.timing(),
@@ -87,6 +94,7 @@ impl Peers {
                 is_removed: false.into(),
                 http,
                 raft_http,
+                echo_http,
             });
             self.0.added.send_replace(());
         }
@@ -194,9 +202,17 @@ impl Peer {
     }
 
     /// It goes Raft's way, and so keeps a connection open there: an election need not wait for a handshake.
-    pub async fn report(&self) -> io::Result<Report> {
-        let request = self.raft_http.get(format!("{}{}", self.url.read(), route::REPORT));
+    pub async fn report(&self, own: Condition) -> io::Result<Report> {
+        let request =
+            self.raft_http.post(format!("{}{}", self.url.read(), route::REPORT)).body(codec::encode(&own));
         decode(timeout(self.timing.silence(), self.send(&self.raft_http, request)).await??).await
+    }
+
+    /// Has the peer send some bytes back, on a new connection.
+    pub async fn echo(&self) -> io::Result<()> {
+        let request = self.echo_http.post(format!("{}{}", self.url.read(), route::ECHO));
+        let request = request.header(CONNECTION, "close").body(&[0; ECHO_BYTES][..]);
+        read_all(timeout(self.timing.silence(), self.send(&self.echo_http, request)).await??).await.map(drop)
     }
 
     /// Returns once the peer has applied all that is committed.

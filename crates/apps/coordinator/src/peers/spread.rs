@@ -15,6 +15,7 @@ use super::gossip::Gossip;
 /// Calls `send` on the first of `candidates` that seem alive, until `needed` of them have succeeded.
 ///
 /// A transfer to a peer that goes quiet is left running while another starts, since that peer may only be busy.
+/// A peer that has stepped aside is called last, and is not counted on.
 /// It never gives up, so drop it when the copies are no longer wanted.
 pub async fn spread<'a, T, F>(
     gossip: &Gossip,
@@ -33,13 +34,13 @@ where
     while done.len() < needed {
         let now = Instant::now();
         let next_retry = retry_at.values().copied().filter(|at| *at > now).min();
-        let promising = sending.iter().filter(|&&peer| gossip.is_alive(peer)).count();
+        let promising = sending.iter().filter(|&&peer| gossip.is_working(peer)).count();
         let mut idle: Vec<_> = (candidates.iter().copied())
             .filter(|peer| gossip.is_alive(peer.id) && !sending.contains(&peer.id))
             .filter(|peer| !done.contains_key(&peer.id))
             .filter(|peer| retry_at.get(&peer.id).is_none_or(|at| *at <= now))
             .collect();
-        idle.sort_by_key(|peer| retry_at.get(&peer.id).copied());
+        idle.sort_by_key(|peer| (retry_at.get(&peer.id).copied(), !gossip.is_working(peer.id)));
         for peer in idle.into_iter().take(needed.saturating_sub(done.len() + promising)) {
             sending.insert(peer.id);
             let transfer = send(peer);

@@ -35,6 +35,7 @@ impl Reporter {
             batches: self.intake.batches.ids(),
             uploads: self.intake.staging.whole_hashes(),
             status: self.status(),
+            condition: self.gossip.vitals.own(),
             round_trip: self.kit.round_trip,
             clock: Time::now(),
         }
@@ -48,6 +49,7 @@ impl Reporter {
             key_epoch: self.kit.epoch(),
             ready: self.lifecycle.is_ready(&self.log),
             leaving: self.lifecycle.is_leaving(),
+            sickness: self.lifecycle.sickness(),
             free_bytes: space.map(|space| space.free_bytes),
             versions_left: space.and_then(|space| space.versions_left),
             low_on_space: space.is_some_and(|space| space.is_low),
@@ -59,7 +61,10 @@ impl Reporter {
     /// which is long enough for a script to stop the next.
     pub async fn statuses(&self) -> Vec<NodeStatus> {
         let peers = self.gossip.live_peers();
-        let reports = join_all(peers.map(|peer| timeout(self.log.timing.suspicion(), peer.report()))).await;
+        let reports = join_all(
+            peers.map(|peer| timeout(self.log.timing.suspicion(), peer.report(self.gossip.vitals.own()))),
+        )
+        .await;
         let mut all: Vec<_> = reports.into_iter().flatten().flatten().map(|report| report.status).collect();
         all.push(self.status());
         all.sort_by_key(|status| status.id);

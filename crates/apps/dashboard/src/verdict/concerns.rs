@@ -20,7 +20,14 @@ impl Scene<'_> {
     pub(super) fn concerns(&self) -> Vec<Concern> {
         let stall = self.no_majority().or_else(|| self.retry_blocked()).or_else(|| self.too_few_sites());
         let stall = stall.or_else(|| self.overdue());
-        let others = [self.aborts(), self.nodes_down(), self.disks(), self.inquests(), self.convictions()];
+        let others = [
+            self.aborts(),
+            self.nodes_down(),
+            self.nodes_sick(),
+            self.disks(),
+            self.inquests(),
+            self.convictions(),
+        ];
         [stall].into_iter().chain(others).chain(self.memberships()).flatten().collect()
     }
 
@@ -67,6 +74,13 @@ impl Scene<'_> {
     fn aborts(&self) -> Option<Concern> {
         let aborts = self.look.status.aborts.as_ref().filter(|_| !self.look.status.finished)?;
         concern(aborts.rounds >= MANY_ABORTS, Warning, "RoundsKeepAborting", aborts.to_string())
+    }
+
+    fn nodes_sick(&self) -> Option<Concern> {
+        let sick = &self.look.status.sick_nodes;
+        let sentences =
+            sick.iter().map(|sick| format!("Node {} has stepped aside, because {}.", sick.node, sick.detail));
+        concern(!sick.is_empty(), Warning, "NodeSick", Vec::from_iter(sentences).join(" "))
     }
 
     fn nodes_down(&self) -> Option<Concern> {

@@ -16,7 +16,8 @@ fn healthy() -> Look {
     let status = json!({"study": "sepsis", "studies": ["sepsis"], "version": 6, "rounds": 9, "round": 7,
         "stage": "upload", "invited": 5, "accepted": 2, "quorum": 3, "finished": false, "paused": false,
         "retry_blocked": false, "silent_nodes": [], "sites_enrolled": 6,
-        "sites_online": 6, "mode": "normal", "standings": {"clear": 6}, "node": 1, "leader": 1, "in_touch": true});
+        "sites_online": 6, "mode": "normal", "standings": {"clear": 6}, "node": 1, "leader": 1, "in_touch": true,
+        "term": 1, "sick_nodes": []});
     let progress = json!({"study": "sepsis", "round": 7, "base_version": 6, "began": 0, "time_box_ms": 600_000,
         "stage": "upload", "arrived": 2, "needed": 3, "awaited": ["c", "d"], "invited": ["a", "b", "c", "d", "e"],
         "holders": [], "dealt": ["a", "b", "c", "d"], "accepted": ["a", "b"], "withdrawn": []});
@@ -79,7 +80,15 @@ fn each_site_has_the_state_that_its_part_in_the_round_gives_it() {
 #[test]
 fn each_trouble_raises_its_own_concern_which_the_runbook_explains() {
     type Trouble = (fn(&mut Look), &'static str, Level);
-    let troubles: [Trouble; 10] = [
+    let troubles: [Trouble; 11] = [
+        (
+            |look| {
+                let (cause, detail) = (wardround_protocol::SicknessCause::Disk, String::new());
+                look.status.sick_nodes = vec![wardround_protocol::Sickness { node: 2, cause, detail }];
+            },
+            "NodeSick",
+            Level::Warning,
+        ),
         (|look| look.status.in_touch = false, "NoLeader", Level::Warning),
         (|look| (look.status.in_touch, look.out_of_touch_for) = (false, MINUTE), "NoLeader", Level::Critical),
         (

@@ -60,6 +60,8 @@ pub struct NodeState {
     pub never_holds_polls: bool,
     pub corrupts: bool,
     pub has_no_room: bool,
+    /// It says so in answer to polls and takes no other request, but goes on with the transfers that it has.
+    pub has_stepped_aside: bool,
     pub staged: Vec<u8>,
 }
 
@@ -118,6 +120,9 @@ impl FakeNode {
         if request == Request::Renew {
             state.refusal.take_if(|reason| *reason == Refusal::CertificateExpired);
         }
+        if state.nodes[self.id].has_stepped_aside && request != Request::Poll {
+            return Err(broken());
+        }
         state.refusal.map_or(Ok(()), |reason| Err(Error::Refused { reason, seq: None }))
     }
 
@@ -172,6 +177,7 @@ impl Link for FakeNode {
             events,
             finished: state.finished,
             behind: false,
+            stepped_aside: state.nodes[self.id].has_stepped_aside,
             pending_proofs: Some(Default::default()),
             cluster_config_revision: 0,
             round_age_ms: None,

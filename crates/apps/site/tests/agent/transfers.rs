@@ -65,6 +65,14 @@ async fn an_upload_that_makes_progress_is_not_abandoned_with_the_poll() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_upload_that_trickles_on_leaves_a_node_that_has_stepped_aside() {
+    let (rig, home) = uploading(5 * SECOND).await;
+    rig.state().nodes[home].has_stepped_aside = true;
+    accepted(&rig).await;
+    assert_ne!(rig.transfers().last().unwrap().0, home);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_accepted_upload_is_not_sent_again_when_its_node_dies_before_answering() {
     let (rig, home) = uploading(SECOND).await;
     rig.state().receipt_time = SECOND;

@@ -198,6 +198,7 @@ impl Play {
                 events: events.into(),
                 finished: false,
                 behind: false,
+                stepped_aside: false,
                 pending_proofs: Some(PendingProofs::default()),
                 cluster_config_revision: 0,
                 round_age_ms: None,

@@ -61,6 +61,15 @@ async fn a_leader_that_can_send_but_not_hear_is_replaced() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_leader_whose_owner_stops_renewing_its_permission_is_replaced_and_still_follows() {
+    let cluster = Cluster::running(3).await;
+    let [stuck, b, c] = cluster.roles().await;
+    cluster.replica(stuck).allow_leading_for(Duration::from_millis(100));
+    cluster.until_status(stuck, |status| status.leader.is_some_and(|leader| [b, c].contains(&leader))).await;
+    cluster.commit(stuck, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_follower_of_a_leader_without_a_majority_is_out_of_touch() {
     let cluster = Cluster::running(5).await;
     let [leader, b, c, d, e] = cluster.roles().await;

@@ -75,11 +75,15 @@ impl Lookout {
         <[Status; 1]>::try_from(leaders.collect::<Vec<_>>()).ok().map(|[leader]| leader.node)
     }
 
-    /// The leader's status, if all these nodes follow it and have `version`.
+    /// The leader's status, if all these nodes follow it, have `version` and have not stepped aside.
     pub fn agreement(&self, leader: u64, nodes: &[u64], version: u64) -> Option<Status> {
         let agrees =
             |status: &Status| status.in_touch && status.leader == Some(leader) && status.version >= version;
-        let all_agree = self.statuses(nodes).iter().all(|status| status.as_ref().is_some_and(agrees));
+        let works = |status: &Status| status.sick_nodes.iter().all(|sick| sick.node != status.node);
+        let all_agree = self
+            .statuses(nodes)
+            .iter()
+            .all(|status| status.as_ref().is_some_and(|it| agrees(it) && works(it)));
         self.statuses(&[leader]).pop()?.filter(|status| all_agree && agrees(status))
     }
 
@@ -117,6 +121,16 @@ impl Watcher {
         if let Some(node) = status.leader.filter(|_| status.term > view.term) {
             view.term = status.term;
             self.stage.recorder.note(Fact::Elected { node, term: status.term });
+        }
+        for sick in &status.sick_nodes {
+            if !view
+                .statuses
+                .values()
+                .flat_map(|other| &other.sick_nodes)
+                .any(|known| known.node == sick.node)
+            {
+                self.stage.recorder.note(Fact::SteppedAside(sick.clone()));
+            }
         }
         view.statuses.insert(self.node.id(), status);
     }

@@ -29,6 +29,8 @@ pub struct Nodes<L> {
     picker: watch::Sender<Picker>,
     /// The revision of the list of nodes, as the last site events named it.
     cluster_config_revision: watch::Sender<u64>,
+    /// Changes each time that a node says that it has stepped aside, and names that node.
+    stepped_aside: watch::Sender<usize>,
     learned: Mutex<Learned>,
 }
 
@@ -67,6 +69,7 @@ impl<L: Link> Nodes<L> {
             longest_hold,
             picker: watch::Sender::new(picker),
             cluster_config_revision: watch::Sender::default(),
+            stepped_aside: watch::Sender::default(),
             learned: Mutex::new(Learned {
                 silence: Silence::new(longest_hold),
                 allowance: Allowance::new(timing.answer_allowance()),
@@ -152,8 +155,14 @@ impl<L: Link> Nodes<L> {
     /// Probes a node with a poll that it must answer at once.
     pub(super) async fn is_alive(&self, node: usize) -> bool {
         let poll = Poll { hold_ms: 0, ..self.learned().last_poll };
-        let answer = timeout(self.allowance(), self.link(node).poll(&poll)).await;
+        let answer = timeout(self.allowance(), self.ask(node, &poll)).await;
         matches!(answer, Ok(Ok(_) | Err(Error::Refused { .. })))
+    }
+
+    /// Waits until the node next says that it has stepped aside.
+    pub(super) async fn until_aside(&self, node: usize) {
+        let mut notices = self.stepped_aside.subscribe();
+        while notices.changed().await.is_ok() && *notices.borrow() != node {}
     }
 
     /// Takes a new list of the cluster's nodes, and stores their addresses in the kit for the next start.
@@ -209,7 +218,7 @@ impl<L: Link> Nodes<L> {
         let work = if round == poll.after.round { work } else { Work::Idle };
         let poll = Poll { hold_ms: hold.as_millis().try_into().unwrap_or(u32::MAX), work, ..poll };
         let (began, limit) = (Instant::now(), hold + self.allowance());
-        let Ok(answer) = timeout(limit, self.link(node).poll(&poll)).await else {
+        let Ok(answer) = timeout(limit, self.ask(node, &poll)).await else {
             self.learned().allowance.timed_out();
             return Err(Error::Unavailable(format!("a node was silent for {limit:.1?}")));
         };
@@ -224,6 +233,16 @@ impl<L: Link> Nodes<L> {
             && began.elapsed() < hold / 10
         {
             sleep(hold / 10).await;
+        }
+        Ok(site_events)
+    }
+
+    /// Sends a poll. The answer that the node has stepped aside is trouble, and is passed on to the transfers there.
+    async fn ask(&self, node: usize, poll: &Poll) -> Result<SiteEvents, Error> {
+        let site_events = self.link(node).poll(poll).await?;
+        if site_events.stepped_aside {
+            self.stepped_aside.send_replace(node);
+            return Err(Error::Unavailable("a node has stepped aside".into()));
         }
         Ok(site_events)
     }

@@ -97,6 +97,11 @@ impl<'a, L: Link> Route<'a, L> {
                 activity.distrust();
                 Err(Error::Unavailable("the node went silent".into()))
             }
+            // Bytes may go on trickling to or from a sick node for minutes, from the buffers on the way.
+            () = self.nodes.until_aside(*node) => {
+                activity.distrust();
+                Err(Error::Unavailable("the node stepped aside".into()))
+            }
             () = activity.quiet_for(self.nodes.timers.dead_connection() + self.nodes.allowance()) => {
                 Err(Error::Unavailable("the connection stalled".into()))
             }

@@ -273,6 +273,8 @@ fn describe(status: &ClusterStatus) -> String {
         };
         let state = if node.leaving {
             "leaving"
+        } else if node.sickness.is_some() {
+            "SICK"
         } else if node.ready {
             "ready"
         } else {
@@ -297,6 +299,7 @@ fn describe(status: &ClusterStatus) -> String {
         .nodes()
         .into_iter()
         .map(row)
+        .chain(status.nodes.iter().flat_map(|node| &node.sickness).map(ToString::to_string))
         .chain(what_is_changing(status))
         .chain(moves)
         .chain(archived)

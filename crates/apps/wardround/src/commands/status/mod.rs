@@ -226,8 +226,9 @@ fn quality(status: &Status) -> Option<String> {
 }
 
 fn cluster(status: &Status) -> String {
-    match status.leader {
+    let lead = match status.leader {
         Some(leader) if status.in_touch => format!("node {leader} leads"),
         _ => format!("node {} hears from no majority, so this may be out of date", status.node),
-    }
+    };
+    status.sick_nodes.iter().fold(lead, |text, sickness| format!("{text}\n         {sickness}"))
 }

@@ -1,0 +1,131 @@
+//! What nodes tell each other about how promptly they work, and how long their calls to each other take.
+//!
+//! Both the request for a report and the answer carry the sender's [`Condition`]. So a node hears its peers, and they
+//! hear it, as long as connections can be made in either direction. [`crate::sickness`] draws the conclusions.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use wardround_ledger::NodeId;
+use wardround_protocol::{Sickness, Timing};
+
+/// A wait, and how it compares with what such a wait may take in a healthy cluster.
+#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub struct Lag {
+    /// The wait over its allowance. It makes waits of different kinds comparable.
+    pub ratio: f32,
+    pub waited: Duration,
+}
+
+/// One node's account of itself.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Condition {
+    pub node: NodeId,
+    /// It has caught up, and is neither sick nor being stopped.
+    pub is_working: bool,
+    pub sickness: Option<Sickness>,
+    /// The ratio of its worst lag.
+    pub lag: f32,
+    /// The ratio within which it hears a majority of the replicas to be working, if it hears so many.
+    pub majority_lag: Option<f32>,
+    /// The lag of its calls to each peer.
+    pub calls: BTreeMap<NodeId, Lag>,
+    pub applied_entries: u64,
+}
+
+/// The kinds of call that are made all the time, and so can show whether a link works.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Probe {
+    /// A request for a report, on a connection that is kept open.
+    Report,
+    /// A few full packets each way, on a new connection. Transfers need both, and reports show neither.
+    Echo,
+}
+
+pub struct Vitals {
+    timing: Timing,
+    own: Mutex<Condition>,
+    heard: Mutex<BTreeMap<NodeId, (Instant, Condition)>>,
+    calls: Mutex<BTreeMap<(NodeId, Probe), Calls>>,
+}
+
+#[derive(Default)]
+struct Calls {
+    /// When the first call since the last success began. A call that fails thus counts as one that goes on.
+    unanswered_since: Option<Instant>,
+    last_success_took: Duration,
+}
+
+impl Lag {
+    pub fn new(waited: Duration, allowance: Duration) -> Self {
+        Self { ratio: waited.div_duration_f32(allowance), waited }
+    }
+
+    pub fn max(self, other: Self) -> Self {
+        if other > self { other } else { self }
+    }
+}
+
+impl Vitals {
+    pub fn new(node: NodeId, timing: Timing) -> Self {
+        let own = Mutex::new(Condition { node, ..Condition::default() });
+        Self { timing, own, heard: Mutex::default(), calls: Mutex::default() }
+    }
+
+    pub fn own(&self) -> Condition {
+        self.own.lock().clone()
+    }
+
+    pub fn set_own(&self, condition: Condition) {
+        *self.own.lock() = condition;
+    }
+
+    pub fn hear(&self, condition: Condition) {
+        self.heard.lock().insert(condition.node, (Instant::now(), condition));
+    }
+
+    /// The conditions of the peers that were heard lately, by id.
+    pub fn of_peers(&self) -> Vec<Condition> {
+        let mut heard = self.heard.lock();
+        heard.retain(|_, (at, _)| at.elapsed() < self.timing.suspicion() + self.timing.report_interval());
+        heard.values().map(|(_, condition)| condition.clone()).collect()
+    }
+
+    /// The nodes that have stepped aside, this one included, by id.
+    pub fn sick_nodes(&self) -> Vec<Sickness> {
+        let all = self.of_peers().into_iter().chain([self.own()]);
+        let mut sick: Vec<_> = all.filter_map(|condition| condition.sickness).collect();
+        sick.sort_by_key(|sickness| sickness.node);
+        sick
+    }
+
+    /// Makes a call to a peer, and notes how long it takes.
+    pub async fn time<T>(
+        &self,
+        peer: NodeId,
+        probe: Probe,
+        call: impl Future<Output = io::Result<T>>,
+    ) -> io::Result<T> {
+        let began = Instant::now();
+        self.calls.lock().entry((peer, probe)).or_default().unanswered_since.get_or_insert(began);
+        let answer = call.await?;
+        let calls = Calls { unanswered_since: None, last_success_took: began.elapsed() };
+        self.calls.lock().insert((peer, probe), calls);
+        Ok(answer)
+    }
+
+    /// The lag of this node's calls to a peer.
+    pub fn calls_to(&self, peer: NodeId) -> Lag {
+        let all = self.calls.lock();
+        let lag = |probe, allowance| {
+            let Some(calls) = all.get(&(peer, probe)) else { return Lag::default() };
+            let so_far = calls.unanswered_since.map(|since| since.elapsed()).unwrap_or_default();
+            Lag::new(so_far.max(calls.last_success_took), allowance)
+        };
+        lag(Probe::Report, self.timing.congestion_delay()).max(lag(Probe::Echo, self.timing.suspicion()))
+    }
+}

@@ -1,0 +1,91 @@
+//! Measures the four things that a node's work waits for: its links, its disk, the log and its threads.
+//!
+//! None of them asks why something is slow, so they also catch the faults that nobody has thought of.
+
+use std::collections::BTreeSet;
+
+use tokio::time::Instant;
+use wardround_disk::Disk;
+use wardround_ledger::NodeId;
+use wardround_protocol::{SicknessCause, Timing};
+
+use super::rule::MARGIN;
+use crate::log::Log;
+use crate::peers::gossip::Gossip;
+use crate::peers::vitals::{Condition, Lag};
+
+/// One lag, and what to tell the operator if it turns out to be a sickness.
+pub struct Symptom {
+    pub lag: Lag,
+    pub cause: SicknessCause,
+    pub detail: String,
+}
+
+/// Times how long this node takes to apply the entries that it knows to be due.
+#[derive(Default)]
+pub struct Backlog {
+    /// A number of entries that it should have applied, and since when.
+    due: Option<(u64, Instant)>,
+}
+
+impl Symptom {
+    /// `what` is the subject of a sentence that ends in the time waited.
+    pub fn new(lag: Lag, cause: SicknessCause, what: &str) -> Self {
+        Self { lag, cause, detail: format!("{what} waited {:.2} s", lag.waited.as_secs_f64()) }
+    }
+
+    pub fn max(self, other: Self) -> Self {
+        if other.lag > self.lag { other } else { self }
+    }
+}
+
+/// A node needs calls to work both ways with enough replicas to make a majority, and with the leader. One bad link to the
+/// leader is held against this node only if the leader gets on well with the others.
+pub fn of_links(log: &Log, gossip: &Gossip, replicas: &BTreeSet<NodeId>, peers: &[Condition]) -> Symptom {
+    let (me, leader) = (log.boot_id.node, log.replica.status().borrow().leader);
+    let link = |id: NodeId| {
+        let theirs = peers.iter().find(|peer| peer.node == id).and_then(|peer| peer.calls.get(&me));
+        let (outgoing, incoming) = (gossip.vitals.calls_to(id), theirs.copied().unwrap_or_default());
+        (outgoing.max(incoming), id, incoming > outgoing)
+    };
+    let mut links: Vec<_> = replicas.iter().copied().filter(|&id| id != me).map(link).collect();
+    links.sort_by(|a, b| a.0.ratio.total_cmp(&b.0.ratio));
+    let mut needed =
+        (replicas.len() / 2).checked_sub(1).and_then(|last| links.get(last).copied()).unwrap_or_default();
+    if let Some(leader) = peers.iter().find(|peer| Some(peer.node) == leader) {
+        let with_leader = link(leader.node);
+        if with_leader.0 > needed.0 && with_leader.0.ratio > MARGIN * leader.lag {
+            needed = with_leader;
+        }
+    }
+    let (lag, id, is_incoming) = needed;
+    let what =
+        if is_incoming { format!("node {id}'s calls to it") } else { format!("its calls to node {id}") };
+    Symptom::new(lag, SicknessCause::Network, &what)
+}
+
+/// A commit takes a write on each side of a round trip, so a write is allowed half of one.
+pub fn of_disk(disk: &Disk, timing: Timing) -> Symptom {
+    let wait = disk.take_longest_wait();
+    let lag = wait.as_ref().map(|wait| Lag::new(wait.duration, timing.round_trip() / 2)).unwrap_or_default();
+    let folder = wait.as_ref().and_then(|wait| wait.path.strip_prefix(disk.path()).ok()?.iter().next());
+    let what = match folder {
+        Some(folder) => format!("a read or write in its `{}` folder", folder.display()),
+        None => "a look at its data folder".into(),
+    };
+    Symptom::new(lag, SicknessCause::Disk, &what)
+}
+
+impl Backlog {
+    /// An entry is due once a peer has applied it. For the leader, the next entry of its own log is due as well.
+    pub fn lag(&mut self, log: &Log, peers: &[Condition]) -> Symptom {
+        let applied = log.replica.applied_entries();
+        let leads = log.replica.status().borrow().leader == Some(log.boot_id.node);
+        let own_next = leads.then(|| log.replica.logged_entries().min(applied + 1));
+        let wanted = peers.iter().map(|peer| peer.applied_entries).chain(own_next).max().unwrap_or(0);
+        self.due = self.due.filter(|&(entries, _)| applied < entries).or(Some((wanted, Instant::now())));
+        self.due.take_if(|_| applied >= wanted);
+        let lag = self.due.map(|(_, since)| Lag::new(since.elapsed(), log.timing.suspicion()));
+        Symptom::new(lag.unwrap_or_default(), SicknessCause::Log, "an entry of the replicated log")
+    }
+}

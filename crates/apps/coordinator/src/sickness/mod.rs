@@ -1,0 +1,108 @@
+//! One rule for a node that runs but cannot do its work.
+//!
+//! > A node steps aside when its work has been late for some seconds while a majority of the replicas were ten times
+//! > as prompt. It comes back when it has been prompt for a while, or at once if there is no majority without it.
+//!
+//! `lags` measures what the node's work waits for, `rule` decides, and the [`Watchdog`] acts. A node that has stepped aside
+//! does not lead, sends its clients elsewhere, is not ready, and is not waited for by its peers. It still votes, follows the
+//! log and keeps what it has, so a wrong verdict costs some time and never a majority. `journal/sick-nodes.md` has the options.
+
+mod lags;
+mod rule;
+mod threads;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use tracing::{debug, info, warn};
+use wardround_disk::Disk;
+use wardround_protocol::Sickness;
+
+use self::lags::{Backlog, Symptom};
+use self::rule::{Comparison, Judge};
+use self::threads::ThreadProbe;
+use crate::lifecycle::Lifecycle;
+use crate::log::Log;
+use crate::peers::gossip::Gossip;
+use crate::peers::vitals::Condition;
+use crate::upkeep::leave;
+
+/// The task that examines this node several times a second.
+pub struct Watchdog {
+    pub disk: Disk,
+    pub log: Arc<Log>,
+    pub gossip: Arc<Gossip>,
+    pub lifecycle: Arc<Lifecycle>,
+}
+
+impl Watchdog {
+    pub async fn run(self) {
+        let threads = ThreadProbe::default();
+        tokio::join!(threads.run(self.log.timing), self.watch(&threads));
+    }
+
+    async fn watch(&self, threads: &ThreadProbe) {
+        let (timing, node) = (self.log.timing, self.log.boot_id.node);
+        let (mut judge, mut backlog, mut looked_at) =
+            (Judge::new(timing), Backlog::default(), Instant::now());
+        loop {
+            let (peers, replicas) =
+                (self.gossip.vitals.of_peers(), self.log.ledger().cluster_config().replicas.clone());
+            let others =
+                [lags::of_disk(&self.disk, timing), backlog.lag(&self.log, &peers), threads.lag(timing)];
+            let worst = others
+                .into_iter()
+                .fold(lags::of_links(&self.log, &self.gossip, &replicas, &peers), Symptom::max);
+            let comparison = Comparison::of(worst.lag.ratio, &replicas, &peers);
+            if comparison == Comparison::Late {
+                debug!("this node is late: {}", worst.detail);
+            }
+            // A node that is starting is behind with everything, and serves nobody yet.
+            let is_caught_up = self.lifecycle.is_caught_up();
+            let elapsed = std::mem::replace(&mut looked_at, Instant::now()).elapsed();
+            let is_sick = is_caught_up && judge.is_sick_after(elapsed, comparison);
+            let before = self.lifecycle.sickness();
+            let now = Sickness { node, cause: worst.cause, detail: worst.detail };
+            let sickness = before.clone().filter(|_| comparison != Comparison::Late).unwrap_or(now);
+            let sickness = is_sick.then_some(sickness);
+
+            let mut own = Condition {
+                node,
+                is_working: is_caught_up && !is_sick && !self.lifecycle.is_leaving(),
+                sickness: sickness.clone(),
+                lag: worst.lag.ratio,
+                majority_lag: None,
+                calls: self
+                    .gossip
+                    .peers
+                    .all()
+                    .map(|peer| (peer.id, self.gossip.vitals.calls_to(peer.id)))
+                    .collect(),
+                applied_entries: self.log.replica.applied_entries(),
+            };
+            own.majority_lag = rule::majority_lag(&replicas, peers.iter().chain([&own]));
+            self.gossip.vitals.set_own(own);
+            self.act(before, sickness).await;
+            sleep(timing.report_interval()).await;
+        }
+    }
+
+    /// The permission to lead is renewed at each look, so a node also loses the lead if this task is stuck.
+    async fn act(&self, before: Option<Sickness>, now: Option<Sickness>) {
+        self.lifecycle.set_sickness(now.clone());
+        match (before, &now) {
+            (None, Some(sickness)) => {
+                warn!("{sickness}; see NodeSick in docs/runbook.md");
+                leave::hand_over(&self.log, &self.gossip).await;
+            }
+            (Some(sickness), None) => info!("node {} is back at work", sickness.node),
+            _ => {}
+        }
+        self.log.replica.allow_leading_for(if now.is_some() {
+            Duration::ZERO
+        } else {
+            self.log.timing.silence()
+        });
+    }
+}

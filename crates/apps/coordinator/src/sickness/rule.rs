@@ -1,0 +1,183 @@
+//! Decides whether a node is sick, from its own lag and its peers'. It does no I/O and reads no clock.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use wardround_ledger::NodeId;
+use wardround_protocol::Timing;
+
+use crate::peers::vitals::Condition;
+
+/// How many times the majority's lag a node's own must be to count as late. A node that is three times slower, with the
+/// usual spread between two samples, stays well below that.
+pub const MARGIN: f32 = 10.0;
+/// For how long a node must have been late before it steps aside (3 s by default). An election is over sooner.
+const PATIENCE_ROUND_TRIPS: u32 = 30;
+/// Lateness is forgiven this many times more slowly than it is earned, so being late over a third of the time adds up.
+const FORGIVENESS: u32 = 2;
+/// A node that is sick only under load seems well once its sites have gone. So a node that falls sick again this soon
+/// after coming back (30 s by default) stays away twice as long, up to 48 s.
+const RELAPSE_ROUND_TRIPS: u32 = 300;
+const MOST_DOUBLINGS: u32 = 3;
+
+/// How a node compares with the others at one moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Comparison {
+    Prompt,
+    Late,
+    /// No majority of the replicas works without this node, so it must do what it can.
+    Needed,
+    /// It hears nobody, and has nothing to compare with.
+    Alone,
+}
+
+/// Turns comparisons into a verdict that does not flap. It is a leaky bucket, which fills while the node is late.
+pub struct Judge {
+    timing: Timing,
+    lateness: Duration,
+    is_sick: bool,
+    doublings: u32,
+    /// How long ago the node last came back.
+    well_for: Option<Duration>,
+}
+
+/// The lag within which a majority of the replicas are working, if so many are among `nodes`.
+///
+/// No majority can have ten times this lag, so nodes that are all equally slow all stay.
+pub fn majority_lag<'a>(
+    replicas: &BTreeSet<NodeId>,
+    nodes: impl Iterator<Item = &'a Condition>,
+) -> Option<f32> {
+    let working = nodes.filter(|node| node.is_working && replicas.contains(&node.node));
+    let mut lags: Vec<_> = working.map(|node| node.lag).collect();
+    lags.sort_by(f32::total_cmp);
+    lags.get(replicas.len() / 2).copied()
+}
+
+impl Comparison {
+    /// A node that hears too few peers to judge for itself takes the word of those that it hears.
+    pub fn of(own_lag: f32, replicas: &BTreeSet<NodeId>, peers: &[Condition]) -> Self {
+        let by_hearsay = || peers.iter().filter_map(|peer| peer.majority_lag).min_by(f32::total_cmp);
+        match majority_lag(replicas, peers.iter()).or_else(by_hearsay) {
+            Some(usual) if own_lag > 1.0 && own_lag > MARGIN * usual => Self::Late,
+            Some(_) => Self::Prompt,
+            None if peers.is_empty() => Self::Alone,
+            None => Self::Needed,
+        }
+    }
+}
+
+impl Judge {
+    pub fn new(timing: Timing) -> Self {
+        Self { timing, lateness: Duration::ZERO, is_sick: false, doublings: 0, well_for: None }
+    }
+
+    /// Takes the comparison at the end of `elapsed`, and says whether the node should now be aside.
+    pub fn is_sick_after(&mut self, elapsed: Duration, comparison: Comparison) -> bool {
+        // One look after a long pause of the process must not decide alone.
+        let elapsed = elapsed.min(self.timing.suspicion());
+        let patience = self.timing.round_trips(PATIENCE_ROUND_TRIPS);
+        self.well_for = self.well_for.map(|well_for| well_for + elapsed);
+        self.lateness = match comparison {
+            Comparison::Late => (self.lateness + elapsed).min(patience * (1 << self.doublings)),
+            Comparison::Prompt => self.lateness.saturating_sub(elapsed / FORGIVENESS),
+            Comparison::Needed => Duration::ZERO,
+            Comparison::Alone => self.lateness,
+        };
+        if !self.is_sick && self.lateness >= patience {
+            let is_relapse =
+                self.well_for.is_some_and(|well| well < self.timing.round_trips(RELAPSE_ROUND_TRIPS));
+            self.doublings = if is_relapse { MOST_DOUBLINGS.min(self.doublings + 1) } else { 0 };
+            (self.is_sick, self.lateness) = (true, patience * (1 << self.doublings));
+        } else if self.is_sick && self.lateness.is_zero() {
+            (self.is_sick, self.well_for) = (false, Some(Duration::ZERO));
+        }
+        self.is_sick
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use Comparison::{Alone, Late, Needed, Prompt};
+
+    use super::*;
+
+    const LOOK: Duration = Duration::from_millis(200);
+
+    /// How each of these replicas compares, when all hear each other.
+    fn compare<const N: usize>(lags: [f32; N]) -> [Comparison; N] {
+        let replicas = BTreeSet::from_iter(0..N as u64);
+        let mut all: Vec<_> = (0..)
+            .zip(lags)
+            .map(|(node, lag)| Condition { node, lag, is_working: true, ..Condition::default() })
+            .collect();
+        let usual = majority_lag(&replicas, all.iter());
+        all.iter_mut().for_each(|node| node.majority_lag = usual);
+        std::array::from_fn(|node| {
+            Comparison::of(lags[node], &replicas, &[&all[..node], &all[node + 1..]].concat())
+        })
+    }
+
+    /// For how many whole seconds the node is sick while `comparison` holds at each look for this long.
+    fn sick_s(judge: &mut Judge, seconds: u32, comparison: impl Fn(u32) -> Comparison) -> usize {
+        (0..5 * seconds).filter(|&look| judge.is_sick_after(LOOK, comparison(look))).count() / 5
+    }
+
+    #[test]
+    fn a_minority_that_is_far_slower_than_the_rest_is_late() {
+        assert_eq!(compare([0.1, 0.1, 10.0]), [Prompt, Prompt, Late]);
+        assert_eq!(compare([5.0, 0.1, 0.1, 900.0, 0.1]), [Late, Prompt, Prompt, Late, Prompt]);
+    }
+
+    #[test]
+    fn nobody_is_late_if_a_majority_is_slow_or_one_is_only_three_times_slower_or_within_its_allowance() {
+        for lags in [[50.0; 3], [0.1, 50.0, 50.0], [2.0, 2.0, 6.0], [0.001, 0.001, 0.9]] {
+            assert_eq!(compare(lags), [Prompt; 3]);
+        }
+    }
+
+    #[test]
+    fn a_node_that_hears_only_the_leader_believes_what_that_says_of_the_majority() {
+        let replicas = BTreeSet::from_iter(1..=5);
+        let leader =
+            |majority_lag| [Condition { node: 1, is_working: true, majority_lag, ..Condition::default() }];
+        assert_eq!(Comparison::of(20.0, &replicas, &leader(Some(0.1))), Late);
+        assert_eq!(Comparison::of(20.0, &replicas, &leader(None)), Needed);
+        assert_eq!(Comparison::of(20.0, &replicas, &[]), Alone);
+    }
+
+    #[test]
+    fn a_node_steps_aside_after_three_seconds_and_comes_back_six_after_it_is_prompt_again() {
+        let mut judge = Judge::new(Timing::default());
+        assert_eq!(sick_s(&mut judge, 100, |_| Late), 97);
+        assert_eq!(sick_s(&mut judge, 100, |_| Alone), 100);
+        assert_eq!(sick_s(&mut judge, 100, |_| Prompt), 5);
+    }
+
+    #[test]
+    fn hiccups_are_forgiven_but_a_node_that_is_late_half_the_time_stays_aside() {
+        let mut judge = Judge::new(Timing::default());
+        assert!(!judge.is_sick_after(Duration::from_secs(60), Late));
+        assert_eq!(sick_s(&mut judge, 600, |look| if look % 50 >= 40 { Late } else { Prompt }), 0);
+        assert!(sick_s(&mut judge, 600, |look| if look % 10 < 5 { Late } else { Prompt }) > 590);
+    }
+
+    #[test]
+    fn a_node_that_is_late_only_under_load_stays_away_longer_each_time() {
+        let mut judge = Judge::new(Timing::default());
+        let mut relapse = |well_s| {
+            sick_s(&mut judge, 3, |_| Late);
+            let away_s = (0..).take_while(|_| judge.is_sick_after(LOOK, Prompt)).count().div_ceil(5);
+            sick_s(&mut judge, well_s, |_| Prompt);
+            away_s
+        };
+        assert_eq!([1, 1, 1, 1, 60, 1].map(&mut relapse), [6, 12, 24, 48, 48, 6]);
+    }
+
+    #[test]
+    fn a_sick_node_comes_back_at_once_if_there_is_no_majority_without_it() {
+        let mut judge = Judge::new(Timing::default());
+        assert_eq!(sick_s(&mut judge, 10, |_| Late), 7);
+        assert!(!judge.is_sick_after(LOOK, Needed));
+    }
+}
