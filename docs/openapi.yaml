@@ -682,6 +682,10 @@ components:
         removed: {$ref: "#/components/schemas/NodeIds"}
         change: {oneOf: [{$ref: "#/components/schemas/NodeChange"}, {type: "null"}]}
         committed: {type: boolean, description: The change can no longer be cancelled.}
+        revoking:
+          type: array
+          description: The revoked replicas that have yet to be voted out. Each is shut out when it moves to `removed`.
+          items: {type: object, properties: {node: {$ref: "#/components/schemas/Count"}, by: {type: string}}}
     NodeStatus:
       type: object
       properties:

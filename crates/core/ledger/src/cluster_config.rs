@@ -4,9 +4,10 @@
 //! majority of both the old replicas and the new, and it does not matter at which entry Raft goes over.
 
 use std::collections::BTreeSet;
+use std::mem;
 
 use wardround_identity::{Name, NodeAddress};
-use wardround_protocol::{AllianceEvent, ClusterConfig, NodeChange};
+use wardround_protocol::{AllianceEvent, ClusterConfig, NodeChange, NodeRevocation};
 
 use crate::audit::Audit;
 use crate::nodes::Nodes;
@@ -24,10 +25,11 @@ impl Nodes {
         Outcome::Done
     }
 
-    /// Counts the node as removed at once, so that no other talks to it, and does not wait for a change under way.
+    /// Shuts a node out, so that no other talks to it.
     ///
-    /// To Raft it is then a replica that has died, and the leader removes it as it would a dead one. An id that is not
-    /// in the cluster is taken too, since a kit can be stolen before its node joins or after it has left.
+    /// A replica is voted out first, which takes a moment. While it is a voter, another replica that restarts may have to
+    /// hear from it, in case its own disk is old. An id that is not in the cluster is taken too, since a kit can be stolen
+    /// before its node joins or after it has left.
     pub(crate) fn revoke_node(
         &mut self,
         node: NodeId,
@@ -35,22 +37,21 @@ impl Nodes {
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<(), Rejection> {
-        if roster.revoked_nodes().contains(&node) {
+        let cluster_config = &mut self.cluster_config;
+        let is_under_way = cluster_config.revoking.iter().any(|revocation| revocation.node == node);
+        if is_under_way || roster.revoked_nodes().contains(&node) {
             return Ok(());
         }
-        let cluster_config = &mut self.cluster_config;
         if !cluster_config.has_majority_of(|id| id != node) {
             return Err(Rejection::NoMajorityLeft(node));
         }
-        roster.revoke_node(node, by, audit);
-        let is_newcomer = cluster_config.newcomer().is_some_and(|new| new.id == node);
-        if is_newcomer && !cluster_config.committed {
-            cluster_config.change = None;
-            audit.record(AllianceEvent::NodeChangeCancelled { by: by.clone() });
+        if cluster_config.may_vote(node) {
+            let change = NodeChange { add: None, remove: Some(node) };
+            audit.record(AllianceEvent::NodeChangeOrdered { change, by: by.clone() });
         }
+        cluster_config.revoking.push(NodeRevocation { node, by: by.clone() });
         cluster_config.revision += 1;
-        self.remove(node);
-        self.order_removal_of_a_revoked_replica();
+        self.shut_out_revoked_nodes(roster, audit);
         Ok(())
     }
 
@@ -85,7 +86,6 @@ impl Nodes {
             cluster_config.revision += 1;
             add.into_iter().for_each(|newcomer| self.remove(newcomer.id));
             audit.record(AllianceEvent::NodeChangeCancelled { by: by.clone() });
-            self.order_removal_of_a_revoked_replica();
         }
         Ok(())
     }
@@ -133,20 +133,27 @@ impl Nodes {
         Outcome::Done
     }
 
-    pub(crate) fn advance_change(&mut self, revision: u64, audit: &mut Audit) -> Outcome {
+    pub(crate) fn advance_change(
+        &mut self,
+        revision: u64,
+        roster: &mut Roster,
+        audit: &mut Audit,
+    ) -> Outcome {
         let cluster_config = &mut self.cluster_config;
-        let Some(NodeChange { add, remove }) =
-            cluster_config.change.clone().filter(|_| cluster_config.revision == revision)
-        else {
+        let expulsion = cluster_config.expelled().map(|node| NodeChange { add: None, remove: Some(node) });
+        let next = expulsion.or(cluster_config.change.clone());
+        let Some(NodeChange { add, remove }) = next.filter(|_| cluster_config.revision == revision) else {
             return Outcome::NoOp;
         };
         cluster_config.revision += 1;
-        if !cluster_config.committed {
+        if !cluster_config.is_changing_over() {
             cluster_config.committed = true;
             return Outcome::Done;
         }
-        (cluster_config.replicas, cluster_config.change, cluster_config.committed) =
-            (cluster_config.next_replicas(), None, false);
+        cluster_config.replicas = cluster_config.next_replicas();
+        if mem::take(&mut cluster_config.committed) {
+            cluster_config.change = None;
+        }
         if let Some(NodeAddress { id, url, voter }) =
             add.filter(|new| !cluster_config.removed.contains(&new.id))
         {
@@ -156,15 +163,36 @@ impl Nodes {
         remove.into_iter().for_each(|node| self.remove(node));
         let ClusterConfig { replicas, aggregators, .. } = self.cluster_config.clone();
         audit.record(AllianceEvent::NodesChanged { replicas, aggregators });
-        self.order_removal_of_a_revoked_replica();
+        self.shut_out_revoked_nodes(roster, audit);
         Outcome::Done
     }
 
-    /// Changes are made one at a time, so this is tried again whenever one ends. The caller has raised the revision.
-    fn order_removal_of_a_revoked_replica(&mut self) {
-        let ClusterConfig { replicas, removed, change, .. } = &mut self.cluster_config;
-        if let (None, Some(&revoked)) = (&change, replicas.intersection(removed).next()) {
-            *change = Some(NodeChange { add: None, remove: Some(revoked) });
+    /// Completes the revocations of the nodes that have no vote. The caller has raised the revision.
+    fn shut_out_revoked_nodes(&mut self, roster: &mut Roster, audit: &mut Audit) {
+        let ClusterConfig { revoking, .. } = self.cluster_config.clone();
+        let (voting, voteless): (Vec<_>, _) =
+            revoking.into_iter().partition(|revocation| self.cluster_config.may_vote(revocation.node));
+        self.cluster_config.revoking = voting;
+        for NodeRevocation { node, by } in voteless {
+            roster.revoke_node(node, &by, audit);
+            self.remove(node);
+            let cluster_config = &mut self.cluster_config;
+            if !cluster_config.committed && is_thwarted(cluster_config) {
+                cluster_config.change = None;
+                audit.record(AllianceEvent::NodeChangeCancelled { by });
+            }
+        }
+    }
+}
+
+/// Whether a revocation has taken the newcomer of the change that waits, or left too few replicas for its removal.
+fn is_thwarted(cluster_config: &ClusterConfig) -> bool {
+    match &cluster_config.change {
+        None => false,
+        Some(NodeChange { add: Some(new), .. }) => cluster_config.removed.contains(&new.id),
+        Some(NodeChange { add: None, remove }) => {
+            let replicas = &cluster_config.replicas;
+            remove.is_some_and(|node| replicas.contains(&node)) && replicas.len() <= LEAST_REPLICAS
         }
     }
 }
@@ -178,7 +206,7 @@ fn is_made(cluster_config: &ClusterConfig, NodeChange { add, remove }: &NodeChan
 }
 
 fn check(cluster_config: &ClusterConfig, change: &NodeChange) -> Result<(), Rejection> {
-    if cluster_config.change.is_some() {
+    if cluster_config.change.is_some() || !cluster_config.revoking.is_empty() {
         return Err(Rejection::AnotherChange);
     }
     if let Some(NodeAddress { id, url, .. }) = &change.add {

@@ -42,11 +42,12 @@ impl Nodes {
         if self.boot_id_of(boot_id.node) == Some(boot_id) { Outcome::Done } else { Outcome::NoOp }
     }
 
-    /// No nodes at all, but those that were removed stay shut out.
+    /// No nodes at all, but those that were removed or revoked stay shut out.
     pub fn of_a_new_cluster(&self) -> Self {
+        let revoked = self.cluster_config.revoking.iter().map(|revocation| revocation.node);
         Self {
             cluster_config: ClusterConfig {
-                removed: self.cluster_config.removed.clone(),
+                removed: self.cluster_config.removed.iter().copied().chain(revoked).collect(),
                 ..ClusterConfig::default()
             },
             ..Self::default()

@@ -227,7 +227,7 @@ pub enum AllianceEvent {
         name: Name,
         by: Name,
     },
-    /// The other nodes no longer talk to this one. If it was a replica, a `nodes_changed` line follows.
+    /// The other nodes no longer talk to this one. If it was a replica, a `nodes_changed` line above has removed it.
     NodeRevoked {
         node: u64,
         by: Name,
@@ -244,7 +244,7 @@ pub enum AllianceEvent {
     NodeChangeCancelled {
         by: Name,
     },
-    /// The change that was ordered last is made.
+    /// A change that was ordered is made, and these are the nodes.
     NodesChanged {
         #[serde(rename = "voters")]
         replicas: BTreeSet<u64>,

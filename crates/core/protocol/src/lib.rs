@@ -29,7 +29,7 @@ mod timing;
 pub use aborts::Aborts;
 pub use api::*;
 pub use checkpoint::Checkpoint;
-pub use cluster_config::{ClusterConfig, ClusterStatus, NodeChange, NodeStatus, Recovery};
+pub use cluster_config::{ClusterConfig, ClusterStatus, NodeChange, NodeRevocation, NodeStatus, Recovery};
 pub use cohort::{Cohort, Member, Placed, Placement, weights_of};
 pub use event::{AllianceEvent, Event, Line, Subject};
 pub use hyperparameters::{ForbiddenChange, Hyperparameters, Range};

@@ -136,9 +136,9 @@ pub async fn recall(
 pub async fn check_that_it_can_be_spared(call: &Call, reporter: &Reporter, revoked: NodeId) -> Reply<()> {
     call.log.barrier().await?;
     let (nodes, cluster_config) = (reporter.statuses().await, call.log.ledger().cluster_config().clone());
-    let votes = cluster_config.electorates().iter().any(|replicas| replicas.contains(&revoked));
+    let votes = cluster_config.may_vote(revoked) && !cluster_config.is_unwanted(revoked);
     let is_ready = |id| id != revoked && nodes.iter().any(|node| node.id == id && node.ready);
-    if votes && !cluster_config.removed.contains(&revoked) && !cluster_config.has_majority_of(is_ready) {
+    if votes && !cluster_config.has_majority_of(is_ready) {
         return Err(Failure::Rejected(Rejection::NoMajorityLeft(revoked).to_string()));
     }
     Ok(())

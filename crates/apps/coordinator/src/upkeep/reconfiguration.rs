@@ -51,11 +51,11 @@ impl Reconfiguration {
 
     async fn step(&self, term: u64, cluster_config: &ClusterConfig) -> Result<(), Unavailable> {
         self.log.replica.set_nodes(term, cluster_config.nodes()).await?;
-        if cluster_config.change.is_none() {
+        if cluster_config.change.is_none() && cluster_config.revoking.is_empty() {
             self.log.machine.past_revision(cluster_config.revision).await;
             return Ok(());
         }
-        if !cluster_config.committed {
+        if !cluster_config.is_changing_over() {
             while !self.may_commit(cluster_config).await {
                 sleep(self.log.timing.report_interval()).await;
             }

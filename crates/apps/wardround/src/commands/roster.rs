@@ -25,7 +25,7 @@ pub enum Command {
     },
     /// Shut a member out, at once and for good; a site can return only with a new key
     ///
-    /// A revoked node is removed from the cluster. That is refused if no majority of the replicas would be left.
+    /// A revoked replica is voted out of the cluster first, which takes a moment. That is refused if no majority of the replicas would be left.
     Revoke {
         #[command(flatten)]
         session: Session,

@@ -160,7 +160,9 @@ impl Ledger {
                 }
                 outcome
             }
-            Command::AdvanceChange { revision } => self.nodes.advance_change(revision, audit),
+            Command::AdvanceChange { revision } => {
+                self.nodes.advance_change(revision, &mut self.roster, audit)
+            }
             Command::FinishMove { node, url } => self.nodes.finish_move(node, url, audit),
             Command::Archive { by, study, before, location } => {
                 self.as_operator(&by, audit, |ledger, audit| {

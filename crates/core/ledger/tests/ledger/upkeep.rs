@@ -1,5 +1,7 @@
 //! Changes of nodes, the archive and backups.
 
+use std::collections::BTreeSet;
+
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::{NodeAddress, codec};
 use wardround_ledger::{Backup, Command, Decision, NewVersion, Outcome, Rejection};
@@ -52,18 +54,36 @@ fn a_removed_node_cannot_join_again() {
 }
 
 #[test]
-fn a_revoked_replica_is_shut_out_at_once_and_removed_after_the_change_under_way() {
+fn a_revoked_replica_is_voted_out_and_shut_out_ahead_of_a_change_that_waits() {
     let mut rig = Rig::new();
     rig.operate(Operation::ChangeNodes(replacement()));
+    let commit = Command::AdvanceChange { revision: rig.ledger.cluster_config().revision };
     assert_eq!(rig.operate(Operation::RevokeNode(1)), Outcome::Done);
-    assert!(rig.ledger.cluster_config().removed.contains(&1) && rig.ledger.boot_id_of(1).is_none());
-    (0..2).for_each(|_| _ = advance(&mut rig));
+    assert_eq!(rig.apply(commit), Outcome::NoOp);
+    assert_eq!(rig.ledger.cluster_config().electorates(), [[0, 1, 2].into(), [0, 2].into()]);
+    // Until it is voted out, a replica that restarts may have to hear from it.
+    assert!(rig.ledger.roster().revoked_nodes().is_empty());
 
-    let removal = NodeChange { add: None, remove: Some(1) };
-    assert_eq!(rig.ledger.cluster_config().change, Some(removal.clone()));
-    assert_eq!(rig.operate(Operation::CancelChange(removal)), Outcome::Rejected(Rejection::ChangeCommitted));
+    advance(&mut rig);
+    assert!(rig.ledger.cluster_config().removed.contains(&1) && rig.ledger.boot_id_of(1).is_none());
+    assert_eq!(*rig.ledger.roster().revoked_nodes(), [1].into());
+    assert_eq!(rig.ledger.cluster_config().change, Some(replacement()));
     (0..2).for_each(|_| _ = advance(&mut rig));
     assert_eq!(rig.ledger.cluster_config().nodes(), [0, 3].into());
+}
+
+#[test]
+fn a_revocation_follows_a_change_that_is_committed_and_cannot_be_cancelled() {
+    for revoked in [1, 2] {
+        let mut rig = Rig::new();
+        rig.operate(Operation::ChangeNodes(replacement()));
+        advance(&mut rig);
+        assert_eq!(rig.operate(Operation::RevokeNode(revoked)), Outcome::Done);
+        rig.operate(Operation::CancelChange(NodeChange { add: None, remove: Some(revoked) }));
+        (0..2).for_each(|_| _ = advance(&mut rig));
+        assert_eq!(*rig.ledger.roster().revoked_nodes(), [revoked].into());
+        assert_eq!(rig.ledger.cluster_config().nodes(), &BTreeSet::from([0, 1, 3]) - &[revoked].into());
+    }
 }
 
 #[test]

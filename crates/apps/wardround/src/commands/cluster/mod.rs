@@ -136,14 +136,14 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     output.print(&status, describe(&status))
 }
 
-/// Revokes a node, and waits until the others have voted it out.
+/// Revokes a node, and waits until the others have voted it out and shut it out.
 pub async fn revoke(session: &Session, id: u64) -> Result<ClusterStatus> {
     session.operate(Operation::RevokeNode(id)).await?;
     wait(session, |status| {
         let is_out =
             status.cluster_config.removed.contains(&id) && !status.cluster_config.nodes().contains(&id);
         let doing = || what_is_changing(status).unwrap_or("waiting for a leader".into());
-        (!is_out).then(|| format!("node {id} is shut out; {}", doing()))
+        (!is_out).then(|| format!("node {id} is not shut out yet; {}", doing()))
     })
     .await
 }
@@ -228,6 +228,9 @@ async fn wait(
 }
 
 fn what_is_changing(ClusterStatus { cluster_config, .. }: &ClusterStatus) -> Option<String> {
+    if let Some(id) = cluster_config.expelled() {
+        return Some(format!("revoking node {id}: copying what it keeps, and voting it out"));
+    }
     let NodeChange { add, remove } = cluster_config.change.as_ref()?;
     let (add, remove) = (
         add.iter().map(|new| format!("adding node {}", new.id)),

@@ -227,7 +227,7 @@ async fn replace(cluster: &mut Cluster, old: u64, new: u64) {
 }
 
 /// Returns the command, once the log has its order.
-async fn order(cluster: &Cluster, change: &str) -> Child {
+pub async fn order(cluster: &Cluster, change: &str) -> Child {
     let command =
         cluster.office.command(&format!("cluster {change} --kit operator --timeout 180s")).spawn().unwrap();
     eventually("the change is ordered", async || nodes(cluster).await.cluster_config.change).await;

@@ -2,8 +2,10 @@
 
 use std::fs;
 
+use super::nodes::order;
 use super::{goes_on, log_verifies, nodes, running_study};
 use crate::cluster::Cluster;
+use crate::office::eventually;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_revoked_leader_gets_no_more_of_the_log_and_the_study_goes_on() {
@@ -24,6 +26,35 @@ async fn a_revoked_leader_gets_no_more_of_the_log_and_the_study_goes_on() {
     cluster.run(&format!("cluster add 4 {url} --kit operator")).await;
     cluster.kill(cluster.running()[0]).await;
     goes_on(&cluster).await;
+    log_verifies(&cluster).await;
+}
+
+/// The restart comes as soon as the log has the revocation, whether or not the command has returned.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restart_during_a_revocation_needs_no_operator_even_behind_a_node_that_is_being_added() {
+    let (mut cluster, _agents) = running_study().await;
+    cluster.run("cluster wait --kit operator").await;
+    let leader = cluster.leader().await;
+    let revoked = leader % 3 + 1;
+    let url = cluster.issue_node(4).await;
+    let mut adding = order(&cluster, &format!("add 4 {url}")).await;
+    let revision = nodes(&cluster).await.cluster_config.revision;
+    let _revoking = cluster.office.command(&revoke_node(revoked)).spawn().unwrap();
+    let is_logged = async || (nodes(&cluster).await.cluster_config.revision > revision).then_some(());
+    eventually("the log has the revocation", is_logged).await;
+    cluster.kill(leader).await;
+    cluster.start_node(leader);
+    goes_on(&cluster).await;
+
+    cluster.run(&revoke_node(revoked)).await;
+    cluster.kill(revoked).await;
+    cluster.kill(leader).await;
+    cluster.start_node(leader);
+    goes_on(&cluster).await;
+
+    cluster.start_node(4);
+    assert!(adding.wait().await.unwrap().success());
+    assert_eq!(nodes(&cluster).await.cluster_config.replicas.len(), 3);
     log_verifies(&cluster).await;
 }
 
