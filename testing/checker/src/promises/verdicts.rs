@@ -26,6 +26,7 @@ pub fn check(run: &Run, found: &mut Findings) {
             (_, Reply::Refused { reason, seq }) => {
                 let so_far = *told.entry(*seq).and_modify(|count| *count += 1).or_insert(1);
                 refusal_logged(run, exchange, reason, *seq, so_far, found);
+                duplicate_is_final(run, exchange, reason, found);
                 seq.iter().for_each(|seq| refusal_true(&rounds, exchange, reason, *seq, found));
             }
             (Request::Operate { operation }, Reply::Done) => operation_logged(run, operation, found),
@@ -86,6 +87,18 @@ fn refusal_true(rounds: &Rounds, exchange: &Exchange, reason: &str, seq: usize, 
         "verdicts.one_verdict",
         !contradicts,
         "line {seq} refuses as {reason} the very bytes of {party} that round {number} had accepted"
+    );
+}
+
+fn duplicate_is_final(run: &Run, exchange: &Exchange, reason: &str, found: &mut Findings) {
+    let Some(upload) = exchange.request.upload().filter(|_| reason == "duplicate") else { return };
+    require!(
+        found,
+        "verdicts.one_verdict",
+        run.log.acceptances().all(|(_, acceptance)| acceptance.upload != *upload),
+        "node {} refused as a duplicate bytes of {} that the log accepts",
+        exchange.node,
+        exchange.party
     );
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use wardround_identity::{Signed, codec};
 use wardround_ledger::{Admission, Verdict};
 use wardround_net::{Pace, PacedBody};
@@ -36,14 +36,13 @@ pub async fn offer(
     if let Some(number) = call.log.ledger().roster().get(&site).map(|enrolment| enrolment.number) {
         presence.rounds.note_work(upload.body.round_id(), number, Work::Uploading);
     }
-    let rechecked = |failure| unless_accepted_meanwhile(&call.log, &upload, failure);
-    let offer = match admit(&call, &upload).await.map_err(rechecked)? {
+    let offer = match admit(&call, &upload).await? {
         Admission::Accepted { seq } => Offer::Accepted(receipt(&call.log, seq).await?.into()),
         Admission::Welcome if is_planted(Bug::EarlyReceipt) => {
             let last_line = call.log.ledger().audit_frontier().size() - 1;
             Offer::Accepted(receipt(&call.log, last_line).await?.into())
         }
-        Admission::Welcome => make_room(&call, &intake, &gossip, &upload).await.map_err(rechecked)?,
+        Admission::Welcome => make_room(&call, &intake, &gossip, &upload).await?,
     };
     Ok(codec::encode(&offer))
 }
@@ -61,30 +60,15 @@ pub async fn receive(State(intake): State<Arc<Intake>>, mut call: Call, body: Bo
         Err(failure) = fill(&call, &intake.staging, &slot, offset, body) => return Err(failure),
         () = call.log.cut_off() => return Err(Failure::cut_off()),
     };
-    let rechecked = |failure| unless_accepted_meanwhile(&call.log, &slot.upload, failure);
     let seq = match verdict {
         Verdict::Accepted { seq } => seq,
-        Verdict::Refused(reason) => return Err(rechecked(call.refuse(reason).await)),
-        Verdict::Again => match admit(&call, &slot.upload).await.map_err(rechecked)? {
+        Verdict::Refused(reason) => return Err(call.refuse(reason).await),
+        Verdict::Again => match admit(&call, &slot.upload).await? {
             Admission::Accepted { seq } => seq,
             Admission::Welcome => return Err(offer_again()),
         },
     };
     Ok(codec::encode(&receipt(&call.log, seq).await?))
-}
-
-/// Takes back a refusal as `duplicate` if these bytes are accepted now that its audit line has been written.
-///
-/// A refusal can wait a while for its line, and the site's other bytes can give way to these in that time. They may only
-/// have been offered, or their batch may be voided. The site gets its receipt when it offers again.
-fn unless_accepted_meanwhile(log: &Log, upload: &Signed<Upload>, failure: Failure) -> Failure {
-    let is_accepted = || matches!(log.ledger().admit(upload, log.now()), Ok(Admission::Accepted { .. }));
-    match failure {
-        Failure::Refused { reason: Refusal::Duplicate, .. } if is_accepted() => {
-            Failure::unavailable("these bytes were accepted meanwhile; offer them again")
-        }
-        other => other,
-    }
 }
 
 /// A node that lags might give a receipt for an acceptance that has been voided, and the site would not send again.
@@ -105,7 +89,11 @@ async fn make_room(call: &Call, intake: &Intake, gossip: &Gossip, upload: &Signe
     let Some(slot) = unless_cut_off(&call.log, staging.open(upload, words)).await?? else {
         return Ok(Offer::Wait);
     };
-    call.insist_on(slot.upload.body == upload.body, Refusal::Duplicate).await?;
+    // The site has offered other bytes here. Another node may yet take these, so only the log can refuse them.
+    if slot.upload.body != upload.body {
+        sleep(call.log.timing.retry_pause()).await;
+        return Ok(Offer::Wait);
+    }
     match admit_once_settled(call, gossip, upload).await? {
         Admission::Welcome => Ok(Offer::SendFrom(slot.resume().1 as u64)),
         Admission::Accepted { seq } => {

@@ -1,6 +1,5 @@
-//! A site that offers two different updates, often enough that its refusals queue for their audit lines.
+//! A site that offers two different updates.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -9,14 +8,14 @@ use tokio::time::{sleep, timeout};
 use wardround_client::{Error, Node};
 use wardround_fixtures::zeros;
 use wardround_identity::{Digest, Signed};
-use wardround_protocol::{Line, Offer, Poll, Receipt, Refusal, SiteEvent, Upload, UploadQuery};
+use wardround_protocol::{Offer, Poll, Receipt, Refusal, SiteEvent, Upload, UploadQuery};
 use wardround_trainer::{Failure, Task, Trained, Trainer};
 
 use crate::ward::{STALL, Ward};
 
 const PARAMETERS: usize = 100;
-/// More lines than a caller gets at once. From then on, each refusal waits for up to half a second.
-const PAST_THE_BURST: usize = 80;
+/// How often the second update is offered to the first node before it is sent to another.
+const EARLY_OFFERS: usize = 80;
 const CALLERS: usize = 8;
 const PAUSE: Duration = Duration::from_millis(5);
 
@@ -34,7 +33,7 @@ impl Trainer for Endless {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn bytes_that_are_accepted_while_their_refusal_waits_for_its_line_are_not_refused() {
+async fn of_two_updates_that_a_site_signs_one_is_never_refused_and_the_other_never_accepted() {
     timeout(STALL, offer_two_updates()).await.expect("the test stalled");
 }
 
@@ -46,21 +45,25 @@ async fn offer_two_updates() {
     let sign = |byte| kit.key.sign(Upload { hash: Digest::of(&vec![byte; len]), ..blank.clone() });
     let (first, second) = (sign(1), sign(2));
 
-    // One node expects the first update, and so refuses the second. Meanwhile another node takes the second.
+    // One node expects the first update, and is offered the second too. Meanwhile another node takes the second.
     while !matches!(nodes[0].offer(&first).await, Ok(Offer::SendFrom(0))) {
         sleep(PAUSE).await;
     }
-    let refusals = watch::Sender::new(BTreeSet::new());
-    let offers = join_all((0..CALLERS).map(|_| offer_until_accepted(&nodes[0], &second, &refusals)));
+    let answers = watch::Sender::new(0);
+    let offers = join_all((0..CALLERS).map(|_| offer_until_accepted(&nodes[0], &second, &answers)));
     let upload = async {
-        refusals.subscribe().wait_for(|lines| lines.len() >= PAST_THE_BURST).await.unwrap();
+        answers.subscribe().wait_for(|&answers| answers >= EARLY_OFFERS).await.unwrap();
         deliver(&nodes[1], &second, &vec![2; len]).await
     };
-    let (_, receipt) = tokio::join!(offers, upload);
+    tokio::join!(offers, upload);
 
-    let accepted = serde_json::from_str::<Line>(&receipt.line).unwrap();
-    let last_refusal = *refusals.borrow().last().unwrap();
-    assert!(last_refusal < accepted.seq, "line {last_refusal} refuses what line {} accepts", accepted.seq);
+    let refusal = loop {
+        match nodes[0].offer(&first).await {
+            Err(Error::Unavailable(_)) => sleep(PAUSE).await,
+            answer => break answer.err(),
+        }
+    };
+    assert!(matches!(refusal, Some(Error::Refused { reason: Refusal::Duplicate, .. })), "{refusal:?}");
 }
 
 /// Waits for the cohort. Returns the first site's upload with a made-up hash, and the length that its bytes must have.
@@ -80,17 +83,16 @@ async fn blank_upload(ward: &Ward, node: &Node) -> (Upload, usize) {
     (Upload { study: poll.study, round, site, context, hash: Digest::of(b"") }, 4 * words)
 }
 
-/// Notes the audit line of each refusal.
-async fn offer_until_accepted(node: &Node, upload: &Signed<Upload>, refusals: &watch::Sender<BTreeSet<u64>>) {
+/// Counts the answers that come before the receipt, none of which may be a refusal.
+async fn offer_until_accepted(node: &Node, upload: &Signed<Upload>, answers: &watch::Sender<usize>) {
     loop {
         match node.offer(upload).await {
             Ok(Offer::Accepted(_)) => return,
-            Err(Error::Refused { reason, seq }) => {
-                assert_eq!(reason, Refusal::Duplicate);
-                refusals.send_modify(|lines| _ = lines.insert(seq.unwrap()));
-            }
-            _ => sleep(PAUSE).await,
+            Ok(_) => answers.send_modify(|answers| *answers += 1),
+            Err(Error::Refused { reason, seq }) => panic!("line {seq:?} refuses the bytes as {reason:?}"),
+            Err(_) => {}
         }
+        sleep(PAUSE).await;
     }
 }
 

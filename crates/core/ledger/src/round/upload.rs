@@ -36,7 +36,9 @@ pub struct Kept {
 pub(crate) struct Intake {
     pub dealt: Dealt,
     pub accepted: BTreeMap<Name, Signed<Upload>>,
-    /// Of each site's upload that was last accepted.
+    /// The hashes of the uploads that were accepted and then voided. Their sites may send only those bytes again.
+    voided: BTreeMap<Name, Digest>,
+    /// Of each site's upload that was accepted.
     pub projections: BTreeMap<Name, Projections>,
     /// Accepted sites that could not send again. They withdraw if their batch is lost.
     pub leaving: BTreeMap<Name, WithdrawalCause>,
@@ -54,12 +56,13 @@ pub(crate) struct Intake {
 impl Round {
     /// Whether the upload is by a member of the cohort, with this key, that the round still wants it from.
     pub(crate) fn check_upload(&self, upload: &Upload, key: &PublicKey) -> Result<(), Refusal> {
-        let Upload { site, context, .. } = upload;
-        let Intake { dealt, left_out, .. } = self.intake().ok_or(Refusal::NotInCohort)?;
+        let Upload { site, context, hash, .. } = upload;
+        let Intake { dealt, left_out, voided, .. } = self.intake().ok_or(Refusal::NotInCohort)?;
         // A site that was given a new key in mid-round is not the one that dealt.
         let dealer = dealt.member(site).map(|member| &member.membership.body.key);
         require(dealer == Some(key), Refusal::NotInCohort)?;
         require(*context == dealt.context_digest, Refusal::WrongContext)?;
+        require(voided.get(site).is_none_or(|first| first == hash), Refusal::Duplicate)?;
         require(!self.withdrawn.contains(site), Refusal::Withdrawn)?;
         require(!left_out.contains(site), Refusal::LeftOut)
     }
@@ -116,7 +119,7 @@ impl Round {
         let Phase::Upload(intake) = &mut self.phase else { return Outcome::NoOp };
         let Some(Kept { mut sites, .. }) = intake.batches.remove(batch) else { return Outcome::NoOp };
         for site in &sites {
-            intake.accepted.remove(site);
+            intake.voided.extend(intake.accepted.remove(site).map(|upload| (site.clone(), upload.body.hash)));
             participation.set_acceptance(site, None);
         }
         intake.retired.insert(*batch);
@@ -135,6 +138,7 @@ impl Intake {
         Self {
             dealt,
             accepted: BTreeMap::new(),
+            voided: BTreeMap::new(),
             projections: BTreeMap::new(),
             leaving: BTreeMap::new(),
             left_out: BTreeSet::new(),

@@ -1,6 +1,7 @@
 //! A sum cannot be split, and counts only while enough nodes keep it.
 
 use wardround_fixtures::CurrentStudy;
+use wardround_identity::Digest;
 use wardround_ledger::{Admission, Batch, Decision, Outcome, Verdict};
 use wardround_protocol::{AbortReason, Event, Operation, Poll, Refusal, Stage, WithdrawalCause};
 
@@ -124,4 +125,15 @@ fn the_same_bytes_get_the_same_line_even_in_the_next_round() {
     rig.play_until(Stage::Ended);
     rig.play_until(Stage::Upload);
     assert_eq!(rig.ledger.admit(&upload, rig.now), Ok(Admission::Accepted { seq }));
+}
+
+#[test]
+fn bytes_that_were_refused_as_a_duplicate_stay_refused_when_the_other_upload_is_voided() {
+    let mut rig = Rig::at(Stage::Upload);
+    let lost = rig.accept([0]);
+    let other = rig.upload(0, |upload| upload.hash = Digest::of(b"other"));
+    rig.order(Decision::Void(lost));
+    let batch = rig.batch_of(vec![other]);
+    assert_eq!(rig.judge(&batch), [Verdict::Refused(Refusal::Duplicate)]);
+    rig.accept([0]);
 }
