@@ -13,8 +13,8 @@
 //! | `signals` | Wakes each study's tasks and polls when the ledger changes for that study |
 //! | `machine` | Applies the log's entries to the ledger and the audit log |
 //! | `log` | Proposes commands, and rides out elections |
-//! | `lifecycle`, `files`, `refusals` | Know whether the node serves; store models; record refusals |
-//! | `intake`, `catch_up` | Take uploads and keep batches; fetch missing models |
+//! | `lifecycle`, `copies`, `files`, `refusals` | Know whether the node serves; copy to peers; store models; record refusals |
+//! | `intake`, `shares`, `catch_up` | Take uploads and keep batches; keep encrypted shares; fetch missing models |
 //! | `unmask_range`, `upkeep`, `monitor` | Unmask a range of the sum; change nodes, keys and archives; report health |
 //! | `sickness` | Has the node step aside while it is late at its work and its peers are not |
 //! | `lead`, `api` | Do the leader's work; answer requests |
@@ -23,6 +23,7 @@ mod api;
 mod budget;
 mod catch_up;
 mod config;
+mod copies;
 mod files;
 mod intake;
 mod lead;
@@ -35,6 +36,7 @@ mod open_rounds;
 mod peers;
 mod presence;
 mod refusals;
+mod shares;
 mod sickness;
 mod signals;
 pub mod simulation;

@@ -30,6 +30,7 @@ use crate::peers::gossip::Gossip;
 use crate::peers::{Peers, RaftNetwork};
 use crate::presence::Presence;
 use crate::refusals::Refusals;
+use crate::shares::Shares;
 use crate::sickness::Watchdog;
 use crate::throttle::Throttle;
 use crate::unmask_range::RangeUnmasker;
@@ -47,6 +48,7 @@ pub struct Node {
     lifecycle: Arc<Lifecycle>,
     files: Files,
     intake: Arc<Intake>,
+    shares: Arc<Shares>,
     presence: Arc<Presence>,
     throttle: Arc<Throttle>,
     archive: Arc<OptionalArchive>,
@@ -69,9 +71,12 @@ impl Node {
         let shapes = Shapes::new(machine.clone(), files.clone());
         let intake = Intake::open(disk, budget, throttle.clone(), shapes, timing)?;
         let replica = Replica::start(raft, disk.sub("log")?, machine.clone(), RaftNetwork(peers.clone()));
+        let log = Arc::new(Log { boot_id, clock: kit.clock.clone(), machine, replica, timing });
+        let gossip = Arc::new(Gossip::new(peers));
         Ok(Self {
-            log: Arc::new(Log { boot_id, clock: kit.clock.clone(), machine, replica, timing }),
-            gossip: Arc::new(Gossip::new(peers)),
+            shares: Arc::new(Shares::open(disk.sub("shares")?, log.clone(), gossip.clone())?),
+            log,
+            gossip,
             lifecycle: Arc::default(),
             files,
             intake: Arc::new(intake),
@@ -108,6 +113,7 @@ impl Node {
             log: self.log.clone(),
             monitor: Arc::new(self.monitor()),
             presence: self.presence.clone(),
+            shares: self.shares.clone(),
             reporter: Arc::new(self.reporter()),
             range_unmasker: Arc::new(self.range_unmasker()),
         })
@@ -182,6 +188,7 @@ impl Node {
         tasks.spawn(catch_up.run());
         tasks.spawn(Batcher { log: log.clone(), gossip: gossip.clone(), intake: intake.clone() }.run());
         tasks.spawn(self.replication().run());
+        tasks.spawn(self.shares.clone().run());
         tasks.spawn(Arc::new(self.leader()).run());
         tasks.spawn(tidy::run(log.clone(), intake.clone(), files.clone()));
         tasks
@@ -193,6 +200,7 @@ impl Node {
             log: log.clone(),
             gossip: gossip.clone(),
             files: files.clone(),
+            shares: self.shares.clone(),
             unmasker: Unmasker {
                 log: log.clone(),
                 files: files.clone(),
@@ -214,6 +222,7 @@ impl Node {
             lifecycle: self.lifecycle.clone(),
             presence: self.presence.clone(),
             batches: intake.batches.clone(),
+            shares: self.shares.clone(),
             finisher: Arc::new(finisher),
             reconfiguration,
         }

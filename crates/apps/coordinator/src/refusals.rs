@@ -13,8 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use wardround_identity::Name;
 use wardround_ledger::{Command, Outcome, Refused};
-use wardround_protocol::{Refusal, RoundId, SiteMessage};
-use wardround_replica::Unavailable;
+use wardround_protocol::{Refusal, RoundId};
 
 use crate::log::Log;
 
@@ -73,14 +72,14 @@ impl Refusals {
         }
     }
 
-    /// Proposes a site's message, which the ledger may refuse with a line of its own.
+    /// Runs the proposal of a site's message, which the ledger may refuse with a line of its own.
     ///
     /// The site pays for that line first, since it could hang up before any bill, and is repaid if there is none.
-    pub async fn propose_paced(
+    pub async fn paced<E: Send + 'static>(
         self: &Arc<Self>,
         sender: Name,
-        message: SiteMessage,
-    ) -> Result<Outcome, Unavailable> {
+        proposal: impl Future<Output = Result<Outcome, E>> + Send + 'static,
+    ) -> Result<Outcome, E> {
         loop {
             let paid = self.messages.lock().entry(sender.clone()).or_default().pay_now();
             let Err(next_turn) = paid else { break };
@@ -88,8 +87,7 @@ impl Refusals {
         }
         let this = self.clone();
         let proposing = tokio::spawn(async move {
-            let outcome =
-                this.log.propose(Command::Site { id: rand::random(), sender: sender.clone(), message }).await;
+            let outcome = proposal.await;
             if !matches!(outcome, Ok(Outcome::Refused { .. })) {
                 this.messages.lock().entry(sender).or_default().repay();
             }

@@ -24,6 +24,7 @@ pub struct StudySignals {
     pub study: Digest,
     changes: watch::Sender<()>,
     keeping: watch::Sender<Keeping>,
+    share_files: watch::Sender<ShareFiles>,
     milestones: watch::Sender<Milestone>,
 }
 
@@ -36,6 +37,9 @@ pub struct Keeping {
     /// Each batch, with the number of disks that the log knows it to be on.
     batches: Vec<(Digest, usize)>,
 }
+
+/// The open round's number, how many files of encrypted shares it has, and how many of those are safely stored.
+pub type ShareFiles = Option<(u64, usize, usize)>;
 
 /// The part of a study's state that decides what its sites are told.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -51,7 +55,9 @@ impl Signals {
         for study in ledger.studies().iter().filter(|study| only.is_none_or(|only| only == study.digest)) {
             self.0.send_if_modified(|all| {
                 let was_finished = all.get(&study.digest).map(|signals| signals.milestones.borrow().finished);
-                all.entry(study.digest).or_insert_with(|| StudySignals::new(study.digest)).announce(study);
+                all.entry(study.digest)
+                    .or_insert_with(|| StudySignals::new(study.digest))
+                    .announce(ledger, study);
                 was_finished != Some(study.finished)
             });
         }
@@ -118,6 +124,11 @@ impl StudySignals {
         self.keeping.subscribe()
     }
 
+    /// Changes when a round begins or ends, when it names a further file of shares, and when a storing node restarts.
+    pub fn share_files(&self) -> watch::Receiver<ShareFiles> {
+        self.share_files.subscribe()
+    }
+
     /// Changes only a few times in a round, so thousands of long polls can wait on it.
     pub fn milestones(&self) -> watch::Receiver<Milestone> {
         self.milestones.subscribe()
@@ -134,13 +145,19 @@ impl StudySignals {
     }
 
     fn new(study: Digest) -> Arc<Self> {
-        let (changes, keeping, milestones) = Default::default();
-        Arc::new(Self { study, changes, keeping, milestones })
+        let (changes, keeping, share_files, milestones) = Default::default();
+        Arc::new(Self { study, changes, keeping, share_files, milestones })
     }
 
-    fn announce(&self, study: &Study) {
+    fn announce(&self, ledger: &Ledger, study: &Study) {
         let (cursor, finished, disputes_raised) = (study.cursor(), study.finished, study.disputes_raised());
         send_if_different(&self.keeping, study.round().map(Keeping::of).unwrap_or_default());
+        let share_files = |round: &Round| {
+            let safe =
+                round.share_files().filter(|(_, storing_nodes)| ledger.outlast_minority(storing_nodes));
+            (round.number(), round.share_files().count(), safe.count())
+        };
+        send_if_different(&self.share_files, study.round().map(share_files));
         send_if_different(&self.milestones, Milestone { cursor, finished, disputes_raised });
         self.changes.send_replace(());
     }

@@ -10,13 +10,13 @@ use wardround_identity::{Digest, Membership, Name, Signed, Time};
 use wardround_model::Metrics;
 use wardround_protocol::{
     AbortReason, Attestation, Charter, Conviction, InquestCause, Operation, Refusal, RoundId, Settings,
-    SiteMessage, Upload, Version,
+    SiteMessage, Upload, Version, WrongSecret,
 };
 use wardround_secagg::Pass;
 use wardround_secagg::encoding::Calibration;
 use wardround_secagg::inquest::{Claim, Projections, Scope, Shape};
 
-use crate::{BootId, NodeId};
+use crate::{BootId, NodeId, ShareCheck};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
@@ -51,6 +51,7 @@ pub enum Command {
         id: u64,
         sender: Name,
         message: SiteMessage,
+        shares: ShareCheck,
     },
     Batch(Batch),
     /// `storing_node` has these batches of the open round on its disk.
@@ -172,6 +173,8 @@ pub enum Decision {
     /// Aborts, has the next round use this calibration, and opens an inquest on the size histograms that called for it.
     Recalibrate(Calibration, Inquiry),
     Abort(AbortReason),
+    /// Aborts for bad shares, and convicts the dealers whose shares do not give the secrets that they committed to.
+    BlameDealers(Vec<WrongSecret>),
     /// Aborts because the sum is garbage, and opens an inquest.
     Investigate(Inquiry),
 }

@@ -37,6 +37,8 @@ pub enum Bug {
     BatchNotKept,
     /// A node tells the log that it has stored a batch, and has not written it.
     BatchNotWritten,
+    /// A node says that a file of encrypted shares is on its disk, and keeps it only in memory.
+    SharesNotWritten,
     /// The ledger seals a round two sites short of the quorum.
     SealedBelowQuorum,
 

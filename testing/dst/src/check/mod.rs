@@ -15,6 +15,7 @@ mod privacy;
 mod progress;
 mod retry;
 mod seal;
+mod shares;
 mod write_ahead;
 
 use wardround_fixtures::CurrentStudy;
@@ -38,6 +39,8 @@ pub enum Promise {
     BatchesKept,
     /// A sealed round's batches are on a majority's disks, and it is not aborted for their loss while one of those is left.
     SealKept,
+    /// A cohort's encrypted shares are on a majority's disks.
+    SharesKept,
     /// A saved version outlasts any minority of disks.
     FilesKept,
     /// Every node exports the same audit log, and the offline verifier accepts it.
@@ -69,6 +72,7 @@ pub(crate) struct Watch {
     batches: batches::Watch,
     progress: progress::Watch,
     seal: seal::Watch,
+    shares: shares::Watch,
 }
 
 /// The error says what was seen.
@@ -95,6 +99,7 @@ impl Watch {
             (Promise::Honesty, if has_suspects { honesty::check(env) } else { Ok(()) }),
             (Promise::BatchesKept, self.batches.look(env)),
             (Promise::SealKept, self.seal.look(env)),
+            (Promise::SharesKept, self.shares.look(env)),
             (Promise::FilesKept, files::look(env)),
             (Promise::Progress, self.progress.look(env)),
         ])

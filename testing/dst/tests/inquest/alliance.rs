@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::prelude::*;
 use rayon::prelude::*;
 use wardround_fixtures::{
-    CurrentStudy, START, admit, authority, define, founding, operator, root, start_study, zeros,
+    CurrentStudy, START, ShareStore, admit, authority, define, founding, operator, root, start_study, zeros,
 };
 use wardround_identity::{Digest, Name, Role, Signed, Time, codec};
 use wardround_ledger::{
@@ -40,6 +40,7 @@ pub struct Alliance {
     /// Every tick has a new leader, which starts from a snapshot, and every finding is proposed twice.
     pub fails_over: bool,
     authority: Authority,
+    shares: ShareStore,
     scheduler: Scheduler,
     clock: Duration,
     /// By that clock.
@@ -65,6 +66,7 @@ impl Alliance {
             fails_over: false,
             authority: authority(),
             scheduler: Scheduler::new(1, 0, Timing::default()),
+            shares: ShareStore::default(),
             clock: Duration::ZERO,
             round_began: Duration::ZERO,
             export: String::new(),
@@ -162,9 +164,12 @@ impl Alliance {
         self.lead();
         let (ledger, model) = (&self.ledger, &self.model);
         self.plot.conspire(ledger, &self.hospitals, model);
-        let plot = &self.plot;
-        let sent: Vec<_> =
-            self.hospitals.par_iter_mut().flat_map_iter(|site| site.act(ledger, model, plot)).collect();
+        let (plot, shares) = (&self.plot, &self.shares);
+        let sent: Vec<_> = self
+            .hospitals
+            .par_iter_mut()
+            .flat_map_iter(|site| site.act(ledger, shares, model, plot))
+            .collect();
         let commands: Vec<_> = sent.par_iter().filter_map(|(site, sent)| self.command(*site, sent)).collect();
         for command in commands {
             if self.fails_over {
@@ -236,7 +241,7 @@ impl Alliance {
                 finding.ok()?
             }
             Sent::Message(message) => {
-                Some(Command::Site { id: rand::random(), sender, message: message.clone() })
+                Some(self.shares.command(&self.ledger, rand::random(), sender, message.clone()))
             }
             Sent::Vouched(finding) => Some(finding.clone()),
             Sent::Upload(..) => None,
@@ -281,6 +286,7 @@ impl Alliance {
     }
 
     fn apply(&mut self, command: Command) -> Outcome {
+        let command = self.shares.with_evidence(&self.ledger, command);
         let applied = self.ledger.apply(&self.authority, Entry { at: self.now, command });
         for line in applied.lines {
             self.events.push(serde_json::from_str::<Line>(&line).unwrap().event);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::prelude::*;
-use wardround_fixtures::{CurrentStudy, root};
+use wardround_fixtures::{CurrentStudy, ShareStore, root};
 use wardround_identity::{Digest, Signed, SigningKey};
 use wardround_ledger::{Command, Ledger};
 use wardround_model::Model;
@@ -71,9 +71,17 @@ impl Hospital {
     }
 
     /// Polls once, and returns all that follows from it.
-    pub fn act(&mut self, ledger: &Ledger, model: &Model, plot: &Plot) -> Vec<(usize, Sent)> {
+    pub fn act(
+        &mut self,
+        ledger: &Ledger,
+        shares: &ShareStore,
+        model: &Model,
+        plot: &Plot,
+    ) -> Vec<(usize, Sent)> {
         let is_heard = self.is_online(ledger) && ledger.roster().authorize(&self.me.name, NOW).is_ok();
-        let Some(mut site_events) = is_heard.then(|| self.site_events(ledger)).flatten() else {
+        let Some(mut site_events) =
+            is_heard.then(|| shares.site_events(ledger, &self.me.name, self.machine.poll())).flatten()
+        else {
             return Vec::new();
         };
         self.heard.push(site_events.clone());

@@ -36,6 +36,11 @@ fn a_batch_that_is_not_written_before_the_seal_is_missed() {
 }
 
 #[test]
+fn encrypted_shares_that_are_not_written_are_missed() {
+    assert_caught(Bug::SharesNotWritten, Promise::SharesKept);
+}
+
+#[test]
 fn a_file_that_is_not_written_is_missed() {
     assert_caught(Bug::FileNotWritten, Promise::FilesKept);
 }

@@ -4,7 +4,9 @@ use std::sync::LazyLock;
 
 use rand::SeedableRng;
 use rand::rngs::StdRng;
-use wardround_fixtures::{CurrentStudy, START, admit, authority, define, founding, root, start_study};
+use wardround_fixtures::{
+    CurrentStudy, START, ShareStore, admit, authority, define, founding, root, start_study,
+};
 use wardround_identity::{Digest, Role, SigningKey, Time};
 use wardround_ledger::{Authority, Batch, BootId, Command, Decision, Entry, Ledger};
 use wardround_model::{DType, Model, Tensor};
@@ -37,6 +39,7 @@ const BOOT_ID: BootId = BootId { node: 1, nonce: 1 };
 pub struct Story {
     pub authority: Authority,
     pub study: NewStudy,
+    shares: ShareStore,
     pub entries: Vec<Entry>,
     /// After each entry.
     pub ledgers: Vec<Ledger>,
@@ -120,6 +123,7 @@ impl Story {
         Self {
             authority: authority(),
             study,
+            shares: ShareStore::default(),
             entries,
             ledgers: vec![Ledger::default()],
             lines,
@@ -141,18 +145,21 @@ impl Story {
             if index == 0 {
                 self.site_events.push((
                     stored.clone(),
-                    ledger
-                        .site_events(&sender, Poll { study: site.poll().study, ..Poll::default() })
+                    self.shares
+                        .site_events(&ledger, &sender, Poll { study: site.poll().study, ..Poll::default() })
                         .unwrap(),
                 ));
             }
-            let site_events = ledger.site_events(&sender, site.poll()).unwrap();
+            let site_events = self.shares.site_events(&ledger, &sender, site.poll()).unwrap();
             for effect in step(site, Input::SiteEvents(site_events), rng) {
                 match effect {
                     Effect::Persist(memory) => *stored = memory,
-                    Effect::Send(message) => {
-                        self.apply(Command::Site { id: rand::random(), sender: sender.clone(), message })
-                    }
+                    Effect::Send(message) => self.apply(self.shares.command(
+                        self.ledger(),
+                        rand::random(),
+                        sender.clone(),
+                        message,
+                    )),
                     Effect::Upload(outgoing) => self.uploads.push(outgoing),
                     _ => {}
                 }

@@ -34,6 +34,7 @@ use crate::monitor::Monitor;
 use crate::peers;
 use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
+use crate::shares::Shares;
 use crate::unmask_range::RangeUnmasker;
 use crate::upkeep::archive::OptionalArchive;
 use crate::upkeep::report::Reporter;
@@ -67,6 +68,7 @@ services! {
     presence: Arc<Presence>,
     reporter: Arc<Reporter>,
     range_unmasker: Arc<RangeUnmasker>,
+    shares: Arc<Shares>,
 }
 
 /// The router's state, which it clones for each request.
@@ -105,6 +107,7 @@ pub fn router(services: Arc<Services>) -> Router {
         .route(peers::route::ROTATION, get(peer::rotation))
         .route(peers::route::FILES, get(peer::files))
         .route(peers::route::FILE, get(peer::file).put(peer::keep_file))
+        .route(peers::route::SHARES, get(peer::share_file).put(peer::keep_share_file))
         .route(peers::route::BATCH, get(peer::batch).put(peer::keep_batch))
         .route(peers::route::UNMASK_RANGE, post(peer::unmask_range))
         .route(peers::route::RELAY, put(peer::relay))

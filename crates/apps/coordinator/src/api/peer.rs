@@ -20,6 +20,7 @@ use crate::files::{self, Files, relay};
 use crate::intake::Intake;
 use crate::intake::words::as_bytes;
 use crate::peers::{BatchLabel, ECHO_BYTES, FileLabel, Part, Wanted, WantedWords};
+use crate::shares::Shares;
 use crate::unmask_range::RangeUnmasker;
 use crate::upkeep::archive::OptionalArchive;
 use crate::upkeep::report::Reporter;
@@ -31,6 +32,8 @@ const MAX_RAFT_BYTES: usize = 1 << 30;
 const MAX_CONDITION_BYTES: usize = 64 << 10;
 /// Its masks take about 22 bytes each.
 const MAX_PART_BYTES: usize = 256 << 20;
+/// A file of encrypted shares could hold all the deals of the largest round.
+const MAX_SHARE_FILE_BYTES: usize = 512 << 20;
 
 pub async fn raft(call: Call, body: Body) -> Reply<Vec<u8>> {
     call.peer().await?;
@@ -79,6 +82,21 @@ pub async fn keep_file(State(files): State<Files>, call: Call, body: Body) -> Re
     let label: FileLabel = call.query().await?;
     let bytes = read(body, MAX_MODEL_BYTES).await?;
     files.keep(label, blocking(move || files::checked(label.hash, bytes)).await?).await?;
+    Ok(promise)
+}
+
+pub async fn share_file(State(shares): State<Arc<Shares>>, call: Call) -> Reply<Vec<u8>> {
+    call.peer().await?;
+    let Wanted { id } = call.query().await?;
+    shares.store.bytes(id).await.ok_or(Failure::Missing)
+}
+
+pub async fn keep_share_file(State(shares): State<Arc<Shares>>, call: Call, body: Body) -> Reply<Vec<u8>> {
+    let (promise, label) = (promise(&call).await?, call.query().await?);
+    let bytes = read(body, MAX_SHARE_FILE_BYTES).await?;
+    // The write must be noted even if the caller hangs up, or the file would never be removed.
+    let keeping = tokio::spawn(async move { shares.store.keep_copy(label, bytes).await });
+    keeping.await.map_err(Failure::unavailable)??;
     Ok(promise)
 }
 

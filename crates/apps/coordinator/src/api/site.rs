@@ -7,7 +7,7 @@ use axum::body::Body;
 use axum::extract::State;
 use tokio::time::sleep;
 use wardround_identity::{Name, codec};
-use wardround_ledger::Study;
+use wardround_ledger::{Command, Study};
 use wardround_protocol::{Poll, RoundId, SiteEvents, SiteMessage};
 
 use super::call::{Call, answer};
@@ -16,6 +16,7 @@ use super::proof::{self, Examiners};
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
+use crate::shares::Shares;
 use crate::signals::StudySignals;
 
 const LONGEST_HOLD: Duration = Duration::from_secs(30);
@@ -26,6 +27,7 @@ const MAX_MESSAGE_BYTES: usize = 512 << 10;
 pub async fn poll(
     State(gossip): State<Arc<Gossip>>,
     State(presence): State<Arc<Presence>>,
+    State(shares): State<Arc<Shares>>,
     call: Call,
     body: Body,
 ) -> Reply<Vec<u8>> {
@@ -36,7 +38,7 @@ pub async fn poll(
         _ = call.access.lifecycle.until_sick() => {
             Ok(codec::encode(&SiteEvents { stepped_aside: true, ..SiteEvents::nothing(poll.after) }))
         }
-        answer = answer_poll(&call, &gossip, &presence, site, poll) => answer,
+        answer = answer_poll(&call, &gossip, &presence, &shares, site, poll) => answer,
     }
 }
 
@@ -44,6 +46,7 @@ async fn answer_poll(
     call: &Call,
     gossip: &Gossip,
     presence: &Presence,
+    shares: &Shares,
     site: Name,
     poll: Poll,
 ) -> Reply<Vec<u8>> {
@@ -67,7 +70,10 @@ async fn answer_poll(
         () = call.access.lifecycle.until_leaving() => return Err(Failure::leaving()),
         in_touch = hold(&call.log, poll) => in_touch.then(|| latest(&call.log, &site, poll)).ok_or_else(Failure::cut_off)?,
     };
-    let site_events = unless_behind(&call.log, poll, site_events).await?;
+    let mut site_events = unless_behind(&call.log, poll, site_events).await?;
+    if !shares.deliver(poll.study, &site, &mut site_events).await? {
+        site_events = SiteEvents::nothing(poll.after);
+    }
     // It may have been revoked while it waited.
     call.member_even_if_expired().await?;
     let cluster_config_revision = gossip.peers.known_cluster_config().borrow().revision;
@@ -76,13 +82,24 @@ async fn answer_poll(
     Ok(codec::encode(&SiteEvents { cluster_config_revision, round_age_ms, ..site_events }))
 }
 
-pub async fn message(State(examiners): State<Examiners>, mut call: Call, body: Body) -> Reply<Vec<u8>> {
+pub async fn message(
+    State(examiners): State<Examiners>,
+    State(shares): State<Arc<Shares>>,
+    mut call: Call,
+    body: Body,
+) -> Reply<Vec<u8>> {
     let max_bytes = MAX_MESSAGE_BYTES + call.log.ledger().answer_allowance();
     let (sender, message) = call.site_saying(body, max_bytes, SiteMessage::round_id).await?;
     if let SiteMessage::Prove(proof) = message {
         proof::hear(&call, &examiners, sender, proof).await?;
     } else if call.judge(|ledger| ledger.screen(&sender, &message)).await? {
-        answer(call.access.refusals.propose_paced(sender, message).await?)?;
+        let (log, site) = (call.log.clone(), sender.clone());
+        let proposing = async move {
+            let mut message = message;
+            let shares = shares.prepare(&mut message).await?;
+            Reply::Ok(log.propose(Command::Site { id: rand::random(), sender, message, shares }).await?)
+        };
+        answer(call.access.refusals.paced(site, proposing).await?)?;
     }
     Ok(codec::encode(&()))
 }

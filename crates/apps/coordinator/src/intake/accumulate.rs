@@ -20,10 +20,10 @@ use wardround_secagg::inquest::{BLOCK_WORDS, Projections, Projector};
 use super::Intake;
 use super::slot::{Room, Slot};
 use super::words::Words;
+use crate::copies::copy_to_peers;
 use crate::log::Log;
 use crate::peers::BatchLabel;
 use crate::peers::gossip::Gossip;
-use crate::peers::spread::spread;
 use crate::signals::StudySignals;
 
 /// Few enough to stay in a core's cache while every upload is added.
@@ -147,16 +147,9 @@ impl Batcher {
         }
     }
 
-    /// Copies go to the next nodes by id, so that each node carries about as many as it makes.
     async fn keep(&self, label: BatchLabel, sum: Arc<Words>) -> Vec<BootId> {
         self.intake.batches.keep_proposed(&label, sum.clone());
-        let mut peers: Vec<_> = self.gossip.peers.all().collect();
-        peers.sort_by_key(|peer| (peer.id < self.log.boot_id.node, peer.id));
-        let copies = self.log.ledger().cluster_config().copies() - 1;
-        let mut storing_nodes =
-            spread(&self.gossip, &peers, copies, |peer| peer.keep_batch(label, sum.share())).await;
-        storing_nodes.push(self.log.boot_id);
-        storing_nodes
+        copy_to_peers(&self.log, &self.gossip, |peer| peer.keep_batch(label, sum.share())).await
     }
 
     /// Uploads that got no verdict of their own stay staged for the next batch.

@@ -16,6 +16,7 @@ use crate::files::{Files, relay};
 use crate::log::Log;
 use crate::peers::FileLabel;
 use crate::peers::gossip::Gossip;
+use crate::shares::Shares;
 use crate::signals::StudySignals;
 
 /// Finishes each of a study's sealed rounds while this node leads.
@@ -23,6 +24,7 @@ pub struct Finisher {
     pub log: Arc<Log>,
     pub gossip: Arc<Gossip>,
     pub files: Files,
+    pub shares: Arc<Shares>,
     pub unmasker: Unmasker,
     pub validator: Validator,
 }
@@ -74,7 +76,7 @@ impl Finisher {
                     decide(Decision::Abort(AbortReason::RejectedByValidation)).await
                 }
             }
-            Err(failure) => decide(failure).await,
+            Err(failure) => decide(self.shares.with_evidence(round, failure).await).await,
         };
         if outcome == Outcome::Done {
             Ok(())

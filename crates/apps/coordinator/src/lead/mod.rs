@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tracing::info;
 use wardround_identity::Digest;
 use wardround_ledger::{Command, Liveness, Outcome, Scheduler};
-use wardround_protocol::Stage;
+use wardround_protocol::{RoundId, Stage};
 
 use self::finish::Finisher;
 use crate::intake::batches::Batches;
@@ -21,6 +21,7 @@ use crate::lifecycle::Lifecycle;
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
+use crate::shares::Shares;
 use crate::signals::StudySignals;
 use crate::upkeep::reconfiguration::Reconfiguration;
 
@@ -34,6 +35,7 @@ pub struct Leader {
     pub lifecycle: Arc<Lifecycle>,
     pub presence: Arc<Presence>,
     pub batches: Batches,
+    pub shares: Arc<Shares>,
     pub finisher: Arc<Finisher>,
     pub reconfiguration: Reconfiguration,
 }
@@ -75,7 +77,11 @@ impl Leader {
                 None
             };
             match command {
-                Some(command) => {
+                Some(mut command) => {
+                    if let Command::Decide { study, round, decision, .. } = &mut command {
+                        let round = RoundId { study: *study, number: *round };
+                        *decision = self.shares.with_evidence(round, decision.clone()).await;
+                    }
                     if self.log.propose(command).await != Ok(Outcome::Done) {
                         sleep(TICK).await;
                     }

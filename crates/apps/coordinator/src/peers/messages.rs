@@ -23,6 +23,7 @@ pub mod route {
     pub const ROTATION: &str = "/peer/rotation";
     pub const FILES: &str = "/peer/files";
     pub const FILE: &str = "/peer/file";
+    pub const SHARES: &str = "/peer/shares";
     pub const BATCH: &str = "/peer/batch";
     pub const UNMASK_RANGE: &str = "/peer/unmask_range";
     pub const RELAY: &str = "/peer/relay";

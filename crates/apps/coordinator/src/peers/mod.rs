@@ -171,6 +171,12 @@ impl Peers {
         read_all(self.first(|peer| peer.fetch(route::FILE, wanted)).await?).await
     }
 
+    /// A file of encrypted shares, from whichever peer first has it.
+    pub async fn share_file(&self, hash: Digest) -> io::Result<Vec<u8>> {
+        let wanted = &Wanted { id: hash };
+        read_all(self.first(|peer| peer.fetch(route::SHARES, wanted)).await?).await
+    }
+
     async fn first<'a, T, F>(&'a self, call: impl Fn(&'a Peer) -> F) -> io::Result<T>
     where
         F: Future<Output = io::Result<T>>,
@@ -233,6 +239,11 @@ impl Peer {
     /// Returns the boot in which the peer has the file on disk.
     pub async fn keep_file(&self, label: FileLabel, bytes: Bytes) -> io::Result<BootId> {
         self.push(route::FILE, &label, bytes).await
+    }
+
+    /// Returns the boot in which the peer has the file of encrypted shares on disk.
+    pub async fn keep_share_file(&self, label: FileLabel, bytes: Bytes) -> io::Result<BootId> {
+        self.push(route::SHARES, &label, bytes).await
     }
 
     /// Returns the boot in which the peer has the sum in memory.

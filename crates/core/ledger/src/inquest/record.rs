@@ -49,7 +49,7 @@ impl Record {
     pub fn new(round: Round, Inquiry { cause, shape, scope, claims, .. }: Inquiry) -> Option<Self> {
         let Phase::Unmask(Releasing { sealed, endorsement, .. }) = round.phase else { return None };
         let (mut dealt, seal) = (sealed.intake.dealt, sealed.seal.summary());
-        dealt.encrypted_shares = Vec::new();
+        (dealt.share_places, dealt.share_files) = Default::default();
         let (context, challenge) = (dealt.context_digest, dealt.challenge);
         let question = Question {
             study: dealt.context.study,

@@ -18,8 +18,8 @@ use crate::nodes::Nodes;
 use crate::once::Once;
 use crate::study::Shared;
 use crate::{
-    Authority, Batch, BootId, Command, Entry, Kept, NodeId, Outcome, Refused, Rejection, Roster, Studies,
-    Study, Verdict,
+    Authority, Batch, BootId, Command, Entry, Kept, NodeId, Outcome, Refused, Rejection, Roster, ShareCheck,
+    Studies, Study, Verdict,
 };
 
 /// Its canonical encoding is the snapshot.
@@ -68,6 +68,11 @@ impl Ledger {
     /// Whether the batch is on more disks than may be lost.
     pub fn is_stored(&self, batch: &Kept) -> bool {
         self.nodes.outlast_minority(&batch.stored_by)
+    }
+
+    /// Whether these nodes are more than may be lost, and none has restarted since it had this boot id.
+    pub fn outlast_minority(&self, storing_nodes: &[BootId]) -> bool {
+        self.nodes.outlast_minority(storing_nodes)
     }
 
     pub fn boot_id_of(&self, node: NodeId) -> Option<BootId> {
@@ -132,9 +137,10 @@ impl Ledger {
                 let outcome = self.as_operator(&by, audit, act);
                 self.operations.remember(id, outcome)
             }),
-            Command::Site { id, sender, message } => {
-                self.refusals.recall(id).unwrap_or_else(|| self.hear(id, &sender, message, authority, audit))
-            }
+            Command::Site { id, sender, message, shares } => self
+                .refusals
+                .recall(id)
+                .unwrap_or_else(|| self.hear(id, &sender, message, shares, authority, audit)),
             Command::Batch(batch) => self.take_batch(batch, authority, audit),
             Command::Stored { study, storing_node, batches } => self
                 .in_study(study, authority, audit, |study, _| study.note_stored(storing_node, &batches))
@@ -189,12 +195,14 @@ impl Ledger {
         id: u64,
         sender: &Name,
         message: SiteMessage,
+        shares: ShareCheck,
         authority: &Authority,
         audit: &mut Audit,
     ) -> Outcome {
         let round = message.round_id();
-        let heard =
-            self.in_study(round.study, authority, audit, |study, shared| study.hear(sender, message, shared));
+        let heard = self.in_study(round.study, authority, audit, |study, shared| {
+            study.hear(sender, message, shares, shared)
+        });
         heard.unwrap_or(Err(Refusal::WrongContext)).unwrap_or_else(|reason| {
             let outcome = self.refuse(sender, Some(round), reason, audit);
             self.refusals.remember(id, outcome)

@@ -22,6 +22,7 @@ impl Ledger {
     }
 
     /// What `site` has yet to hear, or `None` if nothing since the poll's cursor and list of pending proofs concerns it.
+    /// A holder's events are complete only after [`CohortShares::deliver`](crate::CohortShares::deliver).
     pub fn site_events(&self, site: &Name, poll: Poll) -> Option<SiteEvents> {
         self.studies.get(poll.study)?.site_events(&self.roster, site, poll)
     }

@@ -15,8 +15,9 @@ use wardround_secagg::{Delivery, Ring};
 
 use super::{Phase, Round};
 use crate::audit::Audit;
-use crate::setup::{Holders, Setup, ShareTable};
-use crate::{Authority, Outcome};
+use crate::setup::{Holders, Setup};
+use crate::share_files::{SharePlace, StoredShareFiles};
+use crate::{Authority, BootId, CohortShares, Outcome, ShareFile};
 
 /// All that is fixed before anyone uploads.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,8 +25,9 @@ pub(crate) struct Dealt {
     pub holders: Holders,
     pub cohort: Arc<Cohort>,
     pub ring_indices: BTreeMap<Name, u32>,
-    /// By ring index.
-    pub encrypted_shares: Vec<ShareTable>,
+    /// Where each member's encrypted shares are, by ring index.
+    pub share_places: Vec<SharePlace>,
+    pub share_files: StoredShareFiles,
     pub context: Context,
     pub context_digest: Digest,
     pub challenge: Challenge,
@@ -34,6 +36,25 @@ pub(crate) struct Dealt {
 }
 
 impl Round {
+    /// The files that hold the round's encrypted shares, each with the nodes that stored it.
+    pub fn share_files(&self) -> impl Iterator<Item = (&Digest, &Vec<BootId>)> {
+        let files = match &self.phase {
+            Phase::Setup(setup) => Some(&setup.files),
+            _ => self.intake().map(|intake| &intake.dealt.share_files),
+        };
+        files.into_iter().flatten()
+    }
+
+    /// The cohort's encrypted shares. It is `None` before the cohort is formed, or if one of its files is not `at_hand`.
+    pub fn cohort_shares(&self, at_hand: impl Fn(&Digest) -> Option<Arc<ShareFile>>) -> Option<CohortShares> {
+        let dealt = &self.intake()?.dealt;
+        let tables = dealt.share_places.iter().map(|place| at_hand(&place.file)?.table(place.index));
+        Some(CohortShares {
+            committee: dealt.holders.committee.clone(),
+            by_ring_index: tables.collect::<Option<_>>()?,
+        })
+    }
+
     pub(crate) fn form_cohort(
         &mut self,
         graph: Graph,
@@ -42,7 +63,7 @@ impl Round {
         audit: &mut Audit,
     ) -> Outcome {
         let quorum = self.quorum();
-        let Phase::Setup(setup) = &mut self.phase else { return Outcome::NoOp };
+        let Phase::Setup(setup) = &self.phase else { return Outcome::NoOp };
         let Some(holders) = setup.holders().cloned() else { return Outcome::NoOp };
         // A dealer that has withdrawn already would only cost the recovery of its masks.
         let staying = setup.dealers().filter(|member| !self.withdrawn.contains(member.site()));
@@ -88,10 +109,9 @@ impl Dealt {
         Placement { context: self.context.clone(), own: self.placed(ring_index), neighbours }
     }
 
-    pub fn holding(&self, holder_index: u32) -> Holding {
-        let encrypted_shares =
-            (0..self.context.ring.size()).map(|ring_index| self.delivery(ring_index, holder_index)).collect();
-        Holding { context: self.context.clone(), cohort: self.cohort.clone(), encrypted_shares }
+    /// What every holder is told. [`CohortShares::deliver`] adds the shares that were dealt to it.
+    pub fn holding(&self) -> Holding {
+        Holding { context: self.context.clone(), cohort: self.cohort.clone(), encrypted_shares: Vec::new() }
     }
 
     pub fn placed(&self, ring_index: u32) -> Placed {
@@ -103,24 +123,19 @@ impl Dealt {
         }
     }
 
-    /// The shares that this member dealt to this holder, with the proof that they are the dealer's.
-    pub fn delivery(&self, ring_index: u32, holder_index: u32) -> Delivery {
-        self.encrypted_shares[ring_index as usize].delivery(&self.holders.committee, holder_index)
-    }
-
-    pub(super) fn exhibit(&self, ring_index: u32, holder_index: u32) -> Exhibit {
+    pub(super) fn exhibit(&self, ring_index: u32, holder_index: u32, delivery: Delivery) -> Exhibit {
         Exhibit {
             context: self.context.clone(),
             dealer: self.placed(ring_index),
             holder: self.holders.committee.share_key(holder_index),
-            delivery: self.delivery(ring_index, holder_index),
+            delivery,
         }
     }
 
     fn new(
         cohort: Cohort,
         holders: Holders,
-        setup: &mut Setup,
+        setup: &Setup,
         invitation: &Invitation,
         graph: Graph,
         calibration: Calibration,
@@ -147,7 +162,8 @@ impl Dealt {
         Self {
             holders,
             ring_indices: sites().cloned().zip(0..).collect(),
-            encrypted_shares: sites().filter_map(|site| setup.take_shares(site)).collect(),
+            share_places: sites().filter_map(|site| setup.shares_of(site)).collect(),
+            share_files: setup.files.clone(),
             context_digest: context.digest(),
             challenge: draw_challenge(context.digest(), authority),
             context,

@@ -6,13 +6,14 @@ use wardround_secagg::Culprit;
 
 use super::{Round, require};
 use crate::audit::Audit;
-use crate::{Outcome, Roster};
+use crate::{Outcome, Roster, ShareCheck};
 
 impl Round {
     pub(super) fn take_complaint(
         &mut self,
         sender: &Signed<Membership>,
         complaint: Signed<Complaint>,
+        shares: ShareCheck,
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
@@ -26,7 +27,8 @@ impl Round {
         if self.has_upheld(ring_index, holder_index) {
             return Ok(Outcome::NoOp);
         }
-        let grievance = Grievance { complaint, exhibit: dealt.exhibit(ring_index, holder_index) };
+        let ShareCheck::Delivered(delivery) = shares else { return Err(Refusal::Malformed) };
+        let grievance = Grievance { complaint, exhibit: dealt.exhibit(ring_index, holder_index, delivery) };
         let (membership, offence) = match grievance.culprit().ok_or(Refusal::Malformed)? {
             Culprit::Holder => (sender.clone(), Offence::FalseComplaint(grievance.into())),
             Culprit::Dealer => {

@@ -12,7 +12,7 @@ use wardround_secagg::{Pass, Secret};
 
 use super::{Phase, Releasing, Round, Sealed, require};
 use crate::audit::Audit;
-use crate::{Outcome, Roster};
+use crate::{Outcome, Roster, ShareCheck};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Confirming {
@@ -26,13 +26,14 @@ impl Round {
         &mut self,
         sender: &Signed<Membership>,
         Confirm { confirmation, histogram_seeds }: Confirm,
+        shares: ShareCheck,
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
         require(histogram_seeds.body.secret == Secret::HistogramSeed, Refusal::Malformed)?;
         let Phase::Confirm(Confirming { sealed, signatures }) = &mut self.phase else {
             // The seal needs no more signatures, but some of the shares that came with them may have been bad.
-            return self.take_release(sender, histogram_seeds, roster, audit);
+            return self.take_release(sender, histogram_seeds, shares, roster, audit);
         };
         let holder_index = sealed.intake.dealt.holders.holder_index_of(&sender.body)?;
         require(confirmation.body == sealed.confirmation, Refusal::WrongContext)?;
@@ -40,7 +41,7 @@ impl Round {
         if signatures.contains_key(&holder_index) {
             return Ok(Outcome::Done);
         }
-        sealed.take_shares(sender, holder_index, histogram_seeds, roster, audit)?;
+        sealed.take_shares(sender, holder_index, histogram_seeds, shares, roster, audit)?;
         signatures.insert(holder_index, confirmation.signature);
         if signatures.len() >= sealed.intake.dealt.holders.threshold as usize {
             audit.record(Event::Confirmed { round: self.number() });

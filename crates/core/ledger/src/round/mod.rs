@@ -31,7 +31,7 @@ pub use self::upload::{Admission, Kept};
 use crate::audit::Audit;
 pub(crate) use crate::outcome::require;
 use crate::setup::{Holders, Setup};
-use crate::{Outcome, Roster};
+use crate::{Outcome, Roster, ShareCheck};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Round {
@@ -162,6 +162,7 @@ impl Round {
         &mut self,
         sender: &Signed<Membership>,
         message: SiteMessage,
+        shares: ShareCheck,
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
@@ -173,12 +174,12 @@ impl Round {
             SiteMessage::Keys(keys) => {
                 self.in_setup(sender, |setup, charter| setup.take_keys(sender, keys, charter.digest()))
             }
-            SiteMessage::Deal(deal) => {
-                self.in_setup(sender, |setup, charter| setup.take_deal(sender, deal, charter, roster, audit))
-            }
-            SiteMessage::Confirm(confirm) => self.take_confirmation(sender, confirm, roster, audit),
-            SiteMessage::Release(release) => self.take_release(sender, release, roster, audit),
-            SiteMessage::Complain(complaint) => self.take_complaint(sender, complaint, roster, audit),
+            SiteMessage::Deal(deal) => self.in_setup(sender, |setup, charter| {
+                setup.take_deal(sender, deal, shares, charter, roster, audit)
+            }),
+            SiteMessage::Confirm(confirm) => self.take_confirmation(sender, confirm, shares, roster, audit),
+            SiteMessage::Release(release) => self.take_release(sender, release, shares, roster, audit),
+            SiteMessage::Complain(complaint) => self.take_complaint(sender, complaint, shares, roster, audit),
             SiteMessage::Withdraw(withdrawal) => {
                 Ok(self.take_withdrawal(&sender.body.name, withdrawal.cause, audit))
             }
@@ -234,7 +235,7 @@ impl Round {
         !is_settled && !self.withdrawn.contains(site)
     }
 
-    pub(crate) fn holders(&self) -> Option<&Holders> {
+    pub fn holders(&self) -> Option<&Holders> {
         match &self.phase {
             Phase::Setup(setup) => setup.holders(),
             _ => self.intake().map(|intake| &intake.dealt.holders),

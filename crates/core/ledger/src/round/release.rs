@@ -7,12 +7,12 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Membership, Name, Signed};
-use wardround_protocol::{Conviction, Endorsement, Offence, Refusal, Release};
+use wardround_protocol::{Conviction, Endorsement, Offence, Refusal, Release, WrongSecret};
 use wardround_secagg::{Pass, wrong_dealers};
 
 use super::{Phase, Round, Sealed};
 use crate::audit::Audit;
-use crate::{Outcome, Roster};
+use crate::{CohortShares, Outcome, Roster, ShareCheck};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Releasing {
@@ -27,6 +27,7 @@ impl Round {
         &mut self,
         sender: &Signed<Membership>,
         release: Signed<Release>,
+        shares: ShareCheck,
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
@@ -36,7 +37,7 @@ impl Round {
         if secret.pass() != *pass || !sealed.wants(holder_index, secret) {
             return Ok(Outcome::NoOp);
         }
-        sealed.take_shares(sender, holder_index, release, roster, audit)?;
+        sealed.take_shares(sender, holder_index, release, shares, roster, audit)?;
         Ok(Outcome::Done)
     }
 
@@ -50,14 +51,23 @@ impl Round {
         Some(releasing.sealed.sites())
     }
 
-    /// The leader says only that unmasking failed. Who made it fail is exact arithmetic, so each node works it out.
-    pub(crate) fn convict_wrong_dealers(&self, roster: &mut Roster, audit: &mut Audit) {
-        let Phase::Unmask(Releasing { sealed, pass, .. }) = &self.phase else { return };
-        let dealt = &sealed.intake.dealt;
-        for ring_index in wrong_dealers(dealt.holders.threshold, *pass, &sealed.dealers(*pass)) {
-            let Some(evidence) = sealed.wrong_secret(ring_index, *pass) else { continue };
-            let membership = dealt.cohort.members[ring_index as usize].membership.clone();
-            let offence = Offence::WrongSecret(evidence.into());
+    /// The evidence against each dealer whose released shares do not give the secret that it committed to.
+    pub fn wrong_secrets(&self, shares: &CohortShares) -> Vec<WrongSecret> {
+        let Phase::Unmask(Releasing { sealed, pass, .. }) = &self.phase else { return Vec::new() };
+        let wrong = wrong_dealers(sealed.intake.dealt.holders.threshold, *pass, &sealed.dealers(*pass));
+        wrong.into_iter().filter_map(|ring_index| sealed.wrong_secret(ring_index, *pass, shares)).collect()
+    }
+
+    pub(crate) fn convict_wrong_dealers(
+        &self,
+        evidence: Vec<WrongSecret>,
+        roster: &mut Roster,
+        audit: &mut Audit,
+    ) {
+        for wrong in evidence {
+            let dealer = self.intake().and_then(|intake| intake.dealt.member(&wrong.dealing.body.site));
+            let Some(membership) = dealer.map(|dealer| dealer.membership.clone()) else { continue };
+            let offence = Offence::WrongSecret(wrong.into());
             roster.convict(Conviction { round: self.number(), membership, offence }, audit);
         }
     }
@@ -84,7 +94,7 @@ impl Round {
 }
 
 impl Releasing {
-    /// Whether the holder in `holder_index` has released all that the pass under way asks of it.
+    /// Whether the holder has released all that the pass under way asks of it.
     pub fn has_answered(&self, holder_index: u32) -> bool {
         self.sealed.has_answered(holder_index, self.pass)
     }

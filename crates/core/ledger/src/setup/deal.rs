@@ -3,10 +3,10 @@
 use wardround_identity::{Membership, Name, Signed};
 use wardround_protocol::{Charter, Conviction, Deal, Member, Offence, Refusal};
 
-use super::{Setup, ShareTable};
+use super::Setup;
 use crate::audit::Audit;
 use crate::outcome::require;
-use crate::{Outcome, Roster};
+use crate::{Outcome, Roster, ShareCheck};
 
 impl Setup {
     /// Whether a deal is worth an entry in the log. It is not if the log has it already.
@@ -20,11 +20,12 @@ impl Setup {
         &mut self,
         sender: &Signed<Membership>,
         deal: Deal,
+        shares: ShareCheck,
         charter: &Charter,
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<Outcome, Refusal> {
-        let Self { holders: Some(holders), deals, .. } = self else { return Ok(Outcome::NoOp) };
+        let Self { holders: Some(holders), deals, files, .. } = self else { return Ok(Outcome::NoOp) };
         let site = &sender.body.name;
         require(deal.dealing.body.site == *site, Refusal::WrongSender)?;
         if let Some((before, _)) = deals.get(site) {
@@ -38,8 +39,7 @@ impl Setup {
         )?;
         let well_formed = (1..=charter.max_weight).contains(&dealing.weight) && dealing.mask_key.is_valid();
         require(well_formed, Refusal::Malformed)?;
-        let encrypted_shares =
-            ShareTable::under(&dealing.terms, deal.encrypted_shares, holders).ok_or(Refusal::Malformed)?;
+        let ShareCheck::Stored { place, storing_nodes } = shares else { return Err(Refusal::Malformed) };
         // Sites refuse a cohort in which a key occurs twice, so a copied key would let one site stall the study.
         let copied = deals.values().any(|(other, _)| other.dealing.body.mask_key == dealing.mask_key);
         require(!copied, Refusal::Duplicate)?;
@@ -48,10 +48,8 @@ impl Setup {
             roster.convict(Conviction { round, membership: sender.clone(), offence }, audit);
             return Err(Refusal::Convicted);
         }
-        deals.insert(
-            site.clone(),
-            (Member { membership: sender.clone(), dealing: deal.dealing }, encrypted_shares),
-        );
+        deals.insert(site.clone(), (Member { membership: sender.clone(), dealing: deal.dealing }, place));
+        files.entry(place.file).or_insert(storing_nodes);
         Ok(Outcome::Done)
     }
 }

@@ -5,7 +5,6 @@
 
 mod deal;
 mod keys;
-mod share_table;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name};
 use wardround_protocol::{Committee, Holder, Member, Refusal, Stage};
 
-pub(crate) use self::share_table::ShareTable;
+use crate::share_files::{SharePlace, StoredShareFiles};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Setup {
@@ -22,12 +21,13 @@ pub(crate) struct Setup {
     keys: BTreeMap<Name, Holder>,
     /// `None` until the committee is chosen.
     holders: Option<Holders>,
-    deals: BTreeMap<Name, (Member, ShareTable)>,
+    deals: BTreeMap<Name, (Member, SharePlace)>,
+    pub files: StoredShareFiles,
 }
 
 /// The committee, with its digest and the number of shares that rebuild a secret.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Holders {
+pub struct Holders {
     pub committee: Arc<Committee>,
     pub digest: Digest,
     pub threshold: u32,
@@ -60,15 +60,14 @@ impl Setup {
         self.deals.values().map(|(member, _)| member)
     }
 
-    /// Removes a dealer's encrypted shares, so that the cohort can have them without a copy.
-    pub fn take_shares(&mut self, site: &Name) -> Option<ShareTable> {
-        self.deals.remove(site).map(|(_, shares)| shares)
+    pub fn shares_of(&self, dealer: &Name) -> Option<SharePlace> {
+        self.deals.get(dealer).map(|&(_, place)| place)
     }
 }
 
 impl Holders {
     /// The other holders know a holder index by its key, so a site that was given a new one has lost its holder index.
-    pub fn holder_index_of(&self, site: &Membership) -> Result<u32, Refusal> {
+    pub(crate) fn holder_index_of(&self, site: &Membership) -> Result<u32, Refusal> {
         let holder_index = self.committee.holder_index_of(&site.name);
         holder_index
             .filter(|&holder_index| {

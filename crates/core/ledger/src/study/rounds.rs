@@ -8,7 +8,7 @@ use wardround_secagg::encoding::Calibration;
 
 use super::{Shared, Study};
 use crate::participation::Part;
-use crate::{BootId, Decision, Inquiry, NewVersion, Outcome, Round};
+use crate::{BootId, Decision, Inquiry, NewVersion, Outcome, Round, ShareCheck};
 
 impl Study {
     /// Takes a site's message. One that merely comes too late is a no-op: the site learns that from its next site events.
@@ -16,11 +16,16 @@ impl Study {
         &mut self,
         sender: &Name,
         message: SiteMessage,
+        shares: ShareCheck,
         shared: &mut Shared,
     ) -> Result<Outcome, Refusal> {
         let site = shared.roster.authorize(sender, shared.audit.at)?.membership.clone();
+        if matches!(&shares, ShareCheck::Stored { storing_nodes, .. } if !shared.nodes.outlast_minority(storing_nodes))
+        {
+            return Ok(Outcome::NotKept);
+        }
         match self.round.as_mut().filter(|round| round.number() == message.round()) {
-            Some(round) => round.hear(&site, message, shared.roster, shared.audit),
+            Some(round) => round.hear(&site, message, shares, shared.roster, shared.audit),
             None => Ok(Outcome::NoOp),
         }
     }
@@ -84,8 +89,8 @@ impl Study {
             Decision::Investigate(inquiry) => {
                 self.abort_with(number, AbortReason::Garbage, Some(inquiry), shared)
             }
-            Decision::Abort(AbortReason::BadShares) => {
-                round.convict_wrong_dealers(shared.roster, shared.audit);
+            Decision::BlameDealers(evidence) => {
+                round.convict_wrong_dealers(evidence, shared.roster, shared.audit);
                 self.abort(number, AbortReason::BadShares, shared)
             }
             Decision::Abort(reason) => self.abort(number, reason, shared),

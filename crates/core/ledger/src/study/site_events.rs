@@ -83,7 +83,7 @@ impl Round {
                     SiteEvent::Placement(dealt.placement(ring_index))
                 }),
             );
-            events.extend(holder_index.map(|holder_index| SiteEvent::Holding(dealt.holding(holder_index))));
+            events.extend(holder_index.map(|_| SiteEvent::Holding(dealt.holding())));
         }
         if let Some(sealed) = self.sealed().filter(|_| is_new(Stage::Confirm)) {
             events.extend(self.has_dealt(site).then_some(SiteEvent::Closed));

@@ -8,13 +8,13 @@ use wardround_protocol::{Conviction, DealtShare, Offence, Refusal, Release, Wron
 use wardround_secagg::{Dealer, Pass, Secret, Share};
 
 use super::Sealed;
-use crate::Roster;
 use crate::audit::Audit;
 use crate::round::{Dealt, require};
+use crate::{CohortShares, Roster, ShareCheck};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Shares {
-    /// By place, what the dealer's encrypted shares are bound to.
+    /// By ring index, what the dealer's encrypted shares are bound to.
     bindings: Vec<Digest>,
     /// Indexed by [`Secret`].
     openings: [Opening; 3],
@@ -25,12 +25,12 @@ pub(crate) struct Shares {
 pub(crate) struct Opening {
     /// The holder indices that have answered.
     pub released: BTreeSet<u32>,
-    /// For each place of which the seal opens this secret: the shares that match the dealer's commitments, with their holder indices.
+    /// For each ring index of which the seal opens this secret: the shares that match the dealer's commitments, with their holder indices.
     by_ring_index: BTreeMap<u32, Vec<(u32, Share)>>,
 }
 
 impl Shares {
-    /// `counted` is by place.
+    /// `counted` is by ring index.
     pub fn new(dealt: &Dealt, counted: &[bool]) -> Self {
         let opening = |secret: Secret| {
             let ring_indices = (0..).zip(counted).filter(|&(_, &counted)| secret.may_open(counted));
@@ -49,14 +49,14 @@ impl Shares {
 }
 
 impl Opening {
-    /// The fewest good shares that any place has. `None` if the seal opens this secret of no site.
+    /// The fewest good shares that any dealer has. `None` if the seal opens this secret of no site.
     pub fn fewest_shares(&self) -> Option<usize> {
         self.by_ring_index.values().map(Vec::len).min()
     }
 }
 
 impl Sealed {
-    /// Whether every place has a threshold of good shares of this secret, where the seal opens it.
+    /// Whether every dealer has a threshold of good shares of this secret, where the seal opens it.
     pub fn has_enough(&self, secret: Secret) -> bool {
         let threshold = self.intake.dealt.holders.threshold as usize;
         self.shares.of(secret).by_ring_index.values().all(|shares| shares.len() >= threshold)
@@ -73,12 +73,13 @@ impl Sealed {
         openings.all(|opening| opening.by_ring_index.is_empty() || opening.released.contains(&holder_index))
     }
 
-    /// Keeps the good shares of a release, and convicts the holder in `holder_index` if any was never dealt to it.
+    /// Keeps the good shares of a release, and convicts the holder if any was never dealt to it.
     pub(in crate::round) fn take_shares(
         &mut self,
         holder: &Signed<Membership>,
         holder_index: u32,
         release: Signed<Release>,
+        check: ShareCheck,
         roster: &mut Roster,
         audit: &mut Audit,
     ) -> Result<(), Refusal> {
@@ -86,25 +87,24 @@ impl Sealed {
         let body = release.verify(&holder.body.key).map_err(|_| Refusal::BadSignature)?;
         let expected = (dealt.context.study, dealt.context_digest, holder_index);
         require((body.study, body.context, body.holder_index) == expected, Refusal::WrongContext)?;
-        require(body.shares.len() == dealt.encrypted_shares.len(), Refusal::Malformed)?;
+        require(body.shares.len() == dealt.cohort.members.len(), Refusal::Malformed)?;
+        let (forged, first_forged) = match check {
+            ShareCheck::Genuine => (Vec::new(), None),
+            ShareCheck::Forged { ring_indices, first } => (ring_indices, Some(first)),
+            _ => return Err(Refusal::Malformed),
+        };
         let opening = &mut self.shares.openings[body.secret as usize];
         opening.released.insert(holder_index);
-        let mut forged = None;
         for (&ring_index, good) in &mut opening.by_ring_index {
-            let Some(share) = &body.shares[ring_index as usize] else { continue };
-            let (ciphertext, binding) = (
-                dealt.encrypted_shares[ring_index as usize].of(holder_index),
-                self.shares.bindings[ring_index as usize],
-            );
-            if ciphertext.commits_to(binding.as_bytes(), holder_index, body.secret, share) {
-                good.push((holder_index, share.clone()));
-            } else {
-                forged.get_or_insert(ring_index);
-            }
+            let share = body.shares[ring_index as usize]
+                .as_ref()
+                .filter(|_| forged.binary_search(&ring_index).is_err());
+            good.extend(share.map(|share| (holder_index, share.clone())));
         }
-        if let Some(ring_index) = forged {
+        let first_dealer = forged.first().filter(|&&ring_index| ring_index < dealt.context.ring.size());
+        if let Some((&ring_index, delivery)) = first_dealer.zip(first_forged) {
             let offence = Offence::WrongShare(
-                WrongShare { release, exhibit: dealt.exhibit(ring_index, holder_index) }.into(),
+                WrongShare { release, exhibit: dealt.exhibit(ring_index, holder_index, delivery) }.into(),
             );
             roster.convict(
                 Conviction { round: dealt.context.round, membership: holder.clone(), offence },
@@ -114,7 +114,7 @@ impl Sealed {
         Ok(())
     }
 
-    /// The cohort by place, with the shares of one pass.
+    /// The cohort by ring index, with the shares of one pass.
     pub fn dealers(&self, pass: Pass) -> Vec<Dealer> {
         let ring_indices = (0..).zip(&self.intake.dealt.cohort.members).zip(self.seal.counted());
         let dealers = ring_indices.map(|((ring_index, member), counted)| Dealer {
@@ -130,19 +130,30 @@ impl Sealed {
     }
 
     /// The evidence against a dealer whose shares in this pass do not give its secret.
-    pub(in crate::round) fn wrong_secret(&self, ring_index: u32, pass: Pass) -> Option<WrongSecret> {
+    pub(in crate::round) fn wrong_secret(
+        &self,
+        ring_index: u32,
+        pass: Pass,
+        dealt_shares: &CohortShares,
+    ) -> Option<WrongSecret> {
         let dealt = &self.intake.dealt;
         let secret = pass.secret(self.seal.uploads[ring_index as usize].is_some())?;
-        let traced = |(holder_index, share): (u32, Share)| DealtShare {
-            holder_index,
-            share,
-            holder: dealt.holders.committee.share_key(holder_index),
-            delivery: dealt.delivery(ring_index, holder_index),
+        let traced = |(holder_index, share): (u32, Share)| {
+            Some(DealtShare {
+                holder_index,
+                share,
+                holder: dealt.holders.committee.share_key(holder_index),
+                delivery: dealt_shares.delivery(ring_index, holder_index)?,
+            })
         };
         Some(WrongSecret {
             dealing: dealt.cohort.members[ring_index as usize].dealing.clone(),
             secret,
-            shares: self.shares.of(secret).by_ring_index[&ring_index].iter().cloned().map(traced).collect(),
+            shares: self.shares.of(secret).by_ring_index[&ring_index]
+                .iter()
+                .cloned()
+                .map(traced)
+                .collect::<Option<_>>()?,
         })
     }
 }

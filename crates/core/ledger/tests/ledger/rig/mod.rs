@@ -8,7 +8,7 @@ pub use steps::opening;
 
 use std::time::Duration;
 
-use wardround_fixtures::{CurrentStudy, authority, founding};
+use wardround_fixtures::{CurrentStudy, ShareStore, authority, founding};
 pub use wardround_fixtures::{MEMBERSHIPS_END, START, admit, operator, root};
 use wardround_identity::{Digest, Membership, Name, Role, Signed, SigningKey, Time, codec};
 use wardround_ledger::{Authority, BootId, Command, Decision, Entry, Ledger, Outcome};
@@ -31,6 +31,7 @@ pub const VERSIONS: u64 = 2;
 
 pub struct Rig {
     pub ledger: Ledger,
+    pub shares: ShareStore,
     pub authority: Authority,
     pub now: Time,
     pub term: u64,
@@ -61,6 +62,7 @@ impl Rig {
     pub fn without_study(invited: usize, quorum: usize) -> Self {
         let mut rig = Self {
             ledger: Ledger::default(),
+            shares: ShareStore::default(),
             authority: authority(),
             now: START,
             term: 1,
@@ -159,14 +161,15 @@ impl Rig {
     }
 
     pub fn send(&mut self, site: usize, message: SiteMessage) -> Outcome {
-        self.apply(Command::Site { id: self.entries.len() as u64, sender: name(site), message })
+        self.apply(self.shares.command(&self.ledger, self.entries.len() as u64, name(site), message))
     }
 
     pub fn decide(&mut self, decision: Decision) -> Outcome {
         let is_between_rounds =
             matches!(decision, Decision::Invite(_) | Decision::Exempt(_) | Decision::RestartDeadline(_));
         let round = self.round() + u64::from(is_between_rounds);
-        self.apply(Command::Decide { term: self.term, study: self.study(), round, decision })
+        let command = Command::Decide { term: self.term, study: self.study(), round, decision };
+        self.apply(self.shares.with_evidence(&self.ledger, command))
     }
 
     /// The node comes back in a new boot.

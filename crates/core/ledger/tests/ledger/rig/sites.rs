@@ -27,8 +27,8 @@ const WEIGHT: u32 = 10;
 
 impl Rig {
     pub fn events(&self, site: usize) -> Vec<SiteEvent> {
-        self.ledger
-            .site_events(&name(site), self.poll())
+        self.shares
+            .site_events(&self.ledger, &name(site), self.poll())
             .map_or_else(Vec::new, |site_events| site_events.events)
     }
 

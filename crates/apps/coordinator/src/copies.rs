@@ -1,0 +1,26 @@
+//! Copies a round's data to enough peers that it outlasts the loss of a minority of the nodes.
+
+use std::io;
+
+use wardround_ledger::BootId;
+
+use crate::log::Log;
+use crate::peers::Peer;
+use crate::peers::gossip::Gossip;
+use crate::peers::spread::spread;
+
+/// Has enough peers `keep` something that this node keeps too, and returns their boot ids with its own.
+///
+/// The copies go to the next nodes by id, so that each node carries about as many as it makes. It never gives up, so
+/// drop it when the copies are no longer wanted.
+pub async fn copy_to_peers<'a, F>(log: &Log, gossip: &'a Gossip, keep: impl Fn(&'a Peer) -> F) -> Vec<BootId>
+where
+    F: Future<Output = io::Result<BootId>>,
+{
+    let mut peers: Vec<_> = gossip.peers.all().collect();
+    peers.sort_by_key(|peer| (peer.id < log.boot_id.node, peer.id));
+    let copies = log.ledger().cluster_config().copies() - 1;
+    let mut storing_nodes = spread(gossip, &peers, copies, keep).await;
+    storing_nodes.push(log.boot_id);
+    storing_nodes
+}

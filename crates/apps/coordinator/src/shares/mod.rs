@@ -1,0 +1,150 @@
+//! The files of dealers' encrypted shares, which the log names by their hashes. See [`wardround_ledger::ShareFile`].
+//!
+//! Any node may have to give a holder its shares or check a release, so every node keeps all of an open round's files
+//! in memory. A dealer that has vanished cannot send its shares again, so each file is also on more disks than may be
+//! lost. All of them are removed when their round ends.
+//!
+//! - `deposit` makes files from the deals that reach this node, and has them stored.
+//! - `store` is this node's memory and folder of files.
+//! - This file fetches the files that other nodes made, and uses them.
+
+mod deposit;
+mod store;
+
+use std::io;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use tokio::time::sleep;
+use tracing::debug;
+use wardround_disk::Disk;
+use wardround_identity::{Digest, Name};
+use wardround_ledger::{BootId, CohortShares, Decision, Ledger, ShareCheck};
+use wardround_net::blocking;
+use wardround_protocol::{AbortReason, RoundId, SiteEvents, SiteMessage};
+
+use self::deposit::Deposits;
+pub use self::store::Store;
+use crate::log::Log;
+use crate::peers::FileLabel;
+use crate::peers::gossip::Gossip;
+use crate::signals::StudySignals;
+
+/// How many files a node fetches at once.
+const PARALLEL_FETCHES: usize = 8;
+
+pub struct Shares {
+    log: Arc<Log>,
+    gossip: Arc<Gossip>,
+    pub store: Store,
+    deposits: Deposits,
+}
+
+impl Shares {
+    pub fn open(disk: Disk, log: Arc<Log>, gossip: Arc<Gossip>) -> io::Result<Self> {
+        Ok(Self { log, gossip, store: Store::open(disk)?, deposits: Deposits::default() })
+    }
+
+    /// Keeps this node's files in step with the ledger, with a task for each study.
+    pub async fn run(self: Arc<Self>) {
+        self.log.machine.signals.for_each_study(|signals| self.clone().follow(signals)).await;
+    }
+
+    /// Does what a site's message needs before it is proposed: it stores a deal's shares and takes them out of the
+    /// message, and compares a holder's message with what was dealt.
+    pub async fn prepare(self: &Arc<Self>, message: &mut SiteMessage) -> io::Result<ShareCheck> {
+        let round = message.round_id();
+        if let SiteMessage::Deal(deal) = message {
+            return self.deposit(round, deal).await;
+        }
+        if !CohortShares::are_needed_to_check(message) {
+            return Ok(ShareCheck::Unchecked);
+        }
+        Ok(self.of_cohort(round).await?.map(|shares| shares.check(message)).unwrap_or_default())
+    }
+
+    /// Adds a holder's shares to its events. It returns false if their round has ended meanwhile.
+    pub async fn deliver(
+        &self,
+        study: Digest,
+        site: &Name,
+        site_events: &mut SiteEvents,
+    ) -> io::Result<bool> {
+        if !CohortShares::are_needed_for(site_events) {
+            return Ok(true);
+        }
+        let shares = self.of_cohort(RoundId { study, number: site_events.cursor.round }).await?;
+        Ok(shares.map(|shares| shares.deliver(site, site_events)).is_some())
+    }
+
+    /// Adds the evidence against the dealers to a decision to abort for bad shares. Any other is returned as it is.
+    pub async fn with_evidence(&self, round: RoundId, decision: Decision) -> Decision {
+        let Decision::Abort(AbortReason::BadShares) = decision else { return decision };
+        // Without the files nobody can be named, but the round must still end.
+        let Ok(Some(shares)) = self.of_cohort(round).await else { return decision };
+        let log = self.log.clone();
+        let evidence = blocking(move || log.ledger().open_round(round).map(|it| it.wrong_secrets(&shares)));
+        evidence.await.map_or(decision, Decision::BlameDealers)
+    }
+
+    /// The shares of a round's cohort, or `None` if the round has none or is over. It waits for files that are missing.
+    async fn of_cohort(&self, round: RoundId) -> io::Result<Option<CohortShares>> {
+        let look = || self.log.ledger().open_round(round)?.cohort_shares(|hash| self.store.get(hash));
+        if let Some(shares) = look() {
+            return Ok(Some(shares));
+        }
+        match self.load_missing(round.study).await {
+            Err(error) if self.log.ledger().open_round(round).is_some() => Err(error),
+            _ => Ok(look()),
+        }
+    }
+
+    async fn follow(self: Arc<Self>, signals: Arc<StudySignals>) {
+        let mut changes = signals.share_files();
+        loop {
+            let cursors = self.log.ledger().studies().cursors();
+            self.store.remove(|round| round.study == signals.study && cursors.has_ended(round)).await;
+            let (loaded, stored) =
+                (self.load_missing(signals.study).await, self.store_endangered(signals.study).await);
+            match loaded.and(stored) {
+                Ok(()) => _ = changes.changed().await,
+                Err(error) => {
+                    debug!("cannot get or store a file of encrypted shares yet: {error}");
+                    sleep(self.log.timing.retry_pause()).await;
+                }
+            }
+        }
+    }
+
+    /// Brings the files of the study's open round into memory, from this node's disk or from its peers.
+    async fn load_missing(&self, study: Digest) -> io::Result<()> {
+        // Callers take turns, so that a hundred holders who ask at once cause one fetch of each file.
+        let turn = self.store.turn_to_load(study);
+        let _turn = turn.lock().await;
+        let missing = self.files_of(study, |_, hash, _| !self.store.has(hash));
+        for some in missing.chunks(PARALLEL_FETCHES) {
+            try_join_all(
+                some.iter().map(|&label| self.store.load(label, self.gossip.peers.share_file(label.hash))),
+            )
+            .await?;
+        }
+        Ok(())
+    }
+
+    /// Writes the files for which a storing node has restarted or left, since that node may have lost its disk.
+    async fn store_endangered(&self, study: Digest) -> io::Result<()> {
+        for label in self.files_of(study, |ledger, _, storing_nodes| !ledger.outlast_minority(storing_nodes))
+        {
+            self.store.write_if_only_in_memory(label).await?;
+        }
+        Ok(())
+    }
+
+    /// Those files of the study's open round that pass a test of their hash and their storing nodes.
+    fn files_of(&self, study: Digest, test: impl Fn(&Ledger, Digest, &[BootId]) -> bool) -> Vec<FileLabel> {
+        let ledger = self.log.ledger();
+        let Some(round) = ledger.round_of(study) else { return Vec::new() };
+        let files = round.share_files().filter(|(hash, nodes)| test(&ledger, **hash, nodes));
+        files.map(|(&hash, _)| FileLabel { hash, study, round: round.number() }).collect()
+    }
+}

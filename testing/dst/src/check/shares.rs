@@ -1,0 +1,30 @@
+//! A dealer that has vanished cannot deal again, so a cohort's encrypted shares must be on a majority's disks.
+
+use wardround_fixtures::CurrentStudy;
+use wardround_protocol::Event;
+
+use super::{Finding, ensure};
+use crate::env::Env;
+
+#[derive(Default)]
+pub struct Watch {
+    lines_seen: usize,
+}
+
+impl Watch {
+    /// Looks at the disks themselves whenever a cohort has been formed.
+    pub fn look(&mut self, env: &Env) -> Finding {
+        let lines = &env.history.lines;
+        let new_lines = &lines[std::mem::replace(&mut self.lines_seen, lines.len())..];
+        let has_new_cohort = new_lines.iter().any(|line| matches!(line.event, Event::CohortFormed { .. }));
+        let Some(round) = env.log.ledger.round().filter(|_| has_new_cohort) else { return Ok(()) };
+        for (hash, _) in round.share_files() {
+            let needed = env.log.ledger.cluster_config().copies();
+            let has_it_or_is_excused =
+                env.nodes.values().filter(|node| node.losses > 0 || node.disk.durable_file(hash).is_some());
+            let copies = has_it_or_is_excused.count();
+            ensure!(copies >= needed, "the file of shares {hash:.8} is on {copies} disk(s)");
+        }
+        Ok(())
+    }
+}
