@@ -224,6 +224,18 @@ paths:
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/speed-test:
+    post:
+      summary: Time a body, so that a site learns the speed of its own uplink
+      tags: [site]
+      x-roles: [site]
+      requestBody: {description: "Any bytes, up to 8 MiB. They are discarded.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: A `SpeedTest`.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /v1/renew:
     post:
       summary: Renew the caller's certificate, even an expired one; nodes renew their own

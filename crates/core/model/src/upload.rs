@@ -15,6 +15,15 @@ impl Layout {
         Encoding::new(&self.extents(limits), limits.clip_norm, calibration, cohort, Evaluation::WORDS)
     }
 
+    /// The likely length of a round's uploads in words, for a site that has not been told the round's encoding yet.
+    pub fn likely_upload_words(&self, limits: &UpdateLimits, is_first_version: bool) -> usize {
+        let unlearned = || self.encoding(limits, &Calibration::default(), Weights::of([1; 3])).ok();
+        (is_first_version || self.parameters() <= 1 << 20)
+            .then(unlearned)
+            .flatten()
+            .map_or(self.parameters(), |encoding| encoding.words())
+    }
+
     /// A length in words that no round's uploads exceed. The true length is that of the round's encoding.
     pub fn most_upload_words(&self) -> usize {
         // Limits have no bearing on it.

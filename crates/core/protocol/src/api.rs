@@ -16,6 +16,8 @@ pub mod route {
     pub const OFFER: &str = "/v1/offer";
     /// `PUT` the rest of an offered upload with an `UploadQuery`, get a `Receipt`.
     pub const UPLOAD: &str = "/v1/upload";
+    /// `POST` any bytes, get a `SpeedTest`.
+    pub const SPEED_TEST: &str = "/v1/speed-test";
     /// `GET` with a `ModelQuery`.
     pub const MODEL: &str = "/v1/model";
     /// `GET` a `Version`, or null, with a `VersionQuery`.
@@ -62,6 +64,15 @@ pub enum Offer {
 }
 
 pub const OFFER_HOLD_MS: u64 = 2_000;
+
+/// How fast a body reached a node: so many bytes followed its first piece, in so many microseconds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SpeedTest {
+    pub bytes: u64,
+    pub micros: u64,
+}
+
+pub const MAX_SPEED_TEST_BYTES: usize = 8 << 20;
 
 /// Says which study a request for a model, a version, the status, the round, the sites or archiving is about.
 ///

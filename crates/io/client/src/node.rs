@@ -14,8 +14,8 @@ use wardround_net::reqwest::{Body, RequestBuilder, Response, StatusCode};
 use crate::Error;
 use wardround_protocol::{
     AuditQuery, ClusterConfig, ClusterStatus, ConsistencyQuery, Health, ModelQuery, NewStudy, Offer,
-    Operation, Poll, Problem, Progress, Receipt, Recovery, SiteEvents, SiteMessage, SiteStatus, Status,
-    StudyQuery, Upload, UploadQuery, Version, VersionQuery, route,
+    Operation, Poll, Problem, Progress, Receipt, Recovery, SiteEvents, SiteMessage, SiteStatus, SpeedTest,
+    Status, StudyQuery, Upload, UploadQuery, Version, VersionQuery, route,
 };
 
 /// Bounds what a lying node can make a client hold. The largest honest reply holds the site events of a huge cohort.
@@ -94,6 +94,12 @@ impl Node {
     /// Sends the rest of the upload that was just offered here, and waits until its batch is accepted.
     pub async fn upload(&self, query: UploadQuery, rest: impl Into<Body>) -> Result<Receipt, Error> {
         let request = self.http.put(self.at(route::UPLOAD)).query(&query).body(rest);
+        codec::decode(&self.start(request).await?.whole().await?).map_err(|error| self.unavailable(error))
+    }
+
+    /// Has the node time a body of at most `MAX_SPEED_TEST_BYTES`, whose content does not matter.
+    pub async fn test_speed(&self, body: Bytes) -> Result<SpeedTest, Error> {
+        let request = self.http.post(self.at(route::SPEED_TEST)).body(body);
         codec::decode(&self.start(request).await?.whole().await?).map_err(|error| self.unavailable(error))
     }
 

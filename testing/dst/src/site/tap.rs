@@ -1,12 +1,13 @@
 //! Records for the checkers all that an agent sends and is told, whether or not it arrives.
 
+use bytes::Bytes;
 use wardround_client::{Error, Node};
 use wardround_identity::{Certificate, Name, Signed};
 use wardround_merkle::Hash;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
     ClusterConfig, Confirm, ConsistencyQuery, ModelQuery, Offer, Poll, Receipt, Refusal, Release, SiteEvents,
-    SiteMessage, Upload, UploadQuery,
+    SiteMessage, SpeedTest, Upload, UploadQuery,
 };
 use wardround_secagg::{Secret, Share};
 use wardround_site::{Link, ModelPieces, UploadPieces, memory_on};
@@ -57,6 +58,10 @@ impl Link for Tap {
         let receipt = self.note_verdict(round, Link::upload(&self.node, query, rest).await)?;
         self.note_receipt(round, &receipt);
         Ok(receipt)
+    }
+
+    async fn test_speed(&self, body: Bytes) -> Result<SpeedTest, Error> {
+        self.note_refusal(self.node.test_speed(body).await)
     }
 
     async fn model(&self, query: ModelQuery) -> Result<ModelPieces, Error> {

@@ -87,6 +87,7 @@ pub enum Request {
         from: u64,
     },
     Renew,
+    SpeedTest,
     /// Random bytes.
     Noise {
         route: String,
@@ -204,7 +205,14 @@ impl Drop for Pending {
 
 impl Request {
     fn changes_something(&self) -> bool {
-        !matches!(self, Self::Poll { .. } | Self::Version { .. } | Self::Model { .. } | Self::Audit { .. })
+        !matches!(
+            self,
+            Self::Poll { .. }
+                | Self::Version { .. }
+                | Self::Model { .. }
+                | Self::Audit { .. }
+                | Self::SpeedTest
+        )
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, stream};
 use serde::Serialize;
 use wardround_client::{Error, Node};
@@ -9,7 +10,7 @@ use wardround_identity::{Certificate, NodeAddress, Signed, Time, codec};
 use wardround_merkle::Hash;
 use wardround_protocol::{
     ClusterConfig, ConsistencyQuery, Context, ModelQuery, Offer, Poll, Receipt, SiteEvent, SiteEvents,
-    SiteMessage, Stage, Upload, UploadQuery,
+    SiteMessage, SpeedTest, Stage, Upload, UploadQuery,
 };
 use wardround_secagg::Secret;
 use wardround_site::{Link, ModelPieces, UploadPieces};
@@ -93,6 +94,14 @@ impl Link for Watched {
 
     async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Receipt, Error> {
         upload::send(self, query, rest).await.map_err(|error| self.actor.heedless(error))
+    }
+
+    async fn test_speed(&self, body: Bytes) -> Result<SpeedTest, Error> {
+        self.actor.audible().await;
+        let mut exchange = self.actor.begin(self.node.id(), Request::SpeedTest);
+        exchange.exchange.up_bytes = body.len() as u64;
+        let result = self.actor.aloud(self.node.test_speed(body)).await;
+        exchange.end_with(result, |_| Reply::Done).map_err(|error| self.actor.heedless(error))
     }
 
     async fn model(&self, query: ModelQuery) -> Result<ModelPieces, Error> {

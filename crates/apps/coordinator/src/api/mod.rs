@@ -11,6 +11,7 @@ mod proof;
 mod read;
 mod release;
 mod site;
+mod speed_test;
 mod upload;
 
 use std::sync::Arc;
@@ -80,6 +81,7 @@ pub fn router(services: Arc<Services>) -> Router {
         .route(route::MESSAGE, post(site::message))
         .route(route::OFFER, post(upload::offer))
         .route(route::UPLOAD, put(upload::receive))
+        .route(route::SPEED_TEST, post(speed_test::time))
         .route(route::RENEW, post(operator::renew))
         .route(route::MODEL, get(read::model))
         .route(route::VERSION, get(read::version))

@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::OptionFuture;
 use tokio::sync::Mutex;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{Instrument, error, info, warn};
 use wardround_identity::{Approval, Time};
@@ -29,7 +29,7 @@ use super::receipts::{Receipts, Witness};
 use super::stopped::Stopped;
 use super::store::Store;
 use super::terms_log::TermsLog;
-use super::training::time_box::TimeBox;
+use super::training::uplink::Uplink;
 use super::training::{self, Bench};
 use super::upload::Uploader;
 use crate::machine::{Effect, Input, MaskJob, Misbehaviour, Outgoing, ProofJob, Site, TrainJob};
@@ -43,13 +43,15 @@ pub(super) struct Driver<T, L> {
     receipts: Receipts,
     evidence: Evidence,
     bench: Arc<Mutex<Bench<T>>>,
-    time_box: TimeBox,
+    uplink: Uplink,
     tasks: JoinSet<TaskResult>,
     round: RoundTasks,
     study_over: CancellationToken,
     /// Whether the log has said that the coordinator has started other studies, and not this one.
     has_told_of_other_studies: bool,
     hold: Duration,
+    /// When the newest round began, by what the last site events said of its age.
+    round_began: Instant,
 }
 
 type TaskResult = Result<Option<Input>, Stopped>;
@@ -76,7 +78,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         evidence: Evidence,
         trainer: T,
     ) -> Self {
-        let time_box = TimeBox::default();
+        let uplink = Uplink::default();
         Self {
             hold: nodes.timers.first_hold(),
             nodes: Arc::new(nodes),
@@ -86,12 +88,13 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             kept_upload,
             receipts,
             evidence,
-            bench: Arc::new(Mutex::new(Bench::new(trainer, time_box.clone()))),
-            time_box,
+            bench: Arc::new(Mutex::new(Bench::new(trainer, uplink.clone()))),
+            uplink,
             tasks: JoinSet::new(),
             round: RoundTasks::default(),
             study_over: CancellationToken::new(),
             has_told_of_other_studies: false,
+            round_began: Instant::now(),
         }
     }
 
@@ -112,6 +115,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         while let Some(input) = next_input(&mut self.tasks).await? {
             let was_site_events = matches!(input, Input::SiteEvents(_));
             if let Input::SiteEvents(site_events) = &input {
+                let age = Duration::from_millis(site_events.round_age_ms.unwrap_or(0));
+                self.round_began = Instant::now().checked_sub(age).unwrap_or_else(Instant::now);
                 self.check_other_studies(site_events)?;
                 self.check_approval(site_events).await?;
             }
@@ -246,9 +251,9 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         info!(round = invitation.round, version = invitation.base.number, "invited; training");
         self.nodes.note_work(invitation.round, Work::Fetching);
         self.hold = self.nodes.timers.hold(Duration::from_millis(invitation.expected_training_ms));
-        let (nodes, bench) = (self.nodes.clone(), self.bench.clone());
+        let (nodes, bench, began) = (self.nodes.clone(), self.bench.clone(), self.round_began);
         self.spawn_until(self.round.work_stopped.clone(), async move {
-            bench.lock().await.train(&nodes, job).await.map(Some)
+            bench.lock().await.train(&nodes, job, began).await.map(Some)
         });
     }
 
@@ -271,7 +276,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
 
     fn upload(&mut self, outgoing: Outgoing) {
         self.nodes.note_work(outgoing.upload.body.round, Work::Uploading);
-        let stopwatch = self.time_box.time_upload(outgoing.size);
+        let stopwatch = self.uplink.time_upload(outgoing.size);
         let keeping =
             outgoing.bytes.clone().map(|bytes| self.kept_upload.keep(outgoing.upload.body.round, bytes));
         let uploader = Uploader::new(self.nodes.clone(), self.receipts.clone(), outgoing);

@@ -23,6 +23,11 @@ impl Timers {
         (expected_training / 20).max(self.0.shortest_hold())
     }
 
+    /// The shortest time box for which a site tests the speed of its uplink (1 s). A shorter one is all latency.
+    pub fn shortest_planned_box(self) -> Duration {
+        self.0.round_trips(10)
+    }
+
     /// The longest gap between two pieces of a healthy transfer (0.5 s).
     pub fn transfer_gap(self) -> Duration {
         self.0.round_trips(5)

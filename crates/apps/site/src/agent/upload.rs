@@ -17,7 +17,7 @@ use super::network::nodes::Nodes;
 use super::network::route::{Activity, Outcome, Route};
 use super::receipts::Receipts;
 use super::stopped::Stopped;
-use super::training::time_box::Stopwatch;
+use super::training::uplink::Stopwatch;
 use crate::machine::{Input, Outgoing};
 
 pub(super) struct Uploader<L> {

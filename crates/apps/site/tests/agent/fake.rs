@@ -29,6 +29,7 @@ pub struct State {
     pub cursor: Cursor,
     pub events: Vec<(Cursor, SiteEvent)>,
     pub finished: bool,
+    pub round_age_ms: Option<u64>,
     /// Served to whoever asks for a compact step.
     pub step: Option<Bytes>,
     pub audit: Vec<String>,
@@ -45,6 +46,8 @@ pub struct State {
     pub refusal: Option<Refusal>,
     pub latency: Duration,
     pub piece_time: Duration,
+    /// What a piece takes in a speed test, when the site has the node to itself.
+    pub own_link_piece_time: Duration,
     pub receipt_time: Duration,
     /// The next transfer breaks at this offset.
     pub cut_at: Option<usize>,
@@ -72,6 +75,7 @@ pub enum Request {
     Offer,
     Upload { offset: usize },
     Model { offset: usize },
+    SpeedTest,
     Consistency,
     Renew,
 }
@@ -180,7 +184,7 @@ impl Link for FakeNode {
             stepped_aside: state.nodes[self.id].has_stepped_aside,
             pending_proofs: Some(Default::default()),
             cluster_config_revision: 0,
-            round_age_ms: None,
+            round_age_ms: state.round_age_ms,
             other_studies: Vec::new(),
         })
     }
@@ -222,6 +226,13 @@ impl Link for FakeNode {
             receipt.line.push(' ');
         }
         self.spend(time).await.map(|()| receipt)
+    }
+
+    async fn test_speed(&self, body: Bytes) -> Result<SpeedTest, Error> {
+        self.arrive(Request::SpeedTest).await?;
+        let takes = self.cluster.state().own_link_piece_time.mul_f64(body.len() as f64 / PIECE as f64);
+        self.spend(takes).await?;
+        Ok(SpeedTest { bytes: body.len() as u64, micros: takes.as_micros() as u64 })
     }
 
     async fn model(&self, query: ModelQuery) -> Result<ModelPieces, Error> {

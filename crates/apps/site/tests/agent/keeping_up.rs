@@ -72,3 +72,21 @@ async fn a_model_that_was_fetched_on_false_advice_is_not_trained_on() {
     rig.until(|_| rig.script.borrow().begun == 2).await;
     assert_eq!(rig.script.borrow().model, true_base.hash);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_downlink_that_needs_several_rounds_for_the_model_catches_up_by_steps() {
+    let (mut rig, _) = Rig::running().await;
+    let (model_bytes, mut step_bytes) = (rig.play.model.bytes().len(), 0);
+    rig.state().piece_time = 10 * SECOND;
+    rig.invite().await;
+    rig.until(|state| 2 * state.bytes_out > model_bytes).await;
+    for _ in 0..2 {
+        step_bytes += save(&mut rig);
+        rig.invite().await;
+        sleep(SECOND).await;
+        assert_eq!(rig.script.borrow().begun, 0);
+    }
+    rig.until(|_| rig.script.borrow().begun == 1).await;
+    assert_eq!(rig.script.borrow().model, rig.play.invitation.base.hash);
+    assert_eq!(rig.state().bytes_out, model_bytes + step_bytes);
+}

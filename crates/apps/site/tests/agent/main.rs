@@ -11,4 +11,5 @@ mod receipts;
 mod rig;
 mod rounds;
 mod terms;
+mod time_box;
 mod transfers;

@@ -10,8 +10,8 @@ use wardround_identity::{Certificate, NodeAddress, Signed};
 use wardround_merkle::Hash;
 use wardround_net::reqwest::Body;
 use wardround_protocol::{
-    ClusterConfig, ConsistencyQuery, ModelQuery, Offer, Poll, Receipt, SiteEvents, SiteMessage, Upload,
-    UploadQuery,
+    ClusterConfig, ConsistencyQuery, ModelQuery, Offer, Poll, Receipt, SiteEvents, SiteMessage, SpeedTest,
+    Upload, UploadQuery,
 };
 
 /// A request's body. The agent takes each piece that is drawn as progress. An error breaks the connection.
@@ -33,6 +33,8 @@ pub trait Link: Sized + Send + Sync + 'static {
         query: UploadQuery,
         rest: UploadPieces,
     ) -> impl Future<Output = Result<Receipt, Error>> + Send;
+
+    fn test_speed(&self, body: Bytes) -> impl Future<Output = Result<SpeedTest, Error>> + Send;
 
     fn model(&self, query: ModelQuery) -> impl Future<Output = Result<ModelPieces, Error>> + Send;
 
@@ -69,6 +71,10 @@ impl Link for Node {
 
     async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Receipt, Error> {
         Node::upload(self, query, Body::wrap_stream(rest)).await
+    }
+
+    async fn test_speed(&self, body: Bytes) -> Result<SpeedTest, Error> {
+        Node::test_speed(self, body).await
     }
 
     async fn model(&self, query: ModelQuery) -> Result<ModelPieces, Error> {

@@ -1,4 +1,8 @@
-//! Fetches the version to train on. A broken download goes on from where it broke, at any node.
+//! Fetches the version to train on. A broken download goes on from where it broke, at any node and in a later round.
+//!
+//! A site that has a version needs only a *compact step* to the next, which is about half as long as the file. A site
+//! whose downlink is too thin to fetch a whole file in one round goes on with that older file, and collects the steps
+//! from it meanwhile. If it began each new version afresh, it would never finish one.
 
 use std::collections::TryReserveError;
 use std::mem;
@@ -10,62 +14,119 @@ use wardround_client::Error;
 use wardround_identity::Digest;
 use wardround_protocol::{ModelQuery, Version};
 
-use super::compact::CompactDownload;
+use super::compact::{Progress, Step};
 use crate::agent::network::link::Link;
 use crate::agent::network::nodes::Nodes;
 use crate::agent::network::route::{Activity, Outcome, Route};
 use crate::agent::stopped::Stopped;
 
-/// BLAKE3 is several times faster on whole, aligned runs than on pieces as the network cuts them.
-const HASH_STRIDE: usize = 128 << 10;
-
-/// One version's bytes, in memory only. They outlive their round, whole or not, since an abort brings the same again.
+/// The way to the newest version that the site has been told of. It is in memory only.
 pub struct Download {
+    file: FileDownload,
+    /// From `file`'s version on, in order. All but the last have ended.
+    steps: Vec<Step>,
+}
+
+/// One version's whole file.
+struct FileDownload {
     version: Version,
-    /// Tried first, by a site that has the version before.
-    compact: Option<CompactDownload>,
     so_far: Vec<u8>,
     hasher: blake3::Hasher,
     whole: Option<Bytes>,
 }
 
-impl Download {
-    /// The download of `version` in `slot`. Any other gives up its buffer: fresh pages cost more than hashing.
-    pub fn of(version: Version, slot: &mut Option<Self>) -> Result<&mut Self, TryReserveError> {
-        let download = match slot.take() {
-            Some(same) if same.version == version => same,
-            Some(held) if held.is_parent_of(version) => Self {
-                compact: held.whole.and_then(CompactDownload::after),
-                ..Self::new(version, Vec::new())?
-            },
-            other => Self::new(version, other.map(Self::into_buffer).unwrap_or_default())?,
-        };
-        Ok(slot.insert(download))
-    }
+/// BLAKE3 is several times faster on whole, aligned runs than on pieces as the network cuts them.
+const HASH_STRIDE: usize = 128 << 10;
+/// Bounds the memory. It is enough for a site whose steps each take up to about 80% of a round.
+const MOST_STEPS: usize = 4;
 
-    /// Moves `slot` on to `version` if that takes only a compact step. It never fetches a whole file.
-    pub async fn step_to(
+impl Download {
+    /// The whole file of `version`, which matches its hash. The inner error means that it does not fit in memory.
+    pub async fn fetch(
         version: Version,
         slot: &mut Option<Self>,
         nodes: &Nodes<impl Link>,
-    ) -> Result<(), Stopped> {
-        let is_next = slot.as_ref().is_some_and(|held| held.is_parent_of(version));
-        match is_next.then(|| Self::of(version, slot)) {
-            Some(Ok(download)) => download.try_compact(nodes).await,
-            _ => Ok(()),
+        progress: &Progress,
+    ) -> Result<Result<Bytes, TryReserveError>, Stopped> {
+        if let Some(download) = slot
+            && download.leads_to(version)
+            && let Some(whole) = download.follow_steps(nodes, progress).await?
+        {
+            return Ok(Ok(whole));
+        }
+        // The old buffer is used again, because fresh pages cost more than hashing.
+        let buffer = slot.take().map(|old| old.file.into_buffer()).unwrap_or_default();
+        match FileDownload::new(version, buffer) {
+            Ok(file) => {
+                slot.insert(Self { file, steps: Vec::new() }).file.finish(nodes, progress).await.map(Ok)
+            }
+            Err(too_large) => Ok(Err(too_large)),
         }
     }
 
-    /// The whole file, which matches the version's hash.
-    pub async fn finish(&mut self, nodes: &Nodes<impl Link>) -> Result<Bytes, Stopped> {
-        self.try_compact(nodes).await?;
+    /// Moves on to `version` if a compact step leads there. It never begins a whole file.
+    pub async fn keep_up(&mut self, version: Version, nodes: &Nodes<impl Link>) -> Result<(), Stopped> {
+        if self.leads_to(version) && !self.steps.is_empty() {
+            self.follow_steps(nodes, &Progress::default()).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether this download is the shortest way to `version`. It adds the step to it if that is missing.
+    fn leads_to(&mut self, version: Version) -> bool {
+        let newest = self.steps.last().map_or(self.file.version, |step| step.to);
+        let is_next = version.bytes == newest.bytes && version.number.checked_sub(1) == Some(newest.number);
+        // Nodes keep only the newest step, so an unfinished one cannot be finished now.
+        let is_shorter = self.file.missing() < version.bytes / 2 && self.steps.iter().all(Step::has_ended);
+        if is_next && is_shorter && self.steps.len() < MOST_STEPS {
+            self.steps.push(Step::to(version));
+            return true;
+        }
+        version == newest
+    }
+
+    /// The newest version's file, or `None` if a step was not to be had or did not lead to its hash. The step is
+    /// fetched first, because the nodes will not keep it.
+    async fn follow_steps(
+        &mut self,
+        nodes: &Nodes<impl Link>,
+        progress: &Progress,
+    ) -> Result<Option<Bytes>, Stopped> {
+        if let Some(step) = self.steps.last_mut() {
+            step.finish(nodes, progress).await?;
+            if step.is_empty() {
+                self.steps.clear();
+                return Ok(None);
+            }
+        }
+        let parent = self.file.finish(nodes, progress).await?;
+        let Some(version) = self.steps.last().map(|step| step.to) else { return Ok(Some(parent)) };
+        // With no other reference left, the steps are applied in the parent's own memory.
+        self.file = FileDownload::empty(version);
+        self.file.whole = Step::apply_all(parent, mem::take(&mut self.steps)).await;
+        Ok(self.file.whole.clone())
+    }
+}
+
+impl FileDownload {
+    fn new(version: Version, mut so_far: Vec<u8>) -> Result<Self, TryReserveError> {
+        so_far.clear();
+        so_far.try_reserve_exact(version.bytes.try_into().unwrap_or(usize::MAX))?;
+        Ok(Self { so_far, ..Self::empty(version) })
+    }
+
+    fn empty(version: Version) -> Self {
+        Self { version, so_far: Vec::new(), hasher: blake3::Hasher::new(), whole: None }
+    }
+
+    async fn finish(&mut self, nodes: &Nodes<impl Link>, progress: &Progress) -> Result<Bytes, Stopped> {
         let mut route = Route::new(nodes);
         loop {
             if let Some(whole) = &self.whole {
                 return Ok(whole.clone());
             }
             if let Outcome::Refused(reason) =
-                route.attempt(|link, activity| self.resume(link, activity)).await?
+                route.attempt(|link, activity| self.resume(link, activity, progress)).await?
             {
                 warn!(version = self.version.number, "the model was refused: {reason}");
                 route.try_elsewhere().await;
@@ -73,36 +134,17 @@ impl Download {
         }
     }
 
-    async fn try_compact(&mut self, nodes: &Nodes<impl Link>) -> Result<(), Stopped> {
-        let Some(compact) = &mut self.compact else { return Ok(()) };
-        let (mut route, version) = (Route::new(nodes), self.version);
-        while let Outcome::Again =
-            route.attempt(|link, activity| compact.resume(version.number, link, activity)).await?
-        {}
-        if let Some(compact) = self.compact.take() {
-            self.whole = compact.apply(version).await;
-        }
-        Ok(())
-    }
-
-    fn new(version: Version, mut so_far: Vec<u8>) -> Result<Self, TryReserveError> {
-        so_far.clear();
-        so_far.try_reserve_exact(version.bytes.try_into().unwrap_or(usize::MAX))?;
-        Ok(Self { version, compact: None, so_far, hasher: blake3::Hasher::new(), whole: None })
-    }
-
-    fn is_parent_of(&self, version: Version) -> bool {
-        version.bytes == self.version.bytes
-            && self.whole.is_some()
-            && version.number.checked_sub(1) == Some(self.version.number)
-    }
-
     /// A cancelled trainer may still be reading the model, and then keeps it.
     fn into_buffer(self) -> Vec<u8> {
         self.whole.map_or(self.so_far, |whole| whole.try_into_mut().map(Vec::from).unwrap_or_default())
     }
 
-    async fn resume(&mut self, link: &impl Link, activity: Activity) -> Result<(), Error> {
+    async fn resume(
+        &mut self,
+        link: &impl Link,
+        activity: Activity,
+        progress: &Progress,
+    ) -> Result<(), Error> {
         if self.missing() > 0 {
             let mut pieces = link
                 .model(ModelQuery { version: self.version.number, offset: self.offset(), compact: false })
@@ -115,6 +157,7 @@ impl Download {
                 self.so_far.extend_from_slice(&piece);
                 self.hash_up_to(self.so_far.len() - self.so_far.len() % HASH_STRIDE);
                 activity.reached(self.offset());
+                progress.send_replace(self.offset() as f64 / self.version.bytes as f64);
             }
         }
         if self.missing() > 0 {
@@ -145,6 +188,6 @@ impl Download {
     }
 
     fn missing(&self) -> u64 {
-        self.version.bytes - self.offset()
+        if self.whole.is_some() { 0 } else { self.version.bytes - self.offset() }
     }
 }

@@ -2,19 +2,27 @@
 
 mod compact;
 mod download;
-pub mod time_box;
+mod time_box;
+pub mod uplink;
 
+use std::collections::TryReserveError;
 use std::fmt::Display;
+use std::pin::pin;
 use std::time::Duration;
 
-use tokio::time::Instant;
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::FusedFuture;
+use tokio::time::{Instant, timeout};
 use tracing::{info, warn};
-use wardround_model::{Layout, Model};
+use wardround_model::{Layout, Model, UpdateLimits};
 use wardround_protocol::{Invitation, Version, WithdrawalCause, Work};
 use wardround_trainer::{Failure, Trainer};
 
+use self::compact::Progress;
 use self::download::Download;
 use self::time_box::TimeBox;
+use self::uplink::Uplink;
 use crate::agent::network::link::Link;
 use crate::agent::network::nodes::Nodes;
 use crate::agent::stopped::Stopped;
@@ -24,28 +32,40 @@ use crate::machine::{Input, Masked, TrainJob};
 pub struct Bench<T> {
     pub trainer: T,
     download: Option<Download>,
-    time_box: TimeBox,
+    uplink: Uplink,
 }
 
+/// The speed test starts when a random share of the download has come, up to this one. All sites download at once, so
+/// this spreads their tests over a time in which the nodes could take many times as many bytes.
+const LATEST_TEST: f64 = 0.7;
+/// Training waits for the speed test for at most this share of the time box.
+const LONGEST_WAIT_FOR_TEST: f64 = 0.05;
+
 impl<T: Trainer> Bench<T> {
-    pub fn new(trainer: T, time_box: TimeBox) -> Self {
-        Self { trainer, download: None, time_box }
+    pub fn new(trainer: T, uplink: Uplink) -> Self {
+        Self { trainer, download: None, uplink }
     }
 
     pub async fn keep_up(&mut self, nodes: &Nodes<impl Link>, base: Version) -> Result<(), Stopped> {
-        Download::step_to(base, &mut self.download, nodes).await
+        match &mut self.download {
+            Some(download) => download.keep_up(base, nodes).await,
+            None => Ok(()),
+        }
     }
 
-    /// Dropping the future cancels the download or the training.
-    pub async fn train(&mut self, nodes: &Nodes<impl Link>, job: TrainJob) -> Result<Input, Stopped> {
+    /// `began` is when the round did. Dropping the future cancels the download or the training.
+    pub async fn train(
+        &mut self,
+        nodes: &Nodes<impl Link>,
+        job: TrainJob,
+        began: Instant,
+    ) -> Result<Input, Stopped> {
         let &Invitation { round, base, expected_training_ms, .. } = job.invitation();
-        let invited = Instant::now();
-        let bytes = match Download::of(base, &mut self.download) {
-            Ok(download) => download.finish(nodes).await?,
-            Err(_) => {
-                let why = format!("a model of {} bytes does not fit in this machine's memory", base.bytes);
-                return Ok(withdraw(round, WithdrawalCause::TrainerFailed, why));
-            }
+        let length = Duration::from_millis(expected_training_ms);
+        let (fetched, download) = self.fetch_and_test_speed(nodes, base, length).await?;
+        let Ok(bytes) = fetched else {
+            let why = format!("a model of {} bytes does not fit in this machine's memory", base.bytes);
+            return Ok(withdraw(round, WithdrawalCause::TrainerFailed, why));
         };
         let model = match Model::parse(bytes) {
             Ok(model) => model,
@@ -53,9 +73,10 @@ impl<T: Trainer> Bench<T> {
         };
         nodes.note_work(round, Work::Training);
         let layout = model.layout().clone();
-        let time_left =
-            self.time_box.time_left(Duration::from_millis(expected_training_ms), invited.elapsed());
         let limits = job.invitation().charter.body.limits.clone();
+        // If the speed test failed, the download is the only sign of the link's speed.
+        let upload = self.uplink.time_for(self.upload_bytes(&layout, &limits, base)).unwrap_or(download);
+        let time_left = TimeBox { length, age: began.elapsed(), download, upload }.time_left(rand::random());
         let task = match job.into_task(model, time_left) {
             Ok(task) => task,
             Err(lie) => {
@@ -75,6 +96,47 @@ impl<T: Trainer> Bench<T> {
                 withdraw(round, WithdrawalCause::OutOfRange, format!("{beyond}. {}", beyond.advice()))
             }
         })
+    }
+
+    /// Fetches the model, and meanwhile tests the uplink if that is due. Also returns how long the download took.
+    async fn fetch_and_test_speed(
+        &mut self,
+        nodes: &Nodes<impl Link>,
+        base: Version,
+        time_box: Duration,
+    ) -> Result<(Result<Bytes, TryReserveError>, Duration), Stopped> {
+        let (began, progress) = (Instant::now(), Progress::default());
+        let mut fetching = pin!(Download::fetch(base, &mut self.download, nodes, &progress));
+        if !self.uplink.is_test_due() || time_box < nodes.timers.shortest_planned_box() {
+            return Ok((fetching.await?, began.elapsed()));
+        }
+        let start_at = rand::random_range(0.0..LATEST_TEST);
+        let mut testing = pin!(
+            async {
+                _ = progress.subscribe().wait_for(|share| *share >= start_at).await;
+                self.uplink.test(nodes, base.bytes).await
+            }
+            .fuse()
+        );
+        let fetched = loop {
+            tokio::select! {
+                biased;
+                fetched = &mut fetching => break (fetched?, began.elapsed()),
+                tested = &mut testing => tested?,
+            }
+        };
+        progress.send_replace(1.0);
+        if !testing.is_terminated() {
+            timeout(time_box.mul_f64(LONGEST_WAIT_FOR_TEST), testing).await.unwrap_or(Ok(()))?;
+        }
+        Ok(fetched)
+    }
+
+    /// A forecast of the upload's length, which is known only once the cohort has closed. It seldom changes from one
+    /// round to the next, except in a study's first rounds.
+    fn upload_bytes(&self, layout: &Layout, limits: &UpdateLimits, base: Version) -> u64 {
+        let last = self.uplink.last_upload_bytes().filter(|_| base.number > 2);
+        last.unwrap_or_else(|| 4 * layout.likely_upload_words(limits, base.number == 0) as u64)
     }
 }
 

@@ -1,0 +1,165 @@
+//! Measures the speed of the site's own uplink.
+//!
+//! An upload is a poor measure, because it competes with all other sites' uploads for the nodes' links. So the site
+//! sends a *speed test*: a short body of zeros, which the node times. It does so while the model comes down, when
+//! nobody is uploading. An upload is believed only if it was faster than that.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tracing::debug;
+use wardround_protocol::{MAX_SPEED_TEST_BYTES, SpeedTest};
+
+use crate::agent::network::link::Link;
+use crate::agent::network::nodes::Nodes;
+use crate::agent::network::route::Route;
+use crate::agent::stopped::Stopped;
+
+/// Clones share what has been learned of the link.
+#[derive(Clone, Default)]
+pub struct Uplink(Arc<Mutex<Learned>>);
+
+/// Times one upload, until it is dropped.
+pub struct Stopwatch {
+    uplink: Uplink,
+    began: Instant,
+    bytes: u64,
+    has_arrived: bool,
+}
+
+#[derive(Default)]
+struct Learned {
+    speed: Option<Speed>,
+    /// At 0 a speed test is due.
+    uploads_until_test: u32,
+    last_upload_bytes: Option<u64>,
+}
+
+#[derive(Clone, Copy)]
+struct Speed {
+    /// The part of a transfer's time that does not depend on its length.
+    latency: Duration,
+    seconds_per_byte: f64,
+}
+
+/// A speed test is this many times shorter than the model.
+const MODEL_PER_TEST: u64 = 32;
+/// A shorter test would arrive in one piece, which cannot be timed.
+const LEAST_TEST_BYTES: u64 = 32 << 10;
+/// Links change, so the test is repeated. It then adds less than 1% to what a site sends.
+const UPLOADS_PER_TEST: u32 = 4;
+
+impl Uplink {
+    /// How long this link alone needs for so many bytes, if that is known.
+    pub fn time_for(&self, bytes: u64) -> Option<Duration> {
+        self.0.lock().speed.map(|speed| speed.time_for(bytes))
+    }
+
+    pub fn last_upload_bytes(&self) -> Option<u64> {
+        self.0.lock().last_upload_bytes
+    }
+
+    pub fn is_test_due(&self) -> bool {
+        self.0.lock().uploads_until_test == 0
+    }
+
+    pub async fn test(&self, nodes: &Nodes<impl Link>, model_bytes: u64) -> Result<(), Stopped> {
+        let bytes = (model_bytes / MODEL_PER_TEST).clamp(LEAST_TEST_BYTES, MAX_SPEED_TEST_BYTES as u64);
+        let timed = Route::new(nodes).insist(|link| async move {
+            let began = Instant::now();
+            let test = link.test_speed(vec![0; bytes as usize].into()).await?;
+            Ok(Speed::of(test, bytes, began.elapsed()))
+        });
+        if let Ok(speed) = timed.await? {
+            debug!("the uplink needs {:.1?} for as many bytes as the model has", speed.time_for(model_bytes));
+            self.note_test(speed);
+        }
+        Ok(())
+    }
+
+    pub fn time_upload(&self, bytes: u64) -> Stopwatch {
+        self.0.lock().last_upload_bytes = Some(bytes);
+        Stopwatch { uplink: self.clone(), began: Instant::now(), bytes, has_arrived: false }
+    }
+
+    fn note_test(&self, speed: Speed) {
+        let learned = &mut *self.0.lock();
+        (learned.speed, learned.uploads_until_test) = (Some(speed), UPLOADS_PER_TEST);
+    }
+
+    fn note_upload(&self, bytes: u64, took: Duration, has_arrived: bool) {
+        let learned = &mut *self.0.lock();
+        // An upload that missed its round may mean that the link has become slower.
+        learned.uploads_until_test =
+            if has_arrived { learned.uploads_until_test.saturating_sub(1) } else { 0 };
+        if has_arrived && learned.speed.is_none_or(|speed| took < speed.time_for(bytes)) {
+            let seconds_per_byte = took.as_secs_f64() / bytes.max(1) as f64;
+            learned.speed = Some(Speed { latency: Duration::ZERO, seconds_per_byte });
+        }
+    }
+}
+
+impl Speed {
+    /// `took` is by the site's own clock, and bounds whatever the node claims.
+    fn of(test: SpeedTest, bytes: u64, took: Duration) -> Self {
+        let claimed_s = test.micros as f64 / 1e6 * bytes as f64 / test.bytes.max(1) as f64;
+        let sending = Duration::from_secs_f64(claimed_s.min(took.as_secs_f64()));
+        Self { latency: took.saturating_sub(sending), seconds_per_byte: sending.as_secs_f64() / bytes as f64 }
+    }
+
+    fn time_for(self, bytes: u64) -> Duration {
+        self.latency + Duration::from_secs_f64(self.seconds_per_byte * bytes as f64)
+    }
+}
+
+impl Stopwatch {
+    pub fn arrived(mut self) {
+        self.has_arrived = true;
+    }
+}
+
+impl Drop for Stopwatch {
+    fn drop(&mut self) {
+        self.uplink.note_upload(self.bytes, self.began.elapsed(), self.has_arrived);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    /// A link that has just been tested at 1,000 bytes a second, with a latency of one second.
+    fn tested() -> Uplink {
+        let speed = Speed::of(SpeedTest { bytes: 500, micros: 500_000 }, 1000, 2 * SECOND);
+        let uplink = Uplink::default();
+        uplink.note_test(speed);
+        uplink
+    }
+
+    #[test]
+    fn an_upload_that_queued_does_not_make_the_link_look_slower_and_a_fast_one_makes_it_look_faster() {
+        let uplink = tested();
+        uplink.note_upload(8000, 100 * SECOND, true);
+        assert_eq!(uplink.time_for(8000), Some(9 * SECOND));
+        uplink.note_upload(8000, 4 * SECOND, true);
+        assert_eq!(uplink.time_for(16_000), Some(8 * SECOND));
+    }
+
+    #[test]
+    fn an_upload_that_missed_its_round_calls_for_a_new_test() {
+        let uplink = tested();
+        uplink.note_upload(8000, SECOND, false);
+        assert!(uplink.is_test_due());
+        assert_eq!(uplink.time_for(8000), Some(9 * SECOND));
+    }
+
+    #[test]
+    fn a_node_cannot_make_a_test_look_slower_than_it_was() {
+        let speed = Speed::of(SpeedTest { bytes: 0, micros: u64::MAX }, 1000, SECOND);
+        assert_eq!(speed.time_for(2000), 2 * SECOND);
+    }
+}
