@@ -381,3 +381,14 @@ Three of the ledger's tests pinned waits that [the new rules](../docs/closing.md
 | `a_few_sites_that_vanish_before_the_seal_are_no_outage` | It required an abort after 15 s although no new round could start, which is the fault that `short_outages.toml` shows. Its replacement requires the abort after 105 s. A new test requires it after 15 s when a new round could start. |
 | `trainers_that_are_online_get_thirty_times_their_training_…` | The three waits were 30, 60 and 120 s, and are 600, 1,200 and 2,400 s. A new test keeps the 30 s for uploads that do not end. |
 | `a_quorum_is_sealed_without_the_stragglers` | Only its name changed. Its study has always had an `inclusion` of 0. |
+
+## The open cohort
+
+The ledger's tests in `waits.rs` pin each wait of the set-up to the millisecond, and [the open cohort](open-cohort.md) changes those waits on purpose. No fault, seed or scenario was changed.
+
+| Test | Change |
+|---|---|
+| `nobody_waits_for_the_keys_or_deals_of_offline_sites` | Its first half stays. Its second half demanded the fault that `blinking_links.toml` shows, and is replaced by three tests of when an offline site is and is not awaited. |
+| `an_online_site_gets_a_moment_for_its_keys`, and the same on a slow network | The wait was 0.1 s and is 0.5 s. |
+| `keys_that_a_frozen_node_held_up_do_not_double_the_wait_for_the_rest` | After a freeze of 2 s, the further wait was 0.3 s and is 1 s. It would be 2 s without the rule. |
+| `a_site_that_sent_keys_gets_longer_for_its_deal_when_the_round_has_none_to_spare` | The rule is gone. Such a site now gets 5 s in every round, where it got 0.4 or 1.6 s. |

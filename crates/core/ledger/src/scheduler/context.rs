@@ -8,7 +8,7 @@ use wardround_protocol::{Timing, Work};
 use wardround_secagg::retry::Rule;
 
 use super::pace::Pace;
-use super::waits::Waits;
+use super::waits::{Wait, Waits};
 use crate::{BootId, Roster, Round, Study};
 
 /// What the leader knows beside the ledger. It may be stale or wrong.
@@ -48,6 +48,16 @@ impl<'a> SchedulerContext<'a> {
         let enrolment = self.roster.authorize(site, self.liveness.wall_clock).ok()?;
         let is_left_out = round.intake().is_some_and(|intake| intake.left_out.contains(site));
         (!round.withdrawn.contains(site) && !is_left_out).then(|| (self.liveness.online)(enrolment.number))
+    }
+
+    /// How far the site says that it has got in the round under way.
+    pub fn work_of(&self, site: &Name) -> Work {
+        self.roster.get(site).map_or(Work::Idle, |site| (self.liveness.work)(site.number))
+    }
+
+    /// Whether the round is old enough, and arrivals have stopped for long enough, to end this wait.
+    pub fn has_passed(&self, wait: Wait) -> bool {
+        self.liveness.round_age >= wait.floor && self.pace.has_paused(wait)
     }
 
     /// The best set of these sites that has a quorum and that the retry rule allows. Earlier sites are preferred.

@@ -83,10 +83,10 @@ impl Pace {
         self.now - self.last_arrival
     }
 
-    /// Whether the round is old enough, and arrivals have stopped for long enough, to end this wait.
-    pub fn has_passed(&self, wait: Wait) -> bool {
+    /// Whether arrivals have stopped for long enough, to end this wait.
+    pub fn has_paused(&self, wait: Wait) -> bool {
         let were_coming_for = self.last_arrival - self.phase_began;
-        self.round_age() >= wait.floor && self.quiet() >= were_coming_for.clamp(wait.quiet, wait.ceiling)
+        self.quiet() >= were_coming_for.clamp(wait.quiet, wait.ceiling)
     }
 
     /// For how long every look has found this holdup, and no new arrival.

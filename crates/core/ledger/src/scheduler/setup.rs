@@ -1,22 +1,31 @@
 //! When to stop waiting for keys and for deals.
 //!
-//! Agents answer at once whatever their trainers are doing, so these stages take a few round trips, and training goes
-//! on meanwhile. But nobody can upload before they end, and a site that is left out of the cohort is lost to the round.
+//! Sites train during the set-up, so a long set-up costs nothing until they want to upload. But a site that is left
+//! out of the cohort is lost to the round. So the cohort stays open for as long as that is free:
+//!
+//! 1. An online site is awaited for the first half of the time box.
+//! 2. So is an offline site, unless a tenth of the dealers have finished training and are waiting to upload.
+//!
+//! A time box can be shorter than a set-up, so online sites also get a few round trips, which `waits` lists.
 
 use wardround_identity::Name;
-use wardround_protocol::AbortReason;
+use wardround_protocol::{AbortReason, Work};
 use wardround_secagg::MAX_HOLDERS;
 
 use super::context::SchedulerContext;
+use super::waits::Wait;
 use crate::{Decision, Round};
 
-/// The invited sites that can still take part, by how far they have got.
+/// The invited sites that can still take part, by how far they have got in the present stage.
+#[derive(Default)]
 struct Answers {
     done: usize,
+    /// Those of the sites that are done whose trainers have returned.
+    trained: usize,
     /// Online, and heard from in this round.
     under_way: usize,
     /// Online, but not heard from in this round.
-    expected: usize,
+    unheard: usize,
     offline: usize,
 }
 
@@ -26,13 +35,14 @@ impl SchedulerContext<'_> {
         if answers.done < round.quorum() {
             return self.give_up(round, &answers, AbortReason::TooFewKeys);
         }
-        let nearly_all = answers.expected * 20 <= answers.done;
-        let rest_are_gone =
-            self.pace.has_passed(self.waits.keys) && !self.many_may_be_moving(round, &answers);
-        // With every holder index taken, later answers only spread the committee over more regions.
-        let spread_enough =
-            answers.done >= MAX_HOLDERS as usize && self.pace.round_age() >= self.waits.spread_of_holders;
-        (nearly_all || rest_are_gone || spread_enough).then_some(Decision::FormCommittee)
+        // Each further holder lets the round survive more dropouts. Once the committee is full, later keys only spread
+        // it over more regions. A site that misses the committee can still deal.
+        let waits = if answers.done >= MAX_HOLDERS as usize {
+            answers.unheard > 0 && self.liveness.round_age < self.waits.spread_of_holders
+        } else {
+            self.awaits_unheard(round, &answers, self.waits.keys)
+        };
+        (!waits).then_some(Decision::FormCommittee)
     }
 
     pub(super) fn gather_deals(&self, round: &Round) -> Option<Decision> {
@@ -43,36 +53,37 @@ impl SchedulerContext<'_> {
         if !self.has_allowed_dealers(round) {
             return self.give_up_on_dealers(round);
         }
-        // With under a fifth to spare, ordinary dropouts can make any one site decide the round.
-        let is_tight = (answers.done - round.quorum()) * 5 < answers.done;
-        let rest_are_gone = self.pace.has_passed(match (answers.under_way > 0, is_tight) {
-            (true, true) => self.waits.needed_deals,
-            (true, false) | (false, true) => self.waits.deals,
-            (false, false) => self.waits.unheard_deals,
-        });
-        let all_in = answers.under_way + answers.expected == 0;
-        (all_in || rest_are_gone && !self.many_may_be_moving(round, &answers)).then_some(Decision::FormCohort)
+        let is_free = self.liveness.round_age < self.waits.open_cohort && 10 * answers.trained < answers.done;
+        let waits = answers.offline > 0 && is_free
+            || answers.under_way > 0 && !self.has_passed(self.waits.deals)
+            || self.awaits_unheard(round, &answers, self.waits.unheard_deals);
+        (!waits).then_some(Decision::FormCohort)
+    }
+
+    /// Whether to go on waiting for online sites that have not answered their invitation. If they are more than the
+    /// round has to spare, a node has probably frozen with their polls, and they get the time to reach another.
+    fn awaits_unheard(&self, round: &Round, answers: &Answers, wait: Wait) -> bool {
+        let many_may_be_moving = answers.unheard > answers.done - round.quorum()
+            && self.pace.round_age() < self.waits.site_failover;
+        answers.unheard > 0 && (many_may_be_moving || !self.has_passed(wait))
     }
 
     fn give_up(&self, round: &Round, answers: &Answers, reason: AbortReason) -> Option<Decision> {
-        let possible = answers.done + answers.under_way + answers.expected + answers.offline;
+        let possible = answers.done + answers.under_way + answers.unheard + answers.offline;
         (possible < round.quorum() || self.has_timed_out()).then_some(Decision::Abort(reason))
     }
 
-    /// More are missing than the round has to spare, as when a node has frozen with its sites' polls.
-    fn many_may_be_moving(&self, round: &Round, answers: &Answers) -> bool {
-        answers.under_way + answers.expected > answers.done - round.quorum()
-            && self.pace.round_age() < self.waits.site_failover
-    }
-
     fn answers(&self, round: &Round, is_done: impl Fn(&Name) -> bool) -> Answers {
-        let mut answers = Answers { done: 0, under_way: 0, expected: 0, offline: 0 };
+        let mut answers = Answers::default();
         for site in &round.invited {
             match self.presence(round, site) {
                 None => {}
-                Some(_) if is_done(site) => answers.done += 1,
+                Some(_) if is_done(site) => {
+                    answers.done += 1;
+                    answers.trained += usize::from(self.work_of(site) >= Work::Trained);
+                }
                 Some(true) if round.answered.contains(site) => answers.under_way += 1,
-                Some(true) => answers.expected += 1,
+                Some(true) => answers.unheard += 1,
                 Some(false) => answers.offline += 1,
             }
         }

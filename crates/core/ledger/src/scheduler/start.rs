@@ -32,7 +32,7 @@ impl SchedulerContext<'_> {
     fn awaits_proofs(&self) -> bool {
         let is_online = |site| self.roster.get(site).is_some_and(|site| (self.liveness.online)(site.number));
         self.study.inquests.newly_overdue(self.study.last_round).any(is_online)
-            && !self.pace.has_passed(self.waits.proofs)
+            && !self.has_passed(self.waits.proofs)
     }
 
     /// Whether the round has places to fill, and more sites are still coming online.

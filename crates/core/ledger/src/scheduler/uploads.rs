@@ -39,8 +39,7 @@ impl SchedulerContext<'_> {
     }
 
     fn at_work(&self, intake: &Intake, site: &Name) -> AtWork {
-        let work = self.roster.get(site).map_or(Work::Idle, |site| (self.liveness.work)(site.number));
-        AtWork { records: intake.dealt.weight_of(site), work }
+        AtWork { records: intake.dealt.weight_of(site), work: self.work_of(site) }
     }
 
     fn is_too_early_to_close(&mut self, intake: &Intake, at_work: &[AtWork]) -> bool {
@@ -66,7 +65,7 @@ impl SchedulerContext<'_> {
             Holdup::Uploads => self.waits.uploads,
             Holdup::Absence => self.waits.abort_timeout,
         };
-        self.pace.held_up_for(holdup) > limit || self.pace.has_passed(self.waits.trainers)
+        self.pace.held_up_for(holdup) > limit || self.has_passed(self.waits.trainers)
     }
 
     /// Whether the window rule would hold if every site that can still upload did so.

@@ -34,19 +34,18 @@ pub(super) struct Waits {
     /// For the proofs that online sites owe to an inquest. Without this wait, a site that answers at once with a false
     /// proof could spoil a second round.
     pub proofs: Wait,
-    /// For the keys of further sites, once a quorum has sent them. A site that misses this can still deal.
+    /// For the keys of further online sites, once a quorum has sent them and while the committee has room.
     pub keys: Wait,
-    /// The round's age until which further keys are awaited although every holder index is taken. They spread the
-    /// holders over more regions.
+    /// The round's age until which further keys are awaited although the committee is full.
     pub spread_of_holders: Duration,
-    /// The round's age until which keys and deals are awaited if many are missing. A frozen node may hold their polls.
+    /// The time for which online sites are awaited if many are missing. A frozen node may hold their polls.
     pub site_failover: Duration,
-    /// For the deals of sites that the round has not heard from, if it has sites to spare.
+    /// The round's age until which the cohort stays open for a site that is missing.
+    pub open_cohort: Duration,
+    /// For the deals of online sites that the round has not heard from.
     pub unheard_deals: Wait,
-    /// For the deals of sites that have sent keys, or for any deals if the round has few sites to spare.
+    /// For the deals of online sites that have sent keys. They are at work, and only a busy machine or link delays them.
     pub deals: Wait,
-    /// For the deals of sites that have sent keys, if the round has few sites to spare.
-    pub needed_deals: Wait,
     /// For online sites that are still training, while the round lacks its quorum. Then it is aborted.
     pub trainers: Wait,
     /// For uploads that have begun and do not end, if the round lacks its quorum and no site is training any more.
@@ -64,8 +63,6 @@ pub(super) struct Waits {
     pub unlisted_batch: Duration,
 }
 
-/// The highest rate that we assume for a cluster handing out a model. It sets the least wait for deals.
-const FAST_BYTES_PER_MS: u64 = 10_000_000;
 /// The rate at which a model is fetched and sent back over a link of 1 Mbit/s.
 const THIN_LINK_BYTES_PER_S: u64 = 62_500;
 /// The slowest honest site of a few hundred trains about this many times as long as the median site.
@@ -79,26 +76,23 @@ impl Waits {
         let training = Duration::from_millis(study.settings.expected_training_ms);
         // Half of the training time, from 15 s to 5 min.
         let abort_timeout = (training / 2).min(seconds(300)).max(5 * timing.site_failover());
-        // A tenth of the training time, from 0.4 to 5 s.
-        let deal_grace = (training / 10).clamp(timing.round_trips(4), timing.silence());
-        // Hardly any site has finished training before the round is this old, so waiting until then is free.
-        let idle_time = (training / 4).min(timing.silence());
-        let busy_time = busy_time(study).min(seconds(30));
+        let open_cohort = training / 2;
+        // The ceiling keeps a node's freeze from being paid for twice: once as the freeze, and once as a silence.
+        let unheard = |floor: Duration| Wait {
+            floor: floor.max(timing.round_trips(5)),
+            quiet: Duration::ZERO,
+            ceiling: timing.suspicion(),
+        };
         Self {
             gathering: timing.reconnection(),
             backoff: backoff(study.attempts.aborts).min(seconds(30)),
             proofs: Wait::after_silence(timing.silence()),
-            // The ceiling keeps a node's freeze from being paid for twice: once as the freeze, and once as a silence.
-            keys: Wait {
-                floor: Duration::ZERO,
-                quiet: timing.round_trip() / 2,
-                ceiling: timing.round_trips(3),
-            },
-            spread_of_holders: idle_time / 10,
+            keys: unheard(training / 10),
+            spread_of_holders: training / 100,
             site_failover: timing.site_failover(),
-            unheard_deals: Wait::until_age(busy_time.max(idle_time).max(deal_grace)),
-            deals: Wait { floor: busy_time, ..Wait::after_silence(deal_grace) },
-            needed_deals: Wait { floor: busy_time, ..Wait::after_silence(4 * deal_grace) },
+            open_cohort,
+            unheard_deals: unheard(open_cohort),
+            deals: Wait { floor: open_cohort, ..Wait::after_silence(timing.silence()) },
             trainers: Wait::after_silence(slowest_site(study, training, LEAST_TRAINER_WAIT)),
             uploads: slowest_site(study, training, Duration::from_secs(20)),
             abort_timeout,
@@ -115,10 +109,6 @@ impl Wait {
     fn after_silence(quiet: Duration) -> Self {
         Self { floor: Duration::ZERO, quiet, ceiling: Duration::MAX }
     }
-
-    fn until_age(floor: Duration) -> Self {
-        Self { floor, quiet: Duration::ZERO, ceiling: Duration::ZERO }
-    }
 }
 
 /// Nothing after one abort, a quarter of a second after two, and twice as long after each further one.
@@ -129,22 +119,11 @@ fn backoff(aborts_in_a_row: u32) -> Duration {
     }
 }
 
-/// The time that sites may need to answer when rounds are slow for other reasons than training, as on crowded machines
-/// or links. Beside such a round this wait is small, and an abort would be dear.
-fn busy_time(study: &Study) -> Duration {
-    let invited = study.round().map_or(0, |round| round.invited.len() as u64);
-    let downloads = Duration::from_millis(study.newest().bytes.saturating_mul(invited) / FAST_BYTES_PER_MS);
-    downloads.max(usual_round(study) / 4)
-}
-
 /// The longest that an honest site may take to fetch the model, train and upload. A study may understate its training
 /// time, so this is at least twice what recent rounds took, and doubles with each attempt that lacked uploads.
 fn slowest_site(study: &Study, training: Duration, least: Duration) -> Duration {
     let transfers = Duration::from_secs((study.newest().bytes / THIN_LINK_BYTES_PER_S).min(300));
+    let usual_round = Duration::from_millis(study.recent_rounds_ms.into_iter().min().unwrap_or(0));
     let declared = training.saturating_mul(TAIL).max(least).saturating_add(transfers);
-    declared.max(2 * usual_round(study)).saturating_mul(1 << study.attempts.short_of_uploads.min(7))
-}
-
-fn usual_round(study: &Study) -> Duration {
-    Duration::from_millis(study.recent_rounds_ms.into_iter().min().unwrap_or(0))
+    declared.max(2 * usual_round).saturating_mul(1 << study.attempts.short_of_uploads.min(7))
 }

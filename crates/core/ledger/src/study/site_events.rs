@@ -56,7 +56,8 @@ impl Study {
     fn keep_up(&self, roster: &Roster, heard: Option<Stage>) -> Option<KeepUp> {
         let round = self.round.as_ref()?;
         let training_ms = self.settings.expected_training_ms;
-        let is_site_events = round.stage() == Stage::Upload && heard < Some(Stage::Upload);
+        let is_site_events =
+            matches!(round.stage(), Stage::Deal | Stage::Upload) && heard < Some(Stage::Deal);
         let pays = || {
             let has_turn_soon = 2 * round.invited.len() >= roster.sites().count();
             has_turn_soon && self.compact_step.is_some() && training_ms >= LEAST_TRAINING_MS

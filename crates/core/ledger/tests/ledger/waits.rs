@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Decision, Outcome};
-use wardround_protocol::{AbortReason, Operation, Settings, Stage, Steering, Timing};
+use wardround_protocol::{AbortReason, Operation, Settings, Stage, Steering, Timing, Work};
 
 use crate::rig::*;
 
@@ -47,35 +47,73 @@ fn rounds_that_keep_failing_back_off_up_to_half_a_minute() {
     assert_eq!(waits, [0, 300, 500, 1_000, 2_000, 4_000, 8_000, 16_000, 30_000, 30_000]);
 }
 
-#[test]
-fn nobody_waits_for_the_keys_or_deals_of_offline_sites() {
-    let (mut rig, mut leader) = (Rig::at(Stage::Keys), Leader::new(0..QUORUM));
-    assert_eq!(leader.next(rig.send_keys(0..QUORUM)), (0, Decision::FormCommittee));
-    rig.order(Decision::FormCommittee);
-    assert_eq!(leader.next(rig.send_deals(0..QUORUM)), (0, Decision::FormCohort));
+/// A round with a time box of ten minutes, at the given stage.
+fn long_round_at(stage: Stage) -> Rig {
+    let mut rig = Rig::new();
+    let settings = Settings { expected_training_ms: 600_000, ..rig.ledger.study().unwrap().settings.clone() };
+    assert_eq!(rig.steer(Steering::Amend(settings)), Outcome::Done);
+    rig.play_until(stage);
+    rig
+}
+
+/// Such a round in which the last site has sent nothing, and all others have dealt.
+fn long_round_with_one_site_missing() -> Rig {
+    let mut rig = long_round_at(Stage::Keys);
+    rig.send_keys(0..INVITED - 1).order(Decision::FormCommittee);
+    rig.send_deals(0..INVITED - 1);
+    rig
 }
 
 #[test]
-fn an_online_site_gets_a_moment_for_its_keys() {
+fn nobody_waits_for_the_keys_of_offline_sites() {
+    let mut rig = long_round_at(Stage::Keys);
+    assert_eq!(Leader::new(0..QUORUM).next(rig.send_keys(0..QUORUM)), (0, Decision::FormCommittee));
+}
+
+#[test]
+fn a_site_whose_link_is_down_at_the_start_can_join_in_the_first_half_of_the_time_box() {
+    let (mut rig, mut leader) = (long_round_with_one_site_missing(), Leader::new(0..INVITED - 1));
+    assert_eq!(leader.within(Duration::from_secs(299), &rig), None);
+    assert_eq!(leader.next(rig.send_deals(INVITED - 1..INVITED)), (0, Decision::FormCohort));
+}
+
+#[test]
+fn a_missing_site_holds_the_cohort_open_for_half_of_the_time_box_under_any_leader() {
+    let rig = long_round_with_one_site_missing();
+    for online in [INVITED - 1, INVITED] {
+        let mut leader = Leader::new(0..online);
+        leader.took_over_at = Duration::from_secs(100);
+        assert_eq!(leader.next(&rig), (200_000, Decision::FormCohort));
+    }
+}
+
+#[test]
+fn sites_that_have_trained_wait_for_an_online_site_and_not_for_an_offline_one() {
+    let rig = long_round_with_one_site_missing();
+    for (online, wait) in [(INVITED - 1, 0), (INVITED, 300_000)] {
+        let mut leader = Leader::new(0..online);
+        leader.work = Work::Trained;
+        assert_eq!(leader.next(&rig), (wait, Decision::FormCohort));
+    }
+}
+
+#[test]
+fn an_online_site_gets_half_a_second_for_its_keys_however_short_the_round() {
     let mut rig = Rig::at(Stage::Keys);
-    assert_eq!(Leader::new(0..INVITED).next(rig.send_keys(1..INVITED)), (LOOK, Decision::FormCommittee));
+    assert_eq!(Leader::new(0..INVITED).next(rig.send_keys(1..INVITED)), (500, Decision::FormCommittee));
 }
 
 #[test]
 fn keys_that_a_frozen_node_held_up_do_not_double_the_wait_for_the_rest() {
     let (mut rig, mut leader) = (Rig::at(Stage::Keys), Leader::new(0..INVITED));
     assert_eq!(leader.within(Duration::from_secs(2), &rig), None);
-    assert_eq!(leader.next(rig.send_keys(1..INVITED)), (300, Decision::FormCommittee));
+    assert_eq!(leader.next(rig.send_keys(1..INVITED)), (1_000, Decision::FormCommittee));
 }
 
 #[test]
-fn a_site_that_sent_keys_gets_longer_for_its_deal_when_the_round_has_none_to_spare() {
-    for (dealers, wait) in [(INVITED - 1, 400), (QUORUM, 1_600)] {
-        let (mut rig, mut leader) = (Rig::at(Stage::Keys), Leader::new(0..INVITED));
-        assert_eq!(leader.within(Duration::from_secs(5), &rig), None);
-        rig.play_until(Stage::Deal);
-        assert_eq!(leader.next(rig.send_deals(0..dealers)), (wait, Decision::FormCohort));
-    }
+fn a_site_that_sent_keys_gets_five_seconds_for_its_deal_however_short_the_round() {
+    let mut rig = Rig::at(Stage::Deal);
+    assert_eq!(Leader::new(0..INVITED).next(rig.send_deals(1..INVITED)), (5_000, Decision::FormCohort));
 }
 
 #[test]
@@ -87,7 +125,7 @@ fn when_many_sites_are_missing_they_get_time_to_leave_a_frozen_node() {
 #[test]
 fn a_network_ten_times_as_slow_gets_ten_times_as_long_for_keys_batches_and_confirmations() {
     let leader = || Leader::with_timing(0..INVITED, Timing::new(1_000.try_into().unwrap()));
-    assert_eq!(leader().next(Rig::at(Stage::Keys).send_keys(1..INVITED)), (500, Decision::FormCommittee));
+    assert_eq!(leader().next(Rig::at(Stage::Keys).send_keys(1..INVITED)), (5_000, Decision::FormCommittee));
     assert_eq!(leader().next(Rig::at(Stage::Keys).send_keys(0..QUORUM)), (30_000, Decision::FormCommittee));
     assert_eq!(leader().next(&Rig::at(Stage::Confirm)).0, 10 * ABORT_TIMEOUT + LOOK);
     let (mut rig, mut leader) = (Rig::at(Stage::Upload), leader());

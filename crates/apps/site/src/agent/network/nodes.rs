@@ -9,7 +9,7 @@ use tracing::{debug, info, warn};
 use wardround_client::Error;
 use wardround_client::failover::{Backoff, Picker};
 use wardround_identity::Kit;
-use wardround_protocol::{ClusterConfig, Poll, Refusal, SiteEvents, Timing, Work};
+use wardround_protocol::{ClusterConfig, Poll, Refusal, SiteEvents, Stage, Timing, Work};
 
 use super::addresses::Addresses;
 use super::allowance::Allowance;
@@ -31,6 +31,8 @@ pub struct Nodes<L> {
     cluster_config_revision: watch::Sender<u64>,
     /// Changes each time that a node says that it has stepped aside, and names that node.
     stepped_aside: watch::Sender<usize>,
+    /// How far the site has got in the round of this number. Each poll says so.
+    work: watch::Sender<(u64, Work)>,
     learned: Mutex<Learned>,
 }
 
@@ -50,8 +52,6 @@ struct Learned {
     allowance: Allowance,
     /// The last long poll, which a probe repeats without the hold.
     last_poll: Poll,
-    /// How far the site has got in the round of this number. Each poll says so.
-    work: (u64, Work),
     /// Whether the poll last moved because the site's first choice was back, and not because a node failed.
     failed_back: bool,
 }
@@ -70,11 +70,11 @@ impl<L: Link> Nodes<L> {
             picker: watch::Sender::new(picker),
             cluster_config_revision: watch::Sender::default(),
             stepped_aside: watch::Sender::default(),
+            work: watch::Sender::default(),
             learned: Mutex::new(Learned {
                 silence: Silence::new(longest_hold),
                 allowance: Allowance::new(timing.answer_allowance()),
                 last_poll: Poll::default(),
-                work: (0, Work::Idle),
                 failed_back: false,
             }),
         })
@@ -86,7 +86,11 @@ impl<L: Link> Nodes<L> {
         let (mut backoff, mut outage) = (self.backoff(), Outage::new(self.timers.outage_warning()));
         loop {
             let (node, hold, began) = (self.polled(), self.learned().silence.hold(hold), Instant::now());
-            let error = match self.poll(node, poll, hold).await {
+            let answer = tokio::select! {
+                answer = self.poll(node, poll, hold) => answer,
+                () = self.until_held_up_by_the_setup(poll) => continue,
+            };
+            let error = match answer {
                 Ok(site_events) => {
                     outage.end();
                     self.cluster_config_revision.send_replace(site_events.cluster_config_revision);
@@ -111,7 +115,18 @@ impl<L: Link> Nodes<L> {
 
     /// Notes how far the site has got in this round, for its next polls to report.
     pub fn note_work(&self, round: u64, work: Work) {
-        self.learned().work = (round, work);
+        self.work.send_replace((round, work));
+    }
+
+    /// Resolves if the site finishes training during this poll, and the round's cohort is still open a moment later.
+    /// The leader may be keeping it open for an absent site, and should hear now that this has a cost.
+    async fn until_held_up_by_the_setup(&self, poll: Poll) {
+        let (mut work, trained) = (self.work.subscribe(), (poll.after.round, Work::Trained));
+        if poll.after.stage >= Stage::Upload || *work.borrow() == trained {
+            return std::future::pending().await;
+        }
+        _ = work.wait_for(|work| *work == trained).await;
+        sleep(self.timers.0.report_interval()).await;
     }
 
     /// The pauses for a new request.
@@ -214,7 +229,7 @@ impl<L: Link> Nodes<L> {
     }
 
     async fn poll(&self, node: usize, poll: Poll, hold: Duration) -> Result<SiteEvents, Error> {
-        let (round, work) = self.learned().work;
+        let (round, work) = *self.work.borrow();
         let work = if round == poll.after.round { work } else { Work::Idle };
         let poll = Poll { hold_ms: hold.as_millis().try_into().unwrap_or(u32::MAX), work, ..poll };
         let (began, limit) = (Instant::now(), hold + self.allowance());
