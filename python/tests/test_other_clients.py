@@ -94,7 +94,7 @@ def test_a_study_on_real_nodes_gives_the_model_of_plain_federated_averaging(kind
 
 FLOWER_APP = """
 import wardround.flower
-from flwr.app import ArrayRecord, Error, Message, RecordDict
+from flwr.app import Array, ArrayRecord, Error, Message, RecordDict
 from flwr.client import Client, NumPyClient
 from flwr.client.mod import secaggplus_mod
 from flwr.clientapp import ClientApp
@@ -126,6 +126,26 @@ def test_a_flower_app_may_use_lists_and_its_state_does_not_outlast_a_round(frame
             assert agent.update().tolist() == [2, 1, 1, 1, 1]
         agent.finish()
     assert capfd.readouterr().err.count("context.state is emptied") == 1
+
+
+def test_a_flower_apps_mods_and_lifespan_run(frameworks_python, model, capfd):
+    script = """
+        from flwr.clientapp.mod import LocalDpMod
+        def step(*_):
+            new = {"w": Array(np.full((2, 2), 9.0)), "b": Array(np.zeros(1))}
+            return RecordDict({"arrays": ArrayRecord(new)})
+        app = training(step, mods=[LocalDpMod(clipping_norm=1, sensitivity=0, epsilon=1, delta=0.1)])
+        @app.lifespan()
+        def lifespan(_):
+            print("entered")
+            yield
+        wardround.flower.run(app, samples=1)
+    """
+    with Agent.running(FLOWER_APP + textwrap.dedent(script), frameworks_python) as agent:
+        agent.give(model)
+        assert agent.update().tolist() == pytest.approx([0, 0.5, 0.5, 0.5, 0.5])
+        agent.finish()
+    assert "entered" in capfd.readouterr().out
 
 
 @pytest.mark.parametrize(
