@@ -76,6 +76,8 @@ def simulate(
     result = Result(load_model(folder / f"{name}.safetensors"), [json.loads(row) for row in history])
     if dir is None:
         shutil.rmtree(folder, ignore_errors=True)
+        if not quiet:
+            print("That folder was temporary. To keep it, with the trainers' logs, pass dir=...")
     return result
 
 
