@@ -427,6 +427,35 @@ paths:
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /peer/shares:
+    get:
+      summary: A file of encrypted shares
+      tags: [peer]
+      x-roles: [node]
+      parameters:
+        - {name: id, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+      responses:
+        "200":
+          description: Its bytes.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "404": {$ref: "#/components/responses/Missing"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+    put:
+      summary: Have the node keep a file of encrypted shares on disk until its round ends
+      tags: [peer]
+      x-roles: [node]
+      parameters:
+        - {name: hash, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: study, in: query, required: true, description: "The digest of its charter.", schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: round, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+      requestBody: {description: "Its bytes.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: The `BootId` that promises to.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /peer/batch:
     get:
       summary: A range of a sum of masked updates

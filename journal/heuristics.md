@@ -84,7 +84,7 @@ These did not meet the standard above. In each case the experiment did not reach
 | Wait three times as long once the sum is opened | 0 | | | | A few holders that are away for 15 to 45 s at that moment. |
 | Add the model's transfer time to the wait for trainers | 0 | | | | A large model on thin links. |
 
-The remaining eight decide when the committee and the cohort close. That whole decision is due to be redesigned, so that the cohort stays open while this costs nothing. They should be judged then, at full size and on a quiet machine.
+The remaining eight decided when the committee and the cohort close. That whole decision [has since been redesigned](open-cohort.md), so that the cohort stays open while this costs nothing.
 
 | Rule | Seeds | Lost rounds | Seconds | Updates counted | Scenarios |
 |---|---|---|---|---|---|
