@@ -126,6 +126,9 @@ fn raise_seen(path: &Path, version: u64) -> io::Result<()> {
         file.write_all_at(format!("{version:020}\n").as_bytes(), 0)?;
         file.sync_all()?;
     }
+    if let (true, Some(kit)) = (text.is_empty(), path.parent()) {
+        File::open(kit)?.sync_all()?;
+    }
     Ok(())
 }
 

@@ -100,8 +100,12 @@ impl<'a> Folder<'a> {
     }
 
     fn replace(self, path: &Path, text: &str) -> io::Result<()> {
-        fs::create_dir_all(self.path)?;
         let sync = |file: &fs::File| if self.durable { file.sync_all() } else { Ok(()) };
+        let folder = std::path::absolute(self.path)?;
+        let new_folders = folder.ancestors().take_while(|folder| !folder.exists()).count();
+        fs::create_dir_all(&folder)?;
+        // A new folder is a name in its parent, and a power cut could take it away with all its files.
+        folder.ancestors().skip(1).take(new_folders).try_for_each(|parent| sync(&fs::File::open(parent)?))?;
         let mut draft = tempfile::NamedTempFile::new_in(self.path)?;
         draft.write_all(text.as_bytes())?;
         sync(draft.as_file())?;

@@ -19,5 +19,6 @@ pub use device::{Device, Plain};
 pub use error::Explain;
 pub use file::File;
 pub use folder::Disk;
+pub use local::create_folder;
 pub use volume::{OpenFile, Volume};
 pub use waits::Wait;

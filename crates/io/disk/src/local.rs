@@ -104,8 +104,10 @@ impl OpenFile for LocalFile {
     }
 }
 
-/// Syncs the parent even if the folder exists, since whoever made it may have died before doing so.
-fn create_folder(path: &Path) -> io::Result<()> {
+/// Creates a folder durably, with its missing ancestors. It syncs the parent even if the folder exists, since whoever
+/// made it may have died before doing so.
+pub fn create_folder(path: &Path) -> io::Result<()> {
+    let path = &std::path::absolute(path)?;
     let Some(parent) = path.parent() else { return Ok(()) };
     if !parent.is_dir() {
         create_folder(parent)?;

@@ -19,7 +19,7 @@ pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     write(path, format!("{}\n", serde_json::to_string_pretty(value)?).as_bytes())
 }
 
-/// Whole or not at all, so that whoever waits for the file never sees half of it.
+/// Writes the file durably, and whole or not at all, so that whoever waits for it never sees half of it.
 pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
     let written = match fs::symlink_metadata(path) {
         // Such as /dev/stdout, which must not be replaced.
@@ -30,11 +30,12 @@ pub fn write(path: &Path, bytes: &[u8]) -> Result<()> {
 }
 
 fn replace(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let folder = path.parent().unwrap_or(Path::new("."));
+    let path = std::path::absolute(path)?;
+    let folder = path.parent().unwrap_or(&path);
     let mut draft =
         tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o666)).tempfile_in(folder)?;
     draft.write_all(bytes)?;
     draft.as_file().sync_all()?;
-    draft.persist(path)?;
-    Ok(())
+    draft.persist(&path)?;
+    fs::File::open(folder)?.sync_all()
 }

@@ -24,7 +24,7 @@ const SNAPSHOT_TIME: Duration = Duration::from_secs(900);
 
 pub async fn make(session: &Session, folder: &Path, output: Output) -> Result<()> {
     let (client, models) = (session.client()?, folder.join(MODELS));
-    fs::create_dir_all(&models).with_context(|| format!("cannot create {}", models.display()))?;
+    wardround_disk::create_folder(&models).with_context(|| format!("cannot create {}", models.display()))?;
     let bytes = fetch_snapshot(&client).await?;
     let snapshot = Snapshot::from_bytes(&bytes).context("cannot use the cluster's snapshot")?;
     let (versions, lines) = (snapshot.versions(), snapshot.audit_lines());
@@ -32,10 +32,10 @@ pub async fn make(session: &Session, folder: &Path, output: Output) -> Result<()
         copy_models(&session.client()?.about(study), versions, &models).await?;
     }
     copy_audit(&client, lines, folder).await?;
+    // The ledger comes last, since it makes the folder a backup. An earlier, killed run may have left names unsynced.
     File::open(models)?.sync_all()?;
     File::open(folder)?.sync_all()?;
     files::write(&folder.join(LEDGER), &bytes)?;
-    File::open(folder)?.sync_all()?;
 
     let count: usize = versions.values().map(Vec::len).sum();
     let text = format!("{} has {count} versions and {lines} audit lines.", folder.display());
