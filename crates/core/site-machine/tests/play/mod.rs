@@ -116,9 +116,8 @@ impl Play {
         self.invitation.trainer_settings = charter.hyperparameters.trainer_settings.clone();
         self.approved = charter.digest();
         self.invitation.charter = self.root.sign(charter);
-        for (site, kit) in self.kits.iter().enumerate() {
-            self.sites[site] = boot(kit, self.approved, self.stored[site].clone(), 10);
-        }
+        let reboot = |(kit, memory): (_, &Memory)| boot(kit, self.approved, memory.clone(), 10);
+        self.sites = self.kits.iter().zip(&self.stored).map(reboot).collect();
     }
 
     /// Every site has sent its keys.
@@ -190,20 +189,7 @@ impl Play {
     }
 
     pub fn tell_at(&mut self, site: usize, cursor: Cursor, events: impl Into<Vec<SiteEvent>>) -> Vec<Effect> {
-        self.step(
-            site,
-            Input::SiteEvents(SiteEvents {
-                other_studies: Vec::new(),
-                cursor,
-                events: events.into(),
-                finished: false,
-                behind: false,
-                stepped_aside: false,
-                pending_proofs: Some(PendingProofs::default()),
-                cluster_config_revision: 0,
-                round_age_ms: None,
-            }),
-        )
+        self.step(site, site_events(cursor, events))
     }
 
     /// For honest notices, which must upset nobody.
@@ -251,7 +237,7 @@ impl Play {
     }
 
     pub fn committee(&self) -> Committee {
-        Committee { holders: (0..HOLDERS).map(|site| self.holder(site)).collect() }
+        Committee { holders: (0..HOLDERS.min(self.kits.len())).map(|site| self.holder(site)).collect() }
     }
 
     /// By site.
@@ -364,6 +350,20 @@ impl Sent {
             SiteMessage::Complain(complaint) => self.complaints.push(complaint),
         }
     }
+}
+
+pub fn site_events(cursor: Cursor, events: impl Into<Vec<SiteEvent>>) -> Input {
+    Input::SiteEvents(SiteEvents {
+        other_studies: Vec::new(),
+        cursor,
+        events: events.into(),
+        finished: false,
+        behind: false,
+        stepped_aside: false,
+        pending_proofs: Some(PendingProofs::default()),
+        cluster_config_revision: 0,
+        round_age_ms: None,
+    })
 }
 
 fn boot(kit: &Kit, approved: Digest, memory: Memory, samples: u64) -> Site {
