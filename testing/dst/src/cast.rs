@@ -1,12 +1,12 @@
 //! The alliance and its study, with keys drawn from the seed.
 
-use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::StdRng;
 use wardround_identity::{
-    Approval, Approvals, Digest, Kit, Name, NodeAddress, Role, Root, Signed, Terms, Time,
+    Approval, Approvals, Digest, Kit, Membership, Name, NodeAddress, Role, Root, Signed, Terms, Time,
 };
 use wardround_ledger::{Authority, NodeId};
 use wardround_model::{DType, Model, Optimizer, Real, Tensor, UpdateLimits};
@@ -14,21 +14,20 @@ use wardround_protocol::{Charter, Graph, Hyperparameters, Operation, Settings, S
 
 use crate::Plan;
 use crate::env::Ms;
+use crate::intruder::Outsiders;
 use crate::plan::pick;
 
 /// What a right wall clock says when the run begins.
 pub const EPOCH: Time = Time(1_800_000_000_000);
 pub const MAX_WEIGHT: u32 = 100;
 pub const TRAINING_MS: u64 = 1_000;
-/// So long that no wrong clock makes a certificate seem due.
-pub const CERTIFICATE_LIFETIME: Duration = Duration::from_secs(30 * 86_400);
 /// About when a new cluster begins its first round.
 const FIRST_ROUND_AT: Ms = 700;
 
 pub struct Cast {
     pub authority: Authority,
-    pub operator: Kit,
-    pub node_kits: BTreeMap<NodeId, Kit>,
+    pub certificate_lifetime: Duration,
+    pub outsiders: Outsiders,
     pub hospitals: Vec<Hospital>,
     pub charter: Signed<Charter>,
     /// Every hospital's approval of the charter.
@@ -37,11 +36,14 @@ pub struct Cast {
     pub first_model: Model,
     /// By base version: the limit on the elements of a usual update.
     pub update_sizes: Vec<f32>,
+    root: Root,
+    /// On the real disk. It holds the kits, in which the programs store renewed certificates and new addresses.
+    folder: PathBuf,
 }
 
 pub struct Hospital {
     pub name: Name,
-    pub kit: Kit,
+    pub membership: Signed<Membership>,
     pub samples: u64,
 }
 
@@ -51,10 +53,36 @@ impl Cast {
         Operation::Steer { study: self.charter.body.name.clone(), act }
     }
 
-    /// `approvals` are in an empty folder on the real disk, since an agent reads its approval from there at each round.
-    pub fn draw(plan: &Plan, approvals: &Approvals, rng: &mut StdRng) -> Self {
-        let address = |id| NodeAddress { id, url: format!("https://node-{id}"), voter: true };
-        let root = Root::generate((1..=plan.nodes).map(address).collect());
+    /// Each kit is read afresh, as a program does when it starts.
+    pub fn operator_kit(&self) -> Kit {
+        self.load_kit("operator")
+    }
+
+    pub fn node_kit(&self, id: NodeId) -> Kit {
+        self.load_kit(&format!("node-{id}"))
+    }
+
+    pub fn site_kit(&self, number: usize) -> Kit {
+        self.load_kit(self.hospitals[number].name.as_str())
+    }
+
+    pub fn number_of(&self, site: &Name) -> Option<usize> {
+        self.hospitals.iter().position(|hospital| hospital.name == *site)
+    }
+
+    /// Makes the kit of a node that joins later, as `wardround alliance issue node --url` does.
+    pub fn issue_node_kit(&self, id: NodeId) {
+        let mut root = self.root.clone();
+        root.nodes.push(address(id, false));
+        save(&root.node_kit(id, &terms(self.certificate_lifetime)), &self.folder);
+    }
+
+    /// `folder` is empty.
+    pub fn draw(plan: &Plan, folder: &Path, rng: &mut StdRng) -> Self {
+        let root = Root::generate((1..=plan.nodes).map(|id| address(id, true)).collect());
+        let (approvals, terms) = (Approvals::in_kit(folder), terms(plan.certificate_lifetime));
+        save(&root.kit(name("operator"), Role::Operator, &terms), folder);
+        (1..=plan.nodes).for_each(|id| save(&root.node_kit(id, &terms), folder));
         let first_model = tiny_model(plan.parameters, rng);
         let settings = settings(plan);
         let sizes: &[f32] = if plan.drift { &[0.5, 0.02, 0.001, 0.000_05] } else { &[0.05] };
@@ -76,9 +104,11 @@ impl Cast {
         });
         approvals.add_unsynced(&charter.body.name, charter.body.digest()).expect("it can be written");
         Self {
-            operator: root.kit(name("operator"), Role::Operator, &terms()),
-            node_kits: (1..=plan.nodes).map(|id| (id, root.node_kit(id, &terms()))).collect(),
-            hospitals: (0..plan.sites).map(|number| Hospital::draw(number, plan, &root, rng)).collect(),
+            certificate_lifetime: plan.certificate_lifetime,
+            outsiders: Outsiders::of(&root),
+            hospitals: (0..plan.sites)
+                .map(|number| Hospital::draw(number, plan, &root, folder, rng))
+                .collect(),
             charter,
             approval: approvals.choose(None).expect("it was just written"),
             settings,
@@ -86,20 +116,28 @@ impl Cast {
             update_sizes: (0..plan.versions).map(|_| pick(rng, sizes)).collect(),
             authority: Authority {
                 root: root.public(),
-                cluster_membership: root.cluster.membership,
-                cluster_key: root.cluster.key,
+                cluster_membership: root.cluster.membership.clone(),
+                cluster_key: root.cluster.key.clone(),
             },
+            root,
+            folder: folder.into(),
         }
+    }
+
+    fn load_kit(&self, name: &str) -> Kit {
+        Kit::load(self.folder.join(name)).expect("the kit was saved")
     }
 }
 
 impl Hospital {
-    fn draw(number: usize, plan: &Plan, root: &Root, rng: &mut StdRng) -> Self {
-        let (name, mut terms) = (name(&format!("site-{number}")), terms());
+    fn draw(number: usize, plan: &Plan, root: &Root, folder: &Path, rng: &mut StdRng) -> Self {
+        let (name, mut terms) = (name(&format!("site-{number}")), terms(plan.certificate_lifetime));
         if let Some(after) = plan.membership_ends.filter(|_| number + 1 == plan.sites) {
             terms.not_after = Time(EPOCH.0 + FIRST_ROUND_AT + after);
         }
-        Self { kit: root.kit(name.clone(), Role::Site, &terms), name, samples: rng.random_range(20..150) }
+        let kit = root.kit(name.clone(), Role::Site, &terms);
+        save(&kit, folder);
+        Self { membership: kit.membership(), name, samples: rng.random_range(20..150) }
     }
 }
 
@@ -128,10 +166,18 @@ fn tiny_model(parameters: usize, rng: &mut StdRng) -> Model {
     Model::from_tensors(tensors).expect("the tensors are well formed")
 }
 
-fn terms() -> Terms {
-    Terms { certificate_lifetime: CERTIFICATE_LIFETIME, ..Terms::default() }
+fn terms(certificate_lifetime: Duration) -> Terms {
+    Terms { certificate_lifetime, ..Terms::default() }
 }
 
-fn name(text: &str) -> Name {
+fn save(kit: &Kit, folder: &Path) {
+    kit.save_unsynced(folder.join(kit.name().as_str())).expect("it can be written");
+}
+
+pub fn address(id: NodeId, voter: bool) -> NodeAddress {
+    NodeAddress { id, url: format!("https://node-{id}"), voter }
+}
+
+pub fn name(text: &str) -> Name {
     text.parse().expect("a valid name")
 }

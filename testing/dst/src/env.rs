@@ -4,13 +4,15 @@ use std::cell::{OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
+use std::path::Path;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use wardround_identity::{Approvals, Time};
+use wardround_identity::Time;
 use wardround_ledger::NodeId;
 
 use crate::cast::{Cast, EPOCH};
+use crate::faults::{Ambushes, NodeChanges};
 use crate::history::History;
 use crate::log::Log;
 use crate::node::Node;
@@ -35,10 +37,16 @@ pub struct Env {
     /// The machine whose code is running.
     pub running: Party,
     pub phase: Phase,
+    /// Every node that was ever started, also those that have been removed.
     pub nodes: BTreeMap<NodeId, Node>,
     /// By enrolment number.
     pub sites: Vec<Site>,
     pub ailments: BTreeMap<Party, Ailments>,
+    pub ambushes: Ambushes,
+    pub node_changes: NodeChanges,
+    /// Until then, trouble among the nodes excuses the lack of a verdict.
+    pub nodes_unwell_until: Ms,
+    pub intruder_is_at_work: bool,
     pub network: Network,
     pub log: Log,
     pub history: History,
@@ -51,6 +59,7 @@ pub enum Party {
     Node(NodeId),
     Site(usize),
     Operator,
+    Intruder,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -80,6 +89,8 @@ pub struct Ailments {
     pub lagging: Ms,
     /// All of a node's blocking work hangs. The simulation cannot tell work on the disk from other blocking work.
     pub disk_hung: Ms,
+    /// A node's blocking work takes a hundred times as long.
+    pub slow: Ms,
     /// One of the network's cuts keeps some peer from reaching the node, or from being reached by it.
     pub half_reachable: Ms,
     /// What it says may still rest on a reading of a wrong clock.
@@ -97,18 +108,22 @@ pub fn with<T>(work: impl FnOnce(&mut Env) -> T) -> T {
     ENV.with(|env| work(&mut env.get().expect("a run has started").borrow_mut()))
 }
 
-pub fn start(plan: Plan, approvals: &Approvals) {
+pub fn start(plan: Plan, folder: &Path) {
     let mut rng = StdRng::seed_from_u64(plan.seed);
     let env = Env {
         now: 0,
-        cast: Cast::draw(&plan, approvals, &mut rng),
+        cast: Cast::draw(&plan, folder, &mut rng),
         rng,
         running: Party::Operator,
         phase: Phase::SettingUp,
         nodes: (1..=plan.nodes).map(|id| (id, Node::default())).collect(),
         sites: (0..plan.sites).map(|_| Site::default()).collect(),
+        intruder_is_at_work: plan.has_intruder,
         plan,
         ailments: BTreeMap::new(),
+        ambushes: Ambushes::default(),
+        node_changes: NodeChanges::default(),
+        nodes_unwell_until: 0,
         network: Network::default(),
         log: Log::default(),
         history: History::default(),
@@ -127,6 +142,15 @@ impl Env {
         matches!(self.phase, Phase::Calm { settled_at } if settled_at <= self.now)
     }
 
+    /// Whether all nodes have been well since then.
+    pub fn has_been_quiet_since(&self, moment: Ms) -> bool {
+        self.nodes_unwell_until < moment
+    }
+
+    pub fn some_site(&mut self) -> usize {
+        self.rng.random_range(0..self.sites.len())
+    }
+
     pub fn chance(&mut self, probability: f64) -> bool {
         probability > 0.0 && self.rng.random_bool(probability.min(1.0))
     }
@@ -140,7 +164,7 @@ impl Env {
     }
 
     pub fn node(&mut self, id: NodeId) -> &mut Node {
-        self.nodes.get_mut(&id).expect("the nodes of a run never change")
+        self.nodes.get_mut(&id).expect("a node stays known after its removal")
     }
 
     pub fn ailments_of(&self, party: Party) -> Ailments {
@@ -180,6 +204,12 @@ impl Ailments {
         self.down.max(self.frozen).max(self.cut_off).max(self.half_reachable)
     }
 
+    /// Until when it has any trouble at all.
+    pub fn any(&self) -> Ms {
+        let others = [self.cut_off_from_raft, self.lagging, self.disk_hung, self.slow, self.misled_by_clock];
+        others.into_iter().fold(self.absent(), Ms::max)
+    }
+
     /// Ends them all, and sets the clock right. Blocking work that already hangs still takes the time that it was given.
     pub fn end(&mut self, now: Ms) {
         let Self {
@@ -189,11 +219,12 @@ impl Ailments {
             cut_off_from_raft,
             lagging,
             disk_hung,
+            slow,
             half_reachable,
             misled_by_clock,
             clock_error_ms,
         } = self;
-        for until in [down, frozen, cut_off, cut_off_from_raft, lagging, disk_hung, half_reachable] {
+        for until in [down, frozen, cut_off, cut_off_from_raft, lagging, disk_hung, slow, half_reachable] {
             *until = now.min(*until);
         }
         (*misled_by_clock, *clock_error_ms) = ((now + TICK).min(*misled_by_clock), 0);
@@ -206,6 +237,7 @@ impl fmt::Display for Party {
             Self::Node(id) => write!(f, "node {id}"),
             Self::Site(number) => write!(f, "site-{number}"),
             Self::Operator => write!(f, "the operator"),
+            Self::Intruder => write!(f, "the intruder"),
         }
     }
 }

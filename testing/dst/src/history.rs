@@ -14,6 +14,8 @@ use wardround_protocol::{
 };
 
 use crate::Violation;
+use crate::intruder::{Probe, Requests};
+use crate::wiretap::Answered;
 
 #[derive(Default)]
 pub struct History {
@@ -24,7 +26,11 @@ pub struct History {
     pub files: BTreeMap<Digest, Bytes>,
     /// Each with the audit line that the site was told of.
     pub receipts: Vec<(Upload, u64)>,
-    pub refusals: Vec<(Name, Refusal, Option<u64>)>,
+    pub answers: Vec<Answered>,
+    pub probes: Vec<Probe>,
+    pub outsiders: BTreeMap<Name, Requests>,
+    /// The refusals that the intruder has earned, each with the name that it used.
+    pub provoked: BTreeSet<(Name, Refusal)>,
     /// The lies that sites with right clocks accused the coordinator of, each with the site's number.
     pub accusations: Vec<(usize, String)>,
     /// The versions that nodes gave the operator: the number, the hash, and how many audit lines there were by then.
@@ -79,7 +85,13 @@ impl History {
     }
 
     pub fn event(&self, seq: u64) -> Option<&Event> {
-        self.lines.iter().find(|line| line.seq == seq).map(|line| &line.event)
+        self.lines.get(seq as usize).map(|line| &line.event)
+    }
+
+    pub fn has_withdrawn(&self, name: &Name, number: u64) -> bool {
+        self.events().any(
+            |event| matches!(event, Event::Withdrew { site, round, .. } if (site, *round) == (name, number)),
+        )
     }
 
     pub fn sent(&mut self, site: &Name, message: &SiteMessage) {

@@ -10,6 +10,7 @@ mod coverage;
 mod env;
 mod faults;
 mod history;
+mod intruder;
 mod log;
 mod node;
 mod operator;
@@ -18,6 +19,7 @@ mod platform;
 mod script;
 mod site;
 mod sweep;
+mod wiretap;
 mod world;
 
 pub use check::{Promise, Violation};

@@ -10,6 +10,7 @@ use wardround_ledger::{Applied, BootId, Command, Decision, Entry, Ledger, NodeId
 use wardround_protocol::{AbortReason, Line};
 
 use crate::Promise;
+use crate::check::Boots;
 use crate::env::Env;
 
 #[derive(Default)]
@@ -17,6 +18,7 @@ pub struct Log {
     /// By index.
     pub entries: BTreeMap<u64, Committed>,
     pub ledger: Ledger,
+    boots: Boots,
 }
 
 /// Digests of an entry, and of all that came of it.
@@ -48,7 +50,7 @@ impl Env {
             }
             _ => self.violate(Promise::Agreement, format!("node {node} has another log at entry {index}")),
         }
-        self.note_ledger(node, theirs.ledger);
+        self.note_ledger(node, theirs.ledger, ledger);
     }
 
     pub fn node_restored(&mut self, node: NodeId, ledger: &Ledger) {
@@ -58,7 +60,7 @@ impl Env {
             self.violate(Promise::Agreement, format!("node {node} restored a state that the log never had"));
         }
         // The first snapshot of a boot may have come from the node's own disk.
-        if self.note_ledger(node, digest).is_some() {
+        if self.note_ledger(node, digest, ledger).is_some() {
             self.coverage.reach("node: snapshot installed");
         }
     }
@@ -69,8 +71,10 @@ impl Env {
     }
 
     /// Returns the digest that it had before, in this boot.
-    fn note_ledger(&mut self, node: NodeId, digest: Digest) -> Option<Digest> {
-        self.node(node).process.as_mut()?.ledger.replace(digest)
+    fn note_ledger(&mut self, node: NodeId, digest: Digest, ledger: &Ledger) -> Option<Digest> {
+        let process = self.node(node).process.as_mut()?;
+        process.audit_lines = ledger.audit_frontier().size();
+        process.ledger.replace(digest)
     }
 
     fn commit(&mut self, entry: Entry) -> Applied {
@@ -87,8 +91,12 @@ impl Env {
             _ => [None, None],
         };
         paths.into_iter().flatten().for_each(|path| self.coverage.reach(path));
-        self.tell(|| format!("log: {:.90} -> {:?}", describe(command), applied.outcome));
+        self.tell(|| format!("log: {:.90} -> {:?}", describe(command.clone()), applied.outcome));
         applied.lines.iter().for_each(|text| self.append_to_audit(text));
+        let lines = &self.history.lines[self.history.lines.len() - applied.lines.len()..];
+        if let Err(detail) = self.log.boots.judge(&command, &applied.outcome, lines, &self.log.ledger) {
+            self.violate(Promise::StalePromises, detail);
+        }
         applied
     }
 

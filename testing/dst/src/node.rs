@@ -1,17 +1,18 @@
 //! Starts the real coordinator, and keeps what the faults and the checkers need to know of each node.
 
+use std::collections::BTreeSet;
 use std::net::Ipv4Addr;
+use std::time::Duration;
 
 use axum::Router;
 use wardround_coordinator::simulation::{self, Inspector, Observer, RaftStatus};
 use wardround_coordinator::{Config, UpkeepConfig};
 use wardround_fixtures::CurrentStudy;
-use wardround_identity::Digest;
-use wardround_ledger::{Applied, BootId, Entry, Ledger, NodeId};
+use wardround_identity::{Digest, Kit};
+use wardround_ledger::{Applied, BootId, Command, Entry, Ledger, NodeId};
 
 use crate::Promise;
-use crate::cast::CERTIFICATE_LIFETIME;
-use crate::env::{self, Env};
+use crate::env::{self, Env, Party};
 use crate::platform::disk::MemoryDisk;
 
 #[derive(Default)]
@@ -31,8 +32,11 @@ pub struct Node {
 pub struct Process {
     pub inspector: Inspector,
     pub router: Router,
+    pub kit: Kit,
     /// The digest of its ledger, once it has applied an entry or restored a snapshot.
     pub ledger: Option<Digest>,
+    /// How many audit lines that ledger has written.
+    pub audit_lines: u64,
 }
 
 struct Reporter(NodeId);
@@ -40,15 +44,16 @@ struct Reporter(NodeId);
 /// Starts the node on the current runtime.
 pub fn start(id: NodeId) {
     let config = env::with(|env| Config {
-        kit: env.cast.node_kits[&id].clone(),
+        kit: env.cast.node_kit(id),
         disk: env.node(id).disk.mount(),
         listen: (Ipv4Addr::UNSPECIFIED, 0).into(),
         monitor: None,
         trust_disk: false,
         validate: None,
-        certificate_lifetime: CERTIFICATE_LIFETIME,
+        certificate_lifetime: env.cast.certificate_lifetime,
         upkeep: UpkeepConfig::default(),
     });
+    let kit = config.kit.clone();
     let stopped = move |why| {
         env::with(|env| {
             if !env.node(id).disk.has_failed() {
@@ -59,7 +64,8 @@ pub fn start(id: NodeId) {
     match simulation::start(config, Box::new(Reporter(id))) {
         Ok((inspector, running)) => {
             tokio::spawn(async move { stopped(format!("{:?}", running.await)) });
-            let process = Process { router: inspector.router(), inspector, ledger: None };
+            let process =
+                Process { router: inspector.router(), inspector, kit, ledger: None, audit_lines: 0 };
             env::with(|env| env.node(id).process = Some(process));
         }
         Err(error) => stopped(format!("{error:?}")),
@@ -81,11 +87,38 @@ impl Node {
 }
 
 impl Env {
-    /// Notes which nodes have made good the loss of their disks.
+    pub fn process(&self, party: Party) -> Option<&Process> {
+        let Party::Node(id) = party else { return None };
+        self.nodes.get(&id)?.process.as_ref()
+    }
+
+    /// The nodes that vote, by the log. It is empty until the cluster has formed.
+    pub fn replicas(&self) -> &BTreeSet<NodeId> {
+        &self.log.ledger.cluster_config().replicas
+    }
+
+    /// The replicas and the aggregators.
+    pub fn members(&self) -> BTreeSet<NodeId> {
+        self.replicas() | &self.log.ledger.cluster_config().aggregators
+    }
+
+    pub fn some_member(&mut self) -> NodeId {
+        let members = Vec::from_iter(self.members());
+        members[self.draw(0..members.len() as u64) as usize]
+    }
+
+    /// How many replicas may fail.
+    pub fn minority(&self) -> usize {
+        self.replicas().len().saturating_sub(1) / 2
+    }
+
+    /// Notes which nodes have made good the loss of their disks. An aggregator owes no copies of the saved files.
     pub fn note_repairs(&mut self) {
-        let files = || self.log.ledger.study().into_iter().flat_map(|study| study.files());
-        for node in self.nodes.values_mut().filter(|node| node.is_damaged && node.is_ready()) {
-            node.is_damaged = !files().all(|hash| node.disk.durable_model(&hash).is_some());
+        let ledger = &self.log.ledger;
+        let files = || ledger.study().into_iter().flat_map(|study| study.files());
+        for (id, node) in self.nodes.iter_mut().filter(|(_, node)| node.is_damaged && node.is_ready()) {
+            let is_whole = files().all(|hash| node.disk.durable_model(&hash).is_some());
+            node.is_damaged = !is_whole && !ledger.cluster_config().aggregators.contains(id);
         }
     }
 
@@ -100,6 +133,14 @@ impl Env {
         self.raft_statuses().any(|status| status.leader.is_some() && status.term > term)
     }
 
+    /// Ends the story with what each node thinks, which is where to begin with a stall.
+    pub fn tell_how_the_nodes_stand(&mut self) {
+        for id in 1..=self.nodes.len() as NodeId {
+            let status = self.process(Party::Node(id)).map(|process| process.inspector.raft_status());
+            self.tell(|| format!("node {id} ends with {status:?}"));
+        }
+    }
+
     fn raft_statuses(&self) -> impl Iterator<Item = RaftStatus> {
         self.nodes.values().filter_map(|node| Some(node.process.as_ref()?.inspector.raft_status()))
     }
@@ -112,5 +153,9 @@ impl Observer for Reporter {
 
     fn restored(&self, ledger: &Ledger) {
         env::with(|env| env.node_restored(self.0, ledger));
+    }
+
+    fn proposing(&self, command: &Command) -> Duration {
+        Duration::from_millis(env::with(|env| env.ambush(self.0, command)))
     }
 }

@@ -10,6 +10,7 @@ use wardround_fixtures::CurrentStudy;
 use wardround_identity::Digest;
 use wardround_protocol::{AuditQuery, ModelQuery, NewStudy, Operation, Stage, Steering};
 
+use crate::cast::address;
 use crate::env::{self, Phase, STEP};
 use crate::history::Export;
 
@@ -27,15 +28,26 @@ pub async fn operate(operation: Operation) {
     _ = client().operate(&operation).await;
 }
 
-/// Fetches the audit log from every node.
+/// Gives the order again until the cluster takes it, since it is turned down while a node is down or another change is
+/// under way.
+pub async fn order(operation: Operation) {
+    while client().operate(&operation).await.is_err() {
+        sleep(TIMEOUT).await;
+    }
+}
+
+/// Fetches the audit log from every node of the cluster.
 pub async fn export_audit_logs() {
-    for node in client().nodes() {
+    let client = client();
+    for id in env::with(|env| env.members()) {
+        let node = client.nodes()[0].beside(address(id, true));
         let lines_due = env::with(|env| env.history.lines.len());
         let export = async || whole(node.audit(AuditQuery { from: 0, unsigned: false }).await?).await;
         let bytes = loop {
             match export().await {
                 Ok(bytes) => break bytes,
-                Err(_) => sleep(TIMEOUT).await,
+                // This renews the certificate, in case that was the trouble.
+                Err(_) => _ = tokio::join!(client.cluster(), sleep(TIMEOUT)),
             }
         };
         env::with(|env| env.history.exports.push(Export { node: node.id(), lines_due, bytes }));
@@ -50,7 +62,7 @@ async fn start_study() -> Result<(), Error> {
             settings: cast.settings.clone(),
             first_model: cast.first_model.bytes().clone(),
         };
-        (cast.hospitals.iter().map(|hospital| hospital.kit.membership()).collect(), study)
+        (cast.hospitals.iter().map(|hospital| hospital.membership.clone()).collect(), study)
     });
     let client = client();
     client.operate(&Operation::Enrol(memberships)).await?;
@@ -68,15 +80,15 @@ async fn end_own_pauses() {
 
 /// Asks for the next version while it is being made, which is when a node might hand it out too soon.
 async fn ask_for_unsaved_versions() {
-    let nodes = client().nodes().to_vec();
+    let first = client().nodes()[0].clone();
     loop {
         sleep(Duration::from_millis(2 * STEP)).await;
         let next = env::with(|env| {
             let study = env.log.ledger.study().filter(|_| env.log.ledger.cursor().stage == Stage::Unmask)?;
-            Some((study.newest().number + 1, env.draw(0..env.plan.nodes) as usize))
+            Some((study.newest().number + 1, env.some_member()))
         });
         if let Some((version, node)) = next {
-            tokio::spawn(timeout(TIMEOUT, read_version(nodes[node].clone(), version)));
+            tokio::spawn(timeout(TIMEOUT, read_version(first.beside(address(node, true)), version)));
         }
     }
 }
@@ -96,5 +108,5 @@ async fn whole(mut download: Download) -> Result<Vec<u8>, Error> {
 }
 
 fn client() -> Client {
-    env::with(|env| Client::new(&env.cast.operator))
+    env::with(|env| Client::new(&env.cast.operator_kit()))
 }

@@ -3,6 +3,8 @@
 //! Each seed turns on its own few kinds of fault, and hard (swarm testing: Groce et al., 2012). With all kinds on at
 //! once, the commonest would end every round before a rare one could matter.
 
+use std::time::Duration;
+
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -11,7 +13,7 @@ use wardround_protocol::Stage;
 
 use crate::Script;
 use crate::env::Ms;
-use crate::faults::Fault;
+use crate::faults::{Fault, SICKNESS_LASTS, Sickness, Target};
 
 #[derive(Clone, Debug)]
 pub struct Plan {
@@ -31,6 +33,9 @@ pub struct Plan {
     pub drift: bool,
     /// When the last site's membership ends, if it does so anywhere near the study.
     pub membership_ends: Option<Ms>,
+    /// The shorter ones must be renewed several times in a run.
+    pub certificate_lifetime: Duration,
+    pub has_intruder: bool,
     pub storm: Storm,
     /// The one fault of a scripted run, until it has struck.
     pub script: Option<Script>,
@@ -65,15 +70,22 @@ pub struct Storm {
     pub trainer_failure: f64,
     /// The chance that a piece of blocking work, such as an fsync, takes up to 300 ms.
     pub slow_work: f64,
+    /// The chance that a piece of an upload is damaged before it leaves its site.
+    pub spoiled_uploads: f64,
+    pub ambushes: Vec<Target>,
+    /// If there is one, it is the only trouble, and the study must not wait for the storm to end.
+    pub sickness: Option<Sickness>,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Weather {
     pub loss: f64,
     pub duplication: f64,
     /// Of seconds, which also reorders.
     pub long_delay: f64,
 }
+
+const DAY: Duration = Duration::from_secs(86_400);
 
 impl Plan {
     pub fn draw(seed: u64) -> Self {
@@ -94,6 +106,8 @@ impl Plan {
             momentum: pick(rng, &[0.0, 0.0, 0.5]),
             drift: rng.random_bool(0.2),
             membership_ends: rng.random_bool(0.15).then(|| pick(rng, &[2_000, 5_000, 10_000, 3_600_000])),
+            certificate_lifetime: 30 * DAY,
+            has_intruder: false,
             storm: Storm::draw(rng),
             inclusion_hundredths: pick(rng, &[0, 50, 500]),
             script: None,
@@ -112,7 +126,36 @@ impl Plan {
         for fault in [Fault::OneWayCut, Fault::PartialPartition, Fault::DiskHung] {
             plan.storm.faults.extend(rng.random_bool(0.25).then(|| (fault, pick(rng, &[0.003, 0.01]))));
         }
-        plan
+        plan.storm.faults.extend(rng.random_bool(0.25).then_some((Fault::NodeChange, 0.02)));
+        plan.certificate_lifetime = pick(rng, &[30 * DAY, 30 * DAY, DAY, DAY, Duration::from_secs(20)]);
+        plan.storm.spoiled_uploads = pick(rng, &[0.0, 0.0, 0.0, 0.3]);
+        plan.has_intruder = rng.random_bool(0.15);
+        // Random faults would mostly hide what these seeds look for, so they keep few of them or none.
+        match seed % 10 {
+            3 | 7 => plan.with_ambushes(rng),
+            5 => plan.with_the_nodes_well(),
+            9 => plan.with_one_sick_node(rng),
+            _ => plan,
+        }
+    }
+
+    fn with_ambushes(self, rng: &mut StdRng) -> Self {
+        let rest = if rng.random_bool(0.3) { self.storm } else { self.storm.calmed() };
+        let ambushes = vec![pick(rng, &Target::ALL), pick(rng, &Target::ALL)];
+        Self { storm: Storm { ambushes, ..rest }, ..self }
+    }
+
+    /// Nothing then excuses a node from giving each request its verdict.
+    fn with_the_nodes_well(mut self) -> Self {
+        self.storm.faults.retain(|(fault, _)| fault.spares_the_nodes());
+        (self.storm.to_log, self.storm.between_nodes, self.storm.slow_work) = Default::default();
+        Self { has_intruder: true, ..self }
+    }
+
+    fn with_one_sick_node(self, rng: &mut StdRng) -> Self {
+        let sickness = Some(pick(rng, &Sickness::ALL));
+        let storm = Storm { longest: SICKNESS_LASTS, sickness, ..self.storm.calmed() };
+        Self { versions: 5, parameters: 15, membership_ends: None, has_intruder: false, storm, ..self }
     }
 }
 
@@ -132,6 +175,30 @@ impl Links {
 }
 
 impl Storm {
+    /// Whether it holds up the work of the nodes all the time, and not only where a fault strikes.
+    pub fn troubles_all_nodes(&self) -> bool {
+        let calm = Weather::default();
+        (self.to_log, self.between_nodes) != (calm, calm) || self.slow_work > 0.0 || !self.ambushes.is_empty()
+    }
+
+    /// The same storm, with nothing that goes wrong in it.
+    pub(crate) fn calmed(&self) -> Self {
+        let calm = Weather::default();
+        Self {
+            longest: self.longest,
+            faults: Vec::new(),
+            hot_stage: self.hot_stage,
+            to_sites: calm,
+            to_log: calm,
+            between_nodes: calm,
+            trainer_failure: 0.0,
+            slow_work: 0.0,
+            spoiled_uploads: 0.0,
+            ambushes: Vec::new(),
+            sickness: None,
+        }
+    }
+
     fn draw(rng: &mut StdRng) -> Self {
         let mut chance = |levels: &[f64]| if rng.random_bool(0.4) { pick(rng, levels) } else { 0.0 };
         let faults = Fault::SIMPLE.map(|fault| (fault, chance(&[0.001, 0.003, 0.01])));
@@ -143,6 +210,9 @@ impl Storm {
         Self {
             trainer_failure: chance(&[0.05, 0.3]),
             slow_work: 0.0,
+            spoiled_uploads: 0.0,
+            ambushes: Vec::new(),
+            sickness: None,
             longest: rng.random_range(5_000..120_000),
             faults: faults.into_iter().filter(|&(_, chance)| chance > 0.0).collect(),
             hot_stage: pick(

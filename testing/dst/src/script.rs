@@ -10,7 +10,7 @@ use wardround_protocol::{Event, Operation, Stage};
 use crate::Plan;
 use crate::env::{Env, Ms, Party};
 use crate::faults::{Aftermath, Fault};
-use crate::plan::{Links, Storm, Weather};
+use crate::plan::{Links, Storm};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Script {
@@ -28,17 +28,8 @@ const HOLDERS_CUT_OFF: Ms = 3_000;
 impl Script {
     /// The seed's plan with four sites, and with this script in place of its storm.
     pub fn plan(self, seed: u64) -> Plan {
-        let (drawn, calm) = (Plan::draw(seed), Weather::default());
-        let storm = Storm {
-            longest: 30_000,
-            faults: Vec::new(),
-            to_sites: calm,
-            to_log: calm,
-            between_nodes: calm,
-            trainer_failure: 0.0,
-            slow_work: 0.0,
-            ..drawn.storm
-        };
+        let drawn = Plan::draw(seed);
+        let storm = Storm { longest: 30_000, ..drawn.storm.calmed() };
         let plan = Plan {
             sites: 4,
             invite: 4,
@@ -46,6 +37,7 @@ impl Script {
             colluders: 1,
             parameters: 15,
             links: Links::fast(),
+            has_intruder: false,
             drift: false,
             membership_ends: None,
             script: Some(self),

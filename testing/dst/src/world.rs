@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use rayon::ThreadPoolBuilder;
 use serde::{Deserialize, Serialize};
 use wardround_fixtures::CurrentStudy;
-use wardround_identity::{Approvals, Digest};
+use wardround_identity::Digest;
 
 use crate::check::{self, Watch};
 use crate::env::{self, Env, Ms, Party, Phase, STEP, TICK};
 use crate::faults::Aftermath;
 use crate::platform::machine::{self, Machine};
 use crate::platform::{logging, network, system};
-use crate::{Coverage, Plan, Promise, Violation, node, operator, site};
+use crate::{Coverage, Plan, Promise, Violation, intruder, node, operator, site};
 
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
@@ -44,10 +44,10 @@ const MOST_STORMY_ROUNDS: u64 = 8;
 pub fn simulate(plan: Plan) -> Run {
     // Made on this thread, since drawing a free name depends on what other processes have taken.
     let folder = tempfile::tempdir().expect("there is a folder for temporary files");
-    let approvals = Approvals::in_kit(folder.path());
+    let path = folder.path().to_owned();
     let run = move || {
         take_over_this_thread(&plan);
-        env::start(plan, &approvals);
+        env::start(plan, &path);
         let mut world = World::default();
         world.run();
         // Ending the programs would only take time.
@@ -73,9 +73,14 @@ fn take_over_this_thread(plan: &Plan) {
 
 impl World {
     fn run(&mut self) {
-        self.run_until(|env| env.has_settled() && env.sites_have_finished() && env.nodes_are_up_to_date());
+        self.run_until(|env| {
+            env.has_settled()
+                && !env.intruder_is_at_work
+                && env.sites_have_finished()
+                && env.nodes_are_up_to_date()
+        });
         self.machines[&Party::Operator].enter(|| tokio::spawn(operator::export_audit_logs()));
-        self.run_until(|env| env.history.exports.len() == env.nodes.len());
+        self.run_until(|env| env.history.exports.len() == env.members().len());
     }
 
     /// Also stops at the first violation.
@@ -109,6 +114,7 @@ impl World {
             logging::take_panic().into_iter().for_each(|panic| env.violate(Promise::NoPanic, panic));
             if env.is_on_a_tick() || env.log.entries.len() > entries {
                 env.note_repairs();
+                env.note_unwell_nodes();
                 env.keep_saved_files();
                 let noticed = self.watch.look(env);
                 env.history.violations.extend(noticed);
@@ -119,6 +125,7 @@ impl World {
     fn let_faults_strike(&mut self) {
         env::with(|env| env.crash_where_disks_failed(&mut self.aftermath));
         env::with(|env| env.follow_script(&mut self.aftermath));
+        env::with(|env| env.spring_ambushes(&mut self.aftermath));
         env::with(|env| match env.phase {
             Phase::Storm { until } if env.now >= until || env.has_had_enough_rounds() => env.heal(),
             Phase::Storm { .. } if env.is_on_a_tick() => env.rage(&mut self.aftermath),
@@ -126,6 +133,13 @@ impl World {
         });
         for operation in self.aftermath.operations.drain(..) {
             self.machines[&Party::Operator].enter(|| tokio::spawn(operator::operate(operation)));
+        }
+        for order in self.aftermath.orders.drain(..) {
+            self.machines[&Party::Operator].enter(|| tokio::spawn(operator::order(order)));
+        }
+        for (id, command) in self.aftermath.proposals.drain(..) {
+            let proposal = env::with(|env| Some(env.process(Party::Node(id))?.inspector.propose(command)));
+            proposal.map(|proposal| self.machines[&Party::Node(id)].enter(|| tokio::spawn(proposal)));
         }
     }
 
@@ -145,6 +159,7 @@ impl World {
                     Party::Node(id) => node::start(id),
                     Party::Site(number) => site::start(number),
                     Party::Operator => _ = tokio::spawn(operator::run()),
+                    Party::Intruder => _ = tokio::spawn(intruder::run()),
                 });
             }
         }
@@ -153,11 +168,12 @@ impl World {
 }
 
 impl Env {
-    /// The sites join once there is a study.
+    /// The sites and the intruder come once there is a study.
     fn parties(&self) -> Vec<Party> {
-        let sites = if self.phase == Phase::SettingUp { 0 } else { self.sites.len() };
+        let latecomers =
+            (0..self.sites.len()).map(Party::Site).chain(self.plan.has_intruder.then_some(Party::Intruder));
         let nodes = self.nodes.keys().copied().map(Party::Node);
-        nodes.chain((0..sites).map(Party::Site)).chain([Party::Operator]).collect()
+        nodes.chain(latecomers.filter(|_| self.phase != Phase::SettingUp)).chain([Party::Operator]).collect()
     }
 
     fn is_on_a_tick(&self) -> bool {
@@ -182,22 +198,27 @@ impl Env {
 
     fn nodes_are_up_to_date(&self) -> bool {
         let newest = self.log.entries.last_key_value().map(|(_, committed)| committed.ledger);
-        self.nodes.values().all(|node| {
-            node.is_ready() && !node.is_damaged && node.process.as_ref().and_then(|it| it.ledger) == newest
-        })
+        !self.is_changing_nodes()
+            && self.members().iter().map(|id| &self.nodes[id]).all(|node| {
+                node.is_ready()
+                    && !node.is_damaged
+                    && node.process.as_ref().and_then(|it| it.ledger) == newest
+            })
     }
 
     /// The study has ended, and every site in good standing knows it.
     fn sites_have_finished(&self) -> bool {
-        let mut sites = self.log.ledger.roster().in_good_standing(self.true_time());
-        self.study_has_ended() && sites.all(|(_, site)| self.sites[site.number as usize].has_finished)
+        let mut sites = self.sites.iter().zip(&self.cast.hospitals);
+        self.study_has_ended()
+            && sites.all(|(site, it)| site.has_finished || !self.is_in_good_standing(&it.name))
     }
 
-    fn study_has_ended(&self) -> bool {
+    pub fn study_has_ended(&self) -> bool {
         self.log.ledger.study().is_some_and(|study| study.finished)
     }
 
     fn verdict(&mut self) -> Run {
+        self.tell_how_the_nodes_stand();
         self.sign_audit_log();
         let mut next_entropy = [0; 8];
         system::fill_with_entropy(&mut next_entropy);

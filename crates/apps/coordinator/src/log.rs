@@ -62,6 +62,7 @@ impl Log {
 
     /// Rides out an election. An error is no verdict: the command may yet take effect.
     pub async fn propose(&self, command: Command) -> Result<Outcome, Unavailable> {
+        self.machine.before_proposing(&command).await;
         self.through_election(|| self.replica.propose(Entry { at: self.now(), command: command.clone() }))
             .await
     }

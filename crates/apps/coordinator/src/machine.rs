@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use parking_lot::{RwLock, RwLockReadGuard};
 use tokio::sync::{Mutex, watch};
@@ -11,7 +12,7 @@ use tracing::warn;
 use wardround_audit::{Damaged, Rewound, Store};
 use wardround_disk::Disk;
 use wardround_identity::{ClusterKey, Digest, Kit, Rotation, Signed, codec};
-use wardround_ledger::{Applied, Authority, Cursors, Entry, Ledger, Outcome};
+use wardround_ledger::{Applied, Authority, Command, Cursors, Entry, Ledger, Outcome};
 use wardround_merkle::Frontier;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
@@ -27,6 +28,9 @@ pub trait Observer: Send + Sync {
 
     /// The ledger was replaced by a snapshot.
     fn restored(&self, ledger: &Ledger);
+
+    /// The node is about to propose this command, and must first wait for the time that is returned.
+    fn proposing(&self, command: &Command) -> Duration;
 }
 
 pub struct Machine {
@@ -77,6 +81,13 @@ impl Machine {
     pub fn authority(&self) -> Arc<Authority> {
         let _ledger = self.ledger();
         self.authority.read().clone()
+    }
+
+    /// Returns at once, unless the deterministic simulation wants something to happen before the command is proposed.
+    pub async fn before_proposing(&self, command: &Command) {
+        if let Some(observer) = &self.observer {
+            sleep(observer.proposing(command)).await;
+        }
     }
 
     /// Changes with every entry.

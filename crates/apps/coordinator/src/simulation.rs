@@ -10,16 +10,16 @@ use std::sync::Arc;
 use anyhow::Result;
 use axum::Router;
 use wardround_identity::Digest;
-use wardround_ledger::BootId;
+use wardround_ledger::{BootId, Command};
 pub use wardround_replica::Status as RaftStatus;
 
 use crate::api::{self, Services};
 use crate::config::Config;
 pub use crate::machine::Observer;
 use crate::node::Node;
-pub use crate::peers::route::{RAFT, REPORT};
+pub use crate::peers::route as peer_route;
 
-/// Lets the simulation's checkers read a running node. It changes nothing.
+/// Lets the simulation's checkers read a running node.
 pub struct Inspector(Arc<Services>);
 
 /// Starts a node that listens nowhere. The future runs it as [`crate::run`] does. Call this inside a Tokio runtime.
@@ -27,14 +27,22 @@ pub fn start(
     config: Config,
     observer: Box<dyn Observer>,
 ) -> Result<(Inspector, impl Future<Output = Result<()>> + Send)> {
+    let kit = config.kit.clone();
     let node = Node::start(config, Some(observer))?;
-    Ok((Inspector(node.services()), node.run(pending(), None, pending())))
+    let in_place_of_the_server = async move { wardround_net::keep_renewed(&kit).await };
+    Ok((Inspector(node.services()), node.run(in_place_of_the_server, None, pending())))
 }
 
 impl Inspector {
     /// The node's API. Each request needs a [`wardround_identity::Caller`] among its extensions.
     pub fn router(&self) -> Router {
         api::router(self.0.clone())
+    }
+
+    /// Offers the log a command, as if another node had forwarded it just now.
+    pub fn propose(&self, command: Command) -> impl Future<Output = ()> + Send + use<> {
+        let log = self.0.log.clone();
+        async move { _ = log.propose(command).await }
     }
 
     pub fn boot_id(&self) -> BootId {

@@ -31,8 +31,8 @@ pub fn lanes(kit: &Kit) -> [Client; LANES] {
     Lane::all().map(|lane| Client::new(kit, Target::Lane(lane)))
 }
 
-/// Carries a request from the holder of a kit, in place of TLS and sockets.
-pub type SimulatedNetwork = fn(&Kit, Request) -> BoxFuture<'static, io::Result<Response>>;
+/// Carries a client's request, in place of TLS and sockets.
+pub type SimulatedNetwork = fn(&Client, Request) -> BoxFuture<'static, io::Result<Response>>;
 
 /// Has [`Client::send`] use `network` for all requests from this thread. Only the deterministic simulation calls it.
 pub fn simulate(network: SimulatedNetwork) {
@@ -68,9 +68,20 @@ impl Client {
     /// Sends a request that this client made. Nodes and agents must send this way, or the simulation cannot run them.
     pub async fn send(&self, request: RequestBuilder) -> io::Result<Response> {
         match SIMULATED_NETWORK.get() {
-            Some(network) => network(&self.0.kit, request.build().map_err(io::Error::other)?).await,
+            Some(network) => network(self, request.build().map_err(io::Error::other)?).await,
             None => self.send_over_tls(request).await.map_err(io::Error::other),
         }
+    }
+
+    pub fn kit(&self) -> &Kit {
+        &self.0.kit
+    }
+
+    /// The check that this client makes of a server's certificate in a handshake, for a [`SimulatedNetwork`].
+    pub fn check_server(&self, certificate: &Certificate) -> io::Result<()> {
+        let (kit, target) = (self.0.kit.clone(), self.0.target.clone());
+        let verifier = tls::NodeOfAlliance { kit, epoch: target.epoch(), target };
+        verifier.check(certificate.der()).map_err(|why| io::Error::other(why.to_string()))
     }
 
     /// A lane dials again when it has reached the wrong node, unless the body is a stream. Nothing was sent by then.

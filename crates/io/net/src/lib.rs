@@ -23,5 +23,5 @@ pub use limits::{Limits, raise_open_file_limit};
 pub use plain::serve_plain;
 pub use proxy::proxy_answer;
 pub use reqwest;
-pub use server::{listen, serve};
+pub use server::{keep_renewed, listen, serve};
 pub use wardround_threads::blocking;

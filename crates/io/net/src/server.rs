@@ -69,8 +69,8 @@ pub(crate) async fn next_connection(listener: &TcpListener) -> (TcpStream, Socke
     }
 }
 
-/// Looks often instead of sleeping until the due time, since the wall clock may jump.
-async fn keep_renewed(kit: &Kit) {
+/// Renews a node's own certificate whenever that is due. It looks often, since the wall clock may jump.
+pub async fn keep_renewed(kit: &Kit) {
     loop {
         tokio::time::sleep(Duration::from_millis(100)).await;
         renew(kit).await;
@@ -81,7 +81,7 @@ async fn renew(kit: &Kit) {
     if kit.cluster.is_some() && kit.renewal_due(kit.clock.now()) {
         let kit = kit.clone();
         if let Ok(Err(error)) =
-            tokio::task::spawn_blocking(move || kit.renew_with_cluster_key(kit.clock.now())).await
+            wardround_threads::spawn_blocking(move || kit.renew_with_cluster_key(kit.clock.now())).await
         {
             tracing::error!(%error, "this node cannot renew its certificate");
         }

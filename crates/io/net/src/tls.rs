@@ -147,14 +147,14 @@ impl ClientCertVerifier for AnyKeyHolder {
 
 /// Host names prove nothing here, so nodes can move, or sit behind a load balancer, without new certificates.
 #[derive(Debug)]
-struct NodeOfAlliance {
-    kit: Kit,
-    target: Target,
-    epoch: u64,
+pub struct NodeOfAlliance {
+    pub kit: Kit,
+    pub target: Target,
+    pub epoch: u64,
 }
 
 impl NodeOfAlliance {
-    fn check(&self, der: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
+    pub fn check(&self, der: &[u8]) -> Result<(), Box<dyn std::error::Error>> {
         let certificate = Certificate::from_der(der)?;
         let &Membership { role, not_after, .. } = certificate.verify(&self.kit.root)?;
         if self.kit.cluster.is_none() {

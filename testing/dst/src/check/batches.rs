@@ -26,6 +26,9 @@ impl Watch {
         let mut gone = std::mem::take(&mut self.standing);
         for (id, kept) in env.log.ledger.round().into_iter().flat_map(|round| round.batches()) {
             is_kept(id, &kept.storing_nodes, env)?;
+            let nodes: BTreeSet<_> = kept.storing_nodes.iter().map(|boot_id| boot_id.node).collect();
+            let is_spread = gone.contains_key(id) || nodes.len() > env.minority();
+            ensure!(is_spread, "batch {id:.8} was accepted on nodes {nodes:?} alone");
             self.standing
                 .insert(*id, gone.remove(id).unwrap_or_else(|| (kept.storing_nodes.clone(), env.now)));
         }
@@ -51,8 +54,6 @@ impl Watch {
 }
 
 fn is_kept(id: &Digest, storing_nodes: &[BootId], env: &Env) -> Finding {
-    let nodes: BTreeSet<_> = storing_nodes.iter().map(|boot_id| boot_id.node).collect();
-    ensure!(nodes.len() > (env.nodes.len() - 1) / 2, "batch {id:.8} was accepted on nodes {nodes:?} alone");
     let running = env.nodes.values().filter_map(|node| Some(&node.process.as_ref()?.inspector));
     for node in running.filter(|node| storing_nodes.contains(&node.boot_id())) {
         ensure!(
@@ -66,5 +67,7 @@ fn is_kept(id: &Digest, storing_nodes: &[BootId], env: &Env) -> Finding {
 
 fn has_failed(boot_id: BootId, since: Ms, env: &Env) -> bool {
     let absent_until = env.ailments_of(Party::Node(boot_id.node)).absent();
-    env.nodes[&boot_id.node].boot_id() != Some(boot_id) || absent_until + SUSPICION >= since
+    // The copies that a removed node hands on are not in the log, so what becomes of them is not known here.
+    let is_removed = env.log.ledger.cluster_config().removed.contains(&boot_id.node);
+    is_removed || env.nodes[&boot_id.node].boot_id() != Some(boot_id) || absent_until + SUSPICION >= since
 }

@@ -9,7 +9,7 @@ use crate::env::Env;
 
 pub fn check(env: &Env) -> Finding {
     log_adds_up(env)?;
-    sites_were_told_the_log(env)
+    receipts_name_their_lines(env)
 }
 
 fn log_adds_up(env: &Env) -> Finding {
@@ -46,16 +46,11 @@ fn log_adds_up(env: &Env) -> Finding {
     Ok(())
 }
 
-fn sites_were_told_the_log(env: &Env) -> Finding {
+fn receipts_name_their_lines(env: &Env) -> Finding {
     for (Upload { round, site, hash, .. }, seq) in &env.history.receipts {
         let is_logged = matches!(env.history.event(*seq),
             Some(Event::Accepted { round: r, site: s, hash: h, .. }) if (r, s, h) == (round, site, hash));
         ensure!(is_logged, "{site} was told that line {seq} accepts it in round {round}");
-    }
-    for (site, reason, seq) in &env.history.refusals {
-        let is_logged = matches!(seq.and_then(|seq| env.history.event(seq)),
-            Some(Event::Refused { site: Some(s), reason: r, .. }) if (s, r) == (site, reason));
-        ensure!(is_logged, "{site} was told that line {seq:?} refuses it as {reason:?}");
     }
     Ok(())
 }

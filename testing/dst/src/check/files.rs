@@ -7,10 +7,16 @@ use crate::env::Env;
 
 pub fn look(env: &Env) -> Finding {
     for file in env.log.ledger.study().into_iter().flat_map(|study| study.files()) {
-        let (having, lacking): (Vec<_>, Vec<_>) =
-            env.nodes.values().partition(|node| node.disk.durable_model(&file).is_some());
+        let (having, lacking): (Vec<_>, Vec<_>) = env
+            .replicas()
+            .iter()
+            .map(|id| &env.nodes[id])
+            .partition(|node| node.disk.durable_model(&file).is_some());
         let (copies, excused) = (having.len(), lacking.iter().filter(|node| node.is_damaged).count());
-        ensure!(copies + excused > env.nodes.len() / 2, "the saved file {file:.8} is on {copies} disk(s)");
+        ensure!(
+            copies + excused > env.replicas().len() / 2,
+            "the saved file {file:.8} is on {copies} disk(s)"
+        );
     }
     Ok(())
 }

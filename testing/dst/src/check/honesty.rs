@@ -1,4 +1,4 @@
-//! Nobody here lies, so whoever is caught at it shows a bug: a wrong sum, for one, looks like garbage.
+//! No agent and no node here lies, so whoever is caught at it shows a bug: a wrong sum, for one, looks like garbage.
 
 use wardround_protocol::{AbortReason, Event, Refusal};
 
@@ -22,7 +22,9 @@ pub fn check(env: &Env) -> Finding {
                     ..
                 }
         );
-        ensure!(!accuses, "the log blames honest sites: {event:?}");
+        let was_provoked = matches!(event, Event::Refused { site: Some(site), reason, .. }
+            if env.history.provoked.contains(&(site.clone(), *reason)));
+        ensure!(!accuses || was_provoked, "the log blames honest sites: {event:?}");
     }
     Ok(())
 }

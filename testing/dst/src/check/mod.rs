@@ -1,10 +1,11 @@
 //! One small checker for each promise. None calls the code whose result it judges.
 //!
-//! Most read the history once the run is over. Those in [`Watch`] look at the nodes as it goes on. Agreement is
-//! checked as each node applies each entry.
+//! Most read the history once the run is over. Those in [`Watch`] look at the nodes as it goes on. Agreement and
+//! [`Boots`] are checked at each entry of the log.
 
 mod audit;
 mod batches;
+mod boots;
 mod chain;
 mod counting;
 mod files;
@@ -16,12 +17,13 @@ mod progress;
 mod retry;
 mod seal;
 mod shares;
+mod verdicts;
 mod write_ahead;
 
+use serde::{Deserialize, Serialize};
 use wardround_fixtures::CurrentStudy;
 
-use serde::{Deserialize, Serialize};
-
+pub(crate) use self::boots::Boots;
 pub(crate) use self::retry::exposure;
 use crate::env::Env;
 
@@ -33,6 +35,8 @@ pub enum Promise {
     Mean,
     /// Each accepted upload is counted once or given up in the log, and sites are told only what the log says.
     Counting,
+    /// Each request gets the verdict that it is owed, and the audit log counts each refusal once.
+    Verdicts,
     /// Versions advance one at a time, and nobody sees any other.
     Chain,
     /// An accepted upload outlasts any minority of nodes.
@@ -43,6 +47,8 @@ pub enum Promise {
     SharesKept,
     /// A saved version outlasts any minority of disks.
     FilesKept,
+    /// The log accepts, seals and saves nothing on the word of a node that it knows to have restarted since.
+    StalePromises,
     /// Every node exports the same audit log, and the offline verifier accepts it.
     Audit,
     /// All nodes together with any `c` sites learn no sum of fewer than `Q - c` other sites, and no sum of updates
@@ -82,6 +88,7 @@ pub(crate) fn judge(env: &Env) -> Vec<Violation> {
     violations([
         (Promise::Mean, mean::check(env)),
         (Promise::Counting, counting::check(env)),
+        (Promise::Verdicts, verdicts::check(env)),
         (Promise::Chain, chain::check(env)),
         (Promise::Audit, audit::check(env)),
         (Promise::Privacy, privacy::check(env)),

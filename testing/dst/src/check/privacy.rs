@@ -79,7 +79,7 @@ impl<'a> Adversary<'a> {
                 .filter(|(_, member)| names.contains(&member.site()))
                 .map(|(ring_index, _)| ring_index)
                 .collect(),
-            threshold: committee.threshold(env.plan.colluders) as usize,
+            threshold: (committee.holders.len() + env.plan.colluders as usize) / 2 + 1,
         }
     }
 

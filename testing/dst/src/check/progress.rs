@@ -1,10 +1,12 @@
 //! After the storm, the study must move on. Delay would break no promise, but failures should cost seconds.
+//!
+//! With one sick node and no other trouble, it must move on during the storm too, and lose no round.
 
 use std::collections::BTreeSet;
 
 use wardround_fixtures::CurrentStudy;
 use wardround_identity::Name;
-use wardround_protocol::{Cursor, Event, Stage};
+use wardround_protocol::{AbortReason, Cursor, Event, Stage};
 
 use super::{Finding, ensure};
 use crate::env::{Env, Ms};
@@ -24,6 +26,8 @@ const LONGEST_STALL: Ms = 90_000;
 const LONGEST_SILENCE: Ms = 9 * 300_000;
 /// A site whose batch was lost has its bytes at hand, so it needs no time to train.
 const LONGEST_RESEND: Ms = 15_000;
+/// The slowest trainer takes 8 s, and the rest is for leaving the sick node.
+const LONGEST_STALL_FOR_A_SICK_NODE: Ms = 20_000;
 const MOST_ATTEMPTS: u32 = 20;
 
 impl Watch {
@@ -34,8 +38,15 @@ impl Watch {
         if env.is_stormy() || version > self.version {
             (self.version, self.attempts) = (version, 0);
         }
-        if env.is_stormy() || cursor != self.cursor {
+        let has_a_sick_node = env.is_stormy() && env.plan.storm.sickness.is_some();
+        if (env.is_stormy() && !has_a_sick_node) || cursor != self.cursor {
             (self.cursor, self.moved_at) = (cursor, env.now);
+        }
+        if has_a_sick_node {
+            let stall = env.now - self.moved_at;
+            ensure!(stall <= LONGEST_STALL_FOR_A_SICK_NODE, "one sick node holds the study at {cursor:?}");
+            let lost = env.history.events().find(|event| is_a_lost_round(event));
+            ensure!(lost.is_none(), "one sick node has cost a round: {lost:?}");
         }
         let misjudged = env.history.rounds.get(&cursor.round).is_some_and(|round| round.misjudged);
         let limit = LONGEST_STALL + if misjudged { LONGEST_SILENCE } else { 0 };
@@ -49,6 +60,10 @@ impl Watch {
     }
 }
 
+fn is_a_lost_round(event: &Event) -> bool {
+    matches!(event, Event::Aborted { reason, .. } if *reason != AbortReason::Recalibrate)
+}
+
 /// The sites in good standing whose uploads were voided, and that have not been accepted again, withdrawn or been left out.
 fn yet_to_send_again(env: &Env, number: u64) -> BTreeSet<&Name> {
     let (mut sites, mut left_out) = (BTreeSet::new(), BTreeSet::<&Name>::new());
@@ -60,8 +75,6 @@ fn yet_to_send_again(env: &Env, number: u64) -> BTreeSet<&Name> {
             _ => {}
         }
     }
-    sites.retain(|site| {
-        !left_out.contains(site) && env.log.ledger.roster().authorize(site, env.true_time()).is_ok()
-    });
+    sites.retain(|site| !left_out.contains(site) && env.is_in_good_standing(site));
     sites
 }

@@ -45,7 +45,7 @@ impl Watch {
             let having: Vec<_> = having.into_iter().map(|(&id, node)| (id, node.losses)).collect();
             let excused = lacking.iter().filter(|(_, node)| node.is_damaged);
             ensure!(
-                having.len() + excused.count() > env.nodes.len() / 2,
+                having.len() + excused.count() > env.minority(),
                 "batch {id:.8} was sealed while on {} disk(s)",
                 having.len()
             );

@@ -9,6 +9,8 @@ use crate::env::Env;
 #[derive(Default)]
 pub struct Watch {
     lines_seen: usize,
+    /// The fewest replicas that could fail at any time in this round. Shares are not copied again when replicas are added.
+    minority: usize,
 }
 
 impl Watch {
@@ -16,14 +18,15 @@ impl Watch {
     pub fn look(&mut self, env: &Env) -> Finding {
         let lines = &env.history.lines;
         let new_lines = &lines[std::mem::replace(&mut self.lines_seen, lines.len())..];
+        let is_a_new_round = new_lines.iter().any(|line| matches!(line.event, Event::Invited { .. }));
+        self.minority = if is_a_new_round { env.minority() } else { env.minority().min(self.minority) };
         let has_new_cohort = new_lines.iter().any(|line| matches!(line.event, Event::CohortFormed { .. }));
         let Some(round) = env.log.ledger.round().filter(|_| has_new_cohort) else { return Ok(()) };
         for (hash, _) in round.share_files() {
-            let needed = env.log.ledger.cluster_config().copies();
             let has_it_or_is_excused =
                 env.nodes.values().filter(|node| node.losses > 0 || node.disk.durable_file(hash).is_some());
             let copies = has_it_or_is_excused.count();
-            ensure!(copies >= needed, "the file of shares {hash:.8} is on {copies} disk(s)");
+            ensure!(copies > self.minority, "the file of shares {hash:.8} is on {copies} disk(s)");
         }
         Ok(())
     }

@@ -1,12 +1,18 @@
 //! What goes wrong during the storm. Any number of nodes may fail at once, but only a minority lose their disks.
 
+mod ambush;
+mod node_changes;
 mod partitions;
+mod sickness;
 
 use rand::RngExt;
 use wardround_fixtures::CurrentStudy;
-use wardround_ledger::NodeId;
+use wardround_ledger::{Command, NodeId};
 use wardround_protocol::{Cursor, Operation, Stage, Steering};
 
+pub use self::ambush::{Ambushes, Target};
+pub use self::node_changes::NodeChanges;
+pub use self::sickness::{SICKNESS_LASTS, Sickness};
 use crate::env::{Ailments, Env, Ms, Party, Phase, TICK};
 use crate::plan::pick;
 use crate::platform::disk::MemoryDisk;
@@ -47,6 +53,8 @@ pub enum Fault {
     PartialPartition,
     /// All of a node's blocking work hangs, while it still answers from memory.
     DiskHung,
+    /// The operator adds, removes, replaces or revokes a node.
+    NodeChange,
 }
 
 /// What the faults of one tick leave to do, since it takes more than the [`Env`].
@@ -54,7 +62,12 @@ pub enum Fault {
 pub struct Aftermath {
     /// The machines whose programs must be ended. They have their disks no more.
     pub crashed: Vec<Party>,
+    /// The operator tries each of these once, and insists on each of the `orders`.
     pub operations: Vec<Operation>,
+    pub orders: Vec<Operation>,
+    /// Commands that reach these nodes late.
+    pub proposals: Vec<(NodeId, Command)>,
+    has_fallen_sick: bool,
     /// The node that an amnesia has cut off, and when the second half of that fault is due.
     laggard: Option<(NodeId, Ms)>,
     /// The round that was aborted so that its retry could be spoiled, and the site to lose then.
@@ -63,6 +76,8 @@ pub struct Aftermath {
 
 const HOT: f64 = 8.0;
 const BACKUP_INTERVAL: Ms = 2_000;
+/// How long the nodes may take to be themselves again after any trouble.
+const RECOVERY: Ms = LONGEST_DELAY + 1_000;
 const DAY_MS: i64 = 86_400_000;
 
 impl Fault {
@@ -87,6 +102,21 @@ impl Fault {
         Self::OperatorPauses,
     ];
 
+    pub fn spares_the_nodes(self) -> bool {
+        use Fault::*;
+        matches!(
+            self,
+            SiteCrash
+                | SiteWiped
+                | SiteCutOff
+                | RegionOutage
+                | Revocation
+                | OperatorAborts
+                | OperatorPauses
+                | SpoiledRetry
+        )
+    }
+
     /// Those that stop everything for a while must be rare, or no round would get far enough to meet them.
     fn rarity(self) -> f64 {
         match self {
@@ -101,6 +131,9 @@ impl Env {
     pub(crate) fn rage(&mut self, aftermath: &mut Aftermath) {
         if self.now.is_multiple_of(BACKUP_INTERVAL) {
             self.nodes.values_mut().for_each(|node| node.back_up());
+        }
+        if let Some(sickness) = self.plan.storm.sickness {
+            self.fall_sick(sickness, aftermath);
         }
         if let Some((laggard, _)) = aftermath.laggard.take_if(|(_, due)| *due <= self.now) {
             self.leave_laggard_with_an_old_disk(laggard, aftermath);
@@ -139,6 +172,19 @@ impl Env {
         }
     }
 
+    pub(crate) fn note_unwell_nodes(&mut self) {
+        let is_unwell =
+            |id: &NodeId| !self.nodes[id].is_ready() || self.now < self.ailments_of(Party::Node(*id)).any();
+        let has_bad_weather = self.is_stormy() && self.plan.storm.troubles_all_nodes();
+        if self.phase == Phase::SettingUp {
+            self.nodes_unwell_until = self.now + 10 * TICK;
+        } else if has_bad_weather || self.is_changing_nodes() || self.members().iter().any(is_unwell) {
+            let is_forming =
+                self.now < self.nodes_unwell_until && self.ailments.is_empty() && !has_bad_weather;
+            self.nodes_unwell_until = self.now + if is_forming { 10 * TICK } else { RECOVERY };
+        }
+    }
+
     /// Ends every ailment and sets every clock right.
     pub(crate) fn heal(&mut self) {
         let held_up = self.ailments.values().map(|it| it.lagging.max(it.disk_hung));
@@ -154,7 +200,12 @@ impl Env {
 
     /// Says whether the fault was possible.
     pub(crate) fn strike(&mut self, fault: Fault, aftermath: &mut Aftermath) -> bool {
-        let (id, number) = (self.some_node(), self.rng.random_range(0..self.sites.len()));
+        let (id, number) = (self.some_node(), self.some_site());
+        self.strike_at(fault, id, number, aftermath)
+    }
+
+    /// A fault that strikes one node or one site takes these.
+    fn strike_at(&mut self, fault: Fault, id: NodeId, number: usize, aftermath: &mut Aftermath) -> bool {
         let (node, site) = (Party::Node(id), Party::Site(number));
         self.tell(|| format!("FAULT {fault:?}, drawn with {node} and {site}"));
         match fault {
@@ -162,7 +213,7 @@ impl Env {
             Fault::DiskWiped | Fault::DiskRolledBack => return self.lose_disk(id, fault, aftermath),
             Fault::StoringNodesCrash => return self.crash_storing_nodes(aftermath),
             Fault::PowerLoss => {
-                for id in 1..=self.plan.nodes {
+                for id in 1..=self.nodes.len() as NodeId {
                     self.node(id).disk = self.node(id).disk.after_power_cut();
                     self.crash(Party::Node(id), aftermath);
                 }
@@ -171,6 +222,7 @@ impl Env {
             Fault::NodeCutOff => self.afflict(node, |ailments| &mut ailments.cut_off),
             Fault::NodeLagging => self.afflict(node, |ailments| &mut ailments.lagging),
             Fault::DiskHung => self.afflict(node, |ailments| &mut ailments.disk_hung),
+            Fault::NodeChange => return self.change_nodes(id, aftermath),
             Fault::OneWayCut => {
                 let until = self.end_of_a_fault();
                 self.cut_one_way(id, until);
@@ -219,7 +271,8 @@ impl Env {
 
     /// The leader, more often than not.
     fn some_node(&mut self) -> NodeId {
-        let any = self.rng.random_range(1..=self.plan.nodes);
+        let present = Vec::from_iter(self.log.ledger.cluster_config().nodes());
+        let any = pick(&mut self.rng, &present);
         self.leader().filter(|_| self.chance(0.4)).unwrap_or(any)
     }
 
@@ -244,15 +297,16 @@ impl Env {
             _ => disk.after_torn_writes(&mut self.rng),
         };
         self.afflict(party, |ailments| &mut ailments.down);
+        self.close_connections_of(party);
         aftermath.crashed.push(party);
     }
 
-    /// The sites' and the nodes'. The operator's machine has no disk, and never fails.
+    /// The sites' and the nodes'. The other machines have no disk, and never fail.
     fn disk_of(&mut self, party: Party) -> &mut MemoryDisk {
         match party {
             Party::Node(id) => &mut self.node(id).disk,
             Party::Site(number) => &mut self.sites[number].disk,
-            Party::Operator => unreachable!("no fault is drawn for the operator"),
+            Party::Operator | Party::Intruder => unreachable!("no fault is drawn for {party}"),
         }
     }
 
@@ -271,8 +325,7 @@ impl Env {
     }
 
     fn lose_disk(&mut self, id: NodeId, how: Fault, aftermath: &mut Aftermath) -> bool {
-        let others = self.nodes.iter().filter(|(other, node)| **other != id && node.is_damaged).count();
-        if others + 1 > self.nodes.len() / 2 {
+        if !self.can_spare(id) {
             return false;
         }
         let age = pick(&mut self.rng, &[0, 1, 2, 4, 16]);
@@ -286,12 +339,13 @@ impl Env {
 
     /// With three nodes, the two that are then up make a majority that has never heard of the newest entries.
     fn leave_laggard_with_an_old_disk(&mut self, laggard: NodeId, aftermath: &mut Aftermath) {
-        let forgetful = laggard % self.plan.nodes + 1;
+        let replicas = self.replicas().clone();
+        let forgetful = *replicas.range(laggard + 1..).chain(&replicas).next().expect("there are replicas");
         if !self.lose_disk(forgetful, Fault::DiskRolledBack, aftermath) {
             return;
         }
         self.tell(|| format!("FAULT Amnesia leaves node {laggard} with the old disk of node {forgetful}"));
-        for id in (1..=self.plan.nodes).filter(|id| ![laggard, forgetful].contains(id)) {
+        for id in replicas.into_iter().filter(|id| ![laggard, forgetful].contains(id)) {
             self.crash(Party::Node(id), aftermath);
             self.ailments_mut(Party::Node(id)).down = self.after(4_000..8_000);
         }

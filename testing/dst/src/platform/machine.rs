@@ -52,12 +52,12 @@ pub fn blocking_time() -> Duration {
 
 impl Env {
     fn blocking_ms(&mut self) -> Ms {
-        let Ailments { lagging, disk_hung, .. } = self.ailments_of(self.running);
+        let Ailments { lagging, disk_hung, slow, .. } = self.ailments_of(self.running);
         if self.now < disk_hung {
             disk_hung - self.now
         } else if self.now < lagging && self.chance(0.5) {
             lagging - self.now
-        } else if self.is_stormy() && self.chance(self.plan.storm.slow_work) {
+        } else if self.now < slow || self.is_stormy() && self.chance(self.plan.storm.slow_work) {
             self.draw(0..300)
         } else {
             self.draw(0..3)

@@ -5,6 +5,8 @@ mod trainer;
 
 use std::collections::BTreeMap;
 
+use wardround_identity::Name;
+use wardround_protocol::{AllianceEvent, Event};
 use wardround_site::{Agent, Stopped};
 
 use self::tap::Tap;
@@ -28,7 +30,7 @@ const RESTART_AFTER: Ms = 5_000;
 pub fn start(site: usize) {
     let agent = env::with(|env| {
         env.sites[site].has_finished = false;
-        let (kit, approval) = (env.cast.hospitals[site].kit.clone(), env.cast.approval.clone());
+        let (kit, approval) = (env.cast.site_kit(site), env.cast.approval.clone());
         Agent::new(kit, approval, env.sites[site].disk.mount(), RandomTrainer { site })
     });
     tokio::spawn(async move {
@@ -43,6 +45,14 @@ pub fn start(site: usize) {
 }
 
 impl Env {
+    /// Whether the site is neither revoked nor past the end of its membership, by the audit lines and a right clock.
+    pub fn is_in_good_standing(&self, name: &Name) -> bool {
+        let revokes_it = |event: &Event| matches!(event, Event::Alliance(AllianceEvent::Revoked { site, .. }) if site == name);
+        let hospital = self.cast.number_of(name).map(|number| &self.cast.hospitals[number]);
+        hospital.is_some_and(|it| self.true_time() <= it.membership.body.not_after)
+            && !self.history.events().any(revokes_it)
+    }
+
     /// The agent has logged that it caught the coordinator at a lie. A wrong clock can make it think so.
     pub fn hear_accusation(&mut self, site: usize, lie: String) {
         self.coverage.reach("site: sat a round out");

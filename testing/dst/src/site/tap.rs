@@ -1,8 +1,9 @@
 //! Records for the checkers all that an agent sends and is told, whether or not it arrives.
 
 use bytes::Bytes;
+use futures::StreamExt;
 use wardround_client::{Error, Node};
-use wardround_identity::{Certificate, Name, Signed};
+use wardround_identity::{Certificate, Name, NodeAddress, Signed};
 use wardround_merkle::Hash;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{
@@ -23,7 +24,7 @@ pub struct Tap {
 
 impl Link for Tap {
     async fn poll(&self, poll: &Poll) -> Result<SiteEvents, Error> {
-        let site_events = self.note_refusal(self.node.poll(poll).await)?;
+        let site_events = self.node.poll(poll).await?;
         env::with(|env| {
             site_events.events.iter().for_each(|event| env.history.heard(site_events.cursor.round, event))
         });
@@ -35,7 +36,7 @@ impl Link for Tap {
             env.history.sent(&self.name(env), message);
             self.leak_if_planted(message, env);
         });
-        self.note_refusal(self.node.send(message).await)
+        self.node.send(message).await
     }
 
     async fn offer(&self, signed: &Signed<Upload>) -> Result<Offer, Error> {
@@ -54,30 +55,34 @@ impl Link for Tap {
     }
 
     async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Receipt, Error> {
-        let round = query.round;
+        let (round, rest) = (query.round, spoil_by_chance(rest));
         let receipt = self.note_verdict(round, Link::upload(&self.node, query, rest).await)?;
         self.note_receipt(round, &receipt);
         Ok(receipt)
     }
 
     async fn test_speed(&self, body: Bytes) -> Result<SpeedTest, Error> {
-        self.note_refusal(self.node.test_speed(body).await)
+        self.node.test_speed(body).await
     }
 
     async fn model(&self, query: ModelQuery) -> Result<ModelPieces, Error> {
-        self.note_refusal(Link::model(&self.node, query).await)
+        Link::model(&self.node, query).await
     }
 
     async fn consistency(&self, query: ConsistencyQuery) -> Result<Vec<Hash>, Error> {
-        self.note_refusal(self.node.consistency(query).await)
+        self.node.consistency(query).await
     }
 
     async fn renew(&self) -> Result<Certificate, Error> {
-        self.note_refusal(self.node.renew().await)
+        self.node.renew().await
     }
 
     async fn cluster_config(&self) -> Option<ClusterConfig> {
         Link::cluster_config(&self.node).await
+    }
+
+    fn beside(&self, address: NodeAddress) -> Option<Self> {
+        Some(Self { site: self.site, node: self.node.beside(address) })
     }
 }
 
@@ -86,22 +91,15 @@ impl Tap {
         env.cast.hospitals[self.site].name.clone()
     }
 
-    fn note_refusal<T>(&self, answer: Result<T, Error>) -> Result<T, Error> {
-        if let Err(Error::Refused { reason, seq }) = answer {
-            env::with(|env| env.history.refusals.push((self.name(env), reason, seq)));
-        }
-        answer
-    }
-
-    /// Like [`Self::note_refusal`], for the requests that carry an upload.
+    /// Notes a refusal that came from a wrong clock.
     fn note_verdict<T>(&self, round: u64, answer: Result<T, Error>) -> Result<T, Error> {
         if let Err(Error::Refused { reason: Refusal::MembershipEnded, .. }) = answer {
             env::with(|env| {
-                let is_member = env.log.ledger.roster().authorize(&self.name(env), env.true_time()).is_ok();
+                let is_member = env.is_in_good_standing(&self.name(env));
                 env.history.round(round).misjudged |= is_member;
             });
         }
-        self.note_refusal(answer)
+        answer
     }
 
     /// A site has one upload in a round, which `check::write_ahead` sees to.
@@ -154,4 +152,23 @@ impl Tap {
         round.releases.push((name, leak));
         Some(())
     }
+}
+
+/// Now and then a piece of an upload has a bit flipped, loses its last byte or gains one, as with faulty memory.
+fn spoil_by_chance(pieces: UploadPieces) -> UploadPieces {
+    let spoil = |piece: Bytes| {
+        env::with(|env| {
+            if !(env.is_stormy() && env.chance(env.plan.storm.spoiled_uploads)) {
+                return piece;
+            }
+            let (mut bytes, index) = (piece.to_vec(), env.draw(0..piece.len() as u64) as usize);
+            match env.draw(0..4) {
+                0 => _ = bytes.pop(),
+                1 => bytes.push(0),
+                _ => bytes[index] ^= 1 << env.draw(0..8),
+            }
+            bytes.into()
+        })
+    };
+    pieces.map(move |piece| piece.map(spoil)).boxed()
 }

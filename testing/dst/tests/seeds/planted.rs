@@ -94,8 +94,8 @@ fn a_node_that_skips_the_recovery_gate_forks_the_log() {
 }
 
 #[test]
-fn a_refusal_without_an_audit_line_breaks_counting() {
-    assert_caught(Bug::RefusalNotLogged, Promise::Counting);
+fn a_refusal_without_an_audit_line_is_missed() {
+    assert_caught(Bug::RefusalNotLogged, Promise::Verdicts);
 }
 
 #[test]

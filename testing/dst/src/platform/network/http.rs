@@ -15,13 +15,12 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use http_body::{Frame, SizeHint};
 use tokio::sync::{Semaphore, mpsc};
-use tower_service::Service;
-use wardround_identity::{Caller, Kit};
-use wardround_net::reqwest;
+use wardround_net::{Client, reqwest};
 
 use super::pipe::{Inbox, Segment};
-use super::{Direction, ExchangeId, Route};
+use super::{Direction, ExchangeId, Route, handshake};
 use crate::env::{self, Party, TICK};
+use crate::wiretap;
 
 /// A request whose head has reached its server's machine.
 pub struct Incoming {
@@ -51,15 +50,16 @@ struct Arriving {
 }
 
 /// Sends a request from the machine that is running. See [`wardround_net::simulate`].
-pub fn call(kit: &Kit, request: reqwest::Request) -> BoxFuture<'static, io::Result<reqwest::Response>> {
-    let caller = Caller::Member(kit.certificate());
+pub fn call(client: &Client, request: reqwest::Request) -> BoxFuture<'static, io::Result<reqwest::Response>> {
+    let client = client.clone();
     Box::pin(async move {
         let node = request.url().host_str().and_then(|host| host.strip_prefix("node-")?.parse().ok());
         let server = Party::Node(node.expect("kits list only the simulated nodes"));
         let (mut head, body) =
             Request::<reqwest::Body>::try_from(request).map_err(io::Error::other)?.into_parts();
-        head.extensions.insert(caller);
+        head.extensions.insert(client.kit().certificate());
         let route = env::with(|env| Route::new(env.running, server, head.uri.path()));
+        handshake::check_server(&client, route)?;
         exchange(route, head, Body::new(body)).await
     })
 }
@@ -112,11 +112,13 @@ impl Incoming {
     }
 
     /// As in a real server, the handler is dropped soon after its caller hangs up.
-    async fn serve(self, mut router: Router, outbox: Outbox) {
+    async fn serve(mut self, router: Router, outbox: Outbox) {
+        let certificate = self.head.extensions.remove().expect("every caller shows a certificate");
+        self.head.extensions.insert(handshake::identify_client(&certificate, self.route));
         let Inbox { segments, closed } = self.inbox;
         let body = Arriving { segments, left: self.len, has_ended: false, _connection: None };
         let handler = async {
-            let Ok(response) = router.call(Request::from_parts(self.head, Body::new(body))).await;
+            let response = wiretap::serve(router, Request::from_parts(self.head, Body::new(body))).await;
             let (head, body) = response.into_parts();
             let declared = head.headers.get(CONTENT_LENGTH).and_then(|len| len.to_str().ok()?.parse().ok());
             outbox.write(Segment::Reply(head.into(), declared.or(body.size_hint().exact())));

@@ -31,7 +31,7 @@ impl Env {
         let is_cut_off = |end| {
             let ailments = self.ailments_of(end);
             match (route.traffic, end) {
-                (Traffic::Clients, Party::Node(_)) => false,
+                (Traffic::Clients | Traffic::Intruder, Party::Node(_)) => false,
                 (Traffic::Raft, _) => self.now < ailments.cut_off.max(ailments.cut_off_from_raft),
                 _ => self.now < ailments.cut_off,
             }
@@ -62,7 +62,7 @@ impl Env {
         let links = &self.plan.links;
         match party {
             Party::Site(number) => links.site_bytes_per_s[number % links.site_bytes_per_s.len()],
-            Party::Node(_) | Party::Operator => links.node_bytes_per_s,
+            Party::Node(_) | Party::Operator | Party::Intruder => links.node_bytes_per_s,
         }
     }
 }

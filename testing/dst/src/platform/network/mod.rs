@@ -4,6 +4,7 @@
 //! then the body in order, as TCP would. Bodies are streamed, so a reply may go on for as long as its handler likes.
 //! Bytes wait out a cut link, and bytes that are lost show as a broken connection.
 
+mod handshake;
 mod http;
 mod links;
 mod pipe;
@@ -12,8 +13,9 @@ use std::collections::BTreeMap;
 
 use axum::http::request;
 use bytes::Bytes;
-use wardround_coordinator::simulation::{RAFT, REPORT};
+use wardround_coordinator::simulation::peer_route::{RAFT, REPORT};
 
+use self::handshake::Handshakes;
 pub use self::http::{Incoming, call};
 pub use self::links::{Cut, Hop};
 use self::pipe::{Inbox, Pipe, Segment};
@@ -25,6 +27,7 @@ pub struct Network {
     /// In the order of opening.
     exchanges: BTreeMap<ExchangeId, Exchange>,
     opened: u64,
+    handshakes: Handshakes,
     /// Until when each cut between two machines lasts.
     pub cuts: BTreeMap<(Cut, Hop), Ms>,
 }
@@ -57,6 +60,7 @@ enum Traffic {
     /// A node's word to a peer that it is alive.
     Reports,
     OtherPeerCalls,
+    Intruder,
 }
 
 pub const LONGEST_DELAY: Ms = 4_000;
@@ -155,6 +159,7 @@ impl Env {
             _ if !self.is_stormy() => Weather::default(),
             // A node whose reports do not arrive has failed, and the checkers must know which nodes have.
             Traffic::Reports => Weather::default(),
+            Traffic::Intruder => Weather::default(),
             Traffic::OtherPeerCalls => storm.between_nodes,
             Traffic::Clients => storm.to_sites,
             Traffic::Raft => storm.to_log,
@@ -168,6 +173,7 @@ impl Route {
             (Party::Node(_), RAFT) => Traffic::Raft,
             (Party::Node(_), REPORT) => Traffic::Reports,
             (Party::Node(_), _) => Traffic::OtherPeerCalls,
+            (Party::Intruder, _) => Traffic::Intruder,
             _ => Traffic::Clients,
         };
         Self { client, server, traffic }

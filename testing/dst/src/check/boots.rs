@@ -1,0 +1,104 @@
+//! The log counts no promise to keep bytes from a node that has restarted since it made the promise.
+//!
+//! A restart seldom loses the bytes, so the other checkers would seldom notice. This one judges each entry by itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use wardround_identity::Digest;
+use wardround_ledger::{BootId, Command, Decision, Ledger, NodeId, Outcome, ShareCheck};
+use wardround_protocol::{ClusterConfig, Event, Line};
+
+use super::{Finding, ensure};
+
+#[derive(Default)]
+pub struct Boots {
+    /// Each node's last boot that the log took, and all that it ever took.
+    current: BTreeMap<NodeId, BootId>,
+    all: BTreeSet<BootId>,
+    /// By batch, the boots that have said that it is on their disk.
+    stored: BTreeMap<Digest, BTreeSet<BootId>>,
+}
+
+impl Boots {
+    /// `lines` are the entry's own, and `ledger` is as the entry left it.
+    pub fn judge(
+        &mut self,
+        command: &Command,
+        outcome: &Outcome,
+        lines: &[Line],
+        ledger: &Ledger,
+    ) -> Finding {
+        let config = ledger.cluster_config();
+        let wrote = |is_it: fn(&Event) -> bool| lines.iter().any(|line| is_it(&line.event));
+        self.current.retain(|node, _| !config.removed.contains(node));
+        match command {
+            Command::Join { boot_id, .. } if *outcome == Outcome::Done => {
+                let is_repeat = self.current.insert(boot_id.node, *boot_id) == Some(*boot_id);
+                ensure!(self.all.insert(*boot_id) || is_repeat, "the log went back to {boot_id:?}");
+                ensure!(!config.removed.contains(&boot_id.node), "the removed node {} joined", boot_id.node);
+            }
+            Command::Stored { storing_node, batches, .. } => {
+                batches.iter().for_each(|id| _ = self.stored.entry(*id).or_default().insert(*storing_node));
+            }
+            Command::Site { shares: ShareCheck::Stored { storing_nodes, .. }, .. }
+                if *outcome == Outcome::Done =>
+            {
+                self.outlast_a_minority(storing_nodes, config).map_err(|why| format!("took a deal {why}"))?;
+            }
+            Command::Batch(batch) if wrote(|event| matches!(event, Event::Accepted { .. })) => {
+                self.outlast_a_minority(&batch.storing_nodes, config)
+                    .map_err(|why| format!("accepted a batch {why}"))?;
+            }
+            Command::Decide { decision: Decision::Save(new), .. }
+                if wrote(|event| matches!(event, Event::Saved { .. })) =>
+            {
+                let nodes = self.still_running(&new.storing_nodes);
+                for replicas in electorates(config) {
+                    let copies = nodes.intersection(&replicas).count();
+                    ensure!(
+                        2 * copies > replicas.len(),
+                        "saved a version on nodes {nodes:?} of {replicas:?}"
+                    );
+                }
+            }
+            _ => {}
+        }
+        if wrote(|event| matches!(event, Event::Sealed { .. })) {
+            for (id, _) in ledger.open_rounds().flat_map(|round| round.batches()) {
+                let boots = self.stored.get(id).into_iter().flatten();
+                self.outlast_a_minority(boots, config).map_err(|why| format!("sealed a batch {why}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn outlast_a_minority<'a>(
+        &self,
+        boots: impl IntoIterator<Item = &'a BootId>,
+        config: &ClusterConfig,
+    ) -> Finding {
+        let nodes = self.still_running(boots);
+        for replicas in electorates(config) {
+            ensure!(2 * nodes.len() >= replicas.len(), "on nodes {nodes:?}, with replicas {replicas:?}");
+        }
+        Ok(())
+    }
+
+    /// The nodes that, for all that the log knows, are still in these boots.
+    fn still_running<'a>(&self, boots: impl IntoIterator<Item = &'a BootId>) -> BTreeSet<NodeId> {
+        let current = boots.into_iter().filter(|boot| self.current.get(&boot.node) == Some(boot));
+        current.map(|boot| boot.node).collect()
+    }
+}
+
+/// The replicas, and those that may take over from them at any moment.
+fn electorates(config: &ClusterConfig) -> Vec<BTreeSet<NodeId>> {
+    let mut next = config.replicas.clone();
+    if let Some(change) = config.change.as_ref().filter(|_| config.committed) {
+        next.retain(|&id| Some(id) != change.remove);
+        next.extend(change.add.iter().filter(|new| new.voter).map(|new| new.id));
+    } else if let Some(revocation) = config.revoking.first() {
+        next.remove(&revocation.node);
+    }
+    vec![config.replicas.clone(), next]
+}

@@ -1,0 +1,65 @@
+//! One node that half works for a whole minute, while nothing else goes wrong. The others must carry on without it.
+
+use super::{Aftermath, DAY_MS};
+use crate::env::{Env, Ms, Party};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Sickness {
+    DiskHung,
+    /// Each piece of blocking work takes a hundred times as long as usual.
+    Slow,
+    /// Half of its blocking work hangs.
+    Lagging,
+    Frozen,
+    CutOffFromPeers,
+    OneWayCut,
+    PartialPartition,
+    WrongClock,
+}
+
+pub const SICKNESS_LASTS: Ms = 60_000;
+
+impl Sickness {
+    /// A one-way cut is listed thrice, because it has eight kinds.
+    pub const ALL: [Self; 10] = [
+        Self::DiskHung,
+        Self::Slow,
+        Self::Lagging,
+        Self::Frozen,
+        Self::CutOffFromPeers,
+        Self::OneWayCut,
+        Self::OneWayCut,
+        Self::OneWayCut,
+        Self::PartialPartition,
+        Self::WrongClock,
+    ];
+}
+
+impl Env {
+    /// Strikes once, at some moment of the first rounds at which all nodes are ready.
+    pub(super) fn fall_sick(&mut self, sickness: Sickness, aftermath: &mut Aftermath) {
+        if aftermath.has_fallen_sick || !self.nodes.values().all(|node| node.is_ready()) || !self.chance(0.02)
+        {
+            return;
+        }
+        aftermath.has_fallen_sick = true;
+        let (id, until, ahead) = (self.some_node(), self.now + SICKNESS_LASTS, self.chance(0.5));
+        let role = if self.leader() == Some(id) { "leader" } else { "follower" };
+        self.tell(|| format!("FAULT node {id}, a {role}, falls sick: {sickness:?}"));
+        self.coverage.reach(format!("sick {role}: {sickness:?}"));
+        let ailments = self.ailments_mut(Party::Node(id));
+        match sickness {
+            Sickness::DiskHung => ailments.disk_hung = until,
+            Sickness::Slow => ailments.slow = until,
+            Sickness::Lagging => ailments.lagging = until,
+            Sickness::Frozen => ailments.frozen = until,
+            Sickness::CutOffFromPeers => ailments.cut_off = until,
+            Sickness::OneWayCut => self.cut_one_way(id, until),
+            Sickness::PartialPartition => self.cut_from_some_peers(id, until),
+            Sickness::WrongClock => {
+                (ailments.clock_error_ms, ailments.misled_by_clock) =
+                    (if ahead { DAY_MS } else { -DAY_MS }, Ms::MAX);
+            }
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! The *intruder* sends requests that must be refused, so that the checkers see verdicts which honest sites never earn.
+//!
+//! It has the kits of some outsiders, and also those of the real sites. Nothing that it sends could rightly count, so
+//! the study must go on as if it were not there. Its own link never fails.
+
+mod outsiders;
+mod sites;
+
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use wardround_client::{Error, Node};
+use wardround_identity::{Kit, Name};
+use wardround_net::reqwest::{Body, Method};
+use wardround_protocol::Refusal;
+
+pub use self::outsiders::{Outsiders, Requests};
+use crate::cast::address;
+use crate::env::{self, Env};
+
+/// A request that was owed a refusal whatever the log says.
+pub struct Probe {
+    pub what: String,
+    pub caller: Name,
+    /// Any one of these will do.
+    pub owed: Vec<Refusal>,
+    pub refusal: Option<Refusal>,
+    /// The request got no answer but "try again", and some node was unwell meanwhile.
+    pub is_excused: bool,
+}
+
+/// A request for the intruder to send.
+struct Attempt {
+    flaw: &'static str,
+    kit: Kit,
+    method: Method,
+    path: String,
+    body: Body,
+    /// Empty if the verdict depends on the log. The wiretap's record is judged in any case.
+    owed: Vec<Refusal>,
+}
+
+/// Each costs an entry of the log.
+const MOST_ATTEMPTS: usize = 60;
+/// Longer than a node waits for a body that has stalled.
+const TIMEOUT: Duration = Duration::from_secs(45);
+
+pub async fn run() {
+    let mut attempts = JoinSet::new();
+    if env::with(|env| env.chance(0.3)) {
+        attempts.spawn(outsiders::flood());
+    }
+    while attempts.len() < MOST_ATTEMPTS && !env::with(|env| env.study_has_ended()) {
+        sleep(Duration::from_millis(env::with(|env| env.draw(1..400)))).await;
+        let attempt = env::with(|env| if env.chance(0.35) { outsiders::draw(env) } else { sites::draw(env) });
+        attempt.into_iter().for_each(|attempt| _ = attempts.spawn(attempt.make()));
+    }
+    attempts.join_all().await;
+    env::with(|env| env.intruder_is_at_work = false);
+}
+
+impl Attempt {
+    async fn make(self) {
+        let Self { flaw, kit, method, path, body, owed } = self;
+        let (caller, what) = (kit.name(), format!("{method} {path:.40} {flaw}"));
+        let began = env::with(|env| {
+            env.history.provoked.extend(owed.iter().map(|&reason| (caller.clone(), reason)));
+            env.now
+        });
+        let answer = timeout(TIMEOUT, send(&kit, method, &path, body)).await;
+        env::with(|env| {
+            let was_quiet = env.has_been_quiet_since(began);
+            let (refusal, is_excused) = match answer {
+                Ok(Err(Error::Refused { reason, .. })) => (Some(reason), false),
+                Ok(Ok(()) | Err(Error::Rejected(_))) => (None, false),
+                Ok(Err(Error::Unavailable(_))) | Err(_) => (None, !was_quiet),
+            };
+            env.tell(|| format!("the intruder, as {caller}: {what} -> {answer:?}"));
+            env.note_outsider(&caller, was_quiet);
+            if !owed.is_empty() {
+                env.history.probes.push(Probe { what, caller, owed, refusal, is_excused });
+            }
+        });
+    }
+}
+
+/// Sends one request to any node of the cluster.
+async fn send(kit: &Kit, method: Method, path: &str, body: Body) -> Result<(), Error> {
+    let node = Node::all(kit)[0].beside(address(env::with(Env::some_member), true));
+    let request = node.connections().request(method, format!("{}{path}", node.url())).body(body);
+    node.start(request).await.map(drop)
+}

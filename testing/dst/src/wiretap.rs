@@ -1,0 +1,105 @@
+//! Records each request as a node receives it, and the answer as the node gives it, whether or not that arrives.
+//!
+//! From these and the audit log, `check::verdicts` works out which verdict each request was owed.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use axum::extract::Query;
+use axum::http::{Request, Response, StatusCode};
+use futures::TryStreamExt;
+use parking_lot::Mutex;
+use tower_service::Service;
+use wardround_identity::{Caller, Name, Signed, codec};
+use wardround_protocol::{Offer, Problem, Refusal, Upload, UploadQuery, route};
+
+use crate::env::{self, Party};
+
+/// An offer or an upload with its answer, or any other request that was refused.
+pub struct Answered {
+    pub node: Party,
+    /// `None` for a stranger.
+    pub caller: Option<Name>,
+    pub subject: Subject,
+    pub answer: Answer,
+    /// How many audit lines the log had when the request arrived.
+    pub lines_before: u64,
+    /// How many audit lines this node knew of when it answered.
+    pub lines_known: u64,
+    /// Whether all nodes were well from the request to the answer, so that nothing excuses the lack of a verdict.
+    pub was_quiet: bool,
+}
+
+#[derive(Debug)]
+pub enum Subject {
+    Offer(Signed<Upload>),
+    /// The bytes of an upload, which name only their round.
+    Bytes(UploadQuery),
+    Other,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Answer {
+    Receipt,
+    /// The node asked for the bytes.
+    Welcome,
+    Refused(Refusal, Option<u64>),
+    NoVerdict(StatusCode),
+}
+
+/// Has the node that is running answer the request.
+pub async fn serve(mut router: Router, request: Request<Body>) -> Response<Body> {
+    let (uri, copy) = (request.uri().clone(), Arc::new(Mutex::new(Some(Vec::new()))));
+    let caller = request.extensions().get().and_then(Caller::membership).map(|member| member.name.clone());
+    let (node, began, lines_before) = env::with(|env| (env.running, env.now, env.history.lines.len() as u64));
+    let is_about_an_upload = [route::OFFER, route::UPLOAD].contains(&uri.path());
+    let request = if is_about_an_upload { request.map(|body| copied(body, &copy)) } else { request };
+    let Ok(response) = router.call(request).await;
+    if !is_about_an_upload && response.status() != StatusCode::FORBIDDEN {
+        return response;
+    }
+
+    let (head, body) = response.into_parts();
+    let reply = to_bytes(body, usize::MAX).await.expect("a verdict is not streamed");
+    let subject = match (uri.path(), copy.lock().take()) {
+        (route::OFFER, Some(bytes)) => codec::decode(&bytes).map_or(Subject::Other, Subject::Offer),
+        (route::UPLOAD, Some(_)) => {
+            Query::try_from_uri(&uri).map_or(Subject::Other, |it| Subject::Bytes(it.0))
+        }
+        _ => Subject::Other,
+    };
+    let answer = match (head.status, serde_json::from_slice(&reply)) {
+        (_, Ok(Problem { reason: Some(reason), seq, .. })) => Answer::Refused(reason, seq),
+        (StatusCode::OK, _) if uri.path() == route::UPLOAD => Answer::Receipt,
+        (StatusCode::OK, _) => match codec::decode(&reply) {
+            Ok(Offer::Accepted(_)) => Answer::Receipt,
+            Ok(Offer::SendFrom(_)) => Answer::Welcome,
+            _ => Answer::NoVerdict(StatusCode::OK),
+        },
+        (status, _) => Answer::NoVerdict(status),
+    };
+    env::with(|env| {
+        let lines_known = env.process(node).map_or(0, |process| process.audit_lines);
+        let was_quiet = env.has_been_quiet_since(began);
+        env.history.answers.push(Answered {
+            node,
+            caller,
+            subject,
+            answer,
+            lines_before,
+            lines_known,
+            was_quiet,
+        });
+    });
+    Response::from_parts(head, reply.into())
+}
+
+/// Keeps in `copy` what the handler reads of the body. It becomes `None` if the connection breaks.
+fn copied(body: Body, copy: &Arc<Mutex<Option<Vec<u8>>>>) -> Body {
+    let (read, broken) = (copy.clone(), copy.clone());
+    let pieces = body
+        .into_data_stream()
+        .inspect_ok(move |piece| read.lock().iter_mut().for_each(|it| it.extend(piece)));
+    Body::from_stream(pieces.inspect_err(move |_| *broken.lock() = None))
+}
