@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout};
 use wardround_identity::Name;
 use wardround_ledger::{Command, Outcome, Refused};
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Refusal, RoundId};
 
 use crate::log::Log;
@@ -128,6 +129,9 @@ impl Queue {
     /// `None` if the line that counts it does not name its round.
     fn add(&mut self, round: Option<RoundId>, reason: Refusal) -> Option<watch::Receiver<Option<u64>>> {
         let has_room = self.waiting.len() < WAITING_LINES || self.waiting.contains_key(&(round, reason));
+        if !has_room && is_planted(Bug::FloodUndercounted) {
+            return None;
+        }
         let waiting = self.waiting.entry((round.filter(|_| has_room), reason)).or_default();
         waiting.count += 1;
         (has_room || round.is_none()).then(|| waiting.seq.subscribe())

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::ClusterConfig;
 
 use crate::Outcome;
@@ -77,7 +78,9 @@ impl Nodes {
     fn current(&self, storing_nodes: &[BootId]) -> BTreeSet<NodeId> {
         storing_nodes
             .iter()
-            .filter(|&&boot_id| self.boot_id_of(boot_id.node) == Some(boot_id))
+            .filter(|&&boot_id| {
+                self.boot_id_of(boot_id.node) == Some(boot_id) || is_planted(Bug::OldBootCounted)
+            })
             .map(|boot_id| boot_id.node)
             .collect()
     }

@@ -24,6 +24,18 @@ pub enum Bug {
     LostAuditLine,
     /// A node refuses a request without asking for an audit line.
     RefusalNotLogged,
+    /// An upload that is overtaken by the seal is told to try again, and is never refused.
+    LateUploadNotRefused,
+    /// A node does not count the requests of a caller that already has many lines waiting.
+    FloodUndercounted,
+    /// The ledger does not check the signature of an upload that it is offered.
+    UploadSignatureNotChecked,
+    /// A node does not check an upload's bytes against their signed hash.
+    UploadHashNotChecked,
+    /// The log counts the promises that a node made before its last restart.
+    OldBootCounted,
+    /// The log takes a batch even if one of its sites has been refused since the node checked it.
+    BatchNotJudgedAgain,
 
     /// A node tells a site that its upload is accepted before the log does.
     EarlyReceipt,

@@ -99,6 +99,36 @@ fn a_refusal_without_an_audit_line_is_missed() {
 }
 
 #[test]
+fn a_late_upload_that_is_never_refused_is_missed() {
+    assert_caught(Bug::LateUploadNotRefused, Promise::Verdicts);
+}
+
+#[test]
+fn requests_that_no_line_counts_are_missed() {
+    assert_caught(Bug::FloodUndercounted, Promise::Verdicts);
+}
+
+#[test]
+fn a_forged_upload_that_is_not_refused_is_missed() {
+    assert_caught(Bug::UploadSignatureNotChecked, Promise::Verdicts);
+}
+
+#[test]
+fn damaged_bytes_that_are_not_refused_make_honest_sites_look_hostile() {
+    assert_caught(Bug::UploadHashNotChecked, Promise::Honesty);
+}
+
+#[test]
+fn an_ambush_shows_that_the_log_counts_a_promise_from_an_old_boot() {
+    assert_caught(Bug::OldBootCounted, Promise::StalePromises);
+}
+
+#[test]
+fn an_ambush_shows_that_the_log_takes_a_nodes_word_for_a_batch() {
+    assert_caught(Bug::BatchNotJudgedAgain, Promise::Verdicts);
+}
+
+#[test]
 fn an_upload_accepted_twice_breaks_counting() {
     assert_caught(Bug::DuplicateCounted, Promise::Counting);
 }

@@ -63,6 +63,7 @@ pub async fn receive(State(intake): State<Arc<Intake>>, mut call: Call, body: Bo
     let seq = match verdict {
         Verdict::Accepted { seq } => seq,
         Verdict::Refused(reason) => return Err(call.refuse(reason).await),
+        Verdict::Again if is_planted(Bug::LateUploadNotRefused) => return Err(offer_again()),
         Verdict::Again => match admit(&call, &slot.upload).await? {
             Admission::Accepted { seq } => seq,
             Admission::Welcome => return Err(offer_again()),

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use wardround_identity::{Digest, Signed};
 use wardround_ledger::Verdict;
+use wardround_planted::{Bug, is_planted};
 use wardround_protocol::Upload;
 
 use super::words::Words;
@@ -103,7 +104,8 @@ impl Slot {
         match mem::replace(&mut *state, State::Closed) {
             State::Filling(mut filling) if filling.turn == turn => {
                 filling.hash_up_to(filling.received);
-                if Digest::from(filling.hasher.finalize()) != self.upload.body.hash {
+                let hash = Digest::from(filling.hasher.finalize());
+                if hash != self.upload.body.hash && !is_planted(Bug::UploadHashNotChecked) {
                     return Err(Interrupted::HashMismatch);
                 }
                 *state = State::Whole(Arc::new(filling.room));

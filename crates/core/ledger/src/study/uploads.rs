@@ -21,7 +21,9 @@ impl Study {
         let Upload { study, round, site, hash, .. } = &upload.body;
         require(*study == self.digest, Refusal::WrongContext)?;
         let key = &roster.authorize(site, now)?.membership.body.key;
-        upload.verify(key).map_err(|_| Refusal::BadSignature)?;
+        if !is_planted(Bug::UploadSignatureNotChecked) {
+            upload.verify(key).map_err(|_| Refusal::BadSignature)?;
+        }
         if let Some(last) = self.participation.of(site).last_acceptance.filter(|last| last.round == *round)
             && !is_planted(Bug::DuplicateCounted)
         {
@@ -36,6 +38,7 @@ impl Study {
         let judge = |upload: &Signed<Upload>| match self.admit(upload, shared.roster, shared.audit.at) {
             Ok(Admission::Welcome) => Verdict::Again,
             Ok(Admission::Accepted { seq }) => Verdict::Accepted { seq },
+            Err(_) if is_planted(Bug::BatchNotJudgedAgain) => Verdict::Again,
             Err(reason) => Verdict::Refused(reason),
         };
         let verdicts: Vec<_> = batch.uploads.iter().map(judge).collect();
