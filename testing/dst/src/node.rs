@@ -141,7 +141,7 @@ impl Env {
         }
     }
 
-    fn raft_statuses(&self) -> impl Iterator<Item = RaftStatus> {
+    pub fn raft_statuses(&self) -> impl Iterator<Item = RaftStatus> {
         self.nodes.values().filter_map(|node| Some(node.process.as_ref()?.inspector.raft_status()))
     }
 }

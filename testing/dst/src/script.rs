@@ -20,6 +20,8 @@ pub enum Script {
     LostSealedBatch,
     /// A round is aborted after its sum was opened, and a site of that sum is revoked.
     RevokedAfterOpening,
+    /// A replica is replaced, and every node crashes just after the newcomer has got its vote.
+    CrashInAReplacement,
 }
 
 /// Long enough for the operator's abort to be logged before the holders' last shares.
@@ -47,7 +49,7 @@ impl Script {
         match self {
             // A site has some rounds to answer a spot check, so the study must outlast them.
             Self::WipedDebtor => Plan { quorum: 4, versions: 5, spot_check_millionths: 1_000_000, ..plan },
-            Self::LostSealedBatch | Self::RevokedAfterOpening => plan,
+            Self::LostSealedBatch | Self::RevokedAfterOpening | Self::CrashInAReplacement => plan,
         }
     }
 }
@@ -58,6 +60,7 @@ impl Env {
             Some(Script::WipedDebtor) => self.wipe_a_debtor(aftermath),
             Some(Script::LostSealedBatch) => self.lose_a_sealed_batch(aftermath),
             Some(Script::RevokedAfterOpening) => self.revoke_after_opening(aftermath),
+            Some(Script::CrashInAReplacement) => self.crash_in_a_replacement(aftermath),
             None => None,
         };
         if let Some(script) = self.plan.script.take_if(|_| struck.is_some()) {
@@ -96,6 +99,17 @@ impl Env {
         }
         self.strike(Fault::OperatorAborts, aftermath);
         aftermath.operations.push(Operation::Revoke(counted));
+        Some(())
+    }
+
+    fn crash_in_a_replacement(&mut self, aftermath: &mut Aftermath) -> Option<()> {
+        if self.is_stormy() {
+            self.replace_node(1, aftermath);
+        }
+        let newcomer = self.plan.nodes + 1;
+        self.raft_statuses().filter(|status| status.members.voters().contains(&newcomer)).nth(1)?;
+        (1..=newcomer).for_each(|id| self.crash(Party::Node(id), aftermath));
+        self.coverage.reach("nodes: all crashed in a replacement");
         Some(())
     }
 }

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use wardround_ledger::NodeId;
 use wardround_protocol::{NodeChange, Operation};
 
+use self::Kind::{AddAggregator, AddReplica, Remove, Replace, RevokeAndAdd};
 use super::Aftermath;
 use crate::cast::address;
 use crate::env::Env;
@@ -39,8 +40,16 @@ const MOST_CHANGES: usize = 3;
 impl Env {
     /// `id` is the node to lose, if the change loses one. Says whether the change was possible.
     pub(super) fn change_nodes(&mut self, id: NodeId, aftermath: &mut Aftermath) -> bool {
-        use Kind::{AddAggregator, AddReplica, Remove, Replace, RevokeAndAdd};
         let kind = pick(&mut self.rng, &[AddReplica, AddAggregator, Remove, Remove, Replace, RevokeAndAdd]);
+        self.order_change(kind, id, aftermath)
+    }
+
+    /// Does nothing while another change is under way.
+    pub(crate) fn replace_node(&mut self, id: NodeId, aftermath: &mut Aftermath) {
+        self.order_change(Replace, id, aftermath);
+    }
+
+    fn order_change(&mut self, kind: Kind, id: NodeId, aftermath: &mut Aftermath) -> bool {
         let (replicas, new) = (self.replicas().clone(), self.nodes.len() as NodeId + 1);
         let joining = (kind != Remove).then_some(new);
         let leaving = matches!(kind, Remove | Replace | RevokeAndAdd).then_some(id);

@@ -21,6 +21,12 @@ fn a_revoked_site_of_an_opened_sum_is_exempted_at_the_deadline_and_the_study_goe
     assert_finishes_by(Script::RevokedAfterOpening, "study: retry deadline passed");
 }
 
+/// The newcomer's address is then in no entry that a node has applied, and none may start before it has heard the newcomer.
+#[test]
+fn a_cluster_that_crashes_in_the_middle_of_a_replacement_starts_again() {
+    assert_finishes_by(Script::CrashInAReplacement, "nodes: all crashed in a replacement");
+}
+
 /// The retry counts the same sites but the revoked one, so in some seeds the two sums differ by just that site.
 #[test]
 fn a_sweep_reports_apart_the_runs_in_which_the_deadline_exposed_a_site() {

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
-use wardround_identity::Kit;
+use wardround_identity::{Kit, NodeAddress};
 use wardround_ledger::NodeId;
 use wardround_net::blocking;
+use wardround_protocol::ClusterConfig;
 
 use crate::lifecycle::Lifecycle;
 use crate::log::Log;
@@ -60,7 +61,8 @@ impl Addresses {
             // While an old disk replays its log, the kit is the newer of the two.
             if self.lifecycle.is_caught_up() && cluster_config.nodes().contains(&self.log.boot_id.node) {
                 let kit = kit.clone();
-                blocking(move || kit.store_addresses(|known| cluster_config.update(known))).await;
+                blocking(move || kit.store_addresses(|known| for_the_next_start(&cluster_config, known)))
+                    .await;
             }
             tokio::select! {
                 _ = cluster_configs.changed() => {}
@@ -68,6 +70,17 @@ impl Addresses {
             }
         }
     }
+}
+
+/// A node's kit also lists the newcomer of a change that is under way. The newcomer may have its vote by the next start,
+/// and the recovery gate must then hear it before the node applies the entry that has its address.
+fn for_the_next_start(cluster_config: &ClusterConfig, known: &[NodeAddress]) -> Vec<NodeAddress> {
+    let (members, newcomer) = (cluster_config.nodes(), cluster_config.newcomer());
+    let mut nodes = cluster_config.update(known);
+    // The newcomer of a cancelled change is not among the removed, so `update` would keep it.
+    nodes.retain(|node| members.contains(&node.id) && newcomer.is_none_or(|new| new.id != node.id));
+    nodes.extend(newcomer.map(|new| NodeAddress { voter: false, ..new.clone() }));
+    nodes
 }
 
 /// Resolves once the cluster is known to have removed this node.
