@@ -95,7 +95,7 @@ impl Env {
         applied.lines.iter().for_each(|text| self.append_to_audit(text));
         let lines = &self.history.lines[self.history.lines.len() - applied.lines.len()..];
         if let Err(detail) = self.log.boots.judge(&command, &applied.outcome, lines, &self.log.ledger) {
-            self.violate(Promise::StalePromises, detail);
+            self.violate(Promise::EnoughCopies, detail);
         }
         applied
     }

@@ -47,8 +47,9 @@ pub enum Promise {
     SharesKept,
     /// A saved version outlasts any minority of disks.
     FilesKept,
-    /// The log accepts, seals and saves nothing on the word of a node that it knows to have restarted since.
-    StalePromises,
+    /// The log accepts, seals and saves only what enough nodes have promised to keep, and it counts no promise from a
+    /// node that it knows to have restarted since.
+    EnoughCopies,
     /// Every node exports the same audit log, and the offline verifier accepts it.
     Audit,
     /// All nodes together with any `c` sites learn no sum of fewer than `Q - c` other sites, and no sum of updates

@@ -120,7 +120,7 @@ fn damaged_bytes_that_are_not_refused_make_honest_sites_look_hostile() {
 
 #[test]
 fn an_ambush_shows_that_the_log_counts_a_promise_from_an_old_boot() {
-    assert_caught(Bug::OldBootCounted, Promise::StalePromises);
+    assert_caught(Bug::OldBootCounted, Promise::EnoughCopies);
 }
 
 #[test]
@@ -135,7 +135,7 @@ fn an_upload_accepted_twice_breaks_counting() {
 
 #[test]
 fn a_batch_without_copies_is_missed() {
-    assert_caught(Bug::BatchWithoutCopies, Promise::BatchesKept);
+    assert_caught(Bug::BatchWithoutCopies, Promise::EnoughCopies);
 }
 
 #[test]
