@@ -26,10 +26,14 @@ FAULTS = {
     "hang_audit": 'action = "hang_disk"\nfolder = "audit"',
     "hang_models": 'action = "hang_disk"\nfolder = "models"',
     "hang_batches": 'action = "hang_disk"\nfolder = "batches"',
+    "hang_shares": 'action = "hang_disk"\nfolder = "shares"',
     "slow_100": 'action = "slow"\nfactor = 100',
+    "slow_30": 'action = "slow"\nfactor = 30',
+    "slow_10": 'action = "slow"\nfactor = 10',
     "slow_3": 'action = "slow"\nfactor = 3',
 }
 CASES = [":".join(case) for case in itertools.product("35", ["leader", "follower"], FAULTS)]
+CASES += ["3:all:slow_30", "5:all:slow_30", "5:leader_and_one_follower:hang_disk"]
 
 WARM_UP_VERSIONS = 5
 HEALTHY_VERSIONS = 25
@@ -61,7 +65,7 @@ duration_s = {seconds}
 """
 
 
-def play(program: str, case: str, seconds: int, folder: Path) -> dict:
+def play(program: str, case: str, seconds: int, settings: list[str], folder: Path) -> dict:
     """Runs one case, and returns the simulator's report."""
     replicas, target, fault = case.split(":")
     scenario, report = folder / "scenario.toml", folder / "report.json"
@@ -77,6 +81,7 @@ def play(program: str, case: str, seconds: int, folder: Path) -> dict:
         )
     )
     command = [program, "sim", scenario, "--report", report, "--keep", folder / "run"]
+    command += [f"--set={setting}" for setting in settings]
     run = subprocess.run(command, capture_output=True, text=True, check=False)
     if not report.exists():
         sys.exit(f"{case} broke off: {run.stderr[-1000:]}")
@@ -93,11 +98,12 @@ def judge(case: str, report: dict, seconds: int) -> tuple[str, bool]:
     longest_s = max(gaps[HEALTHY_VERSIONS:], default=float("inf"))
     aside = [f"{node['node']} ({node['cause']})" for node in report.get("stepped_aside", [])]
     problems = report["violations"] + report["not_run"]
+    # If all nodes are slow, then so is the study, and what counts is that they all stay.
+    are_all_slow = ":all:" in case
     met = (
-        longest_s <= LONGEST_GAP_S
-        and rate >= LEAST_RATE
+        (are_all_slow or (longest_s <= LONGEST_GAP_S and rate >= LEAST_RATE))
         and not (problems or report["aborted_rounds"] or report["elections"])
-        and not (case.endswith("slow_3") and aside)
+        and not (aside and (are_all_slow or case.endswith("slow_3")))
     )
     cells = [
         case,
@@ -117,6 +123,7 @@ def main() -> int:
     parser.add_argument("cases", nargs="*", default=CASES, metavar="CASE")
     parser.add_argument("--program", default="target/release/wardround-sim")
     parser.add_argument("--seconds", type=int, default=120, help="how long each fault lasts")
+    parser.add_argument("--set", action="append", default=[], help="a study's setting, as KEY=VALUE")
     parser.add_argument("--keep", type=Path, help="a folder in which to keep the runs")
     options = parser.parse_args()
     print("| Case | Usual round | Longest gap | Rate | Aborted | Other elections | Stepped aside | Targets |")
@@ -126,7 +133,8 @@ def main() -> int:
         with tempfile.TemporaryDirectory() as scratch:
             folder = (options.keep or Path(scratch)) / case.replace(":", "-")
             folder.mkdir(parents=True)
-            row, met = judge(case, play(options.program, case, options.seconds, folder), options.seconds)
+            report = play(options.program, case, options.seconds, options.set, folder)
+            row, met = judge(case, report, options.seconds)
         print(row, flush=True)
         all_met &= met
     return 0 if all_met else 1

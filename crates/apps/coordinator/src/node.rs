@@ -51,6 +51,7 @@ pub struct Node {
     shares: Arc<Shares>,
     presence: Arc<Presence>,
     throttle: Arc<Throttle>,
+    space: Arc<Gauge>,
     archive: Arc<OptionalArchive>,
 }
 
@@ -75,6 +76,7 @@ impl Node {
         let gossip = Arc::new(Gossip::new(peers));
         Ok(Self {
             shares: Arc::new(Shares::open(disk.sub("shares")?, log.clone(), gossip.clone())?),
+            space: Arc::new(Gauge::new(disk.clone(), log.clone(), config.upkeep.warn_below_versions)),
             log,
             gossip,
             lifecycle: Arc::default(),
@@ -182,7 +184,7 @@ impl Node {
         tasks.spawn(addresses.run());
         tasks.spawn(readiness::settle(log.clone(), gossip.clone(), self.replication(), lifecycle.clone()));
         tasks.spawn(rotation::run(config.kit.clone(), gossip.clone()));
-        tasks.spawn(self.space_gauge().watch());
+        tasks.spawn(self.space.clone().watch());
         tasks.spawn(gossip.clone().listen(self.throttle.clone(), self.presence.clone()));
         tasks.spawn(self.presence.rounds.clone().follow(log.machine.cursors()));
         tasks.spawn(catch_up.run());
@@ -243,14 +245,6 @@ impl Node {
         RangeUnmasker { gossip: self.gossip.clone(), batches: self.intake.batches.clone() }
     }
 
-    fn space_gauge(&self) -> Gauge {
-        Gauge {
-            disk: self.config.disk.clone(),
-            log: self.log.clone(),
-            warn_below_versions: self.config.upkeep.warn_below_versions,
-        }
-    }
-
     fn reporter(&self) -> Reporter {
         Reporter {
             kit: self.config.kit.clone(),
@@ -259,14 +253,14 @@ impl Node {
             lifecycle: self.lifecycle.clone(),
             presence: self.presence.clone(),
             intake: self.intake.clone(),
-            space: self.space_gauge(),
+            space: self.space.clone(),
         }
     }
 
     fn monitor(&self) -> Monitor {
         Monitor {
             kit: self.config.kit.clone(),
-            disk: self.config.disk.clone(),
+            space: self.space.clone(),
             log: self.log.clone(),
             gossip: self.gossip.clone(),
             lifecycle: self.lifecycle.clone(),

@@ -43,6 +43,11 @@ impl Disk {
         self.waits.take_longest()
     }
 
+    /// Does work on a file in this folder that needs no durability, so that [`Self::take_longest_wait`] covers it too.
+    pub fn timed<T>(&self, bytes: usize, work: impl FnOnce() -> T) -> T {
+        self.waits.time(&self.path, bytes as u64, work)
+    }
+
     pub fn path(&self) -> &Path {
         &self.path
     }

@@ -27,7 +27,7 @@ pub struct CoordinatorFault {
 const MOST_HOURS: f64 = 400_000.0;
 
 /// The parts of a node's data folder.
-const FOLDERS: [&str; 4] = ["log", "audit", "models", "batches"];
+const FOLDERS: [&str; 5] = ["log", "audit", "models", "batches", "shares"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

@@ -11,7 +11,6 @@ pub mod store;
 pub mod words;
 
 use std::io;
-use std::path::PathBuf;
 use std::sync::Arc;
 
 use wardround_disk::Disk;
@@ -32,7 +31,7 @@ pub struct Intake {
     pub store: Arc<Store>,
     pub pool: Pool,
     /// For files that need not outlast the process.
-    pub scratch: PathBuf,
+    pub scratch: Disk,
     pub shapes: Shapes,
 }
 
@@ -46,7 +45,7 @@ impl Intake {
     ) -> io::Result<Self> {
         let (pool, batches, spills) = (Pool::new(budget), Batches::default(), disk.sub("scratch")?);
         let store = Arc::new(Store::open(disk.sub("batches")?, &pool, &batches)?);
-        let scratch = spills.path().to_owned();
+        let scratch = spills.clone();
         let staging = Staging::new(pool.clone(), Scratch::new(spills), throttle, timing);
         Ok(Self { staging, batches, store, pool, scratch, shapes })
     }

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -22,8 +23,14 @@ pub struct Scratch {
     given: Mutex<Vec<Given>>,
 }
 
+/// A file without a name, which is gone once it is dropped.
+pub struct ScratchFile {
+    file: File,
+    disk: Disk,
+}
+
 struct Given {
-    file: Weak<File>,
+    file: Weak<ScratchFile>,
     len: u64,
     at: Instant,
 }
@@ -34,20 +41,20 @@ impl Scratch {
     }
 
     /// A file without a name, if the disk can hold `len` more bytes beside all that it has promised.
-    pub fn file(&self, len: u64) -> io::Result<Option<Arc<File>>> {
+    pub fn file(&self, len: u64) -> io::Result<Option<Arc<ScratchFile>>> {
         self.give(len, |_| true)
     }
 
     /// Like [`Self::file`], but in growing waves. Links can seem slow for a moment because the node is busy, and a
     /// whole crowd of fast uploads would then go to the disk.
-    pub fn file_in_turn(&self, len: u64) -> io::Result<Option<Arc<File>>> {
+    pub fn file_in_turn(&self, len: u64) -> io::Result<Option<Arc<ScratchFile>>> {
         self.give(len, |given| {
             let earlier = given.iter().filter(|given| given.at.elapsed() >= WAVE).count();
             given.len() - earlier < FIRST_WAVE + 2 * earlier
         })
     }
 
-    fn give(&self, len: u64, allows: impl FnOnce(&[Given]) -> bool) -> io::Result<Option<Arc<File>>> {
+    fn give(&self, len: u64, allows: impl FnOnce(&[Given]) -> bool) -> io::Result<Option<Arc<ScratchFile>>> {
         let mut given = self.given.lock();
         given.retain(|given| given.file.strong_count() > 0);
         if !allows(&given) {
@@ -57,15 +64,27 @@ impl Scratch {
         if self.disk.free_bytes()? < promised + len + SPARE_MODELS * len + SPARE_BYTES {
             return Ok(None);
         }
-        let file = Arc::new(tempfile::tempfile_in(self.disk.path())?);
+        let file = self.disk.timed(0, || tempfile::tempfile_in(self.disk.path()))?;
+        let file = Arc::new(ScratchFile { file, disk: self.disk.clone() });
         given.push(Given { file: Arc::downgrade(&file), len, at: Instant::now() });
         Ok(Some(file))
     }
 }
 
+impl ScratchFile {
+    pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        self.disk.timed(bytes.len(), || self.file.write_all_at(bytes, offset))
+    }
+
+    pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        self.disk.timed(buffer.len(), || self.file.read_exact_at(buffer, offset))
+    }
+}
+
 impl Given {
     fn unwritten(&self) -> u64 {
-        let written = |file: Arc<File>| file.metadata().map_or(0, |metadata| metadata.len());
+        let written =
+            |scratch: Arc<ScratchFile>| scratch.file.metadata().map_or(0, |metadata| metadata.len());
         self.len.saturating_sub(self.file.upgrade().map_or(self.len, written))
     }
 }

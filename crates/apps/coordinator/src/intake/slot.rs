@@ -1,8 +1,6 @@
 //! One site's upload on its way in.
 
 use std::borrow::Cow;
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use std::{io, mem};
@@ -14,6 +12,7 @@ use wardround_ledger::Verdict;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::Upload;
 
+use super::scratch::ScratchFile;
 use super::words::Words;
 
 /// BLAKE3 is several times faster on whole, aligned runs than on pieces as the network cuts them.
@@ -30,7 +29,7 @@ pub struct Slot {
 pub enum Room {
     Memory(Words, #[allow(dead_code, reason = "held for its drop")] OwnedSemaphorePermit),
     /// Already unlinked, so that a crash leaves nothing behind.
-    Scratch(Arc<File>),
+    Scratch(Arc<ScratchFile>),
 }
 
 /// The right to append. A newer request takes it over, since the older may hang on a dead link for minutes.
@@ -142,7 +141,7 @@ impl Slot {
     }
 
     /// Frees the memory of an unfinished upload, which can still go on.
-    pub fn move_to(&self, file: Arc<File>) -> io::Result<()> {
+    pub fn move_to(&self, file: Arc<ScratchFile>) -> io::Result<()> {
         let State::Filling(filling) = &mut *self.state.lock() else { return Ok(()) };
         filling.hash_up_to(filling.received);
         if let Room::Memory(words, _) = &filling.room {

@@ -1,7 +1,6 @@
 //! The operator's own check on a model before it is saved.
 
-use std::io::{self, Write};
-use std::path::PathBuf;
+use std::io;
 use std::process::Stdio;
 use std::time::Duration;
 
@@ -9,6 +8,7 @@ use bytes::Bytes;
 use tokio::process::Command;
 use tokio::time::timeout;
 use tracing::warn;
+use wardround_disk::Disk;
 use wardround_net::blocking;
 
 const TIME_LIMIT: Duration = Duration::from_secs(3600);
@@ -17,7 +17,7 @@ const TIME_LIMIT: Duration = Duration::from_secs(3600);
 pub struct Validator {
     pub command: Option<Vec<String>>,
     /// A folder for the file that the command is given.
-    pub scratch: PathBuf,
+    pub scratch: Disk,
 }
 
 impl Validator {
@@ -37,10 +37,12 @@ impl Validator {
     }
 
     async fn run(&self, mut command: Command, model: Bytes) -> io::Result<()> {
-        let path = self.scratch.join("candidate.safetensors");
+        let path = self.scratch.path().join("candidate.safetensors");
         let path = tempfile::TempPath::try_from_path(path)?;
-        let mut file = std::fs::File::create(&path)?;
-        blocking(move || file.write_all(&model)).await?;
+        let scratch = self.scratch.clone();
+        let path =
+            blocking(move || scratch.timed(model.len(), || std::fs::write(&path, &model)).map(|()| path))
+                .await?;
         let status = timeout(TIME_LIMIT, command.arg(&path).status()).await??;
         if status.success() { Ok(()) } else { Err(io::Error::other(status.to_string())) }
     }

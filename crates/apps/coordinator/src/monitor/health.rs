@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wardround_disk::Disk;
 use wardround_identity::{Digest, Kit, Time};
 use wardround_ledger::{Round, Study};
 use wardround_protocol::{Health, PeerHealth, Status};
@@ -13,11 +12,12 @@ use crate::log::Log;
 use crate::peers::Peer;
 use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
+use crate::upkeep::space::Gauge;
 
 /// Reads the state of the node for those who watch it. It changes nothing.
 pub struct Monitor {
     pub kit: Kit,
-    pub disk: Disk,
+    pub space: Arc<Gauge>,
     pub log: Arc<Log>,
     pub gossip: Arc<Gossip>,
     pub lifecycle: Arc<Lifecycle>,
@@ -89,7 +89,7 @@ impl Monitor {
             term: replica.term,
             clock: Time::now(),
             audit_lines,
-            disk_free_bytes: self.disk.free_bytes().ok(),
+            disk_free_bytes: self.space.measure().map(|space| space.free_bytes),
             bytes_to_come: self.bytes_to_come(),
             certificate_not_after: kit.certificate().not_after(),
             membership_not_after: kit.membership().body.not_after,

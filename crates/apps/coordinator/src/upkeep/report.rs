@@ -23,7 +23,7 @@ pub struct Reporter {
     pub lifecycle: Arc<Lifecycle>,
     pub presence: Arc<Presence>,
     pub intake: Arc<Intake>,
-    pub space: Gauge,
+    pub space: Arc<Gauge>,
 }
 
 impl Reporter {

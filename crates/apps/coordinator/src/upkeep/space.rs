@@ -3,9 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
 use tracing::warn;
 use wardround_disk::Disk;
+use wardround_net::blocking;
 
 use crate::log::Log;
 
@@ -16,9 +18,11 @@ const REMINDER: Duration = Duration::from_secs(3600);
 
 /// Measures the room that is left on this node's disk.
 pub struct Gauge {
-    pub disk: Disk,
-    pub log: Arc<Log>,
-    pub warn_below_versions: u64,
+    disk: Disk,
+    log: Arc<Log>,
+    warn_below_versions: u64,
+    /// As of the last check. A network volume that hangs would otherwise stop every report and health check.
+    free_bytes: Mutex<Option<u64>>,
 }
 
 #[derive(Clone, Copy)]
@@ -29,9 +33,13 @@ pub struct Space {
 }
 
 impl Gauge {
+    pub fn new(disk: Disk, log: Arc<Log>, warn_below_versions: u64) -> Self {
+        Self { free_bytes: Mutex::new(disk.free_bytes().ok()), disk, log, warn_below_versions }
+    }
+
     /// `None` if the file system does not say.
     pub fn measure(&self) -> Option<Space> {
-        let free_bytes = self.disk.free_bytes().ok()?;
+        let free_bytes = (*self.free_bytes.lock())?;
         let version_bytes = self.log.ledger().studies().in_use().map(|study| study.newest().bytes).max();
         let versions_left = version_bytes
             .filter(|_| self.log.keeps_versions())
@@ -40,15 +48,21 @@ impl Gauge {
         Some(Space { free_bytes, versions_left, is_low: has_few_left || free_bytes < LEAST_FREE_BYTES })
     }
 
-    pub async fn watch(self) {
+    pub async fn watch(self: Arc<Self>) {
+        let mut next_warning = Instant::now();
         loop {
             sleep(CHECK_INTERVAL).await;
-            if let Some(Space { free_bytes, versions_left, is_low: true }) = self.measure() {
+            let disk = self.disk.clone();
+            let free_bytes = blocking(move || disk.free_bytes().ok()).await;
+            *self.free_bytes.lock() = free_bytes;
+            if let Some(Space { free_bytes, versions_left, is_low: true }) = self.measure()
+                && Instant::now() >= next_warning
+            {
                 warn!(
                     free_bytes,
                     versions_left, "the disk is filling; grow it, or see `wardround cluster archive --help`"
                 );
-                sleep(REMINDER).await;
+                next_warning = Instant::now() + REMINDER;
             }
         }
     }
