@@ -1,14 +1,16 @@
 //! How far this node has come between its start and its stop. Only sickness comes and goes; the other steps are final.
 
 use tokio::sync::watch;
+use tokio::time::Instant;
 use wardround_ledger::NodeId;
-use wardround_protocol::Sickness;
+use wardround_protocol::{Sickness, Timing};
 
 use crate::log::Log;
 
 #[derive(Default)]
 pub struct Lifecycle {
-    caught_up: watch::Sender<bool>,
+    /// When this node caught up.
+    caught_up: watch::Sender<Option<Instant>>,
     unheard: watch::Sender<Vec<NodeId>>,
     settled: watch::Sender<bool>,
     leaving: watch::Sender<bool>,
@@ -18,15 +20,20 @@ pub struct Lifecycle {
 impl Lifecycle {
     /// Whether this node has all that was saved before it started. Until then it serves no client.
     pub fn is_caught_up(&self) -> bool {
-        *self.caught_up.borrow()
+        self.caught_up.borrow().is_some()
     }
 
     pub async fn until_caught_up(&self) {
-        _ = self.caught_up.subscribe().wait_for(|&caught_up| caught_up).await;
+        _ = self.caught_up.subscribe().wait_for(Option::is_some).await;
     }
 
     pub fn set_caught_up(&self) {
-        self.caught_up.send_replace(true);
+        self.caught_up.send_replace(Some(Instant::now()));
+    }
+
+    /// Whether this node has served for long enough that the sites which want it have found it again.
+    pub fn has_its_sites(&self, timing: Timing) -> bool {
+        self.caught_up.borrow().is_some_and(|since| since.elapsed() >= timing.reconnection())
     }
 
     /// The silent replicas whose lists of models this node needs before it may vote.

@@ -9,7 +9,7 @@ pub mod validate;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tracing::info;
 use wardround_identity::Digest;
 use wardround_ledger::{Command, Liveness, Outcome, Scheduler};
@@ -43,13 +43,11 @@ pub struct Leader {
 impl Leader {
     pub async fn run(self: Arc<Self>) {
         self.lifecycle.until_caught_up().await;
-        // When every node has just started, none has heard from the sites yet, and a round must not go on without them.
-        let sites_back_at = Instant::now() + self.log.timing.reconnection();
         let (mut status, signals) = (self.log.replica.status(), &self.log.machine.signals);
         while let Ok(term) = status.wait_for(|status| status.is_leader).await.map(|status| status.term) {
             info!("node {} leads in term {term}", self.log.boot_id.node);
             tokio::select! {
-                () = signals.for_each_study(|study| self.clone().schedule(study, term, sites_back_at)) => {}
+                () = signals.for_each_study(|study| self.clone().schedule(study, term)) => {}
                 () = signals.for_each_study(|study| self.finisher.clone().run(study, term)) => {}
                 () = self.reconfiguration.run(term) => {}
                 _ = status.wait_for(|status| !status.is_leader || status.term != term) => {}
@@ -60,10 +58,12 @@ impl Leader {
     }
 
     /// Asks one study's scheduler for the next step whenever something has changed, and proposes it.
-    async fn schedule(self: Arc<Self>, signals: Arc<StudySignals>, term: u64, sites_back_at: Instant) {
+    async fn schedule(self: Arc<Self>, signals: Arc<StudySignals>, term: u64) {
         // The waits for keys and deals are so short that they could run out before the sites are back.
         if signals.milestones().borrow().cursor.stage < Stage::Upload {
-            sleep_until(sites_back_at).await;
+            while !self.sites_have_reconnected() {
+                sleep(TICK).await;
+            }
         }
         let mut scheduler = Scheduler::new(term, rand::random(), self.log.timing);
         let (mut changes, began) = (signals.changes(), Instant::now());
@@ -72,7 +72,7 @@ impl Leader {
             changes.mark_unchanged();
             let looked = Instant::now();
             let command = if self.log.in_touch() {
-                self.look(signals.study, &mut scheduler, began.elapsed(), looked >= sites_back_at)
+                self.look(signals.study, &mut scheduler, began.elapsed())
             } else {
                 None
             };
@@ -99,16 +99,17 @@ impl Leader {
         }
     }
 
-    fn look(
-        &self,
-        study: Digest,
-        scheduler: &mut Scheduler,
-        now: Duration,
-        sites_have_reconnected: bool,
-    ) -> Option<Command> {
+    /// Whether this node knows which sites are online. When most nodes have just started, none has heard from the sites
+    /// yet, and a round must not go on without them. When only this one has, the sites are at the others.
+    fn sites_have_reconnected(&self) -> bool {
+        self.lifecycle.has_its_sites(self.log.timing)
+            || self.log.ledger().cluster_config().has_majority_of(|peer| self.gossip.has_its_sites(peer))
+    }
+
+    fn look(&self, study: Digest, scheduler: &mut Scheduler, now: Duration) -> Option<Command> {
         let mut inventories = self.gossip.inventories();
         inventories.insert(self.log.boot_id, self.batches.ids());
-        let online = self.presence.online();
+        let (online, sites_have_reconnected) = (self.presence.online(), self.sites_have_reconnected());
         let ledger = self.log.ledger();
         let study = ledger.studies().get(study)?;
         let notes = study.round().map(|round| self.presence.rounds.notes(round.id())).unwrap_or_default();

@@ -69,6 +69,8 @@ pub struct BatchLabel {
 pub struct Report {
     pub boot_id: BootId,
     pub sites: Vec<u32>,
+    /// False just after the node has started, when `sites` lacks those that have yet to reconnect.
+    pub has_its_sites: bool,
     pub rounds: Vec<(RoundId, RoundNotes)>,
     pub batches: BTreeSet<Digest>,
     /// The hashes of the whole uploads that wait here for a verdict.

@@ -31,6 +31,7 @@ impl Reporter {
         Report {
             boot_id: self.log.boot_id,
             sites: self.presence.here(),
+            has_its_sites: self.lifecycle.has_its_sites(self.log.timing),
             rounds: self.presence.rounds.all(),
             batches: self.intake.batches.ids(),
             uploads: self.intake.staging.whole_hashes(),
