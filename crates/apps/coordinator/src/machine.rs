@@ -175,7 +175,7 @@ impl Machine {
     fn announce(&self, study: Option<Digest>) {
         let ledger = self.ledger();
         // A revoked node must not get the entries that follow, so this cannot wait for the list of addresses.
-        self.peers.forget(&ledger.cluster_config().removed);
+        self.peers.shut_out(&ledger.cluster_config().removed);
         if *self.cluster_config.borrow() != *ledger.cluster_config() {
             self.cluster_config.send_replace(ledger.cluster_config().clone());
             self.peers.hear(ledger.cluster_config());

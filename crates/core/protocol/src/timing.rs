@@ -52,6 +52,11 @@ impl Timing {
         self.round_trips(20)
     }
 
+    /// How long a revoked replica is still heard, if the others have not voted it out by then.
+    pub fn expulsion(self) -> Duration {
+        self.round_trips(100)
+    }
+
     /// The pause between two of a node's requests for a peer's report, which says that the peer is alive and what it has.
     pub fn report_interval(self) -> Duration {
         self.round_trips(2)

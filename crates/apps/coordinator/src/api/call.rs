@@ -89,9 +89,7 @@ impl Call {
     /// Nodes help each other to catch up, so this one need not have done so itself, nor have heard of the caller yet.
     pub async fn peer(&self) -> Reply<()> {
         match self.standing_member().map(|member| member.role) {
-            Some(Role::Node { id })
-                if self.access.peers.known_cluster_config().borrow().removed.contains(&id) =>
-            {
+            Some(Role::Node { id }) if self.access.peers.is_shut_out(id) => {
                 Err(Failure::unavailable(format_args!("node {id} was removed from the cluster")))
             }
             // This is no verdict, since an honest node is a moment behind in every rotation.

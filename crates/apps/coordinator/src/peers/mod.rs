@@ -43,6 +43,7 @@ struct Directory {
     helpful: AtomicU64,
     cluster_config: watch::Sender<ClusterConfig>,
     added: watch::Sender<()>,
+    shut_out: RwLock<BTreeSet<NodeId>>,
 }
 
 pub struct Peer {
@@ -68,6 +69,7 @@ impl Peers {
             helpful: own.into(),
             cluster_config: watch::Sender::default(),
             added: watch::Sender::default(),
+            shut_out: RwLock::default(),
         }));
         peers.set(kit.nodes.clone());
         peers
@@ -138,8 +140,14 @@ impl Peers {
         kit.clock.hear(peer, time, *own, &replicas);
     }
 
-    /// Makes no further call to these nodes.
-    pub fn forget(&self, removed: &BTreeSet<NodeId>) {
+    /// Whether this node no longer answers that one.
+    pub fn is_shut_out(&self, node: NodeId) -> bool {
+        self.0.shut_out.read().contains(&node) || self.0.cluster_config.borrow().removed.contains(&node)
+    }
+
+    /// Makes no further call to these nodes, and answers none of theirs.
+    pub fn shut_out(&self, removed: &BTreeSet<NodeId>) {
+        self.0.shut_out.write().extend(removed);
         for (_, peer) in self.0.peers.iter().filter(|(_, peer)| removed.contains(&peer.id)) {
             peer.is_removed.store(true, Ordering::Relaxed);
         }

@@ -27,7 +27,12 @@ pub struct Addresses {
 
 impl Addresses {
     pub async fn run(self) {
-        tokio::join!(self.ask_peers(), self.follow());
+        // A node that is still catching up must hear every voter, revoked or not.
+        let expel = async {
+            self.lifecycle.until_caught_up().await;
+            shut_out_lingering_replicas(&self.peers).await;
+        };
+        tokio::join!(self.ask_peers(), self.follow(), expel);
     }
 
     async fn ask_peers(&self) {
@@ -89,4 +94,46 @@ pub async fn until_removed(peers: &Peers, this_node: NodeId) {
         .known_cluster_config()
         .wait_for(|cluster_config| cluster_config.removed.contains(&this_node))
         .await;
+}
+
+/// A revoked replica is heard until it is voted out, and one in a thief's hands could use that to prevent the vote.
+/// So it is given only so long.
+async fn shut_out_lingering_replicas(peers: &Peers) {
+    let mut cluster_configs = peers.known_cluster_config();
+    loop {
+        let revoking = cluster_configs.borrow_and_update().revoking.clone();
+        if !revoking.is_empty() {
+            sleep(peers.timing().expulsion()).await;
+            peers.shut_out(&revoking.iter().map(|revocation| revocation.node).collect());
+        }
+        _ = cluster_configs.changed().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wardround_identity::{NodeAddress, Root, Terms};
+    use wardround_protocol::{ClusterConfig, NodeRevocation};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_revoked_replica_that_is_not_voted_out_is_heard_for_a_while_and_then_shut_out() {
+        let address = |id| NodeAddress { id, url: format!("https://node-{id}"), voter: true };
+        let kit = Root::generate((1..=3).map(address).collect()).node_kit(1, &Terms::default());
+        let peers = Peers::new(&kit, 1);
+        let is_heard = |id| !peers.is_shut_out(id) && peers.get(id).is_some();
+        let test = async {
+            let revoking = vec![NodeRevocation { node: 3, by: "olga".parse().unwrap() }];
+            peers.hear(&ClusterConfig { revision: 1, revoking, ..ClusterConfig::default() });
+            sleep(peers.timing().expulsion() * 9 / 10).await;
+            assert_eq!([2, 3].map(is_heard), [true, true]);
+            sleep(peers.timing().expulsion() / 5).await;
+            assert_eq!([2, 3].map(is_heard), [true, false]);
+        };
+        tokio::select! {
+            () = shut_out_lingering_replicas(&peers) => unreachable!(),
+            () = test => {}
+        }
+    }
 }
