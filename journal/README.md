@@ -59,6 +59,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 ## Running a study
 
 - [Credentials](credentials.md)
+- [The replicas agree on the time](clocks.md)
 - [Revoking a node, and rotating the cluster key](key-rotation.md)
 - [Changing the nodes of a running cluster](changing-nodes.md)
 - [Backups and the archive](backups.md)
