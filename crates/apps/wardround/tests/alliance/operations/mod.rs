@@ -6,6 +6,7 @@ mod next_study;
 mod nodes;
 mod revocation;
 mod rotation;
+mod sickness;
 mod upgrade;
 
 use std::collections::BTreeSet;
