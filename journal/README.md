@@ -26,6 +26,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 ## The coordinator
 
 - [The replicated log: storage, elections and proposals](replica.md)
+- [Pre-votes that cross](crossing-pre-votes.md)
 - [The recovery gate](recovery-gate.md)
 - [A promise to keep bytes names the life in which it was made](lives.md)
 - [Keeping accepted uploads](keeping-uploads.md)

@@ -383,11 +383,16 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Seen.** `--any 41479` stopped with "there is no disk from it". A first fix, for `--any 40266`, changed nothing, as an independent check pointed out.
 - **Cause and fix.** Disks are copied aside when a round begins, and a site that was enrolled afterwards had no copy. It now gets an empty one.
 
-## Not mended: a wait that safety may not need
+## A wait that safety did not need
 
-[The model checker](../docs/model-checking.md) found that a replica of five waits for an operator if it restarts twice, only one peer knew of its first start, and two others are then lost.
-We added that case to the runbook and to the checked property. An independent check judged this a weakening: the wait is safe, but nothing shows that it is needed.
-Either mend the gate and remove the case from the property, or show that it cannot be avoided. `wardround status` does not yet name this wait, nor the other one that the model checker found.
+- **Found by** [the model checker](../docs/model-checking.md): a replica of five waited for an operator if it restarted twice, only one peer knew of its first start, and two others were then lost.
+  We first added that case to the runbook and to the checked property. An independent check judged this a weakening, and was right.
+- **Cause.** Peers kept one number for each replica's latest start. A start that ended before enough peers knew of it could have a higher number than the next, and so hide it.
+  The running replica then had to announce itself again, and too few were left to hear it.
+- **Fix.** The numbers of such starts are kept beside the announced one, and hide nothing. The second announcement is gone, and the case is out of the property and the runbook again.
+- **The checker's other wait is needed.** A restarted replica has heard of an entry that only a lost peer holds, and cannot tell whether it helped to commit it. `wardround status` now names that wait,
+  and the wait for peers' lists of models. Test: `a_voter_whose_floor_only_a_lost_peer_holds_says_whom_it_waits_for`.
+
 ## Accepted bytes were refused as a duplicate
 
 - **Found by** `--any 41014` on a very busy machine, as `verdicts.one_verdict`. A site sent two different updates to all nodes, and then every node was killed.
@@ -395,7 +400,10 @@ Either mend the gate and remove the case from the property, or show that it cann
   the first was voided (157) and node 4 had the second accepted (164). The same can happen with no fault, at a node that was offered the other update first. Nothing was counted twice.
 - **Fix.** Once the line is written, the node asks its ledger again, and answers 503 if those bytes are now accepted. The next offer gets the receipt. The line stays, as for any refusal that ends in a 503.
   Test: `bytes_that_are_accepted_while_their_refusal_waits_for_its_line_are_not_refused`, which failed before the fix. It takes the way with no fault. No test forces the way through a voiding.
-- **What remains.** If the new acceptance is itself voided just after the line, and before the node looks, the refusal is still given. To close that, the log would have to judge each such refusal by the upload's hash.
+- **That was not enough.** A later review got both verdicts with neither a race nor a voiding: one node refused the second update because it had staged the first, and another node then accepted it.
+- **Second fix.** Only the log refuses a duplicate, and it holds a site to the first bytes that it accepted, even if they are voided. A node that expects one of two updates tells the other to wait.
+  The second look is gone, and [the promise](../docs/promises.md) now says exactly which refusals are final. The test above is replaced by
+  `of_two_updates_that_a_site_signs_one_is_never_refused_and_the_other_never_accepted`, and `bytes_that_were_refused_as_a_duplicate_stay_refused_when_the_other_upload_is_voided` takes the way through a voiding.
 
 ## The deterministic simulation held an old exposure against a repeated set
 

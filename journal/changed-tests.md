@@ -392,3 +392,13 @@ The ledger's tests in `waits.rs` pin each wait of the set-up to the millisecond,
 | `an_online_site_gets_a_moment_for_its_keys`, and the same on a slow network | The wait was 0.1 s and is 0.5 s. |
 | `keys_that_a_frozen_node_held_up_do_not_double_the_wait_for_the_rest` | After a freeze of 2 s, the further wait was 0.3 s and is 1 s. It would be 2 s without the rule. |
 | `a_site_that_sent_keys_gets_longer_for_its_deal_when_the_round_has_none_to_spare` | The rule is gone. Such a site now gets 5 s in every round, where it got 0.4 or 1.6 s. |
+
+## Revocation, two uploads, and the recovery gate
+
+No limit, timing or seed was changed. These have not had an independent check yet.
+
+| Test | Change |
+|---|---|
+| The ledger's `a_revoked_replica_is_shut_out_at_once_and_removed_after_the_change_under_way` | It demanded the order that made a restart need `--trust-disk`. Its replacement demands [the new order](key-rotation.md#voting-a-replica-out-before-shutting-it-out), and a second test covers a change that is already committed. |
+| `bytes_that_are_accepted_while_their_refusal_waits_for_its_line_are_not_refused` | It allowed refusals of the accepted bytes if their lines came first. Its replacement has the same callers and offers, allows none, and also demands that the other update is refused. |
+| The model checker's property of progress | The wait after two restarts is no longer allowed, so the property is stricter. The searches now choose which replicas are lost after a run has ended, and not at each step of it. |

@@ -18,9 +18,26 @@ The only remedy was a new alliance.
 |---|---|
 | Refuse to revoke a node that is in the cluster, and have the operator remove it first | A removal trusts the node until it is over, and waits behind any other change, which may take hours. |
 | Shut it out, and leave it as a dead replica until it is replaced | While one of three is dead, neither other can restart without an operator. Two of two can. |
-| **Count it as removed at once, and then vote it out as a dead replica** | Chosen. It needs no new step in Raft, and waits for nothing before it shuts the node out. |
+| **Count it as removed at once, and then vote it out as a dead replica** | Chosen at first, and [later replaced](#voting-a-replica-out-before-shutting-it-out). It needs no new step in Raft, and waits for nothing before it shuts the node out. |
 
 The ledger refuses a revocation if too few other replicas exist. The node that takes the request also refuses it if too few are running, which the ledger cannot know.
+
+### Voting a replica out before shutting it out
+
+That choice left a time in which the revoked replica was a voter that nobody might talk to. A replica of three that restarts must hear both others ([the recovery gate](recovery-gate.md)),
+so one ordinary restart in that time stopped the cluster until an operator gave `--trust-disk`. We had taken the time to be a second or two. But an independent review's random faults hit it
+in 4 of 19 runs, and behind a `cluster add` that waits for its new node it can last for hours. These were weighed, and only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Let the removal overtake a change that waits, as the review advised | Needed, but not enough. The review's four stalls were all in the short time that remains |
+| Let a restarted replica do without the revoked one's answer | Unsafe. The revoked replica may be the only other member of a majority that this one has forgotten |
+| Keep answering only the gate's probes | The restarted replica must also fetch lists of models from it, and perhaps log entries. The exceptions would be most of the peers' routes |
+| **Vote it out first, ahead of any change that waits, and shut it out when it has no vote** | There is never a voter that may not be heard. The cost is that a thief's node gets the log for about a second longer, and it has had all of it until then |
+
+A replica in a thief's hands could obstruct that vote, for example by leading and not handing over. So a node that has caught up stops hearing a revoked replica after 100 round trips, whether or not it has been voted out.
+Tests: `a_restart_during_a_revocation_needs_no_operator_even_behind_a_node_that_is_being_added`, on real processes, and `a_revoked_replica_that_is_not_voted_out_is_heard_for_a_while_and_then_shut_out`.
+No test plays a replica that really obstructs the vote.
 
 ## Getting a new key to the right nodes
 
