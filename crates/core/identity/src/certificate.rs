@@ -171,6 +171,10 @@ impl<'de> Deserialize<'de> for Certificate {
 
 /// Under the arc that ITU-T X.667 leaves free of registration.
 const CLAIMS_OID: &[u64] = &[2, 25, 0x7761_7264_726f_756e, 1];
+/// The start of a DER sequence whose length takes two bytes.
+const LONG_SEQUENCE: &[u8] = b"\x30\x82";
+/// The identifier of Ed25519 (RFC 8410), and the start of a bit string of 64 bytes.
+const BEFORE_SIGNATURE: &[u8] = b"\x30\x05\x06\x03\x2b\x65\x70\x03\x41\x00";
 
 #[derive(PartialEq, Eq)]
 struct Parsed {
@@ -199,12 +203,18 @@ impl Parsed {
         };
         let oid = x509_parser::der_parser::Oid::from(CLAIMS_OID).ok()?;
         let subject = Some(&fields.subject_pki).filter(|key| key.algorithm.algorithm == OID_SIG_ED25519)?;
+        let signature = <[u8; 64]>::try_from(signature_value.as_ref()).ok()?;
+        // The signature does not cover the bytes around the fields, so only one spelling of them is accepted.
+        let length = u16::try_from(der.len() - 4).ok()?.to_be_bytes();
+        if der != [LONG_SEQUENCE, &length, fields.as_ref(), BEFORE_SIGNATURE, &signature].concat() {
+            return None;
+        }
         Some(Self {
             der: der.to_vec(),
             claims: codec::decode(fields.get_extension_unique(&oid).ok()??.value).ok()?,
             key: <[u8; 32]>::try_from(subject.subject_public_key.as_ref()).ok()?.into(),
             signed_part: fields.as_ref().to_vec(),
-            signature: <[u8; 64]>::try_from(signature_value.as_ref()).ok()?.into(),
+            signature: signature.into(),
         })
     }
 }
