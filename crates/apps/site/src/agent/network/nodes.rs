@@ -1,5 +1,6 @@
 //! Finds a working node. The long poll is the failure detector, and other requests go to the node that answers it.
 
+use std::convert::Infallible;
 use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -88,7 +89,7 @@ impl<L: Link> Nodes<L> {
             let (node, hold, began) = (self.polled(), self.learned().silence.hold(hold), Instant::now());
             let answer = tokio::select! {
                 answer = self.poll(node, poll, hold) => answer,
-                () = self.until_held_up_by_the_setup(poll) => continue,
+                never = self.report_if_held_up(node, poll) => match never {},
             };
             let error = match answer {
                 Ok(site_events) => {
@@ -118,15 +119,17 @@ impl<L: Link> Nodes<L> {
         self.work.send_replace((round, work));
     }
 
-    /// Resolves if the site finishes training during this poll, and the round's cohort is still open a moment later.
-    /// The leader may be keeping it open for an absent site, and should hear now that this has a cost.
-    async fn until_held_up_by_the_setup(&self, poll: Poll) {
+    /// Tells the node if the site finishes training during this poll, and the round's cohort is still open a moment
+    /// later. The leader may be keeping it open for an absent site, and should hear now that this has a cost.
+    async fn report_if_held_up(&self, node: usize, poll: Poll) -> Infallible {
         let (mut work, trained) = (self.work.subscribe(), (poll.after.round, Work::Trained));
-        if poll.after.stage >= Stage::Upload || *work.borrow() == trained {
-            return std::future::pending().await;
+        if poll.after.stage < Stage::Upload && *work.borrow() != trained {
+            _ = work.wait_for(|work| *work == trained).await;
+            sleep(self.timers.0.report_interval()).await;
+            // The open poll goes on, since it is also what notices a frozen node.
+            _ = self.ask(node, &Poll { hold_ms: 0, work: Work::Trained, ..poll }).await;
         }
-        _ = work.wait_for(|work| *work == trained).await;
-        sleep(self.timers.0.report_interval()).await;
+        std::future::pending().await
     }
 
     /// The pauses for a new request.
