@@ -39,6 +39,10 @@ const HARMLESS: &[&str] = &[
     // A notice that is left out, repeated, moved or turned into `Closed` can only keep the site from a step.
     ".events",
     ".events[]",
+    // This only sends the agent to another node.
+    ".stepped_aside",
+    // This can shorten the training, as a slow download can, but not below the least time that the charter signs.
+    ".round_age_ms",
     // This only makes the agent ask which nodes there are. It trusts none of them.
     ".cluster_config_revision",
     // The state machine never reads these. They can only make the agent warn, or stop.
