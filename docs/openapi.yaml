@@ -12,6 +12,9 @@ info:
     `unknown_credential`. A path or method that is not listed here is refused as `malformed`. A caller may name its
     protocol in a `wardround-protocol` header, and gets 503 from a node that speaks another.
 
+    A site or a reader that a study's charter does not name is refused as `not_in_study`. While several of the caller's
+    studies are unfinished, a request for a model, a version or archiving must name its `study`, or it gets 422.
+
     Binary bodies are in the canonical encoding of protocol.md, and are named here by their types in
     `crates/core/protocol`. Times are milliseconds since 1970.
 servers:
@@ -31,11 +34,36 @@ paths:
       tags: [read]
       x-roles: [site, reader, auditor, operator, node]
       parameters:
-        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
+        - {name: study, in: query, description: "By default the caller's study that was started last, an unfinished one if there is any.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
       responses:
         "200":
           description: The status.
           content: {application/json: {schema: {$ref: "#/components/schemas/Status"}}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "422": {$ref: "#/components/responses/Rejected"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/studies:
+    get:
+      summary: The status of each study that the caller belongs to, in the order of their starts
+      tags: [read]
+      x-roles: [site, reader, auditor, operator, node]
+      responses:
+        "200":
+          description: The statuses.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/Status"}}}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+  /v1/versions:
+    get:
+      summary: Every saved version of a study, oldest first
+      tags: [read]
+      x-roles: [site, reader, operator]
+      parameters:
+        - {name: study, in: query, description: "Needed while several of the caller's studies are unfinished.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
+      responses:
+        "200":
+          description: The versions.
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/ListedVersion"}}}}
         "403": {$ref: "#/components/responses/Refused"}
         "422": {$ref: "#/components/responses/Rejected"}
         "503": {$ref: "#/components/responses/Unavailable"}
@@ -89,7 +117,7 @@ paths:
       tags: [read]
       x-roles: [auditor, operator]
       parameters:
-        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
+        - {name: study, in: query, description: "By default the caller's study that was started last, an unfinished one if there is any.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
       responses:
         "200":
           description: Null between rounds.
@@ -103,7 +131,7 @@ paths:
       tags: [read]
       x-roles: [auditor, operator]
       parameters:
-        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
+        - {name: study, in: query, description: "By default the caller's study that was started last, an unfinished one if there is any.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
       responses:
         "200":
           description: By name.
@@ -117,7 +145,7 @@ paths:
       tags: [read]
       x-roles: [site, reader, operator]
       parameters:
-        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
+        - {name: study, in: query, description: "By default the caller's study that was started last, an unfinished one if there is any.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
         - {name: number, in: query, schema: {$ref: "#/components/schemas/Count"}, example: 1}
       responses:
         "200":
@@ -132,7 +160,7 @@ paths:
       tags: [read]
       x-roles: [site, reader, operator]
       parameters:
-        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
+        - {name: study, in: query, description: "By default the caller's study that was started last, an unfinished one if there is any.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
         - {name: version, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}, example: 1}
         - {name: offset, in: query, schema: {$ref: "#/components/schemas/Count"}, example: 0}
         - {name: compact, in: query, schema: {type: boolean}, example: false}
@@ -281,7 +309,7 @@ paths:
       tags: [operate]
       x-roles: [operator]
       parameters:
-        - {name: study, in: query, description: "By default the unfinished study, or else the one that was started last.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
+        - {name: study, in: query, description: "By default the caller's study that was started last, an unfinished one if there is any.", schema: {$ref: "#/components/schemas/Name"}, example: sepsis}
       requestBody: {description: A version's number., content: {application/octet-stream: {}}}
       responses:
         "200":
@@ -569,6 +597,7 @@ components:
         - hash_mismatch
         - too_slow
         - convicted
+        - not_in_study
     Problem:
       type: object
       properties:
@@ -587,12 +616,20 @@ components:
         number: {$ref: "#/components/schemas/Count"}
         hash: {$ref: "#/components/schemas/Hash"}
         bytes: {$ref: "#/components/schemas/Count"}
+    ListedVersion:
+      type: object
+      properties:
+        version: {$ref: "#/components/schemas/Count"}
+        hash: {$ref: "#/components/schemas/Hash"}
+        bytes: {$ref: "#/components/schemas/Count"}
+        archived: {type: boolean}
     Status:
       description: Unless `in_touch`, all of it may be old. The study ends with version `rounds`.
       type: object
       properties:
         study: {oneOf: [{$ref: "#/components/schemas/Name"}, {type: "null"}]}
-        studies: {description: "Every study that has been started", type: array, items: {$ref: "#/components/schemas/Name"}}
+        studies: {description: "Every study that has been started and that the caller belongs to", type: array, items: {$ref: "#/components/schemas/Name"}}
+        unfinished: {description: "Those of them that have not finished", type: array, items: {$ref: "#/components/schemas/Name"}}
         charter: {description: "The digest of the study's charter", oneOf: [{$ref: "#/components/schemas/Hash"}, {type: "null"}]}
         version: {$ref: "#/components/schemas/Count"}
         rounds: {$ref: "#/components/schemas/Count"}

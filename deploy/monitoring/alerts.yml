@@ -1,4 +1,4 @@
-# Every node reports the whole study, so a rule about the study listens to the leader alone, and fires once.
+# Every node reports every study, so a rule about a study listens to the leader alone, and fires once for each study.
 # docs/runbook.md has a section for each alert.
 groups:
   - name: wardround-cluster
@@ -40,7 +40,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} has too little disk for the rest of the study"
+          summary: "{{ $labels.instance }} has too little disk for the rest of its studies"
           runbook: docs/runbook.md#diskwillfill
 
       - alert: DiskAlmostFull
@@ -63,49 +63,49 @@ groups:
     rules:
       - alert: StudyStalled
         expr: >
-          max((wardround_study_wait_seconds > 3 * wardround_study_time_box_seconds + 600)
-          and wardround_study_running == 1 and wardround_node_leads == 1)
+          max by (study) ((wardround_study_wait_seconds > 3 * wardround_study_time_box_seconds + 600)
+          and wardround_study_running == 1 and on (instance) wardround_node_leads == 1)
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "No version has been saved for {{ $value | humanizeDuration }}"
+          summary: "{{ $labels.study }}: no version has been saved for {{ $value | humanizeDuration }}"
           runbook: docs/runbook.md#studystalled
 
       - alert: TooFewSites
         expr: >
-          max((wardround_sites_online < wardround_study_quorum)
-          and wardround_study_running == 1 and wardround_node_leads == 1)
+          max by (study) ((wardround_sites_online < wardround_study_quorum)
+          and wardround_study_running == 1 and on (instance) wardround_node_leads == 1)
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "Only {{ $value }} sites are online, which is below the quorum"
+          summary: "{{ $labels.study }}: only {{ $value }} sites are online, which is below the quorum"
           runbook: docs/runbook.md#toofewsites
 
       - alert: RetryBlocked
-        expr: max(wardround_study_retry_blocked == 1 and wardround_node_leads == 1)
+        expr: max by (study) (wardround_study_retry_blocked == 1 and on (instance) wardround_node_leads == 1)
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: The retry rule holds the study until a site returns
+          summary: "The retry rule holds {{ $labels.study }} until a site returns"
           runbook: docs/runbook.md#retryblocked
 
       - alert: RoundsKeepAborting
-        expr: max(wardround_study_aborts_in_a_row >= 3 and wardround_study_running == 1 and wardround_node_leads == 1)
+        expr: max by (study) (wardround_study_aborts_in_a_row >= 3 and wardround_study_running == 1 and on (instance) wardround_node_leads == 1)
         labels: {severity: warning}
         annotations:
-          summary: "The last {{ $value }} rounds were all aborted"
+          summary: "{{ $labels.study }}: the last {{ $value }} rounds were all aborted"
           runbook: docs/runbook.md#roundskeepaborting
 
       - alert: SitesShutOut
-        expr: max(wardround_sites_convicted + wardround_sites_suspended > 0 and wardround_node_leads == 1)
+        expr: max by (study) (wardround_sites_suspended + on (instance) group_left wardround_sites_convicted > 0 and on (instance) wardround_node_leads == 1)
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $value }} sites are convicted or suspended"
+          summary: "{{ $labels.study }}: {{ $value }} sites are convicted or suspended"
           runbook: docs/runbook.md#sitesshutout
 
       - alert: ManyRefusals
-        expr: max by (reason) (rate(wardround_refusals_total{reason!="late"}[10m])) > 1
+        expr: max by (reason) (sum without (study) (rate(wardround_refusals_total{reason!="late"}[10m]))) > 1
         for: 10m
         labels: {severity: warning}
         annotations:

@@ -50,7 +50,7 @@ def probe(cluster: Cluster, node: int, path: str) -> tuple[int, str]:
 
 
 def samples(cluster: Cluster, node: int) -> dict[str, float]:
-    """By name and label value, as in `refusals_total late`."""
+    """By name and label values, as in `refusals_total watched late`."""
     families = text_string_to_metric_families(probe(cluster, node, "metrics")[1])
     return {
         " ".join([sample.name.removeprefix("wardround_"), *sample.labels.values()]): sample.value
@@ -74,15 +74,15 @@ def test_every_node_counts_and_logs_what_the_audit_log_holds(cluster):
     saved, aborted = cluster.audit("saved"), cluster.audit("aborted")
     for node in NODES:
         expected = {
-            "study_version": 2,
-            "saved_round_seconds_count": 2,
-            "updates_counted_total": 6,
-            "aborts_total too_few_uploads": 1,
-            "withdrawals_total out_of_range": 1,
-            "refusals_total forbidden": 1,
-            "inquests_total spot_check": 1,
-            "round_stage upload": 1,
-            "round_needed": 3,
+            "study_version watched": 2,
+            "saved_round_seconds_count watched": 2,
+            "updates_counted_total watched": 6,
+            "aborts_total watched too_few_uploads": 1,
+            "withdrawals_total watched out_of_range": 1,
+            "refusals_total watched forbidden": 1,
+            "inquests_total watched spot_check": 1,
+            "round_stage watched upload": 1,
+            "round_needed watched": 3,
         }
         assert expected.items() <= samples(cluster, node).items()
         versions = [
@@ -218,9 +218,13 @@ TROUBLES = [
 
 
 def test_each_trouble_fires_its_own_alert_and_no_other(tmp_path):
+    def labels(name: str) -> str:
+        is_of_a_study = name.startswith(("study_", "sites_online", "sites_suspended", "refusals"))
+        return 'instance="one",study="sepsis"' if is_of_a_study else 'instance="one"'
+
     def case(alert: str | None, changes: dict) -> dict:
         series = [
-            {"series": f'wardround_{name}{{instance="one"}}', "values": f"{values}x60"}
+            {"series": f"wardround_{name}{{{labels(name)}}}", "values": f"{values}x60"}
             for name, values in (HEALTHY | changes).items()
         ]
         firing = {

@@ -101,6 +101,8 @@ impl Cast {
             hyperparameters: Hyperparameters { optimizer: settings.optimizer, ..Hyperparameters::default() },
             // Short enough for the progress check to see the study go on after it.
             answer_deadline_s: 60,
+            members: Default::default(),
+            series: None,
         });
         approvals.add_unsynced(&charter.body.name, charter.body.digest()).expect("it can be written");
         Self {

@@ -1,14 +1,21 @@
 //! One account of the model-sized buffers that last: staged uploads, batches and cached files.
 //!
 //! A round cannot do without its batches and its model, so they never wait, and may overdraw. Uploads wait for what is
-//! left. So when a failure leaves a node with more batches, it stages fewer uploads instead of growing.
+//! left. So when a failure leaves a node with more batches, it stages fewer uploads instead of growing. Each study
+//! is owed a few places whatever is left, so that a large study cannot keep a small one waiting.
+
+use std::collections::BTreeMap;
 
 use tokio::sync::watch;
+use wardround_identity::Digest;
 
 /// At 20 million parameters: eight uploads, four batches, a model and its compact step.
 const BYTES: usize = 1050 << 20;
 /// However large the model, one upload can arrive while another's batch is being copied.
 pub const LEAST_UPLOADS: usize = 2;
+/// A study may stage this much even when others have spent the budget. Small uploads need more than two places,
+/// because they spend most of their time waiting for round trips.
+const LEAST_STAGED_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Default)]
 pub struct Budget(watch::Sender<Spent>);
@@ -16,11 +23,20 @@ pub struct Budget(watch::Sender<Spent>);
 /// Paid back when dropped.
 pub struct Claim {
     budget: Budget,
-    spent: Spent,
+    bytes: usize,
+    /// The study, if this is for an upload.
+    upload_of: Option<Digest>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Spent {
+    bytes: usize,
+    /// The part of that which each study's uploads take.
+    staged: BTreeMap<Digest, Staged>,
+}
+
+#[derive(Default)]
+struct Staged {
     bytes: usize,
     uploads: usize,
 }
@@ -28,14 +44,17 @@ struct Spent {
 impl Budget {
     pub fn claim(&self, bytes: usize) -> Claim {
         self.0.send_modify(|total| total.bytes += bytes);
-        Claim { budget: self.clone(), spent: Spent { bytes, uploads: 0 } }
+        Claim { budget: self.clone(), bytes, upload_of: None }
     }
 
-    pub async fn claim_for_upload(&self, bytes: usize) -> Claim {
+    pub async fn claim_for_upload(&self, study: Digest, bytes: usize) -> Claim {
         let spend = |total: &mut Spent| {
-            let fits = total.bytes + bytes <= BYTES || total.uploads < LEAST_UPLOADS;
+            let own = total.staged.entry(study).or_default();
+            let is_owed = own.uploads < LEAST_UPLOADS || own.bytes + bytes <= LEAST_STAGED_BYTES;
+            let fits = is_owed || total.bytes + bytes <= BYTES;
             if fits {
-                *total = Spent { bytes: total.bytes + bytes, uploads: total.uploads + 1 };
+                *own = Staged { bytes: own.bytes + bytes, uploads: own.uploads + 1 };
+                total.bytes += bytes;
             }
             fits
         };
@@ -43,7 +62,7 @@ impl Budget {
         while !self.0.send_if_modified(spend) {
             _ = changes.changed().await;
         }
-        Claim { budget: self.clone(), spent: Spent { bytes, uploads: 1 } }
+        Claim { budget: self.clone(), bytes, upload_of: Some(study) }
     }
 
     pub fn is_overdrawn(&self) -> bool {
@@ -53,11 +72,12 @@ impl Budget {
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        let Spent { bytes, uploads } = self.spent;
-        let repay = |total: &mut Spent| {
-            *total = Spent { bytes: total.bytes - bytes, uploads: total.uploads - uploads };
-        };
-        self.budget.0.send_modify(repay);
+        self.budget.0.send_modify(|total| {
+            total.bytes -= self.bytes;
+            if let Some(own) = self.upload_of.and_then(|study| total.staged.get_mut(&study)) {
+                *own = Staged { bytes: own.bytes - self.bytes, uploads: own.uploads - 1 };
+            }
+        });
     }
 }
 
@@ -68,7 +88,9 @@ mod tests {
     use super::*;
 
     fn admit_all(budget: &Budget) -> Vec<Claim> {
-        (0..100).map_while(|_| budget.claim_for_upload(BYTES / 10).now_or_never()).collect()
+        (0..100)
+            .map_while(|_| budget.claim_for_upload(Digest::default(), BYTES / 10).now_or_never())
+            .collect()
     }
 
     #[test]
@@ -80,11 +102,20 @@ mod tests {
         }
     }
 
+    #[test]
+    fn a_study_that_has_spent_the_budget_leaves_another_its_places() {
+        let budget = Budget::default();
+        let _large = admit_all(&budget);
+        let small =
+            (0..100).map_while(|_| budget.claim_for_upload(Digest::of(b"small"), 4 << 20).now_or_never());
+        assert_eq!(Vec::from_iter(small).len(), 8);
+    }
+
     #[tokio::test]
     async fn a_waiting_upload_gets_the_room_of_a_batch_that_is_dropped() {
         let budget = Budget::default();
         let (batch, _uploads) = (budget.claim(BYTES / 2), admit_all(&budget));
-        let mut waiting = Box::pin(budget.claim_for_upload(BYTES / 10));
+        let mut waiting = Box::pin(budget.claim_for_upload(Digest::default(), BYTES / 10));
         assert!(waiting.as_mut().now_or_never().is_none());
         drop(batch);
         waiting.await;

@@ -8,7 +8,7 @@
 //!
 //! | Part | What it does |
 //! |---|---|
-//! | `budget`, `throttle`, `open_rounds`, `presence` | Ration memory and the link; time the open rounds; know which sites are online |
+//! | `budget`, `throttle`, `study_queues`, `open_rounds`, `presence` | Ration memory and the link among the studies; time the open rounds; know which sites are online |
 //! | `peers` | Calls the other nodes, and knows which of them are alive |
 //! | `signals` | Wakes each study's tasks and polls when the ledger changes for that study |
 //! | `machine` | Applies the log's entries to the ledger and the audit log |
@@ -40,6 +40,7 @@ mod shares;
 mod sickness;
 mod signals;
 pub mod simulation;
+mod study_queues;
 mod throttle;
 mod unmask_range;
 mod upkeep;

@@ -103,6 +103,7 @@ impl Node {
             files: self.files.clone(),
             throttle: self.throttle.clone(),
             archive: self.archive.clone(),
+            queues: Default::default(),
         };
         Arc::new(Services {
             access: Arc::new(access),

@@ -1,9 +1,13 @@
-//! Which sites are online. It only guides waiting, so it lives in memory and may be wrong.
+//! Which sites are online for each study. It only guides waiting, so it lives in memory and may be wrong.
+//!
+//! A hospital runs one agent for each study, so it can be online for one study and not for another.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use wardround_identity::Digest;
 use wardround_protocol::Timing;
 
 use crate::open_rounds::OpenRounds;
@@ -11,14 +15,19 @@ use crate::open_rounds::OpenRounds;
 /// Sites are known by their enrolment numbers.
 pub struct Presence {
     pub rounds: Arc<OpenRounds>,
-    sites: Mutex<Vec<Seen>>,
+    studies: Mutex<BTreeMap<PolledFor, Vec<Seen>>>,
     /// How long a site counts as online after its last poll.
     linger: Duration,
 }
 
+/// The digest of a study's charter, or `None` for all studies that have not been started. Those share one entry, since
+/// a site could name any number of them.
+pub type PolledFor = Option<Digest>;
+
 /// A site is online for as long as one of its polls is open.
 pub struct Polling<'a> {
     presence: &'a Presence,
+    pub study: PolledFor,
     site: u32,
 }
 
@@ -31,37 +40,43 @@ struct Seen {
 
 impl Presence {
     pub fn new(timing: Timing) -> Self {
-        Self { rounds: Arc::default(), sites: Mutex::default(), linger: timing.online_after_poll() }
+        Self { rounds: Arc::default(), studies: Mutex::default(), linger: timing.online_after_poll() }
     }
 
-    pub fn polling(&self, site: u32) -> Polling<'_> {
-        self.covering(site)[site as usize].open_polls += 1;
-        Polling { presence: self, site }
+    pub fn polling(&self, study: PolledFor, site: u32) -> Polling<'_> {
+        self.covering(study, site)[site as usize].open_polls += 1;
+        Polling { presence: self, study, site }
     }
 
     /// The sites that poll this node, for telling the others.
-    pub fn here(&self) -> Vec<u32> {
-        let (sites, now) = (self.sites.lock(), Instant::now());
+    pub fn here(&self) -> Vec<(PolledFor, Vec<u32>)> {
+        let (studies, now) = (self.studies.lock(), Instant::now());
         let just_now =
             |seen: &Seen| seen.open_polls > 0 || seen.here.is_some_and(|at| now - at < self.linger / 4);
-        (0..).zip(sites.iter()).filter(|(_, seen)| just_now(seen)).map(|(site, _)| site).collect()
+        let polling = |sites: &[Seen]| {
+            Vec::from_iter((0..).zip(sites).filter(|(_, seen)| just_now(seen)).map(|(site, _)| site))
+        };
+        let all = studies.iter().map(|(&study, sites)| (study, polling(sites)));
+        all.filter(|(_, sites)| !sites.is_empty()).collect()
     }
 
-    pub fn seen_elsewhere(&self, sites: &[u32]) {
-        let Some(&last) = sites.iter().max() else { return };
-        let (mut all, now) = (self.covering(last), Instant::now());
-        sites.iter().for_each(|&site| all[site as usize].elsewhere = Some(now));
+    pub fn seen_elsewhere(&self, studies: &[(PolledFor, Vec<u32>)]) {
+        for (study, sites) in studies {
+            let Some(&last) = sites.iter().max() else { continue };
+            let (mut all, now) = (self.covering(*study, last), Instant::now());
+            sites.iter().for_each(|&site| all[site as usize].elsewhere = Some(now));
+        }
     }
 
     /// By enrolment number, for the whole cluster.
-    pub fn online(&self) -> Vec<bool> {
-        let (sites, now) = (self.sites.lock(), Instant::now());
+    pub fn online(&self, study: PolledFor) -> Vec<bool> {
+        let (studies, now) = (self.studies.lock(), Instant::now());
         let lately = |seen: &Seen| seen.here.max(seen.elsewhere).is_some_and(|at| now - at < self.linger);
-        sites.iter().map(|seen| seen.open_polls > 0 || lately(seen)).collect()
+        studies.get(&study).into_iter().flatten().map(|seen| seen.open_polls > 0 || lately(seen)).collect()
     }
 
-    fn covering(&self, site: u32) -> MutexGuard<'_, Vec<Seen>> {
-        let mut sites = self.sites.lock();
+    fn covering(&self, study: PolledFor, site: u32) -> MappedMutexGuard<'_, Vec<Seen>> {
+        let mut sites = MutexGuard::map(self.studies.lock(), |studies| studies.entry(study).or_default());
         let len = sites.len().max(site as usize + 1);
         sites.resize(len, Seen::default());
         sites
@@ -70,7 +85,7 @@ impl Presence {
 
 impl Drop for Polling<'_> {
     fn drop(&mut self) {
-        let seen = &mut self.presence.sites.lock()[self.site as usize];
+        let seen = &mut self.presence.covering(self.study, self.site)[self.site as usize];
         seen.open_polls -= 1;
         seen.here = Some(Instant::now());
     }

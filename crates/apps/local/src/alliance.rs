@@ -110,12 +110,12 @@ impl LocalAlliance {
         Ok(())
     }
 
-    /// Signs the study's charter, writes it to `charter_file`, and approves it in every site's kit.
+    /// Signs the study's charter, writes it to `charter_file`, and approves it in the kit of each of its sites.
     pub fn approve_study(&self, definition: Definition, charter_file: &Path) -> Result<NewStudy> {
         let Definition { charter, settings, first_model } = definition;
         let (digest, charter) = (charter.digest(), self.root.sign(charter));
         std::fs::write(charter_file, serde_json::to_vec_pretty(&charter)?)?;
-        for site in &self.sites {
+        for site in self.sites.iter().filter(|site| charter.body.members.has_site(&site.name())) {
             Approvals::in_kit(self.kit_dir(site)).add_unsynced(&charter.body.name, digest)?;
         }
         Ok(NewStudy { charter, settings, first_model: first_model.bytes().to_vec().into() })

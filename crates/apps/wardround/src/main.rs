@@ -56,13 +56,13 @@ enum Command {
     Status(status::Args),
     /// Serve a page that shows the study, to a browser on this machine
     Dashboard(dashboard::Args),
-    /// Fetch saved models
+    /// List and fetch saved models
     #[command(subcommand)]
     Model(model::Command),
     /// Read or verify the audit log
     #[command(subcommand)]
     Audit(audit::Command),
-    /// Sign, start and steer a study
+    /// Sign, start, list and steer studies
     #[command(subcommand)]
     Study(study::Command),
     /// Add sites to the running cluster, and revoke members

@@ -92,7 +92,7 @@ impl StudySession {
         let study = match &self.study {
             Some(study) => study.clone(),
             None => obvious_study(&client.status().await?)?
-                .context("no study has been started; start one first")?,
+                .context("no study that this kit belongs to has been started")?,
         };
         Ok((study.clone(), client.about(&study)))
     }
@@ -105,10 +105,16 @@ impl StudySession {
 
 /// The study that is meant when none is named, given the status that a node returns in that case.
 pub fn obvious_study(status: &Status) -> Result<Option<Name>> {
-    let names = Vec::from_iter(status.studies.iter().map(Name::as_str)).join(", ");
+    let list = |studies: &[Name]| Vec::from_iter(studies.iter().map(Name::as_str)).join(", ");
+    ensure!(
+        status.unfinished.len() < 2,
+        "the studies {} are all running; choose one with --study NAME, or see `wardround study list`",
+        list(&status.unfinished)
+    );
     ensure!(
         !status.finished || status.studies.len() < 2,
-        "the studies {names} have all finished; choose one with --study NAME"
+        "the studies {} have all finished; choose one with --study NAME",
+        list(&status.studies)
     );
     Ok(status.study.clone())
 }

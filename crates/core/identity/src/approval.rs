@@ -67,11 +67,28 @@ impl Approvals {
         self.folder().unsynced().write(&file_name(study), &format!("{charter}\n"))
     }
 
-    pub fn withdraw(&self, study: &Name) -> Result<(), NoApproval> {
-        if !self.folder().has(&file_name(study)) {
-            return Err(NoApproval::NotThisStudy { study: study.clone(), kit: self.kit.clone() });
+    /// `name` is that of a study, or of a series to withdraw all its runs.
+    pub fn withdraw(&self, name: &Name) -> Result<(), NoApproval> {
+        for study in self.called(name)? {
+            self.folder().remove(&file_name(&study))?;
         }
-        Ok(self.folder().remove(&file_name(study))?)
+        Ok(())
+    }
+
+    /// The approved study of this name or else, if it is a series, its approved runs in their order.
+    pub fn called(&self, name: &Name) -> Result<Vec<Name>, NoApproval> {
+        let mut studies = self.studies()?;
+        if studies.contains(name) {
+            return Ok(vec![name.clone()]);
+        }
+        let run =
+            |study: &Name| study.as_str().strip_prefix(name.as_str())?.strip_prefix('-')?.parse::<u32>().ok();
+        studies.retain(|study| run(study).is_some());
+        studies.sort_by_key(run);
+        if studies.is_empty() {
+            return Err(NoApproval::NotThisStudy { study: name.clone(), kit: self.kit.clone() });
+        }
+        Ok(studies)
     }
 
     pub fn get(&self, study: &Name) -> Result<Option<Approval>, KitError> {

@@ -13,6 +13,11 @@ use crate::{Digest, codec};
 pub trait Statement: Serialize {
     /// Unique to the type, so that a signature over one kind of statement never passes for another.
     const DOMAIN: &'static str;
+
+    /// What a signature covers. A type overrides this only if one signature is to stand for several statements.
+    fn signed_digest(&self) -> Digest {
+        Digest::of_value(Self::DOMAIN, &self)
+    }
 }
 
 /// A statement and a signature that may or may not be valid: call [`Signed::verify`].
@@ -132,7 +137,7 @@ const PKCS8_HEADER: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x
 const PREFIX: &[u8] = b"wardround statement v1\0";
 
 fn message<T: Statement>(body: &T) -> Vec<u8> {
-    [PREFIX, Digest::of_value(T::DOMAIN, body).as_bytes()].concat()
+    [PREFIX, body.signed_digest().as_bytes()].concat()
 }
 
 #[cfg(test)]

@@ -19,9 +19,7 @@ pub enum Rejection {
     ForeignCharter,
     #[error(transparent)]
     InvalidStudy(InvalidStudy),
-    #[error("the study {0} is still running; stop it, or wait until it has finished")]
-    AnotherStudy(Name),
-    #[error("no study is called {0}; `wardround status` lists those that have been started")]
+    #[error("no study is called {0}; `wardround study list` shows those that have been started")]
     UnknownStudy(Name),
     #[error("the study has not been started")]
     NoStudy,

@@ -3,16 +3,18 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Name};
+use wardround_identity::{Digest, Membership, Name};
 use wardround_protocol::{Cursor, RoundId, Stage};
 
 use crate::Study;
 
-/// The studies by name. None is ever removed, so that a name is used once and finished studies' models stay fetchable.
+/// The studies. None is ever removed, so that a name is used once and finished studies' models stay fetchable.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Studies {
-    by_name: BTreeMap<Name, Study>,
-    last_started: Option<Name>,
+    /// In the order in which they were started.
+    all: Vec<Study>,
+    /// Each study's index in `all`, by the digest of its charter.
+    indices: BTreeMap<Digest, usize>,
 }
 
 /// Each study's cursor at one moment, by the digest of its charter.
@@ -22,32 +24,29 @@ pub struct Studies {
 pub struct Cursors(BTreeMap<Digest, Cursor>);
 
 impl Studies {
-    pub fn iter(&self) -> impl Iterator<Item = &Study> {
-        self.by_name.values()
+    /// In the order in which they were started.
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Study> {
+        self.all.iter()
     }
 
     pub fn named(&self, name: &Name) -> Option<&Study> {
-        self.by_name.get(name)
+        self.iter().find(|study| study.name() == name)
     }
 
     /// The study whose charter has this digest.
     pub fn get(&self, digest: Digest) -> Option<&Study> {
-        self.iter().find(|study| study.digest == digest)
+        self.all.get(*self.indices.get(&digest)?)
     }
 
-    /// The study that is unfinished. There is at most one.
-    pub fn running(&self) -> Option<&Study> {
-        self.iter().find(|study| !study.finished)
-    }
-
-    /// The study that a request means if it names none: the one that is unfinished, or else the one started last.
-    pub fn current(&self) -> Option<&Study> {
-        self.running().or_else(|| self.named(self.last_started.as_ref()?))
+    /// The studies that this member belongs to.
+    pub fn of_member<'a>(&'a self, member: &Membership) -> impl DoubleEndedIterator<Item = &'a Study> {
+        self.iter().filter(|study| study.charter.body.members.include(member))
     }
 
     /// The studies whose models are in demand: those that are unfinished, and the one that was started last.
     pub fn in_use(&self) -> impl Iterator<Item = &Study> {
-        self.iter().filter(|study| !study.finished || Some(study.name()) == self.last_started.as_ref())
+        let last = self.all.last().map(|study| study.digest);
+        self.iter().filter(move |study| !study.finished || Some(study.digest) == last)
     }
 
     /// The hashes of all the files that the replicas must keep.
@@ -60,12 +59,16 @@ impl Studies {
     }
 
     pub(crate) fn iter_mut(&mut self) -> impl Iterator<Item = &mut Study> {
-        self.by_name.values_mut()
+        self.all.iter_mut()
+    }
+
+    pub(crate) fn get_mut(&mut self, digest: Digest) -> Option<&mut Study> {
+        self.all.get_mut(*self.indices.get(&digest)?)
     }
 
     pub(crate) fn add(&mut self, study: Study) {
-        self.last_started = Some(study.name().clone());
-        self.by_name.insert(study.name().clone(), study);
+        self.indices.insert(study.digest, self.all.len());
+        self.all.push(study);
     }
 }
 

@@ -22,6 +22,10 @@ pub mod route {
     pub const MODEL: &str = "/v1/model";
     /// `GET` a `Version`, or null, with a `VersionQuery`.
     pub const VERSION: &str = "/v1/version";
+    /// `GET` a `ListedVersion` for each of a study's versions, oldest first.
+    pub const VERSIONS: &str = "/v1/versions";
+    /// `GET` a `Status` for each study that the caller belongs to, in the order of their starts.
+    pub const STUDIES: &str = "/v1/studies";
     /// `GET` the `Status`.
     pub const STATUS: &str = "/v1/status";
     /// `GET` the answering node's `Health`.
@@ -76,7 +80,8 @@ pub const MAX_SPEED_TEST_BYTES: usize = 8 << 20;
 
 /// Says which study a request for a model, a version, the status, the round, the sites or archiving is about.
 ///
-/// Without a name, it is about the study that is unfinished, or else the one that was started last.
+/// Without a name, it is about the caller's study that was started last, an unfinished one if there is any. While
+/// several are unfinished, only the status, the round and the sites are answered without a name.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StudyQuery {
     pub study: Option<Name>,

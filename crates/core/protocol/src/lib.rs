@@ -9,12 +9,14 @@ mod cohort;
 mod event;
 mod hyperparameters;
 mod inquest;
+mod members;
 mod offence;
 mod operation;
 mod receipt;
 mod refusal;
 mod retry;
 mod round;
+mod series;
 mod shares;
 mod sickness;
 mod site_events;
@@ -34,21 +36,23 @@ pub use cohort::{Cohort, Member, Placed, Placement, weights_of};
 pub use event::{AllianceEvent, Event, Line, Subject};
 pub use hyperparameters::{ForbiddenChange, Hyperparameters, Range};
 pub use inquest::*;
+pub use members::{MAX_NAMED_MEMBERS, Members};
 pub use offence::{Conviction, Offence, Packed};
 pub use operation::{NewStudy, Operation, Restoration, Steering};
 pub use receipt::{BadReceipt, Receipt};
 pub use refusal::{AbortReason, Problem, Refusal};
 pub use retry::{RetryWait, RetryWaiver};
 pub use round::*;
+pub use series::{MAX_RUNS, Series};
 pub use shares::{Complaint, DealtShare, Exhibit, Grievance, WrongSecret, WrongShare};
 pub use sickness::{Sickness, SicknessCause};
 pub use site_events::{Cursor, Holding, KeepUp, Poll, SiteEvent, SiteEvents, Stage, Work};
 pub use site_message::SiteMessage;
 pub use standing::{Mode, Standing};
-pub use status::{Health, Participation, PeerHealth, Progress, SiteStatus, Status};
+pub use status::{Health, ListedVersion, Participation, PeerHealth, Progress, SiteStatus, Status};
 pub use study::{
     Charter, Graph, InvalidStudy, MAX_COLLUDERS, MAX_INVITED, MAX_MODEL_BYTES, Settings, Target, Version,
-    layout_digest, usual_colluders,
+    layout_digest, runs_of, usual_colluders,
 };
 pub use study_file::{BadLimits, Definition, StudyFile, StudyFileError, TargetTable, read_clip_norm};
 pub use timing::Timing;

@@ -54,6 +54,10 @@ pub enum Refusal {
         "the site was convicted of spoiling a round, as the audit log shows; only an operator can reinstate it"
     )]
     Convicted,
+    #[error(
+        "the study's charter does not name this site or reader; ask the alliance which studies are yours"
+    )]
+    NotInStudy,
 }
 
 /// Why a round ended without a version.

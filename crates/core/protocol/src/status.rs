@@ -13,8 +13,10 @@ use crate::{Aborts, Mode, RetryWait, Stage, Standing};
 pub struct Status {
     /// The study that the fields from `charter` to `metrics` are about. There is none before the first is started.
     pub study: Option<Name>,
-    /// Every study that has been started, finished or not.
+    /// Every study that has been started and that the caller belongs to, finished or not.
     pub studies: Vec<Name>,
+    /// Those of them that have not finished.
+    pub unfinished: Vec<Name>,
     /// The digest of the study's charter, which is what a hospital approves.
     pub charter: Option<Digest>,
     /// The newest saved version; 0 before any study too.
@@ -40,6 +42,7 @@ pub struct Status {
     pub retry_wait: Option<RetryWait>,
     /// The sites' latest evaluation.
     pub metrics: Option<Metrics>,
+    /// The study's sites that are in good standing, and those of them whose agent for this study is polling.
     pub sites_enrolled: u32,
     pub sites_online: u32,
     /// How many sites have each standing. A standing that no site has is left out.
@@ -57,6 +60,16 @@ pub struct Status {
     pub sick_nodes: Vec<crate::Sickness>,
 }
 
+/// One of a study's versions, as `model list` shows it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ListedVersion {
+    pub version: u64,
+    pub hash: Digest,
+    pub bytes: u64,
+    /// Whether the nodes fetch it from the archive when it is asked for.
+    pub archived: bool,
+}
+
 /// One node's own condition.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Health {
@@ -69,7 +82,7 @@ pub struct Health {
     pub clock: Time,
     pub audit_lines: u64,
     pub disk_free_bytes: Option<u64>,
-    /// What the study's remaining versions will take on this node's disk.
+    /// What the studies' remaining versions will take on this node's disk.
     pub bytes_to_come: u64,
     pub certificate_not_after: Time,
     pub membership_not_after: Time,

@@ -1,10 +1,10 @@
 //! A study: the limits that the alliance signs, and the settings that its operator chooses within them.
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, Name, Statement, Time};
+use wardround_identity::{Digest, Name, Signed, Statement, Time};
 use wardround_model::{Layout, Optimizer, UpdateLimits};
 
-use crate::{ForbiddenChange, Hyperparameters};
+use crate::{ForbiddenChange, Hyperparameters, Members, Series};
 
 /// The most sites that one round may invite. It bounds every message.
 pub const MAX_INVITED: u32 = 10_000;
@@ -43,6 +43,9 @@ pub struct Charter {
     pub hyperparameters: Hyperparameters,
     /// How long the retry of an opened and aborted sum waits for a site. After that it may expose the site's update.
     pub answer_deadline_s: u64,
+    pub members: Members,
+    /// Set if the root's signature covers further runs of this study.
+    pub series: Option<Series>,
 }
 
 /// The settings in force. The operator chooses them, within the charter.
@@ -109,6 +112,8 @@ pub enum InvalidStudy {
     QuorumAboveInvite { quorum: u32, invite: u32 },
     #[error("invite is above {MAX_INVITED}; invite fewer sites to each round")]
     TooManyInvited,
+    #[error("`sites` names fewer sites than the quorum of {quorum}; name more, or lower the quorum")]
+    TooFewSites { quorum: u32 },
     #[error("quorum ({quorum}) is below the signed least quorum ({least}); raise it or sign a new study")]
     QuorumBelowCharter { quorum: u32, least: u32 },
     #[error(
@@ -146,6 +151,20 @@ pub fn layout_digest(layout: &Layout) -> Digest {
 }
 
 impl Charter {
+    /// The charter of another run of the same series, if the series has that run.
+    pub fn of_run(&self, run: u32) -> Option<Self> {
+        let series = self.series.as_ref()?;
+        let first_model = *series.first_models.get(usize::try_from(run.checked_sub(1)?).ok()?)?;
+        let name = Series::name_of_run(&series.name, run)?;
+        Some(Self { name, first_model, series: Some(Series { run, ..series.clone() }), ..self.clone() })
+    }
+
+    /// The charter of run 1, if this is a true run of a series. That is the one which the root signs.
+    fn first_of_series(&self) -> Option<Self> {
+        let is_true_run = self.of_run(self.series.as_ref()?.run)? == *self;
+        self.of_run(1).filter(|_| is_true_run)
+    }
+
     /// Names the study in everything that sites sign.
     pub fn digest(&self) -> Digest {
         Digest::of_value("wardround study v1", self)
@@ -156,8 +175,21 @@ impl Charter {
     }
 }
 
+/// Every charter that this signature covers: one for each run of a series, or else this one alone.
+pub fn runs_of(signed: &Signed<Charter>) -> Vec<Signed<Charter>> {
+    if signed.body.series.is_none() {
+        return vec![signed.clone()];
+    }
+    let runs = (1..).map_while(|run| signed.body.of_run(run));
+    runs.map(|body| Signed { body, signature: signed.signature }).collect()
+}
+
 impl Statement for Charter {
     const DOMAIN: &'static str = "wardround charter v1";
+
+    fn signed_digest(&self) -> Digest {
+        Digest::of_value(Self::DOMAIN, self.first_of_series().as_ref().unwrap_or(self))
+    }
 }
 
 impl Settings {
@@ -170,10 +202,12 @@ impl Settings {
     pub fn check(&self, charter: &Charter) -> Result<(), InvalidStudy> {
         let (quorum, least, colluders) = (self.quorum, charter.least_quorum, charter.colluders);
         let (rounds, max, least_ms) = (self.rounds, charter.max_rounds, charter.least_training_ms);
+        let named_sites = charter.members.sites.as_ref().map(|sites| sites.len());
         let rules = [
             (self.rounds > 0, InvalidStudy::NoRounds),
             (quorum <= self.invite, InvalidStudy::QuorumAboveInvite { quorum, invite: self.invite }),
             (self.invite <= MAX_INVITED, InvalidStudy::TooManyInvited),
+            (named_sites.is_none_or(|sites| sites >= quorum as usize), InvalidStudy::TooFewSites { quorum }),
             (quorum >= least, InvalidStudy::QuorumBelowCharter { quorum, least }),
             (least >= colluders.saturating_add(2), InvalidStudy::QuorumTooSmall { quorum: least, colluders }),
             (charter.limits.are_encodable(), InvalidStudy::BadUpdateLimit),
@@ -184,6 +218,9 @@ impl Settings {
             (self.expected_training_ms >= least_ms, InvalidStudy::TrainingBelowCharter { least_ms }),
         ];
         rules.into_iter().try_for_each(|(holds, otherwise)| if holds { Ok(()) } else { Err(otherwise) })?;
+        if let Some(series) = &charter.series {
+            charter.hyperparameters.check_time_box(series.expected_training_ms, self.expected_training_ms)?;
+        }
         charter.hyperparameters.check_optimizer(&self.optimizer)?;
         Ok(charter.hyperparameters.check_trainer_settings(&self.trainer_settings)?)
     }

@@ -2,7 +2,7 @@
 
 mod limits;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -12,7 +12,8 @@ use wardround_model::{Model, ModelError, OptimizerError, OptimizerSettings};
 
 pub use self::limits::{BadLimits, read_clip_norm};
 use crate::{
-    Charter, Graph, Hyperparameters, InvalidStudy, Range, Settings, Target, layout_digest, usual_colluders,
+    Charter, Graph, Hyperparameters, InvalidStudy, MAX_NAMED_MEMBERS, MAX_RUNS, Members, Range, Series,
+    Settings, Target, layout_digest, usual_colluders,
 };
 
 /// An even trade of time for records, which counts the most records in an hour.
@@ -36,6 +37,12 @@ pub struct StudyFile {
     pub rounds: u64,
     /// How far the operator may raise `rounds`. Default: not at all.
     pub max_rounds: Option<u64>,
+    /// Makes this a series of so many runs. `{run}` in `model` then stands for the run's number.
+    pub runs: Option<u32>,
+    /// The only sites that may take part. Default: every enrolled site.
+    pub sites: Option<BTreeSet<Name>>,
+    /// The only readers that may fetch the models. Default: every reader.
+    pub readers: Option<BTreeSet<Name>>,
     pub invite: u32,
     pub quorum: u32,
     pub expected_training_s: f64,
@@ -109,6 +116,12 @@ pub enum StudyFileError {
     Amendable { name: String, problem: &'static str },
     #[error("[amendable] has more than {MAX_AMENDABLE} entries; name only what the operator needs to change")]
     TooManyAmendable,
+    #[error("`sites` or `readers` has more than {MAX_NAMED_MEMBERS} names; leave it out to admit all")]
+    TooManyMembers,
+    #[error("runs must be from 1 to {MAX_RUNS}, and the name must leave room for the run's number")]
+    Runs,
+    #[error("the first model of run {0} has other tensors than that of run 1; sign it as a study of its own")]
+    UnlikeRun(u32),
     #[error("spot_check_rate must be from 0 (never) to 1 (after every round)")]
     SpotCheckRate,
     #[error("inclusion must be from 0 (close at the quorum) to 1000 (wait for nearly every site)")]
@@ -140,8 +153,43 @@ impl StudyFile {
         Ok(file)
     }
 
-    /// Reads the first model, and checks everything.
+    /// Reads the first model, and checks everything. For a series it defines run 1.
     pub fn define(&self, now: Time) -> Result<Definition, StudyFileError> {
+        match self.runs {
+            None => self.define_study(now),
+            Some(runs @ 1..=MAX_RUNS) => self.define_series(runs, now),
+            Some(_) => Err(StudyFileError::Runs),
+        }
+    }
+
+    /// One run of a series, as if it were a study by itself.
+    pub fn of_run(&self, run: u32) -> Result<Self, StudyFileError> {
+        let name = Series::name_of_run(&self.name, run).ok_or(StudyFileError::Runs)?;
+        let model = self.model.to_string_lossy().replace("{run}", &run.to_string()).into();
+        Ok(Self { name, model, runs: None, ..self.clone() })
+    }
+
+    fn define_series(&self, runs: u32, now: Time) -> Result<Definition, StudyFileError> {
+        let mut first = self.of_run(1)?.define_study(now)?;
+        let mut first_models = vec![first.charter.first_model];
+        for run in 2..=runs {
+            let Charter { first_model, layout, model_bytes, .. } =
+                self.of_run(run)?.define_study(now)?.charter;
+            if (layout, model_bytes) != (first.charter.layout, first.charter.model_bytes) {
+                return Err(StudyFileError::UnlikeRun(run));
+            }
+            first_models.push(first_model);
+        }
+        let expected_training_ms = first.settings.expected_training_ms;
+        first.charter.series =
+            Some(Series { name: self.name.clone(), run: 1, first_models, expected_training_ms });
+        Ok(first)
+    }
+
+    fn define_study(&self, now: Time) -> Result<Definition, StudyFileError> {
+        if [&self.sites, &self.readers].into_iter().flatten().any(|names| names.len() > MAX_NAMED_MEMBERS) {
+            return Err(StudyFileError::TooManyMembers);
+        }
         let (first_model, settings) = (self.first_model()?, self.operator_settings()?);
         let limits = self.limits()?;
         if let Some(pattern) = limits.unused_pattern(first_model.layout()) {
@@ -161,6 +209,8 @@ impl StudyFile {
             least_training_ms: self.least_training_ms()?,
             hyperparameters: self.hyperparameters(&settings)?,
             answer_deadline_s: self.answer_deadline_s.unwrap_or(DEFAULT_ANSWER_DEADLINE_S),
+            members: Members { sites: self.sites.clone(), readers: self.readers.clone() },
+            series: None,
         };
         settings.check(&charter)?;
         Ok(Definition { charter, settings, first_model })

@@ -54,6 +54,8 @@ fn vectors() -> BTreeMap<&'static str, String> {
             ..Hyperparameters::default()
         },
         answer_deadline_s: 86_400,
+        members: Default::default(),
+        series: None,
     });
     let study = charter.body.digest();
     let committee = Committee { holders: sites.iter().map(|site| site.holder(study)).collect() };

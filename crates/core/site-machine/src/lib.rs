@@ -276,6 +276,7 @@ impl Site {
             .and_then(|invited| self.memory.join(&invited, signer, self.samples, rng).map(|()| invited));
         match joined {
             Ok(invited) if self.round.is_none() => {
+                self.peers.set_members(&invited.charter().members);
                 self.round = Some(Round::new(invited));
                 self.act(round, effects, |round, turn| {
                     round.announce(turn);

@@ -43,6 +43,8 @@ pub enum Misbehaviour {
     InventedSite { site: Name },
     #[error("the membership of {site} has ended")]
     FormerSite { site: Name },
+    #[error("the charter does not name {site} among the study's sites")]
+    SiteOfAnotherStudy { site: Name },
     #[error("{site} appears twice, by name or by key")]
     RepeatedSite { site: Name },
 

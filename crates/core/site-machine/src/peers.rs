@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use wardround_identity::{Membership, Name, PublicKey, Role, Signed, Time};
-use wardround_protocol::{Context, Member};
+use wardround_protocol::{Context, Member, Members};
 
 use super::Misbehaviour;
 use super::misbehaviour::require;
@@ -15,6 +15,8 @@ use super::misbehaviour::require;
 pub(super) struct Peers {
     root: PublicKey,
     now: Time,
+    /// From the charter of the last invitation.
+    members: Members,
     verified: BTreeMap<Name, Signed<Membership>>,
 }
 
@@ -23,19 +25,25 @@ const GRACE: Duration = Duration::from_secs(24 * 3600);
 
 impl Peers {
     pub fn new(root: PublicKey) -> Self {
-        Self { root, now: Time::default(), verified: BTreeMap::new() }
+        Self { root, now: Time::default(), members: Members::default(), verified: BTreeMap::new() }
     }
 
     pub fn set_time(&mut self, now: Time) {
         self.now = now;
     }
 
-    /// The identity key of `site`, if `membership` proves it.
+    pub fn set_members(&mut self, members: &Members) {
+        self.members.clone_from(members);
+    }
+
+    /// The identity key of `site`, if `membership` proves it and the site belongs to this study.
     pub fn key_of(
         &mut self,
         site: &Name,
         membership: &Signed<Membership>,
     ) -> Result<PublicKey, Misbehaviour> {
+        // Otherwise a coordinator could fill the round with the hospitals of another study, which this one never chose to trust.
+        require(self.members.has_site(site), Misbehaviour::SiteOfAnotherStudy { site: site.clone() })?;
         if self.verified.get(site) != Some(membership) {
             let certified =
                 membership.verify(&self.root).is_ok_and(|m| m.role == Role::Site && m.name == *site);

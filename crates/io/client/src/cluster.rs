@@ -14,7 +14,8 @@ use wardround_identity::{Digest, Kit, Name, Time};
 use crate::failover::{Backoff, Picker};
 use crate::{Error, Node};
 use wardround_protocol::{
-    ClusterStatus, ModelQuery, NewStudy, Operation, Refusal, SiteStatus, Status, Timing, Version,
+    ClusterStatus, ListedVersion, ModelQuery, NewStudy, Operation, Refusal, SiteStatus, Status, Timing,
+    Version,
 };
 
 /// Tries node after node until one answers, renews its certificate as needed, and never reads a version older than
@@ -48,7 +49,7 @@ impl Client {
         Self { timeout, ..self }
     }
 
-    /// Has it ask about this study. Otherwise it asks about the unfinished one, or else the one that was started last.
+    /// Has it ask about this study. Otherwise a node chooses, as [`wardround_protocol::StudyQuery`] describes.
     pub fn about(self, study: &Name) -> Self {
         Self { nodes: self.nodes.into_iter().map(|node| node.about(study.clone())).collect(), ..self }
     }
@@ -80,6 +81,31 @@ impl Client {
 
     pub async fn status(&self) -> Result<Status, Error> {
         self.retry(self.silence(), |_| self.best_status()).await
+    }
+
+    /// The status of each study that this kit belongs to, from the node that knows best.
+    pub async fn studies(&self) -> Result<Vec<Status>, Error> {
+        self.prefer(self.status().await?.node);
+        self.retry(self.silence(), |node| async move {
+            let studies = node.studies().await?;
+            self.check_that_it_is_current(node, &studies)?;
+            studies.iter().for_each(|status| self.note_seen(status));
+            Ok(studies)
+        })
+        .await
+    }
+
+    /// Every version of the study, oldest first.
+    pub async fn versions(&self) -> Result<Vec<ListedVersion>, Error> {
+        let newest = self.status().await?.version;
+        self.retry(self.silence(), |node| async move {
+            let mut versions = node.versions().await?;
+            // This kit has a record of having seen only those up to `newest`.
+            versions.retain(|listed| listed.version <= newest);
+            let is_complete = versions.last().is_some_and(|last| last.version == newest);
+            is_complete.then_some(versions).ok_or_else(|| node.unavailable("it has not caught up yet"))
+        })
+        .await
     }
 
     /// Without a number, the newest.
@@ -259,27 +285,38 @@ impl Client {
         if best.as_ref().is_ok_and(|status| !status.in_touch) {
             self.try_another_behind_a_balancer();
         }
-        if let Ok(Status { study: Some(study), version, .. }) = &best {
-            let mut seen = self.seen.lock();
-            let highest = seen.entry(study.clone()).or_default();
-            *highest = (*highest).max(*version);
-        }
-        best
+        best.inspect(|status| self.note_seen(status))
     }
 
     async fn current_status(&self, node: &Node) -> Result<Status, Error> {
         let status = node.status().await?;
-        let seen = self.seen();
-        if let Some(study) = seen.keys().find(|study| !status.studies.contains(study)) {
+        self.check_that_it_is_current(node, std::slice::from_ref(&status))?;
+        Ok(status)
+    }
+
+    fn note_seen(&self, status: &Status) {
+        if let Some(study) = &status.study {
+            let mut seen = self.seen.lock();
+            let highest = seen.entry(study.clone()).or_default();
+            *highest = (*highest).max(status.version);
+        }
+    }
+
+    /// Fails if these statuses, all from one answer, are older than what this kit has seen.
+    fn check_that_it_is_current(&self, node: &Node, statuses: &[Status]) -> Result<(), Error> {
+        let (seen, known) = (self.seen(), statuses.first().map_or(&[][..], |status| &status.studies));
+        if let Some(study) = seen.keys().find(|study| !known.contains(study)) {
             return Err(node.unavailable(format_args!("it lacks the study {study}, which this kit has seen")));
         }
-        let seen = status.study.as_ref().and_then(|study| seen.get(study)).copied().unwrap_or(0);
-        if status.version < seen {
-            return Err(
-                node.unavailable(format_args!("it is behind version {seen}, which this kit has seen"))
-            );
+        for status in statuses {
+            let seen = status.study.as_ref().and_then(|study| seen.get(study)).copied().unwrap_or(0);
+            if status.version < seen {
+                return Err(
+                    node.unavailable(format_args!("it is behind version {seen}, which this kit has seen"))
+                );
+            }
         }
-        Ok(status)
+        Ok(())
     }
 }
 

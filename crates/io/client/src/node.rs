@@ -13,9 +13,9 @@ use wardround_net::reqwest::{Body, RequestBuilder, Response, StatusCode};
 
 use crate::Error;
 use wardround_protocol::{
-    AuditQuery, ClusterConfig, ClusterStatus, ConsistencyQuery, Health, ModelQuery, NewStudy, Offer,
-    Operation, Poll, Problem, Progress, Receipt, Recovery, SiteEvents, SiteMessage, SiteStatus, SpeedTest,
-    Status, StudyQuery, Upload, UploadQuery, Version, VersionQuery, route,
+    AuditQuery, ClusterConfig, ClusterStatus, ConsistencyQuery, Health, ListedVersion, ModelQuery, NewStudy,
+    Offer, Operation, Poll, Problem, Progress, Receipt, Recovery, SiteEvents, SiteMessage, SiteStatus,
+    SpeedTest, Status, StudyQuery, Upload, UploadQuery, Version, VersionQuery, route,
 };
 
 /// Bounds what a lying node can make a client hold. The largest honest reply holds the site events of a huge cohort.
@@ -111,6 +111,14 @@ impl Node {
     pub async fn version(&self, number: Option<u64>) -> Result<Option<Version>, Error> {
         self.json(self.http.get(self.at(route::VERSION)).query(&self.about).query(&VersionQuery { number }))
             .await
+    }
+
+    pub async fn versions(&self) -> Result<Vec<ListedVersion>, Error> {
+        self.get(route::VERSIONS, &self.about).await
+    }
+
+    pub async fn studies(&self) -> Result<Vec<Status>, Error> {
+        self.get(route::STUDIES, &()).await
     }
 
     pub async fn status(&self) -> Result<Status, Error> {

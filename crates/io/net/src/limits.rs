@@ -6,7 +6,8 @@ use std::time::Duration;
 pub struct Limits {
     /// Connections of all members together.
     pub members: usize,
-    /// One more closes that member's oldest, which is likely the remnant of a dropped link.
+    /// One more closes that member's oldest, which is likely the remnant of a dropped link. A site's agents, one for
+    /// each of its studies, share this, and each has up to four connections to a node.
     pub per_member: usize,
     /// A node relays many callers' requests at once.
     pub per_node: usize,
@@ -32,7 +33,7 @@ impl Default for Limits {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         Self {
             members: 32_768,
-            per_member: 64,
+            per_member: 256,
             per_node: 4096,
             handshakes: 4096,
             strangers: 256,

@@ -11,7 +11,7 @@ use axum::http::request::Parts;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use wardround_identity::{Caller, Digest, Kit, Membership, Name, Role, Signed, codec};
-use wardround_ledger::{Command, Ledger, Outcome, Rejection};
+use wardround_ledger::{Command, Ledger, Outcome, Rejection, Study};
 use wardround_net::{BodyError, Pace};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Refusal, RoundId, StudyQuery};
@@ -130,11 +130,24 @@ impl Call {
 
     /// Without an audit line there is no verdict: there is no majority, or the caller is far ahead of its pace.
     pub async fn refuse(&self, reason: Refusal) -> Failure {
+        self.refuse_in(self.round.or_else(|| self.latest_round_of_named_study()), reason).await
+    }
+
+    fn latest_round_of_named_study(&self) -> Option<RoundId> {
+        // Strangers share one queue of lines, in which each study would need its own.
+        self.caller.membership()?;
+        let Query(StudyQuery { study }) = Query::try_from_uri(&self.uri).ok()?;
+        let ledger = self.log.ledger();
+        let study = ledger.studies().named(&study?)?;
+        Some(RoundId { study: study.digest, number: study.cursor().round })
+    }
+
+    async fn refuse_in(&self, round: Option<RoundId>, reason: Refusal) -> Failure {
         if is_planted(Bug::RefusalNotLogged) {
             return Failure::Refused { reason, seq: 0 };
         }
         let caller = self.caller.membership().map(|member| member.name.clone());
-        match self.access.refusals.record(caller, self.round, reason).await {
+        match self.access.refusals.record(caller, round, reason).await {
             Some(seq) => Failure::Refused { reason, seq },
             None => {
                 Failure::unavailable("it cannot record a verdict now; try again more slowly, or elsewhere")
@@ -153,18 +166,50 @@ impl Call {
         }
     }
 
-    /// The digest of the study that the query names, or else of the current one. It is `None` before the first study.
+    /// The digest of the study that the query names. Otherwise it is that of the caller's study which was started
+    /// last, an unfinished one if there is any, and `None` if the caller has no study.
     pub async fn study(&self) -> Reply<Option<Digest>> {
         let StudyQuery { study } = self.query().await?;
         let Some(name) = study else {
-            return Ok(self.log.ledger().studies().current().map(|study| study.digest));
+            let own = self.own_studies();
+            return Ok(own.iter().rfind(|(_, finished)| !finished).or(own.last()).map(|(digest, _)| *digest));
         };
         let look = || self.log.ledger().studies().named(&name).map(|study| study.digest);
         // The caller may have heard of the study from a node that is a moment ahead of this one.
         if look().is_none() {
             self.log.barrier().await?;
         }
-        look().map(Some).ok_or_else(|| Failure::Rejected(Rejection::UnknownStudy(name.clone()).to_string()))
+        let study =
+            look().ok_or_else(|| Failure::Rejected(Rejection::UnknownStudy(name.clone()).to_string()))?;
+        self.check_place_in(study).await?;
+        Ok(Some(study))
+    }
+
+    /// Like [`Self::study`], for a request whose answer does not say which study it is about. So it does not guess.
+    pub async fn certain_study(&self) -> Reply<Option<Digest>> {
+        let StudyQuery { study } = self.query().await?;
+        if study.is_none() && self.own_studies().iter().filter(|(_, finished)| !finished).count() > 1 {
+            return Err(Failure::Rejected("several studies are running; name one with ?study=NAME".into()));
+        }
+        self.study().await
+    }
+
+    /// Refuses a site or a reader that the study's charter does not name. A study that has not been started passes.
+    pub async fn check_place_in(&self, study: Digest) -> Reply<()> {
+        let excludes = |study: &&Study| {
+            self.caller.membership().is_none_or(|member| !study.charter.body.members.include(member))
+        };
+        let round = self.log.ledger().studies().get(study).filter(excludes).map(|study| study.cursor().round);
+        match round {
+            Some(number) => Err(self.refuse_in(Some(RoundId { study, number }), Refusal::NotInStudy).await),
+            None => Ok(()),
+        }
+    }
+
+    /// The digest of each study that the caller belongs to, with whether it has finished.
+    pub fn own_studies(&self) -> Vec<(Digest, bool)> {
+        let Some(member) = self.caller.membership() else { return Vec::new() };
+        self.log.ledger().studies().of_member(member).map(|study| (study.digest, study.finished)).collect()
     }
 
     pub async fn read<T: Serialize + DeserializeOwned>(&self, body: Body, max_bytes: usize) -> Reply<T> {
@@ -176,7 +221,7 @@ impl Call {
         &mut self,
         body: Body,
         max_bytes: usize,
-        round_of: fn(&T) -> RoundId,
+        round_of: impl Fn(&T) -> RoundId,
     ) -> Reply<(Name, T)> {
         let is_a_site = self.caller.membership().is_some_and(|member| member.role == Role::Site);
         let message = if is_a_site { decode(body, max_bytes).await } else { Err(None) };

@@ -71,7 +71,8 @@ pub async fn archive(
     let by = call.member(|role| role == Role::Operator).await?;
     let before: u64 = call.read(body, MAX_NUMBER_BYTES).await?;
     call.log.barrier().await?;
-    let study = call.study().await?.ok_or_else(|| Failure::Rejected(Rejection::NoStudy.to_string()))?;
+    let study =
+        call.certain_study().await?.ok_or_else(|| Failure::Rejected(Rejection::NoStudy.to_string()))?;
     let (archive, versions) =
         (archive.get().map_err(Failure::Rejected)?, next_to_archive(&call, study, before)?);
     for version in &versions {

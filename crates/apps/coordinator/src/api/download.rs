@@ -20,6 +20,7 @@ use super::cluster::unreadable;
 use super::failure::{Failure, Reply};
 use crate::files::Files;
 use crate::log::Log;
+use crate::study_queues::StudyQueues;
 use crate::throttle::Throttle;
 use crate::upkeep::archive::OptionalArchive;
 
@@ -29,29 +30,35 @@ pub struct Downloads {
     pub files: Files,
     pub throttle: Arc<Throttle>,
     pub archive: Arc<OptionalArchive>,
+    /// So that studies share a full link equally, however many sites each has.
+    pub queues: StudyQueues,
 }
 
 impl Downloads {
     pub async fn send(&self, study: Digest, version: Version, offset: u64) -> Reply<Response> {
         // Only the model that sites train on earns a place in memory.
-        let is_newest =
-            self.log.ledger().studies().get(study).is_some_and(|study| study.newest().hash == version.hash);
+        let has_it_as_newest =
+            |in_use: &Study| in_use.digest == study && in_use.newest().hash == version.hash;
+        let is_newest = self.log.ledger().studies().in_use().any(has_it_as_newest);
         if offset < version.bytes
             && self.log.ledger().studies().get(study).is_some_and(|study| study.is_archived(version))
         {
             let archive = self.archive.get().map_err(Failure::Unavailable)?;
             let pieces = archive.stream(version.hash, offset).await.map_err(unreadable)?;
-            return Ok(respond(version.bytes - offset, self.throttled(pieces)));
+            return Ok(respond(version.bytes - offset, self.throttled(study, pieces)));
         }
         if is_newest {
-            self.files.load(version.hash).await?;
+            self.files.load(study, version.hash).await?;
         } else if self.files.cache().peek(version.hash).is_none() {
             if !self.log.keeps_versions() {
                 return Err(Failure::unavailable("it keeps only the newest version; ask a replica"));
             }
             self.files.check(version.hash).await?;
         }
-        Ok(respond(version.bytes - offset, self.throttled(self.pieces(version.hash, offset..version.bytes))))
+        Ok(respond(
+            version.bytes - offset,
+            self.throttled(study, self.pieces(version.hash, offset..version.bytes)),
+        ))
     }
 
     /// Steps live only in memory, so there may be none to be had. The site then fetches the whole model.
@@ -60,8 +67,11 @@ impl Downloads {
         let step = |study: &Study| study.compact_step.filter(|_| study.newest() == version);
         let hash = self.log.ledger().studies().get(study).and_then(step);
         let hash = hash.ok_or_else(none)?;
-        let len = self.files.load(hash).await.map_err(|_| none())?.len() as u64;
-        Ok(respond(len.saturating_sub(offset), self.throttled(self.pieces(hash, offset.min(len)..len))))
+        let len = self.files.load(study, hash).await.map_err(|_| none())?.len() as u64;
+        Ok(respond(
+            len.saturating_sub(offset),
+            self.throttled(study, self.pieces(hash, offset.min(len)..len)),
+        ))
     }
 
     /// Not throttled: a round may be waiting for it, and a peer fetches only a few at a time.
@@ -87,13 +97,14 @@ impl Downloads {
 
     fn throttled<E: Into<BoxError> + Send + 'static>(
         &self,
+        study: Digest,
         pieces: impl Stream<Item = Result<Bytes, E>> + Send + 'static,
     ) -> Body {
-        let throttle = self.throttle.clone();
+        let (throttle, queue) = (self.throttle.clone(), self.queues.of(study));
         Body::from_stream(pieces.and_then(move |piece| {
-            let throttle = throttle.clone();
+            let (throttle, queue) = (throttle.clone(), queue.clone());
             async move {
-                throttle.pass(&piece).await;
+                queue.then(throttle.pass(&piece)).await;
                 Ok(piece)
             }
         }))

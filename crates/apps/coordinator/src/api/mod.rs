@@ -85,6 +85,7 @@ pub fn router(services: Arc<Services>) -> Router {
         .route(route::RENEW, post(operator::renew))
         .route(route::MODEL, get(read::model))
         .route(route::VERSION, get(read::version))
+        .route(route::VERSIONS, get(read::versions))
         .route(route::ROUND, get(read::round))
         .route(route::SITES, get(read::sites))
         .route(route::AUDIT, get(audit::export))
@@ -98,6 +99,7 @@ pub fn router(services: Arc<Services>) -> Router {
         // A sick node still answers the routes below. It tells a poll to go elsewhere, and says what is wrong with it.
         .route(route::POLL, post(site::poll))
         .route(route::STATUS, get(read::status))
+        .route(route::STUDIES, get(read::studies))
         .route(route::HEALTH, get(read::health))
         .route(route::NODES, get(cluster::cluster_config))
         .route(route::RECOVERY, get(cluster::recovery))

@@ -9,14 +9,21 @@ use wardround_protocol::InquestProof;
 
 use super::call::Call;
 use super::failure::Reply;
+use crate::study_queues::StudyQueues;
 
 /// Bounds the cores that check answers to inquests, so that rounds go on meanwhile.
 #[derive(Clone)]
-pub struct Examiners(Arc<Semaphore>);
+pub struct Examiners {
+    cores: Arc<Semaphore>,
+    queues: StudyQueues,
+}
 
 impl Default for Examiners {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(rayon::current_num_threads().div_ceil(2))))
+        Self {
+            cores: Arc::new(Semaphore::new(rayon::current_num_threads().div_ceil(2))),
+            queues: StudyQueues::default(),
+        }
     }
 }
 
@@ -25,7 +32,9 @@ pub async fn hear(call: &Call, examiners: &Examiners, sender: Name, proof: Inque
         return Ok(());
     }
     // The permit goes with the work, which runs on even if its caller hangs up.
-    let permit = Arc::clone(&examiners.0).acquire_owned().await.expect("the semaphore is never closed");
+    let queue = examiners.queues.of(proof.study());
+    let permit =
+        queue.then(examiners.cores.clone().acquire_owned()).await.expect("the semaphore is never closed");
     let log = call.log.clone();
     let examined = blocking(move || {
         let _permit = permit;

@@ -1,4 +1,4 @@
-//! Saved versions and the state of the study.
+//! Saved versions and the state of each study.
 //!
 //! A node that is cut off still answers: what it knows may be stale, but is never withdrawn.
 
@@ -10,7 +10,9 @@ use axum::response::Response;
 use wardround_identity::{Digest, Role};
 use wardround_ledger::{Round, Study};
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{Health, ModelQuery, Progress, Refusal, SiteStatus, Status, Version, VersionQuery};
+use wardround_protocol::{
+    Health, ListedVersion, ModelQuery, Progress, Refusal, SiteStatus, Status, Version, VersionQuery,
+};
 
 use super::call::Call;
 use super::download::Downloads;
@@ -55,8 +57,10 @@ pub async fn sites(State(presence): State<Arc<Presence>>, call: Call) -> Reply<J
     // An operator expects to see what it has just done. With no majority, a stale list is better than none.
     _ = call.log.replica.barrier().await;
     let study = call.study().await?;
-    let (online, ledger, now) = (presence.online(), call.log.ledger(), call.log.now());
+    let (ledger, now) = (call.log.ledger(), call.log.now());
     let study = study.and_then(|digest| ledger.studies().get(digest));
+    // Between studies, the sites that are online are those that wait for the next.
+    let online = presence.online(study.filter(|study| !study.finished).map(|study| study.digest));
     let sites = ledger.standings(study, now).into_iter().map(|(name, site, standing)| SiteStatus {
         membership: site.membership.body.clone(),
         standing,
@@ -66,11 +70,31 @@ pub async fn sites(State(presence): State<Arc<Presence>>, call: Call) -> Reply<J
     Ok(Json(sites.collect()))
 }
 
+pub async fn versions(call: Call) -> Reply<Json<Vec<ListedVersion>>> {
+    call.member(may_read_models).await?;
+    let study = call.certain_study().await?;
+    let ledger = call.log.ledger();
+    let Some(study) = study.and_then(|digest| ledger.studies().get(digest)) else {
+        return Ok(Json(Vec::new()));
+    };
+    let list = |&Version { number, hash, bytes }| ListedVersion {
+        version: number,
+        hash,
+        bytes,
+        archived: number < study.archived_before,
+    };
+    Ok(Json(study.versions.iter().map(list).collect()))
+}
+
 pub async fn status(State(monitor): State<Arc<Monitor>>, call: Call) -> Reply<Json<Status>> {
     let member = call.member(|_| true).await?;
-    let mut status = monitor.status(call.study().await?);
-    status.retry_wait.take_if(|_| !matches!(member.role, Role::Operator | Role::Auditor));
-    Ok(Json(status))
+    Ok(Json(monitor.status_for(&member, call.study().await?)))
+}
+
+pub async fn studies(State(monitor): State<Arc<Monitor>>, call: Call) -> Reply<Json<Vec<Status>>> {
+    let member = call.member(|_| true).await?;
+    let own = call.own_studies().into_iter().map(|(study, _)| monitor.status_for(&member, Some(study)));
+    Ok(Json(own.collect()))
 }
 
 pub async fn health(State(monitor): State<Arc<Monitor>>, call: Call) -> Reply<Json<Health>> {
@@ -90,9 +114,9 @@ async fn find(call: &Call, number: Option<u64>) -> Reply<Option<(Digest, Version
             |study: &Study| Some((study.digest, study.version(number.unwrap_or(study.newest().number))?));
         ledger.studies().get(study?).and_then(version)
     };
-    if let Some(found) = look(call.study().await?) {
+    if let Some(found) = look(call.certain_study().await?) {
         return Ok(Some(found));
     }
     call.log.barrier().await?;
-    Ok(look(call.study().await?))
+    Ok(look(call.certain_study().await?))
 }

@@ -15,7 +15,7 @@ use super::failure::{Failure, Reply};
 use super::proof::{self, Examiners};
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
-use crate::presence::Presence;
+use crate::presence::{Polling, Presence};
 use crate::shares::Shares;
 use crate::signals::StudySignals;
 
@@ -28,11 +28,16 @@ pub async fn poll(
     State(gossip): State<Arc<Gossip>>,
     State(presence): State<Arc<Presence>>,
     State(shares): State<Arc<Shares>>,
-    call: Call,
+    mut call: Call,
     body: Body,
 ) -> Reply<Vec<u8>> {
-    let site = call.site().await?.name;
-    let poll: Poll = call.read(body, MAX_POLL_BYTES).await?;
+    let log = call.log.clone();
+    let latest_round = |poll: &Poll| {
+        let number = log.ledger().studies().get(poll.study).map_or(0, |study| study.cursor().round);
+        RoundId { study: poll.study, number }
+    };
+    let (site, poll) = call.site_saying(body, MAX_POLL_BYTES, latest_round).await?;
+    call.check_place_in(poll.study).await?;
     tokio::select! {
         biased;
         _ = call.access.lifecycle.until_sick() => {
@@ -56,11 +61,12 @@ async fn answer_poll(
         presence.rounds.note_work(round_id(poll.after.round), number, poll.work);
     }
     let mut online = None;
-    // A site that waits for another study would never answer the running one's invitation, so it is not online for that.
+    // The study may start while the poll is held.
     let mut note_presence = || {
-        let counts = call.log.ledger().studies().running().is_none_or(|study| study.digest == poll.study);
-        online =
-            number.filter(|_| counts).map(|number| online.take().unwrap_or_else(|| presence.polling(number)));
+        let study = call.log.ledger().studies().get(poll.study).map(|study| study.digest);
+        if online.as_ref().is_none_or(|online: &Polling| online.study != study) {
+            online = number.map(|number| presence.polling(study, number));
+        }
     };
     note_presence();
     let site_events = tokio::select! {
@@ -74,8 +80,9 @@ async fn answer_poll(
     if !shares.deliver(poll.study, &site, &mut site_events).await? {
         site_events = SiteEvents::nothing(poll.after);
     }
-    // It may have been revoked while it waited.
+    // It may have been revoked while it waited, or its study may have started without it.
     call.member_even_if_expired().await?;
+    call.check_place_in(poll.study).await?;
     let cluster_config_revision = gossip.peers.known_cluster_config().borrow().revision;
     let round_age_ms =
         presence.rounds.age(round_id(site_events.cursor.round)).map(|age| age.as_millis() as u64);

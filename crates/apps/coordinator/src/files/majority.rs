@@ -47,7 +47,7 @@ async fn keep_elsewhere(
     cluster_config: &ClusterConfig,
     files: &[(FileLabel, Bytes)],
 ) -> Vec<BootId> {
-    if is_planted(Bug::OneCopy) && log.ledger().studies().current().is_some() {
+    if is_planted(Bug::OneCopy) && log.ledger().studies().iter().next().is_some() {
         let ledger = log.ledger();
         return cluster_config.nodes().iter().filter_map(|&id| ledger.boot_id_of(id)).collect();
     }

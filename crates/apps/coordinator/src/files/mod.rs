@@ -98,7 +98,7 @@ impl Files {
     /// Returns once the file is durable. It stays until its round is over, and then if the log names it.
     pub async fn keep(&self, FileLabel { hash, study, round }: FileLabel, bytes: Bytes) -> io::Result<()> {
         self.0.index.lock().promised.insert((hash, RoundId { study, number: round }));
-        self.0.cache.insert(hash, bytes.clone());
+        self.0.cache.insert(study, hash, bytes.clone());
         self.write(hash, bytes).await
     }
 
@@ -106,7 +106,7 @@ impl Files {
     ///
     /// Callers that waited for a fetch share its failure. With a silent peer each fetch takes seconds to fail, and
     /// hundreds of sites would otherwise wait for one each, in a row.
-    pub async fn load(&self, hash: Digest) -> io::Result<Bytes> {
+    pub async fn load(&self, study: Digest, hash: Digest) -> io::Result<Bytes> {
         if let Some(bytes) = self.0.cache.get(hash) {
             return Ok(bytes);
         }
@@ -117,19 +117,20 @@ impl Files {
             None if *failed_at > Some(asked_at) => return Err(io::Error::other("no peer has sent the file")),
             None => self.fetch(hash).await.inspect_err(|_| *failed_at = Some(Instant::now()))?,
         };
-        self.0.cache.insert(hash, bytes.clone());
+        self.0.cache.insert(study, hash, bytes.clone());
         Ok(bytes)
     }
 
     /// Takes a file into memory alone. Whoever wants it meanwhile waits for it, and does not fetch it too.
     pub async fn expect(
         &self,
+        study: Digest,
         hash: Digest,
         arrival: impl Future<Output = io::Result<Vec<u8>>>,
     ) -> io::Result<()> {
         let _turn = self.turn(hash, Work::Fetch).await;
         let bytes = arrival.await?;
-        self.0.cache.insert(hash, blocking(move || checked(hash, bytes)).await?);
+        self.0.cache.insert(study, hash, blocking(move || checked(hash, bytes)).await?);
         Ok(())
     }
 

@@ -19,9 +19,9 @@ use super::Files;
 use crate::peers::{Peers, Relay};
 
 /// Returns at once, and the transfer goes on by itself.
-pub fn begin(peers: &Peers, chain: &[NodeId], hash: Digest, model: Bytes) {
+pub fn begin(peers: &Peers, chain: &[NodeId], study: Digest, hash: Digest, model: Bytes) {
     let chain: Vec<_> = chain.iter().map(NodeId::to_string).collect();
-    let relay = Relay { hash, bytes: model.len(), onward: chain.join(",") };
+    let relay = Relay { study, hash, bytes: model.len(), onward: chain.join(",") };
     pass_on(peers, &relay, futures::stream::iter([model]));
 }
 
@@ -40,7 +40,7 @@ pub async fn receive(files: &Files, relay: Relay, body: Body) -> io::Result<()> 
         }
         Ok(model)
     };
-    files.expect(relay.hash, receiving).await
+    files.expect(relay.study, relay.hash, receiving).await
 }
 
 fn pass_on(peers: &Peers, relay: &Relay, pieces: impl Stream<Item = Bytes> + Send + 'static) {

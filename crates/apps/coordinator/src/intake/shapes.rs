@@ -51,7 +51,7 @@ impl Shapes {
         if let Some(layout) = self.layouts.lock().get(&study) {
             return Ok(layout.clone());
         }
-        let model = Model::parse(self.files.load(newest.hash).await?).map_err(io::Error::other)?;
+        let model = Model::parse(self.files.load(study, newest.hash).await?).map_err(io::Error::other)?;
         self.layouts.lock().insert(study, model.layout().clone());
         Ok(model.layout().clone())
     }

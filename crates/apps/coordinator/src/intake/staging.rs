@@ -34,7 +34,8 @@ const SCRATCH_BYTES_PER_S: u64 = 400 << 20;
 
 pub struct Staging {
     slots: Mutex<Slots>,
-    memory_kib: Arc<Semaphore>,
+    /// By study, so that a small upload never queues behind another study's large ones. The budget bounds their sum.
+    memory_kib: Mutex<BTreeMap<Digest, Arc<Semaphore>>>,
     bytes_to_memory: AtomicU64,
     bytes_to_scratch: AtomicU64,
     /// By study. It is notified when an upload has become whole.
@@ -59,7 +60,7 @@ impl Staging {
         let (slots, bytes_to_memory, bytes_to_scratch, completed) = Default::default();
         Self {
             slots,
-            memory_kib: Arc::new(Semaphore::new(MEMORY_KIB)),
+            memory_kib: Mutex::default(),
             bytes_to_memory,
             bytes_to_scratch,
             completed,
@@ -85,7 +86,7 @@ impl Staging {
         if let Some(slot) = self.slot(site, round) {
             return Ok(Some(slot));
         }
-        let Some(room) = self.find_room(words).await? else { return Ok(None) };
+        let Some(room) = self.find_room(round.study, words).await? else { return Ok(None) };
         let mut slots = self.slots.lock();
         if slots.first_open_rounds.get(&round.study).is_some_and(|&first| round.number < first) {
             return Ok(None);
@@ -108,8 +109,7 @@ impl Staging {
     /// as most are still coming. They stay here until they are closed.
     pub async fn whole_uploads(&self, study: Digest, rest_until: Instant) -> Vec<(Arc<Slot>, Arc<Room>)> {
         let completed = self.completed(study);
-        let slots =
-            || self.all().into_iter().filter(|slot| slot.upload.body.study == study).collect::<Vec<_>>();
+        let slots = || self.of_study(study);
         while are_mostly_filling(&slots()) && timeout_at(rest_until, completed.notified()).await.is_ok() {}
         loop {
             let whole: Vec<_> =
@@ -149,14 +149,19 @@ impl Staging {
         self.completed.lock().entry(study).or_default().clone()
     }
 
+    fn of_study(&self, study: Digest) -> Vec<Arc<Slot>> {
+        let slots = self.slots.lock();
+        slots.by_site.iter().filter(|((own, _), _)| *own == study).map(|(_, slot)| slot.clone()).collect()
+    }
+
     fn all(&self) -> Vec<Arc<Slot>> {
         self.slots.lock().by_site.values().cloned().collect()
     }
 
-    async fn find_room(&self, words: usize) -> io::Result<Option<Room>> {
+    async fn find_room(&self, study: Digest, words: usize) -> io::Result<Option<Room>> {
         const LOOKS: u32 = 4;
         let hold = Duration::from_millis(OFFER_HOLD_MS);
-        let mut waiting = pin!(self.room_in_memory(words));
+        let mut waiting = pin!(self.room_in_memory(study, words));
         let received = || (self.bytes_to_memory.load(Relaxed), self.bytes_to_scratch.load(Relaxed));
         let (memory_before, scratch_before) = received();
         for _ in 0..LOOKS {
@@ -166,8 +171,8 @@ impl Staging {
             self.evict_stalled().await?;
         }
         let (memory, scratch) = received();
-        let links_are_slow =
-            memory - memory_before < BUSY_BYTES_PER_S * hold.as_secs() && are_mostly_filling(&self.all());
+        let links_are_slow = memory - memory_before < BUSY_BYTES_PER_S * hold.as_secs()
+            && are_mostly_filling(&self.of_study(study));
         let disk_keeps_up = scratch - scratch_before < SCRATCH_BYTES_PER_S * hold.as_secs();
         // If peers answer late too, it is this node's own link that is slow, and more uploads would only crowd it.
         if !(links_are_slow && disk_keeps_up) || self.throttle.is_crowded() {
@@ -176,10 +181,12 @@ impl Staging {
         Ok(self.scratch.file_in_turn(words as u64 * 4)?.map(Room::Scratch))
     }
 
-    async fn room_in_memory(&self, words: usize) -> io::Result<Room> {
+    async fn room_in_memory(&self, study: Digest, words: usize) -> io::Result<Room> {
         let kib = (words * 4).div_ceil(1024).min(MEMORY_KIB / LEAST_UPLOADS) as u32;
-        let permit = self.memory_kib.clone().acquire_many_owned(kib).await.map_err(io::Error::other)?;
-        Ok(Room::Memory(self.pool.take_for_upload(words).await, permit))
+        let fresh = || Arc::new(Semaphore::new(MEMORY_KIB));
+        let memory_kib = self.memory_kib.lock().entry(study).or_insert_with(fresh).clone();
+        let permit = memory_kib.acquire_many_owned(kib).await.map_err(io::Error::other)?;
+        Ok(Room::Memory(self.pool.take_for_upload(study, words).await, permit))
     }
 
     async fn evict_stalled(&self) -> io::Result<()> {

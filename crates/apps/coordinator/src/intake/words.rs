@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use wardround_identity::Digest;
 
 use crate::budget::{Budget, Claim};
 
@@ -33,8 +34,8 @@ impl Pool {
     }
 
     /// Waits until the budget has room.
-    pub async fn take_for_upload(&self, len: usize) -> Words {
-        self.lend(len, self.budget.claim_for_upload(len * 4).await)
+    pub async fn take_for_upload(&self, study: Digest, len: usize) -> Words {
+        self.lend(len, self.budget.claim_for_upload(study, len * 4).await)
     }
 
     /// Gives the idle buffers back to the system.
@@ -42,8 +43,24 @@ impl Pool {
         let _freed_outside_the_lock = mem::take(&mut *self.spares.lock());
     }
 
+    /// Without a spare of this length, others are freed to make up for the new buffer. The smallest go first, so
+    /// that a small study's uploads seldom cost a large study its spares.
+    fn take_spare(&self, len: usize) -> Option<Vec<u32>> {
+        let (mut freed_outside_the_lock, mut owed) = (Vec::new(), len);
+        let mut spares = self.spares.lock();
+        if let Some(index) = spares.iter().rposition(|spare| spare.len() == len) {
+            return Some(spares.swap_remove(index));
+        }
+        spares.sort_by_key(|spare| std::cmp::Reverse(spare.len()));
+        while let Some(smallest) = spares.pop_if(|_| owed > 0) {
+            owed = owed.saturating_sub(smallest.len());
+            freed_outside_the_lock.push(smallest);
+        }
+        None
+    }
+
     fn lend(&self, len: usize, claim: Claim) -> Words {
-        let spare = self.spares.lock().pop().filter(|spare| spare.len() == len);
+        let spare = self.take_spare(len);
         Words { words: spare.unwrap_or_else(|| vec![0; len]), pool: self.clone(), _claim: claim }
     }
 }

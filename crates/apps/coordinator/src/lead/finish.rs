@@ -52,15 +52,21 @@ impl Finisher {
         let outcome = match self.unmasker.run(term, round).await? {
             Ok(Unmasked { files, compact_step, mut new }) => {
                 if let Some((hash, step)) = new.compact_step.zip(compact_step.map(Bytes::from)) {
-                    self.files.cache().insert(hash, step.clone());
-                    relay::begin(&self.gossip.peers, &self.relay_chain(0), hash, step);
+                    self.files.cache().insert(study, hash, step.clone());
+                    relay::begin(&self.gossip.peers, &self.relay_chain(0), study, hash, step);
                 }
                 let model = Bytes::from(files.model);
-                if self.validator.passes(new.version.number, &model).await {
+                let name = self.log.ledger().studies().get(study).map(|study| study.name().clone());
+                if self
+                    .validator
+                    .passes(&name.expect("no study is ever removed"), new.version.number, &model)
+                    .await
+                {
                     let storing_nodes = self.log.ledger().cluster_config().replicas.len() / 2;
                     relay::begin(
                         &self.gossip.peers,
                         &self.relay_chain(storing_nodes),
+                        study,
                         new.version.hash,
                         model.clone(),
                     );

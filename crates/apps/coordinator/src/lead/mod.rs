@@ -109,7 +109,8 @@ impl Leader {
     fn look(&self, study: Digest, scheduler: &mut Scheduler, now: Duration) -> Option<Command> {
         let mut inventories = self.gossip.inventories();
         inventories.insert(self.log.boot_id, self.batches.ids());
-        let (online, sites_have_reconnected) = (self.presence.online(), self.sites_have_reconnected());
+        let (online, sites_have_reconnected) =
+            (self.presence.online(Some(study)), self.sites_have_reconnected());
         let ledger = self.log.ledger();
         let study = ledger.studies().get(study)?;
         let notes = study.round().map(|round| self.presence.rounds.notes(round.id())).unwrap_or_default();

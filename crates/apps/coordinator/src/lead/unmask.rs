@@ -60,9 +60,9 @@ impl Unmasker {
         if is_planted(Bug::StaleBase) {
             model = self.log.ledger().studies().get(round.study).ok_or_else(over)?.charter.body.first_model;
         }
-        let model = Model::parse(self.files.load(model).await?).map_err(io::Error::other)?;
+        let model = Model::parse(self.files.load(round.study, model).await?).map_err(io::Error::other)?;
         let optimizer_state = match state {
-            Some(hash) => Some(self.files.load(hash).await?),
+            Some(hash) => Some(self.files.load(round.study, hash).await?),
             None => None,
         };
         let encoding = self.log.ledger().open_round(round).and_then(|round| round.encoding(model.layout()));

@@ -3,6 +3,7 @@
 //! Every node thus tells of every round, tells only what is committed, and can tell nothing that an auditor could
 //! not read. It starts once the node has caught up, so a restart does not repeat history.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::sleep;
@@ -36,16 +37,17 @@ pub async fn follow(log: &Log, lifecycle: &Lifecycle, tallies: &Tallies) {
     }
 }
 
-/// The first line to tell of, and when the round under way began.
-async fn starting_point(log: &Log, lifecycle: &Lifecycle) -> (u64, Time) {
+/// The first line to tell of, and when each study's round under way began.
+async fn starting_point(log: &Log, lifecycle: &Lifecycle) -> (u64, BTreeMap<Name, Time>) {
     let mut changes = log.machine.changes();
     loop {
         let point = {
             let ledger = log.ledger();
-            (
-                ledger.audit_frontier().size(),
-                ledger.open_rounds().next().map_or(log.now(), |round| round.began()),
-            )
+            let began = ledger
+                .studies()
+                .iter()
+                .filter_map(|study| Some((study.name().clone(), study.round()?.began())));
+            (ledger.audit_frontier().size(), began.collect())
         };
         tokio::select! {
             _ = changes.changed() => {}
@@ -57,24 +59,24 @@ async fn starting_point(log: &Log, lifecycle: &Lifecycle) -> (u64, Time) {
     }
 }
 
-fn tell(Line { seq, at, study, event }: Line, began: &mut Time, tallies: &Tallies) {
-    let study = study.as_ref().map(Name::as_str);
-    let seconds = at.since(*began).as_secs_f64();
+fn tell(Line { seq, at, study: name, event }: Line, began: &mut BTreeMap<Name, Time>, tallies: &Tallies) {
+    let study = name.as_ref().map_or("", Name::as_str);
+    let seconds = began.get(study).map_or(0.0, |&began| at.since(began).as_secs_f64());
     match event {
-        Event::Invited { .. } => *began = at,
-        Event::Accepted { .. } => _ = tallies.accepted.inc(),
-        Event::Refused { reason, count, .. } => tallies.refusals.add(&reason, count),
-        Event::Withdrew { cause, .. } => tallies.withdrawals.add(&cause, 1),
+        Event::Invited { .. } => began.extend(name.clone().map(|name| (name, at))),
+        Event::Accepted { .. } => tallies.note_accepted(study),
+        Event::Refused { reason, count, .. } => tallies.refusals.add(study, &reason, count),
+        Event::Withdrew { cause, .. } => tallies.withdrawals.add(study, &cause, 1),
         Event::Saved { round, version, hash, sites, .. } => {
-            tallies.note_saved(seconds, sites.len());
+            tallies.note_saved(study, seconds, sites.len());
             info!(seq, study, round, version, sites = sites.len(), seconds, %hash, "saved a version");
         }
         Event::Aborted { round, reason } => {
-            tallies.aborts.add(&reason, 1);
+            tallies.aborts.add(study, &reason, 1);
             warn!(seq, study, round, reason = name_of(&reason), seconds, "aborted a round");
         }
         Event::InquestOpened { round, cause } => {
-            tallies.inquests.add(&cause, 1);
+            tallies.inquests.add(study, &cause, 1);
             info!(seq, study, round, cause = name_of(&cause), "opened an inquest");
         }
         Event::Convicted { site, conviction } => {
@@ -90,7 +92,7 @@ fn tell(Line { seq, at, study, event }: Line, began: &mut Time, tallies: &Tallie
         }
         Event::StudyFinished { version } => info!(seq, study, version, "finished the study"),
         Event::StudyStarted { .. } | Event::Resumed { .. } | Event::RetryAllowed { .. } => {
-            tallies.restart_wait()
+            tallies.restart_wait(study)
         }
         _ => {}
     }

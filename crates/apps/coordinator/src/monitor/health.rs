@@ -1,9 +1,9 @@
-//! The study as one node sees it, and that node's own condition.
+//! Each study as one node sees it, and that node's own condition.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wardround_identity::{Digest, Kit, Time};
+use wardround_identity::{Digest, Kit, Membership, Role, Time};
 use wardround_ledger::{Round, Study};
 use wardround_protocol::{Health, PeerHealth, Status};
 
@@ -25,23 +25,38 @@ pub struct Monitor {
 }
 
 impl Monitor {
-    /// `study` is the digest of the study to tell of.
+    /// The status with only what this member may know.
+    pub fn status_for(&self, member: &Membership, study: Option<Digest>) -> Status {
+        let mut status = self.status(study);
+        status.retry_wait.take_if(|_| !matches!(member.role, Role::Operator | Role::Auditor));
+        for study in self.log.ledger().studies().of_member(member) {
+            status.studies.push(study.name().clone());
+            status.unfinished.extend((!study.finished).then(|| study.name().clone()));
+        }
+        status
+    }
+
+    /// `study` is the digest of the study to tell of. The lists of all studies are left empty.
     pub fn status(&self, study: Option<Digest>) -> Status {
-        let (replica, online) = (self.log.replica.status().borrow().clone(), self.presence.online());
+        let (replica, online) = (self.log.replica.status().borrow().clone(), self.presence.online(study));
         let ledger = self.log.ledger();
         let study = study.and_then(|digest| ledger.studies().get(digest));
         let (round, cursor) = (study.and_then(Study::round), study.map(Study::cursor).unwrap_or_default());
-        let sites = || ledger.roster().in_good_standing(self.log.now()).map(|(_, site)| site.number as usize);
         let retry_wait = study.and_then(|study| {
             study.retry_wait(ledger.roster(), self.log.now(), |site| online.get(site as usize) == Some(&true))
         });
-        let mut standings = BTreeMap::new();
-        for (_, _, standing) in ledger.standings(study, self.log.now()) {
+        let (mut standings, mut sites_enrolled, mut sites_online) = (BTreeMap::new(), 0, 0);
+        for (_, site, standing) in ledger.standings(study, self.log.now()) {
             *standings.entry(standing).or_default() += 1;
+            if standing.refusal().is_none() {
+                sites_enrolled += 1;
+                sites_online += u32::from(online.get(site.number as usize) == Some(&true));
+            }
         }
         Status {
             study: study.map(|study| study.name().clone()),
-            studies: ledger.studies().iter().map(|study| study.name().clone()).collect(),
+            studies: Vec::new(),
+            unfinished: Vec::new(),
             charter: study.map(|study| study.digest),
             version: study.map_or(0, |study| study.newest().number),
             rounds: study.map_or(0, |study| study.settings.rounds),
@@ -59,8 +74,8 @@ impl Monitor {
             retry_blocked: retry_wait.is_some(),
             retry_wait,
             metrics: study.and_then(|study| study.metrics),
-            sites_enrolled: sites().count() as u32,
-            sites_online: sites().filter(|&site| online.get(site) == Some(&true)).count() as u32,
+            sites_enrolled,
+            sites_online,
             standings,
             node: self.log.boot_id.node,
             silent_nodes: self.silent_nodes(),

@@ -1,7 +1,9 @@
 //! Prometheus metrics. Gauges are read from the node at each scrape, so none can drift from the state.
 //!
-//! No label takes a value from outside, so the number of series does not grow with sites or rounds.
+//! The only label whose values come from outside is `study`, and the root signs each study. So the number of series does
+//! not grow with sites or rounds.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
@@ -18,34 +20,32 @@ use wardround_protocol::{Health, SicknessCause, Stage, Status};
 
 use super::health::Monitor;
 
-/// What has happened since this process started.
+/// What has happened since this process started. Each method takes a study's name, which is empty for a refusal that
+/// is about none.
 pub struct Tallies {
-    pub accepted: Counter,
     pub aborts: ByReason,
     pub refusals: ByReason,
     pub withdrawals: ByReason,
     pub inquests: ByReason,
-    round_seconds: Histogram,
-    counted: Counter,
-    waiting_since: Mutex<Instant>,
+    accepted: Family<Labels<1>, Counter>,
+    counted: Family<Labels<1>, Counter>,
+    round_seconds: Family<Labels<1>, Histogram, fn() -> Histogram>,
+    started: Instant,
+    waiting_since: Mutex<BTreeMap<String, Instant>>,
 }
 
 #[derive(Default)]
-pub struct ByReason(Family<[(&'static str, String); 1], Counter>);
+pub struct ByReason(Family<Labels<2>, Counter>);
+
+type Labels<const N: usize> = [(&'static str, String); N];
 
 pub fn encode(monitor: &Monitor, tallies: &Tallies) -> String {
     let mut registry = Registry::with_prefix("wardround");
-    let study = monitor.log.ledger().studies().current().map(|study| study.digest);
-    let status = monitor.status(study);
     let mut gauges = of_node(monitor, &monitor.health());
-    // Until then its ledger is from the past, and would set off alerts about the study.
+    // Until then its ledger is from the past, and would set off alerts about the studies.
     if monitor.lifecycle.is_caught_up() {
-        let ledger = monitor.log.ledger();
-        let study = study.and_then(|digest| ledger.studies().get(digest));
-        gauges.extend(of_study(&status, study, tallies));
-        gauges.extend(of_round(study.and_then(Study::round)));
-        gauges.extend(of_sites(&status, &ledger, study, monitor.log.now()));
-        registry.register("round_stage", "1 for the stage that the round is in", stages(status.stage));
+        gauges.extend(of_roster(&monitor.log.ledger(), monitor.log.now()));
+        register_studies(monitor, tallies, &mut registry);
     }
     for (name, help, value) in gauges {
         registry.register(name, help, ConstGauge::new(value));
@@ -63,29 +63,44 @@ pub fn name_of(variant: &impl Serialize) -> String {
 }
 
 impl ByReason {
-    pub fn add(&self, reason: &impl Serialize, count: u64) {
-        self.0.get_or_create(&[("reason", name_of(reason))]).inc_by(count);
+    pub fn add(&self, study: &str, reason: &impl Serialize, count: u64) {
+        self.0.get_or_create(&[("study", study.into()), ("reason", name_of(reason))]).inc_by(count);
     }
 }
 
 impl Default for Tallies {
     fn default() -> Self {
-        let (accepted, counted, aborts, refusals, withdrawals, inquests) = Default::default();
-        let round_seconds = Histogram::new(exponential_buckets(0.25, 2.0, 17));
-        let waiting_since = Mutex::new(Instant::now());
-        Self { accepted, aborts, refusals, withdrawals, inquests, round_seconds, counted, waiting_since }
+        let (accepted, counted, aborts, refusals, withdrawals, inquests, waiting_since) = Default::default();
+        let histogram: fn() -> Histogram = || Histogram::new(exponential_buckets(0.25, 2.0, 17));
+        let (round_seconds, started) = (Family::new_with_constructor(histogram), Instant::now());
+        Self {
+            accepted,
+            aborts,
+            refusals,
+            withdrawals,
+            inquests,
+            round_seconds,
+            counted,
+            started,
+            waiting_since,
+        }
     }
 }
 
 impl Tallies {
-    pub fn note_saved(&self, seconds: f64, sites: usize) {
-        self.round_seconds.observe(seconds);
-        self.counted.inc_by(sites as u64);
-        self.restart_wait();
+    pub fn note_accepted(&self, study: &str) {
+        self.accepted.get_or_create(&[("study", study.into())]).inc();
     }
 
-    pub fn restart_wait(&self) {
-        *self.waiting_since.lock() = Instant::now();
+    pub fn note_saved(&self, study: &str, seconds: f64, sites: usize) {
+        let label = [("study", study.into())];
+        self.round_seconds.get_or_create(&label).observe(seconds);
+        self.counted.get_or_create(&label).inc_by(sites as u64);
+        self.restart_wait(study);
+    }
+
+    pub fn restart_wait(&self, study: &str) {
+        self.waiting_since.lock().insert(study.into(), Instant::now());
     }
 
     fn register(&self, registry: &mut Registry) {
@@ -121,18 +136,38 @@ fn of_node(monitor: &Monitor, health: &Health) -> Gauges {
         ("node_term", "The Raft term, which rises with each election", health.term as f64),
         ("node_silent_peers", "Other nodes that do not answer this one", silent as f64),
         ("node_disk_free_bytes", "Room left for the data folder", free),
-        ("node_bytes_to_come", "What the study's remaining versions will take", health.bytes_to_come as f64),
+        ("node_bytes_to_come", "What the studies' remaining versions will take", health.bytes_to_come as f64),
         ("node_membership_end_seconds", "When its own or the cluster key's ends", seconds(membership_ends)),
         ("node_clock_seconds", "The time by this node's clock", seconds(health.clock)),
         ("audit_lines", "The length of this node's audit log", health.audit_lines as f64),
     ]
 }
 
-fn of_study(status: &Status, study: Option<&Study>, tallies: &Tallies) -> Gauges {
-    let running = status.study.is_some() && !status.finished && !status.paused && !status.retry_blocked;
-    let time_box_ms = study.map_or(0, |study| study.settings.expected_training_ms);
+/// The gauges of each study that is unfinished or was started last.
+fn register_studies(monitor: &Monitor, tallies: &Tallies, registry: &mut Registry) {
+    let (mut families, stages) = (BTreeMap::new(), Family::<Labels<2>, Gauge<u64, AtomicU64>>::default());
+    let in_use = Vec::from_iter(monitor.log.ledger().studies().in_use().map(|study| study.digest));
+    for digest in in_use {
+        let (status, ledger) = (monitor.status(Some(digest)), monitor.log.ledger());
+        let Some(study) = ledger.studies().get(digest) else { continue };
+        let label = || ("study", study.name().to_string());
+        for (name, help, value) in [of_study(&status, study, tallies), of_round(study.round())].concat() {
+            let family: &Family<Labels<1>, Gauge<f64, AtomicU64>> = families.entry((name, help)).or_default();
+            family.get_or_create(&[label()]).set(value);
+        }
+        for stage in STAGES {
+            stages.get_or_create(&[label(), ("stage", name_of(&stage))]).set((stage == status.stage).into());
+        }
+    }
+    families.into_iter().for_each(|((name, help), family)| registry.register(name, help, family));
+    registry.register("round_stage", "1 for the stage that the round is in", stages);
+}
+
+fn of_study(status: &Status, study: &Study, tallies: &Tallies) -> Gauges {
+    let running = !status.finished && !status.paused && !status.retry_blocked;
+    let time_box_ms = study.settings.expected_training_ms;
     let aborts = status.aborts.as_ref().map_or(0, |aborts| aborts.rounds);
-    let wait = tallies.waiting_since.lock().elapsed();
+    let wait = tallies.waiting_since.lock().get(study.name().as_str()).unwrap_or(&tallies.started).elapsed();
     vec![
         ("study_running", "1 if the study should be saving versions", running.into()),
         ("study_retry_blocked", "1 if the retry rule lets no round start", status.retry_blocked.into()),
@@ -146,6 +181,9 @@ fn of_study(status: &Status, study: Option<&Study>, tallies: &Tallies) -> Gauges
             "Since the last version, resumption or start of this node",
             wait.as_secs_f64(),
         ),
+        ("sites_enrolled", "The study's sites that are in good standing", status.sites_enrolled.into()),
+        ("sites_online", "Those of them that poll any node for it", status.sites_online.into()),
+        ("sites_suspended", "Sites that owe an inquest their answer", study.suspended().len() as f64),
     ]
 }
 
@@ -158,18 +196,14 @@ fn of_round(round: Option<&Round>) -> Gauges {
     ]
 }
 
-fn of_sites(status: &Status, ledger: &Ledger, study: Option<&Study>, now: Time) -> Gauges {
-    let suspended = study.map_or(0, |study| study.suspended().len());
+fn of_roster(ledger: &Ledger, now: Time) -> Gauges {
     let ends = ledger.roster().in_good_standing(now).map(|(_, site)| site.membership.body.not_after);
     vec![
-        ("sites_enrolled", "Sites in good standing", status.sites_enrolled.into()),
-        ("sites_online", "Those of them that poll any node", status.sites_online.into()),
         (
             "sites_convicted",
             "Sites shut out by their own signed words",
             ledger.roster().convicted().len() as f64,
         ),
-        ("sites_suspended", "Sites that owe an inquest their answer", suspended as f64),
         (
             "sites_membership_end_seconds",
             "When the first one ends",
@@ -178,24 +212,11 @@ fn of_sites(status: &Status, ledger: &Ledger, study: Option<&Study>, now: Time) 
     ]
 }
 
-fn stages(now: Stage) -> Family<[(&'static str, String); 1], Gauge<u64, AtomicU64>> {
-    let stages = Family::<_, Gauge<u64, AtomicU64>>::default();
-    for stage in [
-        Stage::Keys,
-        Stage::Deal,
-        Stage::Upload,
-        Stage::Confirm,
-        Stage::Histograms,
-        Stage::Unmask,
-        Stage::Ended,
-    ] {
-        stages.get_or_create(&[("stage", name_of(&stage))]).set((stage == now).into());
-    }
-    stages
-}
+const STAGES: [Stage; 7] =
+    [Stage::Keys, Stage::Deal, Stage::Upload, Stage::Confirm, Stage::Histograms, Stage::Unmask, Stage::Ended];
 
 /// Every node tells of every other, since whatever ails a node may also keep it from being scraped.
-fn sick_nodes(monitor: &Monitor) -> Family<[(&'static str, String); 2], Gauge<u64, AtomicU64>> {
+fn sick_nodes(monitor: &Monitor) -> Family<Labels<2>, Gauge<u64, AtomicU64>> {
     let nodes = Family::<_, Gauge<u64, AtomicU64>>::default();
     let (sick, all) = (monitor.gossip.vitals.sick_nodes(), monitor.log.ledger().cluster_config().nodes());
     for (node, cause) in all.into_iter().flat_map(|node| SicknessCause::ALL.map(|cause| (node, cause))) {

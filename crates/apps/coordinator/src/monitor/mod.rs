@@ -1,6 +1,6 @@
 //! What a node tells those who watch it: its health, its metrics, and a log line for each round.
 //!
-//! The monitoring port has no credentials, so it names no site and says nothing of any model's quality.
+//! The monitoring port has no credentials, so it names the studies but no site, and says nothing of any model's quality.
 
 mod chronicle;
 mod health;

@@ -11,6 +11,7 @@ use wardround_secagg::Masks;
 
 use super::vitals::Condition;
 use crate::open_rounds::RoundNotes;
+use crate::presence::PolledFor;
 
 /// The length of an echo. It is more than the largest packet, since a broken path may lose only full ones.
 pub const ECHO_BYTES: usize = 16 << 10;
@@ -68,7 +69,7 @@ pub struct BatchLabel {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Report {
     pub boot_id: BootId,
-    pub sites: Vec<u32>,
+    pub sites: Vec<(PolledFor, Vec<u32>)>,
     /// False just after the node has started, when `sites` lacks those that have yet to reconnect.
     pub has_its_sites: bool,
     pub rounds: Vec<(RoundId, RoundNotes)>,
@@ -86,6 +87,7 @@ pub struct Report {
 /// Announces a model that is being passed down a chain of nodes.
 #[derive(Serialize, Deserialize)]
 pub struct Relay {
+    pub study: Digest,
     pub hash: Digest,
     pub bytes: usize,
     /// The ids of the nodes after the receiver, with commas between.

@@ -40,10 +40,9 @@ impl Gauge {
     /// `None` if the file system does not say.
     pub fn measure(&self) -> Option<Space> {
         let free_bytes = (*self.free_bytes.lock())?;
-        let version_bytes = self.log.ledger().studies().in_use().map(|study| study.newest().bytes).max();
-        let versions_left = version_bytes
-            .filter(|_| self.log.keeps_versions())
-            .and_then(|bytes| free_bytes.checked_div(bytes));
+        // A further version of each study.
+        let version_bytes = self.log.ledger().studies().in_use().map(|study| study.newest().bytes).sum();
+        let versions_left = free_bytes.checked_div(version_bytes).filter(|_| self.log.keeps_versions());
         let has_few_left = versions_left.is_some_and(|left| left < self.warn_below_versions);
         Some(Space { free_bytes, versions_left, is_low: has_few_left || free_bytes < LEAST_FREE_BYTES })
     }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wardround_ledger::{Cursors, Ledger, Round, Study};
+use wardround_ledger::{Cursors, Ledger};
 use wardround_protocol::Stage;
 
 use crate::files::Files;
@@ -30,12 +30,16 @@ pub async fn run(log: Arc<Log>, intake: Arc<Intake>, files: Files) {
     }
 }
 
-/// Drops earlier models from the cache. Uploads need the memory, and no new version is on its way while they come.
+/// Drops a study's earlier models from the cache while it takes uploads. Those need the memory, and no new version is
+/// on its way while they come. A study that is no longer in use keeps nothing there.
 fn forget_earlier_versions(ledger: &Ledger, files: &Files) {
-    let is_uploading = |round: &Round| round.stage() == Stage::Upload;
-    let is_saving = |round: &Round| round.stage() > Stage::Upload;
-    if ledger.open_rounds().any(is_uploading) && !ledger.open_rounds().any(is_saving) {
-        let files_of = |study: &Study| [Some(study.newest().hash), study.compact_step, study.optimizer_state];
-        files.cache().keep_only(&ledger.studies().in_use().flat_map(files_of).flatten().collect());
-    }
+    files.cache().retain(|study, hash| {
+        // A study that this node has not heard of is being started.
+        let Some(study) = ledger.studies().get(study) else { return true };
+        if study.round().is_some_and(|round| round.stage() == Stage::Upload) {
+            [Some(study.newest().hash), study.compact_step, study.optimizer_state].contains(&Some(hash))
+        } else {
+            ledger.studies().in_use().any(|in_use| in_use.digest == study.digest)
+        }
+    });
 }

@@ -46,9 +46,11 @@ pub enum Stopped {
 impl Stopped {
     /// Passes a refusal on, unless it is a last word on the site's credential.
     pub(super) fn unless_welcome(reason: Refusal) -> Result<Refusal, Self> {
-        use Refusal::{Forbidden, MembershipEnded, Revoked, UnknownCredential};
+        use Refusal::{Forbidden, MembershipEnded, NotInStudy, Revoked, UnknownCredential};
         match reason {
-            Revoked | MembershipEnded | UnknownCredential | Forbidden => Err(Self::ShutOut(reason)),
+            Revoked | MembershipEnded | UnknownCredential | Forbidden | NotInStudy => {
+                Err(Self::ShutOut(reason))
+            }
             _ => Ok(reason),
         }
     }

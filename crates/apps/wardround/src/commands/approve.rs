@@ -1,5 +1,6 @@
 //! `wardround approve`: a hospital reads a study's signed terms, and agrees to them or withdraws its agreement.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -9,7 +10,7 @@ use wardround_identity::{Approvals, Kit, Name, Role, Signed};
 use wardround_model::UpdateLimits;
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_protocol::{Charter, Hyperparameters};
+use wardround_protocol::{Charter, Hyperparameters, Members, Series, runs_of};
 use wardround_secagg::encoding::ClipNorm;
 
 #[derive(clap::Args)]
@@ -26,7 +27,7 @@ pub struct Args {
     /// Only show the terms, and approve nothing
     #[arg(long)]
     show: bool,
-    /// Withdraw the approval of this study. A running agent stops when it is next invited
+    /// Withdraw the approval of this study, or of every run of this series. A running agent stops when it is next invited
     #[arg(long, value_name = "STUDY", conflicts_with_all = ["charter", "show"])]
     withdraw: Option<Name>,
 }
@@ -40,7 +41,8 @@ pub fn run(Args { charter, kit: kit_dir, show, withdraw }: Args, output: Output)
         );
         return output.print(json!({ "study": study, "approved": false }), text);
     }
-    let charter = read_charter(&charter.expect("clap requires a charter or --withdraw"), &kit)?;
+    let signed = read_charter(&charter.expect("clap requires a charter or --withdraw"), &kit)?;
+    let (charter, runs) = (&signed.body, runs_of(&signed));
     let (study, digest) = (&charter.name, charter.digest());
     // An unreadable approval counts as none, so that approving again mends it.
     let before = approvals.get(study).ok().flatten().map(|approval| approval.charter);
@@ -55,7 +57,15 @@ pub fn run(Args { charter, kit: kit_dir, show, withdraw }: Args, output: Output)
             role == Role::Site,
             "this is a kit for the role of {role}; only a site's kit can approve a study"
         );
-        approvals.add(study, digest)?;
+        ensure!(
+            charter.members.has_site(&kit.name()),
+            "the charter does not name {} among the study's sites; ask the alliance to sign one that does",
+            kit.name()
+        );
+        for run in &runs {
+            approvals.add(&run.body.name, run.body.digest())?;
+        }
+        let study = charter.series.as_ref().map_or(study, |series| &series.name);
         match before.filter(|&before| before != digest) {
             Some(before) => {
                 format!("Approved {study}, in place of its charter {before}. Start the agent again.")
@@ -66,7 +76,7 @@ pub fn run(Args { charter, kit: kit_dir, show, withdraw }: Args, output: Output)
     let approved = !show || before == Some(digest);
     output.print(
         json!({ "study": study, "digest": digest, "approved": approved, "terms": charter }),
-        format!("{}\n\n{outcome}", in_plain_words(&charter)),
+        format!("{}\n\n{outcome}", in_plain_words(charter)),
     )
 }
 
@@ -87,7 +97,11 @@ pub fn in_plain_words(charter: &Charter) -> String {
         least_training_ms,
         hyperparameters: Hyperparameters { optimizer, trainer_settings, amendable },
         answer_deadline_s,
+        members,
+        series,
     } = charter;
+    let (members, series) =
+        (describe_members(members), series.as_ref().map(describe_series).unwrap_or_default());
     let least_training = humantime::format_duration(Duration::from_millis(*least_training_ms));
     let answer_deadline = humantime::format_duration(Duration::from_secs(*answer_deadline_s));
     let clipping = describe_clipping(*clip_norm, *colluders);
@@ -106,6 +120,8 @@ pub fn in_plain_words(charter: &Charter) -> String {
     format!(
         "The study {name}, signed by the alliance's root at {signed_at}.\n\
          Its charter has the digest {digest}.\n\
+         \n\
+         {series}{members}\n\
          \n\
          Privacy\n\
          - A hospital's update is masked. Within one round, it is only ever opened in a sum over at least {least_quorum} hospitals (the least quorum).\n\
@@ -143,6 +159,41 @@ pub fn in_plain_words(charter: &Charter) -> String {
     )
 }
 
+fn describe_members(Members { sites, readers }: &Members) -> String {
+    let list = |names: &Option<BTreeSet<Name>>, all: &str| match names {
+        None => format!("every {all} that the alliance has admitted or will admit"),
+        Some(names) if names.is_empty() => "none".into(),
+        Some(names) => Vec::from_iter(names.iter().map(Name::as_str)).join(", "),
+    };
+    format!(
+        "Who takes part\n\
+         - The hospitals that may train and fetch the models: {}.\n\
+         - The readers that may fetch the models: {}. The operators may too.",
+        list(sites, "hospital"),
+        list(readers, "reader"),
+    )
+}
+
+fn describe_series(series: &Series) -> String {
+    let Series { name, run: _, first_models, expected_training_ms } = series;
+    let (runs, time_box) = (first_models.len(), Duration::from_millis(*expected_training_ms));
+    let models = Vec::from_iter(first_models.iter().map(|hash| hash.to_string())).join(", ");
+    let risk = if series.repeats_a_model() {
+        "Some runs start from the same model. Anyone who reads both can subtract their first steps, and get the update \
+         of a hospital that took part in only one of them."
+    } else {
+        "Each run starts from a different model."
+    };
+    format!(
+        "A series of {runs} runs\n\
+         - The signature and your approval cover {runs} studies, {name}-1 to {name}-{runs}. The operator starts each, with settings from the ranges below.\n\
+         - Every limit below holds for each run by itself. Together they may save {runs} times as many versions, and reveal that much more.\n\
+         - {risk} The hashes of the first models are {models}.\n\
+         - A round's time box is {}, unless a range for it is given below.\n\n",
+        humantime::format_duration(time_box)
+    )
+}
+
 /// An update's size is its L2 norm.
 fn describe_clipping(clip_norm: ClipNorm, colluders: u32) -> String {
     match clip_norm {
@@ -170,9 +221,9 @@ fn describe_clipping(clip_norm: ClipNorm, colluders: u32) -> String {
     }
 }
 
-fn read_charter(path: &Path, kit: &Kit) -> Result<Charter> {
+fn read_charter(path: &Path, kit: &Kit) -> Result<Signed<Charter>> {
     let signed: Signed<Charter> = files::read_json(path, "a charter from `wardround study sign`")?;
-    signed.verify(&kit.root).ok().cloned().with_context(|| {
+    signed.verify(&kit.root).is_ok().then_some(signed).with_context(|| {
         format!(
             "{} was not signed by this alliance's root, or was changed since; do not use it",
             path.display()

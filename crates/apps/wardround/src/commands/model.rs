@@ -1,4 +1,4 @@
-//! `wardround model`: fetches saved versions.
+//! `wardround model`: lists and fetches saved versions.
 
 use std::path::PathBuf;
 
@@ -6,11 +6,14 @@ use anyhow::Result;
 use serde_json::json;
 use wardround_program::files;
 use wardround_program::output::{self, Output};
+use wardround_protocol::ListedVersion;
 
 use crate::session::StudySession;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// List a study's saved versions, with their hashes
+    List(StudySession),
     /// Download a saved version as a safetensors file, checked against its logged hash
     Get {
         #[command(flatten)]
@@ -23,7 +26,26 @@ pub enum Command {
     },
 }
 
-pub async fn run(Command::Get { session, version, out }: Command, output: Output) -> Result<()> {
+pub async fn run(command: Command, output: Output) -> Result<()> {
+    match command {
+        Command::List(session) => list(session, output).await,
+        Command::Get { session, version, out } => get(session, version, out, output).await,
+    }
+}
+
+async fn list(session: StudySession, output: Output) -> Result<()> {
+    let (_, client) = session.open().await?;
+    let versions = client.versions().await?;
+    session.session.remember(&client);
+    let mut text = format!("{:>7}  {:>12}  {:<7}  BLAKE3", "version", "bytes", "kept in");
+    for ListedVersion { version, hash, bytes, archived } in &versions {
+        let place = if *archived { "archive" } else { "nodes" };
+        text += &format!("\n{version:>7}  {bytes:>12}  {place:<7}  {hash}");
+    }
+    output.print(&versions, text)
+}
+
+async fn get(session: StudySession, version: Option<u64>, out: PathBuf, output: Output) -> Result<()> {
     let (study, client) = session.open().await?;
     let version = client.version(version).await?;
     session.session.remember(&client);

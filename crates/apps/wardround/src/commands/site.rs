@@ -1,7 +1,7 @@
 //! `wardround site`: runs a hospital's agent, with its trainer.
 
 use std::ffi::OsString;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -19,7 +19,8 @@ pub struct Args {
     /// from a backup
     #[arg(long, value_name = "DIR")]
     state: PathBuf,
-    /// The approved study to work for. It may be left out while only one is approved
+    /// The approved study to work for. It may be left out while only one is approved. Given the name of a series, it
+    /// works for each run in turn, with a subfolder of --state for each
     #[arg(long, value_name = "NAME")]
     study: Option<Name>,
     /// The longest that a connection is left silent. Lower it if a firewall cuts idle connections sooner
@@ -34,8 +35,17 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, trainer }: Arg
     ensure!(longest_poll >= Duration::from_secs(1), "--longest-poll is too short; set it to 1s or more");
     let kit = Kit::load(&kit_dir)?;
     ensure!(kit.role() == Role::Site, Stopped::NotASite(kit.role()));
-    let approval = Approvals::in_kit(&kit_dir).choose(study.as_ref())?;
-    let disk = Disk::open(state)?;
-    let trainer = ChildTrainer::spawn(&trainer, Timeouts::default())?;
-    Ok(Agent::new(kit, approval, disk, trainer).with_longest_hold(longest_poll).run().await?)
+    let approvals = Approvals::in_kit(&kit_dir);
+    let work_for = async |study: Option<&Name>, state: &Path| -> Result<()> {
+        let (approval, disk) = (approvals.choose(study)?, Disk::open(state)?);
+        let trainer = ChildTrainer::spawn(&trainer, Timeouts::default())?;
+        let agent = Agent::new(Kit::load(&kit_dir)?, approval, disk, trainer);
+        Ok(agent.with_longest_hold(longest_poll).run().await?)
+    };
+    let Some(name) = study else { return work_for(None, &state).await };
+    for study in approvals.called(&name)? {
+        let state = if study == name { state.clone() } else { state.join(study.as_str()) };
+        work_for(Some(&study), &state).await?;
+    }
+    Ok(())
 }

@@ -1,18 +1,18 @@
-//! `wardround study`: signs, starts and steers a study.
+//! `wardround study`: signs, starts, lists and steers studies.
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use wardround_identity::{Name, Root, Signed, Time};
 use wardround_program::files;
 use wardround_program::output::{self, Output};
 use wardround_protocol::{
-    Charter, Definition, NewStudy, Operation, Restoration, RetryWaiver, Steering, StudyFile,
+    Charter, Definition, NewStudy, Operation, Restoration, RetryWaiver, Series, Status, Steering, StudyFile,
 };
 
-use crate::commands::approve;
 use crate::commands::weight_cap::TypicalSite;
+use crate::commands::{approve, status};
 use crate::session::{Session, StudySession};
 
 #[derive(clap::Subcommand)]
@@ -30,9 +30,13 @@ pub enum Command {
         #[command(flatten)]
         typical_site: TypicalSite,
     },
-    /// Start a signed study, or the next once one has finished; each needs a name of its own
+    /// Show every study that this kit belongs to, and how far it has got
+    List(Session),
+    /// Start a signed study, beside any that are running; each needs a name of its own
     Start {
         study: PathBuf,
+        #[command(flatten)]
+        run: Run,
         /// Made by `wardround study sign`
         #[arg(long, value_name = "FILE")]
         charter: PathBuf,
@@ -49,7 +53,7 @@ pub enum Command {
     },
     /// End a pause
     Resume(StudySession),
-    /// End the study now; its versions stay, and another study can follow with the same sites
+    /// End the study now; its versions stay
     Stop(StudySession),
     /// Change the settings of later rounds to those in a study file
     ///
@@ -61,6 +65,8 @@ pub enum Command {
     /// A study that has finished goes on if the file leaves it rounds to do; sites must then start their agents again.
     Amend {
         study: PathBuf,
+        #[command(flatten)]
+        run: Run,
         #[command(flatten)]
         session: Session,
     },
@@ -101,10 +107,20 @@ pub enum Command {
     SpotCheck(StudySession),
 }
 
+/// Picks one run of a series.
+#[derive(clap::Args, Clone, Copy)]
+pub struct Run {
+    /// Which run, from 1, if the study file has `runs`
+    #[arg(long, value_name = "N")]
+    run: Option<u32>,
+}
+
 #[derive(clap::Args)]
 pub struct RestoreArgs {
     /// The study's charter, made by `wardround study sign`
     charter: PathBuf,
+    #[command(flatten)]
+    run: Run,
     /// The version whose model the study is to go on from
     #[arg(long, value_name = "N")]
     from_version: u64,
@@ -123,6 +139,8 @@ pub struct RestoreArgs {
 pub struct WaiverArgs {
     /// The study's charter, made by `wardround study sign`
     charter: PathBuf,
+    #[command(flatten)]
+    run: Run,
     /// The study's newest version. If that restored an earlier one, the waiver also covers the steps that are repeated
     #[arg(long, value_name = "N")]
     at_version: u64,
@@ -146,13 +164,16 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
         Command::Sign { study, root, out, typical_site } => {
             return sign(&study, &root, &out, typical_site, output);
         }
-        Command::Start { study, charter, session } => return start(&study, &charter, &session, output).await,
+        Command::List(session) => return list(&session, output).await,
+        Command::Start { study, run, charter, session } => {
+            return start(&study, run, &charter, &session, output).await;
+        }
         Command::Pause { at_version, session } => {
             (session, Steering::Pause { at_version }, "The pause is set.")
         }
         Command::Resume(session) => (session, Steering::Resume, "The study goes on."),
         Command::Stop(session) => (session, Steering::Stop, "The study has ended."),
-        Command::Amend { study, session } => return amend(&study, &session, output).await,
+        Command::Amend { study, run, session } => return amend(&study, run, &session, output).await,
         Command::SignRestore(args) => return sign_restore(args, output),
         Command::Restore { restoration, session } => return restore(&restoration, &session, output).await,
         Command::AbortRound { round, session } => {
@@ -171,11 +192,65 @@ pub async fn run(command: Command, output: Output) -> Result<()> {
     output.print(json!({ "done": true }), done)
 }
 
+impl Run {
+    fn charter(self, path: &Path) -> Result<Signed<Charter>> {
+        let Signed::<Charter> { body, signature } =
+            files::read_json(path, "a charter from `wardround study sign`")?;
+        let body = match (&body.series, self.run) {
+            (None, None) => Some(body),
+            (None, Some(_)) => bail!("{} is for one study, and no series; leave out --run", path.display()),
+            (Some(_), run) => run.and_then(|run| body.of_run(run)),
+        };
+        let body = body.with_context(|| {
+            format!("{} is for a series; choose one of its runs with --run N", path.display())
+        })?;
+        Ok(Signed { body, signature })
+    }
+
+    fn file(self, path: &Path) -> Result<StudyFile> {
+        let file = StudyFile::load(path)?;
+        match (file.runs, self.run) {
+            (None, None) => Ok(file),
+            (Some(runs), Some(run)) if (1..=runs).contains(&run) => Ok(file.of_run(run)?),
+            (Some(runs), _) => {
+                bail!("{} is a series; choose a run from 1 to {runs} with --run N", path.display())
+            }
+            (None, Some(_)) => bail!("{} has no `runs`; leave out --run", path.display()),
+        }
+    }
+}
+
+async fn list(session: &Session, output: Output) -> Result<()> {
+    let client = session.client()?;
+    let studies = client.studies().await?;
+    session.remember(&client);
+    if studies.is_empty() {
+        return output.print(&studies, "No study that this kit belongs to has been started.");
+    }
+    let name = |status: &Status| status.study.as_ref().map_or(String::new(), Name::to_string);
+    let width = studies.iter().map(|status| name(status).len()).fold("study".len(), usize::max);
+    let mut text = format!("{:<width$}  {:<14}  {:<14}  now", "study", "version", "sites online");
+    for status in &studies {
+        let version = format!("{} of {}", status.version, status.rounds);
+        let online = format!("{} of {}", status.sites_online, status.sites_enrolled);
+        text +=
+            &format!("\n{:<width$}  {version:<14}  {online:<14}  {}", name(status), status::activity(status));
+    }
+    output.print(&studies, text)
+}
+
 fn sign(study: &Path, root: &Path, out: &Path, typical_site: TypicalSite, output: Output) -> Result<()> {
     let charter = Root::load(root)?.sign(StudyFile::load(study)?.define(Time::now())?.charter);
     files::write_json(out, &charter)?;
     let heaviest = typical_site.beside_the_heaviest(charter.body.max_weight, charter.body.least_quorum);
     heaviest.warn_if_it_carries_most();
+    if charter.body.series.as_ref().is_some_and(Series::repeats_a_model) {
+        eprintln!(
+            "warning: some runs start from the same model. The difference of their first steps can be the update of a \
+             hospital that was in only one of them. Unless the alliance accepts that, give each run its own random \
+             weights, with `{{run}}` in the model's file name, and sign again."
+        );
+    }
     let (terms, share, out) = (approve::in_plain_words(&charter.body), heaviest.describe(), out.display());
     let text = format!(
         "{terms}\n- One hospital has {share}.\n\n\
@@ -185,9 +260,9 @@ fn sign(study: &Path, root: &Path, out: &Path, typical_site: TypicalSite, output
 }
 
 fn sign_restore(args: RestoreArgs, output: Output) -> Result<()> {
-    let RestoreArgs { charter, from_version, at_version, root, out } = args;
+    let RestoreArgs { charter, run, from_version, at_version, root, out } = args;
     ensure!(from_version <= at_version, "--from-version must not be later than --at-version");
-    let charter: Signed<Charter> = files::read_json(&charter, "a charter from `wardround study sign`")?;
+    let charter = run.charter(&charter)?;
     let (study, version) = (charter.body.digest(), at_version.saturating_add(1));
     let restoration = Root::load(&root)?.sign(Restoration { study, from_version, version });
     files::write_json(&out, &restoration)?;
@@ -204,8 +279,8 @@ fn sign_restore(args: RestoreArgs, output: Output) -> Result<()> {
 }
 
 fn sign_waiver(args: WaiverArgs, output: Output) -> Result<()> {
-    let WaiverArgs { charter, at_version: version, sites, after_backup, root, out } = args;
-    let charter: Signed<Charter> = files::read_json(&charter, "a charter from `wardround study sign`")?;
+    let WaiverArgs { charter, run, at_version: version, sites, after_backup, root, out } = args;
+    let charter = run.charter(&charter)?;
     let after_backup = after_backup.map(Time);
     let waiver =
         Root::load(&root)?.sign(RetryWaiver { study: charter.body.digest(), version, sites, after_backup });
@@ -217,16 +292,17 @@ fn sign_waiver(args: WaiverArgs, output: Output) -> Result<()> {
     output.print(&waiver.body, text)
 }
 
-async fn start(study: &Path, charter_path: &Path, session: &Session, output: Output) -> Result<()> {
-    let charter: Signed<Charter> = files::read_json(charter_path, "a charter from `wardround study sign`")?;
-    let Definition { charter: wanted, settings, first_model } =
-        StudyFile::load(study)?.define(charter.body.signed_at)?;
+async fn start(study: &Path, run: Run, charter_path: &Path, session: &Session, output: Output) -> Result<()> {
+    let (file, charter) = (run.file(study)?, run.charter(charter_path)?);
+    let Definition { charter: wanted, settings, first_model } = file.define(charter.body.signed_at)?;
     settings.check(&charter.body)?;
     // That check covers the terms within which the file may vary. All others must be the same.
-    let Charter { least_quorum, max_rounds, least_training_ms, hyperparameters, .. } = charter.body.clone();
+    let Charter { least_quorum, max_rounds, least_training_ms, hyperparameters, series, .. } =
+        charter.body.clone();
     ensure!(
-        Charter { least_quorum, max_rounds, least_training_ms, hyperparameters, ..wanted } == charter.body,
-        "the name, first model or limits in {} are not those signed in {}; undo the change, or sign it again",
+        Charter { least_quorum, max_rounds, least_training_ms, hyperparameters, series, ..wanted }
+            == charter.body,
+        "the name, first model, members or limits in {} are not those signed in {}; undo the change, or sign it again",
         study.display(),
         charter_path.display(),
     );
@@ -248,12 +324,12 @@ async fn start(study: &Path, charter_path: &Path, session: &Session, output: Out
     }
     output.print(
         json!({ "study": name, "same_model_as": earlier }),
-        format!("Started {name}. Follow it with `wardround status --watch`."),
+        format!("Started {name}. Follow it with `wardround status --watch --study {name}`."),
     )
 }
 
-async fn amend(study: &Path, session: &Session, output: Output) -> Result<()> {
-    let file = StudyFile::load(study)?;
+async fn amend(study: &Path, run: Run, session: &Session, output: Output) -> Result<()> {
+    let file = run.file(study)?;
     let (settings, limits) = (file.operator_settings()?, file.limits()?);
     // An amendment does not carry the limits, so a change to them would be ignored without a word.
     let client = session.client()?.about(&file.name);

@@ -13,4 +13,5 @@ mod retries;
 mod roles;
 mod sites;
 mod steering;
+mod studies;
 mod terms;

@@ -46,9 +46,17 @@ pub struct Applied {
 impl Ledger {
     pub fn apply(&mut self, authority: &Authority, entry: Entry) -> Applied {
         self.audited(entry.at, |ledger, audit| {
+            let (only_study, convicted) = (entry.command.only_study(), ledger.roster.convicted().len());
             let outcome = ledger.execute(entry.command, authority, audit);
+            if ledger.roster.convicted().len() > convicted {
+                // A site that one study has convicted can no longer answer the inquests of any.
+                ledger.settle_inquests(authority, audit);
+            }
             // Usually a node's word that it has stored a batch is the last thing missing, but a change of nodes can be.
-            ledger.in_each_study(authority, audit, Study::seal_if_stored);
+            match only_study {
+                Some(study) => _ = ledger.in_study(study, authority, audit, Study::seal_if_stored),
+                None => ledger.in_each_study(authority, audit, Study::seal_if_stored),
+            }
             outcome
         })
     }
@@ -104,7 +112,7 @@ impl Ledger {
         audit: &mut Audit,
         change: impl FnOnce(&mut Study, &mut Shared) -> T,
     ) -> Option<T> {
-        let study = self.studies.iter_mut().find(|study| study.digest == digest)?;
+        let study = self.studies.get_mut(digest)?;
         let (name, roster, nodes) = (study.name().clone(), &mut self.roster, &self.nodes);
         Some(audit.about(Some(&name), |audit| change(study, &mut Shared { roster, nodes, authority, audit })))
     }
@@ -118,6 +126,12 @@ impl Ledger {
         for digest in Vec::from_iter(self.studies.iter().map(|study| study.digest)) {
             self.in_study(digest, authority, audit, &mut change);
         }
+    }
+
+    fn settle_inquests(&mut self, authority: &Authority, audit: &mut Audit) {
+        self.in_each_study(authority, audit, |study, shared| {
+            study.settle_inquests(shared.roster, shared.audit)
+        });
     }
 
     fn execute(&mut self, command: Command, authority: &Authority, audit: &mut Audit) -> Outcome {
@@ -229,11 +243,15 @@ impl Ledger {
         Outcome::Refused { reason, seq }
     }
 
-    /// Returns the line's `seq`. A request that names no round is filed under the current study's latest round.
+    /// Returns the line's `seq`. A request that names no round is filed under the latest round of the
+    /// one study that is in use, or under no study if several are.
     fn record_refusal(&self, Refused { caller, round, reason, count }: Refused, audit: &mut Audit) -> u64 {
         let (study, round) = match round {
             Some(round) => (self.studies.get(round.study), round.number),
-            None => (self.studies.current(), self.studies.current().map_or(0, |study| study.cursor().round)),
+            None => match Vec::from_iter(self.studies.in_use())[..] {
+                [only] => (Some(only), only.cursor().round),
+                _ => (None, 0),
+            },
         };
         audit.about(study.map(Study::name), |audit| {
             audit.record(Event::Refused { round, site: caller, reason, count })

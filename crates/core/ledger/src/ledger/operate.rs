@@ -16,12 +16,11 @@ impl Ledger {
     ) -> Result<(), Rejection> {
         let terms = charter.verify(root).map_err(|_| Rejection::ForeignCharter)?;
         settings.check(terms).map_err(Rejection::InvalidStudy)?;
-        match (self.studies.named(&terms.name), self.studies.running()) {
-            (Some(same), _) if (&same.charter, &same.settings) == (charter, settings) => Ok(()),
-            (_, Some(running)) => Err(Rejection::AnotherStudy(running.name().clone())),
+        match self.studies.named(&terms.name) {
+            Some(same) if (&same.charter, &same.settings) == (charter, settings) => Ok(()),
             // This also keeps a charter from being used twice, which would give it more rounds than the root signed.
-            (Some(_), None) => Err(Rejection::NameTaken(terms.name.clone())),
-            (None, None) => Ok(()),
+            Some(_) => Err(Rejection::NameTaken(terms.name.clone())),
+            None => Ok(()),
         }
     }
 
@@ -66,9 +65,7 @@ impl Ledger {
                 audit.checkpoint(authority);
             }
         }
-        self.in_each_study(authority, audit, |study, shared| {
-            study.settle_inquests(shared.roster, shared.audit)
-        });
+        self.settle_inquests(authority, audit);
         Ok(())
     }
 
@@ -96,12 +93,6 @@ impl Ledger {
         let Some(digest) = self.studies.named(&name).map(|study| study.digest) else {
             return Err(Rejection::UnknownStudy(name));
         };
-        // An amendment lets a finished study go on, and only one may be unfinished.
-        if let (Steering::Amend(_), Some(running)) = (&act, self.studies.running())
-            && running.digest != digest
-        {
-            return Err(Rejection::AnotherStudy(running.name().clone()));
-        }
         self.in_study(digest, authority, audit, |study, shared| study.steer(act, by, shared))
             .ok_or(Rejection::NoStudy)?
     }

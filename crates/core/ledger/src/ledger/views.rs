@@ -56,7 +56,7 @@ impl Ledger {
         self.studies.iter().map(Study::answer_allowance).max().unwrap_or(0)
     }
 
-    /// Every site that was ever enrolled, with its standing in this study, or before there is any.
+    /// Each of the study's sites with its standing or, without a study, every site that was ever enrolled.
     pub fn standings<'a>(
         &'a self,
         study: Option<&'a Study>,

@@ -16,7 +16,7 @@ pub struct Liveness<'a> {
     /// From any fixed moment, by a clock that never goes back.
     pub now: Duration,
     pub wall_clock: Time,
-    /// Whether the site of this enrolment number has polled any node lately.
+    /// Whether the site of this enrolment number has polled any node for this study lately.
     pub online: &'a dyn Fn(u32) -> bool,
     /// Whether this node has run for long enough to have heard from every site that is online.
     pub sites_have_reconnected: bool,

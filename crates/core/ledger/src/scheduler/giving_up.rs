@@ -32,7 +32,7 @@ impl SchedulerContext<'_> {
 
     /// Whether too few sites are online for a new round to start.
     fn is_in_an_outage(&self, round: &Round) -> bool {
-        let sites = self.roster.in_good_standing(self.liveness.wall_clock);
+        let sites = self.study.sites_in_good_standing(self.roster, self.liveness.wall_clock);
         sites.filter(|(_, site)| (self.liveness.online)(site.number)).count() < round.quorum()
     }
 }

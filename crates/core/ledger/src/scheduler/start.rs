@@ -37,7 +37,7 @@ impl SchedulerContext<'_> {
 
     /// Whether the round has places to fill, and more sites are still coming online.
     fn sites_are_gathering(&mut self) -> bool {
-        let sites = || self.roster.in_good_standing(self.liveness.wall_clock);
+        let sites = || self.study.sites_in_good_standing(self.roster, self.liveness.wall_clock);
         let online = sites().filter(|(_, site)| (self.liveness.online)(site.number)).count();
         let places = sites().count().min(self.study.settings.invite as usize);
         online < places && self.pace.steady_for(online) < self.waits.gathering

@@ -59,7 +59,8 @@ impl Study {
         let is_site_events =
             matches!(round.stage(), Stage::Deal | Stage::Upload) && heard < Some(Stage::Deal);
         let pays = || {
-            let has_turn_soon = 2 * round.invited.len() >= roster.sites().count();
+            let named = self.charter.body.members.sites.as_ref().map(|sites| sites.len());
+            let has_turn_soon = 2 * round.invited.len() >= named.unwrap_or_else(|| roster.sites().count());
             has_turn_soon && self.compact_step.is_some() && training_ms >= LEAST_TRAINING_MS
         };
         (is_site_events && pays()).then(|| KeepUp { base: self.newest(), after_ms: training_ms / 4 })

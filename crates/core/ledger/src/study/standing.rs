@@ -20,7 +20,16 @@ impl Study {
         if self.strict_mode.has_unexplained_rounds() { Mode::Strict } else { Mode::Normal }
     }
 
-    /// Every site that was ever enrolled, with its standing in this study.
+    /// The study's sites that are not revoked, convicted or expired.
+    pub fn sites_in_good_standing<'a>(
+        &self,
+        roster: &'a Roster,
+        now: Time,
+    ) -> impl Iterator<Item = (&'a Name, &'a Enrolment)> {
+        roster.in_good_standing(now).filter(|(name, _)| self.charter.body.members.has_site(name))
+    }
+
+    /// Every site of this study that was ever enrolled, with its standing. The ledger invites no other.
     pub(crate) fn standings<'a>(
         &self,
         roster: &'a Roster,
@@ -29,7 +38,8 @@ impl Study {
         let (suspended, strikes) = (self.suspended(), self.strikes());
         let asked_about_sabotage: BTreeSet<_> = self.inquests.suspects().collect();
         let implicated: BTreeSet<_> = self.implicated().collect();
-        roster.standings(now).map(move |(name, site, on_roster)| {
+        let own = roster.standings(now).filter(|(name, ..)| self.charter.body.members.has_site(name));
+        own.map(move |(name, site, on_roster)| {
             let standing = if on_roster != Standing::Clear {
                 on_roster
             } else if suspended.contains(name) && asked_about_sabotage.contains(name) {

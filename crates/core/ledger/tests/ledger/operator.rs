@@ -59,7 +59,7 @@ fn only_another_operator_can_revoke_one_and_its_acts_are_then_refused() {
 }
 
 #[test]
-fn a_study_must_be_the_roots_within_its_charter_and_the_only_one() {
+fn a_study_must_be_the_roots_within_its_charter_and_the_only_one_of_its_name() {
     let mut rig = Rig::new();
     let Command::StartStudy { by, charter, settings, bytes, storing_nodes } = rig.start_study(&[0, 1]) else {
         panic!()
@@ -69,7 +69,7 @@ fn a_study_must_be_the_roots_within_its_charter_and_the_only_one() {
     let cases = [
         (key(0).sign(charter.body.clone()), settings.clone(), Rejection::ForeignCharter),
         (charter.clone(), Settings { quorum: 3, ..settings.clone() }, Rejection::InvalidStudy(lowered)),
-        (another, settings, Rejection::AnotherStudy(charter.body.name)),
+        (another, settings, Rejection::NameTaken(charter.body.name)),
     ];
     for (charter, settings, rejection) in cases {
         let start = Command::StartStudy {

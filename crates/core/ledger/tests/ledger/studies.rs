@@ -1,8 +1,11 @@
-//! One study follows another. Each has its own rounds and versions, and nothing of one counts in the other.
+//! Studies run side by side. Each has its own rounds and versions, and nothing of one counts in the other.
 
-use wardround_identity::{Digest, Name, codec};
-use wardround_ledger::{Backup, Batch, Command, Outcome, Rejection, Study, Verdict};
-use wardround_protocol::{Cursor, Event, Operation, Poll, Refusal, Settings, SiteMessage, Stage, Steering};
+use wardround_identity::{Digest, Name, Signed, codec};
+use wardround_ledger::{Backup, Batch, Command, Decision, Outcome, Rejection, Study, Verdict};
+use wardround_protocol::{
+    Charter, Cursor, Event, Members, Operation, Poll, Refusal, Series, Settings, SiteMessage, Stage,
+    Steering, runs_of,
+};
 
 use crate::rig::*;
 
@@ -34,24 +37,83 @@ fn the_replicas_and_a_backup_keep_a_finished_studys_models() {
 }
 
 #[test]
-fn a_name_is_used_once_and_only_one_study_is_unfinished() {
+fn a_name_is_used_once_and_a_finished_study_can_go_on_beside_another() {
     let mut rig = stroke_after_sepsis();
     let settings = Settings { rounds: 5, ..study(&rig, "sepsis").settings.clone() };
     let amend = Operation::Steer { study: called("sepsis"), act: Steering::Amend(settings) };
-    assert_eq!(rig.operate(amend.clone()), Outcome::Rejected(Rejection::AnotherStudy(called("stroke"))));
-    assert_eq!(rig.start_another("third"), Outcome::Rejected(Rejection::AnotherStudy(called("stroke"))));
-
-    rig.steer(Steering::Stop);
     let mut again = rig.start_study(&[0, 1]);
     if let Command::StartStudy { settings, .. } = &mut again {
         settings.rounds += 1;
     }
     assert_eq!(rig.apply(again), Outcome::Rejected(Rejection::NameTaken(called("sepsis"))));
 
-    // The earlier study may go on now, from its own round and version.
+    // The earlier study goes on from its own round and version.
     assert_eq!(rig.operate(amend), Outcome::Done);
+    rig.steer(Steering::Stop);
     save_a_version(&mut rig);
     assert!(matches!(rig.last_event(), Event::Saved { round: 2, version: 2, .. }));
+}
+
+#[test]
+fn a_study_that_is_stuck_at_any_stage_neither_holds_up_another_nor_is_changed_by_it() {
+    for stage in STAGES {
+        let mut rig = Rig::new();
+        rig.play_until(stage);
+        let stuck = codec::encode(study(&rig, "sepsis"));
+        assert_eq!(rig.start_another("stroke"), Outcome::Done);
+        save_a_version(&mut rig);
+        assert_eq!(study(&rig, "stroke").newest().number, 1);
+        assert!(codec::encode(study(&rig, "sepsis")) == stuck, "at {stage:?}");
+    }
+}
+
+#[test]
+fn a_leader_cannot_invite_a_site_that_the_charter_does_not_name() {
+    let mut rig = Rig::new();
+    let named = Vec::from_iter((1..=QUORUM).map(name));
+    let members = Members { sites: Some(named.iter().cloned().collect()), readers: None };
+    let charter = Charter { name: called("stroke"), members, ..study(&rig, "sepsis").charter.body.clone() };
+    assert_eq!(start(&mut rig, root().sign(charter), |_| {}), Outcome::Done);
+    rig.decide(Decision::Invite((0..=QUORUM + 1).map(name).collect()));
+    assert!(matches!(rig.last_event(), Event::Invited { sites, .. } if *sites == named));
+}
+
+#[test]
+fn one_signature_starts_each_run_of_a_series_once_and_nothing_beyond_them() {
+    let mut rig = Rig::new();
+    let first_models = [b"1", b"2", b"3"].map(|model| Digest::of(model)).into();
+    let series = Series { name: called("sweep"), run: 1, first_models, expected_training_ms: 1_000 };
+    let terms = Charter { series: Some(series), ..study(&rig, "sepsis").charter.body.clone() };
+    let runs = runs_of(&root().sign(terms.of_run(1).unwrap()));
+    assert_eq!(
+        Vec::from_iter(runs.iter().map(|run| run.body.name.as_str())),
+        ["sweep-1", "sweep-2", "sweep-3"]
+    );
+
+    let forgeries: [fn(&mut Charter); 7] = [
+        |run| run.name = called("sweep-4"),
+        |run| (run.name, run.series.as_mut().unwrap().run) = (called("sweep-4"), 4),
+        |run| (run.name, run.series.as_mut().unwrap().run) = (called("sweep-0"), 0),
+        |run| run.series.as_mut().unwrap().first_models.push(Digest::of(b"4")),
+        |run| run.first_model = Digest::of(b"1"),
+        |run| run.max_rounds += 1,
+        |run| run.series = None,
+    ];
+    for forge in forgeries {
+        let mut forged = runs[1].clone();
+        forge(&mut forged.body);
+        assert_eq!(start(&mut rig, forged, |_| {}), Outcome::Rejected(Rejection::ForeignCharter));
+    }
+    let beyond_its_range =
+        start(&mut rig, runs[1].clone(), |settings| settings.expected_training_ms = 601_000);
+    assert!(matches!(beyond_its_range, Outcome::Rejected(Rejection::InvalidStudy(_))));
+
+    for (run, seconds) in runs.iter().zip([1, 2, 600]) {
+        let outcome = start(&mut rig, run.clone(), |settings| settings.expected_training_ms = 1000 * seconds);
+        assert_eq!(outcome, Outcome::Done);
+    }
+    let again = start(&mut rig, runs[1].clone(), |settings| settings.expected_training_ms = 3_000);
+    assert_eq!(again, Outcome::Rejected(Rejection::NameTaken(called("sweep-2"))));
 }
 
 /// The two studies have the same sites, keys, secrets, model and round number, so only the study tells them apart.
@@ -178,6 +240,15 @@ fn stroke_after_sepsis() -> Rig {
     rig.steer(Steering::Stop);
     assert_eq!(rig.start_another("stroke"), Outcome::Done);
     rig
+}
+
+fn start(rig: &mut Rig, signed: Signed<Charter>, choose: impl FnOnce(&mut Settings)) -> Outcome {
+    let mut start = rig.start_study(&[0, 1]);
+    if let Command::StartStudy { charter, settings, .. } = &mut start {
+        *charter = signed;
+        choose(settings);
+    }
+    rig.apply(start)
 }
 
 fn save_a_version(rig: &mut Rig) {

@@ -62,6 +62,26 @@ fn a_verified_name_does_not_vouch_for_another_key_in_a_later_round() {
 }
 
 #[test]
+fn a_site_that_the_charter_does_not_name_cannot_hold_shares() {
+    let all_but_one = (0..SITES).filter(|&site| site != 3).map(name).collect();
+    let mut play = Play::under(|charter| charter.members.sites = Some(all_but_one));
+    play.tell_each(0..SITES, Stage::Keys, |play, _| play.invitation());
+    assert_caught(&show(&mut play, |_, _| {}), Misbehaviour::SiteOfAnotherStudy { site: name(3) });
+}
+
+/// The same hospitals work for both studies, whose rounds have the same number.
+#[test]
+fn keys_that_were_sent_for_another_study_cannot_make_a_committee() {
+    let mut play = Play::invited();
+    let of_another_study = play.sent.keys.clone();
+    play.stored.fill(Default::default());
+    play.sign_charter(|charter| charter.name = "stroke".parse().unwrap());
+    play.tell(0, Stage::Keys, [play.invitation()]);
+    play.sent.keys.extend(of_another_study.into_iter().skip(1));
+    assert_caught(&show(&mut play, |_, _| {}), Misbehaviour::ForgedKeys { site: name(1) });
+}
+
+#[test]
 fn a_member_in_another_role_cannot_hold_shares() {
     let effects = show(&mut Play::invited(), |play, holders| {
         holders[3].membership =

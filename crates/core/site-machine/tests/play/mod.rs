@@ -85,6 +85,8 @@ impl Play {
                 ..Hyperparameters::default()
             },
             answer_deadline_s: 86_400,
+            members: Default::default(),
+            series: None,
         });
         let trainer_settings = charter.body.hyperparameters.trainer_settings.clone();
         let invitation = Invitation {

@@ -105,8 +105,8 @@ pub enum Flaw {
     InvalidStudy(InvalidStudy),
     #[error("the study that the line names is not running")]
     NoStudy,
-    #[error("a study starts while another is still running")]
-    SecondStudy,
+    #[error("{0} is invited, but the study's charter does not name it")]
+    NotInStudy(Name),
     #[error("the model {0} is restored, but is not that version of this study")]
     NeverSaved(Digest),
     #[error("the root did not sign this restore for this study and these versions")]

@@ -110,7 +110,6 @@ impl History {
         settings: &Settings,
         root_key: &PublicKey,
     ) -> Result<(), Flaw> {
-        ensure(!self.studies.values().any(Study::is_running), Flaw::SecondStudy)?;
         let charter = charter.verify(root_key).or(Err(Flaw::ForgedCharter))?;
         settings.check(charter).map_err(Flaw::InvalidStudy)?;
         ensure((name, digest) == (&charter.name, charter.digest()), Flaw::WrongStudy)?;

@@ -172,7 +172,7 @@ impl fmt::Display for Report {
         writeln!(
             f,
             "accepted  {accepted}: {counted} counted, {in_aborted_rounds} in aborted rounds, {voided} voided, \
-             {pending} in the open round"
+             {pending} in open rounds"
         )?;
         write!(f, "refused   {refused}")
     }

@@ -68,10 +68,6 @@ impl Study {
         }
     }
 
-    pub fn is_running(&self) -> bool {
-        self.quorum.is_some()
-    }
-
     /// The number and the hash of the newest version.
     pub fn newest(&self) -> (u64, Digest) {
         (self.models.len() as u64 - 1, *self.models.last().expect("a study starts with version 0"))
@@ -234,6 +230,9 @@ impl Study {
         ensure(self.retries.restored_at.is_none(), Flaw::WaiverMissing)?;
         // A number used twice would let the first round's signatures be replayed in the second.
         ensure(self.last_round() < Some(round), Flaw::RoundReused(round))?;
+        if let Some(outsider) = sites.iter().find(|site| !self.charter.members.has_site(site)) {
+            return Err(Flaw::NotInStudy(outsider.clone()));
+        }
         sites.iter().try_for_each(|site| roster.is_innocent(site))?;
         sites.iter().try_for_each(|site| self.inquests.may_invite(site))?;
         self.inquests.just_ended = None;

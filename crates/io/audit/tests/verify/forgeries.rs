@@ -200,7 +200,7 @@ fn versions_form_one_chain_from_the_charters_model() {
     rejected("4 invite", Flaw::WrongVersion { expected: 2, found: 1 }, |story| {
         *story.event("4 invite") = invited(4, 1, 3);
     });
-    rejected("new", Flaw::SecondStudy, |story| {
+    rejected("new", Flaw::NameReused(name("sepsis")), |story| {
         story.insert_before("2 invite", started(story.root.sign(charter()), 3))
     });
 }

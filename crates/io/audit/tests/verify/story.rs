@@ -216,6 +216,8 @@ pub fn charter() -> Charter {
             ..Hyperparameters::default()
         },
         answer_deadline_s: 86_400,
+        members: Default::default(),
+        series: None,
     }
 }
 

@@ -1,7 +1,7 @@
 //! Each line about a study names it, and each study has its own rounds and versions.
 
 use wardround_audit::{Flaw, Report};
-use wardround_protocol::{AbortReason, Charter, Event, Line, Subject};
+use wardround_protocol::{AbortReason, Charter, Event, Line, Members, Subject};
 
 use crate::story::*;
 
@@ -42,6 +42,26 @@ fn an_acceptance_cannot_be_copied_into_the_same_round_of_another_study() {
     let cohort = Story::new().event("1 cohort").clone();
     let copied = after_sepsis([invited(1, 0, 3), cohort, accepted(1, "a")]);
     assert_eq!(copied.unwrap_err(), Flaw::ForgedUpload(name("a")));
+}
+
+#[test]
+fn a_second_study_may_start_in_the_middle_of_a_round_but_may_invite_only_its_own_sites() {
+    let beside_sepsis = |sites: &[&str]| {
+        let mut story = Story::new();
+        let members = Members { sites: Some(sites.iter().map(|site| name(site)).collect()), readers: None };
+        let start = started(story.root.sign(Charter { name: name("stroke"), members, ..charter() }), 3);
+        let first = story.events.iter().position(|(label, _)| label == "1 seal").unwrap();
+        let steps = [start, invited(1, 0, 3)].map(|event| (String::new(), Step::Record(event.into())));
+        story.events.splice(first..first, steps);
+        let lines = story.lines_with(|line| {
+            if (first..first + 2).contains(&(line.seq as usize)) {
+                line.study = Some(name("stroke"));
+            }
+        });
+        story.verify(&text(&lines)).map(|report| report.tally.newest.len()).map_err(|(_, flaw)| flaw)
+    };
+    assert_eq!(beside_sepsis(&["a", "b", "c", "d", "e"]), Ok(2));
+    assert_eq!(beside_sepsis(&["a", "b", "d", "e"]), Err(Flaw::NotInStudy(name("c"))));
 }
 
 /// Verifies the story, followed by a study called stroke with these events.

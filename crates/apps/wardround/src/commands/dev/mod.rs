@@ -198,8 +198,8 @@ async fn start(
         fs::create_dir_all(&folder)?;
         let study = alliance.approve_study(definition, &folder.join("charter.json"))?;
         if !args.trainer.is_empty() {
-            let sites = Sites::spawn(alliance, &study.charter.body.name, &args.trainer, &folder)?;
-            trials.push(Trial::new(&study, alliance.client(), sites, alliance.sites.len(), output));
+            let sites = Sites::spawn(alliance, &study.charter.body, &args.trainer, &folder)?;
+            trials.push(Trial::new(&study, alliance.client(), sites, output));
         }
         approved.push(study);
     }
@@ -218,7 +218,14 @@ async fn wait_for_exit(replica: Replica, mut child: Child) -> String {
 
 fn greeting(args: &Args, sites: usize) -> String {
     let dir = args.dir.display();
-    if args.trainer.is_empty() {
+    if args.trainer.is_empty() && args.study.len() > 1 {
+        format!(
+            "The studies are waiting for their sites; see {dir}/cluster.json. Ctrl-C stops the cluster.\n  \
+             wardround site --kit {dir}/site-0 --study NAME --state {dir}/studies/NAME/state-0 -- python train.py\n  \
+             wardround dashboard --kit {dir}/operator\n  \
+             wardround study list --kit {dir}/operator"
+        )
+    } else if args.trainer.is_empty() {
         format!(
             "The study is waiting for its {sites} sites; see {dir}/cluster.json. Ctrl-C stops the cluster.\n  \
              wardround site --kit {dir}/site-0 --state {dir}/state-0 -- python train.py\n  \
@@ -226,8 +233,10 @@ fn greeting(args: &Args, sites: usize) -> String {
              wardround status --watch --kit {dir}/operator"
         )
     } else {
+        let others =
+            if args.study.len() > 1 { ", and for the later studies to studies/NAME beside that" } else { "" };
         format!(
-            "{sites} sites have started. What their trainers print goes to {dir}/site-N.log.\n\
+            "{sites} sites have started. What their trainers print goes to {dir}/site-N.log{others}.\n\
              Each line's scores are for the model that its round started from."
         )
     }

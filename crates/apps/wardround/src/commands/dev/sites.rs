@@ -15,11 +15,13 @@ use tokio::net::unix::pipe;
 use tokio::process::{Child, Command};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use wardround_identity::Name;
 use wardround_local::LocalAlliance;
+use wardround_protocol::Charter;
 
-/// One agent for each site, all working for one study. Dropping this kills them and their trainers.
+/// One agent for each of a study's sites. Dropping this kills them and their trainers.
 pub struct Sites {
+    /// The numbers of the study's sites.
+    pub numbers: Vec<usize>,
     folder: PathBuf,
     reports: mpsc::Receiver<(usize, Report)>,
     _watchers: JoinSet<()>,
@@ -43,27 +45,36 @@ pub struct Failure {
 
 impl Sites {
     /// Starts the agents. Their state folders and logs go in `folder`.
-    pub fn spawn(alliance: &LocalAlliance, study: &Name, trainer: &[String], folder: &Path) -> Result<Self> {
-        let count = alliance.sites.len();
+    pub fn spawn(
+        alliance: &LocalAlliance,
+        charter: &Charter,
+        trainer: &[String],
+        folder: &Path,
+    ) -> Result<Self> {
+        let (study, count) = (&charter.name, alliance.sites.len());
+        let numbers =
+            Vec::from_iter((0..count).filter(|&site| charter.members.has_site(&alliance.sites[site].name())));
         // Numerical libraries start a thread for each core, which is very slow when many trainers share the cores.
         let threads = (thread::available_parallelism()?.get() / count).max(1);
         let (sender, reports) = mpsc::channel(count);
         let mut watchers = JoinSet::new();
-        for (site, kit) in alliance.sites.iter().enumerate() {
+        for &site in &numbers {
             let fill = |word: &String| {
                 word.replace("{site}", &site.to_string())
                     .replace("{sites}", &count.to_string())
                     .replace("{study}", study.as_str())
             };
             let mut command = Command::new(env::current_exe()?);
-            command.args(["site", "--study", study.as_str(), "--kit"]).arg(alliance.kit_dir(kit));
+            command
+                .args(["site", "--study", study.as_str(), "--kit"])
+                .arg(alliance.kit_dir(&alliance.sites[site]));
             command.arg("--state").arg(folder.join(format!("state-{site}")));
             command.arg("--").args(trainer.iter().map(fill));
             command.env("OMP_NUM_THREADS", env::var("OMP_NUM_THREADS").unwrap_or(threads.to_string()));
             let agent = Agent::spawn(command, &log_path(folder, site)).context("cannot start a site")?;
             watchers.spawn(agent.watch(site, sender.clone()));
         }
-        Ok(Self { folder: folder.into(), reports, _watchers: watchers })
+        Ok(Self { numbers, folder: folder.into(), reports, _watchers: watchers })
     }
 
     /// The next report, with its site's number. There is none once every agent has exited.

@@ -26,7 +26,6 @@ pub struct Trial {
     client: Client,
     output: Output,
     sites: Sites,
-    site_count: usize,
     /// The sites whose agent runs, and whose trainer has started at least once.
     ready: BTreeSet<usize>,
     /// The sites that have failed at least once.
@@ -50,7 +49,7 @@ const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 const WIND_UP: Duration = Duration::from_secs(30);
 
 impl Trial {
-    pub fn new(study: &NewStudy, client: Client, sites: Sites, site_count: usize, output: Output) -> Self {
+    pub fn new(study: &NewStudy, client: Client, sites: Sites, output: Output) -> Self {
         let name = study.charter.body.name.clone();
         Self {
             client: client.about(&name),
@@ -58,7 +57,6 @@ impl Trial {
             quorum: study.settings.quorum as usize,
             output,
             sites,
-            site_count,
             ready: BTreeSet::new(),
             failed: BTreeSet::new(),
             done: BTreeSet::new(),
@@ -95,7 +93,11 @@ impl Trial {
 
         let mut text = format!("{}: finished. Version {last} is in {}", self.study, model.display());
         if !self.failed.is_empty() {
-            text += &format!("\n{} of {} sites failed at least once.", self.failed.len(), self.site_count);
+            text += &format!(
+                "\n{} of {} sites failed at least once.",
+                self.failed.len(),
+                self.sites.numbers.len()
+            );
         }
         let result = json!({ "study": self.study, "finished": true, "version": last, "model": model, "history": history });
         self.output.print(result, text)
@@ -198,11 +200,15 @@ impl Trial {
     }
 
     fn first_loading_site(&self) -> Option<usize> {
-        (0..self.site_count).find(|site| !self.ready.contains(site) && !self.failed.contains(site))
+        self.sites
+            .numbers
+            .iter()
+            .copied()
+            .find(|site| !self.ready.contains(site) && !self.failed.contains(site))
     }
 
     fn require_quorum(&self) -> Result<()> {
-        let (running, sites, quorum) = (self.ready.len(), self.site_count, self.quorum);
+        let (running, sites, quorum) = (self.ready.len(), self.sites.numbers.len(), self.quorum);
         ensure!(
             running >= quorum,
             "{running} of {sites} trainers are running, and the study's quorum is {quorum}; {}",

@@ -12,6 +12,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use wardround_client::Client;
 use wardround_identity::{Name, Role};
 use wardround_program::output::Output;
 
@@ -55,7 +56,10 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         let (found, status) = route::check(kit, args.timeout).await;
         report(found);
         if kit.role() == Role::Site {
-            report(vec![approval::check(&args.kit, args.study.as_ref(), status.as_ref())]);
+            let client = Client::new(kit).with_timeout(args.timeout);
+            let studies =
+                if status.is_some() { client.studies().await.unwrap_or_default() } else { Vec::new() };
+            report(vec![approval::check(&args.kit, args.study.as_ref(), &studies)]);
         }
     }
     if let Some(state) = &args.state {

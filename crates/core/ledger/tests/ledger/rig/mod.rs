@@ -98,6 +98,8 @@ impl Rig {
                 ..Default::default()
             },
             answer_deadline_s: DEADLINE.as_secs(),
+            members: Default::default(),
+            series: None,
         });
         let settings = Settings {
             rounds: VERSIONS,

@@ -1,0 +1,35 @@
+//! A series: several runs of one study under a single signature of the root, such as for comparing learning rates.
+//!
+//! Each run is a study in its own right, with its own name and digest, so nothing of one run counts in another. The
+//! root signs the charter of run 1, and anyone can derive the other runs' charters from it.
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::{Digest, Name};
+
+/// A hospital must be able to read the list of first models before it approves.
+pub const MAX_RUNS: u32 = 100;
+
+/// The part of a charter that makes it one of a series.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Series {
+    /// Run 3 of the series `sweep` is the study `sweep-3`.
+    pub name: Name,
+    /// Which run this charter is for, from 1.
+    pub run: u32,
+    /// The hash of each run's first model. There are as many runs as hashes.
+    pub first_models: Vec<Digest>,
+    /// The time box of every run, unless the charter gives a range for it.
+    pub expected_training_ms: u64,
+}
+
+impl Series {
+    /// The name of a run's study, or `None` if that would be too long for a name.
+    pub fn name_of_run(series: &Name, run: u32) -> Option<Name> {
+        format!("{series}-{run}").parse().ok()
+    }
+
+    /// Whether two runs start from the same model, so that their first steps can be subtracted.
+    pub fn repeats_a_model(&self) -> bool {
+        (1..self.first_models.len()).any(|run| self.first_models[..run].contains(&self.first_models[run]))
+    }
+}
