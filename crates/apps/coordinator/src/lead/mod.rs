@@ -99,11 +99,10 @@ impl Leader {
         }
     }
 
-    /// Whether this node knows which sites are online. When most nodes have just started, none has heard from the sites
-    /// yet, and a round must not go on without them. When only this one has, the sites are at the others.
+    /// Whether this node knows which sites are online. When all nodes have just started, none has heard from the sites
+    /// yet, and a round must not go on without them. If any node kept running, the sites have moved there.
     fn sites_have_reconnected(&self) -> bool {
-        self.lifecycle.has_its_sites(self.log.timing)
-            || self.log.ledger().cluster_config().has_majority_of(|peer| self.gossip.has_its_sites(peer))
+        self.lifecycle.has_its_sites(self.log.timing) || self.gossip.any_peer_has_its_sites()
     }
 
     fn look(&self, study: Digest, scheduler: &mut Scheduler, now: Duration) -> Option<Command> {

@@ -63,8 +63,8 @@ impl Gossip {
         }
     }
 
-    pub fn has_its_sites(&self, peer: NodeId) -> bool {
-        self.reports.borrow().get(&peer).is_some_and(|report| report.has_its_sites)
+    pub fn any_peer_has_its_sites(&self) -> bool {
+        self.reports.borrow().values().any(|report| report.has_its_sites)
     }
 
     pub fn is_about_to_be_judged(&self, upload: &Digest) -> bool {
