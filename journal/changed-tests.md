@@ -402,3 +402,12 @@ No limit, timing or seed was changed. These have not had an independent check ye
 | The ledger's `a_revoked_replica_is_shut_out_at_once_and_removed_after_the_change_under_way` | It demanded the order that made a restart need `--trust-disk`. Its replacement demands [the new order](key-rotation.md#voting-a-replica-out-before-shutting-it-out), and a second test covers a change that is already committed. |
 | `bytes_that_are_accepted_while_their_refusal_waits_for_its_line_are_not_refused` | It allowed refusals of the accepted bytes if their lines came first. Its replacement has the same callers and offers, allows none, and also demands that the other update is refused. |
 | The model checker's property of progress | The wait after two restarts is no longer allowed, so the property is stricter. The searches now choose which replicas are lost after a run has ended, and not at each step of it. |
+
+## Finishing an older file
+
+`scenarios/leader_restarts.toml` with seed 3 broke `versions.reader_goes_forward`. A site's download of version 11 had broken off. In the next round it fetched the compact step to version 12,
+then the rest of version 11, applied the step and trained on version 12. The agent does that on purpose, because a site with a thin link would otherwise never finish a file.
+The rule took the rest of the older file for a step backwards, although nobody acted on that version.
+
+The rule now lets a party go on with a file that it had begun. Beginning an older file is still a violation, at any offset. To be as strict about what a site acts on, the rule also checks
+that the versions given to its trainer never go back, which it did not before. No scenario, limit or seed was changed. This has not had an independent check yet.

@@ -22,6 +22,10 @@ pub enum Fact {
         request: Request,
     },
     Exchange(Box<Exchange>),
+    BeganTraining {
+        site: String,
+        version: u64,
+    },
     Trained {
         site: String,
         round: u64,
@@ -114,6 +118,8 @@ pub enum Request {
     },
     Model {
         version: u64,
+        #[serde(default)]
+        offset: u64,
     },
     Audit {
         from: usize,

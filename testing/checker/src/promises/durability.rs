@@ -9,7 +9,9 @@ use crate::record::{Reply, Request};
 pub fn check(run: &Run, found: &mut Findings) {
     let healed_us = run.faults.all_healed_us();
     let served = run.exchanges().filter_map(|(_, exchange)| match (&exchange.request, &exchange.reply) {
-        (Request::Model { version }, Reply::Model { hash: Some(hash) }) if exchange.sent_us >= healed_us => {
+        (Request::Model { version, .. }, Reply::Model { hash: Some(hash) })
+            if exchange.sent_us >= healed_us =>
+        {
             Some((exchange.node, *version, hash))
         }
         _ => None,

@@ -1,11 +1,11 @@
 //! Versions advance one at a time. Every reader sees them in order, and never one that is not saved.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::Run;
 use crate::findings::{Findings, require};
 use crate::log::Event;
-use crate::record::{Exchange, Reply, Request};
+use crate::record::{Exchange, Fact, Reply, Request};
 
 pub fn check(run: &Run, found: &mut Findings) {
     one_at_a_time(run, found);
@@ -21,7 +21,7 @@ pub fn shown(exchange: &Exchange) -> Option<(u64, Option<&String>)> {
         (_, Reply::Version { version: Some(version) } | Reply::SiteEvents { base: Some(version), .. }) => {
             Some((version.number, Some(&version.hash)))
         }
-        (Request::Model { version }, Reply::Model { hash }) => Some((*version, hash.as_ref())),
+        (Request::Model { version, .. }, Reply::Model { hash }) => Some((*version, hash.as_ref())),
         _ => None,
     }
 }
@@ -121,22 +121,38 @@ impl Highest {
     }
 }
 
-/// A download is what a reader or a site acts on. A rebooted site may hear an old round again from a stale node.
+/// What a reader or a site acts on is the downloads that it begins, and the versions that it trains on. A site may finish
+/// an older file that it had begun, to apply the newer steps to it. A rebooted site may hear an old round from a stale node.
 fn readers_go_forward(run: &Run, found: &mut Findings) {
     let mut downloads = Vec::from_iter(run.exchanges().filter_map(|(_, exchange)| match exchange {
-        Exchange { request: Request::Model { version }, reply: Reply::Model { .. }, .. } => {
-            Some((exchange.sent_us, &exchange.party, *version))
+        Exchange { request: Request::Model { version, offset }, reply: Reply::Model { .. }, .. } => {
+            Some((exchange.sent_us, &exchange.party, *version, *offset))
         }
         _ => None,
     }));
     downloads.sort();
+    let mut begun = BTreeSet::new();
+    let beginnings = downloads
+        .into_iter()
+        .filter(|&(_, party, version, offset)| begun.insert((party, version)) || offset == 0)
+        .map(|(sent_us, party, version, _)| (sent_us, party, version));
+    never_go_back(run, beginnings, found);
+    let trainings = run.record.iter().filter_map(|entry| match &entry.fact {
+        Fact::BeganTraining { site, version } => Some((entry.at_us, site, *version)),
+        _ => None,
+    });
+    never_go_back(run, trainings, found);
+}
+
+/// `uses` are the times at which parties turned to a version, earliest first.
+fn never_go_back<'a>(run: &Run, uses: impl Iterator<Item = (u64, &'a String, u64)>, found: &mut Findings) {
     let mut latest = BTreeMap::new();
-    for (sent_us, party, version) in downloads {
-        if let Some((earlier_us, before)) = latest.insert(party, (sent_us, version)) {
+    for (at_us, party, version) in uses {
+        if let Some((earlier_us, before)) = latest.insert(party, (at_us, version)) {
             require!(
                 found,
                 "versions.reader_goes_forward",
-                before <= version || run.rebooted(party, earlier_us..sent_us),
+                before <= version || run.rebooted(party, earlier_us..at_us),
                 "{party} went back from version {before} to {version}"
             );
         }

@@ -72,6 +72,25 @@ fn a_reader_that_goes_backwards_is_caught() {
     breaks("versions.reader_goes_forward", |story| story.download("reader", 3, 1));
 }
 
+#[test]
+fn a_site_may_finish_an_older_file_that_it_had_begun_but_may_not_begin_one_or_train_on_it() {
+    let fetch = |story: &mut Story, version: u64, offset: u64| {
+        let request = json!({"kind": "model", "version": version, "offset": offset});
+        story.exchange("x", 1, request, json!({"kind": "model", "hash": null}));
+    };
+    let fetches = |story: &mut Story, all: &[(u64, u64)]| {
+        all.iter().for_each(|&(version, offset)| fetch(story, version, offset));
+    };
+    assert!(broken_by(|story| fetches(story, &[(1, 0), (2, 0), (1, 100)])).is_empty());
+    breaks("versions.reader_goes_forward", |story| fetches(story, &[(1, 0), (2, 0), (1, 0)]));
+    breaks("versions.reader_goes_forward", |story| fetches(story, &[(2, 0), (1, 100)]));
+    breaks("versions.reader_goes_forward", |story| {
+        for version in [2, 1] {
+            story.note(json!({"fact": "began_training", "site": "x", "round": 3, "version": version}));
+        }
+    });
+}
+
 fn restart(story: &mut Story, node: u64) {
     story.note(json!({"fact": "fault", "fault": 9, "action": "kill", "nodes": [node]}));
     story.note(json!({"fact": "healed", "fault": 9}));
