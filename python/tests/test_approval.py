@@ -45,7 +45,7 @@ def test_the_terms_explain_the_limits_on_an_update(alliance):
         ({}, "up to 20000. None weighs more"),
         ({"max_abs_update": {"default": 0.5, "w*": 30}}, "by at most 0.5 in one round. Tensors with"),
         ({"max_abs_update": {"default": 0.5, "w*": 30}}, "own limits: w* by 30."),
-        ({"clip_norm": "median"}, "so about half are.\n"),
+        ({"clip_norm": "median"}, "so about half are. The charter sets no ceiling"),
         ({"clip_norm": "median", "clip_norm_range": [0.1, 2]}, "never below 0.1. It is never above 2."),
         ({"clip_norm": 0.25}, "is above 0.25 is scaled down"),
         ({"clip_norm": "none"}, "No update is scaled down"),

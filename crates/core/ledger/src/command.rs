@@ -13,7 +13,7 @@ use wardround_protocol::{
     SiteMessage, Upload, Version, WrongSecret,
 };
 use wardround_secagg::Pass;
-use wardround_secagg::encoding::Calibration;
+use wardround_secagg::encoding::{Calibration, RepeatCause, Width};
 use wardround_secagg::inquest::{Claim, Projections, Scope, Shape};
 
 use crate::{BootId, NodeId, ShareCheck};
@@ -171,7 +171,7 @@ pub enum Decision {
     Open(Calibration),
     Save(NewVersion),
     /// Aborts, has the next round use this calibration, and opens an inquest on the size histograms that called for it.
-    Recalibrate(Calibration, Inquiry),
+    Recalibrate(RepeatCause, Calibration, Inquiry),
     Abort(AbortReason),
     /// Aborts for bad shares, and convicts the dealers whose shares do not give the secrets that they committed to.
     BlameDealers(Vec<WrongSecret>),
@@ -189,6 +189,7 @@ pub struct NewVersion {
     pub calibration: Calibration,
     pub clipped_sites: u32,
     pub clip_norm: Option<f32>,
+    pub width: Width,
     pub metrics: Option<Metrics>,
     pub inquiry: Option<Inquiry>,
     pub storing_nodes: Vec<BootId>,

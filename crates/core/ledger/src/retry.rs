@@ -35,7 +35,7 @@ pub(crate) struct Era {
     /// sum is saved.
     pub waiting_since: Option<Time>,
     /// How the last of those sums was clipped. A set may be opened twice only because the two sums are the same.
-    clipping: Clipping,
+    clipping: Option<Clipping>,
 }
 
 impl OpenedSums {
@@ -51,7 +51,7 @@ impl OpenedSums {
         deadline_start: Time,
     ) {
         let newest = self.newest();
-        self.eras[newest].clipping = clipping;
+        self.eras[newest].clipping = Some(clipping);
         let Era { opened, waiting_since, .. } = &mut self.eras[newest];
         if opened.is_empty() || waiting_since.is_some() {
             *waiting_since = Some(deadline_start);
@@ -59,7 +59,9 @@ impl OpenedSums {
         self.eras[newest].opened.push(numbers(sites, roster).collect());
     }
 
-    pub fn note_saved(&mut self) {
+    /// Takes the calibration that the saved round has learned, and returns the one with which to go on. They differ only
+    /// after a restore, when the next era already has opened sums.
+    pub fn note_saved(&mut self, learned: Calibration) -> Calibration {
         let newest = self.newest();
         self.eras[newest].note_saved();
         let next = newest + 1;
@@ -67,12 +69,16 @@ impl OpenedSums {
         if next == self.eras.len() {
             self.eras.push(Era::default());
         }
+        match &self.eras[next].clipping {
+            Some(earlier) => learned.retracing(earlier),
+            None => learned,
+        }
     }
 
     /// Returns the calibration with which to go on from this version.
     pub fn note_restored(&mut self, version: u64) -> Calibration {
         self.lineage.push(self.lineage[version as usize]);
-        self.eras[self.newest()].clipping.calibration()
+        self.eras[self.newest()].clipping.as_ref().map(Clipping::calibration).unwrap_or_default()
     }
 
     /// Later eras have opened sums only after a restore. A site that is gone would block each of them in turn.

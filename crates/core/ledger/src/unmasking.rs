@@ -161,12 +161,12 @@ impl Unmasking {
 
     fn repeat(
         &self,
-        Repeat { next, rows: histograms }: Repeat,
+        Repeat { cause, next, rows: histograms }: Repeat,
         after: Pass,
         encoding: &Encoding,
     ) -> Decision {
         match self.inquiry(InquestCause::SizeChange, Scope { histograms, update: false }, after, encoding) {
-            Ok(inquiry) => Decision::Recalibrate(next, inquiry),
+            Ok(inquiry) => Decision::Recalibrate(cause, next, inquiry),
             Err(failure) => failure,
         }
     }
@@ -245,6 +245,7 @@ impl Unmasking {
             calibration: mean.next,
             clipped_sites: mean.clipped_sites,
             clip_norm: encoding.clip().map(|norm| norm as f32),
+            width: encoding.width(),
             metrics: Metrics::from_sum(&mean.extra),
             storing_nodes: Vec::new(),
         };

@@ -69,7 +69,14 @@ impl DType {
 
     /// The values in `bytes`, for checking and reporting.
     pub fn values(self, bytes: &[u8]) -> Vec<f64> {
-        for_element!(self, values(bytes))
+        let mut values = vec![0.0; bytes.len() / self.size()];
+        self.read(bytes, &mut values);
+        values
+    }
+
+    /// Fills `values` from the start of `bytes`.
+    pub(crate) fn read(self, bytes: &[u8], values: &mut [f64]) {
+        for_element!(self, read(bytes, values))
     }
 
     pub(crate) fn all_finite(self, bytes: &[u8]) -> bool {
@@ -88,8 +95,8 @@ fn difference<const N: usize, E: Element<N>>(new: &[u8], old: &[u8], update: &mu
     }
 }
 
-fn values<const N: usize, E: Element<N>>(bytes: &[u8]) -> Vec<f64> {
-    bytes.as_chunks().0.iter().map(|&element| E::value(element)).collect()
+fn read<const N: usize, E: Element<N>>(bytes: &[u8], values: &mut [f64]) {
+    values.iter_mut().zip(bytes.as_chunks().0).for_each(|(value, &element)| *value = E::value(element));
 }
 
 fn all_finite<const N: usize, E: Element<N>>(bytes: &[u8]) -> bool {

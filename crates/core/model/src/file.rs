@@ -101,7 +101,11 @@ impl Model {
     /// The tensor called `name`, with its little-endian bytes.
     pub fn tensor(&self, name: &str) -> Option<(&Tensor, &[u8])> {
         let index = self.layout.position(name)?;
-        Some((&self.layout.tensors()[index], &self.bytes[self.ranges[index].clone()]))
+        Some((&self.layout.tensors()[index], self.tensor_bytes(index)))
+    }
+
+    pub(crate) fn tensor_bytes(&self, index: usize) -> &[u8] {
+        &self.bytes[self.ranges[index].clone()]
     }
 
     pub(crate) fn into_parts(self) -> (Bytes, Layout, Vec<Range<usize>>) {

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use wardround_secagg::encoding::{ClipNorm, LIMIT_TOLERANCE};
 
-use crate::{DType, Layout, Tensor};
+use crate::{Layout, Tensor};
 
 /// The signed limits on one site's update. [`Layout::encoding`] turns them into a round's encoding.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -35,8 +35,7 @@ struct Excess {
     limit: f32,
 }
 
-/// Integer tensors are counters, such as `num_batches_tracked`, which a limit meant for weights would not let count.
-/// Beyond this, an update's `f32` could not count by ones.
+/// The limit on BatchNorm's counter of batches. Beyond this, an update's `f32` could not count by ones.
 const COUNTER_LIMIT: f32 = (1 << f32::MANTISSA_DIGITS) as f32;
 
 /// A message names this many tensors, and counts the rest.
@@ -54,14 +53,16 @@ impl UpdateLimits {
     }
 
     /// How far each element of this tensor may move.
+    ///
+    /// An integer or boolean tensor may be an index or a mask, which one site could otherwise rewrite for all. So it has 0,
+    /// and stays fixed, unless the charter names it. BatchNorm's counter is the exception.
     pub fn of(&self, tensor: &Tensor) -> f32 {
-        let matching = self.by_name.iter().filter(|(pattern, _)| matches(pattern, &tensor.name));
-        let longest = matching.max_by_key(|(pattern, _)| pattern.len());
-        let limit = longest.map_or(self.max_abs_update, |(_, limit)| *limit);
-        match tensor.dtype {
-            DType::Bool => 1.0,
-            dtype if dtype.is_float() => limit,
-            _ => limit.max(COUNTER_LIMIT),
+        let named = self.pattern_of(tensor).map(|pattern| self.by_name[pattern]);
+        match named {
+            _ if tensor.dtype.is_float() => named.unwrap_or(self.max_abs_update),
+            Some(limit) => limit.floor(),
+            None if tensor.name.ends_with("num_batches_tracked") => COUNTER_LIMIT,
+            None => 0.0,
         }
     }
 
@@ -73,8 +74,7 @@ impl UpdateLimits {
 
     /// A pattern that matches no tensor, which is most likely a misspelling.
     pub fn unused_pattern(&self, layout: &Layout) -> Option<&str> {
-        let is_unused =
-            |pattern: &&str| !layout.tensors().iter().any(|tensor| matches(pattern, &tensor.name));
+        let is_unused = |pattern: &&str| !layout.tensors().iter().any(|tensor| applies(pattern, tensor));
         self.by_name.keys().map(String::as_str).find(is_unused)
     }
 
@@ -129,9 +129,9 @@ impl UpdateLimits {
         *entry = entry.max(limit);
     }
 
-    /// The longest pattern that matches the tensor's name.
+    /// The longest pattern that applies to the tensor.
     fn pattern_of(&self, tensor: &Tensor) -> Option<&str> {
-        let matching = self.by_name.keys().filter(|pattern| matches(pattern, &tensor.name));
+        let matching = self.by_name.keys().filter(|pattern| applies(pattern, tensor));
         matching.max_by_key(|pattern| pattern.len()).map(String::as_str)
     }
 }
@@ -163,6 +163,12 @@ impl fmt::Display for BeyondLimits {
             more => write!(f, ", and {more} more"),
         }
     }
+}
+
+/// Whether `pattern` names this tensor. One that ends in `*`, such as `encoder.*`, is meant for a layer's weights, so it
+/// does not release the integer tensors among them.
+fn applies(pattern: &str, tensor: &Tensor) -> bool {
+    matches(pattern, &tensor.name) && (tensor.dtype.is_float() || !pattern.ends_with('*'))
 }
 
 /// Whether `name` matches `pattern`, in which `*` stands for any text and all else for itself.

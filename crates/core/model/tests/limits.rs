@@ -1,7 +1,7 @@
 //! Each tensor has the limit that the charter gives it, and a site's staff are told what exceeded it.
 
 use wardround_model::{DType, Layout, Tensor, UpdateLimits};
-use wardround_secagg::encoding::{Calibration, EncodeError, Rounding, Weights};
+use wardround_secagg::encoding::{Calibration, EncodeError, Rounding, Weights, ZeroModel};
 
 fn limits(by_name: &[(&str, f32)]) -> UpdateLimits {
     let by_name = by_name.iter().map(|&(pattern, limit)| (pattern.into(), limit)).collect();
@@ -29,7 +29,24 @@ fn the_longest_matching_pattern_sets_a_tensors_limit() {
     ] {
         assert_eq!(limits.of(&Tensor::new(name, [1], DType::F32)), limit, "{name}");
     }
-    assert_eq!(limits.of(&Tensor::new("num_batches_tracked", [1], DType::I64)), 16_777_216.0);
+}
+
+#[test]
+fn integer_tensors_stay_fixed_unless_the_charter_names_them() {
+    let limits = limits(&[("encoder.*", 50.0), ("*.steps", 7.5), ("ids", 0.001), ("seen", 1.0)]);
+    for (name, dtype, limit) in [
+        ("position_ids", DType::I64, 0.0),
+        ("encoder.position_ids", DType::I64, 0.0),
+        ("causal_mask", DType::Bool, 0.0),
+        ("ids", DType::I32, 0.0),
+        ("encoder.steps", DType::I64, 7.0),
+        ("seen", DType::Bool, 1.0),
+        ("encoder.bn.num_batches_tracked", DType::I64, 16_777_216.0),
+    ] {
+        assert_eq!(limits.of(&Tensor::new(name, [1], dtype)), limit, "{name}");
+    }
+    let layout = Layout::new(vec![Tensor::new("position_ids", [2], DType::I64)]);
+    assert!(limits.check(&layout, &[0.0, 0.0]).is_ok() && limits.check(&layout, &[0.0, 1.0]).is_err());
 }
 
 #[test]
@@ -69,8 +86,13 @@ fn the_check_and_the_encoding_refuse_the_same_updates() {
         [([100.0, -1.0], true), ([100.005, 1.00005], true), ([100.02, 0.0], false), ([0.0, -1.0002], false)]
     {
         assert_eq!(limits.check(&layout, &update).is_ok(), fits, "{update:?}");
-        let encoded =
-            encoding.encode(update.into(), 1, &evaluation, &Rounding { seed: 0, split_key: [0; 32].into() });
+        let encoded = encoding.encode(
+            update.into(),
+            &ZeroModel,
+            1,
+            &evaluation,
+            &Rounding { seed: 0, split_key: [0; 32].into() },
+        );
         assert_eq!(matches!(encoded, Err(EncodeError::BeyondLimit { .. })), !fits, "{update:?}");
     }
 }

@@ -138,7 +138,7 @@ fn a_round_gives_the_weighted_mean_though_counters_move_far_beyond_the_limit() {
             tensor.dtype.difference(new, old, update);
         }
         let words = encoding
-            .encode(update, *weight, &evaluation, &Rounding { seed: place, split_key: [0; 32].into() })
+            .encode(update, &base, *weight, &evaluation, &Rounding { seed: place, split_key: [0; 32].into() })
             .unwrap()
             .words;
         sum.iter_mut().zip(words).for_each(|(sum, word)| *sum = sum.wrapping_add(word));
@@ -147,7 +147,12 @@ fn a_round_gives_the_weighted_mean_though_counters_move_far_beyond_the_limit() {
     else {
         panic!("the round was not saved");
     };
-    assert_eq!(values(&train(Optimizer::default(), base, &[&mean])), [1550.0, 1.5, -0.125]);
+    // Each site's noise is up to half a step of its values, which for the counter is 1.
+    let saved = values(&train(Optimizer::default(), base, &[&mean]));
+    assert!(
+        saved[0] == 1550.0 && (saved[1] - 1.5).abs() < 2e-7 && (saved[2] + 0.125).abs() < 5e-8,
+        "{saved:?}"
+    );
     assert_eq!(Metrics::from_sum(&extra).unwrap().loss(), Some(0.5));
 }
 

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Role, Rotation, Signature, Signed, Time};
 use wardround_model::Metrics;
+use wardround_secagg::encoding::RepeatCause;
 
 use crate::{
     AbortReason, Charter, Checkpoint, Conviction, InquestCause, NodeChange, Refusal, RetryWaiver, Settings,
@@ -158,6 +159,11 @@ pub enum Event {
         /// The L2 norm to which each whole update was clipped, if the charter asks for that.
         clip_norm: Option<f32>,
         metrics: Option<Metrics>,
+    },
+    /// Why the round that the next line aborts is repeated with another calibration.
+    Recalibrated {
+        round: u64,
+        cause: RepeatCause,
     },
     Aborted {
         round: u64,

@@ -5,19 +5,18 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use wardround_secagg::encoding::{Calibration, ClipNorm, Encoding, Extent, Rounding, Weights};
+use wardround_secagg::encoding::{Calibration, Encoding, Rounding, Terms, Weights, ZeroModel};
 use wardround_secagg::inquest::{Challenge, Claim, Edge, Projector, Scope, Smallness};
 use wardround_secagg::{End, Secrets};
 
 const CONTEXT: [u8; 32] = [1; 32];
 
 fn main() {
-    let tensors = [Extent { len: 200_000, limit: 1.0, is_real: true }; 100];
     let encoding =
-        Encoding::new(&tensors, ClipNorm::Outliers, &Calibration::default(), Weights::of([1; 300]), 0)
+        Encoding::new(&Terms::uniform([200_000; 100], 1.0), &Calibration::default(), Weights::of([1; 300]))
             .unwrap();
     let mut words = encoding
-        .encode(vec![1e-6; 20_000_000], 1, &[], &Rounding { seed: 0, split_key: [0; 32].into() })
+        .encode(vec![1e-6; 20_000_000], &ZeroModel, 1, &[], &Rounding { seed: 0, split_key: [0; 32].into() })
         .unwrap()
         .words;
     let secrets = |ring_index: u32| Secrets::from_seed([ring_index as u8; 32]);

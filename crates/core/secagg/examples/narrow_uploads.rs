@@ -6,7 +6,7 @@
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::StandardNormal;
-use wardround_secagg::encoding::{Calibration, ClipNorm, Encoding, Extent, Mean, Rounding, Verdict, Weights};
+use wardround_secagg::encoding::{Calibration, Encoding, Mean, Rounding, Terms, Verdict, Weights, ZeroModel};
 
 const PARAMETERS: usize = 2_000_000;
 const SITES: u32 = 200;
@@ -14,16 +14,8 @@ const WEIGHT: u32 = 1_000;
 
 fn main() {
     let weights = Weights::of([WEIGHT; SITES as usize]);
-    let encoding = |calibration| {
-        Encoding::new(
-            &[Extent { len: PARAMETERS, limit: 4.0, is_real: true }],
-            ClipNorm::Outliers,
-            calibration,
-            weights,
-            0,
-        )
-        .unwrap()
-    };
+    let encoding =
+        |calibration| Encoding::new(&Terms::uniform([PARAMETERS], 4.0), calibration, weights).unwrap();
     let (wide, mut rng) = (Calibration::default(), StdRng::seed_from_u64(0));
     let shared: Vec<f32> = (0..PARAMETERS).map(|_| rng.sample(StandardNormal)).collect();
     let first = encoding(&wide);
@@ -51,7 +43,13 @@ fn uploads(encoding: &Encoding, shared: &[f32]) -> Vec<Vec<u32>> {
             .map(|shared| 1e-3 * (0.6 * shared + 0.8 * rng.sample::<f32, _>(StandardNormal)))
             .collect();
         encoding
-            .encode(update, WEIGHT, &[], &Rounding { seed: site, split_key: rng.random::<[u8; 32]>().into() })
+            .encode(
+                update,
+                &ZeroModel,
+                WEIGHT,
+                &[],
+                &Rounding { seed: site, split_key: rng.random::<[u8; 32]>().into() },
+            )
             .unwrap()
             .words
     };

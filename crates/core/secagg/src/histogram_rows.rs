@@ -4,9 +4,9 @@
 pub(crate) const CELLS: usize = 48;
 pub(crate) const ROW_WORDS: usize = 2 * CELLS;
 
-/// The number of histogram rows in an upload.
+/// The number of histogram rows in an upload: one for the whole update, and one for each tensor that can be packed.
 pub(crate) fn count(tensors: usize) -> usize {
-    tensors + 2
+    tensors + 1
 }
 
 /// The number of words that they take.

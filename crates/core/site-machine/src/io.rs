@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use wardround_identity::{Digest, Name, Signed};
-use wardround_model::{Layout, Trained};
+use wardround_model::{Model, Trained};
 use wardround_protocol::{KeepUp, Refusal, SiteEvents, SiteMessage, Upload, WithdrawalCause};
 
 use super::{MaskJob, Masked, Memory, Misbehaviour, ProofJob, TrainJob};
@@ -15,8 +15,8 @@ pub enum Input {
     Samples(u64),
     /// The answer to the latest poll.
     SiteEvents(SiteEvents),
-    /// The result of [`Effect::Train`]. `layout` is that of the model that was trained on.
-    Trained { round: u64, layout: Layout, trained: Trained },
+    /// The result of [`Effect::Train`]. `base` is the model that was trained on.
+    Trained { round: u64, base: Model, trained: Trained },
     /// The result of [`Effect::Mask`].
     Masked(Masked),
     /// Training gave no update, or a node asked for bytes that the site no longer has.

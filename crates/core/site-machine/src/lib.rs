@@ -148,8 +148,8 @@ impl Site {
                 self.hear(site_events, &mut StdRng::from_seed(*seed.as_bytes()), &mut effects);
             }
             Input::SiteEvents(site_events) => self.hear(site_events, rng, &mut effects),
-            Input::Trained { round, layout, trained } => {
-                self.act(round, &mut effects, |round, turn| round.trained(turn, layout, trained));
+            Input::Trained { round, base, trained } => {
+                self.act(round, &mut effects, |round, turn| round.trained(turn, base, trained));
             }
             Input::Masked(masked) => self.masked(masked, &mut effects),
             Input::Failed { round, cause } => self.act(round, &mut effects, |round, turn| {

@@ -4,7 +4,7 @@ use std::{fmt, thread};
 
 use bytes::Bytes;
 use wardround_identity::{Digest, Name};
-use wardround_model::{Evaluation, Trained};
+use wardround_model::{Evaluation, Model, Trained};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::WithdrawalCause;
 use wardround_secagg::encoding::{Clipped, EncodeError, Encoded, Encoding, Rounding};
@@ -19,6 +19,7 @@ pub struct MaskJob {
     pub(super) masks: CheckedMasks,
     pub(super) weight: u32,
     pub(super) rounding: Rounding,
+    pub(super) base: Model,
     pub(super) trained: Trained,
 }
 
@@ -43,9 +44,9 @@ const LEAST_PART_WORDS: usize = 1 << 16;
 
 impl MaskJob {
     pub fn run(self) -> Masked {
-        let Self { round, encoding, masks, weight, rounding, trained } = self;
+        let Self { round, encoding, masks, weight, rounding, base, trained } = self;
         let metrics = Evaluation::to_words(trained.evaluation.as_ref());
-        let encoded = encoding.encode(trained.update, weight, &metrics, &rounding);
+        let encoded = encoding.encode(trained.update, &base, weight, &metrics, &rounding);
         let (shape, bounds) = (encoding.shape(), encoding.bounds(weight));
         Masked { round, shape, bounds, result: encoded.map(|encoded| mask(encoded, &masks)) }
     }
@@ -59,7 +60,7 @@ pub(super) fn rounding_seed(site: &Name, base_version: u64) -> u32 {
 }
 
 impl Masked {
-    /// The tensors that did not fit, or why the update could not be encoded. For the site's own log only.
+    /// How the update was clipped, or why it could not be encoded. For the site's own log only.
     pub fn report(&self) -> Result<&Clipped, &EncodeError> {
         self.result.as_ref().map(|masked| &masked.clipped)
     }

@@ -47,25 +47,20 @@ pub fn check(env: &Env) -> Finding {
 fn weighted_mean(updates: &[&Update], clipping: Option<&Encoding>, env: &Env) -> (Vec<f64>, f64) {
     let weight = |update: &Update| update.samples.min(MAX_WEIGHT.into()) as f64;
     let total: f64 = updates.iter().map(|update| weight(update)).sum();
-    let (mut mean, mut largest) = (Vec::new(), 0.0);
-    for (index, len) in env.cast.first_model.layout().lengths().into_iter().enumerate() {
-        let tensor = mean.len()..mean.len() + len;
-        mean.resize(tensor.end, 0.0);
-        for update in updates {
-            let values = || update.values[tensor.clone()].iter().map(|&value| f64::from(value));
-            // The tensors are too short for their largest element to matter.
-            let bound =
-                clipping.map_or(f64::INFINITY, |it| it.outlier_bounds(weight(update) as u32)[index].norm);
-            let clip = (bound / values().map(|value| value * value).sum::<f64>().sqrt()).min(1.0);
-            largest = values().map(|value| clip * value.abs()).fold(largest, f64::max);
-            let share = clip * weight(update) / total;
-            mean[tensor.clone()].iter_mut().zip(values()).for_each(|(sum, value)| *sum += share * value);
-        }
+    let (mut mean, mut largest) = (vec![0.0; env.cast.first_model.layout().parameters()], 0.0);
+    // The model is too small to be packed, so only the whole update has a bound.
+    let bound = clipping.map_or(f64::INFINITY, Encoding::outlier_bound);
+    for update in updates {
+        let values = || update.values.iter().map(|&value| f64::from(value));
+        let clip = (bound / values().map(|value| value * value).sum::<f64>().sqrt()).min(1.0);
+        largest = values().map(|value| clip * value.abs()).fold(largest, f64::max);
+        let share = clip * weight(update) / total;
+        mean.iter_mut().zip(values()).for_each(|(sum, value)| *sum += share * value);
     }
     (mean, largest)
 }
 
-/// What sets the sites' bounds. No site may be clipped unless the log says that some were.
+/// What sets the bound. No site may be clipped unless the log says that some were.
 fn clipping(round: &Transcript, clipped_sites: u32, env: &Env) -> Option<Encoding> {
     let context = &round.holding.as_ref().filter(|_| clipped_sites > 0)?.context;
     let limits = &env.cast.charter.body.limits;

@@ -6,7 +6,7 @@ use wardround_fixtures::{CurrentStudy, zeros};
 use wardround_identity::Digest;
 use wardround_model::UpdateLimits;
 use wardround_protocol::{KeepUp, SiteEvent, SiteEvents, Stage, Steering};
-use wardround_secagg::encoding::Weights;
+use wardround_secagg::encoding::{Calibration, Weights};
 use wardround_site::machine::{Effect, Input, TrainJob};
 
 use crate::alliance::{Alliance, ELEMENTS};
@@ -63,7 +63,17 @@ impl Recording {
         with_median.plot.trusts_honest_proofs = true;
         with_median.steer(Steering::SpotCheck);
         with_median.save(2);
-        [alliance, with_median].into_iter().flat_map(Self::of).collect()
+
+        // Only a large model has packings, and is too slow to replay so often. A small one's sites must bind them too.
+        let mut with_packings = Alliance::new(5, STUDY);
+        let mut calibration = serde_json::to_value(Calibration::default()).unwrap();
+        calibration["packings"] = serde_json::json!([{ "bound": 80, "spread": 1, "fineness": 40 }]);
+        with_packings.learns = Some(serde_json::from_value(calibration).unwrap());
+        with_packings.save(1);
+        with_packings.plot.trusts_honest_proofs = true;
+        with_packings.steer(Steering::SpotCheck);
+        with_packings.save(2);
+        [alliance, with_median, with_packings].into_iter().flat_map(Self::of).collect()
     }
 
     fn of(alliance: Alliance) -> Vec<Self> {

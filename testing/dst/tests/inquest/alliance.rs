@@ -15,12 +15,12 @@ use wardround_ledger::{
 use wardround_model::Model;
 use wardround_protocol::{Event, Line, Operation, SiteMessage, Steering, Timing, Upload, Work};
 use wardround_secagg::Pass;
+use wardround_secagg::encoding::Calibration;
 use wardround_secagg::inquest::Projector;
 
 use crate::hospital::{Hospital, Sent};
 use crate::plot::Plot;
 
-/// Too many for low limbs.
 pub const ELEMENTS: usize = 6000;
 pub const NOW: Time = START;
 const STUDY: &str = "name = 's'\nmodel = 'm'\nrounds = 1000\nexpected_training_s = 1\nmax_abs_update = 1\nmax_samples = 1000000\n";
@@ -39,6 +39,8 @@ pub struct Alliance {
     pub dropouts: (f64, u64),
     /// Every tick has a new leader, which starts from a snapshot, and every finding is proposed twice.
     pub fails_over: bool,
+    /// What the leader saves with each version, in place of the calibration that it has learned.
+    pub learns: Option<Calibration>,
     authority: Authority,
     shares: ShareStore,
     scheduler: Scheduler,
@@ -54,16 +56,21 @@ pub struct Alliance {
 impl Alliance {
     /// `study` has the lines of study.toml that differ between tests.
     pub fn new(enrolled: usize, study: &str) -> Self {
-        let study = define(&format!("{STUDY}{study}"), &zeros(ELEMENTS), NOW);
+        Self::with_model(enrolled, study, zeros(ELEMENTS))
+    }
+
+    pub fn with_model(enrolled: usize, study: &str, model: Model) -> Self {
+        let study = define(&format!("{STUDY}{study}"), &model, NOW);
         let mut alliance = Self {
             ledger: Ledger::default(),
             hospitals: (0..enrolled).map(|number| Hospital::new(number, study.charter.digest())).collect(),
             plot: Plot::default(),
-            model: zeros(ELEMENTS),
+            model,
             events: Vec::new(),
             now: NOW,
             dropouts: (0.0, 1),
             fails_over: false,
+            learns: None,
             authority: authority(),
             scheduler: Scheduler::new(1, 0, Timing::default()),
             shares: ShareStore::default(),
@@ -218,7 +225,8 @@ impl Alliance {
         let decision = match unmasking.run(&[&self.sum.take().unwrap().1], &self.model, None) {
             Ok(unmasked) => {
                 self.model = Model::parse(unmasked.files.model).unwrap();
-                Decision::Save(NewVersion { storing_nodes: vec![NODE], ..unmasked.new })
+                let calibration = self.learns.clone().unwrap_or(unmasked.new.calibration.clone());
+                Decision::Save(NewVersion { storing_nodes: vec![NODE], calibration, ..unmasked.new })
             }
             Err(failure) => failure,
         };

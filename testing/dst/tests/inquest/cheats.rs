@@ -1,7 +1,8 @@
 //! Each kind of garbage, and each way of denying it.
 
-use wardround_fixtures::{CurrentStudy, admit, root};
+use wardround_fixtures::{CurrentStudy, admit, root, zeros};
 use wardround_protocol::{Conviction, Event, InquestCause, Offence, RetryWait, RetryWaiver, Steering};
+use wardround_secagg::encoding::SMALL_MODEL;
 use wardround_site::machine::Input;
 
 use crate::alliance::Alliance;
@@ -251,10 +252,11 @@ fn a_site_that_hides_behind_neighbours_who_never_return_is_rested() {
     assert_clean(&mut alliance);
 }
 
-/// Round 1 has no learned bounds, so its words fill the ring and its inquest cannot show who boosted.
+/// Round 1 has no learned bounds, so a packed model's words fill the ring and its inquest cannot show who boosted.
 #[test]
 fn a_boost_that_the_first_inquest_could_not_prove_is_convicted_and_never_saved() {
-    let mut alliance = Alliance::new(24, "invite = 24\nquorum = 19\nspot_check_rate = 0");
+    let study = "invite = 24\nquorum = 19\nspot_check_rate = 0";
+    let mut alliance = Alliance::with_model(24, study, zeros(SMALL_MODEL + 1));
     alliance.hospitals[4..12].iter_mut().for_each(|giant| _ = giant.step(Input::Samples(200)));
     alliance.plot = Plot::new([3], Garbage::Boost, Defence::Bluff);
     alliance.save(2);

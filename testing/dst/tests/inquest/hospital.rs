@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use rand::prelude::*;
-use wardround_fixtures::{CurrentStudy, ShareStore, root};
+use wardround_fixtures::{CurrentStudy, ShareStore, root, zeros};
 use wardround_identity::{Digest, Signed, SigningKey};
 use wardround_ledger::{Command, Ledger};
 use wardround_model::Model;
@@ -12,7 +12,7 @@ use wardround_secagg::Secrets;
 use wardround_site::machine::{Effect, Identity, Input, Memory, Outgoing, Site};
 use wardround_trainer::Trained;
 
-use crate::alliance::{ELEMENTS, NOW};
+use crate::alliance::NOW;
 use crate::plot::{Plot, vouch};
 
 /// Of every element of an honest update, give or take half.
@@ -133,12 +133,10 @@ impl Hospital {
     }
 
     pub fn train(&mut self, round: u64, model: &Model) -> Input {
-        let update = (0..ELEMENTS).map(|_| STEP * self.rng.random_range(0.5..1.5)).collect();
-        Input::Trained {
-            round,
-            layout: model.layout().clone(),
-            trained: Trained { update, evaluation: None },
-        }
+        let elements = model.layout().parameters();
+        let update = (0..elements).map(|_| STEP * self.rng.random_range(0.5..1.5)).collect();
+        // The noise depends on the old values. With zeros for those, a replay needs no models to make the same upload.
+        Input::Trained { round, base: zeros(elements), trained: Trained { update, evaluation: None } }
     }
 
     fn upload(&mut self, outgoing: Outgoing, ledger: &Ledger, model: &Model, plot: &Plot) -> Option<Sent> {

@@ -38,7 +38,7 @@ fn small_with(
 /// No garbage was saved, if every weight is where honest steps would have taken it.
 #[track_caller]
 fn assert_clean(alliance: &mut Alliance) {
-    let (_, bytes) = alliance.model.bytes().split_at(alliance.model.bytes().len() - 4 * alliance::ELEMENTS);
+    let (_, bytes) = alliance.model.tensors().next().unwrap();
     let steps = STEP * alliance.version() as f32;
     assert!(bytes.as_chunks().0.iter().all(|&weight| (f32::from_le_bytes(weight) / steps - 1.0).abs() < 0.5));
     alliance.export();

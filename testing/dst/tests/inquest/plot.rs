@@ -11,10 +11,10 @@ use wardround_protocol::{
     Answer, AnsweredEdge, Attestation, Context, InquestProof, Placed, ProofRequest, Question,
 };
 use wardround_secagg::End;
-use wardround_secagg::encoding::{Encoding, Rounding};
+use wardround_secagg::encoding::{Encoding, Rounding, ZeroModel};
 use wardround_secagg::inquest::{Claim, Edge, Projection, Smallness};
 
-use crate::alliance::{ELEMENTS, NOW};
+use crate::alliance::NOW;
 use crate::hospital::{Hospital, STEP};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -120,10 +120,10 @@ impl Plot {
     }
 
     pub fn tamper(&self, site: usize, words: &mut [u32], context: &Context, model: &Model, rng: &mut StdRng) {
-        let encoding = encoding(context, model);
+        let (encoding, elements) = (encoding(context, model), model.layout().parameters());
         let words_of = |value: f32| {
             let rounding = Rounding { seed: 0, split_key: [0; 32].into() };
-            encoding.encode(vec![value; ELEMENTS], 10, &[0; 1032], &rounding).unwrap().words
+            encoding.encode(vec![value; elements], &ZeroModel, 10, &[0; 1032], &rounding).unwrap().words
         };
         let (honest, at_bound, histograms) =
             (words_of(1.04 * STEP), words_of(1.0), encoding.histogram_words());
@@ -135,13 +135,13 @@ impl Plot {
         let mut add = |index: usize, amount: i32| change[index] = change[index].wrapping_add_signed(amount);
         match garbage {
             Garbage::None => {}
-            Garbage::Noise => (0..ELEMENTS).for_each(|index| add(index, rng.random())),
-            Garbage::OneWord => add(rng.random_range(0..ELEMENTS), i32::MIN),
+            Garbage::Noise => (0..elements).for_each(|index| add(index, rng.random())),
+            Garbage::OneWord => add(rng.random_range(0..elements), i32::MIN),
             Garbage::Boost | Garbage::AdmittedBoost => {
-                (0..ELEMENTS).for_each(|index| add(index, [9, -11][index % 2] * at_bound[index] as i32));
+                (0..elements).for_each(|index| add(index, [9, -11][index % 2] * at_bound[index] as i32));
             }
             Garbage::Understated => {
-                (0..ELEMENTS).for_each(|index| add(index, at_bound[index] as i32 / 2));
+                (0..elements).for_each(|index| add(index, at_bound[index] as i32 / 2));
             }
             Garbage::ExtraHistogram => add(histograms.start + 1, 1),
             Garbage::NegativeHistograms => {

@@ -67,9 +67,12 @@ pub fn step(site: &mut Site, input: Input, rng: &mut StdRng) -> Vec<Effect> {
     let perform = |effect| match effect {
         Effect::Train(job) => {
             let round = job.invitation().round;
-            let layout = model().layout().clone();
-            let trained = Trained { update: vec![0.25; layout.parameters()], evaluation: None };
-            Err(Input::Trained { round, layout, trained })
+            let base = model();
+            let step =
+                |tensor: &Tensor| vec![if tensor.dtype.is_float() { 0.25 } else { 0.0 }; tensor.elements()];
+            let update = base.layout().tensors().iter().flat_map(step).collect();
+            let trained = Trained { update, evaluation: None };
+            Err(Input::Trained { round, base, trained })
         }
         Effect::Mask(job) => Err(Input::Masked(job.run())),
         other => Ok(other),

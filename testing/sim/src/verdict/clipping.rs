@@ -13,7 +13,7 @@ use crate::world::World;
 
 /// A median is learned from a histogram whose buckets are half an octave wide.
 const MEDIAN_TOLERANCE: f64 = 1.42;
-/// An outlier is at least this many times as large as the rest.
+/// An outlier is at least this many times as large as the rest, which is all sites but twice as many as may be outliers.
 const LEAST_OUTLIER: f64 = 4.0;
 
 /// It takes a study's versions in order, since each one's median sets the next one's clip.
@@ -66,33 +66,36 @@ impl<'a> Clipper<'a> {
         Ok(())
     }
 
+    /// An outlier is clipped as a whole, and then cut to the bounds of the packed tensors. No other site is touched.
     fn clip_outliers(&self, encoding: &Encoding, counted: &mut [Counted]) -> anyhow::Result<()> {
-        let clip_one = |site: &mut Counted| -> Vec<f64> {
-            let bounds = encoding.outlier_bounds(site.weight).into_iter().enumerate();
-            let excess = bounds.map(|(tensor, bounds)| {
-                let found = site.update.measure(tensor);
-                let excess = (found.norm / bounds.norm).max(found.largest / bounds.element);
-                site.update.scale_down(tensor, 1.0 / excess);
-                excess
-            });
-            excess.collect()
-        };
-        // For each site and tensor, its size over its bound.
-        let sizes: Vec<_> = counted.par_iter_mut().filter(|site| !site.is_boosted).map(clip_one).collect();
-        let allowed = self.world.outliers_allowed();
-        let clipped = sizes.iter().filter(|sizes| sizes.iter().any(|&size| size > 1.0)).count();
+        let (bound, allowed) = (encoding.outlier_bound(), self.world.outliers_allowed());
+        ensure!(bound.is_finite(), "the audit log has outliers, and the charter allows 0 in this round");
+        let norms = clip_to(self.world, bound, counted);
+        let (mut others, mut outliers) = (Vec::new(), Vec::new());
+        for (site, norm) in counted.iter_mut().zip(norms).filter(|(site, _)| !site.is_boosted) {
+            others.push(norm);
+            if norm > bound {
+                outliers.push(norm);
+                cut_to_tensor_bounds(encoding, site);
+            }
+        }
+        let clipped = outliers.len();
         ensure!(
             clipped <= allowed,
             "{clipped} sites were clipped as outliers, and the charter allows {allowed}"
         );
-        for (index, tensor) in self.world.scenario.tensors.iter().enumerate() {
-            let mut sizes: Vec<f64> = sizes.iter().map(|sizes| sizes[index]).collect();
-            sizes.sort_by(|a, b| b.total_cmp(a));
-            let rest = sizes.get(allowed).copied().unwrap_or(0.0);
-            let is_fair = sizes.iter().all(|&size| size <= 1.0 || size >= 0.999 * LEAST_OUTLIER * rest);
-            ensure!(is_fair, "a site was clipped in {} that was not far beyond the rest", tensor.name);
-        }
+        others.sort_by(|a, b| b.total_cmp(a));
+        let rest = others.get(2 * allowed).copied().unwrap_or(0.0);
+        let is_fair = outliers.iter().all(|&norm| norm >= 0.999 * LEAST_OUTLIER * rest);
+        ensure!(is_fair, "a site was clipped that was not far beyond the rest");
         Ok(())
+    }
+}
+
+fn cut_to_tensor_bounds(encoding: &Encoding, site: &mut Counted) {
+    for (tensor, bounds) in encoding.tensor_bounds().into_iter().enumerate() {
+        let found = site.update.measure(tensor);
+        site.update.scale_down(tensor, (bounds.norm / found.norm).min(bounds.element / found.largest));
     }
 }
 

@@ -1,7 +1,7 @@
 //! The words of a `boosted_update`, for the site that sends them and for the verdict.
 
 use wardround_model::Evaluation;
-use wardround_secagg::encoding::{Encoding, Rounding};
+use wardround_secagg::encoding::{Encoding, Rounding, ZeroModel};
 
 use super::World;
 
@@ -9,20 +9,15 @@ use super::World;
 const BOOST: u32 = 20;
 
 impl World {
-    /// Each tensor that is not zero is stretched to its bound, as far as the limit on elements allows, and its words
-    /// are then multiplied. The votes stay those of the honest update, and the check words are made to fit.
+    /// The update is stretched to the round's bound, as far as the limit on elements allows, and its words are then
+    /// multiplied. The votes stay those of the honest update, and the check words are made to fit.
     pub fn boosted(&self, encoding: &Encoding, update: &[f32], weight: u32) -> Option<Vec<u32>> {
-        let (mut stretched, mut rest) = (Vec::new(), update);
         let limit = self.scenario.declared.max_abs_update;
-        for (tensor, bounds) in self.layout().tensors().iter().zip(encoding.outlier_bounds(weight)) {
-            let values = rest.split_off(..tensor.elements())?;
-            let norm = values.iter().map(|value| f64::from(*value).powi(2)).sum::<f64>().sqrt();
-            let bound = bounds.norm.min(f64::from(limit) * (values.len() as f64).sqrt());
-            let factor = if norm > 0.0 { bound / norm } else { 0.0 };
-            stretched.extend(
-                values.iter().map(|value| ((f64::from(*value) * factor) as f32).clamp(-limit, limit)),
-            );
-        }
+        let norm = update.iter().map(|value| f64::from(*value).powi(2)).sum::<f64>().sqrt();
+        let bound = encoding.outlier_bound().min(f64::from(limit) * (update.len() as f64).sqrt());
+        let factor = if norm > 0.0 { bound / norm } else { 0.0 };
+        let stretch = |value: &f32| ((f64::from(*value) * factor) as f32).clamp(-limit, limit);
+        let stretched = update.iter().map(stretch).collect();
         let mut words = words_of(encoding, update.to_vec(), weight)?;
         let at_bound = words_of(encoding, stretched, weight)?;
         words[..update.len()]
@@ -38,5 +33,5 @@ impl World {
 /// they need not be rounded as the agent's are.
 pub fn words_of(encoding: &Encoding, update: Vec<f32>, weight: u32) -> Option<Vec<u32>> {
     let rounding = Rounding { seed: 0, split_key: [0; 32].into() };
-    Some(encoding.encode(update, weight, &Evaluation::to_words(None), &rounding).ok()?.words)
+    Some(encoding.encode(update, &ZeroModel, weight, &Evaluation::to_words(None), &rounding).ok()?.words)
 }

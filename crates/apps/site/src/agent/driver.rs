@@ -120,9 +120,9 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 self.check_other_studies(site_events)?;
                 self.check_approval(site_events).await?;
             }
-            if let Input::Trained { round, layout, .. } = &input {
+            if let Input::Trained { round, base, .. } = &input {
                 self.nodes.note_work(*round, Work::Trained);
-                self.round.layout = layout.clone();
+                self.round.layout = base.layout().clone();
             }
             let was_masked = matches!(input, Input::Masked(_));
             let effects;

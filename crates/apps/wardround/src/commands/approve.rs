@@ -205,8 +205,13 @@ fn describe_clipping(clip_norm: ClipNorm, colluders: u32) -> String {
         ClipNorm::Median { floor, ceiling } => {
             let floor =
                 if floor > 0.0 { format!(" That size is never below {floor}.") } else { String::new() };
-            let ceiling =
-                if ceiling < f32::MAX { format!(" It is never above {ceiling}.") } else { String::new() };
+            let ceiling = if ceiling < f32::MAX {
+                format!(" It is never above {ceiling}.")
+            } else {
+                " The charter sets no ceiling on it (clip_norm_range), so a coordinator that lies about the median \
+                 can let a very large update through."
+                    .into()
+            };
             format!(
                 "An update that is larger than the median of recent updates is scaled down to that size (its L2 norm) \
                  before averaging, so about half are.{floor}{ceiling}"

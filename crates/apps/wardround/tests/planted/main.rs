@@ -65,6 +65,7 @@ fn encoded(site: usize) -> Vec<u8> {
         .unwrap()
         .encode(
             plants::update(site),
+            &zeros(plants::PARAMETERS),
             7,
             &Evaluation::to_words(None),
             &wardround_secagg::encoding::Rounding { seed: 0, split_key: [0; 32].into() },

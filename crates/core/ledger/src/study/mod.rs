@@ -22,7 +22,7 @@ use wardround_protocol::{
     AbortReason, Aborts, Charter, Event, Invitation, Mode, Participation, Settings, Target, Version,
     WithdrawalCause,
 };
-use wardround_secagg::encoding::Calibration;
+use wardround_secagg::encoding::{Calibration, Width};
 
 use self::rejected_sums::RejectedSums;
 pub(crate) use self::standing::STRIKES_TO_BENCH;
@@ -51,6 +51,8 @@ pub struct Study {
     /// Leads to the newest version from the one before.
     pub compact_step: Option<Digest>,
     pub calibration: Calibration,
+    /// The length of the uploads from which the last saved version was made.
+    pub width: Option<Width>,
     pub metrics: Option<Metrics>,
     pub finished: bool,
     /// Waiting for the round under way to end.
@@ -150,6 +152,7 @@ impl Study {
             optimizer_state: None,
             compact_step: None,
             calibration: Calibration::default(),
+            width: None,
             metrics: None,
             finished: false,
             pause_at_version: None,
@@ -199,6 +202,7 @@ impl Study {
             calibration,
             clipped_sites,
             clip_norm,
+            width,
             metrics,
             ..
         } = new;
@@ -214,10 +218,10 @@ impl Study {
             metrics,
         });
         self.versions.push(version);
-        self.opened_sums.note_saved();
         self.strict_mode.note_version(version.number);
         (self.optimizer_state, self.compact_step) = (optimizer_state, compact_step);
-        self.calibration = calibration;
+        self.calibration = self.opened_sums.note_saved(calibration);
+        self.width = Some(width);
         self.metrics = metrics.or(self.metrics);
         self.attempts = Attempts::default();
         if metrics.is_some_and(|metrics| reached(&self.settings.target, &metrics)) {

@@ -77,12 +77,13 @@ impl Study {
             Decision::Close => round.close(&rule),
             Decision::Open(held) => self.open(held, shared),
             Decision::Save(new) => self.save(new, shared),
-            Decision::Recalibrate(_, inquiry) | Decision::Investigate(inquiry)
+            Decision::Recalibrate(_, _, inquiry) | Decision::Investigate(inquiry)
                 if round.completed_pass() != Some(inquiry.after) =>
             {
                 Outcome::NoOp
             }
-            Decision::Recalibrate(calibration, inquiry) => {
+            Decision::Recalibrate(cause, calibration, inquiry) => {
+                shared.audit.record(Event::Recalibrated { round: number, cause });
                 self.calibration = calibration;
                 self.abort_with(number, AbortReason::Recalibrate, Some(inquiry), shared)
             }

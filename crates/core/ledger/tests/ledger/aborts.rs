@@ -3,6 +3,7 @@
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Decision, Outcome};
 use wardround_protocol::{AbortReason, Event, InquestCause, Stage, Steering};
+use wardround_secagg::encoding::RepeatCause;
 
 use crate::rig::*;
 
@@ -73,16 +74,23 @@ fn batch_lost_after_the_seal() {
 }
 
 #[test]
-fn recalibrate_when_updates_are_too_fine_and_the_next_round_succeeds() {
+fn recalibrate_when_updates_outgrow_the_bound_and_the_next_round_succeeds() {
     let mut rig = Rig::new();
     rig.update = 1e-14;
+    rig.play_until(Stage::Keys);
+    rig.play_until(Stage::Ended);
+    rig.update = 1e-3;
     rig.play_until(Stage::Histograms);
     let decision = rig.send_mask_keys(0..THRESHOLD).review_histograms();
     rig.order(decision);
-    assert!(rig.events.contains(&Event::Aborted { round: 1, reason: AbortReason::Recalibrate }));
+    let lines = [
+        Event::Recalibrated { round: 2, cause: RepeatCause::UpdatesGrew },
+        Event::Aborted { round: 2, reason: AbortReason::Recalibrate },
+    ];
+    assert!(rig.events.windows(2).any(|pair| pair == lines));
     rig.play_until(Stage::Unmask);
     rig.play_until(Stage::Ended);
-    assert_eq!(rig.version(), 1);
+    assert_eq!(rig.version(), 2);
 }
 
 #[test]

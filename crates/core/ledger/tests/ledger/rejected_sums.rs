@@ -6,6 +6,7 @@ use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Digest, Name};
 use wardround_ledger::{Decision, NewVersion};
 use wardround_protocol::{AbortReason, Operation, Settings, Stage, Steering, Version};
+use wardround_secagg::encoding::Width;
 
 use crate::rig::*;
 
@@ -155,6 +156,7 @@ impl Study {
             calibration: Default::default(),
             clipped_sites: 0,
             clip_norm: None,
+            width: Width { words: 0, parameters: 0, doubled: None },
             metrics: None,
             inquiry: None,
             storing_nodes: boot_ids(&[0, 1]),

@@ -9,6 +9,7 @@ use wardround_ledger::{Backup, Command, Decision, Outcome, Rejection};
 use wardround_protocol::{
     AbortReason, Event, Operation, Refusal, Restoration, RetryWait, RetryWaiver, Settings, Stage, Steering,
 };
+use wardround_secagg::encoding::Weights;
 
 use crate::rig::*;
 
@@ -258,6 +259,30 @@ fn a_step_that_is_repeated_after_a_restore_is_compared_with_the_first_time_thoug
     let versions = &rig.ledger.study().unwrap().versions;
     assert_ne!(versions[1].hash, versions[4].hash);
     assert!(!seals(&mut rig, 0..QUORUM + 1));
+}
+
+/// The bound remembers the large first update, which a study that is restored to a later version has forgotten.
+#[test]
+fn every_step_that_is_repeated_after_a_restore_is_clipped_as_it_was_the_first_time() {
+    let save_and_tell_bound = |rig: &mut Rig| {
+        let (layout, study) = (rig.model.layout(), rig.ledger.study().unwrap());
+        let encoding = layout.encoding(&study.charter.body.limits, &study.calibration, Weights::of([1]));
+        rig.play_until(Stage::Histograms);
+        let review = rig.send_mask_keys(0..INVITED).review_histograms();
+        assert!(matches!(review, Decision::Open(_)));
+        rig.order(review);
+        rig.play_until(Stage::Ended);
+        encoding.unwrap().outlier_bound()
+    };
+    let mut rig = Rig::new();
+    rig.steer(Steering::Amend(Settings { rounds: 10, ..rig.ledger.study().unwrap().settings.clone() }));
+    for update in [1e-3, 1e-4] {
+        rig.update = update;
+        save_and_tell_bound(&mut rig);
+    }
+    let first_time = [(); 3].map(|()| save_and_tell_bound(&mut rig));
+    restore(&mut rig, 2);
+    assert_eq!([(); 3].map(|()| save_and_tell_bound(&mut rig)), first_time);
 }
 
 #[test]

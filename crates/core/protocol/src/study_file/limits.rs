@@ -20,7 +20,10 @@ pub enum BadLimits {
     MaxAbsUpdate,
     #[error("max_abs_update has more than {MAX_PATTERNS} patterns; use `*` to match many tensors with one")]
     TooManyPatterns,
-    #[error("in max_abs_update, `{0}` matches no tensor of the first model; correct it or remove it")]
+    #[error(
+        "in max_abs_update, `{0}` matches no tensor of the first model; correct it or remove it \
+         (a pattern that ends in `*` matches only floating-point tensors)"
+    )]
     UnusedPattern(String),
     #[error("clip_norm must be \"outliers\", \"median\", \"none\" or a number")]
     ClipNorm,

@@ -1,74 +1,79 @@
 //! The calibration: what a study has learned from the sites' size histograms about the size of their updates.
 
-use std::f64::consts::SQRT_2;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
+
+use super::classes::{Class, Classes, TOP_CLASS};
 
 /// What earlier rounds showed about the updates. The default has learned nothing.
 ///
 /// It is part of the replicated state, so it holds only integers. Sites take it from a coordinator that they do not
-/// trust, so every value is valid, and none allows more than the charter does.
+/// trust, so it is bound into the masks, every value is valid, and none allows more than the charter does.
 ///
 /// It alone decides how an update is clipped. The cohort has no part in that, so two attempts with one calibration
 /// clip the same update alike.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Calibration {
-    pub(super) tensors: Vec<Learned>,
-    /// Known only in a study that clips to the median, and only after its first size histograms.
+    /// A site whose whole update is in a higher class is an outlier, and is clipped.
+    pub(super) bound: Class,
+    /// A sum in which an outlier was clipped has been opened on this model. Two sums that differ only in how one site
+    /// was clipped would reveal its update, so `bound` and the tensors' bounds stay until the next version.
+    pub(super) is_fixed: bool,
     pub(super) median: Option<Median>,
-    /// A site that weighs less than this gets wider bounds in proportion. A bound limits a site's pull on the mean,
-    /// which is its weight times its size, so a very light site is not clipped for an update that harms nobody.
-    pub(super) featherweight: u32,
+    /// `None` until the first size histograms are in.
+    pub(super) trust: Option<Trust>,
+    /// For each tensor that can be packed, in order.
+    pub(super) packings: Vec<Packing>,
+    /// How often packing has failed in this study.
+    pub(super) failures: u32,
+    /// How many versions are still to be made without packing.
+    pub(super) unpacked_versions: u32,
+    pub(super) last_repeat: Option<RepeatCause>,
     /// Set for a strict round: how many times the budget for a site's norm is halved.
     pub(super) strict_mode: Option<u8>,
 }
 
-/// One tensor's calibration.
+/// Why the size histograms or the sum had a round repeated.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Learned {
-    /// A site whose tensor is in a higher class is an outlier, and is clipped.
-    pub bound: Class,
-    /// An accurate mean needs `half_octaves(fineness)` steps between zero and the signed limit. `None` until the
-    /// tensor's size has been seen.
-    pub fineness: Option<u8>,
-    pub trust: Trust,
-    /// The bound was widened because too many sites were outliers, and stays so while they need it.
-    pub is_crowded: bool,
-    pub hold: Hold,
-}
-
-/// What a study takes on trust about one histogram row. Size histograms that are far from it open an inquest, because forged ones could
-/// lift a bound for poison, or lower it until honest sites are clipped.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Trust {
-    /// Rises are measured from this class. It follows the size histograms slowly downwards, and never upwards.
-    pub size: Class,
-    /// Falls are measured from this one, which was the median site's class at the last inquest.
-    pub median: Class,
-}
-
-/// How a tensor's bound may change before the next version is saved.
-///
-/// Two sums of the same updates that differ in how one site was clipped would reveal that site's update. So once a
-/// sum has been opened, no later attempt at the same version may clip its sites differently.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Hold {
-    Free,
-    /// It may only widen: it was widened for this version already, or a sum was opened in which it clipped nobody.
-    NoNarrower,
-    /// It must stay, because it clipped some site in a sum that was opened.
-    Fixed,
+#[serde(rename_all = "snake_case")]
+pub enum RepeatCause {
+    UpdatesGrew,
+    TensorOverflow,
+    TooCoarse,
+    NoMedian,
 }
 
 /// The part of a calibration that decided how an opened sum was clipped. It is small enough to keep for every version,
 /// so that a study which goes back to that version can clip alike.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Clipping {
-    tensors: usize,
-    /// The index and the bound of each tensor in which some site was clipped.
-    fixed: Vec<(usize, Class)>,
+    bound: Class,
     median: Option<Median>,
-    featherweight: u32,
+    /// The tensors' bounds, if an outlier was clipped. Otherwise they cut nobody, and so do not matter.
+    fixed: Option<Vec<Class>>,
+}
+
+/// What is learned for one large tensor, to pack it into one word.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Packing {
+    /// The largest class that fits. A site whose tensor is in a higher one *overflows*.
+    pub bound: Class,
+    /// How many classes the largest site has lately been above the median one.
+    pub spread: Class,
+    /// An accurate mean needs `half_octaves(fineness)` steps between zero and the signed limit. `None` until the
+    /// tensor's size has been seen.
+    pub fineness: Option<u8>,
+}
+
+/// What a study takes on trust about the size of whole updates. Votes that are far from it open an inquest, because
+/// forged ones could lift the bound for poison, or lower it until honest sites are clipped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Trust {
+    /// Rises are measured from this class. It follows the votes slowly downwards, and never upwards.
+    pub size: Class,
+    /// Falls are measured from this one, which was the median site's class at the last inquest.
+    pub median: Class,
 }
 
 /// The median norm of the sites' whole updates.
@@ -77,81 +82,101 @@ pub(super) struct Median {
     pub class: Class,
     /// How far the median lies from that class's lower edge to its upper one, in 255ths.
     pub position: u8,
-    pub trust: Trust,
 }
 
-/// A size class, which is a bucket of a histogram. Class 0 holds what is all zero. The others are half an octave
-/// wide, and the top one ends where every element is at the signed limit.
-pub(super) type Class = u8;
-
-pub(super) const TOP_CLASS: Class = 95;
-
-/// The size classes of one tensor, or of the whole update.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Classes {
-    /// The upper edge of the top class.
-    pub top: f64,
-}
+/// Runs whose medians are further apart than this, which is about twofold, are not sending the same updates.
+const SAME_RUN: Class = 2;
 
 impl Calibration {
     /// The calibration for a strict round, which follows a failure that no conviction explained.
     ///
     /// Neighbours who collude can pool their bounds in an inquest. So the words get smaller, until the bounds of
-    /// `colluders` sites together cannot cover the integers modulo 2^32. Low limbs make up for the lost precision.
+    /// `colluders` sites together cannot cover the integers modulo 2^32. Nothing is packed, to stay accurate.
     pub fn strict(self, colluders: u32) -> Self {
         Self { strict_mode: Some(colluders.next_power_of_two().ilog2().saturating_sub(1) as u8), ..self }
     }
 
+    /// Why the study's latest repeated round was repeated, however long ago that was.
+    pub fn last_repeat(&self) -> Option<RepeatCause> {
+        self.last_repeat
+    }
+
+    /// How many versions are still to be made with two words for each parameter, because of [`Self::last_repeat`].
+    pub fn unpacked_versions(&self) -> u32 {
+        self.unpacked_versions
+    }
+
     /// For the calibration that [`Review::Open`](super::Review::Open) gives.
     pub fn clipping(&self) -> Clipping {
-        let fixed = self.tensors.iter().enumerate().filter(|(_, learned)| learned.hold == Hold::Fixed);
-        Clipping {
-            tensors: self.tensors.len(),
-            fixed: fixed.map(|(index, learned)| (index, learned.bound)).collect(),
-            median: self.median,
-            featherweight: self.featherweight,
+        let fixed = self.is_fixed.then(|| self.packings.iter().map(|packing| packing.bound).collect());
+        Clipping { bound: self.bound, median: self.median, fixed }
+    }
+
+    /// The calibration for a version that follows a restore, and that an earlier run has reached too. `earlier` is how
+    /// that run's sum was clipped.
+    ///
+    /// If the runs are alike, their sums must be clipped alike. If the earlier run diverged or collapsed, as one that was
+    /// worth undoing may have, its bounds would spoil this one and protect nobody.
+    pub fn retracing(self, earlier: &Clipping) -> Self {
+        match self.median.zip(earlier.median) {
+            Some((now, then)) if now.class.abs_diff(then.class) > SAME_RUN => self,
+            _ => earlier.imposed_on(self),
         }
     }
 
-    pub(super) fn tensor(&self, index: usize) -> Learned {
-        let learned = self.tensors.get(index).copied().unwrap_or(Learned::UNKNOWN);
-        Learned { bound: learned.bound.clamp(1, TOP_CLASS), ..learned }
+    pub(super) fn bound(&self) -> Class {
+        self.bound.clamp(1, TOP_CLASS)
+    }
+
+    /// `index` counts the tensors that can be packed.
+    pub(super) fn packing(&self, index: usize) -> Packing {
+        let packing = self.packings.get(index).copied().unwrap_or(Packing::UNKNOWN);
+        Packing { bound: packing.bound.clamp(1, TOP_CLASS), ..packing }
+    }
+
+    /// With no bounds on the tensors, and so with nothing left to hold fixed.
+    pub(super) fn released(mut self) -> Self {
+        self.packings.iter_mut().for_each(|packing| packing.bound = TOP_CLASS);
+        Self { is_fixed: false, ..self }
+    }
+}
+
+impl Default for Calibration {
+    fn default() -> Self {
+        Self {
+            bound: TOP_CLASS,
+            is_fixed: false,
+            median: None,
+            trust: None,
+            packings: Vec::new(),
+            failures: 0,
+            unpacked_versions: 0,
+            last_repeat: None,
+            strict_mode: None,
+        }
     }
 }
 
 impl Clipping {
     /// A calibration that clips the same updates alike, and knows nothing else.
     pub fn calibration(&self) -> Calibration {
-        let mut tensors = vec![Learned { hold: Hold::NoNarrower, ..Learned::UNKNOWN }; self.tensors];
-        for &(index, bound) in &self.fixed {
-            tensors[index] = Learned { bound, hold: Hold::Fixed, ..Learned::UNKNOWN };
-        }
-        Calibration { tensors, median: self.median, featherweight: self.featherweight, strict_mode: None }
+        self.imposed_on(Calibration { bound: self.bound, ..Calibration::default() })
+    }
+
+    fn imposed_on(&self, mut calibration: Calibration) -> Calibration {
+        calibration.median = self.median;
+        let Some(fixed) = &self.fixed else {
+            // That sum clipped nobody, so this one must not either.
+            return Calibration { bound: calibration.bound.max(self.bound), ..calibration };
+        };
+        let held = |(index, &bound)| Packing { bound, ..calibration.packing(index) };
+        let packings = fixed.iter().enumerate().map(held).collect();
+        Calibration { bound: self.bound, is_fixed: true, packings, ..calibration }
     }
 }
 
-impl Learned {
-    const UNKNOWN: Self = Self {
-        bound: TOP_CLASS,
-        fineness: None,
-        trust: Trust { size: TOP_CLASS, median: 0 },
-        is_crowded: false,
-        hold: Hold::Free,
-    };
-}
-
-impl Trust {
-    /// How far the size histograms are from this, if that is at least `large_rise` or `large_fall` classes.
-    pub fn large_change(self, voted: Self, large_rise: Class, large_fall: Class) -> Option<Class> {
-        let rise = Some(voted.size.saturating_sub(self.size)).filter(|&rise| rise >= large_rise);
-        rise.or(Some(self.median.saturating_sub(voted.median)).filter(|&fall| fall >= large_fall))
-    }
-
-    /// What is trusted after size histograms that opened no inquest. It stays a little above them, so that a size which merely
-    /// swings opens none later.
-    pub fn following(self, voted: Self) -> Self {
-        Self { size: if voted.size + 2 < self.size { self.size - 1 } else { self.size }, ..self }
-    }
+impl Packing {
+    const UNKNOWN: Self = Self { bound: TOP_CLASS, spread: 0, fineness: None };
 }
 
 impl Median {
@@ -162,19 +187,13 @@ impl Median {
     }
 }
 
-impl Classes {
-    /// The largest size in `class`.
-    pub fn edge(self, class: Class) -> f64 {
-        if class == 0 { 0.0 } else { self.top * half_octaves(i16::from(class) - i16::from(TOP_CLASS)) }
+impl fmt::Display for RepeatCause {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::UpdatesGrew => "the updates of several sites outgrew the learned bound",
+            Self::TensorOverflow => "a tensor of some site's update was too large for one word",
+            Self::TooCoarse => "one word was too coarse for the mean of some tensor",
+            Self::NoMedian => "the median size of the updates had to be measured first",
+        })
     }
-
-    pub fn of(self, size: f64) -> Class {
-        (0..TOP_CLASS).find(|&class| size <= self.edge(class)).unwrap_or(TOP_CLASS)
-    }
-}
-
-/// `2^(count / 2)`. It is built from bits, because `powf` differs between platforms.
-pub(super) fn half_octaves(count: i16) -> f64 {
-    let octaves = f64::from_bits(((1023 + count.div_euclid(2)) as u64) << 52);
-    if count % 2 == 0 { octaves } else { octaves * SQRT_2 }
 }

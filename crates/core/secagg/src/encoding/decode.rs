@@ -5,11 +5,10 @@ use std::ops::Range;
 
 use rayon::prelude::*;
 
-use super::encode::LIMIT_TOLERANCE;
-use super::grid::{Grid, LOW_BITS, signed};
-use super::learn::Evidence;
-use super::repair::{Magnitude, repair};
-use super::review::Count;
+use super::grid::{Grid, signed};
+use super::learn::{Count, TensorVotes};
+use super::noise::greater;
+use super::terms::SUM_TOLERANCE;
 use super::{Calibration, Encoding, Repeat, Weights};
 use crate::checks::{CHECK_WORDS, check_words};
 use crate::inquest::{Bounds, HistogramRows};
@@ -18,8 +17,8 @@ use crate::inquest::{Bounds, HistogramRows};
 #[derive(Clone, Debug, PartialEq)]
 pub enum Verdict {
     Good(Mean),
-    /// The sites' updates cancelled so far that rounding spoils their mean, which the size histograms could not show. The next
-    /// attempt is finer, and clips as this one did.
+    /// The sites' updates cancelled so far that rounding spoils their mean, which the votes could not show. The next
+    /// attempt has two words, and clips as this one did.
     Repeat(Repeat),
     /// Sites that follow the protocol cannot have made this sum. Abort the round, and hold an inquest.
     Garbage(HistogramRows),
@@ -38,14 +37,21 @@ pub struct Mean {
     pub clipped_sites: u32,
     /// The round was strict, and its sum was cut down to one that honest sites could have made. Hold an inquest.
     pub is_repaired: bool,
-    /// The size histograms moved a bound far. Hold an inquest on them.
+    /// The votes moved the clipping far. Hold an inquest on them.
     pub has_large_change: bool,
-    /// The size histograms that any inquest on this round should examine.
+    /// The votes that any inquest on this round should examine.
     pub rows: HistogramRows,
 }
 
 /// Words that one thread takes at a time. It is fixed, so that sums of floats keep their order.
 const CHUNK: usize = 1 << 16;
+
+/// The sum of the squares and the largest magnitude of one tensor's sum, in high words.
+#[derive(Clone, Copy, Default)]
+struct Magnitude {
+    squares: f64,
+    largest: f64,
+}
 
 impl Encoding {
     /// Judges `sum`, the unmasked sum of the `counted` sites' words, after [`Self::review_histograms`] has let it be opened.
@@ -58,31 +64,40 @@ impl Encoding {
             return Verdict::Garbage(HistogramRows::default());
         }
         let histograms = sum.split_off(self.histogram_words().start);
-        let count = match self.count(&histograms, counted, colluders) {
+        let count = match Count::new(self, &histograms, counted, colluders) {
             Ok(count) => count,
             Err(rows) => return Verdict::Garbage(rows),
         };
-        let rows = count.doubtful_rows(&[]);
-        let mean_norms: Vec<_> =
-            count.tensors.par_iter().map(|tensor| sound_mean_norm(tensor, &sum)).collect();
-        let is_repaired = mean_norms.contains(&None);
-        if !self.check_words_hold(&sum) || is_repaired && !self.can_repair(&sum, counted) {
+        let rows = count.doubtful_rows(None);
+
+        // Only the high words are judged. Any value of a low limb is worth just a few of them.
+        let of_high_words = |grid: &Grid| Magnitude::of(grid, |part| grid.high_words(&sum, part));
+        let magnitudes: Vec<Magnitude> = self.grids.par_iter().map(of_high_words).collect();
+        let word_norm =
+            magnitudes.iter().map(|it| it.squares).sum::<f64>().sqrt() / self.element_norm(counted);
+        let excess = self.norm_of_mean(&magnitudes, counted) / self.greatest_honest_norm(&count);
+        let is_repaired = excess > 1.0 || word_norm > 1.0 || self.is_beyond_limits(&magnitudes, counted);
+        // Only a strict round is repaired, and only if its words are so small that their senders might pass an inquest.
+        let can_repair = self.calibration.strict_mode.is_some() && word_norm <= 1.5 * Bounds::SLACK;
+        if !self.check_words_hold(&sum) || is_repaired && !can_repair {
             return Verdict::Garbage(rows);
         }
-        if let Some(repeat) = finer_repeat(&count, &mean_norms).filter(|_| !is_repaired) {
-            return Verdict::Repeat(repeat);
-        }
-        for (tensor, _) in count.tensors.iter().zip(&mean_norms).filter(|(_, norm)| norm.is_none()) {
-            repair(tensor.grid, &mut sum, counted.sites, greatest_honest(tensor));
+
+        let high_words = self.grids.iter().zip(&magnitudes).filter(|(grid, _)| grid.packing.is_some());
+        let signal = |(tensor, (_, high)): (&TensorVotes, _)| self.signal(tensor, high, &sum, counted);
+        let signals: Vec<f64> = count.tensors.iter().zip(high_words).map(signal).collect();
+        let mut tensors = count.tensors.iter().zip(&signals);
+        if let Some((tensor, _)) = tensors.find(|(tensor, signal)| tensor.is_too_coarse(**signal)) {
+            return Verdict::Repeat(count.repeat_finer(tensor.row, count.after_opening()));
         }
         Verdict::Good(Mean {
             extra: sum[self.extra_range()].to_vec(),
-            next: count.after_saving(&mean_norms),
-            clipped_sites: count.outliers(),
+            next: count.after_saving(&signals),
+            clipped_sites: count.clipped_sites(),
             is_repaired,
             has_large_change: count.has_large_change(),
             rows,
-            values: self.mean(sum, counted),
+            values: self.mean(sum, counted, 1.0 / excess.max(1.0)),
         })
     }
 
@@ -91,25 +106,66 @@ impl Encoding {
         check_words(values) == rest[..CHECK_WORDS]
     }
 
-    /// Only a strict round is repaired, and only if its elements are so small that their senders might pass an inquest.
-    fn can_repair(&self, sum: &[u32], counted: Weights) -> bool {
-        let high_words = measure(self.parameters(), |part| sum[part].iter().map(|&word| signed(word)));
-        self.setting.strict_mode.is_some()
-            && high_words.norm <= 1.5 * Bounds::SLACK * self.element_norm(counted)
+    /// High words of a tensor's sum for each unit of the counted sites' mean.
+    fn words_per_unit(&self, grid: &Grid, counted: Weights) -> f64 {
+        grid.scale * self.scales.cohort.share(counted.total)
     }
 
-    fn mean(&self, mut sum: Vec<u32>, counted: Weights) -> Vec<f32> {
+    /// The norm of the whole mean.
+    fn norm_of_mean(&self, magnitudes: &[Magnitude], counted: Weights) -> f64 {
+        let real = self.grids.iter().zip(magnitudes).filter(|(grid, _)| grid.extent.is_real());
+        let norms =
+            real.map(|(grid, it)| it.squares.sqrt() / (self.words_per_unit(grid, counted) * grid.unit));
+        norms.map(|norm| norm * norm).sum::<f64>().sqrt()
+    }
+
+    /// The most that the sites' votes allow of that norm.
+    ///
+    /// All updates may point one way, and the heaviest sites may have the largest. Each site's rounding moves an
+    /// element by less than a high word.
+    fn greatest_honest_norm(&self, &Count { whole, counted, .. }: &Count) -> f64 {
+        let (mut weight_left, mut norm) = (counted.total, 0.0);
+        for class in whole.descending() {
+            let weight = weight_left.min(counted.heaviest.into());
+            norm += counted.share(weight) * self.whole.edge(class).min(self.scales.norm);
+            weight_left -= weight;
+        }
+        let rounding = f64::from(counted.sites) * (self.parameters().max(1) as f64).sqrt();
+        SUM_TOLERANCE * norm + rounding / (self.scales.whole * self.scales.cohort.share(counted.total))
+    }
+
+    fn is_beyond_limits(&self, magnitudes: &[Magnitude], counted: Weights) -> bool {
+        self.grids.iter().zip(magnitudes).any(|(grid, magnitude)| {
+            let most = SUM_TOLERANCE * grid.extent.reach() * self.words_per_unit(grid, counted);
+            magnitude.largest > most + f64::from(counted.sites)
+        })
+    }
+
+    /// A low estimate of the norm that a tensor's mean would have without rounding.
+    fn signal(&self, tensor: &TensorVotes, high: &Magnitude, sum: &[u32], counted: Weights) -> f64 {
+        let grid = tensor.grid;
+        let found = if grid.is_packed() { *high } else { Magnitude::of(grid, |part| grid.values(sum, part)) };
+        (found.squares.sqrt() / self.words_per_unit(grid, counted) - tensor.rounding_error()).max(0.0)
+    }
+
+    /// The floating-point tensors are multiplied by `factor`, which is below 1 in a repair. Every element is then held
+    /// within its limit, which low limbs could otherwise take it past.
+    fn mean(&self, mut sum: Vec<u32>, counted: Weights, factor: f64) -> Vec<f32> {
         let parameters = self.parameters();
         let (high, rest) = sum.split_at_mut(parameters);
         for grid in &self.grids {
-            let step = 1.0 / (grid.scale * self.setting.cohort.share(counted.total));
-            let float = |steps: f64| ((steps * step) as f32).to_bits();
-            let words = high[grid.slot.high.clone()].par_iter_mut().with_min_len(CHUNK);
+            let per_word = match grid.extent {
+                extent if extent.is_fixed() => 0.0,
+                extent => (if extent.is_real() { factor } else { 1.0 }) / self.words_per_unit(grid, counted),
+            };
+            let (limit, limb_step) = (grid.extent.limit, grid.limb_step());
+            let float = |words: f64| ((words * per_word).clamp(-limit, limit) as f32).to_bits();
+            let words = high[grid.high.clone()].par_iter_mut().with_min_len(CHUNK);
             match &grid.low {
-                None => words.for_each(|word| *word = float(word.cast_signed().into())),
-                Some(low) => words.zip(&rest[low.start - parameters..low.end - parameters]).for_each(
-                    |(word, &limb)| *word = float(((signed(*word) << LOW_BITS) + signed(limb)) as f64),
-                ),
+                None => words.for_each(|word| *word = float(signed(*word))),
+                Some(low) => words
+                    .zip(&rest[low.start - parameters..low.end - parameters])
+                    .for_each(|(word, &limb)| *word = float(signed(*word) + signed(limb) * limb_step)),
             }
         }
         sum.truncate(parameters);
@@ -123,59 +179,18 @@ impl fmt::Debug for Mean {
     }
 }
 
-/// The attempt that must follow, if rounding has spoiled some tensor's mean.
-fn finer_repeat(count: &Count, mean_norms: &[Option<f64>]) -> Option<Repeat> {
-    let (mut next, mut causes) = (count.after_opening(), Vec::new());
-    for (index, (tensor, learned)) in count.tensors.iter().zip(&mut next.tensors).enumerate() {
-        let norm = mean_norms[index]?;
-        // Every tensor gets its room back, or one that barely sufficed could spoil the next attempt.
-        learned.fineness = learned.fineness.max(tensor.suitable(Some(norm)).fineness);
-        if tensor.is_too_coarse(norm, *learned) {
-            causes.push(index);
-        }
+impl Magnitude {
+    /// Measures a tensor, of whose values `part` gives any range.
+    fn of<I: Iterator<Item = f64>>(grid: &Grid, part: impl Fn(Range<usize>) -> I + Sync) -> Self {
+        let of_chunk = |first: usize| {
+            let values = part(first..grid.len().min(first + CHUNK));
+            values.map(|it| Self { squares: it * it, largest: it.abs() }).fold(Self::default(), Self::merge)
+        };
+        let chunks: Vec<_> = (0..grid.len()).into_par_iter().step_by(CHUNK).map(of_chunk).collect();
+        chunks.into_iter().fold(Self::default(), Self::merge)
     }
-    (!causes.is_empty()).then(|| Repeat { next, rows: count.doubtful_rows(&causes) })
-}
 
-/// A low estimate of the norm that a tensor's mean would have without rounding. `None` if honest sites cannot have
-/// made its sum.
-fn sound_mean_norm(tensor: &Evidence, sum: &[u32]) -> Option<f64> {
-    let Grid { slot, low, .. } = tensor.grid;
-    let most_in_a_limb = i64::from(tensor.counted.sites) << LOW_BITS;
-    let limbs_fit =
-        sum[low.clone().unwrap_or_default()].iter().all(|&limb| signed(limb).abs() <= most_in_a_limb);
-    let (found, most) = (measure(slot.len(), |part| tensor.grid.steps(sum, part)), greatest_honest(tensor));
-    let is_sound = limbs_fit && found.largest <= most.largest && found.norm <= most.norm;
-    is_sound.then(|| (found.norm / tensor.steps_per_unit() - tensor.noise()).max(0.0))
-}
-
-/// The most that the sites' bounds and size histograms allow of one tensor's sum.
-///
-/// All updates may point one way, and the heaviest sites may have the largest. Each site's rounding moves an
-/// element by less than a step.
-fn greatest_honest(&Evidence { grid, sizes, counted, setting, .. }: &Evidence) -> Magnitude {
-    let tolerance = f64::from(LIMIT_TOLERANCE * LIMIT_TOLERANCE);
-    let steps = |weight: u64| grid.scale * setting.cohort.share(weight) * tolerance;
-    let raised = counted.raised_to(setting.featherweight);
-    let (mut weight_left, mut norm) = (raised.total, 0.0);
-    for class in sizes.descending() {
-        let weight = weight_left.min(raised.heaviest.into());
-        norm += steps(weight) * grid.slot.classes().edge(class).min(grid.norm_bound);
-        weight_left -= weight;
+    fn merge(self, other: Self) -> Self {
+        Self { squares: self.squares + other.squares, largest: greater(self.largest, other.largest) }
     }
-    let largest = (grid.slot.limit * steps(counted.total)).min(grid.element_bound * steps(raised.total));
-    let rounding = f64::from(counted.sites);
-    Magnitude { norm: norm + rounding * grid.slot.root(), largest: largest + rounding }
-}
-
-/// Measures `len` values, of which `part` gives any range.
-fn measure<I: Iterator<Item = i64>>(len: usize, part: impl Fn(Range<usize>) -> I + Sync) -> Magnitude {
-    let merge = |a: (f64, f64), b: (f64, f64)| (a.0 + b.0, if a.1 > b.1 { a.1 } else { b.1 });
-    let of_chunk = |first: usize| {
-        let values = part(first..len.min(first + CHUNK)).map(|steps| steps as f64);
-        values.map(|value| (value * value, value.abs())).fold((0.0, 0.0), merge)
-    };
-    let chunks: Vec<_> = (0..len).into_par_iter().step_by(CHUNK).map(of_chunk).collect();
-    let (squares, largest) = chunks.into_iter().fold((0.0, 0.0), merge);
-    Magnitude { norm: squares.sqrt(), largest }
 }

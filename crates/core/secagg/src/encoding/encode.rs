@@ -1,30 +1,38 @@
-//! A site's side: clip, scale and round an update in place, and vote on its size.
+//! A site's side: add the noise, clip, scale and round an update in place, and vote on its size.
 
 use std::fmt;
+use std::ops::Range;
 
 use multiversion::multiversion;
 use zeroize::Zeroizing;
 
 use super::Encoding;
-use super::grid::{Grid, LOW_BITS};
-use super::histograms::SiteHistograms;
+use super::classes::Class;
+use super::grid::Grid;
+use super::histograms::append_vote;
+use super::noise::{self, BaseModel, Noise, centred, greater, value};
+use super::terms::LIMIT_TOLERANCE;
 use crate::masks::{Mask, Masks};
 
 /// An update as words, ready to be masked.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, PartialEq)]
 pub struct Encoded {
     pub words: Vec<u32>,
     pub clipped: Clipped,
 }
 
 /// How an update was clipped. The site should tell its own staff, since the coordinator learns only totals.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+///
+/// This is no reason to withdraw. If the charter does not allow it, the size histograms have the round repeated.
+#[derive(Clone, Debug, PartialEq)]
 pub struct Clipped {
-    /// The whole update was scaled down to the charter's `clip_norm`.
-    pub as_a_whole: bool,
-    /// The tensors, by index, that were scaled down to their learned bounds. This is no reason to withdraw: if it
-    /// happens to many sites, their size histograms have the round repeated with wider bounds.
-    pub outliers: Vec<usize>,
+    /// What the whole update was multiplied by. It is 1 if the update was within the round's norm, and 0 in an attempt
+    /// that only measures the median.
+    pub factor: f64,
+    /// The update exceeded the learned bound, and not a norm that the charter sets for all sites.
+    pub is_outlier: bool,
+    /// The tensors, by index, that overflowed their packing and were scaled down further.
+    pub tensors: Vec<usize>,
 }
 
 /// The randomness with which a site turns its values into words.
@@ -55,11 +63,12 @@ pub enum EncodeError {
 }
 
 impl Encoding {
-    /// Turns `update` into words in the same buffer, which need not move if its capacity is
+    /// Turns `update`, which was trained on `base`, into words in the same buffer. That need not move if its capacity is
     /// [`words`](Self::words). The same arguments always give the same words.
     pub fn encode(
         &self,
         update: Vec<f32>,
+        base: &impl BaseModel,
         weight: u32,
         extra: &[u32],
         rounding: &Rounding,
@@ -67,24 +76,26 @@ impl Encoding {
         self.check(update.len(), weight, extra.len())?;
         let mut words: Vec<u32> = bytemuck::cast_vec(update);
         let surveys = self.survey(&words)?;
-        let (factors, histogram, clipped) = self.clip_and_histogram(&surveys, weight);
+        let noises = noise::for_update(&self.grids, &words, base);
+        let mut inputs = Inputs::new(base, rounding, &surveys);
+        let measure = |(tensor, grid)| inputs.measure(tensor, grid, noises[tensor], &words);
+        let measures: Vec<Measure> = self.grids.iter().enumerate().map(measure).collect();
+        let (factors, votes, clipped) = self.clip_and_vote(&measures);
 
         words.reserve_exact(self.words() - words.len());
         words.resize(self.extra_range().start, 0);
-        let (dither, split) =
-            (dither(rounding.seed, &surveys), Masks(vec![Mask::split(&rounding.split_key)]));
-        for (grid, factor) in self.grids.iter().zip(factors) {
-            let scale = grid.scale * self.setting.cohort.share(weight.into()) * factor;
-            round(grid, scale, &mut words, &dither, &split);
+        for (tensor, grid) in self.grids.iter().enumerate() {
+            let scale = grid.scale * self.scales.cohort.share(weight.into()) * factors[tensor];
+            inputs.round(tensor, grid, noises[tensor], scale, &mut words);
         }
         self.write_check_words(&mut words);
         words.extend(extra);
-        histogram.append_to(&mut words);
+        votes.into_iter().for_each(|class| append_vote(class, &mut words));
         Ok(Encoded { words, clipped })
     }
 
     fn check(&self, parameters: usize, weight: u32, extra_words: usize) -> Result<(), EncodeError> {
-        let heaviest = self.setting.cohort.heaviest;
+        let heaviest = self.scales.cohort.heaviest;
         if parameters != self.parameters() {
             Err(EncodeError::Length { expected: self.parameters(), found: parameters })
         } else if extra_words != self.extra_words {
@@ -97,9 +108,9 @@ impl Encoding {
     }
 
     fn survey(&self, floats: &[u32]) -> Result<Vec<Survey>, EncodeError> {
-        let checked = |(tensor, grid): (usize, &Grid)| match survey(&floats[grid.slot.high.clone()]) {
+        let checked = |(tensor, grid): (usize, &Grid)| match survey(&floats[grid.high.clone()]) {
             Survey { largest, .. } if !largest.is_finite() => Err(EncodeError::NotFinite { tensor }),
-            Survey { largest, .. } if largest > grid.slot.limit as f32 * LIMIT_TOLERANCE => {
+            Survey { largest, .. } if largest > grid.extent.limit as f32 * LIMIT_TOLERANCE => {
                 Err(EncodeError::BeyondLimit { tensor, largest })
             }
             survey => Ok(survey),
@@ -107,28 +118,37 @@ impl Encoding {
         self.grids.iter().enumerate().map(checked).collect()
     }
 
-    /// Returns what each tensor is multiplied by. The whole update is clipped first, and then each outlying tensor.
-    fn clip_and_histogram(&self, surveys: &[Survey], weight: u32) -> (Vec<f64>, SiteHistograms, Clipped) {
-        let tensors = || self.grids.iter().zip(surveys);
-        let real = tensors().filter(|(grid, _)| grid.slot.is_real);
-        let whole_norm = real.map(|(_, survey)| survey.norm * survey.norm).sum::<f64>().sqrt();
-        let whole_factor = self.clip().filter(|&clip| whole_norm > clip).map(|clip| clip / whole_norm);
+    /// Returns what each tensor is multiplied by, and the vote for each histogram row.
+    fn clip_and_vote(&self, measures: &[Measure]) -> (Vec<f64>, Vec<Class>, Clipped) {
+        let tensors = || self.grids.iter().zip(measures);
+        let real = tensors().filter(|(grid, _)| grid.extent.is_real());
+        let in_units = real.map(|(grid, measure)| measure.norm / grid.unit);
+        let norm = in_units.map(|norm| norm * norm).sum::<f64>().sqrt();
+        let (most, class) = (self.clip.unwrap_or(self.outlier_bound()), self.whole.of(norm));
+        let mut clipped = Clipped {
+            factor: if norm > most { most / norm } else { 1.0 },
+            is_outlier: class > self.bound,
+            tensors: Vec::new(),
+        };
 
-        let mut clipped = Clipped { as_a_whole: whole_factor.is_some(), outliers: Vec::new() };
-        let (mut factors, mut classes) = (Vec::new(), Vec::new());
-        for (tensor, (Grid { slot, learned, .. }, survey)) in tensors().enumerate() {
-            let mut factor = whole_factor.filter(|_| slot.is_real).unwrap_or(1.0);
-            let size = factor * slot.size(survey.norm, survey.largest.into()) / self.stretch(weight);
-            let class = slot.classes().of(size);
-            if class > learned.bound {
-                clipped.outliers.push(tensor);
-                factor *= slot.classes().edge(learned.bound) / size;
+        let (mut factors, mut votes) = (Vec::new(), vec![class]);
+        for (tensor, (grid, measure)) in tensors().enumerate() {
+            let mut factor = if grid.extent.is_real() { clipped.factor } else { 1.0 };
+            if let Some(packing) = grid.packing {
+                let size = factor * grid.size(measure.norm, measure.largest);
+                let class = grid.classes().of(size);
+                // This applies to every site. If it cut only outliers, a coordinator could call all sites but the smallest
+                // outliers, and cut them to nothing.
+                if class > packing.bound {
+                    factor *= grid.classes().edge(packing.bound) / size;
+                    clipped.tensors.push(tensor);
+                }
+                // An outlier has no say in the packing, or one broken trainer would double everyone's uploads.
+                votes.push(if clipped.is_outlier { 0 } else { class });
             }
             factors.push(factor);
-            classes.push(class);
         }
-        let is_outlier = !clipped.outliers.is_empty();
-        (factors, SiteHistograms { tensors: classes, whole: self.whole.of(whole_norm), is_outlier }, clipped)
+        (factors, votes, clipped)
     }
 }
 
@@ -138,21 +158,85 @@ impl fmt::Debug for Encoded {
     }
 }
 
-/// A trainer that keeps to the limit can still pass it by the rounding of `new - old`, so this much is allowed.
-pub const LIMIT_TOLERANCE: f32 = 1.0001;
-
 /// Separate sums for each lane let the compiler use vector instructions without reordering anything.
 const LANES: usize = 8;
 
-/// Random words are made for this many elements at a time, which stay in the cache.
-const PIECE_WORDS: usize = 1 << 14;
-
-/// What a first pass finds in a tensor whose words still hold floats.
+/// What a first pass finds in a tensor as the trainer gave it.
 struct Survey {
-    norm: f64,
     /// The largest magnitude. It is not finite if any element is not.
     largest: f32,
     squares: [f64; LANES],
+}
+
+/// The norm and the largest magnitude of a tensor with its noise. In a slow half-precision trainer the noise is a good
+/// part of both, so they are what the clipping must go by.
+struct Measure {
+    norm: f64,
+    largest: f64,
+}
+
+/// What encoding needs beside each element: the old value and the random words. They are made a piece at a time.
+struct Inputs<'a, B> {
+    base: &'a B,
+    dither: Masks,
+    split: Masks,
+    old: Vec<f64>,
+    random: Vec<u32>,
+}
+
+impl<'a, B: BaseModel> Inputs<'a, B> {
+    /// Each element gets one random word, for its noise and for the offset that makes its rounding unbiased.
+    ///
+    /// These words must be secret and have no pattern. A coordinator that knew them could take the noise off again. And at a
+    /// coarse scale a site's word is non-zero only where its offset is near a half, so it could read that site's signs. The
+    /// key comes from the update's own sums of squares: they are as secret as the update, and the same update always gives
+    /// the same words, so a retry offers no second sample of the noise.
+    fn new(base: &'a B, rounding: &Rounding, surveys: &[Survey]) -> Self {
+        let squares: Vec<u8> =
+            surveys.iter().flat_map(|survey| survey.squares).flat_map(f64::to_le_bytes).collect();
+        Self {
+            base,
+            dither: Masks(vec![Mask::dither(rounding.seed, &squares)]),
+            split: Masks(vec![Mask::split(&rounding.split_key)]),
+            old: Vec::new(),
+            random: Vec::new(),
+        }
+    }
+
+    fn measure(&mut self, tensor: usize, grid: &Grid, noise: Noise, words: &[u32]) -> Measure {
+        let (mut squares, mut largest) = (0.0, 0.0);
+        for piece in noise::pieces(grid.len()) {
+            self.load(tensor, grid, piece.clone());
+            let found = measure(&words[grid.high.clone()][piece], &self.old, &self.random, noise);
+            (squares, largest) = (squares + found.0, greater(largest, found.1));
+        }
+        Measure { norm: squares.sqrt(), largest }
+    }
+
+    /// Replaces a tensor's floats by words.
+    fn round(&mut self, tensor: usize, grid: &Grid, noise: Noise, scale: f64, words: &mut [u32]) {
+        let (before, after) = words.split_at_mut(grid.high.end);
+        for piece in noise::pieces(grid.len()) {
+            self.load(tensor, grid, piece.clone());
+            let high = &mut before[grid.high.start..][piece.clone()];
+            let Some(low) = &grid.low else {
+                round_to_one_word(high, &self.old, &self.random, noise, scale);
+                continue;
+            };
+            // The limbs are still zero, so they can hold the split's random words meanwhile.
+            let low = &mut after[low.start - grid.high.end..][piece.clone()];
+            self.split.apply(grid.high.start + piece.start, low);
+            round_to_two_words(high, low, &self.old, &self.random, noise, scale, grid.limb_bits);
+        }
+    }
+
+    fn load(&mut self, tensor: usize, grid: &Grid, piece: Range<usize>) {
+        self.old.resize(piece.len(), 0.0);
+        self.base.read(tensor, piece.start, &mut self.old);
+        self.random.clear();
+        self.random.resize(piece.len(), 0);
+        self.dither.apply(grid.high.start + piece.start, &mut self.random);
+    }
 }
 
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
@@ -169,62 +253,70 @@ fn survey(floats: &[u32]) -> Survey {
         rows.iter().for_each(|row| add(row));
         add(rest);
     }
-    let norm = squares.iter().sum::<f64>().sqrt();
-    Survey { norm, largest: f32::from_bits(largest.cast_unsigned()), squares }
+    Survey { largest: f32::from_bits(largest.cast_unsigned()), squares }
 }
 
-/// A random word for each element. Added before rounding, they make it unbiased, so even equal updates have errors
-/// that grow only with the root of the sites.
-///
-/// They must be secret and have no pattern. At a coarse scale a site's word is non-zero only where its own offset is
-/// near a half, so a coordinator that knew where would read that site's signs from the sum. The key comes from the
-/// update's own sums of squares: they are as secret as the update, and the same update always gives the same words.
-fn dither(seed: u32, surveys: &[Survey]) -> Masks {
-    let squares: Vec<u8> =
-        surveys.iter().flat_map(|survey| survey.squares).flat_map(f64::to_le_bytes).collect();
-    Masks(vec![Mask::dither(seed, &squares)])
+/// The sum of the squares and the largest magnitude of some elements with their noise.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn measure(floats: &[u32], old: &[f64], random: &[u32], noise: Noise) -> (f64, f64) {
+    let (mut squares, mut largest) = ([0.0; LANES], [0.0; LANES]);
+    let mut noisy = [0.0; 64 * LANES];
+    let (len, inputs) = (noisy.len(), old.chunks(noisy.len()).zip(random.chunks(noisy.len())));
+    for (floats, (old, random)) in floats.chunks(len).zip(inputs) {
+        noisy[floats.len()..].fill(0.0);
+        for (noisy, ((&float, &old), &random)) in noisy.iter_mut().zip(floats.iter().zip(old).zip(random)) {
+            *noisy = noise.add(float, old, random).abs();
+        }
+        for row in noisy.as_chunks::<LANES>().0 {
+            squares = std::array::from_fn(|lane| squares[lane] + row[lane] * row[lane]);
+            largest = std::array::from_fn(|lane| greater(largest[lane], row[lane]));
+        }
+    }
+    (squares.iter().sum(), largest.into_iter().fold(0.0, greater))
 }
 
-/// Replaces a tensor's floats by whole numbers of steps.
+#[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
+fn round_to_one_word(words: &mut [u32], old: &[f64], random: &[u32], noise: Noise, scale: f64) {
+    for (word, (&old, &random)) in words.iter_mut().zip(old.iter().zip(random)) {
+        *word = nearest(noise.add(*word, old, random) * scale + offset(random)).cast_unsigned();
+    }
+}
+
+/// `low` holds random words at first.
 ///
 /// The high words and the low limbs are summed separately. If a value were split by plain rounding, only the heaviest
 /// site might have high words that are not zero, and their sum would be its update. So the split rounds at random.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn round(grid: &Grid, scale: f64, words: &mut [u32], dither: &Masks, split: &Masks) {
-    let (before, after) = words.split_at_mut(grid.slot.high.end);
-    let high = before[grid.slot.high.start..].chunks_mut(PIECE_WORDS);
-    let limbs =
-        grid.low.as_ref().map_or(0..0, |low| low.start - grid.slot.high.end..low.end - grid.slot.high.end);
-    let mut low = after[limbs].chunks_mut(PIECE_WORDS);
-    let mut offsets = Vec::new();
-    for (first, high) in grid.slot.high.clone().step_by(PIECE_WORDS).zip(high) {
-        offsets.clear();
-        offsets.resize(high.len(), 0);
-        dither.apply(first, &mut offsets);
-        let elements = high.iter_mut().zip(&offsets);
-        let Some(low) = low.next() else {
-            elements.for_each(|(word, &offset)| *word = nearest(value(*word) * scale, offset) as u32);
-            continue;
-        };
-        // The limbs are still zero, so they can hold the split's random words meanwhile.
-        split.apply(first, low);
-        for ((word, &offset), limb) in elements.zip(low) {
-            let steps = nearest(value(*word) * scale, offset);
-            let carried = (steps + i64::from(*limb >> (32 - LOW_BITS))) >> LOW_BITS;
-            (*word, *limb) = (carried as u32, (steps - (carried << LOW_BITS)) as u32);
-        }
+fn round_to_two_words(
+    high: &mut [u32],
+    low: &mut [u32],
+    old: &[f64],
+    random: &[u32],
+    noise: Noise,
+    scale: f64,
+    limb_bits: u32,
+) {
+    let steps_per_word = f64::from(1u32 << limb_bits);
+    for ((word, limb), (&old, &random)) in high.iter_mut().zip(low).zip(old.iter().zip(random)) {
+        let scaled = noise.add(*word, old, random) * scale;
+        let whole = nearest(scaled);
+        let steps = nearest((scaled - f64::from(whole)) * steps_per_word + offset(random));
+        let carry = (steps + (*limb >> (32 - limb_bits)).cast_signed()) >> limb_bits;
+        (*word, *limb) = ((whole + carry).cast_unsigned(), (steps - (carry << limb_bits)).cast_unsigned());
     }
 }
 
-/// `value`, which is below 2^51, plus an offset, to the nearest integer. An odd offset never reaches -1/2, so zero
-/// stays zero.
-fn nearest(value: f64, offset: u32) -> i64 {
-    // Adding this leaves the rounded value in the low bits. Unlike a cast, it uses vector instructions.
-    const SHIFTER: f64 = (3u64 << 51) as f64;
-    let offset = f64::from((offset | 1).cast_signed()) / (1u64 << 32) as f64;
-    (value + offset + SHIFTER).to_bits().wrapping_sub(SHIFTER.to_bits()).cast_signed()
+/// What is added before rounding, so that even equal updates have errors that grow only with the root of the sites. It
+/// never reaches a half, so zero stays zero. The noise is decided by the word's high half, and this by its low half.
+#[inline(always)]
+fn offset(random: u32) -> f64 {
+    centred(random.rotate_left(16))
 }
 
-fn value(bits: u32) -> f64 {
-    f32::from_bits(bits).into()
+/// The integer nearest to `value`, whose magnitude is below 2^31.
+#[inline(always)]
+fn nearest(value: f64) -> i32 {
+    // Adding this leaves the rounded value in the low bits. Unlike a cast, it uses vector instructions.
+    const SHIFTER: f64 = (3u64 << 51) as f64;
+    (value + SHIFTER).to_bits() as i32
 }

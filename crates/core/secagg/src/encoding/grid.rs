@@ -1,105 +1,137 @@
-//! A tensor's grid in one round: its bounds, its scale, and where its words lie.
+//! A round's scales, and each tensor's grid: how its values become words, and where those lie.
 //!
-//! A 32-bit word must leave room for updates to grow, without the sum wrapping, and to shrink, without the rounding
-//! spoiling the mean. Where one word for each element cannot do both, the tensor gets a second, its *low limb*, which
-//! holds 16 more bits.
+//! A value normally has two words. Its *high word* has the scale that follows from the bound on the whole update, and its
+//! *low limb* holds up to 29 more bits. A packed tensor has the high word alone, at a scale of its own. That word must
+//! leave room for updates to grow, without the sum wrapping, and to shrink, without the rounding spoiling the mean.
 
 use std::ops::Range;
 
-use super::calibration::{Classes, Learned, half_octaves};
-use super::{Extent, Weights};
-
-pub(super) const LOW_BITS: u32 = 16;
+use super::calibration::{Calibration, Packing};
+use super::classes::{Class, Classes, TOP_CLASS, half_octaves, root};
+use super::terms::{Extent, Terms};
+use super::weights::Weights;
 
 /// A tensor's *size* is its L2 norm, or more if its largest element is over this many times its root mean square.
-/// So one bound limits both, and a large tensor's scale need not allow for its whole norm falling on one element.
+/// So one bound limits both, and a packed tensor's scale need not allow for its whole norm falling on one element.
 const CREST: f64 = 32.0;
 
 /// The largest magnitude of a word of an honest sum, before rounding.
 const RANGE: f64 = (15u32 << 27) as f64;
 
-/// The norm of the heaviest site's words, where precision allows. It is far below 2^32, so that a random projection
-/// in an inquest can tell those words from noise.
+/// The norm of the heaviest site's high words when its update is at the bound. It is far below 2^32, so that a random
+/// projection in an inquest can tell those words from noise.
 const HEAVIEST_NORM: f64 = (1u32 << 27) as f64;
-
-/// How many times the mean may shrink from one round to the next and still be accurate.
-const ROOM_TO_FALL: f64 = 16.0;
-
-/// A large model does without low limbs as long as it has this much room, since they would double a long upload.
-const LEAST_ROOM_TO_FALL: f64 = 1.5;
-
-/// The most parameters of a model whose tensors get low limbs whenever they lack [`ROOM_TO_FALL`].
-const SMALL_MODEL: usize = 1 << 22;
 
 /// How often strict mode can halve [`HEAVIEST_NORM`]. It is enough for the most colluders that a study may tolerate.
 const MOST_HALVINGS: u8 = 5;
 
-/// What stays fixed about a tensor for the whole study.
-#[derive(Clone, Debug)]
-pub(super) struct Slot {
-    /// Its elements in an update, and so their words in an upload.
-    pub high: Range<usize>,
-    pub limit: f64,
-    pub is_real: bool,
-    /// Its part of [`HEAVIEST_NORM`].
-    budget: f64,
-    /// It is among the smallest tensors, which have low limbs in every round.
-    always_has_limbs: bool,
-    is_in_small_model: bool,
-}
+/// The least number of high words between zero and the signed limit. It keeps a first round accurate even if the
+/// heaviest sites drop out of it.
+const LEAST_WORDS_TO_LIMIT: f64 = (1u32 << 20) as f64;
+
+/// How many times a packed tensor's mean may shrink from one round to the next and still be accurate.
+const ROOM_TO_FALL: f64 = 16.0;
+
+/// A tensor is packed as long as one word leaves it this much room, since a second would double a long upload.
+const LEAST_ROOM_TO_FALL: f64 = 1.5;
 
 /// What all tensors of a round have in common.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Setting {
+pub(super) struct Scales {
     pub cohort: Weights,
-    pub featherweight: u32,
-    /// The norm to which whole updates are clipped, if they are.
-    pub clip: Option<f64>,
-    pub strict_mode: Option<u8>,
+    /// The largest norm of a whole update after clipping.
+    pub norm: f64,
+    /// High words for each unit of the cohort's mean, in a tensor with the default limit.
+    pub whole: f64,
+    /// The norm of the integer tensors' high words when all their elements are at their limits.
+    integer_budget: f64,
+    /// The bits of a low limb.
+    limb_bits: u32,
 }
 
+/// One tensor in one round.
 #[derive(Clone, Debug)]
 pub(super) struct Grid {
-    pub slot: Slot,
-    pub learned: Learned,
-    /// The largest norm of the tensor after clipping, at a site that is no lighter than the featherweight.
-    pub norm_bound: f64,
-    /// The same for each of its elements.
-    pub element_bound: f64,
-    /// Steps for each unit of the whole cohort's mean.
-    pub scale: f64,
+    pub extent: Extent,
+    /// Its elements in an update, and so their high words in an upload.
+    pub high: Range<usize>,
     /// Where its low limbs lie, if it has any.
     pub low: Option<Range<usize>>,
+    /// Its limit over the default one. It is divided by this in the norm of a whole update.
+    pub unit: f64,
+    /// `None` for a tensor that is never packed.
+    pub packing: Option<Packing>,
+    /// High words for each unit of the whole cohort's mean.
+    pub scale: f64,
+    /// A high word is `2^limb_bits` steps of a low limb. It is 0 for a tensor without limbs.
+    pub limb_bits: u32,
 }
 
 /// Lays the tensors out. An upload has all elements in order, and then the low limbs.
-pub(super) fn grids(tensors: &[Extent], learned: impl Fn(usize) -> Learned, setting: Setting) -> Vec<Grid> {
-    let parameters: usize = tensors.iter().map(|tensor| tensor.len).sum();
-    let roots: f64 = tensors.iter().map(|tensor| root(tensor.len)).sum();
-    let smallest = smallest_tensors(tensors, parameters);
-    let (mut next_high, mut next_low) = (0, parameters);
+pub(super) fn grids(terms: &Terms, calibration: &Calibration, scales: Scales) -> Vec<Grid> {
+    let counters = terms.tensors.iter().filter(|tensor| !tensor.is_real() && !tensor.is_fixed());
+    let counters_root = root(counters.map(|tensor| tensor.len).sum());
+    let may_pack = calibration.strict_mode.is_none() && calibration.unpacked_versions == 0;
+    let mut packings = (0..).map(|index| calibration.packing(index));
+    let (mut next_high, mut next_low) = (0, terms.parameters());
     let mut grids = Vec::new();
-    for (index, tensor) in tensors.iter().enumerate() {
-        let slot = Slot {
-            high: next_high..next_high + tensor.len,
-            limit: f64::from(tensor.limit as f32),
-            is_real: tensor.is_real,
-            // Small tensors get more than their share by length, because their norms vary more.
-            budget: HEAVIEST_NORM * (root(tensor.len) / roots).sqrt(),
-            always_has_limbs: smallest[index],
-            is_in_small_model: parameters <= SMALL_MODEL,
+    for (&extent, is_packable) in terms.tensors.iter().zip(terms.packable()) {
+        let unit = extent.limit / terms.default_limit;
+        let scale = match extent {
+            _ if extent.is_real() => scales.whole / unit,
+            _ if extent.is_fixed() => 0.0,
+            _ => scales.integer_budget / (counters_root * extent.reach()),
         };
-        let grid = slot.grid(learned(index), setting, next_low);
-        next_high += tensor.len;
+        let mut grid = Grid {
+            extent,
+            high: next_high..next_high + extent.len,
+            low: None,
+            unit,
+            packing: if is_packable { packings.next() } else { None },
+            scale,
+            limb_bits: 0,
+        };
+        match grid.packed_scale(scales).filter(|_| may_pack) {
+            Some(scale) => grid.scale = scale,
+            None if extent.is_fixed() => {}
+            None => (grid.low, grid.limb_bits) = (Some(next_low..next_low + extent.len), scales.limb_bits),
+        }
+        next_high += extent.len;
         next_low += grid.limbs();
         grids.push(grid);
     }
     grids
 }
 
-impl Slot {
+impl Scales {
+    pub fn new(terms: &Terms, norm: f64, strict_mode: Option<u8>, cohort: Weights) -> Self {
+        let halvings = strict_mode.unwrap_or(0).min(MOST_HALVINGS);
+        // This is for a site with all the weight. Light sites add up, so the range of a word caps it too.
+        let budget = (HEAVIEST_NORM / cohort.heaviest_share()).min(RANGE) / f64::from(1u32 << halvings);
+        let least = if strict_mode.is_some() { 0.0 } else { LEAST_WORDS_TO_LIMIT / terms.default_limit };
+        // Each site's limb is random, with a mean of zero. So the limbs of `n` sites add up to more than `4 sqrt(n)` high
+        // words with a probability below 3e-14 (Hoeffding), and that is at most 2^31 steps.
+        let limb_bits = 29 - cohort.sites.next_power_of_two().ilog2().div_ceil(2);
+        Self { cohort, norm, whole: (budget / norm).max(least), integer_budget: budget / 4.0, limb_bits }
+    }
+}
+
+impl Grid {
     pub fn len(&self) -> usize {
-        self.high.len()
+        self.extent.len
+    }
+
+    pub fn limbs(&self) -> usize {
+        self.low.as_ref().map_or(0, Range::len)
+    }
+
+    pub fn is_fixed(&self) -> bool {
+        self.extent.is_fixed()
+    }
+
+    /// Whether it has one word for each element in this round.
+    pub fn is_packed(&self) -> bool {
+        self.packing.is_some() && self.low.is_none()
     }
 
     /// The norm of a tensor of ones.
@@ -108,7 +140,13 @@ impl Slot {
     }
 
     pub fn classes(&self) -> Classes {
-        Classes { top: self.limit * self.root() }
+        Classes { top: self.extent.limit * self.root() }
+    }
+
+    /// The class above which a site overflows, if any can. It applies with two words as well as with one, so that an
+    /// outlier is cut alike in both.
+    pub fn overflow_bound(&self) -> Option<Class> {
+        self.packing.map(|packing| packing.bound).filter(|&bound| bound < TOP_CLASS)
     }
 
     /// The size of a tensor with this norm and this largest magnitude.
@@ -121,83 +159,59 @@ impl Slot {
         size * (CREST / self.root()).min(1.0)
     }
 
-    /// The scale that this tensor would have with another calibration.
-    pub fn scale_with(&self, learned: Learned, setting: Setting) -> f64 {
-        self.clone().grid(learned, setting, 0).scale
+    /// The finest steps of its words, for each unit of the whole cohort's mean.
+    pub fn steps_per_unit(&self) -> f64 {
+        self.scale * f64::from(1u32 << self.limb_bits)
     }
 
-    /// The sum must never wrap. Within that, room to fall comes before the inquest's budget, unless the round is
-    /// strict.
-    fn grid(self, learned: Learned, setting: Setting, first_limb: usize) -> Grid {
-        let Setting { cohort, featherweight, clip, strict_mode } = setting;
-        let size = self.classes().edge(learned.bound);
-        let norm_bound = clip.filter(|_| self.is_real).map_or(size, |clip| size.min(clip));
-        let element_bound = self.largest_element(size).min(norm_bound);
-        let raised = cohort.raised_to(featherweight);
-
-        let in_range = RANGE / self.limit.min(element_bound * cohort.share(raised.total));
-        let budget = self.budget / f64::from(1u32 << strict_mode.unwrap_or(0).min(MOST_HALVINGS));
-        let in_budget = budget / (cohort.share(raised.heaviest.into()) * norm_bound);
-        let finest = if strict_mode.is_some() { in_range.min(in_budget) } else { in_range };
-        let needed = learned.fineness.map_or(f64::INFINITY, |fineness| {
-            half_octaves(fineness.into()) / (self.limit * cohort.dependable_share())
-        });
-
-        let has_limbs = match learned.fineness {
-            _ if self.always_has_limbs => true,
-            _ if self.is_in_small_model || strict_mode.is_some() => finest < needed * ROOM_TO_FALL,
-            Some(_) => finest < needed * LEAST_ROOM_TO_FALL,
-            None => false,
-        };
-        let per_word = steps_per_word(has_limbs);
-        let scale = (per_word * in_budget).max(needed * ROOM_TO_FALL).min(per_word * finest);
-        let low = has_limbs.then(|| first_limb..first_limb + self.len());
-        Grid { slot: self, learned, norm_bound, element_bound, scale, low }
-    }
-}
-
-impl Grid {
-    pub fn limbs(&self) -> usize {
-        self.low.as_ref().map_or(0, Range::len)
+    /// The largest norm of its high words at a site with all the weight, or 0 if the bound on the whole update covers them.
+    pub fn norm_beyond_whole_scale(&self, scales: Scales) -> f64 {
+        match self.packing {
+            Some(packing) if self.scale > scales.whole / self.unit => {
+                self.classes().edge(packing.bound).min(scales.norm * self.unit) * self.scale
+            }
+            _ if self.extent.is_real() => 0.0,
+            _ => self.extent.reach() * (self.len() as f64).sqrt() * self.scale,
+        }
     }
 
-    /// Steps for each unit of a high word.
-    pub fn steps_per_word(&self) -> f64 {
-        steps_per_word(self.low.is_some())
+    /// The high words of the elements in `part` of this tensor, which counts from its first.
+    pub fn high_words<'a>(
+        &self,
+        words: &'a [u32],
+        part: Range<usize>,
+    ) -> impl Iterator<Item = f64> + use<'a> {
+        words[self.high.clone()][part].iter().map(|&word| signed(word))
     }
 
-    /// The elements in `part` of this tensor, which counts from its first, as signed numbers of steps.
-    pub fn steps<'a>(&self, words: &'a [u32], part: Range<usize>) -> impl Iterator<Item = i64> + use<'a> {
-        let low = self.low.clone().map(|low| &words[low][part.clone()]);
-        words[self.slot.high.clone()][part].iter().enumerate().map(move |(index, &high)| match low {
-            Some(low) => (signed(high) << LOW_BITS) + signed(low[index]),
-            None => signed(high),
+    /// The same with their low limbs added, as fractions of a high word.
+    pub fn values<'a>(&self, words: &'a [u32], part: Range<usize>) -> impl Iterator<Item = f64> + use<'a> {
+        let (low, step) = (self.low.clone().map(|low| &words[low][part.clone()]), self.limb_step());
+        self.high_words(words, part).enumerate().map(move |(index, high)| match low {
+            Some(low) => high + signed(low[index]) * step,
+            None => high,
         })
     }
-}
 
-pub(super) fn signed(word: u32) -> i64 {
-    word.cast_signed().into()
-}
-
-fn steps_per_word(has_limbs: bool) -> f64 {
-    if has_limbs { f64::from(1u32 << LOW_BITS) } else { 1.0 }
-}
-
-/// An empty tensor counts as a scalar, so that its root can be divided by.
-fn root(len: usize) -> f64 {
-    (len.max(1) as f64).sqrt()
-}
-
-/// Marks the smallest tensors, until their low limbs would add more than 20 KiB and a thousandth of the model.
-/// A scalar needs limbs most: its sites' values have heavy tails, and their mean can fall near zero by chance.
-fn smallest_tensors(tensors: &[Extent], parameters: usize) -> Vec<bool> {
-    let mut smallest_first: Vec<usize> = (0..tensors.len()).collect();
-    smallest_first.sort_by_key(|&index| tensors[index].len);
-    let (mut marked, mut used) = (vec![false; tensors.len()], 0);
-    for index in smallest_first {
-        used += tensors[index].len;
-        marked[index] = used <= 5120 + parameters / 1024;
+    /// What one step of a low limb is worth in high words.
+    pub fn limb_step(&self) -> f64 {
+        1.0 / f64::from(1u32 << self.limb_bits)
     }
-    marked
+
+    /// The scale for one word, unless that would be too coarse. The sum must never wrap. Within that, room to fall comes
+    /// before the inquest's budget.
+    fn packed_scale(&self, scales: Scales) -> Option<f64> {
+        let Packing { bound, fineness, .. } = self.packing?;
+        let limit = self.extent.limit;
+        let element =
+            self.largest_element(self.classes().edge(bound)).min(scales.norm * self.unit).min(limit);
+        let finest = RANGE / element;
+        let Some(fineness) = fineness else { return Some(finest.max(self.scale)) };
+        let needed = half_octaves(fineness.into()) / (limit * scales.cohort.dependable_share());
+        (finest >= LEAST_ROOM_TO_FALL * needed).then(|| (ROOM_TO_FALL * needed).min(finest).max(self.scale))
+    }
+}
+
+pub(super) fn signed(word: u32) -> f64 {
+    word.cast_signed().into()
 }

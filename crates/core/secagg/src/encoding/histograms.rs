@@ -1,65 +1,37 @@
 //! The size histograms: what each site says about the size of its update, and the histograms that their sum makes.
 //!
-//! A site fills in one *histogram row* for each tensor, one for its whole update, and one that says whether it was clipped as
-//! an outlier. A histogram row has a word for each size class above 0, and an honest site sets at most one of them to 1.
+//! A site fills in one *histogram row* for its whole update, and then one for each tensor that can be packed. A row has
+//! a word for each size class above 0. An honest site sets at most one of them to 1, which is its *vote*.
 //!
 //! Two neighbouring classes make a *cell*. An inquest can prove only the low 16 bits of each cell's total, so nothing
-//! else is trusted here: higher bits are ignored, and a lie within a cell moves size histograms by at most one class.
+//! else is trusted here: higher bits are ignored, and a lie within a cell moves a vote by at most one class.
 
-use super::calibration::{Class, TOP_CLASS};
+use super::classes::{Class, TOP_CLASS};
 use crate::histogram_rows::{CELLS, ROW_WORDS, cells};
 use crate::inquest::HistogramRow;
 
-/// One site's size histograms.
-pub(super) struct SiteHistograms {
-    pub tensors: Vec<Class>,
-    pub whole: Class,
-    pub is_outlier: bool,
-}
-
-/// The sum of the counted sites' size histograms.
-pub(super) struct Histograms {
-    /// By histogram row: the tensors', then the whole update's, and then the outliers'.
-    pub histograms: Vec<Histogram>,
-}
+/// The index of the whole update's row.
+pub(super) const WHOLE_ROW: usize = 0;
 
 /// How many sites voted for each class.
 #[derive(Clone, Copy)]
 pub(super) struct Histogram([u16; TOP_CLASS as usize + 1]);
 
-/// The rows that show a histogram row to have no forged size histograms from the cell of `class` upwards, nor above that cell.
+/// Appends a site's row with a vote for `class`.
+pub(super) fn append_vote(class: Class, words: &mut Vec<u32>) {
+    words.extend((1..=ROW_WORDS).map(|word| u32::from(word == usize::from(class))));
+}
+
+/// Reads the sum of `counted` sites' rows. The error has cells that their honest votes cannot add up to.
+pub(super) fn read(words: &[u32], counted: u32) -> Result<Vec<Histogram>, Vec<HistogramRow>> {
+    let rows = words.as_chunks().0.iter().enumerate();
+    rows.map(|(index, row)| Histogram::read(index, row, counted)).collect()
+}
+
+/// What an inquest examines to show that a row has no forged votes from the cell of `class` upwards, nor above that cell.
 pub(super) fn rows_around(row: usize, class: Class) -> [HistogramRow; 2] {
     let cell = usize::from(class.saturating_sub(1) / 2);
     [HistogramRow::new(row, cell..CELLS), HistogramRow::new(row, (cell + 1).min(CELLS - 1)..CELLS)]
-}
-
-impl SiteHistograms {
-    pub fn append_to(&self, words: &mut Vec<u32>) {
-        for class in self.tensors.iter().copied().chain([self.whole, self.is_outlier.into()]) {
-            words.extend((1..=ROW_WORDS).map(|word| u32::from(word == usize::from(class))));
-        }
-    }
-}
-
-impl Histograms {
-    /// The error has rows that `counted` honest size histograms cannot add up to.
-    pub fn read(words: &[u32], counted: u32) -> Result<Self, Vec<HistogramRow>> {
-        let rows = words.as_chunks().0.iter().enumerate();
-        let histograms = rows.map(|(index, row)| Histogram::read(index, row, counted));
-        Ok(Self { histograms: histograms.collect::<Result<_, _>>()? })
-    }
-
-    pub fn whole_row(&self) -> usize {
-        self.histograms.len() - 2
-    }
-
-    pub fn outlier_row(&self) -> usize {
-        self.histograms.len() - 1
-    }
-
-    pub fn whole(&self) -> Histogram {
-        self.histograms[self.whole_row()]
-    }
 }
 
 impl Histogram {
@@ -99,7 +71,7 @@ impl Histogram {
         (class, (255 * (sites - 2 * below) / (2 * inside)) as u8)
     }
 
-    /// A negative total looks like a very large one, so a histogram row with one has more size histograms than sites.
+    /// A negative total looks like a very large one, so a row with one has more votes than sites.
     fn read(index: usize, row: &[u32; ROW_WORDS], counted: u32) -> Result<Self, Vec<HistogramRow>> {
         let cells = cells(row);
         let Some(zeros) = counted.checked_sub(cells.into_iter().map(u32::from).sum()) else {

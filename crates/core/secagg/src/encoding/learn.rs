@@ -1,173 +1,227 @@
-//! Learning from a round: what the size histograms say about one tensor, and the calibration that would suit it.
+//! Learning from a round: what its size histograms say, and the calibration that suits such updates.
 
-use super::calibration::{Class, Hold, Learned, TOP_CLASS, Trust, half_octaves};
-use super::grid::{Grid, Setting};
-use super::histograms::Histogram;
-use super::{ClipNorm, Weights};
+use super::calibration::{Calibration, Median, Packing, Trust};
+use super::classes::{Class, TOP_CLASS, half_octaves};
+use super::grid::Grid;
+use super::histograms::{self, Histogram, WHOLE_ROW, rows_around};
+use super::{ClipNorm, Encoding, Weights};
+use crate::inquest::HistogramRows;
+
+/// An outlier is more than this many classes, which is four times, above the other sites.
+pub(super) const OUTLIER_GAP: Class = 4;
+
+/// The bound on the whole update lies this many classes, which is 45 times, above the rest of the sites.
+const ROOM_TO_RISE: Class = 11;
+
+/// A site that is no outlier can rise by this many classes, which is sixteen times, within any bound.
+const LEAST_ROOM_TO_RISE: Class = 8;
+
+/// Votes this many classes above the trusted size, which is eight times, open an inquest.
+const LARGE_RISE: Class = 6;
 
 /// The relative error of a saved tensor is at most 1e-3. This is the most that its estimate may be.
 const TOLERATED_ERROR: f64 = 9.5e-4;
 
-/// An outlier is more than this many classes, which is four times, above the rest of the sites.
-const OUTLIER_GAP: Class = 4;
-
-/// A site that is no outlier can rise by this many classes, which is sixteen times, without being clipped.
-pub(super) const LEAST_ROOM_TO_RISE: Class = 8;
-
-/// Size histograms this many classes above the trusted one, which is eight times, open an inquest.
-pub(super) const LARGE_RISE: Class = 6;
-
-/// What a round's size histograms show about one tensor.
-pub(super) struct Evidence<'a> {
-    pub grid: &'a Grid,
-    pub sizes: Histogram,
-    /// The norm of an ordinary site's whole update, if any moved at all.
-    pub whole_norm: Option<f64>,
+/// A round's size histograms.
+pub(super) struct Count<'a> {
+    pub encoding: &'a Encoding,
+    pub whole: Histogram,
+    /// For the tensors that can be packed.
+    pub tensors: Vec<TensorVotes<'a>>,
     pub counted: Weights,
-    pub setting: Setting,
-    pub clip_norm: ClipNorm,
-    /// How many sites may be outliers, or may lie about their size, without moving a bound.
+    /// How many sites may be outliers, or may lie about their size, without moving the bound.
     pub tolerated: u32,
 }
 
-impl Evidence<'_> {
-    /// The class of the *rest*: the largest site once the tolerated number is set aside. It is 0 if no more than those
-    /// moved the tensor.
-    pub fn rest(&self) -> Class {
-        self.sizes.largest_without(self.tolerated)
+/// The votes on one tensor that can be packed. Outliers have none.
+pub(super) struct TensorVotes<'a> {
+    pub row: usize,
+    pub grid: &'a Grid,
+    packing: Packing,
+    sizes: Histogram,
+    counted: Weights,
+    cohort: Weights,
+}
+
+impl<'a> Count<'a> {
+    /// The error has the cells that honest votes cannot add up to.
+    pub fn new(
+        encoding: &'a Encoding,
+        words: &[u32],
+        counted: Weights,
+        colluders: u32,
+    ) -> Result<Self, HistogramRows> {
+        assert!(words.len() == encoding.histogram_words().len() && counted.sites > 0);
+        let histograms = histograms::read(words, counted.sites).map_err(HistogramRows::first_of)?;
+        let cohort = encoding.scales.cohort;
+        let tensors = (WHOLE_ROW + 1..).zip(encoding.packable()).filter_map(|(row, grid)| {
+            Some(TensorVotes { row, grid, packing: grid.packing?, sizes: histograms[row], counted, cohort })
+        });
+        let tolerated = encoding.clip_norm.outliers(colluders);
+        Ok(Self { encoding, whole: histograms[WHOLE_ROW], tensors: tensors.collect(), counted, tolerated })
     }
 
-    /// How many sites were clipped in this tensor.
-    pub fn clipped(&self) -> u32 {
-        self.sizes.above(self.grid.learned.bound)
+    /// How many sites were above the bound on the whole update.
+    pub fn outliers(&self) -> u32 {
+        self.whole.above(self.encoding.bound)
     }
 
-    /// Whether the bound clipped a site that is not far beyond the rest. That takes a rise at many sites.
-    pub fn is_too_tight(&self) -> bool {
-        self.clipped() > 0 && self.rest() + OUTLIER_GAP > self.grid.learned.bound
+    /// How many sites were clipped by what the study has learned. Sites overflow in a sum that is opened only while the
+    /// bounds are fixed. The votes do not show whether the same ones did so in different tensors, so this is the least.
+    pub fn clipped_sites(&self) -> u32 {
+        self.outliers() + self.tensors.iter().map(TensorVotes::overflowed).max().unwrap_or(0)
     }
 
-    /// Whether rounding spoils a mean of this norm, and `next` would do better. A few sites alone cannot ask for that.
-    pub fn is_too_coarse(&self, mean_norm: f64, next: Learned) -> bool {
-        self.rest() > 0
-            && self.noise() > TOLERATED_ERROR * mean_norm
-            && self.grid.slot.scale_with(next, self.setting) > 1.1 * self.grid.scale
+    /// This round's calibration, for a round that may not be strict.
+    pub fn unchanged(&self) -> Calibration {
+        Calibration { strict_mode: None, ..self.encoding.calibration.clone() }
     }
 
-    /// The mean's norm if every site were as large as the largest that is no outlier, and all pointed the same way.
-    pub fn greatest_likely_mean_norm(&self) -> f64 {
-        self.edge(self.largest_inlier())
+    /// The calibration for the next version. `signals` has a low estimate of the norm of each packable tensor's mean.
+    pub fn after_saving(&self, signals: &[f64]) -> Calibration {
+        let old = self.unchanged();
+        let unpacked_versions = old.unpacked_versions.saturating_sub(1);
+        let next_packing = |(tensor, &signal): (&TensorVotes, &f64)| {
+            let packing = tensor.next_packing(signal, self.whole.above(0) > 0);
+            // Two words cannot overflow, so a bound would only cost repeats.
+            Packing { bound: if unpacked_versions > 0 { TOP_CLASS } else { packing.bound }, ..packing }
+        };
+        // A median of zero would clip the next step to nothing, as after a warm-up that began at a learning rate of zero.
+        let has_no_floor = matches!(self.encoding.clip_norm, ClipNorm::Median { floor: 0.0, .. });
+        let median = Some(self.median()).filter(|median| median.class > 0 || !has_no_floor);
+        Calibration {
+            bound: self.next_bound(),
+            is_fixed: false,
+            median,
+            trust: self.next_trust(),
+            packings: self.tensors.iter().zip(signals).map(next_packing).collect(),
+            unpacked_versions,
+            ..old
+        }
+    }
+
+    /// The bound that suits these votes. Two words have precision to spare, so it falls by only one class a version, and
+    /// large sites that take turns do not outgrow it again and again.
+    pub fn next_bound(&self) -> Class {
+        let (bound, rest) = (self.encoding.bound, self.rest());
+        if rest == 0 || self.encoding.clip_norm != ClipNorm::Outliers {
+            return bound;
+        }
+        let largest_inlier = self.whole.largest_up_to(rest + OUTLIER_GAP);
+        let least = if self.encoding.calibration.trust.is_some() { bound - 1 } else { 0 };
+        (rest + ROOM_TO_RISE).max(largest_inlier + LEAST_ROOM_TO_RISE).max(least).min(TOP_CLASS)
+    }
+
+    pub fn median(&self) -> Median {
+        let (class, position) = self.whole.median();
+        Median { class, position }
+    }
+
+    /// The classes of this round that the study's clipping follows.
+    pub fn voted(&self) -> Trust {
+        match self.encoding.clip_norm {
+            ClipNorm::Median { .. } => Trust { size: self.median().class, median: self.median().class },
+            _ => Trust { size: self.rest(), median: self.whole.median_of_movers() },
+        }
+    }
+
+    /// Whether the votes move the clipping so far that the sites must prove them.
+    pub fn has_large_change(&self) -> bool {
+        let (Some(trusted), voted) = (self.encoding.calibration.trust, self.voted()) else { return false };
+        let large_fall = match self.encoding.clip_norm {
+            ClipNorm::Outliers if voted.size > 0 => ROOM_TO_RISE,
+            ClipNorm::Median { .. } => 2 * LARGE_RISE,
+            _ => return false,
+        };
+        voted.size.saturating_sub(trusted.size) >= LARGE_RISE
+            || trusted.median.saturating_sub(voted.median) >= large_fall
+    }
+
+    /// The votes that an inquest should examine: the whole update's, then those in the row that caused a repeat, and then
+    /// those of the tensors that are said to be smallest, since forged votes can do harm only by making a packing tight.
+    pub fn doubtful_rows(&self, cause: Option<usize>) -> HistogramRows {
+        let mut tensors: Vec<_> =
+            self.tensors.iter().map(|tensor| (tensor.row, tensor.sizes.median_of_movers())).collect();
+        tensors.sort_by_key(|&(row, median)| (Some(row) != cause, median == 0, median));
+        let rows = std::iter::once((WHOLE_ROW, self.voted().size)).chain(tensors);
+        HistogramRows::first_of(rows.flat_map(|(row, class)| rows_around(row, class)))
+    }
+
+    /// The class of the *rest*: the largest site once the tolerated number is set aside.
+    fn rest(&self) -> Class {
+        self.whole.largest_without(self.tolerated)
+    }
+
+    /// Without an inquest the trusted size never rises. It stays a little above the votes, so that a size which merely
+    /// swings opens none later.
+    fn next_trust(&self) -> Option<Trust> {
+        let voted = self.voted();
+        match self.encoding.calibration.trust {
+            None => (voted.size > 0).then_some(voted),
+            Some(_) if self.has_large_change() => Some(voted),
+            Some(trusted) if voted.size > 0 && voted.size + 2 < trusted.size => {
+                Some(Trust { size: trusted.size - 1, ..trusted })
+            }
+            unchanged => unchanged,
+        }
+    }
+}
+
+impl TensorVotes<'_> {
+    /// How many sites, outliers aside, were cut to fit this tensor's bound.
+    pub fn overflowed(&self) -> u32 {
+        self.sizes.above(self.packing.bound)
+    }
+
+    /// Whether it is packed so coarsely that rounding spoils a mean of this norm.
+    pub fn is_too_coarse(&self, mean_norm: f64) -> bool {
+        self.grid.is_packed() && self.rounding_error() > TOLERATED_ERROR * mean_norm
+    }
+
+    /// The mean's norm if every site were as large as the largest, and all pointed the same way.
+    pub fn greatest_mean_norm(&self) -> f64 {
+        self.grid.classes().edge(self.sizes.largest_without(0))
     }
 
     /// A high estimate of the norm of the rounding errors in the mean.
-    pub fn noise(&self) -> f64 {
-        self.noise_in_steps() / self.steps_per_unit()
+    pub fn rounding_error(&self) -> f64 {
+        self.error_in_steps() / (self.grid.steps_per_unit() * self.cohort.share(self.counted.total))
     }
 
-    /// Steps of the sum for each unit of the counted sites' mean.
-    pub fn steps_per_unit(&self) -> f64 {
-        self.grid.scale * self.setting.cohort.share(self.counted.total)
-    }
-
-    /// How far the size histograms are from what is trusted, if that is far enough for an inquest.
-    pub fn large_change(&self) -> Option<Class> {
-        let Learned { trust, fineness, .. } = self.grid.learned;
-        // The norms of a few elements swing widely by themselves.
-        let rise = if self.grid.slot.len() < 8 { 2 * LARGE_RISE } else { LARGE_RISE };
-        trust
-            .large_change(self.voted(), rise, self.room_to_rise())
-            .filter(|_| fineness.is_some() && self.rest() > 0)
-    }
-
-    /// The calibration that suits updates like these. `mean_norm` is known if the sum has been opened.
-    pub fn suitable(&self, mean_norm: Option<f64>) -> Learned {
-        let previous = self.grid.learned;
-        let (rest, largest) = (self.rest(), self.sizes.largest_without(0));
-        if largest == 0 && previous.fineness.is_some() {
-            return Learned { hold: Hold::Free, ..previous };
+    /// `signal` is a low estimate of the norm of this round's mean.
+    fn next_packing(&self, signal: f64, has_anything_moved: bool) -> Packing {
+        let (old, largest) = (self.packing, self.sizes.largest_without(0));
+        if largest == 0 {
+            // A frozen tensor needs no precision. If nothing at all has moved yet, it may not be frozen.
+            return Packing { fineness: old.fineness.or(has_anything_moved.then_some(0)), ..old };
         }
-        // The few sites that alone move a tensor may be hostile, so it counts as no larger than a whole update.
-        let whole = self.whole_norm.filter(|_| self.grid.slot.is_real);
-        let whole = whole.map_or(TOP_CLASS, |norm| self.grid.slot.classes().of(norm));
-        let (bound, trust) = match (rest, largest) {
-            (0, 0) => (whole + self.room_to_rise(), Trust { size: whole, median: 0 }),
-            (0, _) => (largest.min(whole) + self.room_to_rise(), Trust { size: whole, median: 0 }),
-            _ if previous.fineness.is_none() || self.large_change().is_some() => (self.bound(), self.voted()),
-            _ => (self.bound(), previous.trust.following(self.voted())),
-        };
-        let is_crowded = previous.is_crowded && largest > bound;
-        let for_outliers = if is_crowded { previous.bound.min(largest + LEAST_ROOM_TO_RISE) } else { 0 };
-        let fineness = Some(if largest == 0 { 0 } else { self.fineness(mean_norm) });
-        Learned {
-            bound: bound.max(for_outliers).min(TOP_CLASS),
-            fineness,
-            trust,
-            is_crowded,
-            hold: Hold::Free,
-        }
-    }
-
-    fn voted(&self) -> Trust {
-        Trust { size: self.rest(), median: self.sizes.median_of_movers() }
-    }
-
-    fn bound(&self) -> Class {
-        (self.rest() + self.room_to_rise()).max(self.largest_inlier() + LEAST_ROOM_TO_RISE)
-    }
-
-    /// The class of the largest site that is not far beyond the rest.
-    fn largest_inlier(&self) -> Class {
-        self.sizes.largest_up_to(self.rest() + OUTLIER_GAP)
-    }
-
-    /// Classes between the rest and the bound. Norms of few elements have heavy tails, while those of many hardly
-    /// differ between sites. More room costs a small tensor no precision, but it is also room for poison, unless
-    /// the charter deals with that another way.
-    fn room_to_rise(&self) -> Class {
-        match self.grid.slot.len() {
-            0..1024 if self.clip_norm != ClipNorm::Outliers => 30,
-            0..8 => 18,
-            8..8192 => 15,
-            8192..1_000_000 => 11,
-            _ => 9,
-        }
+        let median = self.sizes.median_of_movers();
+        // The spread shrinks slowly, so that a site which alone trains this tensor still fits after some rounds away.
+        let spread = (largest - median).max(old.spread.saturating_sub(1)).min(TOP_CLASS);
+        let bound = (median + spread + LEAST_ROOM_TO_RISE).min(TOP_CLASS);
+        Packing { bound, spread, fineness: Some(self.fineness(signal)) }
     }
 
     /// The least fineness at which a round like this one would be accurate.
-    fn fineness(&self, mean_norm: Option<f64>) -> u8 {
-        let cohort = self.setting.cohort;
+    fn fineness(&self, signal: f64) -> u8 {
         // The next grid allows for its own cohort's heaviest site, so leave out what this one's would explain.
-        let share = (cohort.share(self.counted.total) / cohort.dependable_share()).min(1.0);
-        let noise = self.noise_in_steps();
-        let steps = noise * self.grid.slot.limit / (TOLERATED_ERROR * share * self.expected_mean(mean_norm));
+        let share = (self.cohort.share(self.counted.total) / self.cohort.dependable_share()).min(1.0);
+        let tolerated = TOLERATED_ERROR * share * self.expected_mean(signal);
+        let steps = self.error_in_steps() * self.grid.extent.limit / tolerated;
         (0..u8::MAX).find(|&fineness| half_octaves(fineness.into()) >= steps).unwrap_or(u8::MAX)
     }
 
-    /// A low estimate of the norm that the honest sites' mean would have without rounding, in a round that does not
-    /// count the heaviest site.
-    fn expected_mean(&self, mean_norm: Option<f64>) -> f64 {
-        let median = self.edge(self.sizes.median_of_movers());
+    /// A low estimate of the mean's norm without what a few large sites, or the heaviest one, may have added to it.
+    fn expected_mean(&self, signal: f64) -> f64 {
+        let median = self.grid.classes().edge(self.sizes.median_of_movers());
+        let (seen, heaviest) = (signal.min(median), self.counted.heaviest_share() * median);
         let if_unrelated = median / (2.0 * f64::from(self.counted.sites)).sqrt();
-        let has_outliers = self.sizes.above(self.largest_inlier()) > 0;
-        match mean_norm {
-            None => if_unrelated,
-            Some(norm) if norm <= self.noise() => if_unrelated.min(self.noise()),
-            // Outliers, or sites that understate their size, may account for most of the mean.
-            Some(norm) if has_outliers || norm > self.greatest_likely_mean_norm() => if_unrelated.min(norm),
-            Some(norm) => {
-                let heaviest = self.counted.share(self.counted.heaviest.into()) * median;
-                (norm * norm - heaviest * heaviest).max(0.0).sqrt().max(if_unrelated.min(norm))
-            }
-        }
+        (seen * seen - heaviest * heaviest).max(0.0).sqrt().max(seen.min(if_unrelated))
     }
 
     /// Unbiased rounding has a variance of at most 1/4, and few elements may stray several deviations from that.
     /// Every site that moved the tensor is taken to have moved all of it.
-    fn noise_in_steps(&self) -> f64 {
-        (f64::from(self.sizes.above(0)) / 4.0).sqrt() * (self.grid.slot.root() + 3.0)
-    }
-
-    fn edge(&self, class: Class) -> f64 {
-        self.grid.slot.classes().edge(class)
+    fn error_in_steps(&self) -> f64 {
+        (f64::from(self.sizes.above(0)) / 4.0).sqrt() * (self.grid.root() + 3.0)
     }
 }

@@ -1,40 +1,49 @@
 //! Real-valued updates as words modulo 2^32, whose sum decodes to the weighted mean.
 //!
-//! Each tensor has its own scale and its own bound. Sites append *size histograms* that say how large their tensors were, and
-//! from the sum of the size histograms the coordinator learns the next round's [`Calibration`], as in adaptive clipping (Andrew
-//! et al., 2021). The size histograms are unmasked first. If they show that the calibration did not suit the updates, the round
-//! is repeated, and no update has been opened. `docs/encoding.md` specifies every word.
+//! One bound on the L2 norm of the whole update decides who is clipped. It also gives the scale of a format with two
+//! words for each value, which is precise enough for any tensor. To halve a long upload, each large tensor of a large
+//! model is *packed* into one word, with a scale of its own.
+//!
+//! Sites append *size histograms* that say how large their updates were. From their sum the coordinator learns the next
+//! round's [`Calibration`], as in adaptive clipping (Andrew et al., 2021). The histograms are unmasked first. If they
+//! show that the calibration did not suit the updates, the round is repeated, and no update has been opened.
+//! `docs/encoding.md` specifies every word.
 //!
 //! - A site calls [`Encoding::encode`].
-//! - The coordinator calls [`Encoding::review_histograms`] on the sum of the size histograms, and then [`Encoding::decode`] on the whole sum.
+//! - The coordinator calls [`Encoding::review_histograms`] on the sum of the histograms, and then [`Encoding::decode`]
+//!   on the whole sum.
 //!
 //! Only operations that IEEE 754 rounds exactly are used, in a fixed order, so all machines agree.
 
 mod calibration;
-mod clip_norm;
+mod classes;
 mod decode;
 mod encode;
 mod grid;
 mod histograms;
 mod learn;
-mod repair;
+mod noise;
 mod review;
+mod terms;
 mod weights;
+mod width;
 
 use std::ops::Range;
 
-pub use calibration::{Calibration, Clipping};
-pub use clip_norm::ClipNorm;
+pub use calibration::{Calibration, Clipping, RepeatCause};
 pub use decode::{Mean, Verdict};
-pub use encode::{Clipped, EncodeError, Encoded, LIMIT_TOLERANCE, Rounding};
+pub use encode::{Clipped, EncodeError, Encoded, Rounding};
+pub use noise::{BaseModel, ZeroModel};
 pub use review::{Repeat, Review};
+pub use terms::{ClipNorm, Extent, Format, LIMIT_TOLERANCE, SMALL_MODEL, Terms};
 pub use weights::Weights;
+pub use width::{Doubled, Width};
 
 use crate::checks::{self, CHECK_WORDS};
 use crate::histogram_rows;
 use crate::inquest::{Bounds, Shape};
-use calibration::{Classes, TOP_CLASS};
-use grid::{Grid, LOW_BITS, Setting};
+use classes::{Class, Classes, TOP_CLASS};
+use grid::{Grid, Scales};
 
 /// How one round's updates become words. The coordinator and every site derive the same one.
 ///
@@ -42,27 +51,21 @@ use grid::{Grid, LOW_BITS, Setting};
 #[derive(Clone, Debug)]
 pub struct Encoding {
     grids: Vec<Grid>,
+    scales: Scales,
     /// The size classes of a whole update's norm.
     whole: Classes,
+    /// A site whose whole update is in a higher class is an outlier.
+    bound: Class,
+    /// The norm that the charter clips every update to, if it does.
+    clip: Option<f64>,
     clip_norm: ClipNorm,
     calibration: Calibration,
-    setting: Setting,
     extra_words: usize,
 }
 
-/// All that the encoding needs to know about a tensor.
+/// The most that one tensor may measure after the whole update is clipped. A site scales a larger one down to fit.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Extent {
-    pub len: usize,
-    /// The study's signed limit on each element of an update. No calibration loosens it.
-    pub limit: f64,
-    /// Whether it holds real numbers. Counters and flags have no part in the norm of a whole update.
-    pub is_real: bool,
-}
-
-/// The bounds on one tensor at one site. A tensor that exceeds either is an outlier, and is scaled down to fit both.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct OutlierBounds {
+pub struct TensorBounds {
     pub norm: f64,
     pub element: f64,
 }
@@ -76,47 +79,46 @@ pub enum EncodingError {
 }
 
 impl Encoding {
-    /// Each site adds less than 2^16 to a low limb, so this many cannot wrap one.
+    /// The most sites whose votes the 16 bits of a histogram's cell can tell from negative ones.
     pub const MAX_SITES: u32 = 32_767;
 
-    /// `extra_words` are summed as they are. Any `calibration` is safe to pass.
-    pub fn new(
-        tensors: &[Extent],
-        clip_norm: ClipNorm,
-        calibration: &Calibration,
-        cohort: Weights,
-        extra_words: usize,
-    ) -> Result<Self, EncodingError> {
-        if let Some(tensor) = tensors.iter().find(|tensor| !(1e-30..=1e30).contains(&tensor.limit)) {
-            return Err(EncodingError::Limit(tensor.limit));
+    /// Any `calibration` is safe to pass.
+    pub fn new(terms: &Terms, calibration: &Calibration, cohort: Weights) -> Result<Self, EncodingError> {
+        if let Some(limit) = terms.unusable_limit() {
+            return Err(EncodingError::Limit(limit));
         }
         if !cohort.is_possible() {
             return Err(EncodingError::Cohort(cohort));
         }
-        let real = tensors.iter().filter(|tensor| tensor.is_real);
-        let squares: f64 = real.map(|tensor| tensor.limit * tensor.limit * tensor.len as f64).sum();
-        let whole = Classes { top: if squares > 0.0 { squares.sqrt() } else { 1.0 } };
-        let clip = match clip_norm {
-            ClipNorm::Outliers | ClipNorm::None => None,
-            ClipNorm::Fixed(norm) => Some(norm.into()),
-            ClipNorm::Median { floor, ceiling } => {
-                let median = calibration.median.map_or(f64::INFINITY, |median| median.norm(whole));
-                Some(median.max(floor.into()).min(ceiling.into()))
+        let whole = terms.whole_classes();
+        let bound = if terms.clip_norm == ClipNorm::Outliers { calibration.bound() } else { TOP_CLASS };
+        let clip = match (terms.clip_norm, calibration.median) {
+            (ClipNorm::Outliers | ClipNorm::None, _) => None,
+            (ClipNorm::Fixed(norm), _) => Some(norm.into()),
+            (ClipNorm::Median { floor, ceiling }, Some(median)) => {
+                Some(median.norm(whole).max(floor.into()).min(ceiling.into()))
             }
+            // This attempt only measures the median. If sites sent their updates unclipped meanwhile, a coordinator
+            // could open one in which an outlier is most of the sum.
+            (ClipNorm::Median { .. }, None) => Some(0.0),
         };
-        let setting = Setting {
-            cohort,
-            featherweight: calibration.featherweight,
+        let norm = clip.filter(|&clip| clip > 0.0).unwrap_or(f64::INFINITY).min(whole.edge(bound));
+        let scales = Scales::new(terms, norm, calibration.strict_mode, cohort);
+        Ok(Self {
+            grids: grid::grids(terms, calibration, scales),
+            scales,
+            whole,
+            bound,
             clip,
-            strict_mode: calibration.strict_mode,
-        };
-        let grids = grid::grids(tensors, |index| calibration.tensor(index), setting);
-        Ok(Self { grids, whole, clip_norm, calibration: calibration.clone(), setting, extra_words })
+            clip_norm: terms.clip_norm,
+            calibration: calibration.clone(),
+            extra_words: terms.extra_words,
+        })
     }
 
     /// The length of an update. The first words of an upload stand for its elements, one for one.
     pub fn parameters(&self) -> usize {
-        self.grids.iter().map(|grid| grid.slot.len()).sum()
+        self.grids.iter().map(Grid::len).sum()
     }
 
     /// The length of an upload.
@@ -125,9 +127,21 @@ impl Encoding {
     }
 
     /// A length that no round's uploads exceed. It is for reserving room before the round's encoding is known.
-    pub fn most_words(tensors: &[Extent], extra_words: usize) -> usize {
-        let parameters: usize = tensors.iter().map(|tensor| tensor.len).sum();
-        2 * parameters + CHECK_WORDS + extra_words + histogram_rows::words(tensors.len())
+    pub fn most_words(terms: &Terms) -> usize {
+        let packable = terms.packable().into_iter().filter(|&is_packable| is_packable).count();
+        2 * terms.parameters() + CHECK_WORDS + terms.extra_words + histogram_rows::words(packable)
+    }
+
+    /// The length of an upload, and why it has two words for each parameter if it does.
+    pub fn width(&self) -> Width {
+        let (parameters, versions_left) = (self.parameters(), self.calibration.unpacked_versions());
+        let doubled = match self.calibration.last_repeat() {
+            _ if self.packable().next().is_none() => Some(Doubled::SmallModel),
+            _ if self.calibration.strict_mode.is_some() => Some(Doubled::StrictMode),
+            Some(cause) if versions_left > 0 => Some(Doubled::AfterRepeat { cause, versions_left }),
+            _ => (self.limbs() > parameters / 10).then_some(Doubled::Precision),
+        };
+        Width { words: self.words() as u64, parameters: parameters as u64, doubled }
     }
 
     /// The last words of an upload, which are unmasked before the rest.
@@ -141,29 +155,34 @@ impl Encoding {
             elements: self.parameters() as u32,
             limbs: self.limbs() as u32,
             extra_words: self.extra_words as u32,
-            tensors: self.grids.len() as u32,
+            tensors: self.packable().count() as u32,
         }
     }
 
     /// What a site of this weight must prove of its words in an inquest.
     pub fn bounds(&self, weight: u32) -> Bounds {
-        let limbs = f64::from(1u32 << LOW_BITS) * (self.limbs() as f64).sqrt();
-        Bounds::for_norms(self.element_norm(Weights::of([weight])), limbs)
+        Bounds::for_norm(self.element_norm(Weights::of([weight])))
     }
 
-    /// The L2 norm to which each whole update is clipped in this round, if the charter asks for that.
+    /// The L2 norm to which the charter has every update clipped in this round, if it asks for that.
+    ///
+    /// In the norm of a whole update, each floating-point tensor is divided by its limit over the default limit.
     pub fn clip(&self) -> Option<f64> {
-        self.setting.clip
+        self.clip
     }
 
-    /// By tensor, for a site of this weight. They apply after [`Self::clip`], and are infinite until they are learned.
-    pub fn outlier_bounds(&self, weight: u32) -> Vec<OutlierBounds> {
-        let bounds = |Grid { slot, learned, .. }: &Grid| {
-            let size = match learned.bound {
-                TOP_CLASS => f64::INFINITY,
-                bound => slot.classes().edge(bound) * self.stretch(weight),
-            };
-            OutlierBounds { norm: size, element: slot.largest_element(size) }
+    /// The learned norm above which a whole update is an outlier, and to which it is then clipped. It is infinite until it
+    /// is learned, and in a study that does not clip outliers.
+    pub fn outlier_bound(&self) -> f64 {
+        if self.bound < TOP_CLASS { self.whole.edge(self.bound) } else { f64::INFINITY }
+    }
+
+    /// By tensor. They are infinite for a tensor that is never packed, and until they are learned. An honest coordinator
+    /// repeats a round in which they cut a site that is no outlier.
+    pub fn tensor_bounds(&self) -> Vec<TensorBounds> {
+        let bounds = |grid: &Grid| {
+            let size = grid.overflow_bound().map_or(f64::INFINITY, |bound| grid.classes().edge(bound));
+            TensorBounds { norm: size, element: grid.largest_element(size) }
         };
         self.grids.iter().map(bounds).collect()
     }
@@ -171,9 +190,10 @@ impl Encoding {
     /// The update that one site's unmasked `words` stand for, honest or not. This is for checking a
     /// simulation: nobody else ever has such words. `None` if there are too few or too many.
     pub fn site_update(&self, words: &[u32], weight: u32) -> Option<Vec<f64>> {
-        let share = self.setting.cohort.share(weight.max(1).into());
+        let share = self.scales.cohort.share(weight.max(1).into());
         let values = self.grids.iter().flat_map(|grid| {
-            grid.steps(words, 0..grid.slot.len()).map(move |steps| steps as f64 / (grid.scale * share))
+            let value = move |in_words| if grid.is_fixed() { 0.0 } else { in_words / (grid.scale * share) };
+            grid.values(words, 0..grid.len()).map(value)
         });
         (words.len() == self.words()).then(|| values.collect())
     }
@@ -184,18 +204,18 @@ impl Encoding {
         rest[..CHECK_WORDS].copy_from_slice(&checks::check_words(values));
     }
 
-    /// The sum over these sites of the largest norm that each one's elements can have, as words.
-    fn element_norm(&self, sites: Weights) -> f64 {
-        let in_words = |grid: &Grid| grid.norm_bound * grid.scale / grid.steps_per_word();
-        let squares: f64 = self.grids.iter().map(|grid| in_words(grid) * in_words(grid)).sum();
-        let share = self.setting.cohort.share(sites.raised_to(self.setting.featherweight).total);
-        let rounding = f64::from(sites.sites) * (self.parameters() as f64).sqrt();
-        squares.sqrt() * share + rounding
+    /// The tensors that can be packed. Only they have a histogram row.
+    fn packable(&self) -> impl Iterator<Item = &Grid> {
+        self.grids.iter().filter(|grid| grid.packing.is_some())
     }
 
-    /// How many times wider the bounds are for a site of this weight.
-    fn stretch(&self, weight: u32) -> f64 {
-        (f64::from(self.setting.featherweight) / f64::from(weight.max(1))).max(1.0)
+    /// The sum over these sites of the largest norm that each one's elements can have, as words.
+    fn element_norm(&self, sites: Weights) -> f64 {
+        let Scales { norm, whole, cohort, .. } = self.scales;
+        let own_scales = self.grids.iter().map(|grid| grid.norm_beyond_whole_scale(self.scales));
+        let squares: f64 = own_scales.chain([norm * whole]).map(|norm| norm * norm).sum();
+        let rounding = f64::from(sites.sites) * (self.parameters() as f64).sqrt();
+        terms::SUM_TOLERANCE * squares.sqrt() * cohort.share(sites.total) + rounding
     }
 
     fn limbs(&self) -> usize {

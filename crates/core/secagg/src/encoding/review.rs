@@ -1,16 +1,13 @@
 //! The coordinator's first step: decide from the size histograms alone whether the updates may be opened.
 //!
-//! A round is repeated only if the size histograms of many sites call for it, and only with a wider bound or a finer scale.
-//! Within one version a bound that has widened never narrows again, so the repeats come to an end. Each opens an
-//! inquest on the size histograms that caused it, which shuts out a site that forged them.
+//! A round is repeated for one of two reasons. If the bound on the whole update is too tight, it is widened, and it never
+//! narrows within a version. If packing fails, all tensors get two words, and then it cannot fail again. So the repeats
+//! come to an end. Each opens an inquest on the votes that caused it, which shuts out a site that forged them.
 
-use std::cmp::Reverse;
-
-use super::calibration::{Class, Hold, Learned, Median, TOP_CLASS, Trust};
-use super::histograms::{Histograms, rows_around};
-use super::learn::{Evidence, LARGE_RISE, LEAST_ROOM_TO_RISE};
-use super::{Calibration, ClipNorm, Encoding, Weights};
-use crate::histogram_rows;
+use super::calibration::{Calibration, RepeatCause};
+use super::classes::Class;
+use super::learn::{Count, OUTLIER_GAP, TensorVotes};
+use super::{Encoding, Weights};
 use crate::inquest::HistogramRows;
 
 /// What the sum of a round's size histograms amounts to.
@@ -26,19 +23,15 @@ pub enum Review {
 /// The calibration did not suit the updates. Abort the round, and hold an inquest on the histogram rows that say so.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Repeat {
+    pub cause: RepeatCause,
     /// For the next attempt.
     pub next: Calibration,
     pub rows: HistogramRows,
 }
 
-/// A round's size histograms, with what they show about each tensor.
-pub(super) struct Count<'a> {
-    encoding: &'a Encoding,
-    pub histograms: Histograms,
-    pub tensors: Vec<Evidence<'a>>,
-    counted: Weights,
-    tolerated: u32,
-}
+/// After the study's `n`th failure of packing, `n` times this many versions go unpacked. So a site that makes it fail
+/// whenever it can costs a number of rounds that grows only with the root of the study's length.
+const UNPACKED_VERSIONS: u32 = 4;
 
 impl Encoding {
     /// Judges `histograms`, the unmasked sum of the `counted` sites' [`histogram_words`](Self::histogram_words).
@@ -46,171 +39,77 @@ impl Encoding {
     /// # Panics
     /// If there are too few or too many words, or `counted` is empty.
     pub fn review_histograms(&self, histograms: &[u32], counted: Weights, colluders: u32) -> Review {
-        match self.count(histograms, counted, colluders) {
-            Ok(count) => count.review(),
+        match Count::new(self, histograms, counted, colluders) {
+            Ok(count) => count.repeat().map_or_else(|| Review::Open(count.after_opening()), Review::Repeat),
             Err(rows) => Review::Malformed(rows),
         }
-    }
-
-    pub(super) fn count<'a>(
-        &'a self,
-        words: &'a [u32],
-        counted: Weights,
-        colluders: u32,
-    ) -> Result<Count<'a>, HistogramRows> {
-        assert!(words.len() == histogram_rows::words(self.grids.len()) && counted.sites > 0);
-        let histograms = Histograms::read(words, counted.sites).map_err(HistogramRows::first_of)?;
-        let tolerated = self.clip_norm.outliers(colluders);
-        let whole_norm =
-            Some(self.whole.edge(histograms.whole().largest_without(tolerated))).filter(|&norm| norm > 0.0);
-        let evidence = |(index, grid)| Evidence {
-            grid,
-            sizes: histograms.histograms[index],
-            whole_norm,
-            counted,
-            setting: self.setting,
-            clip_norm: self.clip_norm,
-            tolerated,
-        };
-        let tensors = self.grids.iter().enumerate().map(evidence).collect();
-        Ok(Count { encoding: self, histograms, tensors, counted, tolerated })
     }
 }
 
 impl Count<'_> {
-    /// The calibration for the next version. `mean_norms` are those of the opened sum's tensors, where they are sound.
-    pub fn after_saving(&self, mean_norms: &[Option<f64>]) -> Calibration {
-        let learned = |(tensor, norm): (&Evidence, &Option<f64>)| tensor.suitable(*norm);
-        Calibration {
-            tensors: self.tensors.iter().zip(mean_norms).map(learned).collect(),
-            median: self.median(),
-            featherweight: self.counted.featherweight(),
-            strict_mode: None,
-        }
-    }
-
     /// The calibration for any attempt that follows the opening of this round's sum. It clips as this one did.
     pub fn after_opening(&self) -> Calibration {
-        let held = |tensor: &Evidence| {
-            let hold = if tensor.clipped() > 0 { Hold::Fixed } else { Hold::NoNarrower };
-            Learned { hold: hold.max(tensor.grid.learned.hold), ..tensor.grid.learned }
-        };
-        let tensors = self.tensors.iter().map(held).collect();
-        Calibration { tensors, strict_mode: None, ..self.encoding.calibration.clone() }
+        let mut calibration = self.unchanged();
+        calibration.is_fixed |= self.outliers() > 0;
+        calibration
     }
 
-    /// Whether the size histograms move a bound so far that the sites must prove them.
-    pub fn has_large_change(&self) -> bool {
-        self.change_of_median().is_some() || self.tensors.iter().any(|tensor| tensor.large_change().is_some())
+    /// Repeats the round with two words, because the tensor in this row was packed too coarsely. Bounds that are fixed
+    /// stay, so that an outlier is cut alike in both sums.
+    pub fn repeat_finer(&self, row: usize, calibration: Calibration) -> Repeat {
+        let calibration = if calibration.is_fixed { calibration } else { calibration.released() };
+        self.repeat_unpacked(RepeatCause::TooCoarse, row, calibration)
     }
 
-    /// How many sites were clipped as outliers. A site that falsely says so counts only as far as the tensors bear it out.
-    pub fn outliers(&self) -> u32 {
-        let claimed = self.histograms.histograms[self.histograms.outlier_row()].above(0);
-        claimed.min(self.tensors.iter().map(Evidence::clipped).sum())
-    }
-
-    /// The size histograms that an inquest should examine. Their histogram rows are those in `causes` first, then those that changed
-    /// most, and then those in which the largest sites stand furthest above the median one, as forged size histograms do.
-    pub fn doubtful_rows(&self, causes: &[usize]) -> HistogramRows {
-        let of_tensor = |tensor: &Evidence| {
-            (tensor.large_change(), tensor.rest().saturating_sub(tensor.sizes.median_of_movers()))
-        };
-        // The median sets every site's bound, so it comes before any tensor that has not changed much.
-        let of_whole = (self.change_of_median(), if self.median().is_some() { TOP_CLASS } else { 0 });
-        let doubts: Vec<_> = self.tensors.iter().map(of_tensor).chain([of_whole, (None, 0)]).collect();
-        let mut rows: Vec<usize> = (0..doubts.len()).collect();
-        rows.sort_by_key(|row| Reverse((causes.contains(row), doubts[*row])));
-        let decisive_class = |row: usize| match self.median() {
-            Some(median) if row == self.histograms.whole_row() => median.class,
-            _ => self.histograms.histograms[row].largest_without(self.tolerated),
-        };
-        HistogramRows::first_of(rows.into_iter().flat_map(|row| rows_around(row, decisive_class(row))))
-    }
-
-    fn review(&self) -> Review {
-        let calibration = &self.encoding.calibration;
-        let mut causes = Vec::new();
-        let mut tensors = Vec::new();
-        for (index, tensor) in self.tensors.iter().enumerate() {
-            let next = for_another_attempt(tensor);
-            let must_widen = tensor.is_too_tight() && next.bound > tensor.grid.learned.bound;
-            if must_widen || tensor.is_too_coarse(tensor.greatest_likely_mean_norm(), next) {
-                causes.push(index);
-            }
-            tensors.push(next);
+    fn repeat(&self) -> Option<Repeat> {
+        let old = self.unchanged();
+        if self.encoding.clip == Some(0.0) {
+            let next = Calibration { median: Some(self.median()), trust: Some(self.voted()), ..old };
+            return Some(self.repeat_with(RepeatCause::NoMedian, None, next));
         }
-        if causes.is_empty() && self.outliers() > self.tolerated && self.make_room_for_outliers(&mut tensors)
-        {
-            causes.push(self.histograms.outlier_row());
+        if self.is_too_tight() {
+            let (bound, trust) = (self.next_bound(), Some(self.voted()));
+            let unpacked_versions = old.unpacked_versions.max(1);
+            let next = Calibration { bound, trust, unpacked_versions, ..old.released() };
+            return Some(self.repeat_with(RepeatCause::UpdatesGrew, None, next));
         }
-        let median = calibration.median.or(self.median());
-        if median != calibration.median {
-            causes.push(self.histograms.whole_row());
+        if let Some(tensor) = self.tensors.iter().find(|tensor| self.may_widen_for(tensor.overflowed())) {
+            return Some(self.repeat_unpacked(RepeatCause::TensorOverflow, tensor.row, old.released()));
         }
-        if causes.is_empty() {
-            return Review::Open(self.after_opening());
-        }
-        let is_first = calibration.tensors.is_empty();
-        let featherweight = if is_first { self.counted.featherweight() } else { calibration.featherweight };
-        let next = Calibration { tensors, median, featherweight, strict_mode: None };
-        Review::Repeat(Repeat { next, rows: self.doubtful_rows(&causes) })
+        let is_too_coarse = |tensor: &&TensorVotes| tensor.is_too_coarse(tensor.greatest_mean_norm());
+        self.tensors.iter().find(is_too_coarse).map(|tensor| self.repeat_finer(tensor.row, old))
     }
 
-    /// Different sites can be outliers in different tensors, and so be more than the charter lets us clip. This leaves
-    /// one tensor to clip them, the one whose bound is exceeded most, and widens all others that may be widened. It
-    /// says whether there were any.
-    fn make_room_for_outliers(&self, next: &mut [Learned]) -> bool {
-        let largest = |tensor: &Evidence| tensor.sizes.largest_without(0);
-        let is_fixed = |tensor: &Evidence| tensor.grid.learned.hold == Hold::Fixed;
-        let mut clipping: Vec<_> =
-            self.tensors.iter().zip(next).filter(|(tensor, _)| tensor.clipped() > 0).collect();
-        clipping.sort_by_key(|(tensor, _)| (is_fixed(tensor), largest(tensor) - tensor.grid.learned.bound));
-        clipping.pop();
-        clipping.retain(|(tensor, _)| !is_fixed(tensor));
-        for (tensor, next) in &mut clipping {
-            next.bound = next.bound.max(largest(tensor) + LEAST_ROOM_TO_RISE).min(TOP_CLASS);
-            (next.hold, next.is_crowded) = (Hold::NoNarrower, true);
+    /// Whether the bound clipped more sites than the charter allows, or one that is not far beyond the others.
+    ///
+    /// The others are those left when twice the tolerated number is set aside. Otherwise a hostile site could cause
+    /// repeats by rising beside one honest site that is always large.
+    fn is_too_tight(&self) -> bool {
+        let others: Class = self.whole.largest_without(2 * self.tolerated);
+        let is_unfair = self.outliers() > self.tolerated || others + OUTLIER_GAP > self.encoding.bound;
+        is_unfair && self.may_widen_for(self.outliers())
+    }
+
+    /// Whether a bound may give way to this many sites that exceed it.
+    ///
+    /// A fixed bound gives way only to most sites, which shows that they no longer send the updates that were opened. In
+    /// a very small study the outliers and the colluders together are most sites, so it takes more than those, or all.
+    fn may_widen_for(&self, sites: u32) -> bool {
+        let most = self.counted.sites.div_ceil(2).max(2 * self.tolerated + 1).min(self.counted.sites);
+        sites >= if self.encoding.calibration.is_fixed { most } else { 1 }
+    }
+
+    fn repeat_unpacked(&self, cause: RepeatCause, row: usize, calibration: Calibration) -> Repeat {
+        let failures = calibration.failures.saturating_add(1);
+        let unpacked_versions = failures.saturating_mul(UNPACKED_VERSIONS);
+        self.repeat_with(cause, Some(row), Calibration { failures, unpacked_versions, ..calibration })
+    }
+
+    fn repeat_with(&self, cause: RepeatCause, row: Option<usize>, next: Calibration) -> Repeat {
+        Repeat {
+            cause,
+            next: Calibration { last_repeat: Some(cause), ..next },
+            rows: self.doubtful_rows(row),
         }
-        !clipping.is_empty()
     }
-
-    /// The median of this round's whole updates, if the study clips to it.
-    fn median(&self) -> Option<Median> {
-        let (class, position) = self.histograms.whole().median();
-        let voted = Trust { size: class, median: class };
-        let trust = match self.encoding.calibration.median {
-            Some(previous) if self.change_of_median().is_none() => previous.trust.following(voted),
-            _ => voted,
-        };
-        matches!(self.encoding.clip_norm, ClipNorm::Median { .. }).then_some(Median {
-            class,
-            position,
-            trust,
-        })
-    }
-
-    fn change_of_median(&self) -> Option<Class> {
-        let (trust, (class, _)) = (self.encoding.calibration.median?.trust, self.histograms.whole().median());
-        trust.large_change(Trust { size: class, median: class }, LARGE_RISE, 2 * LARGE_RISE)
-    }
-}
-
-/// What suits a tensor's size histograms, as far as its [`Hold`] allows.
-fn for_another_attempt(tensor: &Evidence) -> Learned {
-    let (previous, suitable) = (tensor.grid.learned, tensor.suitable(None));
-    // If most sites now exceed a fixed bound, they are no longer sending the updates that were opened.
-    let has_changed = tensor.sizes.median().0 > previous.bound;
-    let (bound, hold) = match previous.hold {
-        Hold::Fixed if !has_changed => (previous.bound, Hold::Fixed),
-        Hold::Free if !tensor.is_too_tight() => (suitable.bound, Hold::Free),
-        _ => (suitable.bound.max(previous.bound), Hold::NoNarrower),
-    };
-    // What an opened sum showed of the mean says more than the size histograms do.
-    let fineness = if previous.hold == Hold::Free {
-        suitable.fineness
-    } else {
-        suitable.fineness.max(previous.fineness)
-    };
-    Learned { bound, hold, fineness, ..suitable }
 }

@@ -32,21 +32,12 @@ impl Weights {
     /// The share of the weight that is likely to be counted even if the heaviest sites are not. Scales are fixed
     /// before anyone drops out, and a sum that lacks most of the weight is that much coarser.
     pub(super) fn dependable_share(self) -> f64 {
-        let rest = 1.0 - self.share(self.heaviest.into());
+        let rest = 1.0 - self.heaviest_share();
         (rest * rest * rest).max(1.0 / 64.0)
     }
 
-    /// A sixteenth of the mean weight. Counting every lighter site as this heavy adds at most a sixteenth to a sum.
-    pub(super) fn featherweight(self) -> u32 {
-        (self.total / (16 * u64::from(self.sites))) as u32
-    }
-
-    /// The most that these sites could weigh if none counted as lighter than `featherweight`.
-    pub(super) fn raised_to(self, featherweight: u32) -> Self {
-        let (sites, heaviest) = (u64::from(self.sites), self.heaviest.max(featherweight));
-        let others = sites.saturating_sub(1) * u64::from(featherweight);
-        let total = self.total + u64::from(heaviest - self.heaviest) + others;
-        Self { total: total.min(sites * u64::from(heaviest)), heaviest, ..self }
+    pub(super) fn heaviest_share(self) -> f64 {
+        self.share(self.heaviest.into())
     }
 
     pub(super) fn share(self, weight: u64) -> f64 {

@@ -12,11 +12,11 @@ use crate::kdf::Label;
 
 pub const ROWS: usize = 64;
 
-/// Each kind of word has rows of its own, or the slack that large ones need would hide a lie in small ones.
+/// Each kind of word has rows of its own, or the slack that large ones need would hide a lie in small ones. Low limbs
+/// have none, because any value of a limb is worth just a few high words.
 pub(super) const HISTOGRAM_ROWS: Range<usize> = 0..16;
 pub(super) const ELEMENT_ROWS: Range<usize> = 16..42;
-pub(super) const LIMB_ROWS: Range<usize> = 42..52;
-pub(super) const CHECK_ROWS: Range<usize> = 52..ROWS;
+pub(super) const CHECK_ROWS: Range<usize> = 42..ROWS;
 
 /// What one vote adds to a vote row.
 pub(super) const ONE_HISTOGRAM: i32 = 1 << 16;
@@ -35,15 +35,14 @@ pub struct Shape {
     pub elements: u32,
     pub limbs: u32,
     pub extra_words: u32,
-    /// How many tensors the size histograms are about.
+    /// How many tensors have a histogram row.
     pub tensors: u32,
 }
 
-/// The most that one site's elements and low limbs may project to.
+/// The most that one site's elements may project to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Bounds {
     elements: u32,
-    limbs: u32,
 }
 
 /// One word for each row, modulo 2^32. It is in halves because serde stops at arrays of 32.
@@ -74,7 +73,6 @@ pub(super) enum Coins {
     Rotations,
     Scatter,
     Elements,
-    Limbs,
     Checks,
 }
 
@@ -109,10 +107,9 @@ impl Bounds {
     /// Whatever the words, a row exceeds this many times their norm with probability below 3e-8 (Hoeffding).
     pub(crate) const SLACK: f64 = 6.0;
 
-    /// From the largest norms of an honest site's words. A bound of half the ring proves nothing, but is valid.
-    pub(crate) fn for_norms(elements: f64, limbs: f64) -> Self {
-        let bound = |norm: f64| ((Self::SLACK * norm).ceil() as i32).cast_unsigned();
-        Self { elements: bound(elements), limbs: bound(limbs) }
+    /// From the largest norm of an honest site's words. A bound of half the ring proves nothing, but is valid.
+    pub(crate) fn for_norm(norm: f64) -> Self {
+        Self { elements: ((Self::SLACK * norm).ceil() as i32).cast_unsigned() }
     }
 
     /// Whether the elements' rows may cover at most half of the ring, so that words of noise cannot meet the bounds.
@@ -122,14 +119,10 @@ impl Bounds {
 
     /// The values that an honest site's row can have.
     pub fn of_row(&self, row: usize) -> RangeInclusive<i32> {
-        let either_way = |bound: u32| {
-            let bound = i32::try_from(bound).unwrap_or(i32::MAX);
-            -bound..=bound
-        };
+        let bound = i32::try_from(self.elements).unwrap_or(i32::MAX);
         match row {
             _ if HISTOGRAM_ROWS.contains(&row) => 0..=ONE_HISTOGRAM,
-            _ if ELEMENT_ROWS.contains(&row) => either_way(self.elements),
-            _ if LIMB_ROWS.contains(&row) => either_way(self.limbs),
+            _ if ELEMENT_ROWS.contains(&row) => -bound..=bound,
             _ => 0..=0,
         }
     }

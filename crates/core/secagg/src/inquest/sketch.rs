@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use multiversion::multiversion;
 
-use super::projection::{CHECK_ROWS, Coins, ELEMENT_ROWS, LIMB_ROWS};
+use super::projection::{CHECK_ROWS, Coins, ELEMENT_ROWS};
 use super::{Projection, Projections, Projector};
 use crate::checks::{CHECK_WORDS, Lanes, add_to_lanes};
 use crate::histogram_rows::{self, ROW_WORDS};
@@ -23,7 +23,6 @@ pub struct Sketch {
     absorbed: usize,
     /// Two sides of a block each, or the elements themselves if they fit.
     buckets: Vec<u32>,
-    limbs: Vec<u32>,
     lanes: Lanes,
     rows: Vec<u32>,
     coins: Vec<u32>,
@@ -50,14 +49,13 @@ impl Sketch {
             let index = |word: usize| word.saturating_sub(first).min(block.len());
             &block[index(words.start)..index(words.end)]
         };
-        let (first_limb, first_row) = (shape.elements as usize, shape.histogram_words().start);
-        let elements = within(0..first_limb);
+        let first_row = shape.histogram_words().start;
+        let elements = within(0..shape.elements as usize);
         if self.coins.is_empty() {
             self.buckets.extend(elements);
         } else if !elements.is_empty() {
             self.scatter(first / self.projector.block, elements);
         }
-        self.limbs.extend(within(first_limb..first_limb + shape.limbs as usize));
         add_to_lanes(&mut self.lanes, first, within(0..shape.update_words()));
         self.rows.extend(within(first_row..first_row + shape.rows() * ROW_WORDS));
         self.absorbed += block.len();
@@ -72,8 +70,7 @@ impl Sketch {
 
     pub(super) fn update_rows(&self) -> Projection {
         let mut projection = Projection::default();
-        self.add_dense_rows(Coins::Elements, &self.buckets, &mut projection.rows_mut()[ELEMENT_ROWS]);
-        self.add_dense_rows(Coins::Limbs, &self.limbs, &mut projection.rows_mut()[LIMB_ROWS]);
+        self.add_dense_rows(&mut projection.rows_mut()[ELEMENT_ROWS]);
         self.projector.check_rows(&self.lanes, &mut projection.rows_mut()[CHECK_ROWS]);
         projection
     }
@@ -86,7 +83,6 @@ impl Sketch {
             projector,
             absorbed: 0,
             buckets: zeros(2 * block),
-            limbs: Vec::new(),
             lanes: [0; CHECK_WORDS],
             rows: Vec::new(),
             coins: zeros(block / STRIPES),
@@ -116,12 +112,12 @@ impl Sketch {
         }
     }
 
-    fn add_dense_rows(&self, coins: Coins, words: &[u32], rows: &mut [u32]) {
+    fn add_dense_rows(&self, rows: &mut [u32]) {
         let mut drawn = [0; 2 * TILE_WORDS];
-        for (index, tile) in words.chunks(TILE_WORDS).enumerate() {
+        for (index, tile) in self.buckets.chunks(TILE_WORDS).enumerate() {
             let (plus, minus) = drawn[..2 * tile.len()].split_at_mut(tile.len());
-            self.projector.draw(coins, 2 * index * TILE_WORDS, plus);
-            self.projector.draw(coins, (2 * index + 1) * TILE_WORDS, minus);
+            self.projector.draw(Coins::Elements, 2 * index * TILE_WORDS, plus);
+            self.projector.draw(Coins::Elements, (2 * index + 1) * TILE_WORDS, minus);
             add_tile(tile, plus, minus, rows);
         }
     }

@@ -9,7 +9,7 @@ use crate::histogram_rows::{CELLS, ROW_WORDS};
 use crate::{End, Masks, Secrets};
 
 const CONTEXT: [u8; 32] = [9; 32];
-const SHAPE: Shape = Shape { elements: 1000, limbs: 10, extra_words: 0, tensors: 0 };
+const SHAPE: Shape = Shape { elements: 1000, limbs: 10, extra_words: 0, tensors: 1 };
 const FIRST_ROW: usize = 1010 + CHECK_WORDS;
 /// The word that the honest site sets in its first histogram row.
 const HISTOGRAM: usize = FIRST_ROW + 40;
@@ -26,7 +26,7 @@ fn scope() -> Scope {
 }
 
 fn bounds() -> Bounds {
-    Bounds::for_norms(NORM, 65536.0 * 10f64.sqrt())
+    Bounds::for_norm(NORM)
 }
 
 fn honest_words(rng: &mut SmallRng) -> Vec<u32> {
@@ -246,7 +246,7 @@ fn garbage_cannot_be_proved_small_and_a_proof_of_wider_bounds_is_no_use() {
     mend_check_words(&mut words);
     let mut witness = Witness::new(&probe, words);
     assert!(witness.prove().is_none());
-    witness.claim.bounds = Some(Bounds::for_norms(1e12, 1e12));
+    witness.claim.bounds = Some(Bounds::for_norm(1e12));
     let proof = witness.prove().unwrap();
     assert!(witness.is_shown_by(&proof));
     witness.claim.bounds = Some(bounds());

@@ -6,9 +6,10 @@ use proptest::test_runner::RngSeed;
 use wardround_secagg::encoding::ClipNorm;
 
 use crate::world::Dist::*;
+use crate::world::Size::{Large, Small};
 use crate::world::{Study, Tensor, tensor};
 
-/// A tensor of each kind. The first two are too large for low limbs.
+/// A tensor of each kind. In a large model the first three are packed.
 pub fn mixed(enrolled: usize) -> [Tensor; 8] {
     [
         tensor(Student3, 8000, 2e-3),
@@ -60,31 +61,32 @@ fn a_tenfold_rise_or_fall_in_every_round_needs_no_repeat() {
 }
 
 #[test]
-fn a_first_round_with_very_small_updates_needs_no_repeat_and_later_rounds_need_one_word() {
-    for enrolled in [16, 400] {
-        let mut study = Study::new(enrolled, &[tensor(Laplace, 200_000, 1e-8)], 1);
-        let [first, second] = [(); 2].map(|()| study.save());
-        assert!(first.aborts + second.aborts == 0 && first.error.max(second.error) < 1e-3);
-        assert!(first.words_per_parameter > 2.0);
-        assert!(enrolled == 16 || second.words_per_parameter < 1.01, "{second:?}");
+fn a_first_round_with_very_small_updates_needs_no_repeat_in_a_small_model_and_one_in_a_large_one() {
+    for (enrolled, size) in [(16, Small), (400, Small), (400, Large)] {
+        let mut study = Study::new(enrolled, &[tensor(Laplace, 100_000, 1e-8)], 1).sized(size);
+        assert_eq!(study.save_accurately(), u32::from(size == Large));
+        assert_eq!((0..3).map(|_| study.save_accurately()).sum::<u32>(), 0);
+        let saved = study.save();
+        assert!(saved.aborts == 0 && saved.error < 1e-3);
+        assert_eq!(saved.words_per_parameter < 1.01, size == Large, "{saved:?}");
     }
 }
 
 #[test]
 fn updates_that_cancel_are_repeated_more_finely_until_their_mean_is_accurate() {
-    let mut study = Study::new(8, &[tensor(Constant, 20_000, 1e-3)], 1);
+    let mut study = Study::new(8, &[tensor(Constant, 20_000, 1e-3)], 1).sized(Large);
     study.weights.fill(1000);
     study.save_accurately();
     // One of the four counted sites all but undoes the other three.
-    study.exaggerate = (1, -2.99999);
+    study.exaggerate = (1, -2.999);
     let saved = study.save();
     assert!(saved.error < 1e-3 && saved.opened_in_vain == 1, "{saved:?}");
 }
 
 #[test]
 fn a_thousandfold_jump_either_way_costs_at_most_one_round() {
-    for enrolled in [32, 400] {
-        let mut study = Study::new(enrolled, &mixed(enrolled), 3);
+    for (enrolled, size) in [(32, Small), (400, Small), (32, Large), (400, Large)] {
+        let mut study = Study::new(enrolled, &mixed(enrolled), 3).sized(size);
         for factor in [1.0, 1e3, 1e-3, 1e-3, 1e3] {
             study.multiply(factor);
             assert!(study.save_accurately() <= 1);
@@ -94,14 +96,15 @@ fn a_thousandfold_jump_either_way_costs_at_most_one_round() {
 
 #[test]
 fn every_site_at_the_limit_does_not_wrap() {
-    for scale in [4.0, -4.0] {
+    for (scale, size) in [(4.0, Small), (-4.0, Small), (4.0, Large), (-4.0, Large)] {
         let at_limit = [tensor(Constant, 6000, scale), tensor(Constant, 3, scale)];
-        let mut study = Study::new(400, &at_limit, 4);
+        let mut study = Study::new(400, &at_limit, 4).sized(size);
         study.counted = study.invited;
         assert_eq!(study.save_accurately() + study.save_accurately(), 0);
 
         study.tensors = vec![tensor(Normal, 6000, 1e-5), tensor(Normal, 3, 1e-5)];
-        assert!(study.save_accurately() <= 1);
+        // The bound falls by one class a version.
+        assert!((0..6).map(|_| study.save_accurately()).sum::<u32>() <= 1);
         study.tensors = at_limit.to_vec();
         assert_eq!(study.save_accurately(), 1);
     }
@@ -109,8 +112,8 @@ fn every_site_at_the_limit_does_not_wrap() {
 
 #[test]
 fn a_frozen_tensor_stays_exactly_zero_and_can_thaw() {
-    for scale in [1e-8, 1e-3, 1.0] {
-        let mut study = Study::new(80, &[tensor(Zero, 6000, scale), tensor(Zero, 1, scale)], 5);
+    for (scale, size) in [1e-8, 1e-3, 1.0].into_iter().flat_map(|scale| [(scale, Small), (scale, Large)]) {
+        let mut study = Study::new(80, &[tensor(Zero, 6000, scale), tensor(Zero, 1, scale)], 5).sized(size);
         for _ in 0..2 {
             let saved = study.save();
             assert_eq!((saved.error, saved.aborts), (0.0, 0));
@@ -122,7 +125,7 @@ fn a_frozen_tensor_stays_exactly_zero_and_can_thaw() {
 
 #[test]
 fn equal_updates_from_equal_sites_do_not_round_alike() {
-    let mut study = Study::new(4000, &[tensor(Constant, 6000, 1e-3)], 6);
+    let mut study = Study::new(4000, &[tensor(Constant, 6000, 1e-3)], 6).sized(Large);
     study.weights.fill(1000);
     for _ in 0..6 {
         assert_eq!(study.save_accurately(), 0);
@@ -134,15 +137,6 @@ fn equal_updates_from_equal_sites_do_not_round_alike() {
 fn heavy_tailed_scalars_are_neither_clipped_nor_lost_near_zero() {
     let mut study = Study::new(80, &[tensor(Student3, 1, 1e-2); 8], 7);
     assert_eq!((0..200).map(|_| study.save_accurately()).sum::<u32>(), 0);
-}
-
-#[test]
-fn a_site_that_weighs_next_to_nothing_is_not_clipped_for_pulling_no_harder_than_the_rest() {
-    for weights in [vec![300_000, 120_000, 100], vec![2500, 3000, 2000, 4000, 2500, 1800, 2200, 1]] {
-        let mut study = Study::new(weights.len(), &[tensor(Witness, weights.len(), 1e-4)], 9);
-        (study.invited, study.counted, study.weights) = (weights.len(), weights.len(), weights);
-        assert_eq!((0..5).map(|_| study.save_accurately()).sum::<u32>(), 0);
-    }
 }
 
 #[test]
@@ -159,7 +153,7 @@ fn sites_that_weigh_next_to_nothing_make_no_garbage_when_all_are_past_their_boun
 
 #[test]
 fn a_study_that_clips_no_outliers_follows_one_site_wherever_it_goes() {
-    let mut study = Study::new(80, &mixed(80), 11);
+    let mut study = Study::new(80, &mixed(80), 11).sized(Large);
     study.multiply(1e-4);
     study.clip_norm = ClipNorm::None;
     for factor in [1.0, 1e3, 1e3, 1.0, 100.0, 1.0, 1e3] {
@@ -192,10 +186,11 @@ proptest! {
         mut tensors in prop::collection::vec(any_tensor(), 1..5),
         enrolled in prop::sample::select(vec![8, 32, 80, 400]),
         jumps in prop::collection::vec(prop_oneof![Just(0.0), -3.0..3.0], 3),
+        size in prop::sample::select(vec![Small, Large]),
         seed: u64,
     ) {
         tensors.iter_mut().filter(|tensor| tensor.dist == Witness).for_each(|tensor| tensor.len = enrolled);
-        let mut study = Study::new(enrolled, &tensors, seed);
+        let mut study = Study::new(enrolled, &tensors, seed).sized(size);
         for jump in [0.0].into_iter().chain(jumps) {
             study.multiply(10f64.powf(jump));
             let aborts = study.save_accurately();

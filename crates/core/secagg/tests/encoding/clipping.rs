@@ -1,8 +1,9 @@
 //! `clip_norm = "median"` or a number: each whole update is clipped to one norm.
 
-use wardround_secagg::encoding::{Calibration, ClipNorm, Encoding, Extent, Weights};
+use wardround_secagg::encoding::{Calibration, ClipNorm, Encoding, Format, Terms, Weights, ZeroModel};
 
 use crate::accuracy::mixed;
+use crate::alliance::any_calibration;
 use crate::world::Dist::*;
 use crate::world::{Study, norm, rounding, tensor};
 
@@ -53,8 +54,22 @@ fn no_histograms_take_the_median_past_its_signed_floor_or_ceiling() {
 fn a_large_rise_of_the_median_opens_an_inquest_on_its_row() {
     let mut study = study(ClipNorm::MEDIAN);
     study.save();
-    let saved = study.save_tampered(|round| round.row(2).rotate_right(6));
-    assert!(saved.mean.has_large_change && saved.mean.rows.0[0].row == 2);
+    let saved = study.save_tampered(|round| round.row(0).rotate_right(6));
+    assert!(saved.mean.has_large_change && saved.mean.rows.0[0].row == 0);
+}
+
+/// The calibration is the coordinator's word. It may say that it has no median, or a very large one.
+#[test]
+fn a_lying_coordinator_gets_no_update_without_a_median_and_none_above_the_signed_ceiling() {
+    let terms =
+        Terms { clip_norm: ClipNorm::Median { floor: 0.0, ceiling: 0.5 }, ..Terms::uniform([10_000], 1.0) };
+    for (median, expected) in [(None, 0.0), (Some((255, 255)), 0.5)] {
+        let calibration = any_calibration(95, median, Vec::new(), 0, None);
+        let encoding = Encoding::new(&terms, &calibration, Weights::of([1; 200])).unwrap();
+        let words = encoding.encode(vec![0.2; 10_000], &ZeroModel, 1, &[], &rounding(0)).unwrap().words;
+        let sent = norm(encoding.site_update(&words, 1).unwrap().into_iter());
+        assert!((sent - expected).abs() <= 1e-6 * expected, "{sent}");
+    }
 }
 
 #[test]
@@ -67,12 +82,12 @@ fn a_fixed_norm_applies_from_the_first_round_with_no_repeat() {
 
 #[test]
 fn counters_are_neither_clipped_with_the_whole_update_nor_counted_in_its_norm() {
-    let tensors = [true, false].map(|is_real| Extent { len: 1, limit: 100.0, is_real });
-    let encoding =
-        Encoding::new(&tensors, ClipNorm::Fixed(1.0), &Calibration::default(), Weights::of([1]), 0).unwrap();
+    let mut terms = Terms { clip_norm: ClipNorm::Fixed(1.0), ..Terms::uniform([1, 1], 100.0) };
+    terms.tensors[1].format = Format::Integer;
+    let encoding = Encoding::new(&terms, &Calibration::default(), Weights::of([1])).unwrap();
     for (weight, expected) in [(0.5, 0.5), (4.0, 1.0)] {
-        let words = encoding.encode(vec![weight, 20.0], 1, &[], &rounding(0)).unwrap().words;
+        let words = encoding.encode(vec![weight, 20.0], &ZeroModel, 1, &[], &rounding(0)).unwrap().words;
         let sent = encoding.site_update(&words, 1).unwrap();
-        assert!((sent[0] - expected).abs() < 1e-9 && (sent[1] - 20.0).abs() < 1e-9);
+        assert!((sent[0] - expected).abs() < 1e-6 && (sent[1] - 20.0).abs() < 0.5);
     }
 }

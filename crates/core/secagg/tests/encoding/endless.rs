@@ -1,348 +1,223 @@
-//! Cases from an independent review, in which a study repeated rounds without end or forged size histograms went unnoticed.
+//! Broken and hostile sites cannot have rounds repeated without end, nor move the clipping unnoticed.
 
 use rand::prelude::*;
-use rand_distr::StandardNormal;
-use wardround_secagg::encoding::{Calibration, ClipNorm, Encoding, Extent, Mean, Review, Verdict, Weights};
+use wardround_secagg::encoding::{ClipNorm, Verdict};
 
-use crate::world::{add_words, norm, rounding};
+use crate::alliance::{Alliance, Attempt, LENGTHS, SCALES, Task, Trainers, draws};
+use crate::world::Size::{self, Large, Small};
+use crate::world::norm;
 
-const ROW: usize = 96;
-
-/// A study with one tolerated colluder, whose sites send the same updates in every attempt.
-struct Study {
-    tensors: usize,
-    len: usize,
-    limit: f64,
-    clip_norm: ClipNorm,
-    weights: Vec<u32>,
-    /// The first so many sites are counted.
-    counted: usize,
-    calibration: Calibration,
+/// One tensor whose elements are about this large at each site.
+fn one_tensor(scale: impl Fn(Task) -> f32 + Sync + Copy) -> impl Trainers + Copy {
+    draws(&[10_000], 0.0, move |task, _| scale(task))
 }
 
-/// The root mean square of an update, by site and tensor.
-type Sizes<'a> = &'a dyn Fn(usize, usize) -> f32;
-/// What a hostile site does to the sum of the size histograms.
-type Forgery<'a> = &'a dyn Fn(&mut [u32]);
+fn calibrated(size: Size, clip_norm: ClipNorm) -> Alliance {
+    let mut alliance = Alliance::new([100; 12], size, &[10_000]).with_clip_norm(clip_norm);
+    alliance.run(1, one_tensor(|_| 1e-4)).repeats.clear();
+    alliance
+}
 
-const HONEST: Forgery = &|_| ();
-
-impl Study {
-    fn new(tensors: usize, len: usize, clip_norm: ClipNorm) -> Self {
-        let (weights, calibration) = (vec![100; 12], Calibration::default());
-        Self { tensors, len, limit: 4.0, clip_norm, weights, counted: 12, calibration }
-    }
-
-    fn encoding(&self) -> Encoding {
-        let extents = vec![Extent { len: self.len, limit: self.limit, is_real: true }; self.tensors];
-        Encoding::new(&extents, self.clip_norm, &self.calibration, Weights::of(self.weights.clone()), 0)
-            .unwrap()
-    }
-
-    fn counted(&self) -> Weights {
-        Weights::of(self.weights[..self.counted].iter().copied())
-    }
-
-    fn update(&self, site: usize, sizes: Sizes) -> Vec<f32> {
-        let mut rng = SmallRng::seed_from_u64(site as u64);
-        let value = |index| sizes(site, index / self.len) * rng.sample::<f32, _>(StandardNormal);
-        (0..self.tensors * self.len).map(value).collect()
-    }
-
-    fn sum(&self, sizes: Sizes, forge: Forgery) -> Vec<u32> {
-        let encoding = self.encoding();
-        let mut sum = vec![0; encoding.words()];
-        for site in 0..self.counted {
-            let encoded =
-                encoding.encode(self.update(site, sizes), self.weights[site], &[], &rounding(site as u32));
-            add_words(&mut sum, &encoded.unwrap().words);
-        }
-        forge(&mut sum[encoding.histogram_words()]);
-        sum
-    }
-
-    fn review(&self, sum: &[u32]) -> Review {
-        let encoding = self.encoding();
-        encoding.review_histograms(&sum[encoding.histogram_words()], self.counted(), 1)
-    }
-
-    /// Opens a sum that is then not saved, as when it is held back or is garbage.
-    fn open_and_lose(&mut self, sizes: Sizes) {
-        let Review::Open(held) = self.review(&self.sum(sizes, HONEST)) else { panic!("not opened") };
-        self.calibration = held;
-    }
-
-    /// Passes calibrations on as the ledger does. Returns the repeats and the step, or `None` after 200 repeats.
-    fn save(&mut self, sizes: Sizes, forge: Forgery) -> Option<(usize, Mean)> {
-        for repeats in 0..200 {
-            let sum = self.sum(sizes, forge);
-            self.calibration = match self.review(&sum) {
-                Review::Malformed(rows) => panic!("{rows:?} are malformed"),
-                Review::Repeat(repeat) => repeat.next,
-                Review::Open(_) => match self.encoding().decode(sum, self.counted(), 1) {
-                    Verdict::Garbage(_) => panic!("garbage"),
-                    Verdict::Repeat(repeat) => repeat.next,
-                    Verdict::Good(mean) => {
-                        self.calibration = mean.next.clone();
-                        return Some((repeats, mean));
-                    }
-                },
-            };
-        }
-        None
-    }
-
-    fn repeats(&mut self, sizes: Sizes, forge: Forgery) -> Option<usize> {
-        self.save(sizes, forge).map(|(repeats, _)| repeats)
-    }
-
-    /// The worst tensor's relative error against the mean of the updates, each clipped to `clip`.
-    fn error(&self, mean: &Mean, sizes: Sizes, clip: f64) -> f64 {
-        let mut exact = vec![0.0; mean.values.len()];
-        for site in 0..self.counted {
-            let update = self.update(site, sizes);
-            let share = f64::from(self.weights[site]) / self.counted().total as f64;
-            let factor = share * (clip / norm_of(&update)).min(1.0);
-            exact.iter_mut().zip(update).for_each(|(total, value)| *total += factor * f64::from(value));
-        }
-        let error = |(saved, exact): (&[f32], &[f64])| {
-            norm(saved.iter().zip(exact).map(|(&a, b)| f64::from(a) - b)) / norm(exact.iter().copied())
+#[test]
+fn a_broken_trainer_is_clipped_only_if_it_is_far_out_and_costs_at_most_one_repeat() {
+    for (size, times) in [(Small, 500.0), (Large, 500.0), (Large, 30.0)] {
+        let scale = |task: Task, tensor: usize| {
+            1e-3 * SCALES[tensor] * if task.site == 3 && task.version > 2 { times } else { 1.0 }
         };
-        mean.values.chunks(self.len).zip(exact.chunks(self.len)).map(error).fold(0.0, f64::max)
+        let mut alliance = Alliance::new([100; 12], size, &LENGTHS).with_limit(1.0);
+        alliance.run(60, draws(&LENGTHS, 0.6, scale));
+        assert!(alliance.repeats.len() <= usize::from(size == Large) && alliance.error < 1e-3);
+        assert_eq!(alliance.clipped, if times == 500.0 { 58 } else { 0 });
     }
 }
 
-fn norm_of(values: &[f32]) -> f64 {
-    norm(values.iter().map(|&value| value.into()))
-}
-
-fn usual(_: usize, _: usize) -> f32 {
-    1e-4
-}
-
-fn calibrated(tensors: usize, len: usize, clip_norm: ClipNorm) -> Study {
-    let mut study = Study::new(tensors, len, clip_norm);
-    study.save(&usual, HONEST).unwrap();
-    study
-}
-
-/// One site says that it was an outlier. Its histogram row has exactly one vote, so it passes every inquest.
-fn claims_to_be_an_outlier(tensors: usize) -> impl Fn(&mut [u32]) {
-    move |histograms| {
-        histograms[(tensors + 1) * ROW] += 1;
+#[test]
+fn an_outlier_costs_no_repeat_and_no_second_word() {
+    for period in [1, 5] {
+        let scale = |task: Task, tensor: usize| match task.site {
+            3 if task.version > 2 && task.version.is_multiple_of(period) => 0.3,
+            _ => [1e-4, 1e-6, 1e-4, 1e-3, 1e-3][tensor],
+        };
+        let mut alliance = Alliance::new([100; 12], Large, &LENGTHS);
+        let repeats = alliance.run(2, draws(&LENGTHS, 0.6, scale)).repeats.len();
+        alliance.run(30, draws(&LENGTHS, 0.6, scale));
+        assert!(alliance.repeats.len() == repeats && alliance.clipped > 0 && alliance.error < 1e-3);
+        assert!(alliance.words[6..].iter().all(|&words| words < 1.01), "{:?}", alliance.words);
     }
 }
 
-fn fullest(row: &[u32]) -> usize {
-    (0..ROW).max_by_key(|&class| row[class]).unwrap()
+/// It lies low while the packing narrows, and then enlarges another tensor in each attempt. Its votes are true.
+#[test]
+fn one_hostile_trainer_buys_no_repeat_in_a_small_model_and_ever_fewer_in_a_large_one() {
+    let trainers = |task: Task| {
+        let mut update = draws(&[300; 6], 0.0, |_, tensor| if tensor == 0 { 1e-2 } else { 1e-4 })(task);
+        let target = 1 + (task.version as usize + task.attempt) % 5;
+        let fits = task.encoding.tensor_bounds()[target].norm;
+        if task.site == 0 && fits.is_finite() {
+            let factor = (1.5 * fits).min(2.0) / norm(update[target].iter().map(|&value| value.into()));
+            update[target].iter_mut().for_each(|value| *value *= factor as f32);
+        }
+        update
+    };
+    for clip_norm in [ClipNorm::Outliers, ClipNorm::None, ClipNorm::Fixed(0.5)] {
+        for (size, repeats) in [(Small, 0), (Large, 17)] {
+            let mut alliance =
+                Alliance::new([100; 8], size, &[300; 6]).with_limit(1.0).with_clip_norm(clip_norm);
+            alliance.run(600, trainers).assert_clean(repeats);
+            assert!(alliance.repeats.is_sorted_by(|a, b| a.0 < b.0), "{:?}", alliance.repeats);
+        }
+    }
+}
+
+/// One more site than may collude enlarges another tensor in each attempt, as far as it likes.
+#[test]
+fn two_hostile_trainers_buy_one_repeat_and_not_one_for_each_tensor() {
+    for (size, clip_norm) in
+        [(Small, ClipNorm::Outliers), (Large, ClipNorm::Outliers), (Large, ClipNorm::None)]
+    {
+        let scale = |task: Task, tensor: usize| match task.site {
+            0 | 1 if task.version > 1 && tensor == task.attempt => 0.1,
+            _ => 1e-4,
+        };
+        let mut alliance =
+            Alliance::new([100; 8], size, &[2000; 6]).with_limit(1.0).with_clip_norm(clip_norm);
+        alliance.run(4, draws(&[2000; 6], 0.7, scale)).assert_clean(2);
+    }
+}
+
+/// If a bound at the top class fell at once, they could buy a repeat in every other version.
+#[test]
+fn hostile_trainers_that_take_the_bound_to_its_top_cannot_do_so_again_and_again() {
+    let trainers =
+        one_tensor(|task| if task.site < 2 && task.version.is_multiple_of(2) { 1.0 } else { 1e-4 });
+    calibrated(Small, ClipNorm::Outliers).run(20, trainers).assert_clean(1);
 }
 
 #[test]
-fn honest_sites_get_past_a_fixed_bound() {
-    let sizes = |site, _| if site == 0 || site == 11 { 0.1 } else { 1e-4 };
-    let mut study = calibrated(1, 1000, ClipNorm::Outliers);
-    // Three sites are late for the first attempt, so the retry rule allows both sets.
-    study.counted = 9;
-    study.open_and_lose(&sizes);
-    study.counted = 12;
-    assert!(study.repeats(&sizes, HONEST).is_some(), "200 repeats, and no version");
+fn a_hostile_trainer_cannot_lean_on_an_honest_giant() {
+    let scale = |task: Task, _| match task.site {
+        0 => 25e-4,
+        1 if task.version.is_multiple_of(15) => 300e-4,
+        _ => 1e-4,
+    };
+    let mut alliance = Alliance::new([100; 8], Small, &LENGTHS);
+    assert_eq!(alliance.run(45, draws(&LENGTHS, 0.6, scale)).repeats, []);
 }
 
 #[test]
-fn honest_sites_get_past_a_fixed_bound_after_a_restore() {
-    let sizes = |site, _| if site == 0 || site == 11 { 0.1 } else { 1e-4 };
-    let mut study = calibrated(1, 1000, ClipNorm::Outliers);
-    study.counted = 9;
-    study.open_and_lose(&sizes);
-    (study.counted, study.calibration) = (12, study.calibration.clipping().calibration());
-    assert!(study.repeats(&sizes, HONEST).is_some(), "200 repeats, and no version");
+fn honest_sites_get_past_a_fixed_bound_also_after_a_restore_and_in_a_strict_round() {
+    let trainers = one_tensor(|task| if task.site == 0 || task.site == 11 { 0.1 } else { 1e-4 });
+    for size in [Small, Large] {
+        let mut alliance = calibrated(size, ClipNorm::Outliers);
+        // Three sites are late for the first attempt, so the retry rule allows both sets.
+        alliance.absent = vec![9, 10, 11];
+        alliance.open_and_lose(trainers);
+        alliance.absent.clear();
+        let held = alliance.calibration.clone();
+        for calibration in [held.clipping().calibration(), held.clone().strict(1), held] {
+            alliance.calibration = calibration;
+            assert_eq!(alliance.save(trainers, |_| ()).1.clipped_sites, 2);
+        }
+        assert_eq!(alliance.repeats, []);
+    }
 }
 
+/// Its row has exactly one vote, so it passes every inquest.
 #[test]
-fn one_well_formed_histogram_cannot_stall_a_study_that_has_an_honest_outlier() {
-    let sizes = |site, _| if site == 0 { 0.1 } else { 1e-4 };
-    let mut study = calibrated(1, 1000, ClipNorm::Outliers);
-    // The hostile site spoils this sum with an understated size, which no inquest can prove.
-    study.open_and_lose(&sizes);
-    study.calibration = study.calibration.clone().strict(1);
-    assert!(study.repeats(&sizes, &claims_to_be_an_outlier(1)).is_some(), "200 repeats, and no version");
-}
-
-#[test]
-fn two_honest_outliers_in_different_tensors_do_not_cost_many_rounds_for_every_version() {
-    let sizes = |site, tensor: usize| if site == tensor % 2 { 0.1 } else { 1e-4 };
-    let mut study = calibrated(40, 200, ClipNorm::Outliers);
-    let repeats = [(); 4].map(|()| study.repeats(&sizes, HONEST).unwrap());
-    assert!(repeats.iter().sum::<usize>() <= 1, "repeats for each version: {repeats:?}");
-}
-
-#[test]
-fn one_well_formed_histogram_does_not_cost_many_rounds_for_every_version() {
-    let sizes = |site, _| if site == 0 { 0.1 } else { 1e-4 };
-    let mut study = calibrated(40, 200, ClipNorm::Outliers);
-    assert_eq!(study.repeats(&sizes, HONEST), Some(0));
-    let repeats = [(); 4].map(|()| study.repeats(&sizes, &claims_to_be_an_outlier(40)).unwrap());
-    // The first time, it cannot be told from a second outlier.
-    assert_eq!(repeats, [1, 0, 0, 0], "repeats for each version");
+fn one_site_that_claims_to_be_an_outlier_beside_an_honest_one_costs_one_repeat() {
+    let trainers = one_tensor(|task| if task.site == 5 { 0.1 } else { 1e-4 });
+    let mut alliance = calibrated(Small, ClipNorm::Outliers);
+    for _ in 0..8 {
+        alliance.save(trainers, |attempt| attempt.forge(0, 1, |_| 95));
+    }
+    assert_eq!(alliance.repeats.len(), 1);
 }
 
 /// Honest updates shrink by a tenth in each version. One site keeps its own vote and one other where they were.
 #[test]
 fn forged_histograms_cannot_hold_a_bound_up_unnoticed() {
-    let (mut honest, mut forged) =
-        (Study::new(1, 10_000, ClipNorm::Outliers), Study::new(1, 10_000, ClipNorm::Outliers));
-    let first = honest.sum(&|_, _| 1e-2, HONEST);
-    let held = fullest(&first[honest.encoding().histogram_words()]);
-    let forge = |histograms: &mut [u32]| {
-        histograms[fullest(histograms)] -= 2;
-        histograms[held] += 2;
-    };
-    for version in 0..60 {
-        let sizes = |_, _| 1e-2 * 0.9f32.powi(version);
-        honest.save(&sizes, HONEST).unwrap();
-        let (repeats, mean) = forged.save(&sizes, &forge).unwrap();
-        if repeats > 0 || mean.has_large_change {
+    let trainers = one_tensor(|task| 1e-2 * 0.9f32.powi(task.version as i32));
+    let [mut honest, mut forged] = [(); 2].map(|()| Alliance::new([100; 12], Small, &[10_000]));
+    let first = honest.attempt(trainers);
+    let held = first.sum()[first.encoding.histogram_words()].iter().position(|&votes| votes > 0).unwrap();
+    for _ in 0..60 {
+        honest.run(1, trainers);
+        if forged.save(trainers, |attempt| attempt.forge(0, 2, |_| held)).1.has_large_change {
             return;
         }
     }
-    let [honest, forged] = [honest, forged].map(|study| study.encoding().outlier_bounds(100)[0].norm);
+    let [honest, forged] = [honest, forged].map(|mut it| it.attempt(trainers).encoding.outlier_bound());
     assert!(forged < 8.0 * honest, "the bound is {} times the honest one, with no inquest", forged / honest);
 }
 
-/// One site moves seven of twelve size histograms for the whole update, one class further down in each version.
+/// One site moves seven of twelve votes, one class further down in each version.
 #[test]
 fn forged_histograms_cannot_walk_the_median_down_unnoticed() {
-    let mut study = calibrated(1, 10_000, ClipNorm::MEDIAN);
-    let (_, honest) = study.save(&usual, HONEST).unwrap();
-    let mut step = 0.0;
-    for version in 1..=30 {
-        let forge = |histograms: &mut [u32]| {
-            let whole = &mut histograms[ROW..];
-            let class = fullest(whole);
-            whole[class] -= 7;
-            whole[class - version] += 7;
-        };
-        let (repeats, mean) = study.save(&usual, &forge).unwrap();
-        if repeats > 0 || mean.has_large_change {
-            return;
-        }
-        step = norm_of(&mean.values);
-    }
-    let shrunk = norm_of(&honest.values) / step;
-    assert!(shrunk < 64.0, "steps are {shrunk} times too small, with no inquest");
+    let (mut alliance, trainers) = (calibrated(Small, ClipNorm::MEDIAN), one_tensor(|_| 1e-4));
+    let honest = alliance.attempt(trainers).encoding.clip().unwrap();
+    let noticed = (1..=30).any(|classes| {
+        let forge = |attempt: &mut Attempt| attempt.forge(0, 7, |class| class - classes);
+        let (attempt, mean) = alliance.save(trainers, forge);
+        assert!(attempt.encoding.clip().unwrap() > honest / 64.0);
+        mean.has_large_change
+    });
+    assert!(noticed);
 }
 
 /// One site declares the largest weight, and then does not upload.
 #[test]
 fn one_absent_site_cannot_have_a_round_repeated() {
-    let repeats = [10_000, 100_000, 1_000_000].map(|weight| {
-        let mut study = calibrated(1, 20_000, ClipNorm::Outliers);
-        (study.weights[11], study.counted) = (weight, 11);
-        study.repeats(&usual, HONEST).unwrap()
-    });
-    assert_eq!(repeats, [0; 3]);
-}
-
-/// Random honest studies with odd shapes, weights and sparsity, changing cohorts, tenfold changes and restores.
-#[test]
-#[ignore = "a sweep"]
-fn odd_honest_studies_keep_the_promise() {
-    let (mut problems, mut versions) = (Vec::new(), 0);
-    for seed in 0..600 {
-        let mut rng = SmallRng::seed_from_u64(seed);
-        let mut lens = || *[1, 2, 7, 100, 1500, 9000, 20_000].choose(&mut rng).unwrap();
-        let lens = [lens(), lens(), lens()];
-        let extents = lens.map(|len| Extent { len, limit: 4.0, is_real: true });
-        let clip_norm =
-            [ClipNorm::Outliers, ClipNorm::None, ClipNorm::MEDIAN, ClipNorm::Fixed(0.01)][seed as usize % 4];
-        let (sites, spread) = (rng.random_range(3..14), *[0.1f64, 3.0, 13.0].choose(&mut rng).unwrap());
-        let weights: Vec<_> = (0..sites).map(|_| rng.random_range(0.0..spread).exp() as u32).collect();
-        let (density, shared) =
-            (*[1.0, 0.05, 0.001].choose(&mut rng).unwrap(), *[0.0, 3.0].choose(&mut rng).unwrap());
-        let (mut calibration, mut scale) = (Calibration::default(), 1e-4f32);
-        for version in 0..8 {
-            scale = (scale * [0.1, 1.0, 10.0].choose(&mut rng).unwrap()).clamp(1e-7, 1e-2);
-            let draw = |rng: &mut SmallRng, len: usize| {
-                let moves = len < 1000 || rng.random_bool(density);
-                if moves { scale * (shared + rng.sample::<f32, _>(StandardNormal)) } else { 0.0 }
-            };
-            let each_element = || lens.iter().flat_map(|&len| std::iter::repeat_n(len, len));
-            let updates: Vec<Vec<f32>> =
-                (0..sites).map(|_| each_element().map(|len| draw(&mut rng, len)).collect()).collect();
-            let mut note = |what: String| {
-                problems.push(format!("{what}: seed {seed} v{version} {clip_norm:?} {lens:?} n={sites} spread={spread} density={density}"))
-            };
-            for attempt in 0..=12 {
-                let counted: Vec<_> = (0..sites).filter(|&site| site < 3 || rng.random_bool(0.8)).collect();
-                let of_counted = Weights::of(counted.iter().map(|&site| weights[site]));
-                let encoding =
-                    Encoding::new(&extents, clip_norm, &calibration, Weights::of(weights.clone()), 0)
-                        .unwrap();
-                let (mut sum, mut exact) = (vec![0; encoding.words()], vec![0.0; encoding.parameters()]);
-                for &site in &counted {
-                    let words =
-                        encoding.encode(updates[site].clone(), weights[site], &[], &rounding(site as u32));
-                    add_words(&mut sum, &words.unwrap().words);
-                    let clip = (encoding.clip().unwrap_or(f64::INFINITY) / norm_of(&updates[site])).min(1.0);
-                    let factor = clip * f64::from(weights[site]) / of_counted.total as f64;
-                    exact
-                        .iter_mut()
-                        .zip(&updates[site])
-                        .for_each(|(total, &x)| *total += factor * f64::from(x));
-                }
-                let verdict =
-                    match encoding.review_histograms(&sum[encoding.histogram_words()], of_counted, 1) {
-                        Review::Open(held) if rng.random_bool(0.1) => {
-                            calibration = held.clipping().calibration();
-                            continue;
-                        }
-                        Review::Open(_) => encoding.decode(sum, of_counted, 1),
-                        Review::Repeat(repeat) => Verdict::Repeat(repeat),
-                        Review::Malformed(rows) => Verdict::Garbage(rows),
-                    };
-                match verdict {
-                    Verdict::Garbage(_) => note("garbage".into()),
-                    Verdict::Repeat(repeat) => {
-                        calibration = repeat.next;
-                        if attempt == 12 {
-                            note("endless".into());
-                        } else if attempt == 0 && version > 0 && spread < 10.0 {
-                            note("repeat".into());
-                        }
-                    }
-                    Verdict::Good(mean) => {
-                        let mut first = 0;
-                        for len in lens {
-                            let part = first..first + len;
-                            let movers =
-                                counted.iter().filter(|&&site| norm_of(&updates[site][part.clone()]) > 0.0);
-                            let error = norm(part.clone().map(|at| f64::from(mean.values[at]) - exact[at]));
-                            let error = error / norm(exact[part.clone()].iter().copied());
-                            if movers.count() > 1 && mean.clipped_sites == 0 && error > 1e-3 {
-                                note(format!("error {error:.1e} in {len}"));
-                            }
-                            first += len;
-                        }
-                        (calibration, versions) = (mean.next, versions + 1);
-                        break;
-                    }
-                }
-            }
-        }
+    for (size, weight) in
+        [Small, Large].into_iter().flat_map(|size| [10_000, 100_000, 1_000_000].map(|it| (size, it)))
+    {
+        let mut alliance = calibrated(size, ClipNorm::Outliers);
+        (alliance.weights[11], alliance.absent) = (weight, vec![11]);
+        // One word cannot allow for the loss of 99.9% of the weight.
+        alliance.run(1, one_tensor(|_| 1e-4)).assert_clean(usize::from(size == Large && weight > 100_000));
     }
-    assert!(
-        problems.is_empty(),
-        "{} problems in {versions} versions:\n{}",
-        problems.len(),
-        problems.join("\n")
-    );
 }
 
 #[test]
 fn tiny_updates_are_accurate_down_to_a_ten_billionth_of_the_limit_even_where_no_bound_may_narrow() {
-    let sizes = |_, tensor| if tensor == 0 { 1e-4 } else { 4e-10 };
-    let mut study = Study::new(2, 1000, ClipNorm::Outliers);
-    study.open_and_lose(&usual);
-    let (_, mean) = study.save(&sizes, HONEST).unwrap();
-    assert!(study.error(&mean, &sizes, f64::INFINITY) <= 1e-3);
+    for size in [Small, Large] {
+        let mut alliance = Alliance::new([100; 12], size, &[1000, 1000]);
+        alliance.open_and_lose(draws(&[1000, 1000], 0.0, |_, _| 1e-4));
+        alliance.run(1, draws(&[1000, 1000], 0.0, |_, tensor| [1e-4, 4e-10][tensor])).assert_clean(1);
+    }
+}
+
+/// Random honest studies with odd shapes and weights, changing cohorts, tenfold changes, lost sums and restores.
+#[test]
+fn odd_honest_studies_keep_the_promise() {
+    for seed in 0..120 {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let lengths = [(); 3].map(|()| *[1, 2, 7, 100, 1500, 9000].choose(&mut rng).unwrap());
+        let clip_norm =
+            [ClipNorm::Outliers, ClipNorm::None, ClipNorm::MEDIAN, ClipNorm::Fixed(0.01)][seed as usize % 4];
+        let (sites, spread) = (rng.random_range(3..14), *[0.1f64, 3.0, 13.0].choose(&mut rng).unwrap());
+        let weights: Vec<_> = (0..sites).map(|_| rng.random_range(0.0..spread).exp() as u32).collect();
+        let (size, shared) =
+            (*[Small, Large].choose(&mut rng).unwrap(), *[0.0, 0.9].choose(&mut rng).unwrap());
+        let mut alliance = Alliance::new(weights, size, &lengths).with_clip_norm(clip_norm).with_seed(seed);
+        let mut scale = 1e-4f32;
+        for _ in 0..8 {
+            scale = (scale * [0.1, 1.0, 10.0].choose(&mut rng).unwrap()).clamp(1e-7, 1e-2);
+            let trainers = draws(&lengths, shared, move |_, _| scale);
+            alliance.absent = (3..sites).filter(|_| rng.random_bool(0.2)).collect();
+            if rng.random_bool(0.2) && matches!(alliance.attempt(trainers).verdict(), Verdict::Good(_)) {
+                alliance.open_and_lose(trainers);
+                alliance.calibration = alliance.calibration.clipping().calibration();
+            }
+            let before = alliance.repeats.len();
+            alliance.run(1, trainers);
+            assert!(alliance.repeats.len() <= before + 2, "seed {seed}: {:?}", alliance.repeats);
+        }
+        // The norm of a few elements can be 45 times the others' by chance.
+        let may_clip = lengths.iter().sum::<usize>() < 20;
+        assert!(
+            alliance.error < 1e-3 && (may_clip || alliance.clipped == 0),
+            "seed {seed}: {}",
+            alliance.error
+        );
+    }
 }

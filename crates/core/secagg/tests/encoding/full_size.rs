@@ -1,7 +1,9 @@
 //! Twenty million parameters. These take minutes, and print the figures in `journal/encoding.md`:
-//! `cargo test --release -p wardround-secagg --test encoding -- --ignored --nocapture --test-threads 1`
+//! `cargo test --release --workspace --test encoding -- --ignored --nocapture --test-threads 1`
 
 use std::time::Instant;
+
+use wardround_secagg::encoding::ZeroModel;
 
 use crate::world::Dist::*;
 use crate::world::{Study, rounding, tensor};
@@ -74,7 +76,7 @@ fn time_to_encode_and_decode() {
         let mut update = Vec::with_capacity(round.encoding.words());
         update.extend((0..round.encoding.parameters()).map(|index| (index % 1001) as f32 * 1e-6));
         let (sum, start) = (round.sum.clone(), Instant::now());
-        let _words = round.encoding.encode(update, 100, &[], &rounding(0)).unwrap();
+        let _words = round.encoding.encode(update, &ZeroModel, 100, &[], &rounding(0)).unwrap();
         let encoded = Instant::now();
         let _verdict = round.encoding.decode(sum, round.counted, 1);
         println!("encode {:.0?}, decode {:.0?}", encoded - start, encoded.elapsed());

@@ -1,10 +1,12 @@
 //! Buggy and hostile sites: noise is never saved, and a few liars can neither repeat a round nor move a bound unnoticed.
 
 use rand::prelude::*;
-use wardround_secagg::encoding::{Calibration, Review, Verdict};
+use wardround_secagg::encoding::{Calibration, Format, Review, Verdict};
 
+use crate::alliance::{Alliance, Attempt, LENGTHS, Task, draws, uneven, usual};
 use crate::world::Dist::*;
-use crate::world::{MEDIAN_SAMPLES, Round, Study, Tensor, norm, tensor};
+use crate::world::Size::{Large, Small};
+use crate::world::{Round, Study, Tensor, norm, tensor};
 
 const DENSE: usize = 20_000;
 
@@ -12,16 +14,16 @@ fn study(seed: u64) -> Study {
     Study::new(400, &[tensor(Normal, DENSE, 2e-3)], seed)
 }
 
-fn bound(study: &mut Study, tensor: usize) -> f64 {
-    study.round().encoding.outlier_bounds(MEDIAN_SAMPLES)[tensor].norm
+fn bound(study: &mut Study) -> f64 {
+    study.round().encoding.outlier_bound()
 }
 
-/// Moves `histograms` from a histogram row's fullest class to the one that `to` makes of it.
-fn forge(round: &mut Round, row: usize, histograms: u32, to: impl Fn(usize) -> usize) {
+/// Moves `votes` from a histogram row's fullest class to the one that `to` makes of it.
+fn forge(round: &mut Round, row: usize, votes: u32, to: impl Fn(usize) -> usize) {
     let classes = round.row(row);
     let fullest = (0..classes.len()).max_by_key(|&class| classes[class]).unwrap();
-    classes[fullest] -= histograms;
-    classes[to(fullest).min(94)] += histograms;
+    classes[fullest] -= votes;
+    classes[to(fullest).min(94)] += votes;
 }
 
 fn is_garbage(round: &Round) -> bool {
@@ -79,11 +81,11 @@ fn a_rows_high_bits_are_ignored_since_no_inquest_can_prove_them_and_a_huge_count
 }
 
 #[test]
-fn a_flipped_top_bit_with_fitting_check_words_is_garbage_once_there_are_bounds() {
+fn a_flipped_top_bit_of_a_high_word_with_fitting_check_words_is_garbage_once_there_are_bounds() {
     let mut study = Study::new(400, &[tensor(Normal, DENSE, 2e-3), tensor(Normal, 10, 0.1)], 2);
     study.save();
     let honest = study.round();
-    for index in (0..DENSE).step_by(997).chain(DENSE..DENSE + 20) {
+    for index in (0..DENSE).step_by(997).chain(DENSE..DENSE + 10) {
         let mut sum = honest.sum.clone();
         sum[index] ^= 1 << 31;
         honest.encoding.write_check_words(&mut sum);
@@ -110,7 +112,7 @@ fn trainers_at_the_signed_limit_are_clipped_from_the_second_round_and_cost_none(
     let versions: Vec<_> = (0..25).map(|_| study.save()).collect();
     assert!(versions.iter().all(|saved| saved.aborts == 0 && !saved.mean.has_large_change));
     assert!(versions[1..].iter().all(|saved| saved.mean.clipped_sites == 3));
-    assert!(bound(&mut study, 0) < 65.0 * 2e-3 * (DENSE as f64).sqrt());
+    assert!(bound(&mut study) < 65.0 * 2e-3 * (DENSE as f64).sqrt());
 }
 
 #[test]
@@ -126,12 +128,12 @@ fn as_many_liars_as_may_collude_neither_loosen_nor_tighten_the_bound() {
             });
             assert!(saved.aborts == 0 && saved.error < 1e-3, "{saved:?}");
         }
-        assert_eq!(bound(&mut forged, 0), bound(&mut honest, 0));
+        assert_eq!(bound(&mut forged), bound(&mut honest));
     }
 }
 
 #[test]
-fn a_few_sites_never_cost_a_round_however_their_size_swings() {
+fn a_few_sites_never_cost_a_round_of_a_small_model_however_their_size_swings() {
     let mut study = Study::new(400, &[tensor(Unrelated, DENSE, 2e-3), tensor(Zero, DENSE, 0.0)], 6);
     study.save();
     for factor in [1.0, 3.9, 1.0, 20.0, 0.0, 40.0, 1.0, 60.0, 1e-6, 1e9, 1.0] {
@@ -146,14 +148,14 @@ fn one_more_forged_histogram_cannot_lift_a_bound_eightfold_without_an_inquest_on
     for classes_each_round in [1, 2, 5, 9] {
         let mut study = Study::new(400, &[tensor(Normal, 500, 2e-3); 40], 7);
         study.save();
-        let honest = bound(&mut study, 17);
+        let honest = bound(&mut study);
         let noticed = (1..20).find_map(|version| {
-            assert!(bound(&mut study, 17) < 8.0 * honest);
+            assert!(bound(&mut study) < 8.0 * honest);
             let saved = study
-                .save_tampered(|round| forge(round, 17, 16, |class| class + version * classes_each_round));
+                .save_tampered(|round| forge(round, 0, 16, |class| class + version * classes_each_round));
             saved.mean.has_large_change.then_some(saved.mean.rows.0[0].row)
         });
-        assert_eq!(noticed, Some(17));
+        assert_eq!(noticed, Some(0));
     }
 }
 
@@ -163,41 +165,118 @@ fn forged_histograms_that_would_have_honest_sites_clipped_open_an_inquest_on_tha
     study.weights.fill(1000);
     study.save();
     let mut round = study.round();
-    forge(&mut round, 3, 190, |class| class - 11);
+    forge(&mut round, 0, 190, |class| class - 11);
     let rows = match (round.review(), round.decode()) {
         (Review::Repeat(repeat), _) => repeat.rows,
         (_, Verdict::Good(mean)) if mean.has_large_change => mean.rows,
         (_, Verdict::Garbage(rows)) => rows,
         (_, verdict) => panic!("{verdict:?}"),
     };
-    assert_eq!(rows.0[0].row, 3);
+    assert_eq!(rows.0[0].row, 0);
 }
 
 #[test]
 fn a_repeat_that_forged_histograms_cause_has_an_inquest_on_their_row() {
-    let mut study = Study::new(400, &[tensor(Normal, 500, 2e-3); 40], 9);
+    let mut study = Study::new(400, &[tensor(Normal, 500, 2e-3); 40], 9).sized(Large);
     study.save();
-    for row in [0, 23] {
+    // The whole update's row always comes first, in two parts.
+    for (row, place) in [(0, 0), (1, 2), (23, 2)] {
         let mut round = study.round();
         forge(&mut round, row, 16, |_| 95);
-        assert!(matches!(round.review(), Review::Repeat(repeat) if repeat.rows.0[0].row == row as u32));
+        assert!(matches!(round.review(), Review::Repeat(repeat) if repeat.rows.0[place].row == row as u32));
+    }
+}
+
+/// Such votes would make one tensor's packing so tight that it cut the honest sites.
+#[test]
+fn a_spot_check_examines_a_tensor_whose_votes_were_moved_down() {
+    let mut study = Study::new(400, &[tensor(Constant, 500, 2e-3); 40], 9).sized(Large);
+    let saved = study.save_tampered(|round| forge(round, 23, 190, |class| class - 20));
+    assert_eq!(saved.mean.rows.0[2].row, 23);
+}
+
+/// Plays the element rows of an inquest, without the scattering.
+fn passes_inquest(attempt: &Attempt, index: usize, weights: &[u32], rng: &mut SmallRng) -> bool {
+    let (site, upload) = &attempt.uploads[index];
+    let range = attempt.encoding.bounds(weights[*site]).of_row(16);
+    (0..26).all(|_| {
+        let terms = upload.words[..attempt.encoding.parameters()].iter();
+        let terms = terms.map(|word| word.wrapping_mul([0, 0, 1, u32::MAX][rng.random_range(0..4)]));
+        range.contains(&terms.fold(0, u32::wrapping_add).cast_signed())
+    })
+}
+
+#[test]
+fn noise_is_refused_and_its_sender_alone_fails_the_inquest() {
+    let mut rng = SmallRng::seed_from_u64(0);
+    // Site 0 is a giant.
+    for (size, is_strict, liar) in
+        [(Small, false, 0), (Small, false, 7), (Small, true, 0), (Large, false, 7), (Large, true, 0)]
+    {
+        let mut alliance = Alliance::new(uneven(30, [300_000, 120_000]), size, &LENGTHS);
+        alliance.run(6, usual(|_, _| 1.0));
+        if is_strict {
+            alliance.calibration = alliance.calibration.clone().strict(15);
+        }
+        let mut attempt = alliance.attempt(usual(|_, _| 1.0));
+        let (parameters, words) = (attempt.encoding.parameters(), &mut attempt.uploads[liar].1.words);
+        rng.fill(&mut words[..parameters]);
+        attempt.encoding.write_check_words(words);
+        assert!(matches!(attempt.verdict(), Verdict::Garbage(_)));
+        let named = (0..30).filter(|&site| !passes_inquest(&attempt, site, &alliance.weights, &mut rng));
+        assert_eq!(Vec::from_iter(named), [liar], "{size:?}, strict: {is_strict}");
     }
 }
 
 #[test]
-fn a_repeat_that_forged_outlier_histograms_cause_has_an_inquest_on_the_outliers_row() {
-    let mut study = Study::new(400, &[tensor(Normal, 500, 2e-3); 40], 9);
-    study.save();
-    study.exaggerate = (1, 1e3);
-    let mut round = study.round();
-    assert!(matches!(round.review(), Review::Open(_)));
-    round.row(41)[0] += 16;
-    assert!(matches!(round.review(), Review::Repeat(repeat) if repeat.rows.0[0].row == 41));
+fn noise_in_the_low_limbs_is_less_than_a_site_may_send_anyway() {
+    let mut alliance = Alliance::new(uneven(300, [300_000, 120_000]), Small, &LENGTHS);
+    let noise = |attempt: &mut Attempt| {
+        let limbs = attempt.encoding.parameters()..2 * attempt.encoding.parameters();
+        attempt.patch(|words| SmallRng::seed_from_u64(0).fill(&mut words[limbs]));
+    };
+    let (attempt, mean) = alliance.run(1, usual(|_, _| 1.0)).save(usual(|_, _| 1.0), noise);
+    let moved = norm(mean.values.iter().zip(&attempt.exact).map(|(&saved, exact)| f64::from(saved) - exact));
+    assert!(moved < attempt.encoding.outlier_bound() * 2500.0 / attempt.counted.total as f64);
+}
+
+#[test]
+fn limbs_do_not_pass_a_signed_limit() {
+    let mut alliance = Alliance::new([100; 8], Small, &[2000]).with_limit(1.0);
+    let limbs = |attempt: &mut Attempt| attempt.patch(|words| words[2000..4000].fill(1 << 30));
+    let (_, mean) = alliance.save(|_: Task| vec![vec![1.0; 2000]], limbs);
+    assert!(mean.values.iter().all(|&value| value <= 1.0));
+}
+
+/// Beside BatchNorm's counters there are an index that must stay fixed, and a counter that may move by one.
+#[test]
+fn a_patched_agent_cannot_rewrite_an_integer_tensor() {
+    let mut alliance = Alliance::new([100; 8], Small, &[2000, 50, 512, 512]);
+    for (tensor, limit) in alliance.terms.tensors[1..].iter_mut().zip([16_777_216.0, 0.0, 1.0]) {
+        (tensor.format, tensor.limit) = (Format::Integer, limit);
+    }
+    let trainers = |task: Task| {
+        let weights = draws(&[2000], 0.6, |_, _| 1e-3)(task).remove(0);
+        vec![weights, vec![10.0; 50], vec![0.0; 512], vec![0.0; 512]]
+    };
+    alliance.run(2, trainers);
+    let (fixed, last_limbs) = (2050..2562, 3074 + 2050..3074 + 2562);
+    let mut attempt = alliance.attempt(trainers);
+    attempt.patch(|words| words[fixed.clone()].fill(8));
+    attempt.patch(|words| words[last_limbs].fill(1 << 30));
+    let Verdict::Good(mean) = attempt.verdict() else { panic!("{:?}", attempt.verdict()) };
+    assert!(mean.values[2000..2050].iter().all(|count| count.round() == 10.0));
+    assert!(
+        mean.values[fixed.clone()].iter().all(|&it| it == 0.0)
+            && mean.values[2562..].iter().all(|&it| it < 0.01)
+    );
+    attempt.patch(|words| words[fixed].fill(1_000_000));
+    assert!(matches!(attempt.verdict(), Verdict::Garbage(_)));
 }
 
 /// A calibrated study whose next round is strict.
 fn strict(tensors: &[Tensor], seed: u64) -> Study {
-    let mut study = Study::new(400, tensors, seed);
+    let mut study = Study::new(400, tensors, seed).sized(Large);
     study.save();
     study.calibration = study.calibration.clone().strict(15);
     study
@@ -222,18 +301,32 @@ fn a_strict_round_is_as_accurate_as_any() {
 }
 
 #[test]
+fn a_small_lie_is_garbage_and_is_repaired_in_a_strict_round() {
+    let mut alliance = Alliance::new([100; 20], Small, &LENGTHS);
+    let boost = |attempt: &mut Attempt| {
+        let parameters = attempt.encoding.parameters();
+        attempt.patch(|words| words[..parameters].iter_mut().for_each(|word| *word = word.wrapping_mul(150)));
+    };
+    let mut attempt = alliance.run(2, usual(|_, _| 1.0)).attempt(usual(|_, _| 1.0));
+    boost(&mut attempt);
+    assert!(matches!(attempt.verdict(), Verdict::Garbage(_)));
+    alliance.calibration = alliance.calibration.clone().strict(1);
+    let (attempt, mean) = alliance.save(usual(|_, _| 1.0), boost);
+    assert!(mean.is_repaired);
+    assert!(norm(mean.values.iter().map(|&it| it.into())) < 3.0 * norm(attempt.exact.into_iter()));
+}
+
+#[test]
 fn a_strict_round_aborts_on_noise_and_repairs_the_rest() {
     let mut round = strict(&[tensor(Normal, DENSE, 2e-3), tensor(Normal, 10, 0.1)], 9).round();
-    let bounds = round.encoding.outlier_bounds(MEDIAN_SAMPLES);
-    for index in [7, DENSE + 3, DENSE + 13] {
+    for index in [7, DENSE + 3] {
         let honest = round.sum.clone();
         round.sum[index] = honest[index].wrapping_add(1 << 27);
         assert!(is_garbage(&round), "an inquest can prove that check words do not fit");
         round.encoding.write_check_words(&mut round.sum);
         let Verdict::Good(mean) = round.decode() else { panic!("word {index}") };
-        let norms =
-            [&mean.values[..DENSE], &mean.values[DENSE..]].map(|part| norm(part.iter().map(|&x| x.into())));
-        assert!(mean.is_repaired && norms[0] <= bounds[0].norm && norms[1] <= bounds[1].norm, "word {index}");
+        let saved = norm(mean.values.iter().map(|&value| value.into()));
+        assert!(mean.is_repaired && saved <= round.encoding.outlier_bound() / 16.0, "word {index}");
         round.sum = honest;
     }
     SmallRng::seed_from_u64(9).fill(&mut round.sum[..DENSE]);

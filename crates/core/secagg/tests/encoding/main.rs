@@ -1,7 +1,9 @@
 //! The encoding's claims, checked by playing whole studies against a float64 weighted mean.
 
 mod accuracy;
+mod alliance;
 mod clipping;
+mod differing;
 mod endless;
 mod full_size;
 mod hostile;

@@ -1,145 +1,223 @@
-//! No repeat shows one site's update: two sums that are opened for one version clip every site alike.
+//! No repeat shows one site's update: all sums that are opened on one model clip every site alike.
 
-use wardround_secagg::encoding::{Calibration, ClipNorm, Encoding, Extent, Review, Verdict, Weights};
+use wardround_secagg::encoding::{Calibration, ClipNorm, Doubled, RepeatCause, Review, Verdict};
 
-use crate::world::{add_words, rounding};
+use crate::alliance::{Alliance, Attempt, LENGTHS, Task, Trainers, any_calibration, draws};
+use crate::world::Size::{self, Large, Small};
+use crate::world::norm;
 
-const SITES: usize = 12;
-const TENSORS: [Extent; 2] = [Extent { len: 10_000, limit: 4.0, is_real: true }; 2];
-const USUAL: [f32; 2] = [1e-4; 2];
+const HONEST: [f32; 5] = [1e-4, 1e-5, 1e-4, 1e-3, 1e-3];
+/// The site whose trainer is broken in [`with_outlier`].
+const OUTLIER: usize = 3;
 
-/// One attempt in which each site moves all of each tensor by its own two values.
-struct Attempt {
-    encoding: Encoding,
-    sum: Vec<u32>,
-}
-
-fn everyone() -> Weights {
-    Weights::of([100; SITES])
-}
-
-impl Attempt {
-    fn new(clip_norm: ClipNorm, calibration: &Calibration, values: impl Fn(usize) -> [f32; 2]) -> Self {
-        let encoding = Encoding::new(&TENSORS, clip_norm, calibration, everyone(), 0).unwrap();
-        let mut sum = vec![0; encoding.words()];
-        for site in 0..SITES {
-            let update = values(site).into_iter().flat_map(|value| [value; 10_000]).collect();
-            add_words(&mut sum, &encoding.encode(update, 100, &[], &rounding(site as u32)).unwrap().words);
-        }
-        Self { encoding, sum }
-    }
-
-    fn review(&self) -> Review {
-        self.encoding.review_histograms(&self.sum[self.encoding.histogram_words()], everyone(), 1)
-    }
-
-    fn opened(&self) -> Calibration {
-        let Review::Open(calibration) = self.review() else { panic!("{:?}", self.review()) };
-        calibration
-    }
-
-    fn repeated(&self) -> Calibration {
-        let Review::Repeat(repeat) = self.review() else { panic!("{:?}", self.review()) };
-        repeat.next
-    }
-
-    fn verdict(&self) -> Verdict {
-        self.opened();
-        self.encoding.decode(self.sum.clone(), everyone(), 1)
-    }
-
-    fn clipped_sites(&self) -> u32 {
-        let Verdict::Good(mean) = self.verdict() else { panic!("{:?}", self.verdict()) };
-        mean.clipped_sites
-    }
-
-    fn bounds(&self) -> Vec<f64> {
-        self.encoding.outlier_bounds(100).iter().map(|bounds| bounds.norm).collect()
+/// Honest updates, multiplied by what `times` gives for a site and a tensor.
+fn honest(times: impl Fn(usize, usize) -> f32 + Sync + Copy) -> impl Trainers + Copy {
+    // The version has no part in the values, as after a restore.
+    move |task: Task| {
+        draws(&LENGTHS, 0.6, |_, it| HONEST[it] * times(task.site, it))(Task { version: 1, ..task })
     }
 }
 
-fn calibrated(clip_norm: ClipNorm) -> Calibration {
-    let Verdict::Good(mean) = Attempt::new(clip_norm, &Calibration::default(), |_| USUAL).verdict() else {
-        panic!()
-    };
-    mean.next
+/// The same, except that one site sends noise.
+fn with_outlier(times: impl Fn(usize, usize) -> f32 + Sync + Copy) -> impl Trainers + Copy {
+    honest(move |site, tensor| if site == OUTLIER { 0.3 / HONEST[tensor] } else { times(site, tensor) })
 }
 
-fn attempt(calibration: &Calibration, values: impl Fn(usize) -> [f32; 2]) -> Attempt {
-    Attempt::new(ClipNorm::Outliers, calibration, values)
+fn calibrated(sites: usize, size: Size, clip_norm: ClipNorm) -> Alliance {
+    let mut alliance = Alliance::new(vec![100; sites], size, &LENGTHS).with_clip_norm(clip_norm);
+    alliance.run(6, honest(|_, _| 1.0)).repeats.clear();
+    alliance
 }
 
-/// The review's attack F4 (c).
+#[track_caller]
+fn assert_sent_alike(site: usize, first: &Attempt, second: &Attempt) {
+    let (first, second) = (first.sent_by(site, 100), second.sent_by(site, 100));
+    let difference = norm(first.iter().zip(second).map(|(first, second)| first - second));
+    assert!(difference < 1e-3 * norm(first.into_iter()), "site {site} was clipped differently");
+}
+
 #[test]
 fn one_site_that_grows_is_counted_or_clipped_but_causes_no_repeat() {
     for (factor, clipped) in [(4.0, 0), (40.0, 0), (100.0, 1), (1e4, 1)] {
-        let values = |site| if site == 7 { [factor * 1e-4, 1e-4] } else { USUAL };
-        assert_eq!(attempt(&calibrated(ClipNorm::Outliers), values).clipped_sites(), clipped);
+        let mut alliance = calibrated(12, Small, ClipNorm::Outliers);
+        alliance.run(1, honest(|site, _| if site == 7 { factor } else { 1.0 }));
+        assert_eq!((alliance.clipped, alliance.repeats.len()), (clipped, 0));
     }
 }
 
 #[test]
-fn where_nothing_may_be_clipped_one_site_has_the_round_repeated_before_it_is_opened() {
-    let values = |site| if site == 7 { [1.0, 1e-4] } else { USUAL };
-    let next = Attempt::new(ClipNorm::None, &calibrated(ClipNorm::None), values).repeated();
-    assert_eq!(Attempt::new(ClipNorm::None, &next, values).clipped_sites(), 0);
+fn where_nothing_may_be_clipped_one_site_has_a_packed_round_repeated_before_it_is_opened() {
+    let (mut alliance, trainers) = (calibrated(12, Large, ClipNorm::None), with_outlier(|_, _| 1.0));
+    assert!(matches!(alliance.attempt(trainers).review(), Review::Repeat(_)));
+    alliance.run(1, trainers).assert_clean(1);
 }
 
 #[test]
-fn no_more_sites_are_clipped_than_may_collude_even_in_different_tensors() {
-    let values = |site| match site {
-        3 => [0.02, 1e-4],
-        7 => [1e-4, 1.0],
-        _ => USUAL,
-    };
-    let next = attempt(&calibrated(ClipNorm::Outliers), values).repeated();
-    assert_eq!(attempt(&next, values).clipped_sites(), 1);
+fn no_more_sites_are_clipped_than_may_collude() {
+    let mut alliance = calibrated(12, Small, ClipNorm::Outliers);
+    alliance.run(1, with_outlier(|site, _| if site == 7 { 100.0 } else { 1.0 }));
+    assert!(alliance.clipped <= 1 && alliance.repeats == [(7, RepeatCause::UpdatesGrew)]);
 }
 
 #[test]
 fn a_site_that_is_not_far_beyond_the_rest_is_not_clipped_when_all_have_grown() {
-    let values = |site| [if site == 7 { 8e-3 } else { 4e-3 }, 1e-4];
-    let next = attempt(&calibrated(ClipNorm::Outliers), values).repeated();
-    assert_eq!(attempt(&next, values).clipped_sites(), 0);
+    let trainers = honest(|site, _| if site == 7 { 80.0 } else { 40.0 });
+    calibrated(12, Small, ClipNorm::Outliers).run(1, trainers).assert_clean(1);
 }
 
+/// An outlier is clipped, the others' updates cancel in one tensor, and the sum turns out too coarse.
 #[test]
-fn a_repeat_after_the_opening_is_finer_and_keeps_every_bound() {
-    let values = |site| [if site == 7 { 1.0 } else { 1e-4 }, if site % 2 == 0 { 1e-4 } else { -0.99999e-4 }];
-    let first = attempt(&calibrated(ClipNorm::Outliers), values);
-    let Verdict::Repeat(repeat) = first.verdict() else { panic!() };
-    let second = attempt(&repeat.next, values);
-    assert_eq!((second.bounds(), second.clipped_sites()), (first.bounds(), 1));
+fn two_opened_sums_differ_by_rounding_alone() {
+    let trainers = |task: Task| {
+        let mut update = with_outlier(|_, _| 1.0)(task);
+        let sign = if task.site.is_multiple_of(2) { 1.0 } else { -0.999 };
+        update[0].fill(if task.site / 2 == OUTLIER / 2 { 0.0 } else { 1e-4 * sign });
+        update
+    };
+    let mut alliance = calibrated(8, Large, ClipNorm::Outliers);
+    let first = alliance.attempt(trainers);
+    assert!(matches!((first.review(), first.verdict()), (Review::Open(_), Verdict::Repeat(_))));
+    let (second, mean) = alliance.save(trainers, |_| ());
+    assert!(
+        mean.clipped_sites == 1 && !first.clipping_of(OUTLIER).tensors.is_empty() && alliance.error < 1e-3
+    );
+    (0..8).for_each(|site| assert_sent_alike(site, &first, &second));
 }
 
+/// The first sum is lost. The next is strict, or follows a restore, or has a new site that overflows, or is too coarse.
 #[test]
-fn after_an_opening_a_bound_that_clipped_a_site_stays_and_no_other_narrows() {
-    let opened = attempt(&calibrated(ClipNorm::Outliers), |site| if site == 7 { [1.0, 1e-4] } else { USUAL });
-    // The round is lost, and other sites make the next attempt's size histograms call for a wider bound and a narrower one.
-    let next = attempt(&opened.opened(), |site| [if site < 3 { 1.0 } else { 1e-4 }, 1e-9]).repeated();
-    assert_eq!(attempt(&next, |_| USUAL).bounds(), opened.bounds());
-}
-
-#[test]
-fn a_study_that_goes_back_to_a_version_clips_the_same_updates_alike() {
-    let values = |site| if site == 7 { [1.0, 1e-4] } else { USUAL };
-    for clip_norm in [ClipNorm::Outliers, ClipNorm::Fixed(50.0)] {
-        let first = Attempt::new(clip_norm, &calibrated(clip_norm), values);
-        let again = Attempt::new(clip_norm, &first.opened().clipping().calibration(), values);
-        assert_eq!((again.bounds(), again.clipped_sites()), (vec![first.bounds()[0], f64::INFINITY], 1));
+fn an_outlier_is_clipped_alike_in_every_opened_sum() {
+    let mut alliance = calibrated(8, Large, ClipNorm::Outliers);
+    let first = alliance.open_and_lose(with_outlier(|_, _| 1.0));
+    assert!(!first.clipping_of(OUTLIER).tensors.is_empty());
+    let held = alliance.calibration.clone();
+    for (calibration, owner, fall) in [
+        (held.clone().strict(1), 1.0, 1.0),
+        (held.clipping().calibration(), 1.0, 1.0),
+        (held.clone(), 100.0, 1.0),
+        (held.clipping().calibration(), 100.0, 1.0),
+        (held, 1.0, 1e-4),
+    ] {
+        alliance.calibration = calibration;
+        let times = move |site, tensor| {
+            if tensor != 1 {
+                1.0
+            } else if site == 0 {
+                owner * fall
+            } else {
+                fall
+            }
+        };
+        let (again, mean) = alliance.save(with_outlier(times), |_| ());
+        assert_sent_alike(OUTLIER, &first, &again);
+        assert_eq!(mean.clipped_sites, 1 + u32::from(owner > 1.0));
     }
 }
 
 #[test]
-fn a_site_that_swings_between_attempts_cannot_keep_a_version_from_being_saved() {
-    let mut calibration = calibrated(ClipNorm::None);
-    let repeats = (0..10).position(|turn| {
-        let values = |site| if site == 7 && turn % 2 == 0 { [4.0, 1e-4] } else { [1e-9, 1e-4] };
-        match Attempt::new(ClipNorm::None, &calibration, values).review() {
-            Review::Repeat(repeat) => calibration = repeat.next,
-            review => return matches!(review, Review::Open(_)),
+fn fixed_bounds_give_way_when_most_sites_exceed_them() {
+    for (changing, cause) in
+        [(&[0, 1, 2, 3, 4][..], RepeatCause::UpdatesGrew), (&[1], RepeatCause::TensorOverflow)]
+    {
+        let mut alliance = calibrated(8, Large, ClipNorm::Outliers);
+        alliance.open_and_lose(with_outlier(|_, _| 1.0));
+        alliance.run(1, with_outlier(|_, tensor| if changing.contains(&tensor) { 100.0 } else { 1.0 }));
+        assert!(alliance.repeats == [(7, cause)] && alliance.error < 1e-3, "{:?}", alliance.repeats);
+    }
+}
+
+/// Together with the outlier, one hostile trainer is half of this study.
+#[test]
+fn one_colluder_cannot_release_the_fixed_bounds_of_a_very_small_study() {
+    let mut alliance = calibrated(4, Large, ClipNorm::Outliers);
+    let first = alliance.open_and_lose(with_outlier(|_, _| 1.0));
+    let (again, _) = alliance.save(with_outlier(|site, _| if site == 0 { 1000.0 } else { 1.0 }), |_| ());
+    assert_sent_alike(OUTLIER, &first, &again);
+}
+
+/// In the first sum the bounds cut nobody. Later attempts are repeated for every cause, with far smaller updates.
+#[test]
+fn after_an_opening_no_bound_narrows() {
+    let trainers = honest(|site, _| if site == 7 { 10.0 } else { 1.0 });
+    let mut alliance = calibrated(12, Large, ClipNorm::Outliers);
+    let first = alliance.open_and_lose(trainers);
+    let Review::Repeat(repeat) = alliance.attempt(honest(|_, _| 1e-6)).review() else { panic!() };
+    for calibration in [repeat.next, alliance.calibration.clipping().calibration()] {
+        alliance.calibration = calibration;
+        assert_sent_alike(7, &first, &alliance.attempt(trainers));
+    }
+}
+
+/// The study goes back three versions, and makes the same models again. What it learns on the way is not what it had
+/// learned the first time, because bounds remember earlier versions.
+#[test]
+fn a_study_that_retraces_its_steps_clips_each_of_them_alike() {
+    for clip_norm in [ClipNorm::Outliers, ClipNorm::MEDIAN] {
+        let mut alliance = calibrated(8, Large, clip_norm);
+        alliance.run(1, honest(|site, _| if site < 2 { 8.0 } else { 1.0 }));
+        let trainers = with_outlier(|site, _| 1.0 + 0.1 * site as f32);
+        let first_run = [(); 3].map(|()| {
+            let (attempt, _) = alliance.save(trainers, |_| ());
+            let Review::Open(held) = attempt.review() else { panic!() };
+            (attempt, held.clipping())
+        });
+        // The second run counts other sites, so it measures a slightly different median.
+        (alliance.calibration, alliance.absent) = (first_run[0].1.calibration(), vec![5, 6, 7]);
+        for (index, (first, clipping)) in first_run.iter().enumerate() {
+            if index > 0 {
+                alliance.calibration = alliance.calibration.clone().retracing(clipping);
+            }
+            assert_sent_alike(OUTLIER, first, &alliance.save(trainers, |_| ()).0);
         }
-        false
-    });
-    assert!(repeats.is_some_and(|repeats| repeats <= 2));
+    }
+}
+
+#[test]
+fn a_run_that_collapsed_does_not_clip_the_one_that_replaces_it() {
+    let mut alliance = calibrated(8, Small, ClipNorm::MEDIAN);
+    let sound: Calibration = alliance.calibration.clone();
+    alliance.run(2, honest(|_, _| 1e-4)).open_and_lose(honest(|_, _| 1e-4));
+    assert_eq!(sound.clone().retracing(&alliance.calibration.clipping()), sound);
+}
+
+#[test]
+fn a_site_that_swings_between_attempts_cannot_keep_a_version_from_being_saved() {
+    let trainers = |task: Task| {
+        honest(|site, it| if site == 7 && task.attempt.is_multiple_of(2) { 1e4 } else { [1e-5, 1.0][it % 2] })(
+            task,
+        )
+    };
+    let mut alliance = calibrated(12, Large, ClipNorm::None);
+    alliance.run(1, trainers).assert_clean(1);
+    let doubled = alliance.attempt(trainers).encoding.width().doubled;
+    assert!(matches!(doubled, Some(Doubled::AfterRepeat { .. })));
+}
+
+/// If only outliers were cut to a tensor's bound, a liar could call all sites but the smallest outliers, and so make them
+/// vanish from the sum.
+#[test]
+fn no_calibration_isolates_a_site_with_one_word_or_two() {
+    let trainers = draws(&[2000, 1000], 0.0, |task, _| if task.site == 0 { 4e-4 } else { 1e-3 });
+    let mut alliance = Alliance::new([1; 9], Large, &[2000, 1000]);
+    let packings = [(1, 0, Some(0)), (1, 0, Some(60)), (60, 0, Some(40)), (1, 0, Some(255))];
+    for (bound, packing) in (40..96).flat_map(|bound| packings.map(|packing| (bound, packing))) {
+        for (unpacked_versions, strict_mode) in [(0, None), (3, None), (0, Some(0))] {
+            alliance.calibration =
+                any_calibration(bound, None, vec![packing], unpacked_versions, strict_mode);
+            let attempt = alliance.attempt(trainers);
+            // Rounding is unbiased, so a site's part shows in the product with its true update.
+            let part = |site: usize| {
+                let truth = &trainers(Task { version: 1, site, attempt: 0, encoding: &attempt.encoding })[0];
+                let sent = attempt.sent_by(site, 1);
+                let product: f64 = sent.iter().zip(truth).map(|(sent, &truth)| sent * f64::from(truth)).sum();
+                product / norm(truth.iter().map(|&value| value.into()))
+            };
+            // Below this, a part is lost in the rounding.
+            let (smallest, other) = (part(0), part(1));
+            assert!(
+                smallest < 1.2 * other + 1e-8,
+                "bound {bound}, {packing:?}: {smallest:e} beside {other:e}"
+            );
+        }
+    }
 }

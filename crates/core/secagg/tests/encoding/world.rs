@@ -5,7 +5,7 @@ use rand_distr::{Exp1, LogNormal, StandardNormal, StudentT};
 use rayon::prelude::*;
 use wardround_secagg::default_colluders;
 use wardround_secagg::encoding::{
-    Calibration, ClipNorm, Encoding, Extent, Mean, Review, Rounding, Verdict, Weights,
+    Calibration, ClipNorm, Encoding, Mean, Review, Rounding, SMALL_MODEL, Terms, Verdict, Weights, ZeroModel,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -23,6 +23,19 @@ pub enum Dist {
     Unrelated,
 }
 
+/// Whether a model is packed. A large one is packed whatever its length, so that tests can be quick.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Size {
+    Small,
+    Large,
+}
+
+impl Size {
+    pub fn small_model(self) -> usize {
+        if self == Self::Small { SMALL_MODEL } else { 1 << 10 }
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Tensor {
     pub dist: Dist,
@@ -32,6 +45,7 @@ pub struct Tensor {
 
 pub struct Study {
     pub tensors: Vec<Tensor>,
+    pub size: Size,
     pub limit: f64,
     pub weights: Vec<u32>,
     pub invited: usize,
@@ -67,10 +81,13 @@ pub struct Saved {
     pub heaviest_norm: f64,
 }
 
-pub const MEDIAN_SAMPLES: u32 = 2500;
+const MEDIAN_SAMPLES: u32 = 2500;
+
+/// A mean below this share of its limit has the absolute error that it would have at this size.
+const PROMISED_DOWN_TO: f64 = 1e-9;
 
 pub fn rounding(seed: u32) -> Rounding {
-    Rounding { seed, split_key: [seed as u8; 32].into() }
+    Rounding { seed, split_key: std::array::from_fn(|index| seed.to_le_bytes()[index % 4]).into() }
 }
 
 pub fn tensor(dist: Dist, len: usize, scale: f64) -> Tensor {
@@ -87,6 +104,7 @@ impl Study {
         weights[..2].copy_from_slice(&[300_000, 120_000]);
         Self {
             tensors: tensors.to_vec(),
+            size: Size::Small,
             limit: 4.0,
             weights,
             invited: enrolled * 3 / 4,
@@ -96,6 +114,10 @@ impl Study {
             calibration: Calibration::default(),
             rng,
         }
+    }
+
+    pub fn sized(self, size: Size) -> Self {
+        Self { size, ..self }
     }
 
     pub fn multiply(&mut self, factor: f64) {
@@ -157,10 +179,12 @@ impl Study {
         let mut cohort: Vec<usize> = (0..self.weights.len()).collect();
         cohort.shuffle(&mut self.rng);
         let weights = |count: usize| Weights::of(cohort[..count].iter().map(|&site| self.weights[site]));
-        let extents: Vec<_> =
-            self.tensors.iter().map(|t| Extent { len: t.len, limit: self.limit, is_real: true }).collect();
-        let encoding =
-            Encoding::new(&extents, self.clip_norm, &self.calibration, weights(self.invited), 0).unwrap();
+        let terms = Terms {
+            clip_norm: self.clip_norm,
+            small_model: self.size.small_model(),
+            ..Terms::uniform(self.tensors.iter().map(|tensor| tensor.len), self.limit)
+        };
+        let encoding = Encoding::new(&terms, &self.calibration, weights(self.invited)).unwrap();
         let draws = Draws::new(self, values);
         let empty = || Round {
             sum: vec![0; encoding.words()],
@@ -186,7 +210,11 @@ impl Study {
             let (mean, exact) =
                 (mean.split_off(..tensor.len).unwrap(), exact.split_off(..tensor.len).unwrap());
             let error = norm(mean.iter().zip(exact).map(|(&mean, exact)| f64::from(mean) - exact));
-            if error == 0.0 { 0.0 } else { error / norm(exact.iter().copied()) }
+            match norm(exact.iter().copied()) {
+                _ if error == 0.0 => 0.0,
+                0.0 => f64::INFINITY,
+                size => error / size.max(PROMISED_DOWN_TO * self.limit * (tensor.len as f64).sqrt()),
+            }
         });
         errors.max_by(f64::total_cmp).unwrap()
     }
@@ -201,7 +229,7 @@ impl Round {
         )
     }
 
-    /// The histogram of one tensor's size histograms from class 1 on, or of the whole updates' if `index` is the number of tensors.
+    /// A histogram from class 1 on. The first is the whole updates', and the others are those of the tensors that can be packed.
     pub fn row(&mut self, index: usize) -> &mut [u32] {
         &mut self.sum[self.encoding.histogram_words()][96 * index..][..95]
     }
@@ -215,7 +243,11 @@ impl Round {
         let factor = (clip / norm(update.iter().map(|&value| value.into()))).min(1.0);
         let share = factor * f64::from(weight) / self.counted.total as f64;
         self.exact.iter_mut().zip(&update).for_each(|(exact, &value)| *exact += share * f64::from(value));
-        let words = self.encoding.encode(update, weight, &[], &rounding(ring_index as u32)).unwrap().words;
+        let words = self
+            .encoding
+            .encode(update, &ZeroModel, weight, &[], &rounding(ring_index as u32))
+            .unwrap()
+            .words;
         let elements = words[..self.exact.len()].iter().map(|&word| f64::from(word as i32));
         self.heaviest_norm = self.heaviest_norm.max(norm(elements));
         add_words(&mut self.sum, &words);

@@ -7,7 +7,7 @@
 use std::mem;
 
 use bytes::Bytes;
-use wardround_model::{Layout, Trained};
+use wardround_model::{Model, Trained};
 use wardround_protocol::{Placement, SiteMessage, Upload, Withdrawal, WithdrawalCause};
 use wardround_secagg::encoding::Rounding;
 
@@ -30,7 +30,7 @@ enum State {
     #[default]
     Unstarted,
     Training,
-    Trained(Layout, Trained),
+    Trained(Model, Trained),
     Masking,
     ToOffer(Outgoing),
     /// Kept even once accepted, because the batch that holds it may yet be lost.
@@ -43,7 +43,7 @@ impl Round {
     pub fn proceed(&mut self, turn: &mut Turn) -> Result<(), SitOut> {
         self.update.state = match mem::replace(&mut self.update.state, State::Done) {
             State::Unstarted => self.start(turn),
-            State::Trained(layout, trained) => self.mask(turn, layout, trained)?,
+            State::Trained(base, trained) => self.mask(turn, base, trained)?,
             State::ToOffer(outgoing) => offer(turn, outgoing),
             waiting => waiting,
         };
@@ -57,9 +57,9 @@ impl Round {
         Ok(())
     }
 
-    pub fn trained(&mut self, turn: &mut Turn, layout: Layout, trained: Trained) -> Result<(), SitOut> {
+    pub fn trained(&mut self, turn: &mut Turn, base: Model, trained: Trained) -> Result<(), SitOut> {
         if matches!(self.update.state, State::Training) {
-            self.update.state = self.mask(turn, layout, trained)?;
+            self.update.state = self.mask(turn, base, trained)?;
         }
         Ok(())
     }
@@ -134,17 +134,18 @@ impl Round {
         }
     }
 
-    fn mask(&mut self, turn: &mut Turn, layout: Layout, trained: Trained) -> Result<State, Misbehaviour> {
+    fn mask(&mut self, turn: &mut Turn, base: Model, trained: Trained) -> Result<State, Misbehaviour> {
         let (Some(context), Some(ring_index)) = (&self.context, self.update.ring_index.take()) else {
-            return Ok(State::Trained(layout, trained));
+            return Ok(State::Trained(base, trained));
         };
-        let encoding =
-            context.encoding(&layout, self.invited.charter()).map_err(|_| Misbehaviour::UnusableEncoding)?;
+        let encoding = context
+            .encoding(base.layout(), self.invited.charter())
+            .map_err(|_| Misbehaviour::UnusableEncoding)?;
         let masks = ring_index.masks(&turn.write_ahead.secrets, context, &encoding);
         let (round, weight) = (context.round, turn.write_ahead.weight);
         let seed = rounding_seed(&turn.me.name, self.invited.invitation().base.number);
         let rounding = Rounding { seed, split_key: turn.write_ahead.secrets.split_key() };
-        turn.effects.push(Effect::Mask(MaskJob { round, encoding, masks, weight, rounding, trained }));
+        turn.effects.push(Effect::Mask(MaskJob { round, encoding, masks, weight, rounding, base, trained }));
         Ok(State::Masking)
     }
 }

@@ -209,7 +209,7 @@ impl Play {
 
     pub fn trained(&self, value: f32) -> Input {
         let trained = Trained { update: vec![value; PARAMETERS], evaluation: None };
-        Input::Trained { round: self.invitation.round, layout: self.model.layout().clone(), trained }
+        Input::Trained { round: self.invitation.round, base: self.model.clone(), trained }
     }
 
     pub fn train(&mut self, site: usize, value: f32) -> Vec<Effect> {

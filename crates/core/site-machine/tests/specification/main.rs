@@ -102,7 +102,7 @@ impl Study {
 
         play.tell(site, Stage::Upload, [SiteEvent::Placement(play.placement(formed, site))]);
         let (round, trained) = (play.invitation.round, Trained { update, evaluation: None });
-        play.step(site, Input::Trained { round, layout: play.model.layout().clone(), trained });
+        play.step(site, Input::Trained { round, base: play.model.clone(), trained });
         let upload = play.sent.uploads[&site].bytes.as_ref().unwrap();
         assert_eq!(upload.len(), 4 * expected.len());
         let mut words = upload.as_chunks().0.iter().zip(&expected);
@@ -153,7 +153,8 @@ fn encoded(
     let seed = *Digest::of_value("wardround rounding seed v1", &named).as_bytes().first_chunk().unwrap();
     let rounding = Rounding { seed: u32::from_le_bytes(seed), split_key: reference.split_key().into() };
     let (encoding, weight) = (play.encoding(formed), play.sent.deals[&site].dealing.body.weight);
-    let encoded = encoding.encode(update, weight, &Evaluation::to_words(None), &rounding).unwrap();
+    let encoded =
+        encoding.encode(update, &play.model, weight, &Evaluation::to_words(None), &rounding).unwrap();
     (encoded.words, encoding.histogram_words().start)
 }
 

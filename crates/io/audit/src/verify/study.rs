@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use wardround_identity::{Digest, Name, PublicKey, Signature, Signed, Time};
-use wardround_protocol::{Charter, Conviction, Event, Line, Restoration, RetryWaiver, Settings, Upload};
+use wardround_protocol::{
+    AbortReason, Charter, Conviction, Event, Line, Restoration, RetryWaiver, Settings, Upload,
+};
 
 use super::flaw::{Flaw, ensure};
 use super::inquests::Inquests;
@@ -121,6 +123,7 @@ impl Study {
                 tally.saved += 1;
                 tally.counted += self.close_round();
             }
+            Event::Recalibrated { round, .. } => self.round(round)?.abort(AbortReason::Recalibrate)?,
             Event::Aborted { round, reason } => {
                 self.round(round)?.abort(reason)?;
                 tally.aborted += 1;

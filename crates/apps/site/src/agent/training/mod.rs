@@ -77,7 +77,7 @@ impl<T: Trainer> Bench<T> {
         // If the speed test failed, the download is the only sign of the link's speed.
         let upload = self.uplink.time_for(self.upload_bytes(&layout, &limits, base)).unwrap_or(download);
         let time_left = TimeBox { length, age: began.elapsed(), download, upload }.time_left(rand::random());
-        let task = match job.into_task(model, time_left) {
+        let task = match job.into_task(model.clone(), time_left) {
             Ok(task) => task,
             Err(lie) => {
                 let why = format!("the coordinator broke the protocol: {lie}. Tell the alliance");
@@ -90,8 +90,8 @@ impl<T: Trainer> Bench<T> {
         };
         // The encoding would refuse it too. Checked here, the withdrawal comes when that for a NaN would, and its time
         // does not depend on which tensor it was.
-        Ok(match limits.check(&layout, &trained.update) {
-            Ok(()) => Input::Trained { round, layout, trained },
+        Ok(match limits.check(model.layout(), &trained.update) {
+            Ok(()) => Input::Trained { round, base: model, trained },
             Err(beyond) => {
                 withdraw(round, WithdrawalCause::OutOfRange, format!("{beyond}. {}", beyond.advice()))
             }
@@ -146,16 +146,17 @@ pub fn report(masked: &Masked, layout: &Layout) {
         Ok(clipped) => clipped,
         Err(why) => return warn!("withdrawing from the round: {why}"),
     };
-    if clipped.as_a_whole {
+    if clipped.is_outlier {
+        info!("the update was far larger than the other sites' have been, and was scaled down");
+    } else if clipped.factor == 0.0 {
+        info!("this round only measures the median size of the updates, so zeros were sent");
+    } else if clipped.factor < 1.0 {
         info!("the update was longer than the study's clip_norm, and was scaled down to it");
     }
-    if !clipped.outliers.is_empty() {
-        let tensors = clipped.outliers.iter().filter_map(|&index| layout.tensors().get(index));
+    if !clipped.tensors.is_empty() {
+        let tensors = clipped.tensors.iter().filter_map(|&index| layout.tensors().get(index));
         let tensors: Vec<&str> = tensors.map(|tensor| tensor.name.as_str()).collect();
-        info!(
-            ?tensors,
-            "these tensors were far larger than the other sites' have been, and were scaled down"
-        );
+        info!(?tensors, "these tensors were too large for one word each, and were scaled down");
     }
 }
 

@@ -104,9 +104,10 @@ impl Rig {
         let mut words = encoding
             .encode(
                 update,
+                &self.model,
                 WEIGHT,
                 &Evaluation::to_words(None),
-                &Rounding { seed: own.ring_index, split_key: [0; 32].into() },
+                &Rounding { seed: own.ring_index, split_key: self.secrets(site).split_key() },
             )
             .unwrap()
             .words;

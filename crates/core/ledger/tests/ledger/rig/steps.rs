@@ -6,6 +6,7 @@ use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Digest, Signed};
 use wardround_ledger::{Batch, BootId, Command, Decision, Inquiry, NewVersion, Outcome, Unmasked, Verdict};
 use wardround_protocol::{InquestCause, SiteMessage, Stage, Upload};
+use wardround_secagg::encoding::RepeatCause;
 use wardround_secagg::inquest::{Scope, Shape};
 use wardround_secagg::{Pass, Secret};
 
@@ -23,7 +24,7 @@ impl Rig {
         let scope = Scope { histograms: Default::default(), update: false };
         let inquiry =
             Inquiry { cause: InquestCause::SizeChange, after, shape, scope, claims: Default::default() };
-        Decision::Recalibrate(Default::default(), inquiry)
+        Decision::Recalibrate(RepeatCause::TooCoarse, Default::default(), inquiry)
     }
 
     /// A first round that has just entered `stage`.

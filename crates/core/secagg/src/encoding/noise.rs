@@ -1,0 +1,162 @@
+//! Secret noise that hides a site's digits in the weighted sum.
+//!
+//! An update is a whole number of steps of the trainer's number format, and the sites' weights are public. If all other
+//! sites weigh the cap, the exact sum modulo the cap leaves one lighter site's steps. So each value that moved gets
+//! uniform noise of half a step either way, which fills the gaps between the steps. A value that did not move gets
+//! none, or frozen weights would drift.
+
+use std::ops::Range;
+
+use super::grid::Grid;
+use super::terms::Format;
+
+/// The model on which an update was trained. A format's steps depend on the size of the new values.
+pub trait BaseModel {
+    /// Fills `values` with those of the tensor that has this index, from its element `first` on.
+    fn read(&self, tensor: usize, first: usize, values: &mut [f64]);
+}
+
+/// A model of zeros, for tests and measurements that have an update and no model.
+pub struct ZeroModel;
+
+impl BaseModel for ZeroModel {
+    fn read(&self, _: usize, _: usize, values: &mut [f64]) {
+        values.fill(0.0);
+    }
+}
+
+/// The noise for one tensor of one update.
+#[derive(Clone, Copy)]
+pub(super) struct Noise {
+    spacing: Spacing,
+    reach: f64,
+}
+
+/// The distance between neighbouring numbers of a format.
+#[derive(Clone, Copy)]
+struct Spacing {
+    /// Between 1 and 2. It doubles with each power of two.
+    at_one: f64,
+    /// Near zero.
+    least: f64,
+}
+
+/// Elements are read this many at a time, which stay in the cache.
+const PIECE: usize = 1 << 14;
+
+/// A trainer may compute in a coarser format than the file has. That is believed once its new values show this many
+/// different odd endings in that format. One value fits by chance now and then, and round numbers such as 0.375 always do.
+const CONVINCING_ENDINGS: u32 = 4;
+
+/// The noise for each tensor of `update`, which holds floats: that of the coarsest format which its new values fill.
+pub(super) fn for_update(grids: &[Grid], update: &[u32], base: &impl BaseModel) -> Vec<Noise> {
+    let of_file =
+        |grid: &Grid| Noise { spacing: Spacing::of(grid.extent.format), reach: grid.extent.reach() };
+    let mut noises: Vec<Noise> = grids.iter().map(of_file).collect();
+    let mut old = Vec::new();
+    for coarse in [Format::Bfloat16, Format::Float16, Format::Float32].map(Spacing::of) {
+        let (mut fitting, mut endings) = (Vec::new(), 0);
+        for (tensor, grid) in grids.iter().enumerate() {
+            if !grid.extent.is_real() || noises[tensor].spacing.at_one >= coarse.at_one {
+                continue;
+            }
+            let update = &update[grid.high.clone()];
+            let found = pieces(grid.len()).try_fold(0, |found, piece| {
+                old.resize(piece.len(), 0.0);
+                base.read(tensor, piece.start, &mut old);
+                Some(found | coarse.odd_endings(&update[piece], &old)?)
+            });
+            if let Some(found) = found {
+                fitting.push(tensor);
+                endings |= found;
+            }
+        }
+        if endings.count_ones() >= CONVINCING_ENDINGS {
+            for tensor in fitting {
+                let least = noises[tensor].spacing.least.max(coarse.least);
+                noises[tensor].spacing = Spacing { least, ..coarse };
+            }
+        }
+    }
+    noises
+}
+
+/// Cuts the elements of a tensor into pieces.
+pub(super) fn pieces(len: usize) -> impl Iterator<Item = Range<usize>> {
+    (0..len).step_by(PIECE).map(move |first| first..len.min(first + PIECE))
+}
+
+impl Noise {
+    /// One element of the update, given as the bits of a float, with the noise that the secret word `random` selects.
+    #[inline(always)]
+    pub fn add(self, update: u32, old: f64, random: u32) -> f64 {
+        let update = value(update);
+        let step = greater(self.spacing.near(old + update), own_rounding(update));
+        let noisy = update + centred(random) * step;
+        if update == 0.0 { 0.0 } else { -greater(-greater(noisy, -self.reach), -self.reach) }
+    }
+}
+
+impl Spacing {
+    fn of(format: Format) -> Self {
+        let power = |exponent: i32| f64::from_bits(((1023 + exponent) as u64) << 52);
+        match format {
+            Format::Bfloat16 => Self { at_one: power(-7), least: power(-133) },
+            Format::Float16 => Self { at_one: power(-10), least: power(-24) },
+            Format::Float32 => Self { at_one: power(-23), least: power(-149) },
+            // An update is a float32, which holds nothing smaller.
+            Format::Float64 => Self { at_one: power(-52), least: power(-149) },
+            Format::Integer => Self { at_one: 0.0, least: 1.0 },
+        }
+    }
+
+    #[inline(always)]
+    fn near(self, value: f64) -> f64 {
+        greater(power_of_two_in(value) * self.at_one, self.least)
+    }
+
+    /// `None` if a value that moved is no number of this format. Otherwise a bit for each odd ending that some have,
+    /// where an ending is a number of steps modulo 128.
+    fn odd_endings(self, update: &[u32], old: &[f64]) -> Option<u64> {
+        let mut endings = 0;
+        for (update, old) in update.iter().map(|&bits| value(bits)).zip(old).filter(|(it, _)| *it != 0.0) {
+            let (new, step) = (old + update, self.near(old + update));
+            let steps = (new.abs() / step + 0.5) as u32;
+            if (new.abs() - f64::from(steps) * step).abs() > own_rounding(update) {
+                return None;
+            }
+            endings |= u64::from(steps % 2) << (steps % 128 / 2);
+        }
+        Some(endings)
+    }
+}
+
+/// The float whose bits these are.
+#[inline(always)]
+pub(super) fn value(bits: u32) -> f64 {
+    f32::from_bits(bits).into()
+}
+
+/// A random word as a number strictly between -1/2 and 1/2.
+#[inline(always)]
+pub(super) fn centred(random: u32) -> f64 {
+    (f64::from(random.cast_signed()) + 0.5) / (1u64 << 32) as f64
+}
+
+/// Unlike `f64::max` this ignores no NaN, so it is one vector instruction.
+#[inline(always)]
+pub(super) fn greater(a: f64, b: f64) -> f64 {
+    if a > b { a } else { b }
+}
+
+/// The step of the update itself, which the trainer has rounded to float32.
+#[inline(always)]
+fn own_rounding(update: f64) -> f64 {
+    power_of_two_in(update) * f64::from(f32::EPSILON)
+}
+
+/// The greatest power of two that does not exceed the magnitude of `value`, or 0.
+#[inline(always)]
+fn power_of_two_in(value: f64) -> f64 {
+    f64::from_bits(value.to_bits() & f64::INFINITY.to_bits())
+}
