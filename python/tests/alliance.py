@@ -73,7 +73,7 @@ class Alliance(contextlib.ExitStack):
             self.admit(site, options)
             self.operate(f"roster add {site}.admission")
 
-    def write_study(self, parameters: int = 1000, **changes) -> None:
+    def write_study(self, parameters: int = 100, **changes) -> None:
         wardround.save_model({"w": np.zeros(parameters, np.float32)}, self.folder / "first.safetensors")
         study.write(self.folder, STUDY | changes)
 

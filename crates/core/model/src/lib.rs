@@ -23,3 +23,4 @@ pub use metrics::Metrics;
 pub use optimizer::{Adaptive, Optimizer, OptimizerError, OptimizerSettings, Real};
 pub use step::{Next, StepError};
 pub use task::{Task, Trained};
+pub use upload::FewValues;

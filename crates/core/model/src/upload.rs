@@ -1,10 +1,19 @@
 //! The one place that says how a model's update and evaluation become an upload's words.
 
+use std::fmt;
+
 use wardround_secagg::encoding::{
     BaseModel, Calibration, Encoding, EncodingError, Extent, Format, SMALL_MODEL, Terms, Weights,
 };
 
 use crate::{DType, Evaluation, Layout, Model, Tensor, UpdateLimits};
+
+/// The tensors in which an update has only a few distinct values, such as signs. The encoding's noise cannot hide those.
+#[derive(Debug)]
+pub struct FewValues {
+    first: String,
+    others: usize,
+}
 
 impl Layout {
     /// A round's encoding under the charter's `limits`, whose extra words are [`Evaluation::to_words`].
@@ -20,7 +29,7 @@ impl Layout {
     /// The likely length of a round's uploads in words, for a site that has not been told the round's encoding yet.
     pub fn likely_upload_words(&self, limits: &UpdateLimits, is_first_version: bool) -> usize {
         let unlearned = || self.encoding(limits, &Calibration::default(), Weights::of([1; 3])).ok();
-        (is_first_version || self.parameters() <= 1 << 20)
+        (is_first_version || self.parameters() <= SMALL_MODEL)
             .then(unlearned)
             .flatten()
             .map_or(self.parameters(), |encoding| encoding.words())
@@ -51,6 +60,30 @@ impl Layout {
             extra_words: Evaluation::WORDS,
             small_model: SMALL_MODEL,
         }
+    }
+}
+
+impl Model {
+    /// Whether `update`, which was trained on this model, could be read from a sum because its values are few.
+    pub fn few_values(&self, limits: &UpdateLimits, update: &[f32]) -> Option<FewValues> {
+        let tensors = self.layout().terms(limits).few_valued_tensors(update, self);
+        let (&first, others) = tensors.split_first()?;
+        Some(FewValues { first: self.layout().tensors()[first].name.clone(), others: others.len() })
+    }
+}
+
+impl FewValues {
+    pub const ADVICE: &str = "Signs, quantised updates and a single step of a fresh Adam do this. Train for more \
+        steps and send the weights as they are, or add noise of your own that is as wide as the gaps between the values.";
+}
+
+impl fmt::Display for FewValues {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the update has only a few distinct values in `{}`", self.first.escape_debug())?;
+        if self.others > 0 {
+            write!(f, " and {} more tensor(s)", self.others)?;
+        }
+        f.write_str(", so a coordinator could read this site's part from a sum")
     }
 }
 

@@ -10,6 +10,7 @@ use wardround_program::output::{self, Output};
 use wardround_protocol::{
     Charter, Definition, NewStudy, Operation, Restoration, RetryWaiver, Series, Status, Steering, StudyFile,
 };
+use wardround_secagg::encoding::ClipNorm;
 
 use crate::commands::weight_cap::TypicalSite;
 use crate::commands::{approve, status};
@@ -249,6 +250,13 @@ fn sign(study: &Path, root: &Path, out: &Path, typical_site: TypicalSite, output
             "warning: some runs start from the same model. The difference of their first steps can be the update of a \
              hospital that was in only one of them. Unless the alliance accepts that, give each run its own random \
              weights, with `{{run}}` in the model's file name, and sign again."
+        );
+    }
+    if matches!(charter.body.limits.clip_norm, ClipNorm::Median { ceiling: f32::MAX, .. }) {
+        eprintln!(
+            "warning: clip_norm = \"median\" has no ceiling. Sites cannot check the median that they are told, so a \
+             coordinator that lies can have nobody clipped. To prevent that, add clip_norm_range = [0, CEILING], with \
+             about four times the `clip_norm` that the audit log of a trial gives for its first version."
         );
     }
     let (terms, share, out) = (approve::in_plain_words(&charter.body), heaviest.describe(), out.display());

@@ -92,3 +92,15 @@ async fn signing_and_planning_warn_if_one_site_could_carry_most_of_a_round() {
         }
     }
 }
+
+#[tokio::test]
+async fn signing_warns_of_median_clipping_that_has_no_ceiling() {
+    let office = alliance().await;
+    for (terms, is_warned) in [("", true), ("clip_norm_range = [0, 4]", false)] {
+        office.write("median.toml", format!("clip_norm = 'median'\n{terms}\n{}", office.read("study.toml")));
+        let output =
+            office.command("study sign median.toml --root root --out charter").output().await.unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success() && said.contains("has no ceiling") == is_warned, "{said}");
+    }
+}

@@ -76,7 +76,8 @@ impl Encoding {
         self.check(update.len(), weight, extra.len())?;
         let mut words: Vec<u32> = bytemuck::cast_vec(update);
         let surveys = self.survey(&words)?;
-        let noises = noise::for_update(&self.grids, &words, base);
+        let extents: Vec<_> = self.grids.iter().map(|grid| grid.extent).collect();
+        let noises = noise::for_update(&extents, &words, base);
         let mut inputs = Inputs::new(base, rounding, &surveys);
         let measure = |(tensor, grid)| inputs.measure(tensor, grid, noises[tensor], &words);
         let measures: Vec<Measure> = self.grids.iter().enumerate().map(measure).collect();

@@ -19,6 +19,7 @@ mod calibration;
 mod classes;
 mod decode;
 mod encode;
+mod few_values;
 mod grid;
 mod histograms;
 mod learn;

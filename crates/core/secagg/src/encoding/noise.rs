@@ -7,8 +7,7 @@
 
 use std::ops::Range;
 
-use super::grid::Grid;
-use super::terms::Format;
+use super::terms::{Extent, Format};
 
 /// The model on which an update was trained. A format's steps depend on the size of the new values.
 pub trait BaseModel {
@@ -49,19 +48,18 @@ const PIECE: usize = 1 << 14;
 const CONVINCING_ENDINGS: u32 = 4;
 
 /// The noise for each tensor of `update`, which holds floats: that of the coarsest format which its new values fill.
-pub(super) fn for_update(grids: &[Grid], update: &[u32], base: &impl BaseModel) -> Vec<Noise> {
-    let of_file =
-        |grid: &Grid| Noise { spacing: Spacing::of(grid.extent.format), reach: grid.extent.reach() };
-    let mut noises: Vec<Noise> = grids.iter().map(of_file).collect();
+pub(super) fn for_update(extents: &[Extent], update: &[u32], base: &impl BaseModel) -> Vec<Noise> {
+    let of_file = |extent: &Extent| Noise { spacing: Spacing::of(extent.format), reach: extent.reach() };
+    let mut noises: Vec<Noise> = extents.iter().map(of_file).collect();
     let mut old = Vec::new();
     for coarse in [Format::Bfloat16, Format::Float16, Format::Float32].map(Spacing::of) {
-        let (mut fitting, mut endings) = (Vec::new(), 0);
-        for (tensor, grid) in grids.iter().enumerate() {
-            if !grid.extent.is_real() || noises[tensor].spacing.at_one >= coarse.at_one {
+        let (mut fitting, mut endings, mut rest) = (Vec::new(), 0, update);
+        for (tensor, extent) in extents.iter().enumerate() {
+            let update = rest.split_off(..extent.len).expect("the update has every tensor");
+            if !extent.is_real() || noises[tensor].spacing.at_one >= coarse.at_one {
                 continue;
             }
-            let update = &update[grid.high.clone()];
-            let found = pieces(grid.len()).try_fold(0, |found, piece| {
+            let found = pieces(extent.len).try_fold(0, |found, piece| {
                 old.resize(piece.len(), 0.0);
                 base.read(tensor, piece.start, &mut old);
                 Some(found | coarse.odd_endings(&update[piece], &old)?)

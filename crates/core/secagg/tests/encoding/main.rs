@@ -4,6 +4,7 @@ mod accuracy;
 mod alliance;
 mod clipping;
 mod differing;
+mod digits;
 mod endless;
 mod full_size;
 mod hostile;

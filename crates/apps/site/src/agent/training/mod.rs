@@ -15,7 +15,7 @@ use futures::FutureExt;
 use futures::future::FusedFuture;
 use tokio::time::{Instant, timeout};
 use tracing::{info, warn};
-use wardround_model::{Layout, Model, UpdateLimits};
+use wardround_model::{FewValues, Layout, Model, UpdateLimits};
 use wardround_protocol::{Invitation, Version, WithdrawalCause, Work};
 use wardround_trainer::{Failure, Trainer};
 
@@ -33,6 +33,7 @@ pub struct Bench<T> {
     pub trainer: T,
     download: Option<Download>,
     uplink: Uplink,
+    has_warned_of_few_values: bool,
 }
 
 /// The speed test starts when a random share of the download has come, up to this one. All sites download at once, so
@@ -43,7 +44,7 @@ const LONGEST_WAIT_FOR_TEST: f64 = 0.05;
 
 impl<T: Trainer> Bench<T> {
     pub fn new(trainer: T, uplink: Uplink) -> Self {
-        Self { trainer, download: None, uplink }
+        Self { trainer, download: None, uplink, has_warned_of_few_values: false }
     }
 
     pub async fn keep_up(&mut self, nodes: &Nodes<impl Link>, base: Version) -> Result<(), Stopped> {
@@ -88,6 +89,12 @@ impl<T: Trainer> Bench<T> {
             Ok(trained) => trained,
             Err(failure) => return Ok(withdraw(round, cause_of(&failure), failure)),
         };
+        if !self.has_warned_of_few_values
+            && let Some(few) = model.few_values(&limits, &trained.update)
+        {
+            warn!(round, "{few}. {}", FewValues::ADVICE);
+            self.has_warned_of_few_values = true;
+        }
         // The encoding would refuse it too. Checked here, the withdrawal comes when that for a NaN would, and its time
         // does not depend on which tensor it was.
         Ok(match limits.check(model.layout(), &trained.update) {

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use tokio::time::timeout;
 use wardround_identity::Time;
+use wardround_model::FewValues;
 use wardround_protocol::{Definition, StudyFile};
 use wardround_trainer::{ChildTrainer, Task, Timeouts, Trainer};
 
@@ -56,12 +57,12 @@ async fn train(
     Definition { charter, settings, first_model }: Definition,
 ) -> Finding {
     let time_left = Some(Duration::from_millis(settings.expected_training_ms)).filter(|time| !time.is_zero());
-    let (began, layout) = (Instant::now(), first_model.layout().clone());
+    let began = Instant::now();
     let task = Task {
         study: charter.name.to_string(),
         version: 0,
         round: 0,
-        model: first_model,
+        model: first_model.clone(),
         settings_json: settings.trainer_settings,
         time_left,
         least_time: Duration::from_millis(charter.least_training_ms),
@@ -80,9 +81,11 @@ async fn train(
     let (took, largest) =
         (began.elapsed(), update.iter().fold(0.0, |largest, value| value.abs().max(largest)));
     let found = format!("it trains in {took:.1?}, and moves a weight by up to {largest:.3}");
-    if let Err(beyond) = charter.limits.check(&layout, &update) {
+    if let Err(beyond) = charter.limits.check(first_model.layout(), &update) {
         let found = format!("this site would withdraw from the round, because {beyond}");
         Finding::problem("trainer_steps_too_far", found, beyond.advice())
+    } else if let Some(few) = first_model.few_values(&charter.limits, &update) {
+        Finding::warning("trainer_few_values", few, FewValues::ADVICE)
     } else if time_left.is_some_and(|expected| took > 2 * expected) {
         Finding::warning(
             "trainer_slow",

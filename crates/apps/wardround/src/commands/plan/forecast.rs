@@ -6,6 +6,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_distr::StandardNormal;
 use serde::Serialize;
+use wardround_secagg::encoding::SMALL_MODEL;
 use wardround_secagg::{MAX_HOLDERS, Ring, threshold};
 
 use super::{Args, Link};
@@ -91,7 +92,7 @@ impl<'a> Model<'a> {
             ring,
             holders,
             threshold: threshold(holders, colluders),
-            up_bytes: bytes,
+            up_bytes: if args.parameters as usize > SMALL_MODEL { bytes } else { 2.0 * bytes },
             down_bytes: bytes * (1.0 - COMPACT_SAVING * args.invited_twice_running()),
         }
     }
@@ -195,6 +196,12 @@ mod tests {
         assert!((22.0..24.5).contains(&(plain.round_s / 60.0)), "{}", plain.round_s);
         let boxed = forecast("--time-boxed");
         assert!(boxed.round_s < 700.0 && boxed.counted > 265.0, "{} {}", boxed.round_s, boxed.counted);
+    }
+
+    #[test]
+    fn a_small_model_is_uploaded_with_two_words_for_each_parameter() {
+        assert_eq!(forecast("--parameters 1000000").site_up_mb, 8.0);
+        assert_eq!(forecast("--parameters 3000000").site_up_mb, 12.0);
     }
 
     /// With a tenth dropping, fewer than 270 of 300 are left 45% of the time.

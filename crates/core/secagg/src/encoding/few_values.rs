@@ -1,0 +1,58 @@
+//! Finds the updates that the noise cannot hide: those with only a few distinct values, such as signs.
+//!
+//! Their values lie much further apart than a step of the number format, so one site's part can still be read from the
+//! last digits of a weighted sum. Only the trainer can change that, so the site's staff are warned.
+
+use std::collections::BTreeSet;
+
+use super::noise::{self, BaseModel};
+use super::terms::{Extent, Terms};
+
+/// A tensor is judged by its first values that moved. One in which fewer moved is not judged.
+const SAMPLE: usize = 512;
+
+/// The most magnitudes that count as few. Quantising to 8 bits leaves 127, and ordinary training gives over 350.
+const FEW: usize = 128;
+
+/// Magnitudes are the same if they agree in this many bits after the leading one, which is about three digits.
+const BITS: u32 = 10;
+
+/// The old values of each tensor's sample.
+struct Sampled(Vec<Vec<f64>>);
+
+impl Terms {
+    /// The floating-point tensors, by index, whose values in `update` are few even with their noise.
+    ///
+    /// # Panics
+    /// If `update` is shorter than the model.
+    pub fn few_valued_tensors(&self, mut update: &[f32], base: &impl BaseModel) -> Vec<usize> {
+        let (mut extents, mut sample, mut old) = (Vec::new(), Vec::new(), Sampled(Vec::new()));
+        for (tensor, &extent) in self.tensors.iter().enumerate() {
+            let values = update.split_off(..extent.len).expect("the update has every tensor");
+            let moved: Vec<usize> = (0..extent.len).filter(|&it| values[it] != 0.0).take(SAMPLE).collect();
+            let mut before = vec![0.0; moved.len()];
+            moved.iter().zip(before.chunks_mut(1)).for_each(|(&index, it)| base.read(tensor, index, it));
+            sample.extend(moved.iter().map(|&index| values[index].to_bits()));
+            extents.push(Extent { len: moved.len(), ..extent });
+            old.0.push(before);
+        }
+
+        let (noises, mut rest) = (noise::for_update(&extents, &sample, &old), &sample[..]);
+        let mut is_few_valued = |tensor: usize| {
+            let values = rest.split_off(..extents[tensor].len).unwrap_or_default();
+            // Any evenly spread words will do here, since nothing is sent.
+            let random = (0u32..).map(|index| index.wrapping_mul(0x9e37_79b9));
+            let noisy = values.iter().zip(&old.0[tensor]).zip(random);
+            let noisy = noisy.map(|((&value, &old), random)| noises[tensor].add(value, old, random));
+            let magnitudes: BTreeSet<u64> = noisy.map(|it| it.abs().to_bits() >> (52 - BITS)).collect();
+            extents[tensor].is_real() && values.len() == SAMPLE && magnitudes.len() <= FEW
+        };
+        (0..extents.len()).filter(|&tensor| is_few_valued(tensor)).collect()
+    }
+}
+
+impl BaseModel for Sampled {
+    fn read(&self, tensor: usize, first: usize, values: &mut [f64]) {
+        values.copy_from_slice(&self.0[tensor][first..][..values.len()]);
+    }
+}

@@ -1,0 +1,244 @@
+//! Reading one site's update from the last digits of a weighted sum, and the noise that prevents it.
+//!
+//! An update is a whole number of steps of the trainer's number format. If all other sites weigh the cap, they vanish
+//! from the exact sum modulo the cap. Each attack here is first shown to work on the exact sum, which has no noise.
+
+use rand::prelude::*;
+use rand_distr::{Poisson, StandardNormal};
+use wardround_secagg::encoding::{BaseModel, Calibration, Encoding, Extent, Format, Terms, Weights};
+
+use crate::alliance::any_calibration;
+use crate::world::{add_words, norm, rounding};
+
+const LEN: usize = 4000;
+const SITES: usize = 50;
+const CAP: u32 = 2000;
+/// The weight of site 0, the victim. It has no factor in common with the cap.
+const LIGHT: u32 = 997;
+
+/// The steps of bfloat16, float16 and float32 between 1/8 and 1/4, where these tests keep their weights.
+const BFLOAT16_STEP: f64 = 1.0 / (1 << 10) as f64;
+const FLOAT16_STEP: f64 = 1.0 / (1 << 13) as f64;
+const FLOAT32_STEP: f64 = 1.0 / (1 << 26) as f64;
+
+/// One round on a model with one tensor.
+struct Round {
+    format: Format,
+    old: Vec<f64>,
+    updates: Vec<Vec<f32>>,
+    weights: Vec<u32>,
+    calibration: Calibration,
+}
+
+impl BaseModel for Round {
+    fn read(&self, _: usize, first: usize, values: &mut [f64]) {
+        values.copy_from_slice(&self.old[first..][..values.len()]);
+    }
+}
+
+impl Round {
+    /// The file has numbers that are `file_step` apart. `train` gives a site's new value for an old one.
+    fn new(format: Format, file_step: f64, mut train: impl FnMut(f64, &mut SmallRng) -> f64) -> Self {
+        let rng = &mut SmallRng::seed_from_u64(0);
+        let old: Vec<f64> = (0..LEN).map(|_| rounded(rng.random_range(0.17..0.2), file_step)).collect();
+        let updates = (0..SITES).map(|_| old.iter().map(|&old| (train(old, rng) - old) as f32).collect());
+        let weights = (0..SITES).map(|site| if site == 0 { LIGHT } else { CAP }).collect();
+        Self { format, updates: updates.collect(), old, weights, calibration: Calibration::default() }
+    }
+
+    /// Each site moves each value by a few steps of its trainer's format.
+    fn in_steps(format: Format, file_step: f64, step: f64) -> Self {
+        Self::new(format, file_step, |old, rng| rounded(old + 3.0 * step * normal(rng), step))
+    }
+
+    fn terms(&self) -> Terms {
+        let limit = if self.format == Format::Integer { f64::from(1 << 24) } else { 1.0 };
+        Terms { tensors: vec![Extent { len: LEN, limit, format: self.format }], ..Terms::uniform([], 1.0) }
+    }
+
+    fn encoding(&self) -> Encoding {
+        Encoding::new(&self.terms(), &self.calibration, Weights::of(self.weights.clone())).unwrap()
+    }
+
+    fn words(&self, site: usize) -> Vec<u32> {
+        let (update, rounding) = (self.updates[site].clone(), rounding(site as u32));
+        self.encoding().encode(update, self, self.weights[site], &[], &rounding).unwrap().words
+    }
+
+    /// One site's update with its noise.
+    fn sent_by(&self, site: usize) -> Vec<f64> {
+        self.encoding().site_update(&self.words(site), self.weights[site]).unwrap()
+    }
+
+    /// The sum of each weight times its update, as finely as a coordinator can read it from the words.
+    fn opened_sum(&self) -> Vec<f64> {
+        let mut sum = vec![0; self.encoding().words()];
+        (0..SITES).for_each(|site| add_words(&mut sum, &self.words(site)));
+        self.encoding().site_update(&sum, 1).unwrap()
+    }
+
+    /// The same with clipping, but without noise or rounding.
+    fn exact_sum(&self) -> Vec<f64> {
+        let mut sum = vec![0.0; LEN];
+        for (update, &weight) in self.updates.iter().zip(&self.weights) {
+            let factor = (self.encoding().outlier_bound() / norm(values(update))).min(1.0);
+            sum.iter_mut().zip(values(update)).for_each(|(sum, it)| *sum += factor * f64::from(weight) * it);
+        }
+        sum
+    }
+
+    /// The share of the victim's new values that can be read from `sum`, if all are multiples of `step`.
+    fn share_read(&self, sum: &[f64], step: f64) -> f64 {
+        let total: f64 = self.weights.iter().copied().map(f64::from).sum();
+        let is_read = |&index: &usize| {
+            let sum_of_new = (total * self.old[index] + sum[index]) / step;
+            let victims = ((self.old[index] + f64::from(self.updates[0][index])) / step).round();
+            (sum_of_new.round() - f64::from(LIGHT) * victims) % f64::from(CAP) == 0.0
+        };
+        (0..LEN).filter(is_read).count() as f64 / LEN as f64
+    }
+
+    #[track_caller]
+    fn assert_hidden(&self, step: f64) {
+        let [exact, opened] = [self.exact_sum(), self.opened_sum()].map(|sum| self.share_read(&sum, step));
+        println!("{:?}, steps of {step:e}: {exact} read without noise, and {opened} with it", self.format);
+        assert!(exact > 0.99 && opened < 0.005);
+    }
+
+    fn is_few_valued(&self) -> bool {
+        !self.terms().few_valued_tensors(&self.updates[0], self).is_empty()
+    }
+}
+
+fn normal(rng: &mut SmallRng) -> f64 {
+    rng.sample(StandardNormal)
+}
+
+fn rounded(value: f64, step: f64) -> f64 {
+    (value / step).round() * step
+}
+
+fn values(update: &[f32]) -> impl Iterator<Item = f64> {
+    update.iter().copied().map(f64::from)
+}
+
+#[test]
+fn half_a_step_of_noise_hides_the_digits_of_each_format() {
+    for (format, step) in
+        [(Format::Bfloat16, BFLOAT16_STEP), (Format::Float16, FLOAT16_STEP), (Format::Float32, FLOAT32_STEP)]
+    {
+        Round::in_steps(format, step, step).assert_hidden(step);
+    }
+}
+
+#[test]
+fn a_trainer_that_is_coarser_than_the_file_is_hidden() {
+    for step in [BFLOAT16_STEP, FLOAT16_STEP] {
+        Round::in_steps(Format::Float32, FLOAT32_STEP, step).assert_hidden(step);
+    }
+    Round::in_steps(Format::Float64, FLOAT32_STEP, FLOAT32_STEP).assert_hidden(FLOAT32_STEP);
+}
+
+#[test]
+fn counts_are_hidden_and_a_count_on_which_all_agree_stays() {
+    Round::new(Format::Integer, 1.0, |_, rng| rng.sample(Poisson::new(8.0).unwrap())).assert_hidden(1.0);
+    let agreed = Round::new(Format::Integer, 1.0, |_, _| 7.0);
+    let total = f64::from(agreed.weights.iter().sum::<u32>());
+    assert!(agreed.opened_sum().iter().all(|sum| (sum / total).round() == 7.0));
+}
+
+/// Equal weights are no cure. A lying coordinator picks a bound that clips only the victim, which makes it lighter.
+#[test]
+fn a_site_that_alone_is_clipped_among_equal_weights_is_hidden() {
+    let mut round = Round::in_steps(Format::Bfloat16, BFLOAT16_STEP, BFLOAT16_STEP);
+    round.weights[0] = CAP;
+    round.updates[0].iter_mut().for_each(|value| *value *= 2.0);
+    round.calibration = any_calibration(79, None, Vec::new(), 0, None);
+    let clipped = round.updates.iter().filter(|it| norm(values(it)) > round.encoding().outlier_bound());
+    assert_eq!(clipped.count(), 1);
+
+    // What is left of the sum modulo the cap is the victim's steps times this factor, modulo 1.
+    let factor = round.encoding().outlier_bound() / norm(values(&round.updates[0]));
+    let share_read = |sum: Vec<f64>| {
+        let others =
+            sum.iter().zip(values(&round.updates[0])).map(|(sum, own)| sum / f64::from(CAP) - factor * own);
+        let off = others.map(|others| (others - rounded(others, BFLOAT16_STEP)).abs() / BFLOAT16_STEP);
+        off.filter(|&off| off < 0.005).count() as f64 / LEN as f64
+    };
+    assert!(share_read(round.exact_sum()) > 0.99 && share_read(round.opened_sum()) < 0.02);
+}
+
+#[test]
+fn the_noise_in_the_mean_is_far_below_the_rounding_of_the_file() {
+    let round = Round::in_steps(Format::Float16, FLOAT16_STEP, FLOAT16_STEP);
+    let errors = round.opened_sum().into_iter().zip(round.exact_sum()).map(|(opened, exact)| opened - exact);
+    let total = f64::from(round.weights.iter().sum::<u32>());
+    // Rounding to the file's format has a root mean square of 0.29 steps.
+    assert!(norm(errors) / total < 0.05 * FLOAT16_STEP * (LEN as f64).sqrt());
+}
+
+/// Otherwise it would swamp a clipping norm, and a server's momentum would walk unused weights away.
+#[test]
+fn the_noise_spares_what_did_not_move() {
+    let moves_rarely =
+        |old, rng: &mut SmallRng| old + if rng.random_bool(0.02) { BFLOAT16_STEP } else { 0.0 };
+    let round = Round::new(Format::Bfloat16, BFLOAT16_STEP, moves_rarely);
+    for (sent, update) in round.sent_by(0).into_iter().zip(values(&round.updates[0])) {
+        let noise = (sent - update).abs() / BFLOAT16_STEP;
+        assert!(if update == 0.0 { sent == 0.0 } else { noise > 1e-6 && noise < 0.5 }, "{sent} for {update}");
+    }
+}
+
+#[test]
+fn round_numbers_get_only_the_noise_of_the_file() {
+    let round = Round::new(Format::Float32, 0.125, |old, _| old + 0.25);
+    assert!(round.sent_by(0).iter().all(|sent| (sent - 0.25).abs() < 1e-7));
+}
+
+/// Otherwise a coordinator could average the noise away over many attempts, or take it off.
+#[test]
+fn the_noise_is_the_same_in_every_attempt_and_changes_with_any_value_of_the_update() {
+    let mut round = Round::in_steps(Format::Bfloat16, BFLOAT16_STEP, BFLOAT16_STEP);
+    let first = round.sent_by(0);
+    let steps_from_first = |sent: Vec<f64>| {
+        norm(sent.iter().zip(&first).skip(1).map(|(a, b)| a - b)) / BFLOAT16_STEP / (LEN as f64).sqrt()
+    };
+    round.weights[1] = 7;
+    round.calibration = any_calibration(90, None, Vec::new(), 0, Some(1));
+    assert!(steps_from_first(round.sent_by(0)) < 1e-6);
+    round.updates[0][0] += 20.0 * BFLOAT16_STEP as f32;
+    assert!(steps_from_first(round.sent_by(0)) > 0.3);
+}
+
+/// This is a known limit, which the threat model states.
+#[test]
+fn signs_can_still_be_read_and_so_are_warned_of() {
+    let step = 1e-3;
+    let sign = |rng: &mut SmallRng| if rng.random() { step } else { -step };
+    let mut round =
+        Round::new(Format::Float32, FLOAT32_STEP, |old, rng| rounded(old + sign(rng), FLOAT32_STEP));
+    assert!(round.is_few_valued());
+    // The victim's weight is now a quarter of the cap, so its sign is that of the sum's remainder.
+    round.weights[0] = CAP / 4;
+    let remainders = round.opened_sum().into_iter().map(|sum| sum - rounded(sum, f64::from(CAP) * step));
+    assert!(remainders.zip(values(&round.updates[0])).all(|(remainder, own)| remainder * own > 0.0));
+}
+
+#[test]
+fn quantised_and_sparse_updates_are_few_valued_and_ordinary_ones_are_not() {
+    let float32 = |update: fn(&mut SmallRng) -> f64| {
+        Round::new(Format::Float32, FLOAT32_STEP, |old, rng| rounded(old + update(rng), FLOAT32_STEP))
+    };
+    assert!(float32(|rng| 1e-4 * (30.0 * normal(rng)).round().clamp(-127.0, 127.0)).is_few_valued());
+    assert!(
+        float32(|rng| if rng.random_bool(0.2) { 1e-3 * normal(rng).signum() } else { 0.0 }).is_few_valued()
+    );
+    assert!(!float32(|rng| 1e-3 * normal(rng)).is_few_valued());
+    assert!(!float32(|_| 0.0).is_few_valued());
+
+    // A slow half-precision trainer moves each value by one step at most, but the noise hides that.
+    for (format, file_step) in [(Format::Bfloat16, BFLOAT16_STEP), (Format::Float32, BFLOAT16_STEP)] {
+        let one_step = |old, rng: &mut SmallRng| old + BFLOAT16_STEP * normal(rng).signum();
+        assert!(!Round::new(format, file_step, one_step).is_few_valued());
+    }
+}
