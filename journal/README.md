@@ -16,6 +16,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The encoding: one word for each parameter, and no calibration round](encoding.md)
 - [One promise for the saved step](one-promise.md)
 - [Honest outliers](outliers.md)
+- [One bound on the whole update](one-bound.md)
 - [Limits on one site's update](limits.md)
 - [Versions that one site holds back](held-back.md)
 - [Deciding the retry rule](retry-rule.md)

@@ -411,3 +411,16 @@ The rule took the rest of the older file for a step backwards, although nobody a
 
 The rule now lets a party go on with a file that it had begun. Beginning an older file is still a violation, at any offset. To be as strict about what a site acts on, the rule also checks
 that the versions given to its trainer never go back, which it did not before. No scenario, limit or seed was changed. This has not had an independent check yet.
+
+## One bound on the whole update
+
+[The new encoding](one-bound.md) changes on purpose who is clipped, so the checks of clipping had to follow. No fault, timing, seed or scenario was changed.
+
+| Test | Change |
+|---|---|
+| The simulator's and the seeds' true mean | They clipped each tensor of an outlier to its own bound. They now clip the whole update, and the simulator allows a cut in one tensor only to an outlier. |
+| The simulator's rule that an outlier is four times the rest | It is judged on the whole update. The rest was all sites but the `c` largest, and is now all but the `2c` largest, as the new promise says. **This is looser**, so that a hostile site cannot cause repeats beside an honest giant. |
+| `boosted_update` | It sent each tensor at 20 times its bound, and now sends the whole update at 20 times the whole bound. |
+| `a_boost_that_the_first_inquest_could_not_prove_is_convicted_and_never_saved` | Its model has 2^20 + 1 parameters in place of 6,000. Only a packed model still has a first inquest that cannot prove a boost. |
+| The binding test | It replays a third study, whose calibration has packings, since a small model no longer learns any. |
+| `secagg/tests/encoding` | Tests of rules that are gone, such as the widening of a light site's bounds, were replaced by ports of the reviews' 28 tests. |
