@@ -54,5 +54,7 @@ pub use study::{
     Charter, Graph, InvalidStudy, MAX_COLLUDERS, MAX_INVITED, MAX_MODEL_BYTES, Settings, Target, Version,
     layout_digest, runs_of, usual_colluders,
 };
-pub use study_file::{BadLimits, Definition, StudyFile, StudyFileError, TargetTable, read_clip_norm};
+pub use study_file::{
+    BadLimits, DEFAULT_INCLUSION, Definition, StudyFile, StudyFileError, TargetTable, read_clip_norm,
+};
 pub use timing::Timing;

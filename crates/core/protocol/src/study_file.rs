@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// An even trade of time for records, which counts the most records in an hour.
-const DEFAULT_INCLUSION: f64 = 1.0;
+pub const DEFAULT_INCLUSION: f64 = 1.0;
 /// Long enough for a hospital to mend a link or a server.
 const DEFAULT_ANSWER_DEADLINE_S: u64 = 24 * 3600;
 const DEFAULT_SPOT_CHECK_RATE: f64 = 0.01;

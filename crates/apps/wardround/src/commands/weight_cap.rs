@@ -10,7 +10,7 @@ use serde::Serialize;
 pub struct TypicalSite {
     /// A typical site's samples, to warn if max_samples lets one site carry most of a round
     #[arg(long, default_value_t = 5000, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
-    typical_samples: u32,
+    pub typical_samples: u32,
 }
 
 /// A round that counts just its quorum: one site that claims the cap, and typical sites otherwise.

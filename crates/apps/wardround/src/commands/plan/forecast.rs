@@ -1,15 +1,19 @@
-//! Plays many rounds on paper, with the protocol's real ring and threshold. `docs/long-tail.md` holds it against the
-//! simulator.
+//! Plays many rounds on paper, with the protocol's real ring, threshold and closing rule. `docs/long-tail.md` compares
+//! it with the simulator.
+
+use std::time::Duration;
 
 use rand::rngs::StdRng;
-use rand::seq::{IndexedRandom, SliceRandom};
+use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
-use rand_distr::StandardNormal;
 use serde::Serialize;
+use wardround_ledger::{AtWork, ClosingRule, Tally};
+use wardround_protocol::{Timing, Work};
 use wardround_secagg::encoding::SMALL_MODEL;
 use wardround_secagg::{MAX_HOLDERS, Ring, threshold};
 
-use super::{Args, Link};
+use super::Args;
+use super::sites::{Site, transfer_s};
 
 pub const TRIALS: usize = 2_000;
 
@@ -20,10 +24,8 @@ const MASKING_BYTES_PER_S: f64 = 10e9;
 const DISK_BYTES_PER_S: f64 = 0.4e9;
 /// Checking signatures and shares between the seal and the save.
 const CHECKING_S_PER_SITE: f64 = 1e-3;
-/// Beside the transfers: invitation, download, offer and upload; then seal, confirmation, endorsement and release.
-const ROUND_TRIPS: (f64, f64) = (3.5, 2.0);
-/// When a round closes whose trainers keep to the time box, as a share of the box.
-const TIME_BOX_CLOSES: f64 = 1.1;
+/// The seal, the confirmation, the endorsement and the release.
+const FINISHING_ROUND_TRIPS: f64 = 2.0;
 
 #[derive(Serialize)]
 pub struct Forecast {
@@ -34,6 +36,10 @@ pub struct Forecast {
     /// Means over the rounds that save.
     pub counted: f64,
     pub round_s: f64,
+    /// The counted sites' share of the records at the invited sites that do not drop out.
+    pub records_counted: f64,
+    /// What the counted sites trained, over what those sites could have trained. Both count only up to the time box.
+    pub training_kept: f64,
     /// An aborted round counts as taking as long as one that saves.
     pub versions_per_hour: f64,
     pub abort_chance: f64,
@@ -55,6 +61,8 @@ struct Model<'a> {
 struct Saved {
     counted: usize,
     seconds: f64,
+    records_counted: f64,
+    training_kept: f64,
 }
 
 impl Forecast {
@@ -72,6 +80,8 @@ impl Forecast {
             threshold: model.threshold,
             counted,
             round_s,
+            records_counted: mean(|round| round.records_counted),
+            training_kept: mean(|round| round.training_kept),
             versions_per_hour: if saved.is_empty() { 0.0 } else { 3600.0 * (1.0 - abort_chance) / round_s },
             abort_chance,
             site_up_mb: model.up_bytes / 1e6,
@@ -99,7 +109,7 @@ impl<'a> Model<'a> {
 
     /// `None` if it aborts. Places on the ring are in the order of the draws, which is random.
     fn round(&self, rng: &mut StdRng) -> Option<Saved> {
-        let Args { invite, quorum, dropouts, time_boxed, training_s, .. } = *self.args;
+        let Args { invite, dropouts, training_s, .. } = *self.args;
         let live: Vec<_> = (0..invite as usize).filter(|_| !rng.random_bool(dropouts)).collect();
         let mut holder_indices: Vec<_> = (0..invite as usize).map(|site| site < live.len()).collect();
         holder_indices.shuffle(rng);
@@ -108,49 +118,59 @@ impl<'a> Model<'a> {
         {
             return None;
         }
-        let earliest_close = if time_boxed { TIME_BOX_CLOSES * training_s } else { 0.0 };
-        let (arrivals, mut counted) = (self.arrivals(&live, rng), vec![false; invite as usize]);
-        for (count, &(at, place)) in (1..).zip(&arrivals) {
-            counted[place] = true;
-            let waits = arrivals.get(count).is_some_and(|&(next, _)| next <= earliest_close);
-            if count >= quorum as usize
-                && !waits
-                && self.ring.window_rule_holds(&counted, self.args.colluders())
-            {
-                return Some(Saved {
-                    counted: count,
-                    seconds: at.max(earliest_close) + self.finishing_s(count),
-                });
+        let sites = Site::draw_all(self.args, &live, (self.down_bytes, self.up_bytes), rng);
+        let (counted, closed_s) = self.close(&sites, self.fewest_to_seal(&sites)?);
+        let sum = |sites: &[Site], figure: &dyn Fn(&Site) -> f64| sites.iter().map(figure).sum::<f64>();
+        let records = |site: &Site| f64::from(site.records);
+        let kept = sum(&sites[..counted], &|site| site.training_s.min(training_s));
+        let possible = sum(&sites, &|site| site.whole_training_s.min(training_s));
+        Some(Saved {
+            counted,
+            seconds: closed_s + self.finishing_s(counted),
+            records_counted: sum(&sites[..counted], &records) / sum(&sites, &records),
+            training_kept: if possible > 0.0 { kept / possible } else { 1.0 },
+        })
+    }
+
+    /// How many of the first arrivals make a quorum that meets the window rule.
+    fn fewest_to_seal(&self, sites: &[Site]) -> Option<usize> {
+        let mut counted = vec![false; self.args.invite as usize];
+        (1..=sites.len()).find(|&count| {
+            counted[sites[count - 1].ring_index] = true;
+            count >= self.args.quorum as usize && self.ring.window_rule_holds(&counted, self.args.colluders())
+        })
+    }
+
+    /// How many of the first arrivals the round counts, and the second at which it closes.
+    fn close(&self, sites: &[Site], fewest: usize) -> (usize, f64) {
+        let time_box = seconds(self.args.training_s);
+        let rule = ClosingRule { time_box, inclusion: self.args.inclusion, timing: Timing::default() };
+        let mut counted = fewest;
+        loop {
+            let (accepted, owing) = sites.split_at(counted);
+            let last_upload_s = accepted[counted - 1].arrives_s;
+            let closes_at = |now_s: f64| {
+                let at_work = |site: &Site| AtWork {
+                    records: site.records,
+                    work: if site.trained_s <= now_s { Work::Uploading } else { Work::Training },
+                };
+                let tally = Tally {
+                    quorum_at: seconds(sites[fewest - 1].arrives_s),
+                    last_upload_at: seconds(last_upload_s),
+                    led_since: Duration::ZERO,
+                    records: accepted.iter().map(|site| u64::from(site.records)).sum(),
+                    at_work: &Vec::from_iter(owing.iter().map(at_work)),
+                };
+                rule.closes_at(&tally).as_secs_f64().max(now_s)
+            };
+            // Sites that finish training during the wait may lengthen it, so the rule is asked again at its end.
+            let closes_s = closes_at(closes_at(last_upload_s));
+            match owing.partition_point(|site| site.arrives_s <= closes_s) {
+                0 => return (counted, closes_s),
+                // Each arrival renews the wait. Taking them together keeps the forecast quick for 10,000 sites.
+                more => counted += more,
             }
         }
-        None
-    }
-
-    /// Each live site's time and place, in order of time. Downloads and uploads queue for the nodes' links.
-    fn arrivals(&self, live: &[usize], rng: &mut StdRng) -> Vec<(f64, usize)> {
-        let through_nodes = |bytes| transfer_s(bytes, self.args.node_mbit * f64::from(self.args.nodes));
-        let all_downloads = through_nodes(self.down_bytes * f64::from(self.args.invite));
-        let mut arrivals: Vec<_> =
-            live.iter().map(|&place| (self.site_s(all_downloads, rng), place)).collect();
-        arrivals.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let mut last = 0.0;
-        for (at, _) in &mut arrivals {
-            last = at.max(last + through_nodes(self.up_bytes));
-            *at = last;
-        }
-        arrivals
-    }
-
-    fn site_s(&self, all_downloads: f64, rng: &mut StdRng) -> f64 {
-        let Args { links, training_s, p99_over_median, time_boxed, .. } = self.args;
-        let Link { up_mbit, down_mbit, rtt_ms, .. } = *links
-            .choose_weighted(rng, |link| link.sites)
-            .expect("there is a link, and its weight is positive");
-        let download = transfer_s(self.down_bytes, down_mbit).max(all_downloads);
-        let transfers = download + transfer_s(self.up_bytes, up_mbit) + ROUND_TRIPS.0 * rtt_ms / 1e3;
-        let whole = lognormal_training_s(*training_s, *p99_over_median, rng.sample(StandardNormal));
-        transfers
-            + if *time_boxed { whole.min((training_s - transfers).max(training_s / 4.0)) } else { whole }
     }
 
     fn finishing_s(&self, counted: usize) -> f64 {
@@ -158,7 +178,7 @@ impl<'a> Model<'a> {
         let (counted, invited) = (counted as f64, f64::from(invite));
         let masks = counted + (invited - counted) * f64::from(self.ring.degree()) * counted / invited;
         let slowest_rtt_s = links.iter().map(|link| link.rtt_ms / 1e3).fold(0.0, f64::max);
-        ROUND_TRIPS.1 * slowest_rtt_s
+        FINISHING_ROUND_TRIPS * slowest_rtt_s
             + CHECKING_S_PER_SITE * invited
             + masks * self.up_bytes / (MASKING_BYTES_PER_S * f64::from(node_cores))
             + 2.0 * transfer_s(self.up_bytes, node_mbit)
@@ -166,15 +186,9 @@ impl<'a> Model<'a> {
     }
 }
 
-/// The training time of a site that is `deviations` standard deviations slower than the median.
-fn lognormal_training_s(median_s: f64, p99_over_median: f64, deviations: f64) -> f64 {
-    /// The 99th percentile of the standard normal distribution.
-    const Z_99: f64 = 2.326_347_874;
-    median_s * (p99_over_median.ln() / Z_99 * deviations).exp()
-}
-
-fn transfer_s(bytes: f64, mbit: f64) -> f64 {
-    bytes * 8.0 / (mbit * 1e6)
+/// A drawn time can be absurdly long, which must not overflow a clock.
+fn seconds(seconds: f64) -> Duration {
+    Duration::from_secs_f64(seconds.min(1e12))
 }
 
 #[cfg(test)]
@@ -202,6 +216,14 @@ mod tests {
     fn a_small_model_is_uploaded_with_two_words_for_each_parameter() {
         assert_eq!(forecast("--parameters 1000000").site_up_mb, 8.0);
         assert_eq!(forecast("--parameters 3000000").site_up_mb, 12.0);
+    }
+
+    #[test]
+    fn a_few_large_and_slow_hospitals_are_counted_unless_the_round_closes_at_its_quorum() {
+        let few = "--invite 16 --quorum 12 --dropouts 0 --p99-over-median 2.5 --samples-correlation 0.9";
+        let (waits, closes) = (forecast(few), forecast(&format!("{few} --inclusion 0")));
+        assert!(waits.records_counted > 0.9 && closes.records_counted < 0.5 && closes.counted == 12.0);
+        assert!(waits.round_s > closes.round_s && waits.training_kept > closes.training_kept);
     }
 
     /// With a tenth dropping, fewer than 270 of 300 are left 45% of the time.

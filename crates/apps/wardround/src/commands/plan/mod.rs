@@ -1,13 +1,14 @@
 //! `wardround plan`: what a study's numbers imply, before anyone runs it.
 
 mod forecast;
+mod sites;
 
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use wardround_program::output::Output;
-use wardround_protocol::{MAX_COLLUDERS, MAX_INVITED, usual_colluders};
+use wardround_protocol::{DEFAULT_INCLUSION, MAX_COLLUDERS, MAX_INVITED, usual_colluders};
 
 use self::forecast::Forecast;
 use crate::commands::weight_cap::{HeaviestSite, TypicalSite};
@@ -31,6 +32,12 @@ pub struct Args {
     max_samples: Option<u32>,
     #[command(flatten)]
     typical_site: TypicalSite,
+    /// How much the sites' samples differ: the standard deviation of their logarithm
+    #[arg(long, default_value_t = 1.1)]
+    samples_sigma: f64,
+    /// From 0 to 1: how strongly the sites with more samples are the slower ones
+    #[arg(long, default_value_t = 0.3)]
+    samples_correlation: f64,
     /// The model's size
     #[arg(long, default_value_t = 20_000_000)]
     parameters: u64,
@@ -43,6 +50,9 @@ pub struct Args {
     /// Trainers stop when `task.should_stop` says so
     #[arg(long)]
     time_boxed: bool,
+    /// As in study.toml: how many percent longer a round may take for 1% more records; 0 closes at the quorum
+    #[arg(long, default_value_t = DEFAULT_INCLUSION)]
+    inclusion: f64,
     /// A kind of link, and how many sites have it for each that has another kind; repeat it for each kind
     #[arg(long = "link", value_name = "SITES:UP_MBIT:DOWN_MBIT:RTT_MS", default_value = "1:100:100:40")]
     links: Vec<Link>,
@@ -109,7 +119,10 @@ impl Args {
         ensure!((1..=MAX_COLLUDERS).contains(&colluders), "--colluders must be from 1 to {MAX_COLLUDERS}");
         ensure!(self.quorum >= colluders + 2, "--quorum must be at least --colluders + 2");
         ensure!((0.0..=1.0).contains(&self.dropouts), "--dropouts is a share, from 0 to 1");
-        ensure!(self.training_s >= 0.0, "--training-s must not be negative");
+        ensure!((0.0..=1e7).contains(&self.training_s), "--training-s must be from 0 to 10,000,000");
+        ensure!((0.0..=1000.0).contains(&self.inclusion), "--inclusion must be from 0 to 1000");
+        ensure!((0.0..=10.0).contains(&self.samples_sigma), "--samples-sigma must be from 0 to 10");
+        ensure!((0.0..=1.0).contains(&self.samples_correlation), "--samples-correlation must be from 0 to 1");
         ensure!(self.p99_over_median >= 1.0, "--p99-over-median must be at least 1");
         ensure!(self.nodes > 0 && self.node_cores > 0 && self.node_mbit > 0.0, "nodes need cores and a link");
         Ok(())
@@ -137,6 +150,7 @@ fn describe(Plan { forecast, heaviest }: &Plan) -> String {
         forecast;
     let Forecast { site_up_mb, site_down_mb, coordinator_in_gb, coordinator_out_gb, abort_chance, .. } =
         forecast;
+    let (records, training) = (100.0 * forecast.records_counted, 100.0 * forecast.training_kept);
     let aborts = match abort_chance {
         0.0 => format!("none in {} trials", forecast::TRIALS),
         chance => format!("{:.1}% of rounds", 100.0 * chance),
@@ -148,6 +162,8 @@ fn describe(Plan { forecast, heaviest }: &Plan) -> String {
          masks        {neighbours} neighbours for each site\n\
          shares       {holders} holders, of which {threshold} must answer\n\
          a round      {round_s:.1} s, with {counted:.0} sites counted\n\
+         records      {records:.0}% of those at the sites that do not drop out are counted\n\
+         training     {training:.0}% of what those sites could do within the time box is kept\n\
          versions     {versions_per_hour:.1} an hour\n\
          aborts       {aborts}\n\
          a site       {site_up_mb:.1} MB up and {site_down_mb:.1} MB down for each round\n\
