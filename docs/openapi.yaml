@@ -644,6 +644,7 @@ components:
         paused: {type: boolean}
         mode: {description: "`strict` while a lost round is unexplained", enum: [normal, strict]}
         aborts: {oneOf: [{$ref: "#/components/schemas/Aborts"}, {type: "null"}]}
+        coverage: {oneOf: [{$ref: "#/components/schemas/Coverage"}, {type: "null"}]}
         retry_blocked: {type: boolean}
         retry_wait: {oneOf: [{$ref: "#/components/schemas/RetryWait"}, {type: "null"}]}
         metrics: {oneOf: [{$ref: "#/components/schemas/Metrics"}, {type: "null"}]}
@@ -660,6 +661,15 @@ components:
         in_touch: {type: boolean}
         term: {$ref: "#/components/schemas/Count"}
         sick_nodes: {type: array, items: {$ref: "#/components/schemas/Sickness"}}
+    Coverage:
+      description: Whose records the versions rest on. Only operators and auditors are told.
+      type: object
+      properties:
+        records_counted: {description: "The counted sites' share of the records in the last saved round's cohort", type: number}
+        left_out:
+          description: The online sites that were too late for three or more versions in a row.
+          type: array
+          items: {$ref: "#/components/schemas/Name"}
     Aborts:
       description: The rounds that have been aborted since the newest version.
       type: object
@@ -826,4 +836,5 @@ components:
         invited: {$ref: "#/components/schemas/Count"}
         counted: {$ref: "#/components/schemas/Count"}
         wasted_ms: {$ref: "#/components/schemas/Count"}
+        left_out_in_a_row: {$ref: "#/components/schemas/Count"}
         last_invited: {$ref: "#/components/schemas/Count"}

@@ -96,6 +96,14 @@ groups:
           summary: "{{ $labels.study }}: the last {{ $value }} rounds were all aborted"
           runbook: docs/runbook.md#roundskeepaborting
 
+      - alert: SitesLeftOut
+        expr: max by (study) (wardround_sites_left_out > 0 and wardround_study_running == 1 and on (instance) wardround_node_leads == 1)
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.study }}: {{ $value }} online sites keep being too late to be counted"
+          runbook: docs/runbook.md#sitesleftout
+
       - alert: SitesShutOut
         expr: max by (study) (wardround_sites_suspended + on (instance) group_left wardround_sites_convicted > 0 and on (instance) wardround_node_leads == 1)
         for: 30m

@@ -185,6 +185,32 @@ def test_a_hung_trainer_is_replaced_and_its_site_counts_again(model):
         assert cluster.sites[3].poll() is None
 
 
+def test_a_slow_site_that_keeps_to_the_time_box_is_counted_although_the_quorum_is_long_in(model):
+    slow = """
+        for task in wardround.connect(samples=10):
+            time.sleep(2)
+            task.submit(task.weights)
+    """
+    with running(model.parent, [*scripts(STEADY), script(slow, 3)], invite=4) as cluster:
+        finish(cluster)
+        assert [line["sites"].count("site-3") for line in cluster.audit("saved")] == [1, 1]
+        assert "left out" not in cluster.ask("status")
+
+
+def test_a_site_that_keeps_being_too_late_is_named_and_told_what_to_change(model):
+    late = """
+        for task in wardround.connect(samples=20):
+            while not task.cancelled:
+                time.sleep(0.02)
+    """
+    changes = {"rounds": 10**6, "invite": 4, "expected_training_s": 1}
+    with running(model.parent, [*scripts(STEADY), script(late, 3)], **changes) as cluster:
+        expected = {"records_counted": 0.75, "left_out": ["site-3"]}
+        wait_for(lambda: cluster.status()["coverage"] == expected, "the late site to be named")
+        assert "in a row: site-3. Have trainers stop" in cluster.ask("status")
+        wait_for(lambda: "It was still training" in cluster.log("site-3"), "the site's warning")
+
+
 def test_a_trainer_stuck_in_native_code_dies_with_its_agent(model):
     stuck = model.with_name("stuck")
     body = f"""

@@ -192,6 +192,7 @@ HEALTHY = {
     "study_retry_blocked": 0,
     "study_aborts_in_a_row": 1,
     "sites_online": 380,
+    "sites_left_out": 0,
     "sites_convicted": 0,
     "sites_suspended": 0,
     "sites_membership_end_seconds": 3e7,
@@ -211,6 +212,7 @@ TROUBLES = [
     ("TooFewSites", {"sites_online": 199}),
     ("RetryBlocked", {"study_retry_blocked": 1, "study_running": 0}),
     ("RoundsKeepAborting", {"study_aborts_in_a_row": 3}),
+    ("SitesLeftOut", {"sites_left_out": 2}),
     ("SitesShutOut", {"sites_convicted": 1}),
     ("ManyRefusals", {"refusals_total": "0+100"}),
     ("MembershipEnding", {"sites_membership_end_seconds": 1e6}),
@@ -219,7 +221,7 @@ TROUBLES = [
 
 def test_each_trouble_fires_its_own_alert_and_no_other(tmp_path):
     def labels(name: str) -> str:
-        is_of_a_study = name.startswith(("study_", "sites_online", "sites_suspended", "refusals"))
+        is_of_a_study = name.startswith(("study_", "sites_online", "sites_left", "sites_suspended", "refusals"))
         return 'instance="one",study="sepsis"' if is_of_a_study else 'instance="one"'
 
     def case(alert: str | None, changes: dict) -> dict:

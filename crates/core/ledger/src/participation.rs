@@ -28,7 +28,10 @@ pub(crate) struct Acceptance {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Part {
     Silent,
+    /// It answered, and then withdrew or the round was aborted.
     Answered,
+    /// It answered, and the round was saved without it.
+    LeftOut,
     Counted,
 }
 
@@ -48,10 +51,14 @@ impl ParticipationBySite {
         participation.last_invited = round;
         match part {
             Part::Silent => {}
-            Part::Answered => {
-                participation.wasted_ms = participation.wasted_ms.saturating_add(lasted.as_millis() as u64)
+            Part::Answered | Part::LeftOut => {
+                participation.wasted_ms = participation.wasted_ms.saturating_add(lasted.as_millis() as u64);
+                participation.left_out_in_a_row += u32::from(part == Part::LeftOut);
             }
-            Part::Counted => participation.counted += 1,
+            Part::Counted => {
+                participation.counted += 1;
+                participation.left_out_in_a_row = 0;
+            }
         }
     }
 }

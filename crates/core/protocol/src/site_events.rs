@@ -41,7 +41,7 @@ pub enum Stage {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Work {
-    /// The site is not invited, or has not said.
+    /// The site is not invited, has withdrawn, or has not said.
     #[default]
     Idle,
     Fetching,

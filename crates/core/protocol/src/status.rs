@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Time};
 use wardround_model::{Metrics, UpdateLimits};
 
-use crate::{Aborts, Mode, RetryWait, Stage, Standing};
+use crate::{Aborts, Coverage, Mode, RetryWait, Stage, Standing};
 
 /// One node's view, which may be stale.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -40,6 +40,8 @@ pub struct Status {
     pub retry_blocked: bool,
     /// What it waits for. This names sites, so only operators and auditors are told.
     pub retry_wait: Option<RetryWait>,
+    /// There is none before the first version. It names sites, so only operators and auditors are told.
+    pub coverage: Option<Coverage>,
     /// The sites' latest evaluation.
     pub metrics: Option<Metrics>,
     /// The study's sites that are in good standing, and those of them whose agent for this study is polling.
@@ -136,6 +138,8 @@ pub struct Participation {
     pub counted: u64,
     /// The length of the rounds that it answered and was not counted in: at most this much training was for nothing.
     pub wasted_ms: u64,
+    /// Since it was last counted: the saved rounds that it answered and did not withdraw from.
+    pub left_out_in_a_row: u32,
     /// The round's number, or 0.
     pub last_invited: u64,
 }

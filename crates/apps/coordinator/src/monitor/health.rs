@@ -28,7 +28,9 @@ impl Monitor {
     /// The status with only what this member may know.
     pub fn status_for(&self, member: &Membership, study: Option<Digest>) -> Status {
         let mut status = self.status(study);
-        status.retry_wait.take_if(|_| !matches!(member.role, Role::Operator | Role::Auditor));
+        if !matches!(member.role, Role::Operator | Role::Auditor) {
+            (status.retry_wait, status.coverage) = (None, None);
+        }
         for study in self.log.ledger().studies().of_member(member) {
             status.studies.push(study.name().clone());
             status.unfinished.extend((!study.finished).then(|| study.name().clone()));
@@ -45,6 +47,9 @@ impl Monitor {
         let retry_wait = study.and_then(|study| {
             study.retry_wait(ledger.roster(), self.log.now(), |site| online.get(site as usize) == Some(&true))
         });
+        let online_sites = (ledger.roster().in_good_standing(self.log.now()))
+            .filter(|(_, site)| online.get(site.number as usize) == Some(&true))
+            .map(|(name, _)| name);
         let (mut standings, mut sites_enrolled, mut sites_online) = (BTreeMap::new(), 0, 0);
         for (_, site, standing) in ledger.standings(study, self.log.now()) {
             *standings.entry(standing).or_default() += 1;
@@ -73,6 +78,7 @@ impl Monitor {
             aborts: study.and_then(Study::aborts),
             retry_blocked: retry_wait.is_some(),
             retry_wait,
+            coverage: study.and_then(|study| study.coverage(online_sites)),
             metrics: study.and_then(|study| study.metrics),
             sites_enrolled,
             sites_online,

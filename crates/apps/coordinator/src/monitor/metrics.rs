@@ -198,7 +198,18 @@ fn of_round(round: Option<&Round>) -> Gauges {
 
 fn of_roster(ledger: &Ledger, now: Time) -> Gauges {
     let ends = ledger.roster().in_good_standing(now).map(|(_, site)| site.membership.body.not_after);
+    let coverage = status.coverage.as_ref();
     vec![
+        (
+            "sites_left_out",
+            "Online sites that keep being too late to be counted",
+            coverage.map_or(0, |coverage| coverage.left_out.len()) as f64,
+        ),
+        (
+            "study_records_counted_ratio",
+            "The counted sites' share of the last saved round's records",
+            coverage.map_or(f64::NAN, |coverage| coverage.records_counted),
+        ),
         (
             "sites_convicted",
             "Sites shut out by their own signed words",

@@ -22,6 +22,7 @@ impl Scene<'_> {
         let stall = stall.or_else(|| self.overdue());
         let others = [
             self.aborts(),
+            self.left_out(),
             self.nodes_down(),
             self.nodes_sick(),
             self.disks(),
@@ -81,6 +82,11 @@ impl Scene<'_> {
         let sentences =
             sick.iter().map(|sick| format!("Node {} has stepped aside, because {}.", sick.node, sick.detail));
         concern(!sick.is_empty(), Warning, "NodeSick", Vec::from_iter(sentences).join(" "))
+    }
+
+    fn left_out(&self) -> Option<Concern> {
+        let text = self.look.status.coverage.as_ref()?.warning()?;
+        concern(!self.look.status.finished, Warning, "SitesLeftOut", text)
     }
 
     fn nodes_down(&self) -> Option<Concern> {

@@ -80,7 +80,7 @@ fn each_site_has_the_state_that_its_part_in_the_round_gives_it() {
 #[test]
 fn each_trouble_raises_its_own_concern_which_the_runbook_explains() {
     type Trouble = (fn(&mut Look), &'static str, Level);
-    let troubles: [Trouble; 11] = [
+    let troubles: [Trouble; 12] = [
         (
             |look| {
                 let (cause, detail) = (wardround_protocol::SicknessCause::Disk, String::new());
@@ -106,6 +106,13 @@ fn each_trouble_raises_its_own_concern_which_the_runbook_explains() {
         ),
         (|look| (look.progress, look.status.sites_online) = (None, 2), "TooFewSites", Level::Critical),
         (|look| look.clock = Time(0) + 31 * MINUTE, "StudyStalled", Level::Warning),
+        (
+            |look| {
+                look.status.coverage = from_value(json!({"records_counted": 0.4, "left_out": ["c"]})).unwrap()
+            },
+            "SitesLeftOut",
+            Level::Warning,
+        ),
         (|look| look.nodes[0].away_for = MINUTE, "NodeDown", Level::Warning),
         (
             |look| look.nodes[0].health.as_mut().unwrap().bytes_to_come = 1 << 40,

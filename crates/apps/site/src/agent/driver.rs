@@ -16,11 +16,12 @@ use wardround_identity::{Approval, Time};
 use wardround_model::Layout;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{KeepUp, SiteEvent, SiteEvents, SiteMessage, WithdrawalCause, Work};
+use wardround_protocol::{KeepUp, SiteEvent, SiteEvents, SiteMessage, Withdrawal, WithdrawalCause, Work};
 use wardround_trainer::Trainer;
 
 use super::evidence::{ACCUSATION, Evidence};
 use super::kept_upload::KeptUpload;
+use super::left_out::LeftOut;
 use super::network::link::Link;
 use super::network::nodes::Nodes;
 use super::network::route::Route;
@@ -38,6 +39,7 @@ pub(super) struct Driver<T, L> {
     nodes: Arc<Nodes<L>>,
     approval: Approval,
     terms_log: TermsLog,
+    left_out: LeftOut,
     store: Store,
     kept_upload: KeptUpload,
     receipts: Receipts,
@@ -84,6 +86,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             nodes: Arc::new(nodes),
             approval,
             terms_log: TermsLog::default(),
+            left_out: LeftOut::default(),
             store,
             kept_upload,
             receipts,
@@ -227,9 +230,11 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     }
 
     fn send(&mut self, message: SiteMessage) {
-        if matches!(&message, SiteMessage::Withdraw(withdrawal) if withdrawal.cause == WithdrawalCause::KeysLost)
-        {
-            warn!(round = message.round(), "sitting the round out: its keys were lost with the state folder");
+        if let SiteMessage::Withdraw(Withdrawal { round, cause, .. }) = message {
+            self.nodes.note_work(round, Work::Idle);
+            if cause == WithdrawalCause::KeysLost {
+                warn!(round, "sitting the round out: its keys were lost with the state folder");
+            }
         }
         let (nodes, answered) = (self.nodes.clone(), CancellationToken::new());
         let previous = self.round.last_message.replace(answered.clone());
@@ -248,6 +253,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     fn train(&mut self, job: TrainJob) {
         let invitation = job.invitation();
         self.terms_log.note(invitation);
+        self.left_out.note_invitation(invitation, self.nodes.work(), self.receipts.last_round());
         info!(round = invitation.round, version = invitation.base.number, "invited; training");
         self.nodes.note_work(invitation.round, Work::Fetching);
         self.hold = self.nodes.timers.hold(Duration::from_millis(invitation.expected_training_ms));

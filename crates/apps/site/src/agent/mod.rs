@@ -7,6 +7,7 @@
 mod driver;
 mod evidence;
 mod kept_upload;
+mod left_out;
 mod network;
 mod receipts;
 mod restore;

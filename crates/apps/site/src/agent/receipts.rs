@@ -1,6 +1,7 @@
 //! Keeps the site's receipts, and checks that they all belong to one audit log that only grows.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -26,6 +27,7 @@ use super::stopped::Stopped;
 pub(super) struct Receipts {
     root: PublicKey,
     book: Arc<Mutex<Book>>,
+    last_round: Arc<AtomicU64>,
 }
 
 /// Checks each kept receipt against the newest before it, off the round's critical path.
@@ -73,7 +75,10 @@ impl Receipts {
         let (to_witness, unchecked) = mpsc::unbounded_channel();
         let mut book = Book { file, last: None, in_round: (0, 0), to_witness };
         newest.into_iter().rev().for_each(|receipt| book.pass_on(receipt));
-        Ok((Self { root, book: Arc::new(Mutex::new(book)) }, Witness { unchecked }))
+        Ok((
+            Self { root, book: Arc::new(Mutex::new(book)), last_round: Arc::default() },
+            Witness { unchecked },
+        ))
     }
 
     pub fn verify(&self, receipt: Receipt, upload: &Upload) -> Result<Verified, BadReceipt> {
@@ -81,7 +86,13 @@ impl Receipts {
         Ok(Verified { round: upload.round, receipt })
     }
 
+    /// The latest round for which a receipt has come since the agent started, or 0.
+    pub fn last_round(&self) -> u64 {
+        self.last_round.load(Relaxed)
+    }
+
     pub async fn keep(&self, verified: Verified) -> Result<(), Stopped> {
+        self.last_round.fetch_max(verified.round, Relaxed);
         let book = self.book.clone();
         blocking(move || book.lock().append(verified)).await
     }

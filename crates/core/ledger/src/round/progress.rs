@@ -42,6 +42,13 @@ impl Round {
         }
     }
 
+    /// The accepted sites' share of the cohort's weight, once there is a cohort.
+    pub(crate) fn records_counted_thousandths(&self) -> Option<u32> {
+        let intake = self.intake()?;
+        let all = intake.dealt.ring_indices.keys().map(|site| u64::from(intake.dealt.weight_of(site)));
+        Some((1000 * intake.records() / all.sum::<u64>().max(1)) as u32)
+    }
+
     fn awaited(&self) -> Vec<Name> {
         let sites =
             |owes: &dyn Fn(&Name) -> bool| self.invited.iter().filter(|site| owes(site)).cloned().collect();

@@ -150,6 +150,11 @@ impl Intake {
         }
     }
 
+    /// The sum of the accepted sites' weights.
+    pub fn records(&self) -> u64 {
+        self.accepted.keys().map(|site| u64::from(self.dealt.weight_of(site))).sum()
+    }
+
     pub(super) fn reopened(self) -> Self {
         Self { closed: false, ..self }
     }

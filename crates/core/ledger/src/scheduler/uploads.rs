@@ -53,7 +53,7 @@ impl SchedulerContext<'_> {
             quorum_at: *self.pace.quorum_at.get_or_insert(age),
             last_upload_at: age.saturating_sub(self.pace.quiet()),
             led_since: age.saturating_sub(self.pace.round_age()),
-            records: intake.accepted.keys().map(|site| u64::from(intake.dealt.weight_of(site))).sum(),
+            records: intake.records(),
             at_work,
         };
         age < rule.closes_at(&tally)

@@ -19,8 +19,8 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signed};
 use wardround_model::Metrics;
 use wardround_protocol::{
-    AbortReason, Aborts, Charter, Event, Invitation, Mode, Participation, Settings, Target, Version,
-    WithdrawalCause,
+    AbortReason, Aborts, Charter, Coverage, Event, Invitation, LEFT_OUT_IN_A_ROW, Mode, Participation,
+    Settings, Target, Version, WithdrawalCause,
 };
 use wardround_secagg::encoding::{Calibration, Width};
 
@@ -70,6 +70,8 @@ pub struct Study {
     pub(crate) last_round: u64,
     pub(crate) inquests: Inquests,
     pub(crate) participation: ParticipationBySite,
+    /// The counted sites' share of the weight in the last saved round's cohort.
+    records_counted_thousandths: Option<u32>,
 }
 
 /// The parts of the ledger that all studies share, as a study sees them while it applies one entry.
@@ -104,6 +106,15 @@ impl Study {
 
     pub fn participation(&self, site: &Name) -> Participation {
         self.participation.of(site).participation
+    }
+
+    /// Whose records the versions rest on. `online` are the sites that may be named as left out.
+    pub fn coverage<'a>(&self, online: impl Iterator<Item = &'a Name>) -> Option<Coverage> {
+        let left_out = online.filter(|site| self.participation(site).left_out_in_a_row >= LEFT_OUT_IN_A_ROW);
+        Some(Coverage {
+            records_counted: f64::from(self.records_counted_thousandths?) / 1000.0,
+            left_out: left_out.cloned().collect(),
+        })
     }
 
     pub fn newest(&self) -> Version {
@@ -165,6 +176,7 @@ impl Study {
             last_round: 0,
             inquests: Inquests::default(),
             participation: ParticipationBySite::default(),
+            records_counted_thousandths: None,
         }
     }
 

@@ -158,6 +158,7 @@ impl Study {
         let Some(kept) = shared.nodes.on_majority(&new.storing_nodes) else { return Outcome::NotKept };
         let Some(ended) = self.round.take() else { return Outcome::NoOp };
         self.note_participation(&ended, &sites, shared);
+        self.records_counted_thousandths = ended.records_counted_thousandths();
         let inquiry = new.inquiry.take();
         self.note_round_length(shared.audit.at.since(ended.began));
         self.add_version(ended.number(), sites, new, kept, shared.audit);
@@ -183,10 +184,12 @@ impl Study {
         for site in &ended.invited {
             let part = if counted.binary_search(site).is_ok() {
                 Part::Counted
-            } else if ended.answered.contains(site) {
+            } else if !ended.answered.contains(site) {
+                Part::Silent
+            } else if counted.is_empty() || ended.withdrawn.contains(site) {
                 Part::Answered
             } else {
-                Part::Silent
+                Part::LeftOut
             };
             self.participation.note_round_end(site, ended.number(), part, lasted);
         }

@@ -132,6 +132,11 @@ impl<L: Link> Nodes<L> {
         std::future::pending().await
     }
 
+    /// How far the site has got in its latest round.
+    pub fn work(&self) -> Work {
+        self.work.borrow().1
+    }
+
     /// The pauses for a new request.
     pub fn backoff(&self) -> Backoff {
         Backoff::new(self.timers.0)

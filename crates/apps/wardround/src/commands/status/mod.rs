@@ -10,7 +10,7 @@ use serde::Serialize;
 use wardround_client::{Client, Error};
 use wardround_identity::Name;
 use wardround_program::output::{self, Output};
-use wardround_protocol::{Mode, NodeStatus, Stage, Standing, Status};
+use wardround_protocol::{Coverage, Mode, NodeStatus, Stage, Standing, Status};
 
 use self::waiting::Waiting;
 use crate::commands::cluster;
@@ -170,6 +170,8 @@ fn describe(status: &Status) -> String {
         ("mode", (status.mode == Mode::Strict).then(|| STRICT.into())),
         ("model", quality(status)),
         ("sites", Some(sites(status))),
+        ("records", status.coverage.as_ref().map(records)),
+        ("left out", status.coverage.as_ref().and_then(Coverage::warning)),
         ("others", (!others.is_empty()).then(|| others.join(", "))),
         ("cluster", Some(cluster(status))),
         ("down", silent_nodes(status)),
@@ -209,6 +211,10 @@ fn silent_nodes(status: &Status) -> Option<String> {
     let nodes = Vec::from_iter(status.silent_nodes.iter().map(|id| format!("node {id}"))).join(", ");
     (!nodes.is_empty())
         .then(|| format!("{nodes}: no answer to node {}; see NodeDown in docs/runbook.md", status.node))
+}
+
+fn records(coverage: &Coverage) -> String {
+    format!("the last version counted {:.1}% of its cohort's records", 100.0 * coverage.records_counted)
 }
 
 fn quality(status: &Status) -> Option<String> {

@@ -1,0 +1,32 @@
+//! Whose records a study's versions rest on, in words for those who watch it.
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::Name;
+
+/// A site that has missed this many versions in a row is said to keep being left out. Fewer may be chance.
+pub const LEFT_OUT_IN_A_ROW: u32 = 3;
+const MOST_NAMES: usize = 5;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Coverage {
+    /// The counted sites' share of the records in the last saved round's cohort, to three decimals.
+    pub records_counted: f64,
+    /// The online sites that keep being left out: they take part, do not withdraw, and are not counted.
+    pub left_out: Vec<Name>,
+}
+
+impl Coverage {
+    /// Which sites keep being left out, and what to change.
+    pub fn warning(&self) -> Option<String> {
+        let mut names = Vec::from_iter(self.left_out.iter().take(MOST_NAMES).map(Name::as_str)).join(", ");
+        if self.left_out.len() > MOST_NAMES {
+            names += &format!(" and {} more", self.left_out.len() - MOST_NAMES);
+        }
+        (!names.is_empty()).then(|| {
+            format!(
+                "Online, but too late for {LEFT_OUT_IN_A_ROW} or more versions in a row: {names}. Have trainers stop \
+                 at `task.should_stop`, or raise `expected_training_s` or `inclusion`."
+            )
+        })
+    }
+}
