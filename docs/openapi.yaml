@@ -666,6 +666,9 @@ components:
       type: object
       properties:
         records_counted: {description: "The counted sites' share of the records in the last saved round's cohort", type: number}
+        training_kept:
+          description: The share of what the sites could have trained in their last rounds that was saved, by their own reports.
+          type: [number, "null"]
         left_out:
           description: The online sites that were too late for three or more versions in a row.
           type: array

@@ -205,10 +205,27 @@ def test_a_site_that_keeps_being_too_late_is_named_and_told_what_to_change(model
     """
     changes = {"rounds": 10**6, "invite": 4, "expected_training_s": 1}
     with running(model.parent, [*scripts(STEADY), script(late, 3)], **changes) as cluster:
-        expected = {"records_counted": 0.75, "left_out": ["site-3"]}
-        wait_for(lambda: cluster.status()["coverage"] == expected, "the late site to be named")
+        expected = {"records_counted": 0.75, "left_out": ["site-3"]}.items()
+        wait_for(lambda: expected <= (cluster.status()["coverage"] or {}).items(), "the site to be named")
         assert "in a row: site-3. Have trainers stop" in cluster.ask("status")
         wait_for(lambda: "It was still training" in cluster.log("site-3"), "the site's warning")
+
+
+def test_status_shows_how_much_training_is_lost_to_a_site_that_is_not_counted(model):
+    """Three sites train for half a time box, and one for a whole box in vain: 1.5 of 2.5 are kept."""
+    body = """
+        for task in wardround.connect(samples=10):
+            time.sleep({})
+            task.submit(task.weights)
+    """
+    changes = {"rounds": 10**6, "invite": 4, "expected_training_s": 2}
+    with running(model.parent, [*scripts(body.format(1)), script(body.format(60), 3)], **changes) as cluster:
+
+        def kept() -> float:
+            return (cluster.status()["coverage"] or {}).get("training_kept") or 0
+
+        wait_for(lambda: 0.58 < kept() < 0.76, "the training kept")
+        assert "in their last rounds was kept" in cluster.ask("status")
 
 
 def test_a_trainer_stuck_in_native_code_dies_with_its_agent(model):

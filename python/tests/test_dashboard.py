@@ -58,6 +58,8 @@ def test_it_follows_a_study_through_the_death_of_the_leader_and_of_the_majority(
         cluster.steer("spot-check")
         advance(cluster, 3)
         expect(page.locator("#version")).to_contain_text("3of 5")
+        expect(page.locator("#records-counted")).to_contain_text("100%")
+        expect(page.locator("#training-kept")).to_contain_text("100%")
         expect(page.locator("#nodes tr", has_text="leader")).not_to_contain_text(f"node {dead}")
         expect(page.locator("#times .finishing")).to_have_count(3)
         expect(page.locator("#inquests")).to_contain_text("spot check3 of 3closed")

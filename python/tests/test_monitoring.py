@@ -221,7 +221,9 @@ TROUBLES = [
 
 def test_each_trouble_fires_its_own_alert_and_no_other(tmp_path):
     def labels(name: str) -> str:
-        is_of_a_study = name.startswith(("study_", "sites_online", "sites_left", "sites_suspended", "refusals"))
+        is_of_a_study = name.startswith(
+            ("study_", "sites_online", "sites_left", "sites_suspended", "refusals")
+        )
         return 'instance="one",study="sepsis"' if is_of_a_study else 'instance="one"'
 
     def case(alert: str | None, changes: dict) -> dict:

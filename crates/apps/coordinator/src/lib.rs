@@ -8,6 +8,7 @@
 //!
 //! | Part | What it does |
 //! |---|---|
+//! | `training_reports` | Adds up what the sites say of their training |
 //! | `budget`, `throttle`, `study_queues`, `open_rounds`, `presence` | Ration memory and the link among the studies; time the open rounds; know which sites are online |
 //! | `peers` | Calls the other nodes, and knows which of them are alive |
 //! | `signals` | Wakes each study's tasks and polls when the ledger changes for that study |
@@ -42,6 +43,7 @@ mod signals;
 pub mod simulation;
 mod study_queues;
 mod throttle;
+mod training_reports;
 mod unmask_range;
 mod upkeep;
 

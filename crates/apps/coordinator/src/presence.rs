@@ -11,10 +11,12 @@ use wardround_identity::Digest;
 use wardround_protocol::Timing;
 
 use crate::open_rounds::OpenRounds;
+use crate::training_reports::TrainingReports;
 
 /// Sites are known by their enrolment numbers.
 pub struct Presence {
     pub rounds: Arc<OpenRounds>,
+    pub training: TrainingReports,
     studies: Mutex<BTreeMap<PolledFor, Vec<Seen>>>,
     /// How long a site counts as online after its last poll.
     linger: Duration,
@@ -40,7 +42,12 @@ struct Seen {
 
 impl Presence {
     pub fn new(timing: Timing) -> Self {
-        Self { rounds: Arc::default(), studies: Mutex::default(), linger: timing.online_after_poll() }
+        Self {
+            rounds: Arc::default(),
+            training: TrainingReports::default(),
+            studies: Mutex::default(),
+            linger: timing.online_after_poll(),
+        }
     }
 
     pub fn polling(&self, study: PolledFor, site: u32) -> Polling<'_> {

@@ -12,14 +12,16 @@ export function drawFigures({ status, nodes, history }) {
   const perVersionMs = ended.reduce((sum, round) => sum + round.ended_ms, 0) / saved.length;
   const running = saved.length > 0 && !status.finished;
   const auroc = history.curve.at(-1)?.auroc;
-  const records = status.coverage ? `${Math.floor(100 * status.coverage.records_counted)}% of records, ` : "";
+  const percent = (share) => (Number.isFinite(share) ? `${Math.round(100 * share)}%` : "–");
   const figure = (name, value, aside) =>
     html("div", { id: name.toLowerCase().replaceAll(" ", "-") }, html("dt", {}, name), html("dd", {}, value, html("small", {}, aside)));
   fill(
     "figures",
     figure("Version", count(status.version), `of ${count(status.rounds)}`),
     figure("Sites online", count(status.sites_online), `of ${count(status.sites_enrolled)}`),
-    figure("Sites in last version", saved.length ? count(saved.at(-1).accepted) : "–", `${records}quorum ${count(status.quorum)}`),
+    figure("Sites in last version", saved.length ? count(saved.at(-1).accepted) : "–", `quorum ${count(status.quorum)}`),
+    figure("Records counted", percent(status.coverage?.records_counted), "in last version"),
+    figure("Training kept", percent(status.coverage?.training_kept), "in last rounds"),
     figure("AUROC", auroc?.toFixed(3) ?? "–", "pooled"),
     figure("Time per version", saved.length ? duration(perVersionMs) : "–", running ? `${duration(perVersionMs * (status.rounds - status.version))} to go` : ""),
     figure("Nodes up", nodes.filter((node) => node.answers).length, `of ${nodes.length}, ${status.leader ? `node ${status.leader} leads` : "no leader"}`),

@@ -1,4 +1,4 @@
-//! Whose records a study's versions rest on, in words for those who watch it.
+//! Whose records a study's versions rest on, and how much of the sites' training, in words for those who watch it.
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
@@ -11,8 +11,19 @@ const MOST_NAMES: usize = 5;
 pub struct Coverage {
     /// The counted sites' share of the records in the last saved round's cohort, to three decimals.
     pub records_counted: f64,
+    /// The share of their training that was kept, by the sites' own [reports](TrainingKept) on their last rounds.
+    pub training_kept: Option<f64>,
     /// The online sites that keep being left out: they take part, do not withdraw, and are not counted.
     pub left_out: Vec<Name>,
+}
+
+/// One site's report on one round, in percent of the time box. The nodes could time its training from its requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TrainingKept {
+    /// How long it trained, or 0 if its update is in no saved version.
+    pub kept_percent: u8,
+    /// How long it could have trained: until its trainer was done, or for the whole box.
+    pub possible_percent: u8,
 }
 
 impl Coverage {

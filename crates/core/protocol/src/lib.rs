@@ -34,7 +34,7 @@ pub use api::*;
 pub use checkpoint::Checkpoint;
 pub use cluster_config::{ClusterConfig, ClusterStatus, NodeChange, NodeRevocation, NodeStatus, Recovery};
 pub use cohort::{Cohort, Member, Placed, Placement, weights_of};
-pub use coverage::{Coverage, LEFT_OUT_IN_A_ROW};
+pub use coverage::{Coverage, LEFT_OUT_IN_A_ROW, TrainingKept};
 pub use event::{AllianceEvent, Event, Line, Subject};
 pub use hyperparameters::{ForbiddenChange, Hyperparameters, Range};
 pub use inquest::*;

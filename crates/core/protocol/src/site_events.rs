@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name};
 use wardround_secagg::Delivery;
 
-use crate::{Cohort, Committee, Context, Endorsement, Invitation, PendingProofs, Placement, Seal, Version};
+use crate::{
+    Cohort, Committee, Context, Endorsement, Invitation, PendingProofs, Placement, Seal, TrainingKept,
+    Version,
+};
 
 /// How far a site has heard of its study. Cursors only grow, so a node that lags has nothing to say rather than something old.
 ///
@@ -64,6 +67,8 @@ pub struct Poll {
     pub pending_proofs: Digest,
     /// In the round of `after`.
     pub work: Work,
+    /// In the round before the latest one that invited the site.
+    pub training: Option<TrainingKept>,
 }
 
 /// What a site has not heard yet. A later round, or [`Stage::Ended`], ends the round that it was in.

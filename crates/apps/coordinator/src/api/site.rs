@@ -59,6 +59,10 @@ async fn answer_poll(
     let round_id = |number| RoundId { study: poll.study, number };
     if let Some(number) = number {
         presence.rounds.note_work(round_id(poll.after.round), number, poll.work);
+        if let Some(report) = poll.training.filter(|_| call.log.ledger().studies().get(poll.study).is_some())
+        {
+            presence.training.note(poll.study, number, report);
+        }
     }
     let mut online = None;
     // The study may start while the poll is held.

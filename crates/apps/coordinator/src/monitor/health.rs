@@ -12,6 +12,7 @@ use crate::log::Log;
 use crate::peers::Peer;
 use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
+use crate::training_reports::TrainingSum;
 use crate::upkeep::space::Gauge;
 
 /// Reads the state of the node for those who watch it. It changes nothing.
@@ -78,7 +79,7 @@ impl Monitor {
             aborts: study.and_then(Study::aborts),
             retry_blocked: retry_wait.is_some(),
             retry_wait,
-            coverage: study.and_then(|study| study.coverage(online_sites)),
+            coverage: study.and_then(|study| study.coverage(online_sites, self.training_kept(study.digest))),
             metrics: study.and_then(|study| study.metrics),
             sites_enrolled,
             sites_online,
@@ -117,6 +118,12 @@ impl Monitor {
             cluster_key_not_after: self.log.machine.authority().cluster_membership.body.not_after,
             peers: self.gossip.peers.all().map(peer).collect(),
         }
+    }
+
+    fn training_kept(&self, study: Digest) -> Option<f64> {
+        let mut sums = self.gossip.training_sums(study);
+        sums.extend(self.presence.training.sums().get(&study));
+        TrainingSum::share_kept(&sums)
     }
 
     fn silent_nodes(&self) -> Vec<u64> {

@@ -166,6 +166,7 @@ fn register_studies(monitor: &Monitor, tallies: &Tallies, registry: &mut Registr
 fn of_study(status: &Status, study: &Study, tallies: &Tallies) -> Gauges {
     let running = !status.finished && !status.paused && !status.retry_blocked;
     let time_box_ms = study.settings.expected_training_ms;
+    let coverage = status.coverage.as_ref();
     let aborts = status.aborts.as_ref().map_or(0, |aborts| aborts.rounds);
     let wait = tallies.waiting_since.lock().get(study.name().as_str()).unwrap_or(&tallies.started).elapsed();
     vec![
@@ -184,6 +185,21 @@ fn of_study(status: &Status, study: &Study, tallies: &Tallies) -> Gauges {
         ("sites_enrolled", "The study's sites that are in good standing", status.sites_enrolled.into()),
         ("sites_online", "Those of them that poll any node for it", status.sites_online.into()),
         ("sites_suspended", "Sites that owe an inquest their answer", study.suspended().len() as f64),
+        (
+            "sites_left_out",
+            "Online sites that keep being too late to be counted",
+            coverage.map_or(0, |coverage| coverage.left_out.len()) as f64,
+        ),
+        (
+            "study_records_counted_ratio",
+            "The counted sites' share of the last saved round's records",
+            coverage.map_or(f64::NAN, |coverage| coverage.records_counted),
+        ),
+        (
+            "study_training_kept_ratio",
+            "The share of what sites could have trained in their last rounds that was saved",
+            coverage.and_then(|coverage| coverage.training_kept).unwrap_or(f64::NAN),
+        ),
     ]
 }
 
@@ -198,18 +214,7 @@ fn of_round(round: Option<&Round>) -> Gauges {
 
 fn of_roster(ledger: &Ledger, now: Time) -> Gauges {
     let ends = ledger.roster().in_good_standing(now).map(|(_, site)| site.membership.body.not_after);
-    let coverage = status.coverage.as_ref();
     vec![
-        (
-            "sites_left_out",
-            "Online sites that keep being too late to be counted",
-            coverage.map_or(0, |coverage| coverage.left_out.len()) as f64,
-        ),
-        (
-            "study_records_counted_ratio",
-            "The counted sites' share of the last saved round's records",
-            coverage.map_or(f64::NAN, |coverage| coverage.records_counted),
-        ),
         (
             "sites_convicted",
             "Sites shut out by their own signed words",

@@ -19,6 +19,7 @@ use super::vitals::{Probe, Vitals};
 use super::{Peer, Peers, Report};
 use crate::presence::Presence;
 use crate::throttle::Throttle;
+use crate::training_reports::TrainingSum;
 
 /// The latest report of each peer that answers.
 pub struct Gossip {
@@ -76,6 +77,10 @@ impl Gossip {
 
     pub fn statuses(&self) -> Vec<NodeStatus> {
         self.reports.borrow().values().map(|report| report.status.clone()).collect()
+    }
+
+    pub fn training_sums(&self, study: Digest) -> Vec<TrainingSum> {
+        self.reports.borrow().values().filter_map(|report| report.training.get(&study).copied()).collect()
     }
 
     /// Each peer that answers, with the batches that it has.

@@ -1,6 +1,6 @@
 //! What nodes say to each other outside the log, and the routes that take it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +12,7 @@ use wardround_secagg::Masks;
 use super::vitals::Condition;
 use crate::open_rounds::RoundNotes;
 use crate::presence::PolledFor;
+use crate::training_reports::TrainingSum;
 
 /// The length of an echo. It is more than the largest packet, since a broken path may lose only full ones.
 pub const ECHO_BYTES: usize = 16 << 10;
@@ -73,6 +74,8 @@ pub struct Report {
     /// False just after the node has started, when `sites` lacks those that have yet to reconnect.
     pub has_its_sites: bool,
     pub rounds: Vec<(RoundId, RoundNotes)>,
+    /// By study, over the sites that poll this node.
+    pub training: BTreeMap<Digest, TrainingSum>,
     pub batches: BTreeSet<Digest>,
     /// The hashes of the whole uploads that wait here for a verdict.
     pub uploads: BTreeSet<Digest>,

@@ -33,6 +33,7 @@ impl Reporter {
             sites: self.presence.here(),
             has_its_sites: self.lifecycle.has_its_sites(self.log.timing),
             rounds: self.presence.rounds.all(),
+            training: self.presence.training.sums(),
             batches: self.intake.batches.ids(),
             uploads: self.intake.staging.whole_hashes(),
             status: self.status(),

@@ -253,13 +253,16 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     fn train(&mut self, job: TrainJob) {
         let invitation = job.invitation();
         self.terms_log.note(invitation);
-        self.left_out.note_invitation(invitation, self.nodes.work(), self.receipts.last_round());
+        let last_accepted = self.receipts.last_round();
+        self.left_out.note_invitation(invitation, self.nodes.work(), last_accepted);
         info!(round = invitation.round, version = invitation.base.number, "invited; training");
         self.nodes.note_work(invitation.round, Work::Fetching);
         self.hold = self.nodes.timers.hold(Duration::from_millis(invitation.expected_training_ms));
         let (nodes, bench, began) = (self.nodes.clone(), self.bench.clone(), self.round_began);
         self.spawn_until(self.round.work_stopped.clone(), async move {
-            bench.lock().await.train(&nodes, job, began).await.map(Some)
+            let mut bench = bench.lock().await;
+            bench.begin_turn(&nodes, job.invitation(), last_accepted);
+            bench.train(&nodes, job, began).await.map(Some)
         });
     }
 

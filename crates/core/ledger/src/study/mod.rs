@@ -109,10 +109,15 @@ impl Study {
     }
 
     /// Whose records the versions rest on. `online` are the sites that may be named as left out.
-    pub fn coverage<'a>(&self, online: impl Iterator<Item = &'a Name>) -> Option<Coverage> {
+    pub fn coverage<'a>(
+        &self,
+        online: impl Iterator<Item = &'a Name>,
+        training_kept: Option<f64>,
+    ) -> Option<Coverage> {
         let left_out = online.filter(|site| self.participation(site).left_out_in_a_row >= LEFT_OUT_IN_A_ROW);
         Some(Coverage {
             records_counted: f64::from(self.records_counted_thousandths?) / 1000.0,
+            training_kept,
             left_out: left_out.cloned().collect(),
         })
     }

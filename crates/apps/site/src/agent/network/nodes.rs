@@ -10,7 +10,7 @@ use tracing::{debug, info, warn};
 use wardround_client::Error;
 use wardround_client::failover::{Backoff, Picker};
 use wardround_identity::Kit;
-use wardround_protocol::{ClusterConfig, Poll, Refusal, SiteEvents, Stage, Timing, Work};
+use wardround_protocol::{ClusterConfig, Poll, Refusal, SiteEvents, Stage, Timing, TrainingKept, Work};
 
 use super::addresses::Addresses;
 use super::allowance::Allowance;
@@ -53,6 +53,8 @@ struct Learned {
     allowance: Allowance,
     /// The last long poll, which a probe repeats without the hold.
     last_poll: Poll,
+    /// What each poll says of the site's last round.
+    training: Option<TrainingKept>,
     /// Whether the poll last moved because the site's first choice was back, and not because a node failed.
     failed_back: bool,
 }
@@ -76,6 +78,7 @@ impl<L: Link> Nodes<L> {
                 silence: Silence::new(longest_hold),
                 allowance: Allowance::new(timing.answer_allowance()),
                 last_poll: Poll::default(),
+                training: None,
                 failed_back: false,
             }),
         })
@@ -130,6 +133,10 @@ impl<L: Link> Nodes<L> {
             _ = self.ask(node, &Poll { hold_ms: 0, work: Work::Trained, ..poll }).await;
         }
         std::future::pending().await
+    }
+
+    pub fn note_training(&self, report: TrainingKept) {
+        self.learned().training = Some(report);
     }
 
     /// How far the site has got in its latest round.
@@ -239,7 +246,8 @@ impl<L: Link> Nodes<L> {
     async fn poll(&self, node: usize, poll: Poll, hold: Duration) -> Result<SiteEvents, Error> {
         let (round, work) = *self.work.borrow();
         let work = if round == poll.after.round { work } else { Work::Idle };
-        let poll = Poll { hold_ms: hold.as_millis().try_into().unwrap_or(u32::MAX), work, ..poll };
+        let (hold_ms, training) = (hold.as_millis().try_into().unwrap_or(u32::MAX), self.learned().training);
+        let poll = Poll { hold_ms, work, training, ..poll };
         let (began, limit) = (Instant::now(), hold + self.allowance());
         let Ok(answer) = timeout(limit, self.ask(node, &poll)).await else {
             self.learned().allowance.timed_out();

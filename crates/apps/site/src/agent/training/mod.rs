@@ -3,6 +3,7 @@
 mod compact;
 mod download;
 mod time_box;
+mod turn;
 pub mod uplink;
 
 use std::collections::TryReserveError;
@@ -22,6 +23,7 @@ use wardround_trainer::{Failure, Trainer};
 use self::compact::Progress;
 use self::download::Download;
 use self::time_box::TimeBox;
+use self::turn::Turn;
 use self::uplink::Uplink;
 use crate::agent::network::link::Link;
 use crate::agent::network::nodes::Nodes;
@@ -34,6 +36,7 @@ pub struct Bench<T> {
     download: Option<Download>,
     uplink: Uplink,
     has_warned_of_few_values: bool,
+    last_turn: Option<Turn>,
 }
 
 /// The speed test starts when a random share of the download has come, up to this one. All sites download at once, so
@@ -44,13 +47,22 @@ const LONGEST_WAIT_FOR_TEST: f64 = 0.05;
 
 impl<T: Trainer> Bench<T> {
     pub fn new(trainer: T, uplink: Uplink) -> Self {
-        Self { trainer, download: None, uplink, has_warned_of_few_values: false }
+        Self { trainer, download: None, uplink, has_warned_of_few_values: false, last_turn: None }
     }
 
     pub async fn keep_up(&mut self, nodes: &Nodes<impl Link>, base: Version) -> Result<(), Stopped> {
         match &mut self.download {
             Some(download) => download.keep_up(base, nodes).await,
             None => Ok(()),
+        }
+    }
+
+    /// Has the polls report on the site's last round, once the next has invited it. `last_accepted` is the round of its
+    /// newest receipt.
+    pub fn begin_turn(&mut self, nodes: &Nodes<impl Link>, invitation: &Invitation, last_accepted: u64) {
+        let version = invitation.base.number;
+        if let Some(last) = self.last_turn.replace(Turn::begin(invitation.round, version)) {
+            nodes.note_training(last.outcome(version, last_accepted));
         }
     }
 
@@ -85,10 +97,14 @@ impl<T: Trainer> Bench<T> {
                 return Ok(withdraw(round, WithdrawalCause::CoordinatorMisbehaved, why));
             }
         };
+        let (called, allowed) = (Instant::now(), task.time_allowed(Duration::ZERO));
         let trained = match self.trainer.train(task).await {
             Ok(trained) => trained,
             Err(failure) => return Ok(withdraw(round, cause_of(&failure), failure)),
         };
+        if let (Some(turn), Some(allowed)) = (&mut self.last_turn, allowed) {
+            turn.note_trained(called.elapsed(), allowed, length);
+        }
         if !self.has_warned_of_few_values
             && let Some(few) = model.few_values(&limits, &trained.update)
         {

@@ -171,6 +171,7 @@ fn describe(status: &Status) -> String {
         ("model", quality(status)),
         ("sites", Some(sites(status))),
         ("records", status.coverage.as_ref().map(records)),
+        ("training", status.coverage.as_ref().and_then(training)),
         ("left out", status.coverage.as_ref().and_then(Coverage::warning)),
         ("others", (!others.is_empty()).then(|| others.join(", "))),
         ("cluster", Some(cluster(status))),
@@ -215,6 +216,11 @@ fn silent_nodes(status: &Status) -> Option<String> {
 
 fn records(coverage: &Coverage) -> String {
     format!("the last version counted {:.1}% of its cohort's records", 100.0 * coverage.records_counted)
+}
+
+fn training(coverage: &Coverage) -> Option<String> {
+    let percent = 100.0 * coverage.training_kept?;
+    Some(format!("{percent:.0}% of what the sites could have trained in their last rounds was kept"))
 }
 
 fn quality(status: &Status) -> Option<String> {
