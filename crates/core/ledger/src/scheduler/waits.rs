@@ -91,7 +91,12 @@ impl Waits {
             spread_of_holders: training / 100,
             site_failover: timing.site_failover(),
             open_cohort,
-            unheard_deals: unheard(open_cohort),
+            // A silence is needed only if half of the box is too short for a site to answer. Otherwise it would hold up
+            // every round of a large study, in which some site has always just dropped out and still counts as online.
+            unheard_deals: Wait {
+                ceiling: timing.suspicion().saturating_sub(open_cohort),
+                ..unheard(open_cohort)
+            },
             deals: Wait { floor: open_cohort, ..Wait::after_silence(timing.silence()) },
             trainers: Wait::after_silence(slowest_site(study, training, LEAST_TRAINER_WAIT)),
             uploads: slowest_site(study, training, Duration::from_secs(20)),

@@ -88,6 +88,14 @@ fn a_missing_site_holds_the_cohort_open_for_half_of_the_time_box_under_any_leade
 }
 
 #[test]
+fn deals_that_come_late_do_not_lengthen_the_wait_for_a_site_that_has_never_answered() {
+    let (mut rig, mut leader) = (long_round_at(Stage::Keys), Leader::new(0..INVITED));
+    rig.send_keys(0..INVITED - 1).order(Decision::FormCommittee);
+    assert_eq!(leader.within(Duration::from_secs(300), rig.send_deals(1..INVITED - 1)), None);
+    assert_eq!(leader.next(rig.send_deals(0..1)), (0, Decision::FormCohort));
+}
+
+#[test]
 fn sites_that_have_trained_wait_for_an_online_site_and_not_for_an_offline_one() {
     let rig = long_round_with_one_site_missing();
     for (online, wait) in [(INVITED - 1, 0), (INVITED, 300_000)] {
