@@ -68,7 +68,8 @@ pub async fn run(config: Config, stop: impl Future<Output = ()>) -> Result<()> {
     let (listener, monitor) = (listen(config.listen)?, config.monitor.map(listen).transpose()?);
     let kit = config.kit.clone();
     let node = Node::start(config, None)?;
-    let server = wardround_net::serve(listener, &kit, api::router(node.services()), Limits::default());
+    let router = api::sparing_heartbeats(api::router(node.services()));
+    let server = wardround_net::serve(listener, &kit, router, Limits::default());
     let server = server.unwrap_or_else(|error| error!("cannot start the server's threads: {error}"));
     node.run(server, monitor, stop).await
 }

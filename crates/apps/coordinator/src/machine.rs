@@ -174,8 +174,6 @@ impl Machine {
     /// Wakes whoever waits for the ledger. `study` is the only study that has changed, if that is known.
     fn announce(&self, study: Option<Digest>) {
         let ledger = self.ledger();
-        // A revoked node must not get the entries that follow, so this cannot wait for the list of addresses.
-        self.peers.shut_out(&ledger.cluster_config().removed);
         if *self.cluster_config.borrow() != *ledger.cluster_config() {
             self.cluster_config.send_replace(ledger.cluster_config().clone());
             self.peers.hear(ledger.cluster_config());
@@ -205,6 +203,8 @@ impl wardround_replica::Machine for Machine {
         let observed = self.observer.as_ref().map(|observer| (observer, entry.clone()));
         let applied = ledger.apply(&self.authority.read(), entry);
         self.follow_rotation(&ledger)?;
+        // A revoked node must not get the entries that follow, so this waits for neither the disk nor the addresses.
+        self.peers.shut_out(&ledger.cluster_config().removed);
         if let Some((observer, entry)) = observed {
             observer.applied(index, entry, &applied, &ledger);
         }
@@ -231,6 +231,7 @@ impl wardround_replica::Machine for Machine {
         }
         let mut current = self.ledger.write();
         self.follow_rotation(&ledger)?;
+        self.peers.shut_out(&ledger.cluster_config().removed);
         *current = ledger;
         drop(current);
         self.announce(None);

@@ -11,6 +11,7 @@ use wardround_identity::{Certificate, Kit};
 
 use crate::lanes::{LANES, Lane, MOST_MISSES};
 use crate::proxy::{environment, proxy};
+use crate::threads::{BETWEEN_NODES, run_on};
 use crate::tls::{self, Target};
 
 /// The version of all that goes over the wire. Raise it with any change that the release before would misread.
@@ -24,6 +25,12 @@ pub const PROTOCOL_HEADER: HeaderName = HeaderName::from_static("wardround-proto
 /// exception. Requests have no time limit unless the caller sets one, since long polls and uploads take minutes.
 pub fn client(kit: &Kit, expect_node: Option<u64>) -> Client {
     Client::new(kit, expect_node.map_or(Target::AnyNode, Target::Node))
+}
+
+/// A [`client`] for Raft's calls to this node. Its connections live on threads apart, whoever opens them, so a caller's
+/// runtime that is held up does not hold up the heartbeats.
+pub fn urgent_client(kit: &Kit, node: u64) -> Client {
+    Client { is_urgent: true, ..client(kit, Some(node)) }
 }
 
 /// Clients for a load balancer's address, each of which keeps to another of the nodes behind it.
@@ -46,7 +53,10 @@ thread_local! {
 /// Clones share connections. After a renewal, no request uses a connection made with the old certificate; and
 /// once the kit has heard of a new cluster key, none uses a connection that was made before.
 #[derive(Debug, Clone)]
-pub struct Client(Arc<Shared>);
+pub struct Client {
+    shared: Arc<Shared>,
+    is_urgent: bool,
+}
 
 impl Client {
     pub fn get(&self, url: impl IntoUrl) -> RequestBuilder {
@@ -69,24 +79,27 @@ impl Client {
     pub async fn send(&self, request: RequestBuilder) -> io::Result<Response> {
         match SIMULATED_NETWORK.get() {
             Some(network) => network(self, request.build().map_err(io::Error::other)?).await,
+            None if self.is_urgent => run_on(&BETWEEN_NODES.handle(), async { request.send().await })
+                .await
+                .map_err(io::Error::other),
             None => self.send_over_tls(request).await.map_err(io::Error::other),
         }
     }
 
     pub fn kit(&self) -> &Kit {
-        &self.0.kit
+        &self.shared.kit
     }
 
     /// The check that this client makes of a server's certificate in a handshake, for a [`SimulatedNetwork`].
     pub fn check_server(&self, certificate: &Certificate) -> io::Result<()> {
-        let (kit, target) = (self.0.kit.clone(), self.0.target.clone());
+        let (kit, target) = (self.shared.kit.clone(), self.shared.target.clone());
         let verifier = tls::NodeOfAlliance { kit, epoch: target.epoch(), target };
         verifier.check(certificate.der()).map_err(|why| io::Error::other(why.to_string()))
     }
 
     /// A lane dials again when it has reached the wrong node, unless the body is a stream. Nothing was sent by then.
     async fn send_over_tls(&self, request: RequestBuilder) -> reqwest::Result<Response> {
-        let Target::Lane(lane) = &self.0.target else { return request.send().await };
+        let Target::Lane(lane) = &self.shared.target else { return request.send().await };
         let request = request.build()?;
         // As long as it takes to give up on its own node, and then on finding a free one.
         for _ in 0..2 * (MOST_MISSES + 1) {
@@ -112,12 +125,12 @@ impl Client {
 
     fn new(kit: &Kit, target: Target) -> Self {
         let connections = Mutex::new(Connections { idle_limit: LONGEST_IDLE, open: None });
-        Self(Arc::new(Shared { kit: kit.clone(), target, connections }))
+        Self { shared: Arc::new(Shared { kit: kit.clone(), target, connections }), is_urgent: false }
     }
 
     fn http(&self) -> reqwest::Client {
         let Connections { idle_limit, open } = &mut *self.connections();
-        let Shared { kit, target, .. } = &*self.0;
+        let Shared { kit, target, .. } = &*self.shared;
         let (certificate, epoch) = (kit.certificate(), target.epoch());
         let key_epoch = kit.epoch();
         open.take_if(|open| {
@@ -135,7 +148,7 @@ impl Client {
     }
 
     fn connections(&self) -> MutexGuard<'_, Connections> {
-        self.0.connections.lock()
+        self.shared.connections.lock()
     }
 }
 

@@ -18,10 +18,13 @@ mod tls;
 mod turns;
 
 pub use body::{BodyError, Pace, PacedBody, read_body};
-pub use client::{Client, PROTOCOL, PROTOCOL_HEADER, SimulatedNetwork, client, lanes, simulate};
+pub use client::{
+    Client, PROTOCOL, PROTOCOL_HEADER, SimulatedNetwork, client, lanes, simulate, urgent_client,
+};
 pub use limits::{Limits, raise_open_file_limit};
 pub use plain::serve_plain;
 pub use proxy::proxy_answer;
 pub use reqwest;
 pub use server::{keep_renewed, listen, serve};
+pub use threads::run_on;
 pub use wardround_threads::blocking;

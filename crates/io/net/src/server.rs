@@ -12,7 +12,7 @@ use tokio::task::JoinSet;
 use wardround_identity::Kit;
 
 use crate::connection::{Runtimes, Server};
-use crate::threads::Threads;
+use crate::threads::{BETWEEN_NODES, Threads};
 use crate::{Limits, raise_open_file_limit};
 
 /// Binds with a backlog for every site dialling at once, and even if a crashed predecessor's connections linger.
@@ -28,8 +28,8 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 /// Every request has a [`wardround_identity::Caller`] among its extensions. Anyone at all reaches the router, so
 /// every route must check it.
 ///
-/// Only other nodes are served on the caller's runtime. Other members have threads of their own, and handshakes and
-/// strangers a few more. It ends only if it cannot start those.
+/// Other nodes are served on threads of their own, and so are the other members. Handshakes and strangers have a few
+/// more. It ends only if it cannot start those.
 pub fn serve(
     listener: TcpListener,
     kit: &Kit,
@@ -40,7 +40,7 @@ pub fn serve(
     async move {
         let door = Threads::start("door", limits.door_threads)?;
         let members = Threads::start("members", limits.member_threads)?;
-        let runtimes = Runtimes { nodes: Handle::current(), members: members.handle() };
+        let runtimes = Runtimes { nodes: BETWEEN_NODES.handle(), members: members.handle() };
         let server = Arc::new(Server::new(&kit, router, limits, runtimes));
         renew(&kit).await;
         tokio::join!(accept(listener, server, door.handle()), keep_renewed(&kit));

@@ -1,8 +1,32 @@
 //! Threads apart, so that one kind of caller cannot take the cores or lengthen the queues of another.
 
 use std::io;
+use std::sync::LazyLock;
 
 use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::JoinSet;
+
+/// The threads that carry the connections between nodes, and so Raft's heartbeats. Nothing that can wait long for a lock
+/// may run there, since one blocked thread can hold up every socket of its runtime.
+pub(crate) static BETWEEN_NODES: LazyLock<Threads> = LazyLock::new(|| {
+    let cores = std::thread::available_parallelism().map_or(1, usize::from);
+    Threads::start("nodes", cores).expect("a process that is starting can start threads")
+});
+
+/// Runs `work` on another runtime. Dropping the future cancels it.
+pub async fn run_on<T: Send + 'static>(
+    runtime: &Handle,
+    work: impl Future<Output = T> + Send + 'static,
+) -> T {
+    let mut task = JoinSet::new();
+    task.spawn_on(work, runtime);
+    match task.join_next().await.expect("there is one task").map_err(|error| error.try_into_panic()) {
+        Ok(done) => done,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // That runtime is shutting down, and the process with it.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}
 
 /// A runtime that may be dropped inside another. That ends its tasks.
 pub struct Threads(Option<Runtime>);

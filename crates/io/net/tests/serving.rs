@@ -164,10 +164,26 @@ async fn a_handshake_that_never_comes_is_given_up() {
 #[tokio::test]
 async fn nodes_sites_and_strangers_are_served_on_threads_apart() {
     let (root, address) = alliance(Limits::default());
-    let here = std::thread::current().name().unwrap().to_owned();
     let node = root.node_kit(2, &Terms::default());
-    for (kit, thread) in [(node, &*here), (site(&root), "members"), (outsider(&root), "door")] {
+    for (kit, thread) in [(node, "nodes"), (site(&root), "members"), (outsider(&root), "door")] {
         let answer = client(&kit, None).get(format!("https://{address}/thread")).send().await.unwrap();
         assert_eq!(answer.text().await.unwrap(), thread);
     }
+}
+
+/// The runtime that opens the connection is then never run again, as if its threads all waited for a lock.
+#[tokio::test(flavor = "multi_thread")]
+async fn an_urgent_clients_connection_works_while_the_runtime_that_opened_it_is_stuck() {
+    let (root, address) = alliance(Limits::default());
+    let client = wardround_net::urgent_client(&root.node_kit(2, &Terms::default()), 1);
+    let call = move || {
+        let client = client.clone();
+        async move { client.send(client.get(format!("https://{address}/thread"))).await.unwrap().text().await }
+    };
+    let (stuck, first_call) =
+        (tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap(), call());
+    let stuck = tokio::task::spawn_blocking(move || stuck.block_on(first_call).map(|_| stuck)).await.unwrap();
+    let answer = tokio::time::timeout(Duration::from_secs(60), call()).await;
+    stuck.unwrap().shutdown_background();
+    assert_eq!(answer.unwrap().unwrap(), "nodes");
 }

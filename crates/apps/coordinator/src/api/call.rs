@@ -87,11 +87,15 @@ impl Call {
     }
 
     /// Nodes help each other to catch up, so this one need not have done so itself, nor have heard of the caller yet.
+    ///
+    /// Heartbeats pass here, so a node in good standing is admitted without the ledger. Every revoked node is shut out.
     pub async fn peer(&self) -> Reply<()> {
-        match self.standing_member().map(|member| member.role) {
-            Some(Role::Node { id }) if self.access.peers.is_shut_out(id) => {
-                Err(Failure::unavailable(format_args!("node {id} was removed from the cluster")))
-            }
+        let member = self.caller.membership().filter(|member| member.not_after >= self.log.clock.earliest());
+        match member.map(|member| member.role) {
+            Some(Role::Node { id }) if self.access.peers.is_shut_out(id) => match self.standing_member() {
+                Some(_) => Err(Failure::unavailable(format_args!("node {id} was removed from the cluster"))),
+                None => self.member(|_| false).await.and(Err(Failure::Missing)),
+            },
             // This is no verdict, since an honest node is a moment behind in every rotation.
             Some(Role::Node { id }) if self.is_from_a_replaced_key() => {
                 Err(Failure::unavailable(format_args!("node {id} does not have the new cluster key")))

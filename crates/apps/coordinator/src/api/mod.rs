@@ -21,6 +21,8 @@ use axum::extract::{FromRef, Request, State};
 use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::Response;
 use axum::routing::{get, post, put};
+use tokio::runtime::Handle;
+use wardround_identity::{Caller, Role};
 use wardround_protocol::route;
 
 pub use self::call::Access;
@@ -120,6 +122,21 @@ pub fn router(services: Arc<Services>) -> Router {
         .method_not_allowed_fallback(call::no_such_route)
         .layer(from_fn(release::check))
         .with_state(Shared(services))
+}
+
+/// Moves the work for other nodes onto the present runtime, and leaves only Raft's on the threads that carry their
+/// connections. That work reads the ledger, whose lock can be seconds away when thousands of sites call a busy machine.
+pub fn sparing_heartbeats(router: Router) -> Router {
+    async fn handle(State(runtime): State<Handle>, request: Request, next: Next) -> Response {
+        let member = request.extensions().get::<Caller>().and_then(Caller::membership);
+        let is_from_a_node = member.is_some_and(|member| matches!(member.role, Role::Node { .. }));
+        if is_from_a_node && request.uri().path() != peers::route::RAFT {
+            wardround_net::run_on(&runtime, next.run(request)).await
+        } else {
+            next.run(request).await
+        }
+    }
+    router.layer(from_fn_with_state(Handle::current(), handle))
 }
 
 /// Sends the caller elsewhere if this node has stepped aside, or does so before it has answered.

@@ -88,7 +88,8 @@ impl Peers {
             }
         }
         for (id, url) in urls {
-            let [http, raft_http, echo_http] = [(); 3].map(|()| wardround_net::client(kit, Some(id)));
+            let [http, echo_http] = [(); 2].map(|()| wardround_net::client(kit, Some(id)));
+            let raft_http = wardround_net::urgent_client(kit, id);
             peers.push(Peer {
                 id,
                 timing: self.timing(),
@@ -147,7 +148,9 @@ impl Peers {
 
     /// Makes no further call to these nodes, and answers none of theirs.
     pub fn shut_out(&self, removed: &BTreeSet<NodeId>) {
-        self.0.shut_out.write().extend(removed);
+        if !removed.is_subset(&self.0.shut_out.read()) {
+            self.0.shut_out.write().extend(removed);
+        }
         for (_, peer) in self.0.peers.iter().filter(|(_, peer)| removed.contains(&peer.id)) {
             peer.is_removed.store(true, Ordering::Relaxed);
         }
