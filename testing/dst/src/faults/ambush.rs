@@ -41,10 +41,12 @@ pub struct Ambushes {
 
 /// Long enough for a node to restart and to log its new boot.
 const HOLD: std::ops::Range<Ms> = 1_000..LONGEST_DELAY;
-const CHANCE: f64 = 0.3;
+const CHANCE: f64 = 0.5;
 
 impl Target {
-    pub const ALL: [Self; 7] = [
+    /// Batches are listed twice, because they rely on both nodes and sites.
+    pub const ALL: [Self; 8] = [
+        Self::Batch,
         Self::Batch,
         Self::Stored,
         Self::Save,
@@ -108,11 +110,11 @@ impl Env {
         let id = if nodes.is_empty() { proposer } else { pick(&mut self.rng, &nodes) };
         let site = if sites.is_empty() { self.some_site() } else { pick(&mut self.rng, &sites) };
         let against_a_node = [Fault::NodeCrash, Fault::DiskWiped, Fault::DiskRolledBack, Fault::NodeChange];
-        let against_a_site = [Fault::Revocation, Fault::SiteWiped, Fault::SiteCrash];
+        let against_a_site = [Fault::Revocation, Fault::Revocation, Fault::SiteWiped, Fault::SiteCrash];
         let against_the_round = [Fault::OperatorAborts, Fault::Election, Fault::StoringNodesCrash];
-        let faults: &[Fault] = match self.draw(0..4) {
+        let faults: &[Fault] = match self.draw(0..5) {
             0 => &against_the_round,
-            1 if !sites.is_empty() => &against_a_site,
+            1 | 2 if !sites.is_empty() => &against_a_site,
             _ if nodes.is_empty() && !sites.is_empty() => &against_a_site,
             _ => &against_a_node,
         };

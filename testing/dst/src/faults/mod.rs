@@ -5,6 +5,8 @@ mod node_changes;
 mod partitions;
 mod sickness;
 
+use std::collections::BTreeSet;
+
 use rand::RngExt;
 use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Command, NodeId};
@@ -67,6 +69,8 @@ pub struct Aftermath {
     pub orders: Vec<Operation>,
     /// Commands that reach these nodes late.
     pub proposals: Vec<(NodeId, Command)>,
+    /// The sites that the operator has tried to revoke.
+    revoked: BTreeSet<usize>,
     has_fallen_sick: bool,
     /// The node that an amnesia has cut off, and when the second half of that fault is due.
     laggard: Option<(NodeId, Ms)>,
@@ -364,13 +368,15 @@ impl Env {
         self.ailments_mut(party).misled_by_clock = Ms::MAX;
     }
 
-    /// Never so many that the study could not finish. The last site is left for its membership to end.
+    /// Never so many that the study could not finish, also once the last site's membership has ended.
     fn revoke(&self, site: usize, aftermath: &mut Aftermath) -> bool {
-        let plan = &self.plan;
-        let spare = plan.sites - plan.quorum as usize - usize::from(plan.membership_ends.is_some());
-        if spare > 0 {
-            aftermath.operations.push(Operation::Revoke(self.cast.hospitals[site % spare].name.clone()));
+        let mut lost = &aftermath.revoked | &[site].into();
+        lost.extend(self.plan.membership_ends.map(|_| self.plan.sites - 1));
+        let can_be_spared = lost.len() <= self.plan.sites - self.plan.quorum as usize;
+        if can_be_spared {
+            aftermath.revoked.insert(site);
+            aftermath.operations.push(Operation::Revoke(self.cast.hospitals[site].name.clone()));
         }
-        spare > 0
+        can_be_spared
     }
 }

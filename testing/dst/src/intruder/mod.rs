@@ -26,7 +26,8 @@ pub struct Probe {
     /// Any one of these will do.
     pub owed: Vec<Refusal>,
     pub refusal: Option<Refusal>,
-    /// The request got no answer but "try again", and some node was unwell meanwhile.
+    /// The request got no answer but "try again", and some node was unwell meanwhile. Or a node that lagged
+    /// may have welcomed it.
     pub is_excused: bool,
 }
 
@@ -39,6 +40,8 @@ struct Attempt {
     body: Body,
     /// Empty if the verdict depends on the log. The wiretap's record is judged in any case.
     owed: Vec<Refusal>,
+    /// A node that has yet to apply some entry may rightly ask for the bytes. The wiretap knows how far it had got.
+    may_be_welcomed: bool,
 }
 
 /// Each costs an entry of the log.
@@ -62,7 +65,7 @@ pub async fn run() {
 
 impl Attempt {
     async fn make(self) {
-        let Self { flaw, kit, method, path, body, owed } = self;
+        let Self { flaw, kit, method, path, body, owed, may_be_welcomed } = self;
         let (caller, what) = (kit.name(), format!("{method} {path:.40} {flaw}"));
         let began = env::with(|env| {
             env.history.provoked.extend(owed.iter().map(|&reason| (caller.clone(), reason)));
@@ -73,7 +76,8 @@ impl Attempt {
             let was_quiet = env.has_been_quiet_since(began);
             let (refusal, is_excused) = match answer {
                 Ok(Err(Error::Refused { reason, .. })) => (Some(reason), false),
-                Ok(Ok(()) | Err(Error::Rejected(_))) => (None, false),
+                Ok(Ok(())) => (None, may_be_welcomed),
+                Ok(Err(Error::Rejected(_))) => (None, false),
                 Ok(Err(Error::Unavailable(_))) | Err(_) => (None, !was_quiet),
             };
             env.tell(|| format!("the intruder, as {caller}: {what} -> {answer:?}"));

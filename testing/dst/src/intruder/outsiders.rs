@@ -115,7 +115,15 @@ pub(super) fn draw(env: &mut Env) -> Option<Attempt> {
     let routes = routes.concat();
     let (method, path) = routes[env.draw(0..routes.len() as u64) as usize].clone();
     let (path, body) = (path.into(), Vec::new().into());
-    Some(Attempt { flaw: "without the right to", kit, method, path, body, owed: vec![owed] })
+    Some(Attempt {
+        flaw: "without the right to",
+        kit,
+        method,
+        path,
+        body,
+        owed: vec![owed],
+        may_be_welcomed: false,
+    })
 }
 
 /// Many requests at once, which name many rounds. Half of them hang up while they wait for their audit line.

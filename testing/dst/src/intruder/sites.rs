@@ -40,12 +40,15 @@ pub(super) fn draw(env: &mut Env) -> Option<Attempt> {
         path: path.into(),
         body,
         owed: owed.into(),
+        may_be_welcomed: false,
     };
     let offer = |flaw, upload: Signed<Upload>, owed: &[Refusal]| {
         request(flaw, Method::POST, route::OFFER, codec::encode(&upload).into(), owed)
     };
     let bytes_for = |round| format!("{}?study={study}&round={round}&offset=0", route::UPLOAD);
     let sign = |upload| kit.key.sign(upload);
+    let unwanted =
+        |flaw, upload| Attempt { may_be_welcomed: true, ..offer(flaw, sign(upload), &ANY_FOR_AN_UPLOAD) };
     Some(match env.draw(0..16) {
         0 => offer("with another's signature", other.key.sign(made_up), &[Refusal::BadSignature]),
         1 => offer("of another's upload", anothers(made_up, &other), &[Refusal::WrongSender]),
@@ -54,9 +57,7 @@ pub(super) fn draw(env: &mut Env) -> Option<Attempt> {
         }
         3 => offer("far ahead", sign(Upload { round: FAR_AHEAD, ..made_up }), &[Refusal::WrongRound]),
         4 => offer("for another context", sign(Upload { context: nonsense, ..made_up }), &ANY_FOR_AN_UPLOAD),
-        5 | 6 if is_over || has_withdrawn || !is_in_cohort => {
-            offer("unwanted", sign(made_up), &ANY_FOR_AN_UPLOAD)
-        }
+        5 | 6 if is_over || has_withdrawn || !is_in_cohort => unwanted("unwanted", made_up),
         7 | 8 if is_over => offer("again", sign(sent?), &[]),
         9 if is_over => request("unasked", Method::PUT, &bytes_for(round), Vec::new().into(), &[]),
         10 => request(
@@ -80,7 +81,7 @@ pub(super) fn draw(env: &mut Env) -> Option<Attempt> {
             let stalled = Body::wrap_stream(stream::pending::<io::Result<Bytes>>());
             request("that stalls", Method::POST, route::OFFER, stalled, &[Refusal::TooSlow])
         }
-        _ if has_withdrawn => offer("after a withdrawal", sign(made_up), &ANY_FOR_AN_UPLOAD),
+        _ if has_withdrawn => unwanted("after a withdrawal", made_up),
         _ => return None,
     })
 }
