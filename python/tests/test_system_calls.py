@@ -7,6 +7,7 @@ import itertools
 import json
 import re
 import subprocess
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
@@ -117,6 +118,36 @@ def test_the_check_notices_when_one_kind_of_sync_is_missing(study: Study, synced
         return call.kind == "sync" and bool(re.fullmatch(synced, str(call.path.relative_to(study.folder))))
 
     assert any(broken_promises(study, [call for call in study.calls if not is_left_out(call)]))
+
+
+def test_a_model_of_20_million_parameters_is_synced_like_a_small_one(alliance: Alliance):
+    folder = alliance.folder.resolve()
+    for node in NODES:
+        only_the_first_bytes = strace(folder / f"records/node-{node}", "-s64")
+        alliance.start(
+            f"node-{node}", only_the_first_bytes + command(f"node --kit node-{node} --data data-{node}")
+        )
+    alliance.start_study(parameters=20_000_000)
+    started = time.time()
+    alliance.close()
+    disk = Disk(system_calls.read(folder / "records", folder), started)
+    first_bytes = (folder / "first.safetensors").read_bytes()[:64]
+    assert disk.renamed_unsynced == []
+    assert sum(disk.keeps(models, first_bytes) for models in folder.glob("data-*/models")) >= MAJORITY
+
+
+def test_a_write_that_is_cut_short_is_not_taken_for_a_whole_one(alliance: Alliance):
+    """Linux writes as much as a limit on the file's size allows, and only the next write fails."""
+    alliance.start_nodes()
+    alliance.start_study(parameters=10_000_000)
+    for line in (
+        "cluster backup backup --kit operator",
+        "cluster restore backup --kit node-1 --data data-{}",
+    ):
+        # The smaller limit falls a few bytes short of the model.
+        for limit, succeeds in ((40_000_000, False), (100_000_000, True)):
+            run = alliance.attempt(line.format(limit), under=["prlimit", f"--fsize={limit}"])
+            assert (run.returncode == 0) == succeeds, f"{line} with files of up to {limit} bytes"
 
 
 @pytest.mark.parametrize("call", ["fsync", "fdatasync", "pwrite64"])
