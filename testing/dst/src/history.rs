@@ -9,8 +9,8 @@ use bytes::Bytes;
 use wardround_identity::{Digest, Name, codec};
 use wardround_ledger::NodeId;
 use wardround_protocol::{
-    Committee, Confirmation, Deal, Event, Holding, InquestProof, Line, Refusal, Release, SiteEvent,
-    SiteMessage, Upload, Version,
+    AllianceEvent, Committee, Confirmation, Deal, Event, Holding, InquestProof, Line, Refusal, Release,
+    SiteEvent, SiteMessage, Upload, Version,
 };
 
 use crate::Violation;
@@ -86,6 +86,12 @@ impl History {
 
     pub fn event(&self, seq: u64) -> Option<&Event> {
         self.lines.get(seq as usize).map(|line| &line.event)
+    }
+
+    pub fn is_revoked(&self, name: &Name) -> bool {
+        self.events().any(
+            |event| matches!(event, Event::Alliance(AllianceEvent::Revoked { site, .. }) if site == name),
+        )
     }
 
     pub fn has_withdrawn(&self, name: &Name, number: u64) -> bool {

@@ -10,7 +10,7 @@ use wardround_ledger::{Applied, BootId, Command, Decision, Entry, Ledger, NodeId
 use wardround_protocol::{AbortReason, Line};
 
 use crate::Promise;
-use crate::check::Boots;
+use crate::check::{Boots, judge_entry};
 use crate::env::Env;
 
 #[derive(Default)]
@@ -96,6 +96,9 @@ impl Env {
         let lines = &self.history.lines[self.history.lines.len() - applied.lines.len()..];
         if let Err(detail) = self.log.boots.judge(&command, &applied.outcome, lines, &self.log.ledger) {
             self.violate(Promise::EnoughCopies, detail);
+        }
+        if let Err(detail) = judge_entry(&command, &applied.outcome, self) {
+            self.violate(Promise::Verdicts, detail);
         }
         applied
     }

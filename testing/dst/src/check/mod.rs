@@ -25,6 +25,7 @@ use wardround_fixtures::CurrentStudy;
 
 pub(crate) use self::boots::Boots;
 pub(crate) use self::retry::exposure;
+pub(crate) use self::verdicts::judge_entry;
 use crate::env::Env;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::{Digest, Name};
+use wardround_ledger::{Command, Outcome};
 use wardround_protocol::{AllianceEvent, Event, Refusal, Upload, UploadQuery};
 
 use super::{Finding, ensure};
@@ -46,6 +47,14 @@ pub fn check(env: &Env) -> Finding {
     env.history.probes.iter().try_for_each(probe_was_refused)?;
     each_refusal_is_counted(env)?;
     outsiders_are_counted_exactly(env)
+}
+
+/// Judges an entry of the log. A node has let this message pass, but the log owes a refusal if it has revoked the site since.
+pub fn judge_entry(command: &Command, outcome: &Outcome, env: &Env) -> Finding {
+    let Command::Site { sender, .. } = command else { return Ok(()) };
+    let is_refused = matches!(outcome, Outcome::Refused { .. });
+    ensure!(is_refused || !env.history.is_revoked(sender), "the log gave the revoked {sender} {outcome:?}");
+    Ok(())
 }
 
 impl<'a> Facts<'a> {

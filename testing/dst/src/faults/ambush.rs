@@ -34,6 +34,7 @@ pub struct Ambushes {
     /// Proposals that are held, and whose fault has yet to strike.
     sprung: Vec<(NodeId, Command)>,
     /// Copies of held proposals, each with the time at which it reaches the log whatever has become of its proposer.
+    /// One comes just before the proposal, and one seconds after it, since every command must be safe to apply twice.
     in_flight: Vec<(Ms, Command)>,
     /// No other proposal is held before this, so that the cluster can answer the last fault.
     next_at: Ms,
@@ -44,11 +45,12 @@ const HOLD: std::ops::Range<Ms> = 1_000..LONGEST_DELAY;
 const CHANCE: f64 = 0.5;
 
 impl Target {
-    /// Batches are listed twice, because they rely on both nodes and sites.
-    pub const ALL: [Self; 8] = [
+    /// Batches and saves are listed twice, because most is at stake in them.
+    pub const ALL: [Self; 9] = [
         Self::Batch,
         Self::Batch,
         Self::Stored,
+        Self::Save,
         Self::Save,
         Self::Closing,
         Self::Decision,
@@ -85,10 +87,11 @@ impl Env {
         self.tell(|| format!("FAULT node {proposer} holds for {hold} ms: {:.60}", format!("{command:?}")));
         self.coverage.reach("fault: Ambush");
         let copy_due = self.now + hold - self.draw(0..HOLD.start / 2);
+        let straggler_due = self.now + hold + self.draw(HOLD);
         let ambushes = &mut self.ambushes;
         ambushes.sprung.push((proposer, command.clone()));
-        ambushes.in_flight.push((copy_due, command.clone()));
-        ambushes.next_at = self.now + 2 * hold;
+        ambushes.in_flight.extend([copy_due, straggler_due].map(|due| (due, command.clone())));
+        ambushes.next_at = self.now + hold + HOLD.start;
         hold
     }
 
@@ -106,10 +109,15 @@ impl Env {
     }
 
     fn undermine(&mut self, proposer: NodeId, command: &Command, aftermath: &mut Aftermath) {
-        let (nodes, sites) = self.relied_on(command);
+        let (mut nodes, sites) = self.relied_on(command);
+        // The loss of the leader would mostly end the race, because its decisions lapse with its term.
+        if self.chance(0.7) {
+            nodes.retain(|&id| Some(id) != self.leader());
+        }
         let id = if nodes.is_empty() { proposer } else { pick(&mut self.rng, &nodes) };
         let site = if sites.is_empty() { self.some_site() } else { pick(&mut self.rng, &sites) };
-        let against_a_node = [Fault::NodeCrash, Fault::DiskWiped, Fault::DiskRolledBack, Fault::NodeChange];
+        let against_a_node =
+            [Fault::NodeCrash, Fault::NodeCrash, Fault::DiskWiped, Fault::DiskRolledBack, Fault::NodeChange];
         let against_a_site = [Fault::Revocation, Fault::Revocation, Fault::SiteWiped, Fault::SiteCrash];
         let against_the_round = [Fault::OperatorAborts, Fault::Election, Fault::StoringNodesCrash];
         let faults: &[Fault] = match self.draw(0..5) {

@@ -6,7 +6,6 @@ mod trainer;
 use std::collections::BTreeMap;
 
 use wardround_identity::Name;
-use wardround_protocol::{AllianceEvent, Event};
 use wardround_site::{Agent, Stopped};
 
 use self::tap::Tap;
@@ -47,10 +46,9 @@ pub fn start(site: usize) {
 impl Env {
     /// Whether the site is neither revoked nor past the end of its membership, by the audit lines and a right clock.
     pub fn is_in_good_standing(&self, name: &Name) -> bool {
-        let revokes_it = |event: &Event| matches!(event, Event::Alliance(AllianceEvent::Revoked { site, .. }) if site == name);
         let hospital = self.cast.number_of(name).map(|number| &self.cast.hospitals[number]);
         hospital.is_some_and(|it| self.true_time() <= it.membership.body.not_after)
-            && !self.history.events().any(revokes_it)
+            && !self.history.is_revoked(name)
     }
 
     /// The agent has logged that it caught the coordinator at a lie. A wrong clock can make it think so.
