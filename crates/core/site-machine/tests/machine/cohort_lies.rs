@@ -4,7 +4,7 @@ use wardround_secagg::Ring;
 use wardround_site_machine::{Effect, Misbehaviour};
 
 use crate::play::*;
-use crate::{NOTHING, assert_caught, kinds};
+use crate::{NOTHING, assert_caught, assert_keys_lost, kinds};
 
 /// A site with no holder index on the committee.
 const MEMBER: usize = SITES - 1;
@@ -83,6 +83,14 @@ fn a_ring_for_fewer_colluders_is_refused() {
 #[test]
 fn weights_above_the_cap_are_refused() {
     refuse_context(|context| context.weights.heaviest = 101, Misbehaviour::WrongWeights);
+}
+
+/// A member sees only its neighbours, so nothing else would stop these.
+#[test]
+fn weights_that_no_cohort_of_this_size_could_have_are_refused() {
+    refuse_context(|context| context.weights.sites -= 1, Misbehaviour::WrongWeights);
+    refuse_context(|context| context.weights.total = SITES as u64 - 1, Misbehaviour::WrongWeights);
+    refuse_context(|context| context.weights.total += 1, Misbehaviour::WrongWeights);
 }
 
 #[test]
@@ -201,4 +209,33 @@ fn a_site_without_a_holder_index_holds_nothing() {
     let mut play = Play::dealt();
     let effects = play.tell(MEMBER, Stage::Upload, [SiteEvent::Holding(play.holding(&play.form(), 0))]);
     assert_caught(&effects, Misbehaviour::NotAHolder);
+}
+
+#[test]
+fn a_holder_refuses_a_cohort_that_comes_with_too_few_encrypted_shares() {
+    let mut play = Play::dealt();
+    let mut holding = play.holding(&play.form(), 0);
+    holding.encrypted_shares.pop();
+    assert_caught(&play.tell(0, Stage::Upload, [SiteEvent::Holding(holding)]), Misbehaviour::WrongCohort);
+}
+
+/// The context names the tree of the smaller cohort, so only the count can tell.
+#[test]
+fn a_holder_refuses_a_cohort_that_is_smaller_than_its_ring() {
+    let mut play = Play::dealt();
+    let (whole, smaller) = (play.form(), Cohort::arrange(play.members()[1..].to_vec()));
+    let mut holding = play.holding(&whole, 0);
+    (holding.context.cohort, holding.cohort) = (smaller.tree().root(), smaller.into());
+    assert_caught(&play.tell(0, Stage::Upload, [SiteEvent::Holding(holding)]), Misbehaviour::WrongCohort);
+}
+
+#[test]
+fn a_member_does_not_mask_in_a_place_that_another_key_of_its_name_has_signed_for() {
+    let mut play = Play::dealt();
+    let (mut members, old) =
+        (play.members(), play.root.kit(play.kits[3].name(), Role::Site, &Terms::default()));
+    let dealing = Dealing { signer: old.key.public(), ..members[3].dealing.body.clone() };
+    members[3] = Member { membership: old.membership(), dealing: old.key.sign(dealing) };
+    let placement = play.placement(&play.form_of(Cohort::arrange(members)), 3);
+    assert_keys_lost(&play.tell(3, Stage::Upload, [SiteEvent::Placement(placement)]));
 }

@@ -3,8 +3,8 @@ use wardround_protocol::{Committee, Holder, Keys, SiteEvent, Stage};
 use wardround_secagg::{MAX_HOLDERS, ShareKey};
 use wardround_site_machine::{Effect, Misbehaviour};
 
-use crate::assert_caught;
 use crate::play::*;
+use crate::{assert_caught, assert_keys_lost};
 
 fn name(site: usize) -> Name {
     format!("site-{site:02}").parse().unwrap()
@@ -146,4 +146,42 @@ fn a_share_key_that_hides_nothing_is_refused() {
         holders[3].keys = play.kits[3].key.sign(Keys { share_key, ..holders[3].keys.body.clone() });
     });
     assert_caught(&effects, Misbehaviour::UnusableCommittee);
+}
+
+#[test]
+fn one_site_cannot_hold_shares_under_anothers_name() {
+    let effects = show(&mut Play::invited(), |play, holders| {
+        let colluder = &play.kits[SITES - 1];
+        holders[3] = Holder {
+            membership: colluder.membership(),
+            keys: colluder.key.sign(holders[3].keys.body.clone()),
+        };
+    });
+    assert_caught(&effects, Misbehaviour::InventedSite { site: name(3) });
+}
+
+#[test]
+fn one_site_cannot_take_two_holder_indices_with_an_old_key_and_a_new_one() {
+    let effects = show(&mut Play::invited(), |play, holders| holders[4] = under_another_key(play, 3));
+    assert_caught(&effects, Misbehaviour::RepeatedSite { site: name(3) });
+}
+
+#[test]
+fn a_site_sits_out_if_its_own_holder_index_has_another_identity_key() {
+    assert_keys_lost(&show(&mut Play::invited(), |play, holders| holders[0] = under_another_key(play, 0)));
+}
+
+#[test]
+fn a_site_sits_out_if_its_own_holder_index_has_the_share_key_of_a_state_that_it_lost() {
+    let mut play = Play::invited();
+    let before_the_loss = play.holder(0);
+    play.wipe(0);
+    play.tell(0, Stage::Keys, [play.invitation()]);
+    assert_keys_lost(&show(&mut play, |_, holders| holders[0] = before_the_loss));
+}
+
+/// The site's share key, signed by a second identity key that the root has admitted under the same name.
+fn under_another_key(play: &Play, site: usize) -> Holder {
+    let kit = play.root.kit(name(site), Role::Site, &Terms::default());
+    Holder { membership: kit.membership(), keys: kit.key.sign(play.sent.keys[&site].body.clone()) }
 }

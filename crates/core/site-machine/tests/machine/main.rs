@@ -27,6 +27,13 @@ fn assert_caught(effects: &[Effect], expected: Misbehaviour) {
     assert_eq!(answer, ["caught", "stop", "withdraw"]);
 }
 
+/// The site blamed nobody, and all that it sent was its withdrawal.
+#[track_caller]
+fn assert_keys_lost(effects: &[Effect]) {
+    assert_eq!(withdrawal(effects), Some(WithdrawalCause::KeysLost));
+    assert_eq!(kinds(effects), ["persist", "stop", "withdraw"]);
+}
+
 fn withdrawal(effects: &[Effect]) -> Option<WithdrawalCause> {
     effects.iter().find_map(|effect| match effect {
         Effect::Send(SiteMessage::Withdraw(withdrawal)) => Some(withdrawal.cause),
