@@ -1,11 +1,16 @@
-//! A coordinator that lies about the residue of a site's upload in an inquest.
+//! A coordinator that lies to a site in an inquest, above all about the residue of its upload.
 //!
 //! A site answers only if the residue shows an update within its bounds. So a site that considers a residue which the
 //! coordinator has shifted reveals one bit of its update, by answering or by keeping silent.
 
 use std::sync::Arc;
 
-use wardround_protocol::{Cursor, PendingProofs, ProofRequest, SiteEvent, SiteEvents, Stage};
+use wardround_identity::Digest;
+use wardround_protocol::{
+    Attestation, Cohort, Confirmation, Context, Cursor, Dealing, EdgeClaim, Endorsement, PendingProofs,
+    ProofRequest, Question, SealSummary, SiteEvent, SiteEvents, Stage,
+};
+use wardround_secagg::Ring;
 use wardround_secagg::inquest::{Challenge, Projection, Scope};
 use wardround_site_machine::{Effect, Input, Misbehaviour};
 
@@ -57,21 +62,98 @@ fn it_waits_for_a_reboot_before_it_names_a_false_residue() {
     assert_never_considered(&tell_victim(&mut play, Stage::Ended, None, Some(proof_request)));
 }
 
+/// The victim has lost its upload and so takes any residue on trust. Each of these lies has only one check to meet.
+#[test]
+fn it_changes_one_part_of_a_proof_request_that_the_victim_would_answer() {
+    let (mut play, formed) = Play::uploaded();
+    let own = play.ring_index_of(&formed, VICTIM);
+    let counting = |counted| proof_request(&play, &formed, counted);
+    let changed = |change: &dyn Fn(&mut ProofRequest)| {
+        let mut proof_request = counting(vec![true; SITES]);
+        change(&mut proof_request);
+        proof_request
+    };
+    let lies = [
+        (changed(&|it| it.placement.context.quorum += 1), Misbehaviour::SecondContext),
+        (
+            changed(&|it| it.placement = play.placement(&formed, 3)),
+            Misbehaviour::WrongRingIndex { site: play.kits[3].name() },
+        ),
+        (changed(&|it| it.placement.neighbours.truncate(1)), Misbehaviour::WrongNeighbours),
+        (changed(&|it| it.scope.histograms.0[0].row = 1_000), Misbehaviour::NoSuchRow),
+        (counting(vec![true; SITES + 1]), Misbehaviour::SealSize),
+        (counting((0..SITES).map(|place| place != own).collect()), Misbehaviour::NotCounted),
+    ];
+    let unchanged = changed(&|_| ());
+    play.reboot(VICTIM);
+    for (proof_request, expected) in lies {
+        let effects = tell_victim(&mut play, Stage::Upload, None, Some(proof_request));
+        assert!(
+            matches!(&effects[..], [Effect::Caught { lie, .. }] if *lie == expected),
+            "{expected:?}: {effects:?}"
+        );
+    }
+    let effects = tell_victim(&mut play, Stage::Upload, None, Some(unchanged));
+    assert!(effects.iter().any(|effect| matches!(effect, Effect::Prove(_))));
+}
+
+/// To open its edge with the colluder, the victim would show the secret that it shares with the key's true owner.
+#[test]
+fn a_colluder_deals_an_honest_sites_mask_key_and_disputes_its_edge_with_the_victim() {
+    const COLLUDER: usize = 0;
+    let mut play = Play::dealt();
+    let mut members = play.members();
+    let mask_key = members[1].dealing.body.mask_key;
+    members[COLLUDER].dealing =
+        play.kits[COLLUDER].key.sign(Dealing { mask_key, ..members[COLLUDER].dealing.body.clone() });
+    let mut formed = play.form_of(Cohort::arrange(members));
+    formed.context.ring = Ring::complete(SITES as u32);
+    play.tell(VICTIM, Stage::Upload, [SiteEvent::Placement(play.placement(&formed, VICTIM))]);
+    play.train(VICTIM, 0.5);
+    play.reboot(VICTIM);
+
+    let mut proof_request = proof_request(&play, &formed, vec![true; SITES]);
+    let (ProofRequest { challenge, scope, .. }, Context { study, round, .. }) =
+        (proof_request.clone(), &formed.context);
+    let (context, shape) = (formed.context.digest(), play.encoding(&formed).shape());
+    let question = Question { study: *study, round: *round, context, challenge, shape, scope };
+    let [own, other] = [COLLUDER, VICTIM].map(|site| play.placement(&formed, site).own.end());
+    let commitments = Digest::of(b"not the victim's");
+    let signature = play.kits[COLLUDER].key.sign(EdgeClaim { question, own, other, commitments }).signature;
+    proof_request.disputes.push((own.ring_index, Attestation { commitments, signature }));
+
+    let effects = tell_victim(&mut play, Stage::Upload, None, Some(proof_request));
+    assert!(!effects.iter().any(|effect| matches!(effect, Effect::Prove(_))));
+    assert!(
+        effects.iter().any(|it| matches!(it, Effect::Caught { lie: Misbehaviour::FalseDispute { .. }, .. }))
+    );
+}
+
 /// A round that was played honestly to its end, and a proof request for the victim in which only the residue is false.
 fn proof_request_with_false_residue() -> (Play, ProofRequest) {
     let (play, formed) = Play::confirmed(&[]);
-    let proof_request = ProofRequest {
-        placement: play.placement(&formed, VICTIM),
+    let proof_request = proof_request(&play, &formed, vec![true; SITES]);
+    (play, proof_request)
+}
+
+/// A request to the victim with a false residue, about a counted set that every holder has signed.
+fn proof_request(play: &Play, formed: &Formed, counted: Vec<bool>) -> ProofRequest {
+    let (seal, Context { study, round, .. }) =
+        (SealSummary { counted, uploads: Digest::default() }, &formed.context);
+    let confirmation =
+        Confirmation { study: *study, round: *round, context: formed.context.digest(), seal: seal.digest() };
+    let sign = |holder: usize| (holder as u32, play.kits[holder].key.sign(confirmation.clone()).signature);
+    ProofRequest {
+        placement: play.placement(formed, VICTIM),
         committee: Arc::new(play.committee()),
-        seal: Arc::new(play.seal(&formed, &[]).summary()),
-        endorsement: Arc::new(play.endorsement()),
+        seal: Arc::new(seal),
+        endorsement: Arc::new(Endorsement { signatures: (0..HOLDERS).map(sign).collect() }),
         challenge: Challenge([7; 32]),
         scope: Scope { histograms: Default::default(), update: true },
         residue: Projection::from_fn(|_| 0),
         wants_answer: true,
         disputes: Vec::new(),
-    };
-    (play, proof_request)
+    }
 }
 
 /// Every list of pending proofs lists the first round, so that the victim keeps its secrets.
