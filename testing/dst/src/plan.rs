@@ -149,6 +149,8 @@ impl Plan {
     fn with_the_nodes_well(mut self) -> Self {
         self.storm.faults.retain(|(fault, _)| fault.spares_the_nodes());
         (self.storm.to_log, self.storm.between_nodes, self.storm.slow_work) = Default::default();
+        // The intruder needs sites that have withdrawn.
+        self.storm.trainer_failure = self.storm.trainer_failure.max(0.15);
         Self { has_intruder: true, ..self }
     }
 
@@ -178,7 +180,8 @@ impl Storm {
     /// Whether it holds up the work of the nodes all the time, and not only where a fault strikes.
     pub fn troubles_all_nodes(&self) -> bool {
         let calm = Weather::default();
-        (self.to_log, self.between_nodes) != (calm, calm) || self.slow_work > 0.0 || !self.ambushes.is_empty()
+        let holds_refusals = self.ambushes.contains(&Target::Other);
+        (self.to_log, self.between_nodes) != (calm, calm) || self.slow_work > 0.0 || holds_refusals
     }
 
     /// The same storm, with nothing that goes wrong in it.

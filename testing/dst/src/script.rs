@@ -22,6 +22,8 @@ pub enum Script {
     RevokedAfterOpening,
     /// A replica is replaced, and every node crashes just after the newcomer has got its vote.
     CrashInAReplacement,
+    /// Just after a site's upload is accepted, every node crashes, and so does that site, which loses its copy.
+    LostUpload,
 }
 
 /// Long enough for the operator's abort to be logged before the holders' last shares.
@@ -49,6 +51,7 @@ impl Script {
         match self {
             // A site has some rounds to answer a spot check, so the study must outlast them.
             Self::WipedDebtor => Plan { quorum: 4, versions: 5, spot_check_millionths: 1_000_000, ..plan },
+            Self::LostUpload => Plan { quorum: 4, ..plan },
             Self::LostSealedBatch | Self::RevokedAfterOpening | Self::CrashInAReplacement => plan,
         }
     }
@@ -61,6 +64,7 @@ impl Env {
             Some(Script::LostSealedBatch) => self.lose_a_sealed_batch(aftermath),
             Some(Script::RevokedAfterOpening) => self.revoke_after_opening(aftermath),
             Some(Script::CrashInAReplacement) => self.crash_in_a_replacement(aftermath),
+            Some(Script::LostUpload) => self.lose_an_upload(aftermath),
             None => None,
         };
         if let Some(script) = self.plan.script.take_if(|_| struck.is_some()) {
@@ -82,9 +86,20 @@ impl Env {
         for id in 1..=self.plan.nodes {
             self.crash(Party::Node(id), aftermath);
             let node = self.node(id);
-            node.disk.lose_file(&batch);
+            node.disk.lose_file(batch);
             node.losses += 1;
         }
+        Some(())
+    }
+
+    fn lose_an_upload(&mut self, aftermath: &mut Aftermath) -> Option<()> {
+        let site = self.history.events().find_map(|event| match event {
+            Event::Accepted { site, .. } => self.cast.number_of(site),
+            _ => None,
+        })?;
+        (1..=self.plan.nodes).for_each(|id| self.crash(Party::Node(id), aftermath));
+        self.crash(Party::Site(site), aftermath);
+        self.sites[site].disk.lose_file("masked-upload");
         Some(())
     }
 

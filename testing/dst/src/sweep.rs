@@ -1,10 +1,8 @@
 //! Many seeds side by side, each in a process of its own.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::path::PathBuf;
 use std::process::Command;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{fmt, thread};
 
 use clap::ValueEnum;
@@ -53,10 +51,11 @@ impl Runner {
         })
     }
 
-    pub fn sweep(&self, seeds: Range<u64>, threads: usize) -> Summary {
-        let (next, summary) = (AtomicU64::new(seeds.start), Mutex::new(Summary::default()));
+    pub fn sweep(&self, seeds: impl Iterator<Item = u64> + Send, threads: usize) -> Summary {
+        let (seeds, summary) = (Mutex::new(seeds), Mutex::new(Summary::default()));
+        let next = || seeds.lock().next();
         let work = || {
-            while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|seed| seeds.contains(seed)) {
+            while let Some(seed) = next() {
                 let run = self.run(seed, false);
                 summary.lock().add(seed, run);
             }

@@ -48,8 +48,15 @@ pub(super) fn draw(env: &mut Env) -> Option<Attempt> {
     let bytes_for = |round| format!("{}?study={study}&round={round}&offset=0", route::UPLOAD);
     let sign = |upload| kit.key.sign(upload);
     let unwanted =
-        |flaw, upload| Attempt { may_be_welcomed: true, ..offer(flaw, sign(upload), &ANY_FOR_AN_UPLOAD) };
-    Some(match env.draw(0..16) {
+        |upload| Attempt { may_be_welcomed: true, ..offer("unwanted", sign(upload), &ANY_FOR_AN_UPLOAD) };
+    let is_invited = env.history.events().any(
+        |event| matches!(event, Event::Invited { round: it, sites, .. } if *it == round && sites.contains(&kit.name())),
+    );
+    // Such sites are rare, so they get more of the attempts.
+    if (has_withdrawn || !is_invited) && env.chance(0.6) {
+        return Some(unwanted(made_up));
+    }
+    Some(match env.draw(0..15) {
         0 => offer("with another's signature", other.key.sign(made_up), &[Refusal::BadSignature]),
         1 => offer("of another's upload", anothers(made_up, &other), &[Refusal::WrongSender]),
         2 => {
@@ -57,7 +64,7 @@ pub(super) fn draw(env: &mut Env) -> Option<Attempt> {
         }
         3 => offer("far ahead", sign(Upload { round: FAR_AHEAD, ..made_up }), &[Refusal::WrongRound]),
         4 => offer("for another context", sign(Upload { context: nonsense, ..made_up }), &ANY_FOR_AN_UPLOAD),
-        5 | 6 if is_over || has_withdrawn || !is_in_cohort => unwanted("unwanted", made_up),
+        5 | 6 if is_over || !is_in_cohort => unwanted(made_up),
         7 | 8 if is_over => offer("again", sign(sent?), &[]),
         9 if is_over => request("unasked", Method::PUT, &bytes_for(round), Vec::new().into(), &[]),
         10 => request(
@@ -81,7 +88,6 @@ pub(super) fn draw(env: &mut Env) -> Option<Attempt> {
             let stalled = Body::wrap_stream(stream::pending::<io::Result<Bytes>>());
             request("that stalls", Method::POST, route::OFFER, stalled, &[Refusal::TooSlow])
         }
-        _ if has_withdrawn => unwanted("after a withdrawal", made_up),
         _ => return None,
     })
 }
@@ -92,6 +98,9 @@ fn choose_site(env: &mut Env) -> usize {
     let unwanted = env.history.events().filter_map(|event| match event {
         Event::Withdrew { round, site, .. } if *round == number => Some(site),
         Event::LeftOut { round, sites } if *round == number => sites.first(),
+        Event::Invited { round, sites, .. } if *round == number => {
+            env.cast.hospitals.iter().map(|hospital| &hospital.name).find(|name| !sites.contains(name))
+        }
         _ => None,
     });
     let unwanted = unwanted.last().and_then(|name| env.cast.number_of(name));

@@ -90,8 +90,8 @@ impl MemoryDisk {
         self.0.lock().has_failed
     }
 
-    /// Removes for good every file that has this digest in its name.
-    pub fn lose_file(&self, id: &Digest) {
+    /// Removes for good every file that has this in its name.
+    pub fn lose_file(&self, id: impl ToString) {
         let (Cached { current, durable }, id) = (&mut self.0.lock().names, id.to_string());
         for names in [current, durable] {
             names.retain(|path, _| !path.to_string_lossy().contains(&id));

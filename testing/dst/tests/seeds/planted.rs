@@ -5,6 +5,10 @@ use wardround_planted::Bug;
 
 use crate::{runner, threads};
 
+/// The last digits of the seeds that have these storms. Trying only those saves time.
+const AMBUSHES: &[u64] = &[3, 7];
+const INTRUDERS: &[u64] = &[5];
+
 #[test]
 fn a_skipped_entry_breaks_agreement() {
     assert_caught(Bug::SkippedEntry, Promise::Agreement);
@@ -105,12 +109,12 @@ fn a_late_upload_that_is_never_refused_is_missed() {
 
 #[test]
 fn requests_that_no_line_counts_are_missed() {
-    assert_caught(Bug::FloodUndercounted, Promise::Verdicts);
+    assert_caught_among(INTRUDERS, Bug::FloodUndercounted, Promise::Verdicts);
 }
 
 #[test]
 fn a_forged_upload_that_is_not_refused_is_missed() {
-    assert_caught(Bug::UploadSignatureNotChecked, Promise::Verdicts);
+    assert_caught_among(INTRUDERS, Bug::UploadSignatureNotChecked, Promise::Verdicts);
 }
 
 #[test]
@@ -120,12 +124,12 @@ fn damaged_bytes_that_are_not_refused_make_honest_sites_look_hostile() {
 
 #[test]
 fn an_ambush_shows_that_the_log_counts_a_promise_from_an_old_boot() {
-    assert_caught(Bug::OldBootCounted, Promise::EnoughCopies);
+    assert_caught_among(AMBUSHES, Bug::OldBootCounted, Promise::EnoughCopies);
 }
 
 #[test]
 fn an_ambush_shows_that_the_log_takes_a_nodes_word_for_a_batch() {
-    assert_caught(Bug::BatchNotJudgedAgain, Promise::Verdicts);
+    assert_caught_among(AMBUSHES, Bug::BatchNotJudgedAgain, Promise::Verdicts);
 }
 
 #[test]
@@ -171,11 +175,16 @@ fn an_upload_without_masks_makes_honest_sites_look_hostile() {
     assert_caught(Bug::UploadNotMasked, Promise::Honesty);
 }
 
-/// Stops soon after the first seed that shows it, which is usually among the first few.
 fn assert_caught(bug: Bug, promise: Promise) {
+    assert_caught_among(&[0, 1, 2, 3, 4, 5, 6, 7, 8, 9], bug, promise);
+}
+
+/// Stops soon after the first seed that shows it, which is usually among the first few.
+fn assert_caught_among(last_digits: &[u64], bug: Bug, promise: Promise) {
     let (runner, threads) = (runner(Some(bug)), threads());
-    let sweeps = (0..1_000).step_by(threads).map(|first| first..(first + threads as u64).min(1_000));
-    let mut failures = sweeps.flat_map(|seeds| runner.sweep(seeds, threads).failures);
+    let seeds: Vec<_> = (0..1_000).filter(|seed| last_digits.contains(&(seed % 10))).collect();
+    let mut failures =
+        seeds.chunks(threads).flat_map(|some| runner.sweep(some.iter().copied(), threads).failures);
     let found = failures.find_map(|(seed, violations)| {
         violations.into_iter().find(|violation| violation.promise == promise).map(|it| (seed, it))
     });

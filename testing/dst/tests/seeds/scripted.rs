@@ -21,6 +21,11 @@ fn a_revoked_site_of_an_opened_sum_is_exempted_at_the_deadline_and_the_study_goe
     assert_finishes_by(Script::RevokedAfterOpening, "study: retry deadline passed");
 }
 
+#[test]
+fn a_site_whose_upload_is_lost_at_both_ends_withdraws_and_the_study_goes_on() {
+    assert_finishes_by(Script::LostUpload, "withdrew: UpdateLost");
+}
+
 /// The newcomer's address is then in no entry that a node has applied, and none may start before it has heard the newcomer.
 #[test]
 fn a_cluster_that_crashes_in_the_middle_of_a_replacement_starts_again() {
