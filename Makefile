@@ -4,7 +4,7 @@ CARGO_TARGET_DIR ?= $(CURDIR)/target
 # Python code runs straight from the checkout.
 export PYTHONPATH := $(CURDIR)/python
 
-.PHONY: bench demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-units rust-docs rust-s3 wheel planted-bugs fuzz
+.PHONY: bench demo test quick lint lint-structure lint-rust lint-python doc built tools suites rust-units rust-docs rust-s3 wheel planted-bugs safeguards fuzz
 
 # `DEMO=--stay` keeps the dashboard up after the study.
 demo: .venv-demo/ready
@@ -93,6 +93,12 @@ planted-bugs:
 	$(CARGO_TEST) --lib model::planted -- --nocapture
 	scripts/planted-bugs
 
+# Lists the conditions whose loss no test would notice. The scheduler is left out, since safety does not rest on it.
+SAFEGUARDS = .venv-safeguards/bin/python scripts/safeguards.py
+safeguards: .venv-safeguards/ready
+	$(SAFEGUARDS) crates/core/site-machine --suites machine hostile inquest
+	$(SAFEGUARDS) crates/core/ledger --skip scheduler --suites ledger inquest
+
 # `test` tries a few thousand inputs on each decoder. This gives each a minute.
 fuzz:
 	WARDROUND_FUZZ_S=60 cargo test --locked -p wardround-fuzz -p wardround-trainer -- --nocapture upsets changed
@@ -107,11 +113,12 @@ fuzz:
 # The demo needs no PyTorch.
 .venv-demo/ready: PACKAGES = 'numpy>=1.24'
 .venv-wheel/ready: PACKAGES = 'maturin~=1.17' 'ziglang~=0.17.0'
+.venv-safeguards/ready: PACKAGES = 'tree-sitter~=0.27.0' 'tree-sitter-rust~=0.24.2'
 .venv-moto/ready: PACKAGES = 'moto[server]>=5'
 .venv/ready: PACKAGES = -r python/requirements-test.txt
 .venv/ready: python/requirements-test.txt
 
-.venv/ready .venv-demo/ready .venv-moto/ready .venv-wheel/ready:
+.venv/ready .venv-demo/ready .venv-moto/ready .venv-safeguards/ready .venv-wheel/ready:
 	$(PYTHON) -m venv $(@D)
 	$(@D)/bin/pip install --quiet $(PACKAGES)
 	touch $@
