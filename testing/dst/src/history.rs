@@ -60,6 +60,8 @@ pub struct Transcript {
     pub deals: Vec<Deal>,
     /// By the hash of the masked bytes.
     pub updates: BTreeMap<Digest, Update>,
+    /// The sites that have begun to send their upload, or the rest of it, without the storm damaging it.
+    pub sent_intact: BTreeSet<Name>,
     pub confirmations: Vec<(Name, Confirmation)>,
     pub releases: Vec<(Name, Release)>,
     /// The sites that opened a ciphertext or a pairwise mask to the public.

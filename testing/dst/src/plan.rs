@@ -70,7 +70,7 @@ pub struct Storm {
     pub trainer_failure: f64,
     /// The chance that a piece of blocking work, such as an fsync, takes up to 300 ms.
     pub slow_work: f64,
-    /// The chance that a piece of an upload is damaged before it leaves its site.
+    /// The chance that an upload is damaged before it leaves its site.
     pub spoiled_uploads: f64,
     pub ambushes: Vec<Target>,
     /// If there is one, it is the only trouble, and the study must not wait for the storm to end.

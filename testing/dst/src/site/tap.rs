@@ -55,7 +55,15 @@ impl Link for Tap {
     }
 
     async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Receipt, Error> {
-        let (round, rest) = (query.round, spoil_by_chance(rest));
+        let round = query.round;
+        let is_damaged = env::with(|env| {
+            let is_damaged =
+                query.offset == 0 && env.is_stormy() && env.chance(env.plan.storm.spoiled_uploads);
+            let intact = (!is_damaged).then(|| self.name(env));
+            env.history.round(round).sent_intact.extend(intact);
+            is_damaged
+        });
+        let rest = if is_damaged { damaged(rest) } else { rest };
         let receipt = self.note_verdict(round, Link::upload(&self.node, query, rest).await)?;
         self.note_receipt(round, &receipt);
         Ok(receipt)
@@ -154,13 +162,10 @@ impl Tap {
     }
 }
 
-/// Now and then a piece of an upload has a bit flipped, loses its last byte or gains one, as with faulty memory.
-fn spoil_by_chance(pieces: UploadPieces) -> UploadPieces {
-    let spoil = |piece: Bytes| {
+/// The first piece has a bit flipped, loses its last byte or gains one, as with faulty memory.
+fn damaged(pieces: UploadPieces) -> UploadPieces {
+    let damage = |piece: Bytes| {
         env::with(|env| {
-            if !(env.is_stormy() && env.chance(env.plan.storm.spoiled_uploads)) {
-                return piece;
-            }
             let (mut bytes, index) = (piece.to_vec(), env.draw(0..piece.len() as u64) as usize);
             match env.draw(0..4) {
                 0 => _ = bytes.pop(),
@@ -170,5 +175,5 @@ fn spoil_by_chance(pieces: UploadPieces) -> UploadPieces {
             bytes.into()
         })
     };
-    pieces.map(move |piece| piece.map(spoil)).boxed()
+    pieces.enumerate().map(move |(index, piece)| if index == 0 { piece.map(damage) } else { piece }).boxed()
 }

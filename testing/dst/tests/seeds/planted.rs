@@ -118,8 +118,8 @@ fn a_forged_upload_that_is_not_refused_is_missed() {
 }
 
 #[test]
-fn damaged_bytes_that_are_not_refused_make_honest_sites_look_hostile() {
-    assert_caught(Bug::UploadHashNotChecked, Promise::Honesty);
+fn damaged_bytes_that_are_not_refused_are_missed() {
+    assert_caught(Bug::UploadHashNotChecked, Promise::Verdicts);
 }
 
 #[test]
