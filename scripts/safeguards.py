@@ -72,6 +72,7 @@ def main() -> None:
     parser.add_argument("crate", type=Path, help="its folder, such as crates/core/ledger")
     parser.add_argument("--suites", nargs="+", required=True, help="as for `cargo test --test`")
     parser.add_argument("--skip", nargs="*", default=[], help="parts of the names of files to leave alone")
+    parser.add_argument("--skip-tests", nargs="*", default=[], help="parts of the names of slow tests")
     parser.add_argument("--scratch", type=Path, default=ROOT / "target/safeguards")
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     options = parser.parse_args()
@@ -81,17 +82,18 @@ def main() -> None:
     safeguards = [safeguard for file in files for safeguard in find(file)]
     safeguards, programs = build(safeguards, options.crate, options.suites, options.scratch)
     folder = options.scratch / "source"
-    tests = tests_that_meet_each(programs, folder, options.scratch / "record", options.jobs)
+    tests = tests_that_meet_each(programs, options.skip_tests, folder, options.scratch / "record")
 
     def is_noticed(number: int) -> bool:
         return any(fails_without(number, program, test, folder) for program, test in tests[number])
 
+    unnoticed = 0
     with ThreadPoolExecutor(options.jobs) as pool:
-        noticed = list(pool.map(is_noticed, range(len(safeguards))))
-    for number, safeguard in enumerate(safeguards):
-        if not noticed[number]:
-            print("hidden " if tests[number] else "never met", safeguard)
-    print(f"The tests notice the loss of {sum(noticed)} of {len(safeguards)} safeguards.")
+        for number, noticed in enumerate(pool.map(is_noticed, range(len(safeguards)))):
+            if not noticed:
+                unnoticed += 1
+                print("hidden:   " if tests[number] else "never met:", safeguards[number], flush=True)
+    print(f"No test notices the loss of {unnoticed} of {len(safeguards)} safeguards.")
 
 
 def find(file: Path) -> Iterator[Safeguard]:
@@ -194,13 +196,15 @@ def write_if_changed(path: Path, content: bytes) -> None:
         path.write_bytes(content)
 
 
-def tests_that_meet_each(programs: list[str], folder: Path, record: Path, jobs: int) -> dict[int, list]:
+def tests_that_meet_each(
+    programs: list[str], skipped: list[str], folder: Path, record: Path
+) -> dict[int, list]:
     """By safeguard, the tests in which it objects. Those that meet fewest, the quickest, come first."""
     met = defaultdict(set)
     for program in programs:
         record.write_text("")
         # With one thread, a test would not run on a thread of its own name.
-        command = [program, "--quiet", f"--test-threads={max(jobs, 2)}"]
+        command = [program, "--quiet", "--test-threads=8", *(f"--skip={name}" for name in skipped)]
         environment = os.environ | {"SAFEGUARD_RECORD": str(record)}
         subprocess.run(command, cwd=folder, env=environment, stdout=sys.stderr, check=True)
         for line in record.read_text().splitlines():
