@@ -13,6 +13,7 @@ mod rejected_sums;
 mod repeats;
 mod retries;
 mod rig;
+mod safeguards;
 mod saving;
 mod sealing;
 mod shares;

@@ -227,7 +227,7 @@ fn refusals_that_nodes_make_by_themselves_get_consecutive_lines() {
 
 impl Rig {
     #[track_caller]
-    fn refuses(&mut self, site: usize, message: SiteMessage, reason: Refusal) {
+    pub fn refuses(&mut self, site: usize, message: SiteMessage, reason: Refusal) {
         let (round, seq, before) = (message.round(), self.events.len(), codec::encode(&self.ledger.round()));
         assert_eq!(self.send(site, message), Outcome::Refused { reason, seq: seq as u64 });
         assert_eq!(self.events[seq..], [Event::Refused { round, site: Some(name(site)), reason, count: 1 }]);

@@ -127,6 +127,12 @@ fn a_round_that_could_never_be_unmasked_aborts_before_anyone_has_trained() {
 }
 
 #[test]
+fn a_complaint_that_was_upheld_changes_nothing_when_it_comes_again() {
+    let mut rig = Rig::with_unreadable_shares(1);
+    assert_eq!(rig.send(0, SiteMessage::Complain(rig.complaint(0, LIAR))), Outcome::NoOp);
+}
+
+#[test]
 fn a_false_complaint_convicts_the_holder_whatever_it_discloses() {
     for discloser in [Some(0), Some(1), None] {
         let mut rig = Rig::at(Stage::Upload);
@@ -224,7 +230,7 @@ impl Rig {
         self
     }
 
-    fn complaint(&self, site: usize, dealer: usize) -> Signed<Complaint> {
+    pub fn complaint(&self, site: usize, dealer: usize) -> Signed<Complaint> {
         let exhibit = self.exhibit(dealer, site);
         let (dealing, ring_index) = (&exhibit.dealing().body, exhibit.dealer.ring_index);
         let disclosure = self.secrets(site).complain(dealing.binding().as_bytes(), &dealing.terms);

@@ -179,14 +179,14 @@ fn a_restored_cluster_still_shuts_out_a_node_that_was_removed_before_the_backup(
     assert!(rig.ledger.cluster_config().removed.contains(&3), "{:?}", rig.ledger.cluster_config());
 }
 
-fn address(id: u64) -> NodeAddress {
+pub fn address(id: u64) -> NodeAddress {
     NodeAddress { id, url: format!("https://node-{id}:7001"), voter: true }
 }
 
-fn replacement() -> NodeChange {
+pub fn replacement() -> NodeChange {
     NodeChange { add: Some(address(3)), remove: Some(2) }
 }
 
-fn advance(rig: &mut Rig) -> Outcome {
+pub fn advance(rig: &mut Rig) -> Outcome {
     rig.apply(Command::AdvanceChange { revision: rig.ledger.cluster_config().revision })
 }
