@@ -80,11 +80,11 @@ impl Addresses {
 /// A node's kit also lists the newcomer of a change that is under way. The newcomer may have its vote by the next start,
 /// and the recovery gate must then hear it before the node applies the entry that has its address.
 fn for_the_next_start(cluster_config: &ClusterConfig, known: &[NodeAddress]) -> Vec<NodeAddress> {
-    let (members, newcomer) = (cluster_config.nodes(), cluster_config.newcomer());
     let mut nodes = cluster_config.update(known);
-    // The newcomer of a cancelled change is not among the removed, so `update` would keep it.
-    nodes.retain(|node| members.contains(&node.id) && newcomer.is_none_or(|new| new.id != node.id));
-    nodes.extend(newcomer.map(|new| NodeAddress { voter: false, ..new.clone() }));
+    if let Some(new) = cluster_config.newcomer() {
+        nodes.retain(|node| node.id != new.id);
+        nodes.push(NodeAddress { voter: false, ..new.clone() });
+    }
     nodes
 }
 
