@@ -93,6 +93,7 @@ impl World {
     fn step(&mut self) {
         let (now, entries) = env::with(|env| (env.now, env.log.entries.len()));
         self.let_faults_strike();
+        env::with(Env::note_unwell_nodes);
         self.boot_and_halt();
         for request in env::with(Env::carry_traffic) {
             match (request.server(), self.machines.get(&request.server())) {
@@ -114,7 +115,6 @@ impl World {
             logging::take_panic().into_iter().for_each(|panic| env.violate(Promise::NoPanic, panic));
             if env.is_on_a_tick() || env.log.entries.len() > entries {
                 env.note_repairs();
-                env.note_unwell_nodes();
                 env.keep_saved_files();
                 let noticed = self.watch.look(env);
                 env.history.violations.extend(noticed);
