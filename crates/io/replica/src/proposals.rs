@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tokio::sync::{Semaphore, mpsc, oneshot};
+use tokio::time::timeout;
 
 use crate::node::Node;
 use crate::peers::wire::{Reply, Request};
@@ -15,7 +16,7 @@ pub(crate) const MAX_QUEUED: usize = 1024;
 
 /// An entry takes no more commands once it is this large.
 const FULL_ENTRY_BYTES: usize = 1 << 20;
-/// Enough to fill a long link. While all are out, proposals gather, which is all the batching there is.
+/// Enough to fill a long link. While all are out, proposals gather.
 const MAX_ENTRIES_IN_FLIGHT: usize = 8;
 
 pub(crate) struct Proposal {
@@ -28,11 +29,16 @@ pub(crate) async fn run(node: Arc<Node>, mut queue: mpsc::Receiver<Proposal>) {
     while let Ok(slot) = slots.clone().acquire_owned().await
         && let Some(first) = queue.recv().await
     {
-        let (node, proposals) = (node.clone(), gather(first, &mut queue));
-        tokio::spawn(async move {
-            node.commit(proposals).await;
+        let (proposer, proposals) = (node.clone(), gather(first, &mut queue));
+        let committing = tokio::spawn(async move {
+            proposer.commit(proposals).await;
             drop(slot);
         });
+        // An entry costs every node far more than a command does. So the proposals that follow gather until this entry
+        // is committed, as in Nagle's algorithm, but only briefly, and not if they fill an entry already.
+        if queue.len() < MAX_COMMANDS_PER_ENTRY {
+            _ = timeout(node.config.timers.gathering(), committing).await;
+        }
     }
 }
 

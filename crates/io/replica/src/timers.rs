@@ -72,6 +72,11 @@ impl Timers {
         self.round_trip * 50
     }
 
+    /// The longest that a proposal waits for others to share its entry, while an earlier entry is being committed.
+    pub(crate) fn gathering(self) -> Duration {
+        self.round_trip / 10
+    }
+
     /// The timeout of a proposal that hangs although the leader is in touch. A lost leader is noticed much sooner.
     pub(crate) fn forward_timeout(self) -> Duration {
         self.round_trip * 100
