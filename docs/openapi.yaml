@@ -208,7 +208,7 @@ paths:
       requestBody: {description: "A `Poll`.", content: {application/octet-stream: {}}}
       responses:
         "200":
-          description: "`SiteEvents`."
+          description: "A zero byte for each heartbeat, and then a byte 1 and the `SiteEvents`. A reply that ends before those counts as a 503."
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}

@@ -4,6 +4,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -18,6 +19,8 @@ pub struct Presence {
     pub rounds: Arc<OpenRounds>,
     pub training: TrainingReports,
     studies: Mutex<BTreeMap<PolledFor, Vec<Seen>>>,
+    /// How many sites have a poll open at this node. A site counts once for each of its studies.
+    polling_here: AtomicU32,
     /// How long a site counts as online after its last poll.
     linger: Duration,
 }
@@ -42,17 +45,19 @@ struct Seen {
 
 impl Presence {
     pub fn new(timing: Timing) -> Self {
-        Self {
-            rounds: Arc::default(),
-            training: TrainingReports::default(),
-            studies: Mutex::default(),
-            linger: timing.online_after_poll(),
-        }
+        let (rounds, training, studies, polling_here) = Default::default();
+        Self { rounds, training, studies, polling_here, linger: timing.online_after_poll() }
     }
 
     pub fn polling(&self, study: PolledFor, site: u32) -> Polling<'_> {
-        self.covering(study, site)[site as usize].open_polls += 1;
+        let seen = &mut self.covering(study, site)[site as usize];
+        seen.open_polls += 1;
+        self.polling_here.fetch_add(u32::from(seen.open_polls == 1), Relaxed);
         Polling { presence: self, study, site }
+    }
+
+    pub fn sites_polling_here(&self) -> u32 {
+        self.polling_here.load(Relaxed)
     }
 
     /// The sites that poll this node, for telling the others.
@@ -94,6 +99,7 @@ impl Drop for Polling<'_> {
     fn drop(&mut self) {
         let seen = &mut self.presence.covering(self.study, self.site)[self.site as usize];
         seen.open_polls -= 1;
+        self.presence.polling_here.fetch_sub(u32::from(seen.open_polls == 0), Relaxed);
         seen.here = Some(Instant::now());
     }
 }

@@ -61,7 +61,7 @@ pub struct Poll {
     /// The digest of the charter that the site works for.
     pub study: Digest,
     pub after: Cursor,
-    /// The node answers by then even if nothing happened, so that silence means trouble.
+    /// The node answers or sends a heartbeat by then, even if nothing happened, so that silence means trouble.
     pub hold_ms: u32,
     /// The digest of the last [`PendingProofs`] heard.
     pub pending_proofs: Digest,

@@ -79,7 +79,27 @@ impl Node {
     }
 
     pub async fn poll(&self, poll: &Poll) -> Result<SiteEvents, Error> {
-        self.post(route::POLL, poll).await
+        self.poll_with_heartbeats(poll, || {}).await
+    }
+
+    /// A busy node may hold the poll for longer than it asks. It then sends a heartbeat after each [`Poll::hold_ms`].
+    pub async fn poll_with_heartbeats(
+        &self,
+        poll: &Poll,
+        on_heartbeat: impl Fn(),
+    ) -> Result<SiteEvents, Error> {
+        let mut reply = self.start(self.http.post(self.at(route::POLL)).body(codec::encode(poll))).await?;
+        while let Some(piece) = reply.next().await? {
+            // A heartbeat is the encoding of `None`, which is a zero. The site events follow as `Some`.
+            let Some(start) = piece.iter().position(|&byte| byte != 0) else {
+                on_heartbeat();
+                continue;
+            };
+            let bytes = reply.rest_after(piece[start..].to_vec()).await?;
+            let site_events: Option<_> = codec::decode(&bytes).map_err(|error| self.unavailable(error))?;
+            return site_events.ok_or_else(|| self.unavailable("the reply has no site events"));
+        }
+        Err(self.unavailable("it broke the poll off"))
     }
 
     /// Succeeds once the log has the message, or if it came too late to matter.
@@ -252,8 +272,12 @@ impl Download {
         self.response.chunk().await.map_err(|error| self.node.broken(&error))
     }
 
-    async fn whole(mut self) -> Result<Vec<u8>, Error> {
-        let mut bytes = Vec::new();
+    async fn whole(self) -> Result<Vec<u8>, Error> {
+        self.rest_after(Vec::new()).await
+    }
+
+    /// Appends the rest of the reply to the `bytes` that have been read already.
+    async fn rest_after(mut self, mut bytes: Vec<u8>) -> Result<Vec<u8>, Error> {
         while let Some(piece) = self.next().await? {
             if bytes.len() + piece.len() > MAX_REPLY_BYTES {
                 return Err(self.node.unavailable("the reply is too long"));

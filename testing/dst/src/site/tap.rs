@@ -23,8 +23,8 @@ pub struct Tap {
 }
 
 impl Link for Tap {
-    async fn poll(&self, poll: &Poll) -> Result<SiteEvents, Error> {
-        let site_events = self.node.poll(poll).await?;
+    async fn poll(&self, poll: &Poll, on_heartbeat: impl Fn() + Send + Sync) -> Result<SiteEvents, Error> {
+        let site_events = self.node.poll_with_heartbeats(poll, on_heartbeat).await?;
         env::with(|env| {
             site_events.events.iter().for_each(|event| env.history.heard(site_events.cursor.round, event))
         });

@@ -27,10 +27,10 @@ pub struct Watched {
 }
 
 impl Link for Watched {
-    async fn poll(&self, poll: &Poll) -> Result<SiteEvents, Error> {
-        let mut site_events = self
-            .exchange(Request::Poll { after: poll.after }, poll, self.node.poll(poll), Reply::of_site_events)
-            .await?;
+    async fn poll(&self, poll: &Poll, on_heartbeat: impl Fn() + Send + Sync) -> Result<SiteEvents, Error> {
+        let polling = self.node.poll_with_heartbeats(poll, on_heartbeat);
+        let mut site_events =
+            self.exchange(Request::Poll { after: poll.after }, poll, polling, Reply::of_site_events).await?;
         for point in points_in(&site_events).filter(|_| site_events.cursor > poll.after) {
             self.actor.reach(site_events.cursor.round, point).await;
         }

@@ -5,6 +5,7 @@ mod call;
 mod cluster;
 mod download;
 mod failure;
+mod hold;
 mod operator;
 mod peer;
 mod proof;

@@ -1,17 +1,16 @@
 //! A site's long poll, and its messages.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use tokio::time::sleep;
 use wardround_identity::{Name, codec};
 use wardround_ledger::{Command, Study};
 use wardround_protocol::{Poll, RoundId, SiteEvents, SiteMessage};
 
 use super::call::{Call, answer};
 use super::failure::{Failure, Reply};
+use super::hold::Hold;
 use super::proof::{self, Examiners};
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
@@ -19,9 +18,8 @@ use crate::presence::{Polling, Presence};
 use crate::shares::Shares;
 use crate::signals::StudySignals;
 
-const LONGEST_HOLD: Duration = Duration::from_secs(30);
 const MAX_POLL_BYTES: usize = 96;
-/// A release for the largest cohort is the longest, but for answers to inquests.
+/// The size limit of a message. It fits a release for the largest cohort. Answers to inquests get an allowance on top.
 const MAX_MESSAGE_BYTES: usize = 512 << 10;
 
 pub async fn poll(
@@ -30,7 +28,7 @@ pub async fn poll(
     State(shares): State<Arc<Shares>>,
     mut call: Call,
     body: Body,
-) -> Reply<Vec<u8>> {
+) -> Reply<Body> {
     let log = call.log.clone();
     let latest_round = |poll: &Poll| {
         let number = log.ledger().studies().get(poll.study).map_or(0, |study| study.cursor().round);
@@ -38,13 +36,17 @@ pub async fn poll(
     };
     let (site, poll) = call.site_saying(body, MAX_POLL_BYTES, latest_round).await?;
     call.check_place_in(poll.study).await?;
-    tokio::select! {
-        biased;
-        _ = call.access.lifecycle.until_sick() => {
-            Ok(codec::encode(&SiteEvents { stepped_aside: true, ..SiteEvents::nothing(poll.after) }))
+    let hold = Hold::new(poll, presence.sites_polling_here());
+    let answer = async move {
+        tokio::select! {
+            biased;
+            _ = call.access.lifecycle.until_sick() => {
+                Ok(SiteEvents { stepped_aside: true, ..SiteEvents::nothing(poll.after) })
+            }
+            answer = answer_poll(&call, &gossip, &presence, &shares, site, poll, hold) => answer,
         }
-        answer = answer_poll(&call, &gossip, &presence, &shares, site, poll) => answer,
-    }
+    };
+    hold.respond(log, answer).await
 }
 
 async fn answer_poll(
@@ -54,7 +56,8 @@ async fn answer_poll(
     shares: &Shares,
     site: Name,
     poll: Poll,
-) -> Reply<Vec<u8>> {
+    hold: Hold,
+) -> Reply<SiteEvents> {
     let number = call.log.ledger().roster().get(&site).map(|enrolment| enrolment.number);
     let round_id = |number| RoundId { study: poll.study, number };
     if let Some(number) = number {
@@ -78,7 +81,7 @@ async fn answer_poll(
         () = call.log.cut_off() => return Err(Failure::cut_off()),
         () = isolated(&call.log, gossip) => return Err(Failure::cut_off()),
         () = call.access.lifecycle.until_leaving() => return Err(Failure::leaving()),
-        in_touch = hold(&call.log, poll) => in_touch.then(|| latest(&call.log, &site, poll)).ok_or_else(Failure::cut_off)?,
+        held = hold.wait(&call.log) => held.map(|()| latest(&call.log, &site, poll))?,
     };
     let mut site_events = unless_behind(&call.log, poll, site_events).await?;
     if !shares.deliver(poll.study, &site, &mut site_events).await? {
@@ -90,7 +93,7 @@ async fn answer_poll(
     let cluster_config_revision = gossip.peers.known_cluster_config().borrow().revision;
     let round_age_ms =
         presence.rounds.age(round_id(site_events.cursor.round)).map(|age| age.as_millis() as u64);
-    Ok(codec::encode(&SiteEvents { cluster_config_revision, round_age_ms, ..site_events }))
+    Ok(SiteEvents { cluster_config_revision, round_age_ms, ..site_events })
 }
 
 pub async fn message(
@@ -113,12 +116,6 @@ pub async fn message(
         answer(call.access.refusals.paced(site, proposing).await?)?;
     }
     Ok(codec::encode(&()))
-}
-
-/// Says whether the node is in touch by then. "Nothing new" from one that would not know would keep the site here.
-async fn hold(log: &Log, poll: Poll) -> bool {
-    sleep(Duration::from_millis(poll.hold_ms.into()).min(LONGEST_HOLD)).await;
-    log.is_in_touch_within(log.timing.hold_during_election()).await
 }
 
 async fn next_site_events(

@@ -47,6 +47,20 @@ async fn in_short_rounds_a_paused_node_costs_little_more_than_an_election() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn heartbeats_keep_one_poll_open_and_their_end_is_noticed_as_soon_as_a_missing_answer() {
+    let (mut rig, home) = Rig::running().await;
+    rig.state().nodes[home].sends_heartbeats = true;
+    rig.invite().await;
+    sleep(SECOND).await;
+    let polls = |rig: &Rig| rig.state().requests.iter().filter(|(_, it)| *it == Request::Poll).count();
+    let before = polls(&rig);
+    sleep(20 * SECOND).await;
+    assert_eq!(polls(&rig), before);
+    rig.state().nodes[home].paused = true;
+    assert!(rig.ask(Stage::Deal, SiteEvent::Committee(rig.play.committee().into())).await < 3 * SECOND / 2);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_message_that_is_stuck_at_a_paused_node_moves_on_with_the_poll() {
     let (mut rig, home) = Rig::running().await;
     rig.invite().await;

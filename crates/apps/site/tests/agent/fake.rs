@@ -61,6 +61,8 @@ pub struct NodeState {
     pub paused: bool,
     pub drops_polls: bool,
     pub never_holds_polls: bool,
+    /// It holds each poll until there is news.
+    pub sends_heartbeats: bool,
     pub corrupts: bool,
     pub has_no_room: bool,
     /// It says so in answer to polls and takes no other request, but goes on with the transfers that it has.
@@ -160,18 +162,27 @@ impl FakeNode {
 }
 
 impl Link for FakeNode {
-    async fn poll(&self, &Poll { after, hold_ms, .. }: &Poll) -> Result<SiteEvents, Error> {
+    async fn poll(
+        &self,
+        &Poll { after, hold_ms, .. }: &Poll,
+        on_heartbeat: impl Fn() + Send + Sync,
+    ) -> Result<SiteEvents, Error> {
         self.arrive(Request::Poll).await?;
         if hold_ms > 0 {
             self.cluster.state().last_held = Some(self.id);
         }
         let hold_ms = if self.is(|node| node.never_holds_polls) { 0 } else { hold_ms };
-        let until = Instant::now() + Duration::from_millis(hold_ms.into());
+        let hold = Duration::from_millis(hold_ms.into());
+        let mut until = Instant::now() + hold;
         let has_site_events = |state: MutexGuard<State>| state.cursor > after || state.finished;
         while self.is(|node| node.drops_polls)
             || (Instant::now() < until && !has_site_events(self.cluster.state()))
         {
             self.spend(TICK).await?;
+            if Instant::now() >= until && self.is(|node| node.sends_heartbeats) {
+                on_heartbeat();
+                until += hold;
+            }
         }
         let state = self.cluster.state();
         let unheard = state.events.iter().filter(|(at, _)| *at > after && at.round == state.cursor.round);

@@ -5,6 +5,7 @@ mod credentials;
 mod dev;
 mod disks;
 mod fleet;
+mod heartbeats;
 mod life;
 mod mistakes;
 mod office;

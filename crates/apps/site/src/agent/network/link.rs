@@ -22,7 +22,11 @@ pub type ModelPieces = BoxStream<'static, Result<Bytes, Error>>;
 
 /// Single attempts at one node, as [`Node`] makes them. A call may hang: the agent drops it when it has waited enough.
 pub trait Link: Sized + Send + Sync + 'static {
-    fn poll(&self, poll: &Poll) -> impl Future<Output = Result<SiteEvents, Error>> + Send;
+    fn poll(
+        &self,
+        poll: &Poll,
+        on_heartbeat: impl Fn() + Send + Sync,
+    ) -> impl Future<Output = Result<SiteEvents, Error>> + Send;
 
     fn send(&self, message: &SiteMessage) -> impl Future<Output = Result<(), Error>> + Send;
 
@@ -57,8 +61,8 @@ pub trait Link: Sized + Send + Sync + 'static {
 }
 
 impl Link for Node {
-    async fn poll(&self, poll: &Poll) -> Result<SiteEvents, Error> {
-        Node::poll(self, poll).await
+    async fn poll(&self, poll: &Poll, on_heartbeat: impl Fn() + Send + Sync) -> Result<SiteEvents, Error> {
+        self.poll_with_heartbeats(poll, on_heartbeat).await
     }
 
     async fn send(&self, message: &SiteMessage) -> Result<(), Error> {

@@ -130,7 +130,7 @@ impl<L: Link> Nodes<L> {
             _ = work.wait_for(|work| *work == trained).await;
             sleep(self.timers.0.report_interval()).await;
             // The open poll goes on, since it is also what notices a frozen node.
-            _ = self.ask(node, &Poll { hold_ms: 0, work: Work::Trained, ..poll }).await;
+            _ = self.ask(node, &Poll { hold_ms: 0, work: Work::Trained, ..poll }, || {}).await;
         }
         std::future::pending().await
     }
@@ -185,7 +185,7 @@ impl<L: Link> Nodes<L> {
     /// Probes a node with a poll that it must answer at once.
     pub(super) async fn is_alive(&self, node: usize) -> bool {
         let poll = Poll { hold_ms: 0, ..self.learned().last_poll };
-        let answer = timeout(self.allowance(), self.ask(node, &poll)).await;
+        let answer = timeout(self.allowance(), self.ask(node, &poll, || {})).await;
         matches!(answer, Ok(Ok(_) | Err(Error::Refused { .. })))
     }
 
@@ -249,12 +249,16 @@ impl<L: Link> Nodes<L> {
         let (hold_ms, training) = (hold.as_millis().try_into().unwrap_or(u32::MAX), self.learned().training);
         let poll = Poll { hold_ms, work, training, ..poll };
         let (began, limit) = (Instant::now(), hold + self.allowance());
-        let Ok(answer) = timeout(limit, self.ask(node, &poll)).await else {
-            self.learned().allowance.timed_out();
-            return Err(Error::Unavailable(format!("a node was silent for {limit:.1?}")));
+        let (last_heard, mut heartbeats) = watch::channel(began);
+        let site_events = tokio::select! {
+            biased;
+            answer = self.ask(node, &poll, || _ = last_heard.send_replace(Instant::now())) => answer?,
+            () = async { while timeout(limit, heartbeats.changed()).await.is_ok() {} } => {
+                self.learned().allowance.timed_out();
+                return Err(Error::Unavailable(format!("a node was silent for {limit:.1?}")));
+            }
         };
-        let site_events = answer?;
-        self.learned().allowance.answered(began.elapsed().saturating_sub(hold));
+        self.learned().allowance.answered(last_heard.borrow().elapsed().saturating_sub(hold));
         // A node that keeps answering at once, with nothing new, must not make the site spin.
         let is_summoned =
             site_events.pending_proofs.as_ref().is_some_and(|new| new.digest != poll.pending_proofs);
@@ -269,8 +273,13 @@ impl<L: Link> Nodes<L> {
     }
 
     /// Sends a poll. The answer that the node has stepped aside is trouble, and is passed on to the transfers there.
-    async fn ask(&self, node: usize, poll: &Poll) -> Result<SiteEvents, Error> {
-        let site_events = self.link(node).poll(poll).await?;
+    async fn ask(
+        &self,
+        node: usize,
+        poll: &Poll,
+        on_heartbeat: impl Fn() + Send + Sync,
+    ) -> Result<SiteEvents, Error> {
+        let site_events = self.link(node).poll(poll, on_heartbeat).await?;
         if site_events.stepped_aside {
             self.stepped_aside.send_replace(node);
             return Err(Error::Unavailable("a node has stepped aside".into()));

@@ -74,7 +74,7 @@ async fn sites_that_the_thief_keeps_waiting_find_the_new_key_by_themselves() {
         let poll: Poll = codec::decode(&body).unwrap();
         counter.fetch_add(1, Ordering::Relaxed);
         tokio::time::sleep(Duration::from_millis(poll.hold_ms.into())).await;
-        codec::encode(&SiteEvents::nothing(poll.after))
+        codec::encode(&Some(SiteEvents::nothing(poll.after)))
     };
     let _thief = serve_as(&cluster.office.kit("node-3"), Router::new().route(route::POLL, post(nothing_new)));
     let _agents = SITES
@@ -106,10 +106,10 @@ async fn one_invitation_from_a_stolen_node_does_not_end_a_sites_part_in_the_stud
     .await;
     invitation.round = u64::MAX - 1;
     let cursor = Cursor { round: invitation.round, stage: Stage::Keys, voidings: 0 };
-    let site_events = codec::encode(&SiteEvents {
+    let site_events = codec::encode(&Some(SiteEvents {
         events: vec![SiteEvent::Invited(invitation)],
         ..SiteEvents::nothing(cursor)
-    });
+    }));
     cluster.kill(3).await;
     let (stolen, joined) = (cluster.office.kit("node-3"), Arc::new(Notify::new()));
     let on_keys = joined.clone();
