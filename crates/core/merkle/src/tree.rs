@@ -5,7 +5,8 @@ use crate::{Hash, Subtrees};
 /// A tree over a fixed list of leaves, which keeps their hashes only.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Tree {
-    /// The full subtrees of each height, from the leaves up.
+    /// The nodes of each height, from the leaves up to the root. A node without a sibling is repeated one level up,
+    /// which gives the RFC's tree, and lets a proof be read off without hashing.
     levels: Vec<Vec<Hash>>,
 }
 
@@ -13,9 +14,9 @@ impl Tree {
     pub fn new(leaves: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Self {
         let leaves: Vec<Hash> = leaves.into_iter().map(|leaf| Hash::of_leaf(leaf.as_ref())).collect();
         let parents = |level: &Vec<Hash>| {
-            let (pairs, _) = level.as_chunks();
-            (!pairs.is_empty())
-                .then(|| pairs.iter().map(|&[left, right]| Hash::of_node(left, right)).collect())
+            let (pairs, unpaired) = level.as_chunks();
+            let parents = pairs.iter().map(|&[left, right]| Hash::of_node(left, right));
+            (!pairs.is_empty()).then(|| parents.chain(unpaired.iter().copied()).collect())
         };
         Self { levels: std::iter::successors(Some(leaves), parents).collect() }
     }
@@ -31,7 +32,12 @@ impl Tree {
 
     /// The proof for [`crate::verify_inclusion`]. It is empty if there is no such leaf.
     pub fn prove(&self, index: u64) -> Vec<Hash> {
-        self.inclusion_proof(index, self.size()).expect("a tree has all its subtrees")
+        let mut proof = Vec::with_capacity(self.levels.len());
+        if index < self.size() {
+            let siblings = self.levels.iter().zip(0..).map(|(level, height)| level.get((index as usize >> height) ^ 1));
+            proof.extend(siblings.flatten());
+        }
+        proof
     }
 }
 
@@ -39,7 +45,7 @@ impl Subtrees for Tree {
     type Error = &'static str;
 
     fn subtree(&self, level: u32, index: u64) -> Result<Hash, Self::Error> {
-        let hash = self.levels.get(level as usize).and_then(|level| level.get(usize::try_from(index).ok()?));
-        hash.copied().ok_or("the tree is smaller than that")
+        let is_full = index < self.size().checked_shr(level).unwrap_or(0);
+        is_full.then(|| self.levels[level as usize][index as usize]).ok_or("the tree is smaller than that")
     }
 }
