@@ -34,7 +34,8 @@ impl Tree {
     pub fn prove(&self, index: u64) -> Vec<Hash> {
         let mut proof = Vec::with_capacity(self.levels.len());
         if index < self.size() {
-            let siblings = self.levels.iter().zip(0..).map(|(level, height)| level.get((index as usize >> height) ^ 1));
+            let siblings =
+                self.levels.iter().zip(0..).map(|(level, height)| level.get((index as usize >> height) ^ 1));
             proof.extend(siblings.flatten());
         }
         proof

@@ -68,18 +68,32 @@ pub(super) fn distinct<'a>(
     })
 }
 
-/// Checks that a real site dealt under its own name and key, for this very round, to this very committee.
-pub(super) fn check_member(
+/// Checks that each is a real site that dealt under its own name and key, for this very round, to this very committee.
+pub(super) fn check_members<'a>(
     peers: &mut Peers,
     context: &Context,
-    member: &Member,
+    members: impl IntoIterator<Item = &'a Member>,
 ) -> Result<(), Misbehaviour> {
-    let site = || member.site().clone();
-    let signer = peers.key_of(member.site(), &member.membership)?;
-    let dealing = (member.dealing.verify(&signer).ok())
-        .filter(|dealing| dealing.is_by(&member.membership.body))
-        .filter(|dealing| (dealing.study, dealing.round) == (context.study, context.round))
-        .ok_or_else(|| Misbehaviour::ForgedDealing { site: site() })?;
+    let members = Vec::from_iter(members);
+    for member in &members {
+        peers.key_of(member.site(), &member.membership)?;
+    }
+    let dealings =
+        Vec::from_iter(members.iter().map(|member| (&member.dealing, &member.membership.body.key)));
+    if let Some(index) = Signed::first_forged(&dealings) {
+        return Err(Misbehaviour::ForgedDealing { site: members[index].site().clone() });
+    }
+    members.into_iter().try_for_each(|member| check_dealing(context, member))
+}
+
+/// Checks what a dealing says, once its signature is known to be the member's.
+fn check_dealing(context: &Context, member: &Member) -> Result<(), Misbehaviour> {
+    let (site, dealing) = (|| member.site().clone(), &member.dealing.body);
+    let is_for_this_round = (dealing.study, dealing.round) == (context.study, context.round);
+    require(
+        dealing.is_by(&member.membership.body) && is_for_this_round,
+        Misbehaviour::ForgedDealing { site: site() },
+    )?;
     require(dealing.committee == context.committee, Misbehaviour::DealtElsewhere { site: site() })?;
     require((1..=context.weights.heaviest).contains(&dealing.weight), Misbehaviour::WrongWeights)
 }

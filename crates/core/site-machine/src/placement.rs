@@ -6,7 +6,7 @@ use wardround_secagg::{Masks, Secrets};
 
 use super::memory::WriteAheadRecord;
 use super::misbehaviour::{SitOut, require};
-use super::peers::{Peers, check_member, distinct};
+use super::peers::{Peers, check_members, distinct};
 use super::{Identity, Misbehaviour};
 
 /// A site's place, with the masks that it has agreed with its real neighbours.
@@ -39,8 +39,8 @@ impl CheckedRingIndex {
         for placed in everyone() {
             let is_in = placed.is_in(&context.cohort, context.ring.size());
             require(is_in, Misbehaviour::NotInCohort { ring_index: placed.ring_index })?;
-            check_member(peers, context, &placed.member)?;
         }
+        check_members(peers, context, everyone().map(|placed| &placed.member))?;
         let (secrets, dealt) = (&write_ahead.secrets, &own.member.dealing.body);
         let is_own = me.is(&own.member.membership.body)
             && (dealt.mask_key, dealt.weight) == (secrets.mask_key(), write_ahead.weight);

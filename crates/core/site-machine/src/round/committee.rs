@@ -2,7 +2,7 @@
 //!
 //! A site deals to one committee only. A second could be made to release the secret that the first keeps back.
 
-use wardround_identity::{Digest, PublicKey};
+use wardround_identity::{Digest, PublicKey, Signed};
 use wardround_protocol::{Committee, Deal, Dealing, Holder, SiteMessage, Stage, binding};
 use wardround_secagg::MAX_HOLDERS;
 
@@ -105,14 +105,14 @@ fn check(
     )?;
     distinct(holders.iter().map(|holder| &holder.membership))?;
     require(holders.is_sorted_by_key(|holder| &holder.keys.body.site), Misbehaviour::UnsortedCommittee)?;
-    holders.iter().map(|holder| check_holder(holder, invited, peers)).collect()
-}
-
-fn check_holder(holder: &Holder, invited: &Invited, peers: &mut Peers) -> Result<PublicKey, Misbehaviour> {
-    let site = &holder.keys.body.site;
-    let signer = peers.key_of(site, &holder.membership)?;
+    let signers = holders.iter().map(|holder| peers.key_of(&holder.keys.body.site, &holder.membership));
+    let signers = signers.collect::<Result<Vec<_>, _>>()?;
     let here = (invited.study(), invited.invitation().round);
-    let signed = holder.keys.verify(&signer).is_ok_and(|keys| (keys.study, keys.round) == here);
-    require(signed, Misbehaviour::ForgedKeys { site: site.clone() })?;
-    Ok(signer)
+    let for_another_round =
+        holders.iter().position(|holder| (holder.keys.body.study, holder.keys.body.round) != here);
+    let signed_keys = Vec::from_iter(holders.iter().map(|holder| &holder.keys).zip(&signers));
+    match for_another_round.or_else(|| Signed::first_forged(&signed_keys)) {
+        Some(index) => Err(Misbehaviour::ForgedKeys { site: holders[index].keys.body.site.clone() }),
+        None => Ok(signers),
+    }
 }

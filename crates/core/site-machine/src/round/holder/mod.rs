@@ -13,7 +13,7 @@ use wardround_secagg::{Delivery, Secret, Share};
 use self::release::Endorsed;
 pub(super) use self::seal::CheckedSeal;
 use crate::misbehaviour::{SitOut, require};
-use crate::peers::{check_member, distinct};
+use crate::peers::{check_members, distinct};
 use crate::round::{Round, Turn};
 use crate::{Effect, Misbehaviour};
 
@@ -22,7 +22,7 @@ pub(crate) struct CheckedCohort {
     context: Context,
     cohort: Arc<Cohort>,
     holder_index: u32,
-    /// By place. `None` where the ciphertext did not open.
+    /// By ring index. `None` where the ciphertext did not open.
     shares: Vec<Option<[Share; 3]>>,
 }
 
@@ -37,7 +37,7 @@ impl Round {
             && cohort.tree().root() == context.cohort;
         require(matches, Misbehaviour::WrongCohort)?;
         distinct(cohort.members.iter().map(|member| &member.membership))?;
-        cohort.members.iter().try_for_each(|member| check_member(turn.peers, context, member))?;
+        check_members(turn.peers, context, &cohort.members)?;
         require(cohort.weights() == context.weights, Misbehaviour::WrongWeights)?;
         require(Cohort::arrange(cohort.members.clone()) == **cohort, Misbehaviour::ChosenOrder)?;
         let shares = unpack(turn, &holding, holder_index)?;
@@ -52,7 +52,7 @@ impl CheckedCohort {
         &self.context
     }
 
-    /// By place.
+    /// By ring index.
     pub fn members(&self) -> &[Member] {
         &self.cohort.members
     }

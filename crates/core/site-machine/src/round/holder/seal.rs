@@ -43,7 +43,7 @@ impl CheckedSeal {
         &self.confirmation
     }
 
-    /// By place.
+    /// By ring index.
     pub fn counted(&self) -> &[bool] {
         &self.counted
     }
