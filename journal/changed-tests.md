@@ -424,3 +424,9 @@ that the versions given to its trainer never go back, which it did not before. N
 | `a_boost_that_the_first_inquest_could_not_prove_is_convicted_and_never_saved` | Its model has 2^20 + 1 parameters in place of 6,000. Only a packed model still has a first inquest that cannot prove a boost. |
 | The binding test | It replays a third study, whose calibration has packings, since a small model no longer learns any. |
 | `secagg/tests/encoding` | Tests of rules that are gone, such as the widening of a light site's bounds, were replaced by ports of the reviews' 28 tests. |
+
+## The wait for a site that does not answer its invitation
+
+| Test | Change |
+|---|---|
+| `sites_that_have_trained_wait_for_an_online_site_and_not_for_an_offline_one` | It pins a wait that [was changed on purpose](closing-rule.md#the-set-up-was-the-hard-part-again), so it now expects a quarter of the time box where it expected half, and is renamed. A new test keeps the half for a site that has sent its keys. |

@@ -68,8 +68,8 @@ impl Scheduler {
             self.last_look.replace(liveness.now).map(|last| liveness.now.saturating_sub(last));
         let since_last_look = since_last_look.unwrap_or_default().min(LONGEST_BLINK);
         self.clock += since_last_look;
-        let arrivals = study.round().map_or(study.inquests.findings, |round| round.count().0);
-        self.pace.observe(self.clock, study.cursor(), arrivals);
+        let (arrivals, needed) = study.round().map_or((study.inquests.findings, 0), Round::count);
+        self.pace.observe(self.clock, study.cursor(), arrivals, needed);
         let rule = study.retry_rule(roster);
         let waits = Waits::new(study, self.timing);
         let mut context = SchedulerContext {

@@ -15,6 +15,8 @@ pub(super) struct Pace {
     round_began: Duration,
     phase_began: Duration,
     last_arrival: Duration,
+    /// When the present phase first had as many arrivals as it needs.
+    had_enough: Option<Duration>,
     last_paused: Duration,
     held_up: Option<(Holdup, Duration)>,
     /// For how long the deadlines have stood still since the last arrival.
@@ -36,14 +38,16 @@ pub(super) enum Holdup {
 }
 
 impl Pace {
-    pub fn observe(&mut self, now: Duration, cursor: Cursor, arrivals: usize) {
+    pub fn observe(&mut self, now: Duration, cursor: Cursor, arrivals: usize, needed: usize) {
         self.now = now;
         if cursor.round != self.cursor.round {
             (self.round_began, self.quorum_at) = (now, None);
         }
         if cursor != self.cursor {
             (self.phase_began, self.held_up, self.most_online) = (now, None, (0, now));
+            self.had_enough = None;
         }
+        self.had_enough = self.had_enough.or((arrivals >= needed).then_some(now));
         if (cursor, arrivals) != (self.cursor, self.arrivals) {
             (self.cursor, self.arrivals, self.last_arrival) = (cursor, arrivals, now);
             self.stood_still = Duration::ZERO;
@@ -86,7 +90,12 @@ impl Pace {
     /// Whether arrivals have stopped for long enough, to end this wait.
     pub fn has_paused(&self, wait: Wait) -> bool {
         let were_coming_for = self.last_arrival - self.phase_began;
-        self.quiet() >= were_coming_for.clamp(wait.quiet, wait.ceiling)
+        self.quiet() >= were_coming_for.max(wait.quiet)
+    }
+
+    /// Whether the phase has had enough arrivals for as long as it took to get them, or for `ceiling` if that is less.
+    pub fn has_given_as_long_again(&self, ceiling: Duration) -> bool {
+        self.had_enough.is_some_and(|at| self.now - at >= at.saturating_sub(self.phase_began).min(ceiling))
     }
 
     /// For how long every look has found this holdup, and no new arrival.

@@ -3,17 +3,19 @@
 //! Sites train during the set-up, so a long set-up costs nothing until they want to upload. But a site that is left
 //! out of the cohort is lost to the round. So the cohort stays open for as long as that is free:
 //!
-//! 1. An online site is awaited for the first half of the time box.
-//! 2. So is an offline site, unless a tenth of the dealers have finished training and are waiting to upload.
+//! 1. A missing site is awaited for the first half of the time box.
+//! 2. That ends early once a tenth of the dealers have finished training and are waiting to upload, if the site is
+//!    offline or has not answered its invitation in a quarter of the box.
 //!
 //! A time box can be shorter than a set-up, so online sites also get a few round trips, which `waits` lists.
+
+use std::time::Duration;
 
 use wardround_identity::Name;
 use wardround_protocol::{AbortReason, Work};
 use wardround_secagg::MAX_HOLDERS;
 
 use super::context::SchedulerContext;
-use super::waits::Wait;
 use crate::{Decision, Round};
 
 /// The invited sites that can still take part, by how far they have got in the present stage.
@@ -54,7 +56,7 @@ impl SchedulerContext<'_> {
             return self.give_up_on_dealers(round);
         }
         let is_free = self.liveness.round_age < self.waits.open_cohort && 10 * answers.trained < answers.done;
-        let waits = answers.offline > 0 && is_free
+        let waits = answers.offline + answers.unheard > 0 && is_free
             || answers.under_way > 0 && !self.has_passed(self.waits.deals)
             || self.awaits_unheard(round, &answers, self.waits.unheard_deals);
         (!waits).then_some(Decision::FormCohort)
@@ -62,10 +64,12 @@ impl SchedulerContext<'_> {
 
     /// Whether to go on waiting for online sites that have not answered their invitation. If they are more than the
     /// round has to spare, a node has probably frozen with their polls, and they get the time to reach another.
-    fn awaits_unheard(&self, round: &Round, answers: &Answers, wait: Wait) -> bool {
+    fn awaits_unheard(&self, round: &Round, answers: &Answers, until: Duration) -> bool {
         let many_may_be_moving = answers.unheard > answers.done - round.quorum()
             && self.pace.round_age() < self.waits.site_failover;
-        answers.unheard > 0 && (many_may_be_moving || !self.has_passed(wait))
+        let have_had_their_time = self.liveness.round_age >= until
+            && self.pace.has_given_as_long_again(self.waits.after_the_quorum);
+        answers.unheard > 0 && (many_may_be_moving || !have_had_their_time)
     }
 
     fn give_up(&self, round: &Round, answers: &Answers, reason: AbortReason) -> Option<Decision> {

@@ -13,15 +13,13 @@ use crate::Study;
 /// A wait for answers that the round can do without. It ends once they have stopped coming.
 ///
 /// The silence must last as long as the answers had been coming, so a busy machine or a slow network stretches the
-/// wait by itself. `quiet` and `ceiling` bound that silence.
+/// wait by itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Wait {
     /// The round's least age when the wait ends.
     pub floor: Duration,
     /// The shortest silence that ends the wait.
     pub quiet: Duration,
-    /// A silence that is always long enough.
-    pub ceiling: Duration,
 }
 
 /// The waits of one study as it stands now, in the order in which a round meets them.
@@ -34,16 +32,20 @@ pub(super) struct Waits {
     /// For the proofs that online sites owe to an inquest. Without this wait, a site that answers at once with a false
     /// proof could spoil a second round.
     pub proofs: Wait,
-    /// For the keys of further online sites, once a quorum has sent them and while the committee has room.
-    pub keys: Wait,
+    /// The round's age until which the keys of further online sites are awaited, while the committee has room.
+    pub keys: Duration,
+    /// The most by which a busy machine or a slow network lengthens the waits for sites that have not answered. The
+    /// limit keeps a node's freeze from being paid for twice.
+    pub after_the_quorum: Duration,
     /// The round's age until which further keys are awaited although the committee is full.
     pub spread_of_holders: Duration,
     /// The time for which online sites are awaited if many are missing. A frozen node may hold their polls.
     pub site_failover: Duration,
     /// The round's age until which the cohort stays open for a site that is missing.
     pub open_cohort: Duration,
-    /// For the deals of online sites that the round has not heard from.
-    pub unheard_deals: Wait,
+    /// The round's age until which the cohort stays open at any cost for a site that has not answered its invitation,
+    /// and still counts as online. In a large study some site has always just dropped out, so this must be short.
+    pub unheard_deals: Duration,
     /// For the deals of online sites that have sent keys. They are at work, and only a busy machine or link delays them.
     pub deals: Wait,
     /// For online sites that are still training, while the round lacks its quorum. Then it is aborted.
@@ -77,26 +79,17 @@ impl Waits {
         // Half of the training time, from 15 s to 5 min.
         let abort_timeout = (training / 2).min(seconds(300)).max(5 * timing.site_failover());
         let open_cohort = training / 2;
-        // The ceiling keeps a node's freeze from being paid for twice: once as the freeze, and once as a silence.
-        let unheard = |floor: Duration| Wait {
-            floor: floor.max(timing.round_trips(5)),
-            quiet: Duration::ZERO,
-            ceiling: timing.suspicion(),
-        };
+        let time_to_answer = timing.round_trips(5);
         Self {
             gathering: timing.reconnection(),
             backoff: backoff(study.attempts.aborts).min(seconds(30)),
             proofs: Wait::after_silence(timing.silence()),
-            keys: unheard(training / 10),
+            keys: (training / 10).max(time_to_answer),
+            after_the_quorum: timing.suspicion(),
             spread_of_holders: training / 100,
             site_failover: timing.site_failover(),
             open_cohort,
-            // A silence is needed only if half of the box is too short for a site to answer. Otherwise it would hold up
-            // every round of a large study, in which some site has always just dropped out and still counts as online.
-            unheard_deals: Wait {
-                ceiling: timing.suspicion().saturating_sub(open_cohort),
-                ..unheard(open_cohort)
-            },
+            unheard_deals: (training / 4).max(time_to_answer),
             deals: Wait { floor: open_cohort, ..Wait::after_silence(timing.silence()) },
             trainers: Wait::after_silence(slowest_site(study, training, LEAST_TRAINER_WAIT)),
             uploads: slowest_site(study, training, Duration::from_secs(20)),
@@ -112,7 +105,7 @@ impl Waits {
 
 impl Wait {
     fn after_silence(quiet: Duration) -> Self {
-        Self { floor: Duration::ZERO, quiet, ceiling: Duration::MAX }
+        Self { floor: Duration::ZERO, quiet }
     }
 }
 

@@ -96,13 +96,27 @@ fn deals_that_come_late_do_not_lengthen_the_wait_for_a_site_that_has_never_answe
 }
 
 #[test]
-fn sites_that_have_trained_wait_for_an_online_site_and_not_for_an_offline_one() {
+fn sites_that_have_trained_wait_a_quarter_of_the_box_for_a_silent_online_site_and_not_for_an_offline_one() {
     let rig = long_round_with_one_site_missing();
-    for (online, wait) in [(INVITED - 1, 0), (INVITED, 300_000)] {
+    for (online, wait) in [(INVITED - 1, 0), (INVITED, 150_000)] {
         let mut leader = Leader::new(0..online);
         leader.work = Work::Trained;
         assert_eq!(leader.next(&rig), (wait, Decision::FormCohort));
     }
+}
+
+#[test]
+fn sites_that_have_trained_wait_half_of_the_box_for_a_site_that_has_sent_its_keys() {
+    let (mut rig, mut leader) = (long_round_at(Stage::Deal), Leader::new(0..INVITED));
+    leader.work = Work::Trained;
+    assert_eq!(leader.next(rig.send_deals(1..INVITED)), (300_000, Decision::FormCohort));
+}
+
+#[test]
+fn keys_that_trickle_in_after_the_quorum_do_not_renew_the_wait_for_the_rest() {
+    let (mut rig, mut leader) = (Rig::at(Stage::Keys), Leader::new(0..INVITED));
+    assert_eq!(leader.within(Duration::from_millis(400), rig.send_keys(2..INVITED)), None);
+    assert_eq!(leader.next(rig.send_keys(1..2)), (100, Decision::FormCommittee));
 }
 
 #[test]
