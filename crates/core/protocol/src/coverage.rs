@@ -36,7 +36,7 @@ impl Coverage {
         (!names.is_empty()).then(|| {
             format!(
                 "Online, but too late for {LEFT_OUT_IN_A_ROW} or more versions in a row: {names}. Have trainers stop \
-                 at `task.should_stop`, or raise `expected_training_s` or `inclusion`."
+                 at task.should_stop, or raise expected_training_s or inclusion."
             )
         })
     }

@@ -108,7 +108,7 @@ impl Scene<'_> {
         };
         match needed.saturating_sub(arrived) {
             0 if stage > Stage::Upload => format!("Round {round} is unmasking the sum and saving the model."),
-            0 => format!("Round {round} has its quorum, and is giving the other sites a moment."),
+            0 => format!("Round {round} has its quorum, and waits for the sites that are still at work."),
             short => {
                 let awaited = self.those(|site| matches!(site.state, State::Awaited | State::Silent));
                 let from = if awaited.len() > short as usize { "from any of" } else { "from" };
