@@ -28,6 +28,11 @@ impl Timers {
         self.0.round_trips(10)
     }
 
+    /// Time enough for the shortest speed test on a thin link (0.5 s).
+    pub fn speed_test(self) -> Duration {
+        self.0.round_trips(5)
+    }
+
     /// The longest gap between two pieces of a healthy transfer (0.5 s).
     pub fn transfer_gap(self) -> Duration {
         self.0.round_trips(5)

@@ -41,6 +41,15 @@ async fn a_thin_uplink_is_allowed_for_in_the_first_round_although_the_download_w
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_thin_uplink_is_allowed_for_although_its_test_takes_a_tenth_of_a_short_box() {
+    let (mut rig, test_takes) = (boxed(), Duration::from_millis(300));
+    rig.play.invitation.expected_training_ms = 3_000;
+    rig.state().own_link_piece_time = test_takes.mul_f64(PIECE as f64 / f64::from(32 << 10));
+    rig.upload().await;
+    assert!(time_left(&rig) < 3 * SECOND - test_takes, "{:?}", time_left(&rig));
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_site_that_hears_of_its_round_late_still_stops_when_the_box_ends() {
     let mut rig = boxed();
     rig.state().round_age_ms = Some(200_000);

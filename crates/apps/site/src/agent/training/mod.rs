@@ -42,7 +42,7 @@ pub struct Bench<T> {
 /// The speed test starts when a random share of the download has come, up to this one. All sites download at once, so
 /// this spreads their tests over a time in which the nodes could take many times as many bytes.
 const LATEST_TEST: f64 = 0.7;
-/// Training waits for the speed test for at most this share of the time box.
+/// Training waits for the speed test for at most this share of the time box, unless that is too short for any test.
 const LONGEST_WAIT_FOR_TEST: f64 = 0.05;
 
 impl<T: Trainer> Bench<T> {
@@ -150,7 +150,8 @@ impl<T: Trainer> Bench<T> {
         };
         progress.send_replace(1.0);
         if !testing.is_terminated() {
-            timeout(time_box.mul_f64(LONGEST_WAIT_FOR_TEST), testing).await.unwrap_or(Ok(()))?;
+            let wait = time_box.mul_f64(LONGEST_WAIT_FOR_TEST).max(nodes.timers.speed_test());
+            timeout(wait, testing).await.unwrap_or(Ok(()))?;
         }
         Ok(fetched)
     }
