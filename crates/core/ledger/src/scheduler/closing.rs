@@ -79,17 +79,16 @@ impl Tally<'_> {
         self.at_work.iter().any(|site| f64::from(site.records) >= DOMINANT_SHARE * all)
     }
 
-    /// The greatest of three guesses.
+    /// The greater of two guesses.
     fn records_expected_next(&self) -> f64 {
         let trained = || self.at_work.iter().filter(|site| site.work >= Work::Trained);
         let sites = self.at_work.len() as f64;
         // Nobody knows which trainer will finish next, so that is taken to be an average one.
         let average = records_of(self.at_work.iter()) / sites;
-        let largest_on_its_way = trained().map(|site| site.records).max().unwrap_or(0);
         // Uploads that queue for the nodes' links arrive together, so they count together. But a long tail of trainers
         // always has a few uploads under way, which are no queue and would keep the round open for ever.
         let queue = records_of(trained()) * trained().count() as f64 / sites;
-        average.max(largest_on_its_way.into()).max(queue)
+        average.max(queue)
     }
 }
 
@@ -142,10 +141,9 @@ mod tests {
     }
 
     #[test]
-    fn a_few_uploads_in_a_long_tail_of_trainers_are_worth_only_the_largest_of_them() {
-        let tail = |uploading: &[(u32, Work)]| [&[(5, Work::Training); 60], uploading].concat();
-        assert_eq!(closes_at(1.0, 200, &tail(&[(5, Work::Uploading); 10])), 201);
-        assert_eq!(closes_at(1.0, 200, &tail(&[(5, Work::Uploading), (100, Work::Trained)])), 220);
+    fn a_few_uploads_in_a_long_tail_of_trainers_are_no_queue() {
+        let at_work = [[(5, Work::Training); 60].as_slice(), &[(5, Work::Uploading); 10]].concat();
+        assert_eq!(closes_at(1.0, 200, &at_work), 201);
     }
 
     #[test]
