@@ -131,7 +131,8 @@ def play_runner(hosts: list[str], program: str, run: str, now: float) -> None:
         usual_s = (healthy[-1] - healthy[0]) / (len(healthy) - 1)
         _, hit = pick(hosts, fault.target)
         ids = [str(hosts.index(host) + 1) for host in hit]
-        subprocess.run([program, "fleet", "fault", run, fault.action, *ids], check=True)
+        hours = [f"--hours={fault.hours}"] if fault.hours else []
+        subprocess.run([program, "fleet", "fault", run, fault.action, *ids, *hours], check=True)
         during = watch(hosts, now + fault.seconds - 1)
         says = fetch(hit[0], "readyz").strip()
         during += watch(hosts, now + fault.seconds)

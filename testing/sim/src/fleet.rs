@@ -37,7 +37,12 @@ pub async fn host_sites(runner: &str, folder: &Path) -> anyhow::Result<()> {
 }
 
 /// Adds a fault that has just taken hold to the record of a run that is under way.
-pub fn note_fault(folder: &Path, action: FaultAction, nodes: Vec<u64>) -> anyhow::Result<()> {
+pub fn note_fault(
+    folder: &Path,
+    action: FaultAction,
+    nodes: Vec<u64>,
+    hours: Option<f64>,
+) -> anyhow::Result<()> {
     let (facts, recorder) = open_record(folder)?;
     let fault = facts.iter().filter(|fact| matches!(fact, Fact::Fault(_))).count();
     let attempt = facts.iter().rev().find_map(|fact| match fact {
@@ -45,7 +50,7 @@ pub fn note_fault(folder: &Path, action: FaultAction, nodes: Vec<u64>) -> anyhow
         _ => None,
     });
     let (round, version) = attempt.unwrap_or_default();
-    recorder.note(Fact::Fault(Fault { fault, round, version, ..Fault::by_hand(action, nodes) }));
+    recorder.note(Fact::Fault(Fault { fault, round, version, hours, ..Fault::by_hand(action, nodes) }));
     Ok(())
 }
 

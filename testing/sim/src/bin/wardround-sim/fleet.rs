@@ -28,6 +28,9 @@ pub enum Command {
         /// The ids of the nodes that it hit
         #[arg(required = true)]
         nodes: Vec<u64>,
+        /// For shift_clock: how far their clocks were put ahead, or behind if it is negative
+        #[arg(long, allow_negative_numbers = true)]
+        hours: Option<f64>,
     },
     /// On the runner's machine: record the end of all faults, just before you lift them
     Healing {
@@ -40,7 +43,7 @@ pub enum Command {
 pub async fn run(command: Command) -> Result<()> {
     match command {
         Command::Host { runner, state } => fleet::host_sites(&runner, &state).await,
-        Command::Fault { run, action, nodes } => fleet::note_fault(&run, action, nodes),
+        Command::Fault { run, action, nodes, hours } => fleet::note_fault(&run, action, nodes, hours),
         Command::Healing { run } => fleet::note_healing(&run),
     }
 }
