@@ -361,11 +361,22 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Cause.** The masks were not bound to the whole invitation, nor a deal to its dealer's key. An inquest's residue was pledged before it was checked.
 - **Fix.** See [binding.md](binding.md). Tests: `it_tells_all_sites_but_a_victim_not_to_train`, and `old_key.rs` and `inquest.rs` in `crates/core/site-machine/tests/hostile`.
 
-## Not mended: two delays on separate machines
+## A leader that restarted at once stalled a round for over 3 s
 
-- **A leader that restarts within 0.6 s can stall a round for 3.1 to 3.6 s.** That was 3 of 125 deaths in `--random` 30004, 30005 and 30038; the target is 3 s. We suspect that it is elected again, and then waits
-  the 2 s that `lead::RECONNECTING` allows after a cold start. The records were not kept, so that is not confirmed.
-- **One request for keys took 5 s,** on twelve nodes, while that site's polls were prompt. The cohort formed without it, and a round with no site to spare aborted. The cause is unknown.
+- **Found by** 3 of 125 deaths in `--random` 30004, 30005 and 30038.
+- **Cause.** It was elected again, and then waited the 2 s that sites need after a cold start, although they had moved to the other nodes.
+- **Fix.** Nodes tell each other whether they have served for those 2 s, and the leader waits only if none has. We first asked for a majority of such nodes. That still stalled 5 of 129 deaths for 2.0 to 2.4 s,
+  and in the two that we traced, another replica had died a second before.
+- **Now,** on 8-core VMs, `scenarios/leader_restarts.toml` with seeds 1 to 4 stalls for 1.0 s at the median and 1.6 s at most, in 172 deaths. `leader_deaths.toml` with seeds 1 and 2 stalls for 1.0 s and 1.2 s, in 80.
+
+## One request for keys took 5 s
+
+- **Found by** `flat_out.toml` on twelve nodes. That site's polls were prompt. The cohort formed without it, and a round with no site to spare aborted.
+- **Seen again** in six rounds of that scenario, with twelve nodes on ten small VMs and the sites on six hosts. Of 1,800 requests with keys, the median took 0.2 to 0.6 s by round, two took 2.25 s and one took 4.1 s.
+- **Cause, as far as we can tell:** lost packets, and not the node. The same node had answered all its 33 other sites' keys within 0.8 s, through the same log. A site sends its keys, a poll and its request for the model at the same instant,
+  so one of them often needs a new connection, just as 300 downloads fill the links. Each host had sent 300 to 600 connection requests again since it started, and TCP waits a second or more before each. We did not capture the packets of that request.
+- **What changed.** The delay remains, and no longer costs a round. A site that misses the committee [can still deal](../docs/closing.md), and the cohort waits for it. All six rounds were saved with the 270 sites that the quorum needs.
+  That run broke `versions.saved_first`, which compares times from different machines; [their clocks were up to 79 ms apart](sick-nodes.md#the-healthy-case).
 
 ## A boost in round 1 led to a repaired step
 

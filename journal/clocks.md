@@ -38,4 +38,6 @@ A majority of clocks that are ahead together can still end the retry deadline ea
 
 ## Tests
 
+[On separate machines](sick-nodes.md#on-separate-machines), one clock that was a day off for 120 s cost no round and no election. After all clocks had been 25 hours ahead for 10 s, the next version came 2.4 s after they were put right.
+
 `scenarios/wrong_clocks.toml` shifts one clock and then all of them, by a day and by two years, also across restarts, in a study that needs every site. The promise checker's rule `one_log.dated` checks the time of every audit line.

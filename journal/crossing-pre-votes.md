@@ -25,3 +25,14 @@ Timers affect only progress here: who may win is still decided by Raft's own vot
 
 The tests are `pre_votes_that_cross_elect_a_leader_in_one_term`, which holds both requests and delivers them together, and
 `a_follower_that_can_ask_for_pre_votes_but_not_hear_the_answers_does_not_prevent_an_election`.
+
+## The result
+
+`scenarios/slow_deaths.toml` is the review's scenario, with six deaths of the leader. We ran it with seeds 41 to 49, side by side on an 8-core VM. A term without a winner shows as a gap in the terms of the record's `elected` facts.
+
+| | Deaths | With a term that had no winner | Stall |
+|---|---|---|---|
+| Before, as the review measured it | 54 | 19 | 11.5 to 31.0 s |
+| After | 54 | 0 | 11.4 to 15.8 s |
+
+The stall runs until the round's next step, so it is a few round trips longer than the election.

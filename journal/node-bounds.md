@@ -38,6 +38,7 @@ Neither spilled an upload. An earlier pair took 8.9 to 15.3 s as found, and 12.3
 Two things can delay one: the queue of a runtime, and the queue of a link.
 
 **Threads.** A node now serves other nodes, other members, and handshakes with strangers on three runtimes. Gossip goes over Raft's client, so an election finds a connection open.
+Heartbeats were [later taken off the node's main runtime too](sick-nodes.md#the-healthy-case).
 
 **The link.** We did not cap the number of downloads. Slow ones would fill the places, and a place that is given up for being slow cannot tell a rural link from the node's own full one.
 Instead downloads share a rate (`coordinator::throttle`). It falls while *every* peer's gossip comes over 200 ms late, down to 32 MB/s, and rises otherwise. Meanwhile no further uploads go to scratch files.
