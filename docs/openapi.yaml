@@ -640,6 +640,7 @@ components:
         quorum: {$ref: "#/components/schemas/Count"}
         max_samples: {$ref: "#/components/schemas/MaybeCount"}
         limits: {oneOf: [{$ref: "#/components/schemas/UpdateLimits"}, {type: "null"}]}
+        privacy: {oneOf: [{$ref: "#/components/schemas/PrivacySpent"}, {type: "null"}]}
         finished: {type: boolean}
         paused: {type: boolean}
         mode: {description: "`strict` while a lost round is unexplained", enum: [normal, strict]}
@@ -690,6 +691,26 @@ components:
         node: {$ref: "#/components/schemas/Count"}
         cause: {enum: [disk, network, log, threads]}
         detail: {type: string}
+    PrivacySpent:
+      description: The charter's terms of differential privacy, and what the site with the most accepted uploads has spent.
+      type: object
+      properties:
+        most_uploads: {$ref: "#/components/schemas/Count"}
+        epsilon_spent: {type: number}
+        terms:
+          type: object
+          properties:
+            unit: {enum: [hospital, patient]}
+            epsilon: {type: number}
+            delta: {type: number}
+            clip: {type: number}
+            uploads: {$ref: "#/components/schemas/Count"}
+            values: {$ref: "#/components/schemas/Count"}
+            honest_sites: {$ref: "#/components/schemas/Count"}
+            most_sites: {$ref: "#/components/schemas/Count"}
+            clips_per_site: {$ref: "#/components/schemas/Count"}
+            clip_steps: {$ref: "#/components/schemas/Count"}
+            noise_steps: {$ref: "#/components/schemas/Count"}
     UpdateLimits:
       description: The charter's limits on one site's update. `by_name` gives `max_abs_update` for tensors whose names match a pattern.
       type: object

@@ -25,6 +25,9 @@ LICENCES = {
     "Zlib",
 }
 
+# Packages that ship a licence file and do not name it in their manifests. A person has read each file.
+LICENCE_FILES = {"opendp": "MIT", "opendp_derive": "MIT", "opendp_tooling": "MIT"}
+
 # How Cargo names its default registry, even when it downloads from a mirror.
 DEFAULT_REGISTRY = "registry+https://github.com/rust-lang/crates.io-index"
 
@@ -56,7 +59,7 @@ def problems(metadata: dict) -> Iterator[str]:
         for node in metadata["resolve"]["nodes"]
     }
     for key, package in packages.items():
-        name, licence = package["name"], package["license"]
+        name, licence = package["name"], package["license"] or LICENCE_FILES.get(package["name"])
         if not is_allowed(licence or "none"):
             yield f"{name} has the licence {licence}; replace it, or review that and add it to LICENCES"
         if key not in folders and package["source"] != DEFAULT_REGISTRY:

@@ -22,13 +22,17 @@ export function drawFigures({ status, nodes, history }) {
     figure("Sites in last version", saved.length ? count(saved.at(-1).accepted) : "–", `quorum ${count(status.quorum)}`),
     figure("Records counted", percent(status.coverage?.records_counted), "in last version"),
     figure("Training kept", percent(status.coverage?.training_kept), "in last rounds"),
-    figure("AUROC", auroc?.toFixed(3) ?? "–", "pooled"),
+    // Sites send no metrics in a study with differential privacy.
+    status.privacy
+      ? figure("Epsilon spent", status.privacy.epsilon_spent.toFixed(2), `of ${status.privacy.terms.epsilon}, for the ${status.privacy.terms.unit}`)
+      : figure("AUROC", auroc?.toFixed(3) ?? "–", "pooled"),
     figure("Time per version", saved.length ? duration(perVersionMs) : "–", running ? `${duration(perVersionMs * (status.rounds - status.version))} to go` : ""),
     figure("Nodes up", nodes.filter((node) => node.answers).length, `of ${nodes.length}, ${status.leader ? `node ${status.leader} leads` : "no leader"}`),
   );
 }
 
-export function drawCurves({ history }) {
+export function drawCurves({ status, history }) {
+  if (status.privacy) return ["quality", "loss"].forEach((id) => Chart.empty(id, "Sites send no metrics in a study with differential privacy."));
   drawCurve("quality", ["auroc", "auprc"], history);
   drawCurve("loss", ["loss"], history);
 }

@@ -6,6 +6,7 @@ use rayon::prelude::*;
 use wardround_client::Client;
 use wardround_identity::{Approvals, Kit, Name, NodeAddress, Role, Root, Terms};
 use wardround_protocol::{Definition, NewStudy, Operation};
+use wardround_site::budget::Budget;
 
 use crate::{Replica, free_ports};
 
@@ -116,6 +117,11 @@ impl LocalAlliance {
         let (digest, charter) = (charter.digest(), self.root.sign(charter));
         std::fs::write(charter_file, serde_json::to_vec_pretty(&charter)?)?;
         for site in self.sites.iter().filter(|site| charter.body.members.has_site(&site.name())) {
+            // Each study gets a budget of its own, since a trial has no hospital to set a limit.
+            if let Some(terms) = charter.body.privacy {
+                let name = &charter.body.name;
+                Budget::of(&self.kit_dir(site), name.clone()).add_study(name, digest, terms, 0)?;
+            }
             Approvals::in_kit(self.kit_dir(site)).add_unsynced(&charter.body.name, digest)?;
         }
         Ok(NewStudy { charter, settings, first_model: first_model.bytes().to_vec().into() })

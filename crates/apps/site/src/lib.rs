@@ -2,8 +2,10 @@
 //!
 //! [`machine`] decides: it checks all that the coordinator says, and keeps the site's write-ahead record through reboots.
 //! [`Agent`] acts: it finds a working node, moves the bytes, runs the trainer and keeps the receipts.
+//! [`budget`] is the hospital's record of what studies with differential privacy have spent.
 
 mod agent;
+pub mod budget;
 
 pub use agent::{
     ACCUSATION, Agent, Link, ModelPieces, Stopped, UploadPieces, accept_restore, memory_on, stored_memory,

@@ -16,8 +16,8 @@ use tokio::runtime::{Builder, Runtime};
 use wardround_program::output::Output;
 
 use crate::commands::{
-    alliance, approve, audit, cluster, completions, dashboard, dev, doctor, enrol, init, model, node, plan,
-    roster, sim, site, status, study,
+    alliance, approve, audit, budget, cluster, completions, dashboard, dev, doctor, enrol, init, model, node,
+    plan, roster, sim, site, status, study,
 };
 
 #[cfg(target_os = "linux")]
@@ -46,6 +46,8 @@ enum Command {
     Dev(dev::Args),
     /// At a hospital: read a study's signed terms, and agree to them
     Approve(approve::Args),
+    /// At a hospital: set the limit on the privacy that studies may spend, and see what they have spent
+    Budget(budget::Args),
     /// At a hospital: take part in an approved study, until it ends
     Site(site::Args),
     /// Check the kit, clock, route, disk and trainer, and say how to fix what is wrong
@@ -97,6 +99,7 @@ async fn run(command: Command, output: Output) -> Result<()> {
         Command::Init(args) => init::run(&args, output),
         Command::Dev(args) => dev::run(args, output).await,
         Command::Approve(args) => approve::run(args, output),
+        Command::Budget(args) => budget::run(args, output),
         Command::Site(args) => site::run(args).await,
         Command::Doctor(args) => doctor::run(args, output).await,
         Command::Node(args) => node::run(args).await,

@@ -130,6 +130,11 @@ impl Approvals {
 }
 
 impl Approval {
+    /// The folder of the kit that holds this approval.
+    pub fn kit(&self) -> &Path {
+        &self.source.kit
+    }
+
     /// Whether the kit still holds this approval. The hospital may have withdrawn or replaced it since it was read.
     pub fn still_stands(&self) -> Result<bool, KitError> {
         Ok(self.source.get(&self.study)?.as_ref() == Some(self))

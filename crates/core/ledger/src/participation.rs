@@ -14,6 +14,8 @@ pub(crate) struct ParticipationBySite(BTreeMap<Name, SiteRecord>);
 pub(crate) struct SiteRecord {
     pub participation: Participation,
     pub last_acceptance: Option<Acceptance>,
+    /// The rounds that ended with an upload of this site accepted, whether they were saved or aborted.
+    uploads: u64,
 }
 
 /// An accepted upload. It outlives its round, so that a site that missed the answer still gets its receipt.
@@ -41,12 +43,17 @@ impl ParticipationBySite {
         self.0.get(site).copied().unwrap_or_default()
     }
 
+    pub fn most_uploads(&self) -> u64 {
+        self.0.values().map(|record| record.uploads).max().unwrap_or(0)
+    }
+
     pub fn set_acceptance(&mut self, site: &Name, acceptance: Option<Acceptance>) {
         self.0.entry(site.clone()).or_default().last_acceptance = acceptance;
     }
 
     pub fn note_round_end(&mut self, site: &Name, round: u64, part: Part, lasted: Duration) {
-        let participation = &mut self.0.entry(site.clone()).or_default().participation;
+        let SiteRecord { participation, last_acceptance, uploads } = self.0.entry(site.clone()).or_default();
+        *uploads += u64::from(last_acceptance.is_some_and(|acceptance| acceptance.round == round));
         participation.invited += 1;
         participation.last_invited = round;
         match part {

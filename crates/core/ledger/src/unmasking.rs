@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use wardround_identity::{Digest, Name};
 use wardround_model::{Metrics, Model, Next, Optimizer};
 use wardround_protocol::{AbortReason, Charter, Context, InquestCause, Version, weights_of};
-use wardround_secagg::encoding::{Encoding, Mean, Repeat, Review, Verdict, Weights};
+use wardround_secagg::encoding::{Mean, Repeat, Review, UploadFormat, Verdict, Weights};
 use wardround_secagg::inquest::{Challenge, Claim, Projections, Projector, Scope};
 use wardround_secagg::{Dealer, Masks, Pass, Unmasker};
 
@@ -95,13 +95,13 @@ impl Study {
 
 impl Unmasking {
     /// The round's encoding, given the model that was trained on.
-    pub fn encoding(&self, base: &Model) -> Result<Encoding, Decision> {
-        self.context.encoding(base.layout(), &self.charter).map_err(|_| Decision::Abort(AbortReason::Garbage))
+    pub fn encoding(&self, base: &Model) -> Result<UploadFormat, Decision> {
+        self.context.format(base.layout(), &self.charter).map_err(|_| Decision::Abort(AbortReason::Garbage))
     }
 
     /// What one pass takes off the total of [`Self::batches`]. If the round must fail instead, the error is the decision
     /// to propose.
-    pub fn masks(&self, pass: Pass, encoding: &Encoding) -> Result<Masks, Decision> {
+    pub fn masks(&self, pass: Pass, encoding: &UploadFormat) -> Result<Masks, Decision> {
         Ok(self.masks_by_ring_index(pass, encoding)?.into_iter().fold(Masks::default(), Masks::and))
     }
 
@@ -134,7 +134,7 @@ impl Unmasking {
 
     /// Decides from the unmasked sum of the size histograms whether to [open](Decision::Open) the updates, or to end the round
     /// without opening any.
-    pub fn review_histograms(&self, histograms: &[u32], encoding: &Encoding) -> Decision {
+    pub fn review_histograms(&self, histograms: &[u32], encoding: &UploadFormat) -> Decision {
         match encoding.review_histograms(histograms, self.counted, self.charter.colluders) {
             Review::Open(held) => Decision::Open(held),
             Review::Repeat(repeat) => self.repeat(repeat, Pass::Histograms, encoding),
@@ -163,7 +163,7 @@ impl Unmasking {
         &self,
         Repeat { cause, next, rows: histograms }: Repeat,
         after: Pass,
-        encoding: &Encoding,
+        encoding: &UploadFormat,
     ) -> Decision {
         match self.inquiry(InquestCause::SizeChange, Scope { histograms, update: false }, after, encoding) {
             Ok(inquiry) => Decision::Recalibrate(cause, next, inquiry),
@@ -171,7 +171,7 @@ impl Unmasking {
         }
     }
 
-    fn investigate(&self, scope: Scope, after: Pass, encoding: &Encoding) -> Decision {
+    fn investigate(&self, scope: Scope, after: Pass, encoding: &UploadFormat) -> Decision {
         match self.inquiry(InquestCause::Garbage, scope, after, encoding) {
             Ok(inquiry) => Decision::Investigate(inquiry),
             Err(failure) => failure,
@@ -179,7 +179,7 @@ impl Unmasking {
     }
 
     /// The inquest that must follow a saved round, if any.
-    fn inquiry_into(&self, mean: &Mean, encoding: &Encoding) -> Result<Option<Inquiry>, Decision> {
+    fn inquiry_into(&self, mean: &Mean, encoding: &UploadFormat) -> Result<Option<Inquiry>, Decision> {
         let cause = match mean {
             Mean { is_repaired: true, .. } => InquestCause::Repaired,
             Mean { has_large_change: true, .. } => InquestCause::SizeChange,
@@ -197,7 +197,7 @@ impl Unmasking {
         cause: InquestCause,
         scope: Scope,
         after: Pass,
-        encoding: &Encoding,
+        encoding: &UploadFormat,
     ) -> Result<Inquiry, Decision> {
         let mut masks = self.masks_by_ring_index(Pass::Histograms, encoding)?;
         if scope.update {
@@ -214,7 +214,7 @@ impl Unmasking {
     }
 
     /// What one pass takes off each place's upload.
-    fn masks_by_ring_index(&self, pass: Pass, encoding: &Encoding) -> Result<Vec<Masks>, Decision> {
+    fn masks_by_ring_index(&self, pass: Pass, encoding: &UploadFormat) -> Result<Vec<Masks>, Decision> {
         let unmasker = Unmasker {
             context: *self.context.digest().as_bytes(),
             ring: self.context.ring,
@@ -229,7 +229,7 @@ impl Unmasking {
     fn next_version(
         &self,
         mean: Mean,
-        encoding: &Encoding,
+        encoding: &UploadFormat,
         base: &Model,
         state: Option<&[u8]>,
     ) -> Result<Unmasked, Decision> {
@@ -254,7 +254,7 @@ impl Unmasking {
 }
 
 /// The total of these words of the batches' sums.
-fn add_up(sums: &[&[u32]], words: Range<usize>, encoding: &Encoding) -> Vec<u32> {
+fn add_up(sums: &[&[u32]], words: Range<usize>, encoding: &UploadFormat) -> Vec<u32> {
     let mut total = vec![0u32; words.len()];
     for sum in sums {
         assert_eq!(sum.len(), encoding.words(), "nodes take only uploads of the round's length");

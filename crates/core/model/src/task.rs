@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use wardround_privacy::Privacy;
+
 use crate::{Evaluation, Model};
 
 /// One round's work.
@@ -18,6 +20,8 @@ pub struct Task {
     pub time_left: Option<Duration>,
     /// The charter's least training time, counted from the moment at which the trainer starts on the task.
     pub least_time: Duration,
+    /// Set in a study with differential privacy. If its unit is the patient, only clipped gradients are an update.
+    pub privacy: Option<Privacy>,
     /// Capacity to leave after the update, so that it can be encoded without being copied.
     pub spare_words: usize,
 }

@@ -2,8 +2,10 @@
 
 use std::fmt;
 
+use wardround_privacy::Privacy;
 use wardround_secagg::encoding::{
-    BaseModel, Calibration, Encoding, EncodingError, Extent, Format, SMALL_MODEL, Terms, Weights,
+    BaseModel, Calibration, Encoding, EncodingError, Extent, Format, NoisedEncoding, SMALL_MODEL, Terms,
+    Weights,
 };
 
 use crate::{DType, Evaluation, Layout, Model, Tensor, UpdateLimits};
@@ -24,6 +26,28 @@ impl Layout {
         cohort: Weights,
     ) -> Result<Encoding, EncodingError> {
         Encoding::new(&self.terms(limits), calibration, cohort)
+    }
+
+    /// A round's encoding in a study with differential privacy. The `limits` apply only to the noised mean.
+    pub fn noised_encoding(
+        &self,
+        privacy: Privacy,
+        limits: &UpdateLimits,
+        calibration: &Calibration,
+    ) -> Result<NoisedEncoding, EncodingError> {
+        NoisedEncoding::new(privacy, self.terms(limits).tensors, calibration)
+    }
+
+    /// Sets the integer tensors of an update to zero. They could not bear noise, and their steps would use up the clip.
+    pub fn without_counters(&self, mut update: Vec<f32>) -> Vec<f32> {
+        let mut rest = &mut update[..];
+        for tensor in self.tensors() {
+            let values = rest.split_off_mut(..tensor.elements()).unwrap_or_default();
+            if !tensor.dtype.is_float() {
+                values.fill(0.0);
+            }
+        }
+        update
     }
 
     /// The likely length of a round's uploads in words, for a site that has not been told the round's encoding yet.

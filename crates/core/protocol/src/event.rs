@@ -159,6 +159,9 @@ pub enum Event {
         /// The L2 norm to which each whole update was clipped, if the charter asks for that.
         clip_norm: Option<f32>,
         metrics: Option<Metrics>,
+        /// With differential privacy: what the site with the most accepted uploads has spent so far.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        epsilon_spent: Option<f64>,
     },
     /// Why the round that the next line aborts is repeated with another calibration.
     Recalibrated {

@@ -51,7 +51,9 @@ pub use sickness::{Sickness, SicknessCause};
 pub use site_events::{Cursor, Holding, KeepUp, Poll, SiteEvent, SiteEvents, Stage, Work};
 pub use site_message::SiteMessage;
 pub use standing::{Mode, Standing};
-pub use status::{Health, ListedVersion, Participation, PeerHealth, Progress, SiteStatus, Status};
+pub use status::{
+    Health, ListedVersion, Participation, PeerHealth, PrivacySpent, Progress, SiteStatus, Status,
+};
 pub use study::{
     Charter, Graph, InvalidStudy, MAX_COLLUDERS, MAX_INVITED, MAX_MODEL_BYTES, Settings, Target, Version,
     layout_digest, runs_of, usual_colluders,
@@ -60,3 +62,4 @@ pub use study_file::{
     BadLimits, DEFAULT_INCLUSION, Definition, StudyFile, StudyFileError, TargetTable, read_clip_norm,
 };
 pub use timing::Timing;
+pub use wardround_privacy as privacy;

@@ -5,7 +5,7 @@
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, PublicKey, Signature, Signed, Statement};
 use wardround_model::Layout;
-use wardround_secagg::encoding::{Calibration, Encoding, EncodingError, Weights};
+use wardround_secagg::encoding::{Calibration, Encoding, EncodingError, UploadFormat, Weights};
 use wardround_secagg::{DealTerms, EncryptedShares, KeyProof, MaskKey, Ring, Secret, Share, ShareKey};
 
 use crate::{Charter, Version};
@@ -260,6 +260,16 @@ impl Context {
     }
 
     /// How this round's updates become words, which also gives the length of its uploads.
+    pub fn format(&self, layout: &Layout, charter: &Charter) -> Result<UploadFormat, EncodingError> {
+        Ok(match charter.privacy {
+            Some(terms) => {
+                UploadFormat::Noised(layout.noised_encoding(terms, &charter.limits, &self.calibration)?)
+            }
+            None => UploadFormat::Learned(self.encoding(layout, charter)?),
+        })
+    }
+
+    /// The same for a study that is known to have no differential privacy.
     pub fn encoding(&self, layout: &Layout, charter: &Charter) -> Result<Encoding, EncodingError> {
         layout.encoding(&charter.limits, &self.calibration, self.weights)
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Membership, Name, Time};
 use wardround_model::{Metrics, UpdateLimits};
+use wardround_privacy::Privacy;
 
 use crate::{Aborts, Coverage, Mode, RetryWait, Stage, Standing};
 
@@ -31,6 +32,8 @@ pub struct Status {
     /// The charter's cap on a site's weight, and its limits on a site's update.
     pub max_samples: Option<u32>,
     pub limits: Option<UpdateLimits>,
+    /// There is none if the study adds no noise.
+    pub privacy: Option<PrivacySpent>,
     pub finished: bool,
     pub paused: bool,
     pub mode: Mode,
@@ -70,6 +73,25 @@ pub struct ListedVersion {
     pub bytes: u64,
     /// Whether the nodes fetch it from the archive when it is asked for.
     pub archived: bool,
+}
+
+/// How much of a study's privacy budget is spent, as far as the coordinator can tell.
+///
+/// A site also pays for an upload that never arrives, so only its own record is exact.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PrivacySpent {
+    pub terms: Privacy,
+    /// The most rounds in which one site's upload was accepted.
+    pub most_uploads: u64,
+    /// What that site has spent.
+    pub epsilon_spent: f64,
+}
+
+impl PrivacySpent {
+    pub fn after(terms: Privacy, most_uploads: u64) -> Self {
+        let rounded_up = (terms.epsilon_after(most_uploads) * 1e4).ceil() / 1e4;
+        Self { terms, most_uploads, epsilon_spent: rounded_up.min(terms.epsilon) }
+    }
 }
 
 /// One node's own condition.

@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signed, Statement, Time};
 use wardround_model::{Layout, Optimizer, UpdateLimits};
+use wardround_privacy::{BadPrivacy, Privacy};
 
 use crate::{ForbiddenChange, Hyperparameters, Members, Series};
 
@@ -41,6 +42,8 @@ pub struct Charter {
     /// No trainer is asked to stop before it has had this long. Otherwise a coordinator could silence all sites but one.
     pub least_training_ms: u64,
     pub hyperparameters: Hyperparameters,
+    /// Set if the sites add noise for differential privacy.
+    pub privacy: Option<Privacy>,
     /// How long the retry of an opened and aborted sum waits for a site. After that it may expose the site's update.
     pub answer_deadline_s: u64,
     pub members: Members,
@@ -136,6 +139,18 @@ pub enum InvalidStudy {
         *least_ms as f64 / 1e3
     )]
     TrainingBelowCharter { least_ms: u64 },
+    #[error(transparent)]
+    Privacy(#[from] BadPrivacy),
+    #[error("invite is above {most}, the most sites whose noise fits in a sum; lower it or sign a new study")]
+    TooManyForNoise { most: u32 },
+    #[error(
+        "a study with [privacy] uploads at a fixed time; set expected_training_s and least_training_s above 0"
+    )]
+    PrivacyWithoutTime,
+    #[error(
+        "sites send no metrics in a study with [privacy], so no target could be reached; remove [target]"
+    )]
+    PrivacyWithTarget,
     #[error("{0}; undo the change, or sign a new study")]
     Forbidden(#[from] ForbiddenChange),
 }
@@ -170,8 +185,15 @@ impl Charter {
         Digest::of_value("wardround study v1", self)
     }
 
+    /// With differential privacy every site weighs the same, because its number of samples tells of its records.
     pub fn weight_of(&self, samples: u64) -> u32 {
-        samples.min(self.max_weight.into()).max(1) as u32
+        if self.privacy.is_some() { 1 } else { samples.min(self.max_weight.into()).max(1) as u32 }
+    }
+
+    /// Whether its noise, if it has any, gives the privacy that it promises.
+    pub fn check_privacy(&self) -> Result<(), BadPrivacy> {
+        let honest_sites = self.least_quorum.saturating_sub(self.colluders);
+        self.privacy.map_or(Ok(()), |privacy| privacy.check(honest_sites))
     }
 }
 
@@ -222,6 +244,19 @@ impl Settings {
             charter.hyperparameters.check_time_box(series.expected_training_ms, self.expected_training_ms)?;
         }
         charter.hyperparameters.check_optimizer(&self.optimizer)?;
-        Ok(charter.hyperparameters.check_trainer_settings(&self.trainer_settings)?)
+        charter.hyperparameters.check_trainer_settings(&self.trainer_settings)?;
+        self.check_privacy(charter)
+    }
+
+    fn check_privacy(&self, charter: &Charter) -> Result<(), InvalidStudy> {
+        charter.check_privacy()?;
+        match charter.privacy {
+            Some(Privacy { most_sites: most, .. }) if self.invite > most => {
+                Err(InvalidStudy::TooManyForNoise { most })
+            }
+            Some(_) if charter.least_training_ms == 0 => Err(InvalidStudy::PrivacyWithoutTime),
+            Some(_) if self.target != Target::default() => Err(InvalidStudy::PrivacyWithTarget),
+            _ => Ok(()),
+        }
     }
 }

@@ -9,6 +9,7 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Time};
 use wardround_model::{Model, ModelError, OptimizerError, OptimizerSettings};
+use wardround_privacy::{Privacy, Request, StudySize};
 
 pub use self::limits::{BadLimits, read_clip_norm};
 use crate::{
@@ -69,6 +70,8 @@ pub struct StudyFile {
     /// The share of saved rounds after which each site must prove that it kept to its bounds. That costs it a second
     /// or two of one core. Default: 0.01.
     pub spot_check_rate: Option<f64>,
+    /// Turns differential privacy on.
+    pub privacy: Option<Request>,
     #[serde(default)]
     pub graph: Graph,
     #[serde(default)]
@@ -135,6 +138,8 @@ pub enum StudyFileError {
          hospital's. Without a cap, a site that claims enough samples decides the model alone"
     )]
     NoMaxSamples,
+    #[error("in a study with [privacy], its `clip` does all the clipping; remove clip_norm")]
+    ClipNormWithPrivacy,
     #[error(transparent)]
     Limits(#[from] BadLimits),
     #[error(transparent)]
@@ -195,7 +200,7 @@ impl StudyFile {
         if let Some(pattern) = limits.unused_pattern(first_model.layout()) {
             return Err(BadLimits::UnusedPattern(pattern.into()).into());
         }
-        let charter = Charter {
+        let mut charter = Charter {
             name: self.name.clone(),
             signed_at: now,
             first_model: Digest::of(first_model.bytes()),
@@ -208,12 +213,38 @@ impl StudyFile {
             max_rounds: self.max_rounds.unwrap_or(self.rounds),
             least_training_ms: self.least_training_ms()?,
             hyperparameters: self.hyperparameters(&settings)?,
+            privacy: None,
             answer_deadline_s: self.answer_deadline_s.unwrap_or(DEFAULT_ANSWER_DEADLINE_S),
             members: Members { sites: self.sites.clone(), readers: self.readers.clone() },
             series: None,
         };
         settings.check(&charter)?;
+        charter.privacy =
+            self.privacy.map(|request| self.privacy(request, &charter, &first_model)).transpose()?;
+        settings.check(&charter)?;
         Ok(Definition { charter, settings, first_model })
+    }
+
+    /// Whether its `[privacy]` table, or the lack of one, is what these signed terms were made for.
+    pub fn asks_for(&self, signed: Option<&Privacy>) -> bool {
+        match (&self.privacy, signed) {
+            (Some(request), Some(signed)) => signed.answers(request),
+            (request, signed) => request.is_none() && signed.is_none(),
+        }
+    }
+
+    fn privacy(&self, request: Request, charter: &Charter, model: &Model) -> Result<Privacy, StudyFileError> {
+        if self.clip_norm.is_some() {
+            return Err(StudyFileError::ClipNormWithPrivacy);
+        }
+        let size = StudySize {
+            values: model.layout().parameters() as u64,
+            versions: charter.max_rounds,
+            invite: self.invite,
+            honest_sites: charter.least_quorum - charter.colluders,
+            max_samples: charter.max_weight,
+        };
+        Ok(Privacy::new(request, size).map_err(InvalidStudy::from)?)
     }
 
     fn first_model(&self) -> Result<Model, StudyFileError> {

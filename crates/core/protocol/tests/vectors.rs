@@ -47,6 +47,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         max_weight: 1_000,
         limits: UpdateLimits::uniform(1.0),
         max_rounds: 100,
+        privacy: None,
         least_training_ms: 150_000,
         hyperparameters: Hyperparameters {
             trainer_settings: r#"{"batch":128}"#.into(),

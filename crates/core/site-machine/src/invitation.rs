@@ -18,6 +18,7 @@ pub(super) fn check(round: u64, invitation: Invitation, root: &PublicKey) -> Res
     let (quorum, least, colluders) = (invitation.quorum, charter.least_quorum, charter.colluders);
     require(quorum >= least, Misbehaviour::QuorumBelowCharter { quorum, least })?;
     require(quorum.saturating_sub(colluders) >= 2, Misbehaviour::QuorumTooSmall { quorum, colluders })?;
+    charter.check_privacy().map_err(Misbehaviour::UnsoundPrivacy)?;
     let (told_ms, least_ms) = (invitation.expected_training_ms, charter.least_training_ms);
     require(told_ms >= least_ms, Misbehaviour::TrainingBelowCharter { told_ms, least_ms })?;
     (charter.hyperparameters.check_trainer_settings(&invitation.trainer_settings))

@@ -5,6 +5,7 @@ use std::fmt;
 use bytes::Bytes;
 use wardround_identity::{Digest, Name, Signed};
 use wardround_model::{Model, Trained};
+use wardround_protocol::privacy::Noised;
 use wardround_protocol::{KeepUp, Refusal, SiteEvents, SiteMessage, Upload, WithdrawalCause};
 
 use super::{MaskJob, Masked, Memory, Misbehaviour, ProofJob, TrainJob};
@@ -17,6 +18,8 @@ pub enum Input {
     SiteEvents(SiteEvents),
     /// The result of [`Effect::Train`]. `base` is the model that was trained on.
     Trained { round: u64, base: Model, trained: Trained },
+    /// The same in a study with differential privacy, in which nothing else is masked.
+    Noised { round: u64, base: Model, noised: Noised },
     /// The result of [`Effect::Mask`].
     Masked(Masked),
     /// Training gave no update, or a node asked for bytes that the site no longer has.
@@ -36,7 +39,7 @@ pub enum Effect {
     Train(TrainJob),
     /// Fetch this step, if the site holds the version before. Nothing is trained on it, so nothing rests on its truth.
     KeepUp(KeepUp),
-    /// Run this job, which takes a while.
+    /// Run this job, which takes a while. If it has a [`Charge`](crate::Charge), record that on the disk first.
     Mask(MaskJob),
     /// Offer this until it is accepted or refused, in place of any offer under way. Keep its bytes on disk first, for
     /// as long as [`Site::needs_upload`](crate::Site::needs_upload).

@@ -34,7 +34,8 @@ use wardround_protocol::{
 use wardround_secagg::Secret;
 
 pub use io::{Effect, Input, Outgoing};
-pub use mask::{MaskJob, Masked};
+use mask::Contents;
+pub use mask::{Charge, MaskJob, Masked};
 pub use memory::Memory;
 pub use misbehaviour::Misbehaviour;
 use misbehaviour::SitOut;
@@ -149,7 +150,14 @@ impl Site {
             }
             Input::SiteEvents(site_events) => self.hear(site_events, rng, &mut effects),
             Input::Trained { round, base, trained } => {
-                self.act(round, &mut effects, |round, turn| round.trained(turn, base, trained));
+                self.act(round, &mut effects, |round, turn| {
+                    round.trained(turn, base, Contents::Plain(trained))
+                });
+            }
+            Input::Noised { round, base, noised } => {
+                self.act(round, &mut effects, |round, turn| {
+                    round.trained(turn, base, Contents::Noised(noised))
+                });
             }
             Input::Masked(masked) => self.masked(masked, &mut effects),
             Input::Failed { round, cause } => self.act(round, &mut effects, |round, turn| {
@@ -176,8 +184,12 @@ impl Site {
             Ok(())
         });
         if let Some((case, bytes)) = signed {
+            // With noise, each sum is paid for from the budget, and two on one model reveal no more than any two.
+            let should_warn = !case.is_noised;
             self.witness.keep(&mut self.memory.cases, number, case, bytes);
-            if let (version, uploads @ 2..) = self.memory.count_upload() {
+            if let (version, uploads @ 2..) = self.memory.count_upload()
+                && should_warn
+            {
                 effects.push(Effect::UploadedAgain { round: number, version, uploads });
             }
         }

@@ -7,7 +7,8 @@ use wardround_identity::{Digest, Name};
 use wardround_model::{Evaluation, Model, Trained};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::WithdrawalCause;
-use wardround_secagg::encoding::{Clipped, EncodeError, Encoded, Encoding, Rounding};
+use wardround_protocol::privacy::{Noised, Privacy};
+use wardround_secagg::encoding::{Clipped, EncodeError, Encoded, Encoding, NoisedEncoding, Rounding};
 use wardround_secagg::inquest::{Bounds, Shape};
 
 use super::placement::CheckedMasks;
@@ -15,12 +16,32 @@ use super::placement::CheckedMasks;
 /// An unmasked update with all that it takes to mask it, so that it can be run on any thread.
 pub struct MaskJob {
     pub(super) round: u64,
-    pub(super) encoding: Encoding,
     pub(super) masks: CheckedMasks,
-    pub(super) weight: u32,
-    pub(super) rounding: Rounding,
-    pub(super) base: Model,
-    pub(super) trained: Trained,
+    pub(super) work: Work,
+}
+
+/// What an upload costs in a study with differential privacy.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Charge {
+    /// The digest of the study's charter.
+    pub charter: Digest,
+    pub terms: Privacy,
+    pub round: u64,
+    /// Names the secrets that mask it, which must never mask another.
+    pub masks: Digest,
+    /// An upload of noise alone costs nothing.
+    pub holds_update: bool,
+}
+
+/// What a site's training has made.
+pub(super) enum Contents {
+    Plain(Trained),
+    Noised(Noised),
+}
+
+pub(super) enum Work {
+    Learned { encoding: Encoding, weight: u32, rounding: Rounding, base: Model, trained: Trained },
+    Noised { encoding: NoisedEncoding, noised: Noised, charge: Charge },
 }
 
 /// What [`MaskJob::run`] made. Its bytes are out of reach until the state machine has recorded them.
@@ -43,12 +64,27 @@ const MOST_THREADS: usize = 4;
 const LEAST_PART_WORDS: usize = 1 << 16;
 
 impl MaskJob {
+    /// What the hospital's budget must record before this job is run, if its study has differential privacy.
+    pub fn charge(&self) -> Option<Charge> {
+        match self.work {
+            Work::Learned { .. } => None,
+            Work::Noised { charge, .. } => Some(charge),
+        }
+    }
+
     pub fn run(self) -> Masked {
-        let Self { round, encoding, masks, weight, rounding, base, trained } = self;
-        let metrics = Evaluation::to_words(trained.evaluation.as_ref());
-        let encoded = encoding.encode(trained.update, &base, weight, &metrics, &rounding);
-        let (shape, bounds) = (encoding.shape(), encoding.bounds(weight));
-        Masked { round, shape, bounds, result: encoded.map(|encoded| mask(encoded, &masks)) }
+        let (shape, bounds, encoded) = match self.work {
+            Work::Learned { encoding, weight, rounding, base, trained } => {
+                let metrics = Evaluation::to_words(trained.evaluation.as_ref());
+                let encoded = encoding.encode(trained.update, &base, weight, &metrics, &rounding);
+                (encoding.shape(), encoding.bounds(weight), encoded)
+            }
+            Work::Noised { encoding, noised, .. } => {
+                let encoded = Encoded { words: encoding.encode(noised), clipped: Clipped::NOTHING };
+                (encoding.shape(), encoding.bounds(), Ok(encoded))
+            }
+        };
+        Masked { round: self.round, shape, bounds, result: encoded.map(|encoded| mask(encoded, &self.masks)) }
     }
 }
 

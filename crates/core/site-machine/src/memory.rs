@@ -68,6 +68,8 @@ pub(super) struct Case {
     pub shape: Shape,
     /// Its own, since a coordinator that could choose them would learn the update's size.
     pub bounds: Bounds,
+    /// Whether the study has differential privacy.
+    pub is_noised: bool,
     /// The digest of the one challenge, scope and residue that it considers.
     pub question: Option<Digest>,
 }

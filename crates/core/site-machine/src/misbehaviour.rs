@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use wardround_identity::Name;
+use wardround_protocol::privacy::BadPrivacy;
 use wardround_protocol::{ForbiddenChange, Version};
 
 /// Exactly how the coordinator broke the protocol. No crash, delay or lost message can cause any of these.
@@ -24,6 +25,8 @@ pub enum Misbehaviour {
     TrainingBelowCharter { told_ms: u64, least_ms: u64 },
     #[error("it gave the trainer settings that the root did not sign: {0}")]
     SettingsAgainstCharter(ForbiddenChange),
+    #[error("it runs a study whose privacy terms do not hold: {0}")]
+    UnsoundPrivacy(BadPrivacy),
     #[error("version 0 is not the charter's first model")]
     WrongFirstModel,
     #[error("it named a model of {bytes} bytes, and the charter's has {signed}")]

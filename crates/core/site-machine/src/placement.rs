@@ -1,7 +1,7 @@
 //! Phase 3, for a member of the cohort: check its place and its neighbours, and agree on masks with them.
 
 use wardround_protocol::{Context, Placed, Placement};
-use wardround_secagg::encoding::Encoding;
+use wardround_secagg::encoding::UploadFormat;
 use wardround_secagg::{Masks, Secrets};
 
 use super::memory::WriteAheadRecord;
@@ -57,7 +57,7 @@ impl CheckedRingIndex {
     }
 
     /// Adds the site's own masks. Where one ends and the other begins is known only with the round's encoding.
-    pub fn masks(self, secrets: &Secrets, context: &Context, encoding: &Encoding) -> CheckedMasks {
+    pub fn masks(self, secrets: &Secrets, context: &Context, encoding: &UploadFormat) -> CheckedMasks {
         let own =
             secrets.own_masks(context.digest().as_bytes(), self.ring_index, encoding.histogram_words().start);
         CheckedMasks(self.pairwise.and(own))

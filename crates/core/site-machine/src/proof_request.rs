@@ -53,7 +53,7 @@ impl Witness {
         let mut effects = Vec::new();
         for proof_request in &pending_proofs.proof_requests {
             let round = proof_request.placement.context.round;
-            let jobs = cases.get_mut(&round).map(|case| self.jobs(me, case, proof_request));
+            let jobs = cases.get_mut(&round).and_then(|case| self.jobs(me, case, proof_request).transpose());
             match jobs {
                 Some(Ok(jobs)) => effects.extend(jobs.into_iter().map(|job| Effect::Prove(Box::new(job)))),
                 Some(Err(lie)) => effects.push(Effect::Caught { round, lie }),
@@ -73,12 +73,13 @@ impl Witness {
         effects
     }
 
+    /// `None` if the site has lost what it takes to answer safely.
     fn jobs(
         &mut self,
         me: &Identity,
         case: &mut Case,
         proof_request: &ProofRequest,
-    ) -> Result<Vec<ProofJob>, Misbehaviour> {
+    ) -> Result<Option<Vec<ProofJob>>, Misbehaviour> {
         check(me, case, proof_request)?;
         let (context, own) = (&proof_request.placement.context, &proof_request.placement.own);
         let (study, round, challenge, scope) =
@@ -94,6 +95,9 @@ impl Witness {
             let residue = residue_of(bytes, &question, &case.secrets, own.ring_index, &absent)?;
             require(residue == proof_request.residue, Misbehaviour::FalseResidue)?;
             self.upload = None;
+        } else if case.is_noised && case.question.is_none() {
+            // Whether the site could answer a shifted residue would tell of its upload, which has little noise by itself.
+            return Ok(None);
         }
         let asked = Digest::of_value("wardround question v1", &(challenge, scope, proof_request.residue));
         require(only(&mut case.question, &asked), Misbehaviour::SecondChallenge)?;
@@ -127,7 +131,7 @@ impl Witness {
             key: me.key.clone(),
             task,
         };
-        Ok(tasks.into_iter().filter(|(which, _)| self.given.insert((round, *which))).map(job).collect())
+        Ok(Some(tasks.into_iter().filter(|(which, _)| self.given.insert((round, *which))).map(job).collect()))
     }
 }
 

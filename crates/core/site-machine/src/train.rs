@@ -35,6 +35,7 @@ impl TrainJob {
             settings_json: invitation.trainer_settings,
             time_left,
             least_time: Duration::from_millis(invitation.charter.body.least_training_ms),
+            privacy: invitation.charter.body.privacy,
             // The round's encoding is not known yet. Room that is never written takes no memory.
             spare_words: layout.most_upload_words() - layout.parameters(),
             model,

@@ -18,4 +18,9 @@ pub enum Failure {
         "the trainer asked for the next task without submitting; call task.submit(weights) to be counted"
     )]
     Skipped,
+    #[error(
+        "this study protects single patients, and the trainer submitted new weights, which one patient could change \
+         without limit; call task.submit_gradients instead"
+    )]
+    NotPerPatient,
 }

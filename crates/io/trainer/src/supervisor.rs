@@ -177,7 +177,7 @@ impl Supervisor {
             job = self.inbox.next() => job?,
         };
         let layout = task.model.layout().clone();
-        let answer = running.reader.answer(&layout, task.spare_words);
+        let answer = running.reader.answer(&layout, task.spare_words, task.privacy.map(|terms| terms.unit));
         let instruct = async {
             // If a write fails, the reading side finds out why.
             let _ = running.writer.task(task, given).await;

@@ -12,6 +12,7 @@ use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::time::Instant;
 use tracing::warn;
 use wardround_model::{Evaluation, Layout};
+use wardround_privacy::Unit;
 
 use crate::{Failure, Task, Trained};
 
@@ -38,9 +39,14 @@ impl Writer {
     /// Consumes the task, so that the model is not held while the trainer works.
     pub async fn task(&mut self, task: Task, given: Instant) -> io::Result<()> {
         let time_left = task.time_allowed(given.elapsed()).map(|allowed| allowed.as_secs_f64());
-        let Task { study, version, round, model, settings_json, .. } = task;
+        let Task { study, version, round, model, settings_json, privacy, .. } = task;
+        let privacy = privacy.map(|terms| Clipping {
+            unit: terms.unit,
+            clip: terms.clip,
+            max_samples: terms.clips_per_site,
+        });
         let (study, settings, bytes) = (&study, &settings_json, model.bytes().len());
-        self.send(&ToTrainer::Task { study, version, round, settings, time_left, bytes }).await?;
+        self.send(&ToTrainer::Task { study, version, round, settings, time_left, privacy, bytes }).await?;
         self.0.write_all(model.bytes()).await
     }
 
@@ -74,7 +80,12 @@ impl Reader {
         }
     }
 
-    pub async fn answer(&mut self, layout: &Layout, spare_words: usize) -> io::Result<Answer> {
+    pub async fn answer(
+        &mut self,
+        layout: &Layout,
+        spare_words: usize,
+        unit: Option<Unit>,
+    ) -> io::Result<Answer> {
         let mut evaluation = None;
         let result = loop {
             match self.receive().await? {
@@ -82,8 +93,11 @@ impl Reader {
                 FromTrainer::Evaluation(head) => evaluation = self.evaluation(head).await?,
                 FromTrainer::WrongShape { message } => break Err(Failure::WrongShape(message)),
                 FromTrainer::Exception { message } => break Err(Failure::Exception(message)),
-                FromTrainer::Update { values } if values == layout.parameters() => {
+                FromTrainer::Update { values, per_patient } if values == layout.parameters() => {
                     let update = self.floats(values, spare_words).await?;
+                    if unit == Some(Unit::Patient) && !per_patient {
+                        break Err(Failure::NotPerPatient);
+                    }
                     break check_finite(&update, layout).map(|()| Trained { update, evaluation });
                 }
                 FromTrainer::Update { .. } => return Err(invalid("its update is not as long as the model")),
@@ -126,19 +140,46 @@ impl Reader {
 #[derive(Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 enum ToTrainer<'a> {
-    Task { study: &'a str, version: u64, round: u64, settings: &'a str, time_left: Option<f64>, bytes: usize },
+    Task {
+        study: &'a str,
+        version: u64,
+        round: u64,
+        settings: &'a str,
+        time_left: Option<f64>,
+        privacy: Option<Clipping>,
+        bytes: usize,
+    },
     Cancel,
     Finish,
+}
+
+/// What a trainer must know of a study's differential privacy.
+#[derive(Serialize)]
+struct Clipping {
+    unit: Unit,
+    clip: f64,
+    max_samples: u32,
 }
 
 #[derive(Deserialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 enum FromTrainer {
-    Ready { samples: u64 },
+    Ready {
+        samples: u64,
+    },
     Evaluation(EvaluationHead),
-    Update { values: usize },
-    WrongShape { message: String },
-    Exception { message: String },
+    Update {
+        values: usize,
+        /// The trainer's word that no patient moved the update by more than the clip over `max_samples`.
+        #[serde(default)]
+        per_patient: bool,
+    },
+    WrongShape {
+        message: String,
+    },
+    Exception {
+        message: String,
+    },
 }
 
 #[derive(Deserialize)]
@@ -199,7 +240,7 @@ mod tests {
                 let write = async move { trainer.write_all(bytes).await };
                 let read = async {
                     let (mut reader, _writer) = split(agent);
-                    reader.ready().await.is_ok() && reader.answer(&layout, 3).await.is_ok()
+                    reader.ready().await.is_ok() && reader.answer(&layout, 3, None).await.is_ok()
                 };
                 tokio::join!(write, read).1
             })

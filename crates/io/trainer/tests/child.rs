@@ -200,6 +200,7 @@ fn start(script: &str, timeout: Timeouts) -> (ChildTrainer, TempDir) {
 fn task() -> Task {
     let model = Model::from_tensors([(Tensor::new("w", [1], DType::F32), [0; 4])]).unwrap();
     Task {
+        privacy: None,
         study: "sepsis".into(),
         version: 3,
         round: 5,

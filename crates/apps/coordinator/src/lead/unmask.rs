@@ -14,7 +14,7 @@ use wardround_model::Model;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::RoundId;
-use wardround_secagg::encoding::Encoding;
+use wardround_secagg::encoding::UploadFormat;
 use wardround_secagg::{Masks, Pass};
 
 use crate::files::Files;
@@ -37,7 +37,7 @@ pub struct Unmasker {
 struct Base {
     model: Model,
     optimizer_state: Option<Bytes>,
-    encoding: Encoding,
+    encoding: UploadFormat,
 }
 
 impl Unmasker {

@@ -73,6 +73,7 @@ impl Monitor {
             quorum: study.map_or(0, |study| study.settings.quorum),
             max_samples: study.map(|study| study.charter.body.max_weight),
             limits: study.map(|study| study.charter.body.limits.clone()),
+            privacy: study.and_then(Study::privacy_spent),
             finished: study.is_some_and(|study| study.finished),
             paused: study.is_some_and(|study| study.paused()),
             mode: study.map(Study::mode).unwrap_or_default(),

@@ -27,13 +27,14 @@ use super::network::nodes::Nodes;
 use super::network::route::Route;
 use super::network::upkeep;
 use super::receipts::{Receipts, Witness};
+use super::spending::Spending;
 use super::stopped::Stopped;
 use super::store::Store;
 use super::terms_log::TermsLog;
 use super::training::uplink::Uplink;
 use super::training::{self, Bench};
 use super::upload::Uploader;
-use crate::machine::{Effect, Input, MaskJob, Misbehaviour, Outgoing, ProofJob, Site, TrainJob};
+use crate::machine::{Charge, Effect, Input, MaskJob, Misbehaviour, Outgoing, ProofJob, Site, TrainJob};
 
 pub(super) struct Driver<T, L> {
     nodes: Arc<Nodes<L>>,
@@ -44,6 +45,7 @@ pub(super) struct Driver<T, L> {
     kept_upload: KeptUpload,
     receipts: Receipts,
     evidence: Evidence,
+    spending: Spending,
     bench: Arc<Mutex<Bench<T>>>,
     uplink: Uplink,
     tasks: JoinSet<TaskResult>,
@@ -54,6 +56,15 @@ pub(super) struct Driver<T, L> {
     hold: Duration,
     /// When the newest round began, by what the last site events said of its age.
     round_began: Instant,
+}
+
+/// All that the agent keeps on disk.
+pub(super) struct Records {
+    pub store: Store,
+    pub kept_upload: KeptUpload,
+    pub receipts: Receipts,
+    pub evidence: Evidence,
+    pub spending: Spending,
 }
 
 type TaskResult = Result<Option<Input>, Stopped>;
@@ -71,15 +82,8 @@ struct RoundTasks {
 }
 
 impl<T: Trainer, L: Link> Driver<T, L> {
-    pub fn new(
-        nodes: Nodes<L>,
-        approval: Approval,
-        store: Store,
-        kept_upload: KeptUpload,
-        receipts: Receipts,
-        evidence: Evidence,
-        trainer: T,
-    ) -> Self {
+    pub fn new(nodes: Nodes<L>, approval: Approval, records: Records, trainer: T) -> Self {
+        let Records { store, kept_upload, receipts, evidence, spending } = records;
         let uplink = Uplink::default();
         Self {
             hold: nodes.timers.first_hold(),
@@ -91,7 +95,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             kept_upload,
             receipts,
             evidence,
-            bench: Arc::new(Mutex::new(Bench::new(trainer, uplink.clone()))),
+            bench: Arc::new(Mutex::new(Bench::new(trainer, uplink.clone(), spending.clone()))),
+            spending,
             uplink,
             tasks: JoinSet::new(),
             round: RoundTasks::default(),
@@ -123,7 +128,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 self.check_other_studies(site_events)?;
                 self.check_approval(site_events).await?;
             }
-            if let Input::Trained { round, base, .. } = &input {
+            if let Input::Trained { round, base, .. } | Input::Noised { round, base, .. } = &input {
                 self.nodes.note_work(*round, Work::Trained);
                 self.round.layout = base.layout().clone();
             }
@@ -275,8 +280,14 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     }
 
     fn mask(&mut self, job: MaskJob) {
-        let layout = mem::take(&mut self.round.layout);
+        let (layout, spending) = (mem::take(&mut self.round.layout), self.spending.clone());
         self.spawn(async move {
+            if let Some(charge @ Charge { round, .. }) = job.charge()
+                && blocking(move || spending.charge(&charge)).await?.is_err()
+            {
+                warn!(round, "withdrawing from the round: its masks may have been used before the last boot");
+                return Ok(Some(Input::Failed { round, cause: WithdrawalCause::UpdateLost }));
+            }
             let masked = blocking(|| job.run()).await;
             training::report(&masked, &layout);
             Ok(Some(Input::Masked(masked)))

@@ -1,8 +1,8 @@
 //! The shell around the state machine.
 //!
 //! `driver` feeds the machine and acts on its effects. An update comes from `training` and leaves by `upload`, and
-//! every request finds its node through `network`. `store`, `kept_upload`, `receipts` and `evidence` are what the site
-//! keeps on disk.
+//! every request finds its node through `network`. `store`, `kept_upload`, `receipts`, `evidence` and `spending` are
+//! what the site keeps on disk.
 
 mod driver;
 mod evidence;
@@ -11,6 +11,7 @@ mod left_out;
 mod network;
 mod receipts;
 mod restore;
+mod spending;
 mod stopped;
 mod store;
 mod terms_log;
@@ -28,7 +29,7 @@ use wardround_disk::Disk;
 use wardround_identity::{Approval, Kit, Role};
 use wardround_trainer::Trainer;
 
-use self::driver::Driver;
+use self::driver::{Driver, Records};
 pub use self::evidence::ACCUSATION;
 use self::evidence::Evidence;
 use self::kept_upload::KeptUpload;
@@ -36,6 +37,7 @@ pub use self::network::link::{Link, ModelPieces, UploadPieces};
 use self::network::nodes::Nodes;
 use self::receipts::Receipts;
 pub use self::restore::accept_restore;
+use self::spending::Spending;
 pub use self::stopped::Stopped;
 use self::store::Store;
 pub use self::store::{memory_on, stored_memory};
@@ -91,7 +93,9 @@ impl<T: Trainer, L: Link> Agent<T, L> {
         info!(site = %me.name, %study, %charter, samples, "the trainer is ready; waiting for an invitation");
         let mut site = Site::new(me, charter, memory, samples);
         let kept_upload = KeptUpload::open(&disk, |bytes| site.take_back_upload(bytes))?;
-        Driver::new(nodes, approval, store, kept_upload, receipts, evidence, trainer).run(site, witness).await
+        let spending = Spending::new(&approval, disk);
+        let records = Records { store, kept_upload, receipts, evidence, spending };
+        Driver::new(nodes, approval, records, trainer).run(site, witness).await
     }
 }
 

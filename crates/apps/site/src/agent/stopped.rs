@@ -6,6 +6,8 @@ use std::path::PathBuf;
 use wardround_identity::{Digest, KitError, Name, Role};
 use wardround_protocol::Refusal;
 
+use crate::budget::BudgetError;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Stopped {
     #[error("this is a kit for the role of {0}; pass a site's kit")]
@@ -26,6 +28,8 @@ pub enum Stopped {
     ApprovalWithdrawn(Name),
     #[error("the site cannot tell whether its study is still approved: {0}")]
     ApprovalUnreadable(KitError),
+    #[error(transparent)]
+    Budget(#[from] BudgetError),
     #[error("the coordinator has shut this site out: {0}")]
     ShutOut(Refusal),
     #[error("the site cannot keep its state, and may not go on without: {0}")]

@@ -39,6 +39,7 @@ pub struct State {
     pub requests: Vec<(usize, Request)>,
     /// The node that got the last long poll. A probe is a poll that is not held.
     pub last_held: Option<usize>,
+    pub polls: Vec<Poll>,
     pub messages: Vec<SiteMessage>,
     pub bytes_in: usize,
     pub bytes_out: usize,
@@ -162,12 +163,10 @@ impl FakeNode {
 }
 
 impl Link for FakeNode {
-    async fn poll(
-        &self,
-        &Poll { after, hold_ms, .. }: &Poll,
-        on_heartbeat: impl Fn() + Send + Sync,
-    ) -> Result<SiteEvents, Error> {
+    async fn poll(&self, poll: &Poll, on_heartbeat: impl Fn() + Send + Sync) -> Result<SiteEvents, Error> {
+        let &Poll { after, hold_ms, .. } = poll;
         self.arrive(Request::Poll).await?;
+        self.cluster.state().polls.push(*poll);
         if hold_ms > 0 {
             self.cluster.state().last_held = Some(self.id);
         }

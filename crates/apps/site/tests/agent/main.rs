@@ -7,6 +7,7 @@ mod fake;
 mod keeping_up;
 #[path = "../../../../core/site-machine/tests/play/mod.rs"]
 mod play;
+mod privacy;
 mod receipts;
 mod rig;
 mod rounds;

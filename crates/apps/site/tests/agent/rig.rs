@@ -36,6 +36,8 @@ pub struct Script {
     pub not_ready: bool,
     pub hangs: bool,
     pub fails: Option<Failure>,
+    /// Every value of the update, in place of [`PLANTED`].
+    pub value: Option<f32>,
     pub begun: usize,
     /// Of the last task.
     pub time_left: Option<Duration>,
@@ -49,7 +51,10 @@ struct FakeTrainer(Arc<watch::Sender<Script>>);
 impl Rig {
     /// The agent is not running yet.
     pub fn new() -> Self {
-        let play = Play::new();
+        Self::of(Play::new())
+    }
+
+    pub fn of(play: Play) -> Self {
         let cluster =
             Cluster::new(play.root.cluster.clone(), play.kits[0].clone(), play.model.bytes().clone());
         Self { play, cluster, script: Arc::default(), folder: TempDir::new().unwrap(), agent: None }
@@ -158,7 +163,11 @@ impl Rig {
     }
 
     pub fn approvals(&self) -> Approvals {
-        Approvals::in_kit(self.folder.path().join("kit"))
+        Approvals::in_kit(self.kit())
+    }
+
+    pub fn kit(&self) -> PathBuf {
+        self.folder.path().join("kit")
     }
 
     pub fn path(&self, name: &str) -> PathBuf {
@@ -206,7 +215,7 @@ impl Trainer for FakeTrainer {
             script.model = Digest::of(task.model.bytes());
         });
         let failure = self.0.subscribe().wait_for(|script| !script.hangs).await.unwrap().fails.clone();
-        let update = vec![PLANTED; task.model.layout().parameters()];
+        let update = vec![self.0.borrow().value.unwrap_or(PLANTED); task.model.layout().parameters()];
         failure.map_or(Ok(Trained { update, evaluation: None }), Err)
     }
 

@@ -13,6 +13,9 @@ use wardround_program::output::Output;
 use wardround_protocol::{Charter, Hyperparameters, Members, Series, runs_of};
 use wardround_secagg::encoding::ClipNorm;
 
+use crate::commands::budget::ChargeArgs;
+use crate::commands::privacy_words;
+
 #[derive(clap::Args)]
 #[command(
     after_help = "It asks no questions: running it is the hospital's consent. Read the terms first with --show."
@@ -30,9 +33,11 @@ pub struct Args {
     /// Withdraw the approval of this study, or of every run of this series. A running agent stops when it is next invited
     #[arg(long, value_name = "STUDY", conflicts_with_all = ["charter", "show"])]
     withdraw: Option<Name>,
+    #[command(flatten)]
+    budget: ChargeArgs,
 }
 
-pub fn run(Args { charter, kit: kit_dir, show, withdraw }: Args, output: Output) -> Result<()> {
+pub fn run(Args { charter, kit: kit_dir, show, withdraw, budget }: Args, output: Output) -> Result<()> {
     let (kit, approvals) = (Kit::load(&kit_dir)?, Approvals::in_kit(&kit_dir));
     if let Some(study) = withdraw {
         approvals.withdraw(&study)?;
@@ -62,16 +67,19 @@ pub fn run(Args { charter, kit: kit_dir, show, withdraw }: Args, output: Output)
             "the charter does not name {} among the study's sites; ask the alliance to sign one that does",
             kit.name()
         );
+        let mut charged = Vec::new();
         for run in &runs {
+            charged.push(budget.charge(&kit_dir, &run.body)?);
             approvals.add(&run.body.name, run.body.digest())?;
         }
         let study = charter.series.as_ref().map_or(study, |series| &series.name);
-        match before.filter(|&before| before != digest) {
+        let approved = match before.filter(|&before| before != digest) {
             Some(before) => {
                 format!("Approved {study}, in place of its charter {before}. Start the agent again.")
             }
             None => format!("Approved {study}. To undo this, run `wardround approve --withdraw {study}`."),
-        }
+        };
+        approved + &charged[0]
     };
     let approved = !show || before == Some(digest);
     output.print(
@@ -99,6 +107,7 @@ pub fn in_plain_words(charter: &Charter) -> String {
         answer_deadline_s,
         members,
         series,
+        privacy,
     } = charter;
     let (members, series) =
         (describe_members(members), series.as_ref().map(describe_series).unwrap_or_default());
@@ -117,6 +126,43 @@ pub fn in_plain_words(charter: &Charter) -> String {
         none if none.is_empty() => "The operator may change none of these settings.".into(),
         ranges => format!("The operator may change only these settings: {ranges}."),
     };
+    let (protection, movement) = match privacy {
+        Some(terms) => (
+            privacy_words::describe(charter, terms),
+            format!(
+                "- Every hospital weighs the same. Its update is scaled down as described above, and it never withdraws for its size.\n\
+                 - The average with its noise may move a weight by at most {max_abs_update} in one round.{exceptions}\n\
+                 - The study saves at most {max_rounds} versions of the model."
+            ),
+        ),
+        None => (
+            format!(
+                "- A hospital's update is masked. Within one round, it is only ever opened in a sum over at least {least_quorum} hospitals (the least quorum).\n\
+                 - Within that round, this holds even if the coordinator lies and {colluders} hospital(s) collude with it. Those know their own part of the sum.\n\
+                 - The study adds no noise, so this does not hold across rounds. A coordinator that lies can run two rounds on one model, with and without one hospital, and subtract the sums. \
+                 That can give it the hospital's exact update, and an update can reveal patients' records. \
+                 The agent cannot prevent this. It warns in its log whenever it uploads again for the same model.\n\
+                 - A coordinator that lies can also send out a model that is crafted to reveal records. The agent cannot tell such a model from a true one.\n\
+                 - Even if nobody lies, the sums of many rounds together reveal much about each hospital's updates, and can show whether a given patient was there. No noise is added to limit that.\n\
+                 - The study saves at most {max_rounds} versions of the model. That does not limit how many sums a coordinator that lies can open.\n\
+                 - If a round fails after its sum was opened, it is repeated only with hospitals among which none stands out. \
+                 If that has not succeeded after {answer_deadline}, it is repeated without those that are then offline, revoked, \
+                 still owing a proof, or failing to deliver. The coordinator's nodes could then work out that round's update of \
+                 such a hospital, or of one that takes its place. Only the nodes see the failed sum.\n\
+                 - The root can allow such a repeat at any time, or let the study go back to an earlier version. After that, or if the model moves slowly, \
+                 an operator could work out one hospital's update by comparing versions.\n\
+                 - If another study has trained on this study's first model, such as a pilot, the two first steps can be subtracted. \
+                 That gives anyone who reads both studies the update of a hospital that took part in only one of them. Ask the alliance whether this model is new.\n\
+                 - The coordinator sees how many samples each hospital has, up to {max_weight}. None weighs more than that in the average."
+            ),
+            format!(
+                "- It may move a weight by at most {max_abs_update} in one round.{exceptions}\n\
+                 - If its update moves further, it withdraws from that round. The coordinator sees that it withdrew, but not which weight moved. \
+                 A coordinator that lies could craft a model so that this depends on one patient.\n\
+                 - {clipping}"
+            ),
+        ),
+    };
     format!(
         "The study {name}, signed by the alliance's root at {signed_at}.\n\
          Its charter has the digest {digest}.\n\
@@ -124,23 +170,7 @@ pub fn in_plain_words(charter: &Charter) -> String {
          {series}{members}\n\
          \n\
          Privacy\n\
-         - A hospital's update is masked. Within one round, it is only ever opened in a sum over at least {least_quorum} hospitals (the least quorum).\n\
-         - Within that round, this holds even if the coordinator lies and {colluders} hospital(s) collude with it. Those know their own part of the sum.\n\
-         - It does not hold across rounds. A coordinator that lies can run two rounds on one model, with and without one hospital, and subtract the sums. \
-         That can give it the hospital's exact update, and an update can reveal patients' records. \
-         The agent cannot prevent this. It warns in its log whenever it uploads again for the same model.\n\
-         - A coordinator that lies can also send out a model that is crafted to reveal records. The agent cannot tell such a model from a true one.\n\
-         - Even if nobody lies, the sums of many rounds together reveal much about each hospital's updates. No noise is added to limit that.\n\
-         - The study saves at most {max_rounds} versions of the model. That does not limit how many sums a coordinator that lies can open.\n\
-         - If a round fails after its sum was opened, it is repeated only with hospitals among which none stands out. \
-         If that has not succeeded after {answer_deadline}, it is repeated without those that are then offline, revoked, \
-         still owing a proof, or failing to deliver. The coordinator's nodes could then work out that round's update of \
-         such a hospital, or of one that takes its place. Only the nodes see the failed sum.\n\
-         - The root can allow such a repeat at any time, or let the study go back to an earlier version. After that, or if the model moves slowly, \
-         an operator could work out one hospital's update by comparing versions.\n\
-         - If another study has trained on this study's first model, such as a pilot, the two first steps can be subtracted. \
-         That gives anyone who reads both studies the update of a hospital that took part in only one of them. Ask the alliance whether this model is new.\n\
-         - The coordinator sees how many samples each hospital has, up to {max_weight}. None weighs more than that in the average.\n\
+         {protection}\n\
          \n\
          Training\n\
          - It starts from a model of {model_bytes} bytes, with the hash {first_model}.\n\
@@ -151,10 +181,7 @@ pub fn in_plain_words(charter: &Charter) -> String {
          - A trainer is given at least {least_training} in each round.\n\
          \n\
          How far one hospital may move the model\n\
-         - It may move a weight by at most {max_abs_update} in one round.{exceptions}\n\
-         - If its update moves further, it withdraws from that round. The coordinator sees that it withdrew, but not which weight moved. \
-         A coordinator that lies could craft a model so that this depends on one patient.\n\
-         - {clipping}",
+         {movement}",
         digest = charter.digest(),
     )
 }

@@ -3,6 +3,7 @@
 pub mod alliance;
 pub mod approve;
 pub mod audit;
+pub mod budget;
 pub mod cluster;
 pub mod completions;
 pub mod dashboard;
@@ -13,6 +14,7 @@ pub mod init;
 pub mod model;
 pub mod node;
 pub mod plan;
+mod privacy_words;
 pub mod roster;
 pub mod sim;
 pub mod site;

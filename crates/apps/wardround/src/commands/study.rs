@@ -13,7 +13,7 @@ use wardround_protocol::{
 use wardround_secagg::encoding::ClipNorm;
 
 use crate::commands::weight_cap::TypicalSite;
-use crate::commands::{approve, status};
+use crate::commands::{approve, privacy_words, status};
 use crate::session::{Session, StudySession};
 
 #[derive(clap::Subcommand)]
@@ -259,6 +259,7 @@ fn sign(study: &Path, root: &Path, out: &Path, typical_site: TypicalSite, output
              about four times the `clip_norm` that the audit log of a trial gives for its first version."
         );
     }
+    privacy_words::warn_if_unsuitable(&charter.body);
     let (terms, share, out) = (approve::in_plain_words(&charter.body), heaviest.describe(), out.display());
     let text = format!(
         "{terms}\n- One hospital has {share}.\n\n\
@@ -305,12 +306,13 @@ async fn start(study: &Path, run: Run, charter_path: &Path, session: &Session, o
     let Definition { charter: wanted, settings, first_model } = file.define(charter.body.signed_at)?;
     settings.check(&charter.body)?;
     // That check covers the terms within which the file may vary. All others must be the same.
-    let Charter { least_quorum, max_rounds, least_training_ms, hyperparameters, series, .. } =
+    let Charter { least_quorum, max_rounds, least_training_ms, hyperparameters, series, privacy, .. } =
         charter.body.clone();
     ensure!(
-        Charter { least_quorum, max_rounds, least_training_ms, hyperparameters, series, ..wanted }
-            == charter.body,
-        "the name, first model, members or limits in {} are not those signed in {}; undo the change, or sign it again",
+        Charter { least_quorum, max_rounds, least_training_ms, hyperparameters, series, privacy, ..wanted }
+            == charter.body
+            && file.asks_for(privacy.as_ref()),
+        "the name, first model, members, limits or [privacy] in {} are not those signed in {}; undo the change, or sign it again",
         study.display(),
         charter_path.display(),
     );
@@ -343,8 +345,9 @@ async fn amend(study: &Path, run: Run, session: &Session, output: Output) -> Res
     let client = session.client()?.about(&file.name);
     let signed = client.status().await?;
     ensure!(
-        (signed.limits, signed.max_samples) == (Some(limits), file.max_samples),
-        "max_samples, max_abs_update or clip_norm in {} is not as the root signed it; undo the change, or sign a new study",
+        (signed.limits, signed.max_samples) == (Some(limits), file.max_samples)
+            && file.asks_for(signed.privacy.map(|spent| spent.terms).as_ref()),
+        "max_samples, max_abs_update, clip_norm or [privacy] in {} is not as the root signed it; undo the change, or sign a new study",
         study.display()
     );
     client.operate(&Operation::Steer { study: file.name.clone(), act: Steering::Amend(settings) }).await?;

@@ -19,7 +19,7 @@ use wardround_protocol::{
     Charter, Context, Event, Invitation, Refusal, RoundId, SiteMessage, Stage, WithdrawalCause,
 };
 use wardround_secagg::Pass;
-use wardround_secagg::encoding::Encoding;
+use wardround_secagg::encoding::UploadFormat;
 use wardround_secagg::inquest::Challenge;
 
 pub(crate) use self::cohort::Dealt;
@@ -105,8 +105,8 @@ impl Round {
     }
 
     /// How the round's updates to a model of this layout become words. Known once the cohort is formed.
-    pub fn encoding(&self, layout: &Layout) -> Option<Encoding> {
-        self.context()?.encoding(layout, &self.invitation.charter.body).ok()
+    pub fn encoding(&self, layout: &Layout) -> Option<UploadFormat> {
+        self.context()?.format(layout, &self.invitation.charter.body).ok()
     }
 
     /// Selects the projections of uploads. No site may learn it before the round has ended.

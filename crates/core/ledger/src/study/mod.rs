@@ -20,7 +20,7 @@ use wardround_identity::{Digest, Name, Signed};
 use wardround_model::Metrics;
 use wardround_protocol::{
     AbortReason, Aborts, Charter, Coverage, Event, Invitation, LEFT_OUT_IN_A_ROW, Mode, Participation,
-    Settings, Target, Version, WithdrawalCause,
+    PrivacySpent, Settings, Target, Version, WithdrawalCause,
 };
 use wardround_secagg::encoding::{Calibration, Width};
 
@@ -120,6 +120,11 @@ impl Study {
             training_kept,
             left_out: left_out.cloned().collect(),
         })
+    }
+
+    /// `None` if the study adds no noise.
+    pub fn privacy_spent(&self) -> Option<PrivacySpent> {
+        Some(PrivacySpent::after(self.charter.body.privacy?, self.participation.most_uploads()))
     }
 
     pub fn newest(&self) -> Version {
@@ -233,6 +238,7 @@ impl Study {
             clipped_sites,
             clip_norm,
             metrics,
+            epsilon_spent: self.privacy_spent().map(|spent| spent.epsilon_spent),
         });
         self.versions.push(version);
         self.strict_mode.note_version(version.number);

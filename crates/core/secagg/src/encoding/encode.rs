@@ -153,6 +153,11 @@ impl Encoding {
     }
 }
 
+impl Clipped {
+    /// There is nothing to tell the site's staff.
+    pub const NOTHING: Self = Self { factor: 1.0, is_outlier: false, tensors: Vec::new() };
+}
+
 impl fmt::Debug for Encoded {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("Encoded(redacted)")

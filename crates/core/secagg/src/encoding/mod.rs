@@ -13,6 +13,8 @@
 //! - The coordinator calls [`Encoding::review_histograms`] on the sum of the histograms, and then [`Encoding::decode`]
 //!   on the whole sum.
 //!
+//! A study with differential privacy uses none of this, but a [`NoisedEncoding`]. An [`UploadFormat`] is either.
+//!
 //! Only operations that IEEE 754 rounds exactly are used, in a fixed order, so all machines agree.
 
 mod calibration;
@@ -20,10 +22,12 @@ mod classes;
 mod decode;
 mod encode;
 mod few_values;
+mod format;
 mod grid;
 mod histograms;
 mod learn;
 mod noise;
+mod noised;
 mod review;
 mod terms;
 mod weights;
@@ -34,7 +38,9 @@ use std::ops::Range;
 pub use calibration::{Calibration, Clipping, RepeatCause};
 pub use decode::{Mean, Verdict};
 pub use encode::{Clipped, EncodeError, Encoded, Rounding};
+pub use format::UploadFormat;
 pub use noise::{BaseModel, ZeroModel};
+pub use noised::NoisedEncoding;
 pub use review::{Repeat, Review};
 pub use terms::{ClipNorm, Extent, Format, LIMIT_TOLERANCE, SMALL_MODEL, Terms};
 pub use weights::Weights;
@@ -77,6 +83,8 @@ pub enum EncodingError {
     Limit(f64),
     #[error("{0:?} is not a cohort; it needs 1 to {max} sites, some with samples", max = Encoding::MAX_SITES)]
     Cohort(Weights),
+    #[error("the charter has noise for {signed} values, and the model has {found}; sign the study again")]
+    NoiseLength { signed: u64, found: u64 },
 }
 
 impl Encoding {

@@ -7,11 +7,12 @@
 use std::mem;
 
 use bytes::Bytes;
-use wardround_model::{Model, Trained};
+use wardround_identity::Digest;
+use wardround_model::Model;
 use wardround_protocol::{Placement, SiteMessage, Upload, Withdrawal, WithdrawalCause};
-use wardround_secagg::encoding::Rounding;
+use wardround_secagg::encoding::{Rounding, UploadFormat};
 
-use crate::mask::rounding_seed;
+use crate::mask::{Charge, Contents, Work, rounding_seed};
 use crate::memory::{Case, Contribution};
 use crate::misbehaviour::SitOut;
 use crate::placement::CheckedRingIndex;
@@ -30,7 +31,7 @@ enum State {
     #[default]
     Unstarted,
     Training,
-    Trained(Model, Trained),
+    Trained(Model, Contents),
     Masking,
     ToOffer(Outgoing),
     /// Kept even once accepted, because the batch that holds it may yet be lost.
@@ -57,7 +58,7 @@ impl Round {
         Ok(())
     }
 
-    pub fn trained(&mut self, turn: &mut Turn, base: Model, trained: Trained) -> Result<(), SitOut> {
+    pub fn trained(&mut self, turn: &mut Turn, base: Model, trained: Contents) -> Result<(), SitOut> {
         if matches!(self.update.state, State::Training) {
             self.update.state = self.mask(turn, base, trained)?;
         }
@@ -71,7 +72,9 @@ impl Round {
         let secrets = turn.write_ahead.secrets.clone();
         let (shape, bounds) = (masked.shape, masked.bounds);
         let (hash, bytes) = masked.into_result().inspect_err(|&cause| self.withdraw(turn, cause)).ok()?;
-        let case = Case { context, upload: hash, threshold, secrets, shape, bounds, question: None };
+        let is_noised = self.invited.charter().privacy.is_some();
+        let case =
+            Case { context, upload: hash, threshold, secrets, shape, bounds, is_noised, question: None };
         let (round, site, size) = (self.number(), turn.me.name.clone(), bytes.len() as u64);
         let upload = turn.me.key.sign(Upload { study: self.invited.study(), round, site, context, hash });
         turn.write_ahead.contribution = Some(Contribution::Masked { upload: upload.clone(), size });
@@ -134,18 +137,34 @@ impl Round {
         }
     }
 
-    fn mask(&mut self, turn: &mut Turn, base: Model, trained: Trained) -> Result<State, Misbehaviour> {
+    fn mask(&mut self, turn: &mut Turn, base: Model, trained: Contents) -> Result<State, Misbehaviour> {
         let (Some(context), Some(ring_index)) = (&self.context, self.update.ring_index.take()) else {
             return Ok(State::Trained(base, trained));
         };
-        let encoding = context
-            .encoding(base.layout(), self.invited.charter())
+        let format = context
+            .format(base.layout(), self.invited.charter())
             .map_err(|_| Misbehaviour::UnusableEncoding)?;
-        let masks = ring_index.masks(&turn.write_ahead.secrets, context, &encoding);
-        let (round, weight) = (context.round, turn.write_ahead.weight);
-        let seed = rounding_seed(&turn.me.name, self.invited.invitation().base.number);
-        let rounding = Rounding { seed, split_key: turn.write_ahead.secrets.split_key() };
-        turn.effects.push(Effect::Mask(MaskJob { round, encoding, masks, weight, rounding, base, trained }));
+        let (round, secrets) = (context.round, &turn.write_ahead.secrets);
+        let masks = ring_index.masks(secrets, context, &format);
+        let work = match (format, trained) {
+            (UploadFormat::Learned(encoding), Contents::Plain(trained)) => {
+                let seed = rounding_seed(&turn.me.name, self.invited.invitation().base.number);
+                let rounding = Rounding { seed, split_key: secrets.split_key() };
+                Work::Learned { encoding, weight: turn.write_ahead.weight, rounding, base, trained }
+            }
+            (UploadFormat::Noised(encoding), Contents::Noised(noised)) => {
+                let charge = Charge {
+                    charter: self.invited.study(),
+                    terms: *encoding.terms(),
+                    round,
+                    masks: Digest::of_value("wardround masks v1", &secrets.mask_key()),
+                    holds_update: noised.holds_update(),
+                };
+                Work::Noised { encoding, noised, charge }
+            }
+            _ => panic!("an update has noise if and only if its study has differential privacy"),
+        };
+        turn.effects.push(Effect::Mask(MaskJob { round, masks, work }));
         Ok(State::Masking)
     }
 }

@@ -170,7 +170,7 @@ impl Coordinator {
     }
 
     /// Tells a share's secret by its dealer's commitment, and not by what the holder was asked for.
-    fn knows(&self, formed: &Formed, site: usize, secret: Secret) -> bool {
+    pub fn knows(&self, formed: &Formed, site: usize, secret: Secret) -> bool {
         let (deal, ring_index) = (&self.play.sent.deals[&site], self.play.ring_index_of(formed, site));
         let binding = deal.dealing.body.binding();
         let is_of = |holder_index: usize, share: &Share| {

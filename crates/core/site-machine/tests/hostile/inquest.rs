@@ -129,9 +129,37 @@ fn a_colluder_deals_an_honest_sites_mask_key_and_disputes_its_edge_with_the_vict
     );
 }
 
+/// Without noise such a site takes the residue on trust. With noise, the bit that this reveals would break its budget.
+#[test]
+fn a_site_with_noise_that_has_lost_its_upload_considers_no_residue() {
+    for (play, considers) in [(Play::new(), true), (Play::private(8.0, 10), false)] {
+        let (mut play, proof_request) = false_residue_in(play);
+        play.reboot(VICTIM);
+        let effects = tell_victim(&mut play, Stage::Ended, None, Some(proof_request));
+        assert_eq!(effects.iter().any(|effect| matches!(effect, Effect::Prove(_))), considers);
+        assert_eq!(effects.iter().any(|effect| matches!(effect, Effect::CannotProve { .. })), !considers);
+    }
+}
+
+#[test]
+fn a_site_with_noise_that_has_kept_its_upload_catches_a_false_residue_after_a_reboot() {
+    let (mut play, proof_request) = false_residue_in(Play::private(8.0, 10));
+    let bytes = play.sent.uploads[&VICTIM].bytes.clone().unwrap();
+    play.reboot(VICTIM);
+    assert_eq!(play.sites[VICTIM].take_back_upload(bytes), Some(ROUND));
+    assert_never_considered(&tell_victim(&mut play, Stage::Ended, None, Some(proof_request)));
+}
+
 /// A round that was played honestly to its end, and a proof request for the victim in which only the residue is false.
 fn proof_request_with_false_residue() -> (Play, ProofRequest) {
-    let (play, formed) = Play::confirmed(&[]);
+    false_residue_in(Play::new())
+}
+
+fn false_residue_in(mut play: Play) -> (Play, ProofRequest) {
+    play.tell_each(0..SITES, Stage::Keys, |play, _| play.invitation());
+    play.tell_each(0..SITES, Stage::Deal, |play, _| SiteEvent::Committee(play.committee().into()));
+    let formed = play.form();
+    play.upload_all(&formed);
     let proof_request = proof_request(&play, &formed, vec![true; SITES]);
     (play, proof_request)
 }

@@ -5,6 +5,7 @@
 
 mod coordinator;
 mod inquest;
+mod noise;
 mod old_key;
 #[path = "../play/mod.rs"]
 mod play;

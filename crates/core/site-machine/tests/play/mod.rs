@@ -9,9 +9,10 @@ use std::sync::Arc;
 
 use wardround_identity::{Digest, Kit, NodeAddress, Role, Root, Signed, Terms, Time};
 use wardround_model::{DType, Model, Tensor, Trained, UpdateLimits};
+use wardround_protocol::privacy::{Noise, Noised, Privacy, Request, StudySize, Unit};
 use wardround_protocol::*;
 use wardround_secagg::encoding::Encoding;
-use wardround_secagg::{Delivery, Ring, Secret, shares_tree};
+use wardround_secagg::{Delivery, Ring, Secret, Secrets, shares_tree};
 use wardround_site_machine::{Effect, Identity, Input, Memory, Outgoing, Site};
 
 /// Enough for a ring that is not the complete graph.
@@ -22,6 +23,7 @@ pub const HOLDERS: usize = 24;
 pub const COLLUDERS: u32 = 1;
 pub const ROUND: u64 = 5;
 pub const PARAMETERS: usize = 100_000;
+pub const NOISED_PARAMETERS: usize = 10_000;
 
 pub struct Play {
     pub root: Root,
@@ -77,6 +79,7 @@ impl Play {
             max_weight: 100,
             limits: UpdateLimits::uniform(1.0),
             max_rounds: 100,
+            privacy: None,
             least_training_ms: 0,
             // Wide enough that a test can tell sites different settings without leaving the charter.
             hyperparameters: Hyperparameters {
@@ -108,6 +111,33 @@ impl Play {
         let mut play = Self::new();
         play.sign_charter(change);
         play
+    }
+
+    /// A new play with noise for hospitals, on a smaller model, since noise is slow to draw. The clip is 1.
+    pub fn private(epsilon: f64, uploads: u32) -> Self {
+        let mut play = Self::new();
+        let weights = (Tensor::new("w", [NOISED_PARAMETERS], DType::F32), vec![0x3c; 4 * NOISED_PARAMETERS]);
+        play.model = Model::from_tensors([weights]).unwrap();
+        let (bytes, layout) = (play.model.bytes().len() as u64, layout_digest(play.model.layout()));
+        play.invitation.base = Version { number: 3, hash: Digest::of(play.model.bytes()), bytes };
+        let request =
+            Request { unit: Unit::Hospital, epsilon, delta: 1e-6, clip: 1.0, uploads: Some(uploads) };
+        let size = StudySize {
+            values: NOISED_PARAMETERS as u64,
+            versions: 100,
+            invite: SITES as u32,
+            honest_sites: QUORUM - COLLUDERS,
+            max_samples: 100,
+        };
+        play.sign_charter(|charter| {
+            (charter.model_bytes, charter.layout, charter.least_training_ms) = (bytes, layout, 60_000);
+            charter.privacy = Some(Privacy::new(request, size).unwrap());
+        });
+        play
+    }
+
+    pub fn privacy(&self) -> Privacy {
+        self.invitation.charter.body.privacy.unwrap()
     }
 
     /// The root signs a changed charter, every site restarts with it approved, and the invitation takes its settings.
@@ -208,8 +238,35 @@ impl Play {
     }
 
     pub fn trained(&self, value: f32) -> Input {
+        if let Some(terms) = self.invitation.charter.body.privacy {
+            return self.noised(Noise::draw(&terms).add(&[value; NOISED_PARAMETERS], &mut rand::rng()));
+        }
         let trained = Trained { update: vec![value; PARAMETERS], evaluation: None };
         Input::Trained { round: self.invitation.round, base: self.model.clone(), trained }
+    }
+
+    pub fn noised(&self, noised: Noised) -> Input {
+        Input::Noised { round: self.invitation.round, base: self.model.clone(), noised }
+    }
+
+    /// The noised values in a site's upload, with its self mask taken off, and its masks with the sites that are `gone`.
+    pub fn unmask_noised(
+        &self,
+        formed: &Formed,
+        site: usize,
+        secrets: &Secrets,
+        upload: &[u8],
+        gone: impl Fn(usize) -> bool,
+    ) -> Vec<u32> {
+        let Placement { context, own, neighbours } = self.placement(formed, site);
+        let format = context.format(self.model.layout(), &self.invitation.charter.body).unwrap();
+        let gone = neighbours.iter().filter(|other| gone(self.site_at(formed, other.ring_index as usize)));
+        let (gone, digest) = (Vec::from_iter(gone.map(|it| (it.ring_index, it.end().key))), context.digest());
+        let own_masks = secrets.own_masks(digest.as_bytes(), own.ring_index, format.histogram_words().start);
+        let masks = secrets.pairwise_masks(digest.as_bytes(), own.ring_index, &gone).unwrap().and(own_masks);
+        let mut words = Vec::from_iter(upload.as_chunks().0.iter().map(|word| u32::from_le_bytes(*word)));
+        masks.negated().apply(0, &mut words);
+        words
     }
 
     pub fn train(&mut self, site: usize, value: f32) -> Vec<Effect> {

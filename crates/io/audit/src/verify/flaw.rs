@@ -101,6 +101,8 @@ pub enum Flaw {
     WrongStudy,
     #[error("a round begins although the study has the {0} versions that its charter allows")]
     TooManyVersions(u64),
+    #[error("the privacy budget that the line calls spent is not what the accepted uploads have cost")]
+    WrongEpsilon,
     #[error("the study breaks its charter: {0}")]
     InvalidStudy(InvalidStudy),
     #[error("the study that the line names is not running")]

@@ -44,8 +44,8 @@ impl Round {
         }
     }
 
-    pub fn standing(&self) -> u64 {
-        self.standing.len() as u64
+    pub fn standing(&self) -> &BTreeSet<Name> {
+        &self.standing
     }
 
     pub fn excuse(&mut self, site: &Name) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use wardround_identity::{Digest, Name, PublicKey, Signature, Signed, Time};
 use wardround_protocol::{
-    AbortReason, Charter, Conviction, Event, Line, Restoration, RetryWaiver, Settings, Upload,
+    AbortReason, Charter, Conviction, Event, Line, PrivacySpent, Restoration, RetryWaiver, Settings, Upload,
 };
 
 use super::flaw::{Flaw, ensure};
@@ -42,6 +42,8 @@ pub(super) struct Study {
     /// For each round, the `seq` of the line that began it.
     rounds: BTreeMap<u64, u64>,
     open: Option<Round>,
+    /// For each site, the rounds that ended with its upload accepted.
+    uploads: BTreeMap<Name, u64>,
     pub inquests: Inquests,
     pub retries: Retries,
 }
@@ -65,6 +67,7 @@ impl Study {
             charter,
             rounds: BTreeMap::new(),
             open: None,
+            uploads: BTreeMap::new(),
             inquests: Inquests::default(),
             retries: Retries::new(),
         }
@@ -117,11 +120,12 @@ impl Study {
                 self.retries.exempt_overdue(&sites, Duration::from_secs(deadline_s), line.at)?;
                 self.retries.start_deadline(deadline_start);
             }
-            Event::Saved { round, version, hash, parent, sites, .. } => {
+            Event::Saved { round, version, hash, parent, sites, epsilon_spent, .. } => {
                 self.round(round)?.save(&sites)?;
                 self.extend_chain(version, hash, parent)?;
                 tally.saved += 1;
                 tally.counted += self.close_round();
+                ensure(epsilon_spent == self.epsilon_spent(), Flaw::WrongEpsilon)?;
             }
             Event::Recalibrated { round, .. } => self.round(round)?.abort(AbortReason::Recalibrate)?,
             Event::Aborted { round, reason } => {
@@ -269,6 +273,11 @@ impl Study {
         Ok(quorum)
     }
 
+    fn epsilon_spent(&self) -> Option<f64> {
+        let most_uploads = || self.uploads.values().copied().max().unwrap_or(0);
+        self.charter.privacy.map(|terms| PrivacySpent::after(terms, most_uploads()).epsilon_spent)
+    }
+
     fn last_round(&self) -> Option<u64> {
         self.rounds.keys().next_back().copied()
     }
@@ -280,7 +289,8 @@ impl Study {
     /// Returns the number of acceptances that stood.
     pub fn close_round(&mut self) -> u64 {
         let Some(round) = self.open.take() else { return 0 };
-        let standing = round.standing();
+        let standing = round.standing().len() as u64;
+        round.standing().iter().for_each(|site| *self.uploads.entry(site.clone()).or_default() += 1);
         self.inquests.just_ended = round.into_witnesses();
         standing
     }

@@ -3,8 +3,9 @@
 use wardround_audit::Flaw;
 use wardround_identity::{Membership, Role, Time};
 use wardround_model::{Optimizer, Real};
+use wardround_protocol::privacy::{Privacy, Request, StudySize, Unit};
 use wardround_protocol::{
-    AbortReason, AllianceEvent, Charter, Event, ForbiddenChange, InvalidStudy, Settings,
+    AbortReason, AllianceEvent, Charter, Event, ForbiddenChange, InvalidStudy, PrivacySpent, Settings,
 };
 
 use crate::story::*;
@@ -183,6 +184,24 @@ fn a_charter_gives_no_more_versions_than_it_says() {
         story.insert_before("2 invite", Event::StudyFinished { version: 1 });
         *story.event("2 invite") = started(story.root.sign(charter()), 3);
     });
+}
+
+#[test]
+fn a_study_with_noise_must_say_truly_what_it_has_spent() {
+    let request = Request { unit: Unit::Hospital, epsilon: 8.0, delta: 1e-6, clip: 1.0, uploads: Some(10) };
+    let size = StudySize { values: 10, versions: 10, invite: 100, honest_sites: 2, max_samples: 1 };
+    let terms = Privacy::new(request, size).unwrap();
+    let claim = |story: &mut Story, label: &str, uploads: u64| {
+        let Event::Saved { epsilon_spent, .. } = story.event(label) else { unreachable!() };
+        *epsilon_spent = Some(PrivacySpent::after(terms, uploads).epsilon_spent);
+    };
+    // The second claim leaves out the aborted round between the two.
+    rejected("3 save", Flaw::WrongEpsilon, |story| {
+        story.start_under(Charter { privacy: Some(terms), least_training_ms: 1, ..charter() });
+        claim(story, "1 save", 1);
+        claim(story, "3 save", 2);
+    });
+    rejected("1 save", Flaw::WrongEpsilon, |story| claim(story, "1 save", 1));
 }
 
 #[test]

@@ -210,6 +210,7 @@ pub fn charter() -> Charter {
         max_weight: 1_000,
         limits: UpdateLimits::uniform(0.1),
         max_rounds: 10,
+        privacy: None,
         least_training_ms: 150_000,
         hyperparameters: Hyperparameters {
             trainer_settings: "{\"note\":\n\"é\"}".into(),
@@ -272,6 +273,7 @@ pub fn accepted_with(round: u64, site: &str, context: Digest, key: &SigningKey) 
 pub fn saved(round: u64, version: u64, sites: &str) -> Event {
     let (hash, parent) = (model(version), model(version - 1));
     Event::Saved {
+        epsilon_spent: None,
         round,
         version,
         hash,

@@ -2,6 +2,7 @@
 
 mod compact;
 mod download;
+mod private;
 mod time_box;
 mod turn;
 pub mod uplink;
@@ -17,16 +18,19 @@ use futures::future::FusedFuture;
 use tokio::time::{Instant, timeout};
 use tracing::{info, warn};
 use wardround_model::{FewValues, Layout, Model, UpdateLimits};
+use wardround_net::blocking;
 use wardround_protocol::{Invitation, Version, WithdrawalCause, Work};
 use wardround_trainer::{Failure, Trainer};
 
 use self::compact::Progress;
 use self::download::Download;
+use self::private::NoiseSource;
 use self::time_box::TimeBox;
 use self::turn::Turn;
 use self::uplink::Uplink;
 use crate::agent::network::link::Link;
 use crate::agent::network::nodes::Nodes;
+use crate::agent::spending::Spending;
 use crate::agent::stopped::Stopped;
 use crate::machine::{Input, Masked, TrainJob};
 
@@ -37,6 +41,8 @@ pub struct Bench<T> {
     uplink: Uplink,
     has_warned_of_few_values: bool,
     last_turn: Option<Turn>,
+    spending: Spending,
+    noise: NoiseSource,
 }
 
 /// The speed test starts when a random share of the download has come, up to this one. All sites download at once, so
@@ -46,8 +52,16 @@ const LATEST_TEST: f64 = 0.7;
 const LONGEST_WAIT_FOR_TEST: f64 = 0.05;
 
 impl<T: Trainer> Bench<T> {
-    pub fn new(trainer: T, uplink: Uplink) -> Self {
-        Self { trainer, download: None, uplink, has_warned_of_few_values: false, last_turn: None }
+    pub(super) fn new(trainer: T, uplink: Uplink, spending: Spending) -> Self {
+        Self {
+            trainer,
+            download: None,
+            uplink,
+            has_warned_of_few_values: false,
+            last_turn: None,
+            spending,
+            noise: NoiseSource::default(),
+        }
     }
 
     pub async fn keep_up(&mut self, nodes: &Nodes<impl Link>, base: Version) -> Result<(), Stopped> {
@@ -58,8 +72,11 @@ impl<T: Trainer> Bench<T> {
     }
 
     /// Has the polls report on the site's last round, once the next has invited it. `last_accepted` is the round of its
-    /// newest receipt.
+    /// newest receipt. With differential privacy they report nothing, since the training time depends on the records.
     pub fn begin_turn(&mut self, nodes: &Nodes<impl Link>, invitation: &Invitation, last_accepted: u64) {
+        if invitation.charter.body.privacy.is_some() {
+            return;
+        }
         let version = invitation.base.number;
         if let Some(last) = self.last_turn.replace(Turn::begin(invitation.round, version)) {
             nodes.note_training(last.outcome(version, last_accepted));
@@ -97,6 +114,12 @@ impl<T: Trainer> Bench<T> {
                 return Ok(withdraw(round, WithdrawalCause::CoordinatorMisbehaved, why));
             }
         };
+        if let Some(terms) = task.privacy {
+            let spending = self.spending.clone();
+            let allowance = blocking(move || spending.allowance(&terms)).await?;
+            let noised = self.noise.train(&mut self.trainer, task, terms, allowance).await;
+            return Ok(Input::Noised { round, base: model, noised });
+        }
         let (called, allowed) = (Instant::now(), task.time_allowed(Duration::ZERO));
         let trained = match self.trainer.train(task).await {
             Ok(trained) => trained,
@@ -194,6 +217,8 @@ fn cause_of(failure: &Failure) -> WithdrawalCause {
     match failure {
         Failure::WrongShape(_) => WithdrawalCause::WrongShape,
         Failure::NotFinite(_) => WithdrawalCause::OutOfRange,
-        Failure::Exception(_) | Failure::Crashed(_) | Failure::Skipped => WithdrawalCause::TrainerFailed,
+        Failure::Exception(_) | Failure::Crashed(_) | Failure::Skipped | Failure::NotPerPatient => {
+            WithdrawalCause::TrainerFailed
+        }
     }
 }

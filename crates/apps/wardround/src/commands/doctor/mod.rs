@@ -1,9 +1,11 @@
 //! `wardround doctor`: finds what would keep a member from working, and says how to fix it.
 
 mod approval;
+mod budget;
 mod disk;
 mod finding;
 mod kit;
+mod patients;
 mod route;
 mod trainer;
 
@@ -13,8 +15,10 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use wardround_client::Client;
-use wardround_identity::{Name, Role};
+use wardround_identity::{Name, Role, Time};
 use wardround_program::output::Output;
+use wardround_protocol::StudyFile;
+use wardround_protocol::privacy::Unit;
 
 use self::finding::{Finding, Level};
 
@@ -60,13 +64,22 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
             let studies =
                 if status.is_some() { client.studies().await.unwrap_or_default() } else { Vec::new() };
             report(vec![approval::check(&args.kit, args.study.as_ref(), &studies)]);
+            report(budget::check(&args.kit));
         }
     }
     if let Some(state) = &args.state {
         report(disk::check(state));
     }
     if !args.trainer.is_empty() {
-        report(trainer::check(&args.trainer, args.start_within, args.study_file.as_deref()).await?);
+        let study = args.study_file.map(|path| StudyFile::load(&path)?.define(Time::now())).transpose()?;
+        let found = trainer::check(&args.trainer, args.start_within, study.as_ref()).await?;
+        let trains = found.iter().all(|finding| finding.level != Level::Problem);
+        report(found);
+        if let Some(study) = study.filter(|_| trains)
+            && let Some(terms) = study.charter.privacy.filter(|terms| terms.unit == Unit::Patient)
+        {
+            report(vec![patients::check(&args.trainer, args.start_within, &study, &terms).await]);
+        }
     }
     if output.json {
         println!("{}", serde_json::to_string(&findings)?);

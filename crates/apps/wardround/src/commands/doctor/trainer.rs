@@ -1,14 +1,12 @@
 //! Starts the trainer as the agent would, and may give it one task.
 
 use std::ffi::OsString;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use tokio::time::timeout;
-use wardround_identity::Time;
 use wardround_model::FewValues;
-use wardround_protocol::{Definition, StudyFile};
+use wardround_protocol::Definition;
 use wardround_trainer::{ChildTrainer, Task, Timeouts, Trainer};
 
 use super::{Finding, Level};
@@ -16,9 +14,8 @@ use super::{Finding, Level};
 pub async fn check(
     command: &[OsString],
     start_within: Duration,
-    study: Option<&Path>,
+    study: Option<&Definition>,
 ) -> Result<Vec<Finding>> {
-    let study = study.map(|path| StudyFile::load(path)?.define(Time::now())).transpose()?;
     let mut trainer = match ChildTrainer::spawn(command, Timeouts::default()) {
         Ok(trainer) => trainer,
         Err(error) => {
@@ -52,22 +49,26 @@ async fn start(trainer: &mut ChildTrainer, limit: Duration) -> Finding {
     }
 }
 
-async fn train(
-    trainer: &mut ChildTrainer,
-    Definition { charter, settings, first_model }: Definition,
-) -> Finding {
-    let time_left = Some(Duration::from_millis(settings.expected_training_ms)).filter(|time| !time.is_zero());
-    let began = Instant::now();
-    let task = Task {
+/// What the trainer would be given in the study's first round.
+pub fn first_task(study: &Definition, time_left: Option<Duration>) -> Task {
+    let Definition { charter, settings, first_model } = study;
+    Task {
         study: charter.name.to_string(),
         version: 0,
         round: 0,
         model: first_model.clone(),
-        settings_json: settings.trainer_settings,
+        settings_json: settings.trainer_settings.clone(),
         time_left,
         least_time: Duration::from_millis(charter.least_training_ms),
+        privacy: charter.privacy,
         spare_words: 0,
-    };
+    }
+}
+
+async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Finding {
+    let Definition { charter, settings, first_model } = study;
+    let time_left = Some(Duration::from_millis(settings.expected_training_ms)).filter(|time| !time.is_zero());
+    let (began, layout, task) = (Instant::now(), first_model.layout(), first_task(study, time_left));
     let update = match trainer.train(task).await {
         Ok(trained) => trained.update,
         Err(failure) => {
@@ -81,10 +82,13 @@ async fn train(
     let (took, largest) =
         (began.elapsed(), update.iter().fold(0.0, |largest, value| value.abs().max(largest)));
     let found = format!("it trains in {took:.1?}, and moves a weight by up to {largest:.3}");
-    if let Err(beyond) = charter.limits.check(first_model.layout(), &update) {
+    if charter.privacy.is_some() && time_left.is_some_and(|time_box| took > time_box) {
+        let fix = "This site would send zeros in every round. Stop training when `task.should_stop` says so.";
+        Finding::problem("trainer_slow", found, fix)
+    } else if let (Err(beyond), None) = (charter.limits.check(layout, &update), charter.privacy) {
         let found = format!("this site would withdraw from the round, because {beyond}");
         Finding::problem("trainer_steps_too_far", found, beyond.advice())
-    } else if let Some(few) = first_model.few_values(&charter.limits, &update) {
+    } else if let (Some(few), None) = (first_model.few_values(&charter.limits, &update), charter.privacy) {
         Finding::warning("trainer_few_values", few, FewValues::ADVICE)
     } else if time_left.is_some_and(|expected| took > 2 * expected) {
         Finding::warning(

@@ -1,6 +1,7 @@
 //! `wardround plan`: what a study's numbers imply, before anyone runs it.
 
 mod forecast;
+mod noise;
 mod sites;
 
 use std::str::FromStr;
@@ -8,9 +9,11 @@ use std::str::FromStr;
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use wardround_program::output::Output;
+use wardround_protocol::privacy::StudySize;
 use wardround_protocol::{DEFAULT_INCLUSION, MAX_COLLUDERS, MAX_INVITED, usual_colluders};
 
 use self::forecast::Forecast;
+use self::noise::{NoiseArgs, NoisePlan};
 use crate::commands::weight_cap::{HeaviestSite, TypicalSite};
 
 #[derive(Clone, clap::Args)]
@@ -68,6 +71,8 @@ pub struct Args {
     /// Each node's cores
     #[arg(long, default_value_t = 8)]
     node_cores: u32,
+    #[command(flatten)]
+    noise: NoiseArgs,
 }
 
 #[derive(Clone, Copy)]
@@ -84,13 +89,25 @@ struct Plan {
     forecast: Forecast,
     #[serde(flatten)]
     heaviest: Option<HeaviestSite>,
+    #[serde(flatten)]
+    noise: NoisePlan,
 }
 
 pub fn run(args: &Args, output: Output) -> Result<()> {
     args.check()?;
     let heaviest = args.max_samples.map(|cap| args.typical_site.beside_the_heaviest(cap, args.quorum));
     heaviest.iter().for_each(HeaviestSite::warn_if_it_carries_most);
-    let plan = Plan { forecast: Forecast::of(args), heaviest };
+    let forecast = Forecast::of(args);
+    let size = StudySize {
+        values: args.parameters,
+        versions: 0,
+        invite: args.invite,
+        honest_sites: args.quorum - args.colluders(),
+        max_samples: args.max_samples.unwrap_or(0),
+    };
+    let sites = args.sites.unwrap_or(args.invite + args.invite / 3);
+    let noise = args.noise.plan(size, sites, (forecast.counted.round() as u32).max(args.quorum))?;
+    let plan = Plan { forecast, heaviest, noise };
     output.print(&plan, describe(&plan))
 }
 
@@ -145,7 +162,7 @@ impl FromStr for Link {
     }
 }
 
-fn describe(Plan { forecast, heaviest }: &Plan) -> String {
+fn describe(Plan { forecast, heaviest, noise }: &Plan) -> String {
     let Forecast { colluders, neighbours, holders, threshold, counted, round_s, versions_per_hour, .. } =
         forecast;
     let Forecast { site_up_mb, site_down_mb, coordinator_in_gb, coordinator_out_gb, abort_chance, .. } =
@@ -167,6 +184,8 @@ fn describe(Plan { forecast, heaviest }: &Plan) -> String {
          versions     {versions_per_hour:.1} an hour\n\
          aborts       {aborts}\n\
          a site       {site_up_mb:.1} MB up and {site_down_mb:.1} MB down for each round\n\
-         coordinator  {coordinator_in_gb:.2} GB in and {coordinator_out_gb:.2} GB out for each round"
+         coordinator  {coordinator_in_gb:.2} GB in and {coordinator_out_gb:.2} GB out for each round\n\
+         {}",
+        noise.describe()
     )
 }

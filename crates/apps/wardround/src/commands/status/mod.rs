@@ -10,7 +10,8 @@ use serde::Serialize;
 use wardround_client::{Client, Error};
 use wardround_identity::Name;
 use wardround_program::output::{self, Output};
-use wardround_protocol::{Coverage, Mode, NodeStatus, Stage, Standing, Status};
+use wardround_protocol::privacy::Privacy;
+use wardround_protocol::{Coverage, Mode, NodeStatus, PrivacySpent, Stage, Standing, Status};
 
 use self::waiting::Waiting;
 use crate::commands::cluster;
@@ -169,6 +170,7 @@ fn describe(status: &Status) -> String {
         ("aborts", status.aborts.as_ref().filter(|_| !status.finished).map(ToString::to_string)),
         ("mode", (status.mode == Mode::Strict).then(|| STRICT.into())),
         ("model", quality(status)),
+        ("privacy", status.privacy.as_ref().map(privacy)),
         ("sites", Some(sites(status))),
         ("records", status.coverage.as_ref().map(records)),
         ("training", status.coverage.as_ref().and_then(training)),
@@ -199,6 +201,16 @@ pub fn activity(status: &Status) -> String {
         Stage::Ended if status.paused => "paused; go on with `wardround study resume`".into(),
         Stage::Ended if status.sites_online >= *quorum => "between rounds".into(),
         Stage::Ended => format!("between rounds; the next needs {quorum} sites online"),
+    }
+}
+
+fn privacy(PrivacySpent { terms, most_uploads, epsilon_spent }: &PrivacySpent) -> String {
+    let Privacy { unit, epsilon, delta, uploads, .. } = terms;
+    let spent = format!("epsilon {epsilon_spent:.2} of {epsilon} spent, for the {unit} at delta {delta:e}");
+    if *most_uploads < u64::from(*uploads) {
+        format!("{spent}; no site has made more than {most_uploads} of its {uploads} uploads")
+    } else {
+        format!("{spent}; sites that have made their {uploads} uploads now send only noise")
     }
 }
 

@@ -92,6 +92,7 @@ impl Rig {
             max_weight: 100,
             limits: UpdateLimits::uniform(1.0),
             max_rounds: 1_000,
+            privacy: None,
             least_training_ms: 250,
             hyperparameters: Hyperparameters {
                 amendable: [("expected_training_s".into(), Range::new(1.0, 600.0))].into(),

@@ -9,7 +9,7 @@ use wardround_protocol::{
     Committee, Confirm, Confirmation, Deal, Dealing, Holding, Keys, Placement, Poll, Release, SiteEvent,
     SiteMessage, Upload, Withdrawal, WithdrawalCause, binding,
 };
-use wardround_secagg::encoding::Rounding;
+use wardround_secagg::encoding::{Rounding, UploadFormat};
 use wardround_secagg::{Secret, Secrets};
 
 use super::{Rig, key, name};
@@ -99,7 +99,9 @@ impl Rig {
 
     pub fn masked_update(&self, site: usize) -> Vec<u32> {
         let (Placement { context, own, neighbours }, layout) = (self.placement(site), self.model.layout());
-        let encoding = self.ledger.round().unwrap().encoding(layout).unwrap();
+        let Some(UploadFormat::Learned(encoding)) = self.ledger.round().unwrap().encoding(layout) else {
+            panic!("the round has a cohort, and no noise")
+        };
         let update = vec![self.update; layout.parameters()];
         let mut words = encoding
             .encode(

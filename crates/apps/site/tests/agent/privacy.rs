@@ -1,0 +1,226 @@
+//! With differential privacy, nothing that the trainer does shows, and nothing makes the agent exceed its budget.
+
+use std::fs;
+use std::mem::discriminant;
+use std::path::Path;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use wardround_identity::{Digest, Name};
+use wardround_protocol::privacy::Unit;
+use wardround_protocol::{Poll, Stage, WithdrawalCause};
+use wardround_site::budget::{Budget, BudgetError, Limit};
+use wardround_site::{Stopped, stored_memory};
+use wardround_trainer::Failure;
+
+use crate::play::*;
+use crate::rig::*;
+
+const UPLOADS: u32 = 3;
+/// So little noise that a test can tell from one site's words whether they hold its update.
+const EPSILON: f64 = 100.0;
+
+#[tokio::test(start_paused = true)]
+async fn a_sound_trainer_a_nan_a_huge_update_a_crash_and_a_hang_look_alike() {
+    type Change = fn(&mut Script);
+    let trainers: [(Change, bool); 6] = [
+        (|_| {}, true),
+        (|script| script.value = Some(1e9 * PLANTED), true),
+        (|script| script.value = Some(f32::NAN), false),
+        (|script| script.fails = Some(Failure::NotFinite("w".into())), false),
+        (|script| script.fails = Some(Failure::Crashed("was killed".into())), false),
+        (|script| script.hangs = true, false),
+    ];
+    let mut seen = Vec::new();
+    for (change, is_counted) in trainers {
+        let mut rig = approved();
+        rig.script.send_modify(change);
+        rig.boot();
+        let began = Instant::now();
+        let formed = rig.form_cohort().await;
+        rig.open_uploads(&formed);
+        rig.until(|state| state.offered.is_some()).await;
+        let offered_after = began.elapsed();
+        rig.until(|state| state.receipt.is_some()).await;
+        assert_eq!(holds_update(&rig, &formed), is_counted);
+        assert_eq!(paid(&rig), 1);
+        let bytes = uploaded(&rig).len();
+        // The polls of the next round could report on this one.
+        rig.next_round();
+        rig.form_cohort().await;
+        let messages = Vec::from_iter(rig.state().messages.iter().map(discriminant));
+        let polls = Vec::from_iter(rig.state().polls.iter().map(|poll| Poll { hold_ms: 0, ..*poll }));
+        assert!(polls.iter().all(|poll| poll.training.is_none()));
+        seen.push((offered_after, (messages, polls, bytes, rig.transfers().len())));
+    }
+    for (offered_after, what) in &seen {
+        assert!(offered_after.abs_diff(seen[0].0) < Duration::from_millis(200), "{seen:?}");
+        assert_eq!(*what, seen[0].1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn aborts_power_cuts_and_a_lost_or_restored_state_folder_give_no_upload_back() {
+    let mut rig = approved();
+    rig.boot();
+    rig.until(|state| !state.requests.is_empty()).await;
+    let (backup, mut updates) = (files_in(&rig.path("")), Vec::new());
+    for round in 0..7 {
+        let formed = upload(&mut rig).await;
+        updates.push(holds_update(&rig, &formed));
+        rig.next_round();
+        rig.cut_power().await;
+        match round % 3 {
+            0 => restore(&rig.path(""), &backup),
+            1 => restore(&rig.path(""), &[]),
+            _ => {}
+        }
+        rig.boot();
+    }
+    assert_eq!(updates, [true, true, true, false, false, false, false]);
+    assert_eq!((paid(&rig), rig.script.borrow().begun), (3, 3));
+}
+
+/// The difference of two such uploads would be the update, with only this site's share of the noise.
+#[tokio::test(start_paused = true)]
+async fn a_state_folder_that_is_restored_in_mid_round_masks_no_second_upload() {
+    let mut rig = approved();
+    rig.boot();
+    let formed = rig.form_cohort().await;
+    let backup = files_in(&rig.path(""));
+    rig.open_uploads(&formed);
+    rig.until(|state| state.receipt.is_some()).await;
+    rig.cut_power().await;
+    restore(&rig.path(""), &backup);
+    rig.forget_upload();
+    rig.state().offered = None;
+    rig.boot();
+    rig.until(|state| withdrew(state, WithdrawalCause::UpdateLost) || state.offered.is_some()).await;
+    assert!(rig.state().offered.is_none());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_agent_that_cannot_tell_what_it_has_spent_stops() {
+    type Harm = fn(old: &str, new: &str) -> Option<String>;
+    type Expectation = fn(&BudgetError) -> bool;
+    let harms: [(Harm, Expectation); 4] = [
+        (|_, _| None, |error| matches!(error, BudgetError::Unknown)),
+        // A kit with a new key in which the study was approved afresh looks the same as an old copy.
+        (
+            |old, _| Some(old.into()),
+            |error| matches!(error, BudgetError::RolledBack { recorded: 0, seen: 1 }),
+        ),
+        (|_, new| Some(new[..new.len() - 5].into()), |error| matches!(error, BudgetError::RolledBack { .. })),
+        (
+            |_, new| Some(new.replace(":true", ":false")),
+            |error| matches!(error, BudgetError::Damaged { line: 3, .. }),
+        ),
+    ];
+    for (harm, is_expected) in harms {
+        let mut rig = approved();
+        let file = rig.kit().join("budget-records.jsonl");
+        let old = fs::read_to_string(&file).unwrap();
+        rig.boot();
+        upload(&mut rig).await;
+        rig.next_round();
+        match harm(&old, &fs::read_to_string(&file).unwrap()) {
+            Some(text) => fs::write(&file, text).unwrap(),
+            None => fs::remove_file(&file).unwrap(),
+        }
+        let error = stop_in_next_round(&mut rig).await;
+        assert!(is_expected(&error), "{error}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_hospitals_limit_holds_across_studies_until_it_is_raised() {
+    let mut rig = approved();
+    let (terms, earlier): (_, Name) = (rig.play.privacy(), "earlier".parse().unwrap());
+    budget(&rig).add_study(&earlier, Digest::of(b"an earlier study"), terms, 2).unwrap();
+    rig.boot();
+    upload(&mut rig).await;
+    rig.next_round();
+    assert!(matches!(stop_in_next_round(&mut rig).await, BudgetError::LimitReached { .. }));
+
+    budget(&rig).set_limit(Limit { unit: Unit::Hospital, epsilon: 2.0 * EPSILON, delta: 1e-6 }).unwrap();
+    rig.next_round();
+    rig.boot();
+    let formed = upload(&mut rig).await;
+    assert!(holds_update(&rig, &formed));
+}
+
+/// The upload is not signed until its charge is on the disk.
+#[tokio::test(start_paused = true)]
+async fn an_agent_that_cannot_record_a_charge_sends_nothing() {
+    let mut rig = approved();
+    rig.boot();
+    let formed = rig.form_cohort().await;
+    rig.until(|_| rig.script.borrow().begun == 1).await;
+    fs::remove_file(rig.kit().join("budget-records.jsonl")).unwrap();
+    rig.open_uploads(&formed);
+    assert!(matches!(rig.exit().await, Err(Stopped::Budget(_))));
+    assert!(rig.state().offered.is_none());
+}
+
+fn approved() -> Rig {
+    let rig = Rig::of(Play::private(EPSILON, UPLOADS));
+    fs::create_dir_all(rig.kit()).unwrap();
+    budget(&rig)
+        .add_study(&rig.play.invitation.charter.body.name, rig.play.approved, rig.play.privacy(), 0)
+        .unwrap();
+    rig
+}
+
+fn budget(rig: &Rig) -> Budget {
+    Budget::of(&rig.kit(), Budget::USUAL_DATA_SET.parse().unwrap())
+}
+
+fn paid(rig: &Rig) -> u64 {
+    budget(rig).account().unwrap().unwrap().study(rig.play.approved).unwrap().uploads
+}
+
+async fn upload(rig: &mut Rig) -> Formed {
+    let formed = rig.form_cohort().await;
+    rig.open_uploads(&formed);
+    rig.until(|state| state.receipt.is_some()).await;
+    formed
+}
+
+async fn stop_in_next_round(rig: &mut Rig) -> BudgetError {
+    let begun = rig.script.borrow().begun;
+    rig.announce(Stage::Keys, [rig.play.invitation()]);
+    let Err(Stopped::Budget(error)) = rig.exit().await else { panic!("it did not stop for its budget") };
+    assert!(rig.state().offered.is_none() && rig.script.borrow().begun == begun);
+    error
+}
+
+fn uploaded(rig: &Rig) -> Vec<u8> {
+    rig.state().nodes.iter().map(|node| node.staged.clone()).max_by_key(Vec::len).unwrap()
+}
+
+/// Takes all masks off the agent's upload. The update has the full clip along the diagonal, where the noise has 0.04.
+fn holds_update(rig: &Rig, formed: &Formed) -> bool {
+    let memory = stored_memory(&rig.path("")).unwrap();
+    let words = rig.play.unmask_noised(formed, 0, memory.secrets().unwrap(), &uploaded(rig), |_| true);
+    let values = words[..NOISED_PARAMETERS]
+        .iter()
+        .map(|word| f64::from(word.cast_signed()) / rig.play.privacy().scale());
+    let root = (NOISED_PARAMETERS as f64).sqrt();
+    let (along, squares) =
+        (values.clone().sum::<f64>() / root, values.map(|value| value * value).sum::<f64>());
+    let noise = (squares - along * along).sqrt() / root / rig.play.privacy().noise_in_clips(1);
+    assert!((0.95..1.05).contains(&noise), "the upload has {noise} times its share of the noise");
+    assert!(along.abs() < 0.3 || (along - 1.0).abs() < 0.3, "the update is {along} clips long");
+    along > 0.5
+}
+
+fn files_in(folder: &Path) -> Vec<(std::ffi::OsString, Vec<u8>)> {
+    let files = fs::read_dir(folder).unwrap().map(Result::unwrap).filter(|file| file.path().is_file());
+    files.map(|file| (file.file_name(), fs::read(file.path()).unwrap())).collect()
+}
+
+fn restore(folder: &Path, files: &[(std::ffi::OsString, Vec<u8>)]) {
+    fs::remove_dir_all(folder).unwrap();
+    fs::create_dir(folder).unwrap();
+    files.iter().for_each(|(name, bytes)| fs::write(folder.join(name), bytes).unwrap());
+}

@@ -1,0 +1,145 @@
+//! `wardround budget`: a hospital sets its limit on the privacy that studies may spend, and sees what they have spent.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+use wardround_identity::{Approvals, Kit, Name};
+use wardround_program::output::Output;
+use wardround_protocol::Charter;
+use wardround_protocol::privacy::Unit;
+use wardround_site::budget::{Account, Budget, BudgetError, Limit};
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "Without --epsilon it only shows the budgets. They cover studies with [privacy], and no others."
+)]
+pub struct Args {
+    /// The folder with this site's credentials
+    #[arg(long, env = "WARDROUND_KIT", value_name = "DIR")]
+    kit: PathBuf,
+    /// Set the most that all studies together may spend. What was spent stays spent
+    #[arg(long)]
+    epsilon: Option<f64>,
+    /// The limit's delta [default: as it is, or 1e-6]
+    #[arg(long, requires = "epsilon")]
+    delta: Option<f64>,
+    /// What the limit protects: each `patient`, or the whole `hospital` [default: as it is, or patient]
+    #[arg(long, requires = "epsilon")]
+    unit: Option<Unit>,
+    /// The records that the limit is for. Use a second name only for records that share no patient with the first
+    #[arg(long, requires = "epsilon", default_value = Budget::USUAL_DATA_SET, value_name = "NAME")]
+    data_set: Name,
+}
+
+/// The options of `wardround approve` for a study with differential privacy.
+#[derive(clap::Args)]
+pub struct ChargeArgs {
+    /// For a study with differential privacy: the budget to charge it to [default: records]
+    #[arg(long, value_name = "NAME")]
+    data_set: Option<Name>,
+    /// After a budget's record was lost: how many uploads this hospital has already made in the study
+    #[arg(long, value_name = "N")]
+    uploads_made: Option<u64>,
+}
+
+#[derive(Serialize)]
+struct Report {
+    #[serde(flatten)]
+    account: Account,
+    epsilon_spent: f64,
+}
+
+const USUAL_DELTA: f64 = 1e-6;
+
+pub fn run(Args { kit, epsilon, delta, unit, data_set }: Args, output: Output) -> Result<()> {
+    Kit::load(&kit)?;
+    if let Some(epsilon) = epsilon {
+        let budget = Budget::of(&kit, data_set);
+        let before = budget.account()?.map(|account| account.limit);
+        let unit = unit.or(before.map(|limit| limit.unit)).unwrap_or(Unit::Patient);
+        let delta = delta.or(before.map(|limit| limit.delta)).unwrap_or(USUAL_DELTA);
+        ensure!(
+            (0.0..=1e6).contains(&epsilon),
+            "--epsilon must be from 0 to a million; usual values are 1 to 10"
+        );
+        ensure!((1e-10..=0.01).contains(&delta), "--delta must be from 1e-10 to 0.01");
+        budget.set_limit(Limit { unit, epsilon, delta })?;
+    }
+    let mut reports = Vec::new();
+    for budget in Budget::all(&kit)? {
+        reports.extend(
+            budget.account()?.map(|account| Report { epsilon_spent: account.epsilon_spent(), account }),
+        );
+    }
+    let mut text = Vec::from_iter(reports.iter().map(|report| describe(&report.account))).join("\n\n");
+    if reports.is_empty() {
+        text = "This hospital has set no privacy budget. Set one with --epsilon. Otherwise the first study with \
+                differential privacy that it approves sets the limit to that study's epsilon."
+            .into();
+    }
+    output.print(reports, text)
+}
+
+impl ChargeArgs {
+    /// Has a study that is about to be approved charged to one of the kit's budgets. Returns what to tell the hospital.
+    pub fn charge(&self, kit: &Path, charter: &Charter) -> Result<String> {
+        let Some(terms) = charter.privacy else {
+            let has_budget = !Budget::all(kit)?.is_empty();
+            let warning = "\nThis study adds no noise, so this hospital's privacy budget does not limit what it reveals.";
+            return Ok(if has_budget { warning.into() } else { String::new() });
+        };
+        let (digest, known) = (charter.digest(), Budget::charged_for(kit, charter.digest())?);
+        let approval = Approvals::in_kit(kit).get(&charter.name).ok().flatten();
+        let was_approved = approval.is_some_and(|approval| approval.charter == digest);
+        ensure!(known.is_some() || !was_approved || self.uploads_made.is_some(), BudgetError::Unknown);
+        let budget = match (known, &self.data_set) {
+            (Some(known), Some(wanted)) if known.data_set != *wanted => {
+                return Err(BudgetError::OtherDataSet(known.data_set).into());
+            }
+            (Some(known), _) => known,
+            (None, Some(wanted)) => Budget::of(kit, wanted.clone()),
+            (None, None) => Budget::of(kit, Budget::USUAL_DATA_SET.parse()?),
+        };
+        let is_new = budget.account()?.is_none();
+        let account = budget.add_study(&charter.name, digest, terms, self.uploads_made.unwrap_or(0))?;
+        let made = account.study(digest).map_or(0, |study| study.uploads);
+        let (wanted, affordable) =
+            (u64::from(terms.uploads).saturating_sub(made), account.uploads_affordable(&terms));
+        let advice = if is_new {
+            "\nThe kit had no budget for these records, so this study's epsilon is now the limit for all studies on them. \
+             It counts nothing that was spent under an earlier kit. `wardround budget --epsilon` changes it."
+                .into()
+        } else if affordable < wanted {
+            format!(
+                "\nThe limit leaves room for only {affordable} of this study's {wanted} uploads, and the agent will then \
+                 stop. `wardround budget --epsilon` raises it."
+            )
+        } else {
+            String::new()
+        };
+        let runs =
+            if charter.series.is_some() { "\nEach run of the series is charged by itself." } else { "" };
+        Ok(format!("\n\n{}{advice}{runs}", describe(&account)))
+    }
+}
+
+fn describe(account: &Account) -> String {
+    let Limit { unit, epsilon, delta } = account.limit;
+    let mut text = format!(
+        "The data set {} has spent epsilon {:.3} of its limit of {epsilon}, for the {unit} at delta {delta:e}.",
+        account.data_set,
+        account.epsilon_spent(),
+    );
+    for study in &account.studies {
+        let (terms, spent) = (&study.terms, study.terms.epsilon_after(study.uploads));
+        text += &format!(
+            "\n- {}: {} of {} uploads, which by themselves are epsilon {spent:.3} of {} for the {}",
+            study.study, study.uploads, terms.uploads, terms.epsilon, terms.unit
+        );
+        if study.noise_only_uploads > 0 {
+            text += &format!(", and {} of noise alone", study.noise_only_uploads);
+        }
+    }
+    text
+}

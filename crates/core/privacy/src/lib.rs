@@ -1,0 +1,14 @@
+//! Differential privacy with noise that is split among the sites: the distributed discrete Gaussian mechanism of
+//! Kairouz, Liu and Steinke (ICML 2021).
+//!
+//! The alliance's root signs a study's [`Privacy`] terms. In each round a site draws its share of the [`Noise`], and adds
+//! its clipped update to it. That gives the [`Noised`] words that it masks. Each upload spends some [`Rho`] of the
+//! hospital's budget. `docs/privacy.md` has the whole argument.
+
+mod accounting;
+mod noise;
+mod terms;
+
+pub use accounting::Rho;
+pub use noise::{Noise, Noised};
+pub use terms::{BadPrivacy, Privacy, Request, StudySize, Unit};

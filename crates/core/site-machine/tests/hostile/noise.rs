@@ -1,0 +1,127 @@
+//! A coordinator that lies, in a study with differential privacy. It opens what sums it likes, and each has all the noise.
+
+use std::ops::Range;
+use std::thread;
+
+use wardround_protocol::privacy::{BadPrivacy, Noise, Privacy, Rho};
+use wardround_protocol::{SiteEvent, Stage};
+use wardround_secagg::Secret;
+use wardround_site_machine::Misbehaviour;
+
+use crate::coordinator::{Coordinator, HONEST_HOLDERS, VICTIM, all};
+use crate::play::*;
+
+const ALMOST_NO_NOISE: f64 = 1e4;
+
+/// The twin of the test in `repeats`. The liar spends the whole budget on these two rounds.
+#[test]
+fn two_rounds_on_one_version_do_not_give_a_liar_a_sites_update() {
+    let error_of_estimate = |epsilon| {
+        let mut play = Play::private(epsilon, 2);
+        // It has the full clip in its first value. The other sites send the same in both rounds.
+        let update = |site| if site == VICTIM { vec![1.0] } else { vec![0.0, site as f32 / 100.0] };
+        let (with, without);
+        (play, with) = open_sum(play, 0..SITES, 0..0, update);
+        (play, without) = open_sum(play, 0..VICTIM, 0..0, update);
+        assert!(play.sent.warnings.is_empty());
+        let estimate = Vec::from_iter(with.iter().zip(without).map(|(with, without)| with - without));
+        let cosine = estimate[0] / estimate.iter().map(|value| value * value).sum::<f64>().sqrt();
+        (cosine, mean_square(&estimate[1..]).sqrt(), (estimate[0] - 1.0).abs())
+    };
+    // Even a liar that knows where to look has an error that is larger than the update.
+    let (cosine, error_in_each_value, _) = error_of_estimate(8.0);
+    assert!(cosine.abs() < 0.07 && error_in_each_value > 1.0, "{cosine}, {error_in_each_value}");
+    let (_, _, error) = error_of_estimate(ALMOST_NO_NOISE);
+    assert!(error < 0.12, "without the noise the attack should work, but is off by {error}");
+}
+
+#[test]
+fn a_sum_of_exactly_the_quorum_has_all_the_noise_although_the_colluders_add_none() {
+    const SUMS: usize = 16;
+    let mut play = Play::private(8.0, 40);
+    let needed = 40.0 / (2.0 * Rho::within(8.0, 1e-6).0);
+    let mut variance = 0.0;
+    for _ in 0..SUMS {
+        let sum;
+        (play, sum) = open_sum(play, 0..QUORUM as usize, 0..COLLUDERS as usize, |_| Vec::new());
+        variance += mean_square(&sum) / SUMS as f64;
+    }
+    // The estimate has a deviation of 0.35%. One site's share is 4.3%.
+    assert!((0.98..1.03).contains(&(variance / needed)), "{variance} for {needed}");
+}
+
+#[test]
+fn an_upload_holds_nothing_but_the_noised_values_and_their_check_words_and_every_site_weighs_the_same() {
+    let mut liar = Coordinator::new(Play::private(8.0, 10));
+    liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation());
+    liar.deal();
+    let formed = liar.play.form();
+    liar.ring_index([VICTIM], &formed);
+    let (play, upload) = (&liar.play, liar.play.sent.uploads[&VICTIM].bytes.as_ref().unwrap());
+    let words = play.unmask_noised(&formed, VICTIM, play.stored[VICTIM].secrets().unwrap(), upload, |_| true);
+    let (checked, histogram_row) = words.split_at(NOISED_PARAMETERS + 128);
+    let lane =
+        |first| checked.iter().skip(first).step_by(128).fold(0u32, |sum, word| sum.wrapping_add(*word));
+    assert!((0..128).all(|first| lane(first) == 0));
+    assert_eq!(histogram_row, [0; 96]);
+    assert!(play.sent.deals.values().all(|deal| deal.dealing.body.weight == 1));
+}
+
+#[test]
+fn sites_refuse_a_signed_charter_whose_noise_does_not_give_its_epsilon() {
+    let changes: [fn(&mut Privacy); 4] = [
+        |terms| terms.noise_steps -= terms.noise_steps / 100,
+        |terms| terms.clip_steps += terms.clip_steps / 100,
+        |terms| terms.uploads += 1,
+        |terms| terms.honest_sites += 1,
+    ];
+    let mut liar = Coordinator::new(Play::private(8.0, 10));
+    let sound = liar.play.privacy();
+    for change in changes {
+        liar.play.sign_charter(|charter| change(charter.privacy.insert(sound)));
+        let lie = Misbehaviour::UnsoundPrivacy(BadPrivacy::TooLittleNoise);
+        assert_eq!(liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation()), all(0..SITES, lie));
+    }
+}
+
+/// Plays the next round with a cohort of the `counted` sites, has the holders release their shares, and returns the sum
+/// in clips. The `colluders` tell the coordinator what they sent, so that is taken off.
+fn open_sum(
+    mut play: Play,
+    counted: Range<usize>,
+    colluders: Range<usize>,
+    update: impl Fn(usize) -> Vec<f32>,
+) -> (Play, Vec<f64>) {
+    play.invitation.round += 1;
+    play.sent = Sent::default();
+    let (terms, mut liar) = (play.privacy(), Coordinator::new(play));
+    assert!(liar.tell(counted.clone(), Stage::Keys, |play, _| play.invitation()).is_empty());
+    let committee = SiteEvent::Committee(liar.play.committee().into());
+    liar.play.tell_each(counted.clone(), Stage::Deal, |_, _| committee.clone());
+    let formed = liar.play.form();
+    thread::scope(|scope| {
+        let draws = Vec::from_iter(counted.clone().map(|site| (site, scope.spawn(|| Noise::draw(&terms)))));
+        for (site, draw) in draws {
+            liar.play.step(site, liar.play.noised(draw.join().unwrap().add(&update(site), &mut rand::rng())));
+        }
+    });
+    liar.play.tell_each(counted.clone(), Stage::Upload, |play, site| {
+        SiteEvent::Placement(play.placement(&formed, site))
+    });
+    assert!(liar.hold(HONEST_HOLDERS, &formed).is_empty());
+    liar.unmask(&liar.play.seal(&formed, &[]));
+    assert!(counted.clone().all(|site| liar.knows(&formed, site, Secret::SelfSeed)));
+
+    let (play, mut sum) = (liar.play, vec![0u32; NOISED_PARAMETERS]);
+    for site in counted.filter(|site| !colluders.contains(site)) {
+        let (secrets, upload) =
+            (play.stored[site].secrets().unwrap(), play.sent.uploads[&site].bytes.as_ref().unwrap());
+        let words = play.unmask_noised(&formed, site, secrets, upload, |other| colluders.contains(&other));
+        sum.iter_mut().zip(words).for_each(|(sum, word)| *sum = sum.wrapping_add(word));
+    }
+    (play, sum.into_iter().map(|word| f64::from(word.cast_signed()) / terms.scale()).collect())
+}
+
+fn mean_square(values: &[f64]) -> f64 {
+    values.iter().map(|value| value * value).sum::<f64>() / values.len() as f64
+}
