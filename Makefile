@@ -57,7 +57,7 @@ CARGO_TEST = cargo test --workspace --locked
 built:
 	$(CARGO_TEST) --no-run
 
-tools: .venv/ready .venv-frameworks/ready .venv-moto/ready .tools/promtool
+tools: .venv/ready .venv-frameworks/ready .venv-moto/ready .venv-accounting/ready .tools/promtool
 	scripts/test-tools
 
 # Each is a target of its own, such as `make rust/ledger` or `make pytest/doctor`. The longest come first.
@@ -115,10 +115,12 @@ fuzz:
 .venv-wheel/ready: PACKAGES = 'maturin~=1.17' 'ziglang~=0.17.0'
 .venv-safeguards/ready: PACKAGES = 'tree-sitter~=0.27.0' 'tree-sitter-rust~=0.24.2'
 .venv-moto/ready: PACKAGES = 'moto[server]>=5'
+# It pins an old typing-extensions, which PyTorch cannot use.
+.venv-accounting/ready: PACKAGES = 'dp-accounting~=0.7.0'
 .venv/ready: PACKAGES = -r python/requirements-test.txt
 .venv/ready: python/requirements-test.txt
 
-.venv/ready .venv-demo/ready .venv-moto/ready .venv-safeguards/ready .venv-wheel/ready:
+.venv/ready .venv-accounting/ready .venv-demo/ready .venv-moto/ready .venv-safeguards/ready .venv-wheel/ready:
 	$(PYTHON) -m venv $(@D)
 	$(@D)/bin/pip install --quiet $(PACKAGES)
 	touch $@

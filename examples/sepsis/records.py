@@ -27,9 +27,7 @@ class Records:
 
     @classmethod
     def of_files(cls, files: list[Path]) -> "Records":
-        if not files:
-            raise SystemExit("the folder has too few stays for this; use fewer sites, or a larger folder")
-        return cls.of_stays(map(physionet.read, files))
+        return cls.of_stays(read(files))
 
     def take(self, rows: np.ndarray | slice) -> "Records":
         return Records(self.inputs[rows], self.labels[rows])
@@ -40,6 +38,12 @@ class Records:
 
 def from_command_line(description: str) -> tuple[Records, int]:
     """The records that a trainer's arguments name, and the number of its site."""
+    stays, site = stays_from_command_line(description)
+    return Records.of_stays(stays), site
+
+
+def stays_from_command_line(description: str) -> tuple[Iterable[np.ndarray], int]:
+    """The same, as one array of raw hours for each stay."""
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--data", type=Path, help="a folder of .psv files (default: synthetic records)")
     parser.add_argument("--site", type=int, default=0, help="this site's number, from 0")
@@ -47,10 +51,10 @@ def from_command_line(description: str) -> tuple[Records, int]:
     arguments = parser.parse_args()
     if arguments.data is None:
         hospital = Hospital(arguments.site)
-        return Records.of_stays(hospital.stays(hospital.size)), arguments.site
+        return hospital.stays(hospital.size), arguments.site
     if not 0 <= arguments.site < arguments.sites:
         parser.error("--site must be less than --sites")
-    return Records.of_files(split(arguments.data, arguments.sites)[arguments.site]), arguments.site
+    return read(split(arguments.data, arguments.sites)[arguments.site]), arguments.site
 
 
 def synthetic_held_out() -> Records:
@@ -61,6 +65,12 @@ def synthetic_held_out() -> Records:
 def held_out(folder: Path) -> Records:
     """The tenth of a folder's patients that no site trains on."""
     return Records.of_files([path for path in files(folder) if tenth(path) == 0])
+
+
+def read(files: list[Path]) -> Iterable[np.ndarray]:
+    if not files:
+        raise SystemExit("the folder has too few stays for this; use fewer sites, or a larger folder")
+    return map(physionet.read, files)
 
 
 def files(folder: Path) -> list[Path]:

@@ -39,12 +39,12 @@ class Agent:
         self.stream.write(json.dumps({"kind": kind, **fields}).encode() + b"\n" + payload)
         self.stream.flush()
 
-    def give(self, model: Path, settings: dict | None = None, time_left: float | None = None) -> None:
+    def give(self, model: Path, settings: dict | None = None, time_left: float | None = None, **more) -> None:
         """Waits for the script to ask for a task, and gives it one."""
         assert self.receive()["kind"] == "ready"
         file, text = model.read_bytes(), json.dumps(settings or {})
         task = {"study": "sepsis", "version": 3, "round": 5, "settings": text, "time_left": time_left}
-        self.send("task", file, **task, bytes=len(file))
+        self.send("task", file, **task, **more, bytes=len(file))
 
     def receive(self) -> dict:
         """The next message, with the floats that follow it under "floats"."""

@@ -13,18 +13,22 @@ To try it on one machine, use `wardround dev -- python train.py`, or `wardround.
 from ._connect import connect
 from ._file import load_model, save_model
 from ._link import AgentError
+from ._patients import Privacy, gradient_of, patients
 from ._simulate import Result, SimulationError, simulate
 from ._task import Task
 from ._tensors import Weights, to_state_dict
 
 __all__ = [
     "AgentError",
+    "Privacy",
     "Result",
     "SimulationError",
     "Task",
     "Weights",
     "connect",
+    "gradient_of",
     "load_model",
+    "patients",
     "save_model",
     "simulate",
     "to_state_dict",

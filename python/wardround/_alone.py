@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 
 from ._file import Model, read
 from ._link import AgentError
+from ._patients import Privacy
 from ._task import Task
 
 ROUNDS = 3
@@ -49,11 +50,27 @@ def _tasks(study: dict[str, Any], first: Model, rounds: int) -> Iterator[Task]:
         settings = deepcopy(study.get("settings", {}))
         # There is no deadline, because time passes at a breakpoint.
         base = Model(model.copy(), model.has_order)
-        task = Task(recipient, base, study["name"], version, version + 1, settings, deadline=None)
+        task = Task(
+            recipient,
+            base,
+            study["name"],
+            version,
+            version + 1,
+            settings,
+            deadline=None,
+            privacy=_privacy(study),
+        )
         yield task
         if task._open:
             _say(f"round {task.round}: nothing was submitted, so an agent would withdraw from the round")
         task._close()
+
+
+def _privacy(study: dict[str, Any]) -> Privacy | None:
+    """Alone, no noise is added, and the step is not scaled by the study's optimizer."""
+    if (table := study.get("privacy")) is None:
+        return None
+    return Privacy(table["unit"], table["clip"], study["max_samples"] if table["unit"] == "patient" else 1)
 
 
 class _Recipient:

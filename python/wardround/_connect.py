@@ -15,6 +15,7 @@ from types import TracebackType
 from ._alone import tasks_alone
 from ._file import parse
 from ._link import AgentError, Link, has_agent
+from ._patients import Privacy
 from ._task import Task
 
 
@@ -22,7 +23,8 @@ def connect(*, samples: int) -> Iterator[Task]:
     """Yields a task for each round that invites this site, until the study ends.
 
     `samples` is this site's weight in the average, usually its number of training records. The
-    coordinator sees it. Load the records first: the site counts as ready once the loop starts.
+    coordinator sees it, unless the study has differential privacy. Load the records first: the site
+    counts as ready once the loop starts.
 
     If no agent has started the script, it trains alone for three rounds on `study.toml`, or on the file that
     `WARDROUND_STUDY_FILE` names. That is for debugging, and sends nothing anywhere.
@@ -48,7 +50,10 @@ def _next_task(link: Link, samples: int) -> Task | None:
     deadline = None if message["time_left"] is None else time.monotonic() + message["time_left"]
     model = parse(link.read(message["bytes"]))
     settings = json.loads(message["settings"] or "{}")
-    return Task(link, model, message["study"], message["version"], message["round"], settings, deadline)
+    privacy = Privacy(**message["privacy"]) if message.get("privacy") else None
+    return Task(
+        link, model, message["study"], message["version"], message["round"], settings, deadline, privacy
+    )
 
 
 @functools.cache

@@ -5,13 +5,14 @@ from __future__ import annotations
 import logging
 import math
 import time
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import TYPE_CHECKING, Any
 
 import numpy as np
 
 from ._file import Model
 from ._link import Recipient
+from ._patients import NoGradientError, Patient, Privacy, descent
 from ._tensors import Weights, to_array, to_state_dict
 from ._update import WrongShapeError, update
 
@@ -34,6 +35,8 @@ class Task:
     """The attempt. A round that aborts is followed by another from the same version."""
     settings: dict[str, Any]
     """What the study tells every trainer, such as a learning rate."""
+    privacy: Privacy | None
+    """The terms of the study's differential privacy, if it has any."""
 
     def __init__(
         self,
@@ -44,12 +47,14 @@ class Task:
         round: int,
         settings: dict[str, Any],
         deadline: float | None,
+        privacy: Privacy | None,
     ) -> None:
         self.weights = model.copy()
         self.study = study
         self.version = version
         self.round = round
         self.settings = settings
+        self.privacy = privacy
         self._link = link
         self._model = model
         self._deadline = deadline
@@ -84,7 +89,7 @@ class Task:
 
         `labels` are 0 or 1, `scores` are probabilities, and `loss` is the mean over the records. To report
         only a loss, say how many `records` it covers. The figures leave the site under the update's mask, so
-        the alliance learns only their sum over the round's sites.
+        the alliance learns only their sum over the round's sites. A study with `[privacy]` sends none.
         """
         self._require_open()
         if (labels is None) != (scores is None) or (labels is None and records is None):
@@ -122,6 +127,30 @@ class Task:
                 tensors = update(self._model.tensors, weights, partial=partial)
                 self._link.send("update", *tensors, values=sum(tensor.size for tensor in tensors))
         except WrongShapeError as error:
+            self._link.send("wrong_shape", message=str(error)[:1000])
+        self._close()
+
+    def submit_gradients(
+        self, patients: Sequence[Patient], gradient: Callable[[Patient], Mapping[str, Any]]
+    ) -> None:
+        """Hands in one step of gradient descent, in a study whose `[privacy]` has `unit = "patient"`.
+
+        `gradient(patient)` gives the gradient of one patient's loss at `weights`, as NumPy arrays or PyTorch
+        tensors by name. It must depend on no other patient. Tensors that it leaves out count as zero, and so
+        does a patient for whom it raises or is not finite. Each gradient is clipped, and the agent adds noise
+        to their sum. The study's `[optimizer]` sets the learning rate.
+        """
+        self._require_open()
+        if self.privacy is None or self.privacy.unit != "patient":
+            raise ValueError('this study has no [privacy] with unit = "patient"; call task.submit(weights)')
+        try:
+            step = descent(self._model.tensors, self.privacy, patients, gradient, lambda: self.should_stop)
+            if not self.cancelled:
+                self._link.send("update", *step, values=sum(it.size for it in step), per_patient=True)
+        except NoGradientError as error:
+            # A crafted model could make this depend on one patient. If the script died of it, the next
+            # round could find it still starting, and the lack of all its patients would show in that sum.
+            log.exception("round %d gets zeros from this site", self.round)
             self._link.send("wrong_shape", message=str(error)[:1000])
         self._close()
 

@@ -1,0 +1,29 @@
+"""One hospital's trainer for a study that protects single patients. Run it under `wardround site`.
+
+A patient is one stay. The features use fixed clinical scales, so no patient's inputs depend on another's.
+"""
+
+from functools import partial
+
+import network
+import wardround
+from records import Records, stays_from_command_line
+
+TYPICAL_HOURS = 40
+
+
+def main() -> None:
+    stays, _ = stays_from_command_line(__doc__)
+    patients = [Records.of_stays([stay]) for stay in wardround.patients(stays)]
+    for task in wardround.connect(samples=len(patients)):
+        task.submit_gradients(patients, partial(gradient, task.weights))
+
+
+def gradient(weights: wardround.Weights, patient: Records) -> wardround.Weights:
+    """Of the loss summed over the stay, so that every hour counts alike, in units of a typical stay."""
+    of_mean = network.gradients(weights, patient.inputs, patient.labels)
+    return {name: part * (len(patient) / TYPICAL_HOURS) for name, part in of_mean.items()}
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,117 @@
+"""Training in a study whose differential privacy protects single patients. docs/privacy.md has the rules."""
+
+from __future__ import annotations
+
+import logging
+import math
+import os
+import random
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any, TypeVar
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._tensors import Weights, to_array
+
+if TYPE_CHECKING:
+    import torch
+
+log = logging.getLogger("wardround")
+Patient = TypeVar("Patient")
+
+
+class NoGradientError(Exception):
+    """No patient has a gradient, which is most likely a mistake in the script."""
+
+
+@dataclass(frozen=True)
+class Privacy:
+    """What a trainer may need to know of its study's `[privacy]` table."""
+
+    unit: str
+    """`"hospital"` or `"patient"`."""
+    clip: float
+    """The largest L2 norm of the hospital's update, or of one patient's gradient."""
+    max_samples: int
+    """What the sum of the patients' gradients is divided by. It is 1 if the unit is the hospital."""
+
+
+def patients(loaded: Iterable[Patient]) -> list[Patient]:
+    """Lists a hospital's patients, with one item for all the records of each.
+
+    Call it as soon as they are loaded, before any step that looks at several.
+    `wardround doctor` has it leave one patient out, to test how far that moves the trainer's update.
+    """
+    listed = list(loaded)
+    position = os.environ.get("WARDROUND_WITHOUT_PATIENT")
+    if position is not None and listed:
+        del listed[round(float(position) * (len(listed) - 1))]
+    return listed
+
+
+def gradient_of(
+    model: torch.nn.Module, loss: Callable[[Patient], torch.Tensor]
+) -> Callable[[Patient], dict[str, torch.Tensor]]:
+    """Turns one patient's loss under a PyTorch model into that patient's gradient, for `submit_gradients`."""
+    import torch
+
+    trained = {name: tensor for name, tensor in model.named_parameters() if tensor.requires_grad}
+
+    def gradient(patient: Patient) -> dict[str, torch.Tensor]:
+        found = torch.autograd.grad(loss(patient), list(trained.values()), allow_unused=True)
+        return {name: part for name, part in zip(trained, found, strict=True) if part is not None}
+
+    return gradient
+
+
+def descent(
+    model: Weights,
+    privacy: Privacy,
+    patients: Sequence[Patient],
+    gradient: Callable[[Patient], Mapping[str, Any]],
+    should_stop: Callable[[], bool],
+) -> list[NDArray[np.float32]]:
+    """The negated sum of the patients' clipped gradients over `max_samples`, with tensors sorted by name."""
+    # The noise allows for rounding to float32 once, so all before that is in float64.
+    total = {name: np.zeros(array.shape) for name, array in model.items()}
+    errors: list[Exception] = []
+    for done, index in enumerate(random.sample(range(len(patients)), len(patients))):
+        if should_stop():
+            log.warning(
+                "stopping after %d of %d patients; epsilon assumes that all are done", done, len(patients)
+            )
+            break
+        # A crafted model could make one patient fail, and that must not change the others' part.
+        try:
+            parts = _clipped(gradient(patients[index]), model, privacy.clip)
+        except Exception as error:
+            errors.append(error)
+            continue
+        for name, part in parts.items():
+            total[name] += part
+    if errors and len(errors) == len(patients):
+        raise NoGradientError(f"every patient's gradient failed, the first with {errors[0]!r}") from errors[0]
+    if errors:
+        log.warning("counting the gradients of %d patient(s) as zero", len(errors), exc_info=errors[0])
+    factor = -privacy.clip / max(_norm(total), privacy.clip * privacy.max_samples)
+    return [np.ascontiguousarray(factor * total[name], np.float32) for name in sorted(total)]
+
+
+def _clipped(gradient: Mapping[str, Any], model: Weights, clip: float) -> Weights:
+    parts = {name: to_array(part).astype(np.float64) for name, part in gradient.items()}
+    for name, part in parts.items():
+        if name not in model or part.shape != model[name].shape:
+            raise ValueError(f"the model has no tensor `{name}` of the shape {part.shape}")
+    norm = _norm(parts)
+    if not math.isfinite(norm):
+        raise ValueError("a gradient holds NaN or infinity")
+    if norm > clip:
+        for part in parts.values():
+            part *= clip / norm
+    return parts
+
+
+def _norm(tensors: Weights) -> float:
+    return math.sqrt(sum(float(np.vdot(array, array)) for array in tensors.values()))
