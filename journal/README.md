@@ -22,6 +22,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Deciding the retry rule](retry-rule.md)
 - [Opening the votes before the updates](votes-first.md)
 - [The inquest](inquest.md)
+- [Differential privacy that the sites enforce](privacy.md)
 - [What the root signs, and what a hospital approves](charter.md)
 
 ## The coordinator
