@@ -519,6 +519,28 @@ paths:
           content: {application/octet-stream: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}
+  /peer/standby:
+    put:
+      summary: Have the node add to its standby copy of a slow upload
+      description: The first six parameters are the site's signed `Upload`. The node promises nothing.
+      tags: [peer]
+      x-roles: [node]
+      parameters:
+        - {name: study, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: round, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+        - {name: site, in: query, required: true, schema: {type: string}}
+        - {name: context, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: hash, in: query, required: true, schema: {$ref: "#/components/schemas/Hash"}}
+        - {name: signature, in: query, required: true, schema: {type: string}}
+        - {name: len, in: query, required: true, description: "The length of the whole upload.", schema: {$ref: "#/components/schemas/Count"}}
+        - {name: offset, in: query, required: true, schema: {$ref: "#/components/schemas/Count"}}
+      requestBody: {description: "Some of the upload's bytes, from `offset` on.", content: {application/octet-stream: {}}}
+      responses:
+        "200":
+          description: The offset of the next bytes that it wants, or `len` if it wants none.
+          content: {application/octet-stream: {}}
+        "403": {$ref: "#/components/responses/Refused"}
+        "503": {$ref: "#/components/responses/Unavailable"}
   /peer/unmask_range:
     post:
       summary: Have the node add up a range of the sealed batches, and strip its masks

@@ -18,6 +18,19 @@ fn a_study_survives_dropouts_at_every_moment_and_its_leaders_death() {
 }
 
 #[test]
+fn a_slow_upload_whose_node_dies_goes_on_at_another_from_where_it_was() {
+    let (_, record) = pass_and_read("standby_copies.toml", "record.jsonl");
+    let fault = record.iter().position(|entry| entry["fact"] == "fault").unwrap();
+    let accepted = record[fault..]
+        .iter()
+        .filter(|entry| entry["request"]["kind"] == "upload" && entry["reply"]["kind"] == "accepted");
+    let fault_us = record[fault]["at_us"].as_u64();
+    let moved: Vec<_> = accepted.filter(|upload| upload["sent_us"].as_u64() > fault_us).collect();
+    assert!(!moved.is_empty(), "no upload was under way at the leader");
+    assert!(moved.iter().all(|upload| upload["request"]["offset"].as_u64() > Some(500_000)), "{moved:#?}");
+}
+
+#[test]
 fn a_study_survives_every_kind_of_fault() {
     let report = pass("every_fault.toml");
     assert_eq!(report["faults"].as_array().unwrap().len(), 8);

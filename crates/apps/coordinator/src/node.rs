@@ -17,6 +17,7 @@ use crate::files::Files;
 use crate::intake::accumulate::Batcher;
 use crate::intake::replication::BatchReplication;
 use crate::intake::shapes::Shapes;
+use crate::intake::standby_copier::StandbyCopier;
 use crate::intake::{Intake, store};
 use crate::lead::Leader;
 use crate::lead::finish::Finisher;
@@ -190,6 +191,7 @@ impl Node {
         tasks.spawn(self.presence.rounds.clone().follow(log.machine.cursors()));
         tasks.spawn(catch_up.run());
         tasks.spawn(Batcher { log: log.clone(), gossip: gossip.clone(), intake: intake.clone() }.run());
+        tasks.spawn(StandbyCopier { log: log.clone(), gossip: gossip.clone(), intake: intake.clone() }.run());
         tasks.spawn(self.replication().run());
         tasks.spawn(self.shares.clone().run());
         tasks.spawn(Arc::new(self.leader()).run());

@@ -63,7 +63,8 @@ pub enum Offer {
     Accepted(Box<Receipt>),
     /// Send the bytes from this offset on, to this node. It may be their length.
     SendFrom(u64),
-    /// The node has no room yet, and has held the request for up to [`OFFER_HOLD_MS`]. Offer again at once, at any node.
+    /// The node has no room yet, and has held the request for up to [`OFFER_HOLD_MS`]. Or it knows that a
+    /// peer has a part of these bytes. Offer again at once, at the next node.
     Wait,
 }
 

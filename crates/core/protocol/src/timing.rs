@@ -82,6 +82,12 @@ impl Timing {
         self.round_trips(30)
     }
 
+    /// The least time that an upload must take for its node to copy it to a peer while it arrives. A site therefore
+    /// waits no longer than this for a silent node that has a part of its upload.
+    pub fn slow_upload(self) -> Duration {
+        self.round_trips(100)
+    }
+
     /// The shortest time for which a site asks a node to hold its long poll.
     pub fn shortest_hold(self) -> Duration {
         self.round_trips(4)

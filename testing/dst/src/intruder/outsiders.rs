@@ -49,7 +49,7 @@ const FOR_OPERATORS: [Route; 4] = [
     (Method::POST, route::ARCHIVE),
     (Method::POST, route::BACKUP),
 ];
-const FOR_NODES: [Route; 12] = [
+const FOR_NODES: [Route; 13] = [
     (Method::GET, peer_route::SHARES),
     (Method::PUT, peer_route::SHARES),
     (Method::POST, peer_route::RAFT),
@@ -60,6 +60,7 @@ const FOR_NODES: [Route; 12] = [
     (Method::PUT, peer_route::FILE),
     (Method::GET, peer_route::BATCH),
     (Method::PUT, peer_route::BATCH),
+    (Method::PUT, peer_route::STANDBY),
     (Method::POST, peer_route::UNMASK_RANGE),
     (Method::GET, peer_route::AUDIT),
 ];

@@ -116,6 +116,7 @@ pub fn router(services: Arc<Services>) -> Router {
         .route(peers::route::FILE, get(peer::file).put(peer::keep_file))
         .route(peers::route::SHARES, get(peer::share_file).put(peer::keep_share_file))
         .route(peers::route::BATCH, get(peer::batch).put(peer::keep_batch))
+        .route(peers::route::STANDBY, put(peer::keep_standby))
         .route(peers::route::UNMASK_RANGE, post(peer::unmask_range))
         .route(peers::route::RELAY, put(peer::relay))
         .route(peers::route::AUDIT, get(peer::audit))

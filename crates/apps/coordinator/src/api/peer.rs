@@ -19,7 +19,7 @@ use super::failure::{Failure, Reply};
 use crate::files::{self, Files, relay};
 use crate::intake::Intake;
 use crate::intake::words::as_bytes;
-use crate::peers::{BatchLabel, ECHO_BYTES, FileLabel, Part, Wanted, WantedWords};
+use crate::peers::{BatchLabel, ECHO_BYTES, FileLabel, Part, StandbyLabel, Wanted, WantedWords};
 use crate::shares::Shares;
 use crate::unmask_range::RangeUnmasker;
 use crate::upkeep::archive::OptionalArchive;
@@ -147,6 +147,25 @@ pub async fn keep_batch(State(intake): State<Arc<Intake>>, call: Call, body: Bod
     }
     intake.batches.keep_proposed(&label, Arc::new(sum));
     Ok(promise)
+}
+
+/// Answers with the offset of the next bytes that it wants. That is the upload's length if it wants none.
+pub async fn keep_standby(State(intake): State<Arc<Intake>>, call: Call, body: Body) -> Reply<Vec<u8>> {
+    call.peer().await?;
+    let label: StandbyLabel = call.query().await?;
+    let (upload, len) = (label.upload(), label.len);
+    let Some(copy) = blocking(move || intake.staging.standby_copy(upload, len)).await? else {
+        return Ok(codec::encode(&len));
+    };
+    let (turn, mut received) = copy.resume();
+    if received == label.offset {
+        let mut body = PacedBody::new(body, copy.len - received, Pace::default());
+        while let Some(piece) = body.next().await.map_err(Failure::unavailable)? {
+            copy.append(turn, &piece).map_err(|_| Failure::unavailable("it cannot add to its copy"))?;
+            received += piece.len();
+        }
+    }
+    Ok(codec::encode(&received))
 }
 
 pub async fn archived(State(archive): State<Arc<OptionalArchive>>, call: Call) -> Reply<Vec<u8>> {

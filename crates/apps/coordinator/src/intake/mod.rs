@@ -7,6 +7,8 @@ pub mod scratch;
 pub mod shapes;
 pub mod slot;
 pub mod staging;
+pub mod standby;
+pub mod standby_copier;
 pub mod store;
 pub mod words;
 

@@ -54,6 +54,10 @@ impl Scratch {
         })
     }
 
+    pub fn free_bytes(&self) -> io::Result<u64> {
+        self.disk.free_bytes()
+    }
+
     fn give(&self, len: u64, allows: impl FnOnce(&[Given]) -> bool) -> io::Result<Option<Arc<ScratchFile>>> {
         let mut given = self.given.lock();
         given.retain(|given| given.file.strong_count() > 0);

@@ -58,12 +58,14 @@ struct Filling {
     turn: Turn,
     /// When it last got a stride further. A trickle of bytes, or of offers, does not hold on to memory.
     last_stride: Instant,
+    began: Instant,
 }
 
 impl Slot {
     pub fn new(upload: Signed<Upload>, len: usize, room: Room) -> Self {
         let hasher = blake3::Hasher::new();
-        let filling = Filling { room, received: 0, hasher, turn: Turn(0), last_stride: Instant::now() };
+        let now = Instant::now();
+        let filling = Filling { room, received: 0, hasher, turn: Turn(0), last_stride: now, began: now };
         Self {
             upload,
             len,
@@ -138,6 +140,25 @@ impl Slot {
             matches!(filling.room, Room::Memory(..)) && filling.last_stride.elapsed() > span
         };
         matches!(self.state.try_lock().as_deref(), Some(State::Filling(filling)) if idle(filling))
+    }
+
+    /// Whether the upload is unfinished, and at its pace so far will take longer than `span` in all.
+    pub fn will_take_longer_than(&self, span: Duration) -> bool {
+        let State::Filling(filling) = &*self.state.lock() else { return false };
+        filling.began.elapsed() > span.mul_f64(filling.received as f64 / self.len as f64)
+    }
+
+    /// Up to `most` of an unfinished upload's bytes, from `offset` on.
+    pub fn read_received(&self, offset: usize, most: usize) -> io::Result<Vec<u8>> {
+        let State::Filling(filling) = &*self.state.lock() else { return Ok(Vec::new()) };
+        let range = offset.min(filling.received)..filling.received.min(offset + most);
+        match &filling.room {
+            Room::Memory(words, _) => Ok(words.bytes()[range].to_vec()),
+            Room::Scratch(file) => {
+                let mut bytes = vec![0; range.len()];
+                file.read_exact_at(&mut bytes, range.start as u64).map(|()| bytes)
+            }
+        }
     }
 
     /// Frees the memory of an unfinished upload, which can still go on.

@@ -21,6 +21,7 @@ use wardround_protocol::{Cursor, OFFER_HOLD_MS, RoundId, Stage, Timing, Upload};
 
 use super::scratch::Scratch;
 use super::slot::{Room, Slot};
+use super::standby::StandbyCopies;
 use super::words::Pool;
 use crate::budget::LEAST_UPLOADS;
 use crate::throttle::Throttle;
@@ -33,6 +34,9 @@ const BUSY_BYTES_PER_S: u64 = 100 << 20;
 const SCRATCH_BYTES_PER_S: u64 = 400 << 20;
 
 pub struct Staging {
+    pub copies: StandbyCopies,
+    /// Notified when a slot or a standby copy is opened.
+    used: Notify,
     slots: Mutex<Slots>,
     /// By study, so that a small upload never queues behind another study's large ones. The budget bounds their sum.
     memory_kib: Mutex<BTreeMap<Digest, Arc<Semaphore>>>,
@@ -59,6 +63,8 @@ impl Staging {
     pub fn new(pool: Pool, scratch: Scratch, throttle: Arc<Throttle>, timing: Timing) -> Self {
         let (slots, bytes_to_memory, bytes_to_scratch, completed) = Default::default();
         Self {
+            copies: StandbyCopies::default(),
+            used: Notify::new(),
             slots,
             memory_kib: Mutex::default(),
             bytes_to_memory,
@@ -86,14 +92,37 @@ impl Staging {
         if let Some(slot) = self.slot(site, round) {
             return Ok(Some(slot));
         }
-        let Some(room) = self.find_room(round.study, words).await? else { return Ok(None) };
+        let new = match self.copies.take(upload) {
+            Some(copy) => copy,
+            None => match self.find_room(round.study, words).await? {
+                Some(room) => Arc::new(Slot::new(upload.clone(), words * 4, room)),
+                None => return Ok(None),
+            },
+        };
         let mut slots = self.slots.lock();
         if slots.first_open_rounds.get(&round.study).is_some_and(|&first| round.number < first) {
             return Ok(None);
         }
         slots.close_before(round);
-        let new = || Arc::new(Slot::new(upload.clone(), words * 4, room));
-        Ok(Some(slots.by_site.entry((round.study, site.clone())).or_insert_with(new).clone()))
+        self.used.notify_one();
+        Ok(Some(slots.by_site.entry((round.study, site.clone())).or_insert(new).clone()))
+    }
+
+    /// This node's standby copy of a peer's upload. There is none if the site has come here, or the disk has no room.
+    pub fn standby_copy(&self, upload: Signed<Upload>, len: usize) -> io::Result<Option<Arc<Slot>>> {
+        if self.slot(&upload.body.site, upload.body.round_id()).is_some() {
+            return Ok(None);
+        }
+        let copy = self.copies.open(upload, len, &self.scratch);
+        self.used.notify_one();
+        copy
+    }
+
+    /// Waits until there is an upload or a standby copy here.
+    pub async fn until_in_use(&self) {
+        while self.slots.lock().by_site.is_empty() && self.copies.is_empty() {
+            self.used.notified().await;
+        }
     }
 
     pub fn note_received(&self, slot: &Slot, bytes: usize) {
@@ -154,7 +183,7 @@ impl Staging {
         slots.by_site.iter().filter(|((own, _), _)| *own == study).map(|(_, slot)| slot.clone()).collect()
     }
 
-    fn all(&self) -> Vec<Arc<Slot>> {
+    pub fn all(&self) -> Vec<Arc<Slot>> {
         self.slots.lock().by_site.values().cloned().collect()
     }
 

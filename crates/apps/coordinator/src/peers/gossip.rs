@@ -75,6 +75,10 @@ impl Gossip {
             .any(|report| report.status.sickness.is_none() && report.uploads.contains(upload))
     }
 
+    pub fn has_standby_copy(&self, upload: &Digest) -> bool {
+        self.reports.borrow().values().any(|report| report.standby_copies.contains(upload))
+    }
+
     pub fn statuses(&self) -> Vec<NodeStatus> {
         self.reports.borrow().values().map(|report| report.status.clone()).collect()
     }

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use wardround_identity::{Digest, RoundTrip, Time};
+use wardround_identity::{Digest, Name, RoundTrip, Signature, Signed, Time};
 use wardround_ledger::BootId;
-use wardround_protocol::{NodeStatus, RoundId};
+use wardround_protocol::{NodeStatus, RoundId, Upload};
 use wardround_secagg::Masks;
 
 use super::vitals::Condition;
@@ -27,6 +27,7 @@ pub mod route {
     pub const FILE: &str = "/peer/file";
     pub const SHARES: &str = "/peer/shares";
     pub const BATCH: &str = "/peer/batch";
+    pub const STANDBY: &str = "/peer/standby";
     pub const UNMASK_RANGE: &str = "/peer/unmask_range";
     pub const RELAY: &str = "/peer/relay";
     pub const ARCHIVED: &str = "/peer/archived";
@@ -66,6 +67,33 @@ pub struct BatchLabel {
     pub words: usize,
 }
 
+/// Says which bytes of a slow upload follow, for the peer that keeps its standby copy. A query cannot nest, so it has the
+/// fields of the signed upload one by one.
+#[derive(Serialize, Deserialize)]
+pub struct StandbyLabel {
+    study: Digest,
+    round: u64,
+    site: Name,
+    context: Digest,
+    hash: Digest,
+    signature: Signature,
+    /// The length of the whole upload.
+    pub len: usize,
+    pub offset: usize,
+}
+
+impl StandbyLabel {
+    pub fn new(upload: Signed<Upload>, len: usize, offset: usize) -> Self {
+        let Signed { body: Upload { study, round, site, context, hash }, signature } = upload;
+        Self { study, round, site, context, hash, signature, len, offset }
+    }
+
+    pub fn upload(&self) -> Signed<Upload> {
+        let &Self { study, round, context, hash, signature, .. } = self;
+        Signed { body: Upload { study, round, site: self.site.clone(), context, hash }, signature }
+    }
+}
+
 /// What a node tells its peers of itself, several times a second.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Report {
@@ -79,6 +107,8 @@ pub struct Report {
     pub batches: BTreeSet<Digest>,
     /// The hashes of the whole uploads that wait here for a verdict.
     pub uploads: BTreeSet<Digest>,
+    /// The hashes of the uploads of which this node keeps standby copies.
+    pub standby_copies: BTreeSet<Digest>,
     pub status: NodeStatus,
     pub condition: Condition,
     /// The setting in the node's kit, which should be the same on all nodes.

@@ -16,6 +16,7 @@ use bytes::Bytes;
 use futures::TryFutureExt;
 use parking_lot::RwLock;
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use wardround_identity::{Digest, Kit, NodeAddress, Rotation, Signed, Time, codec};
@@ -26,7 +27,7 @@ use wardround_protocol::{ClusterConfig, Timing};
 
 use self::first::first_to_answer;
 pub use self::messages::{
-    BatchLabel, ECHO_BYTES, FileLabel, Part, Relay, Report, Wanted, WantedWords, route,
+    BatchLabel, ECHO_BYTES, FileLabel, Part, Relay, Report, StandbyLabel, Wanted, WantedWords, route,
 };
 use self::transfer::{Answer, decode, read_all, read_words, send, time_to_push};
 use self::vitals::Condition;
@@ -262,6 +263,11 @@ impl Peer {
         self.push(route::BATCH, &label, bytes).await
     }
 
+    /// Returns the offset of the next piece that the peer wants.
+    pub async fn keep_standby(&self, label: StandbyLabel, bytes: Bytes) -> io::Result<usize> {
+        self.push(route::STANDBY, &label, bytes).await
+    }
+
     /// Fills all of `sum` with the batch's words from `start` on.
     pub async fn batch(&self, id: Digest, start: usize, sum: &mut [u32]) -> io::Result<()> {
         let wanted = WantedWords { id, start, end: start + sum.len() };
@@ -296,7 +302,12 @@ impl Peer {
             .await?
     }
 
-    async fn push(&self, route: &str, label: &impl Serialize, bytes: Bytes) -> io::Result<BootId> {
+    async fn push<T: Serialize + DeserializeOwned>(
+        &self,
+        route: &str,
+        label: &impl Serialize,
+        bytes: Bytes,
+    ) -> io::Result<T> {
         let limit = time_to_push(bytes.len(), self.timing);
         decode(
             timeout(limit, self.send(&self.http, self.request(Method::PUT, route).query(label).body(bytes)))

@@ -36,6 +36,7 @@ impl Reporter {
             training: self.presence.training.sums(),
             batches: self.intake.batches.ids(),
             uploads: self.intake.staging.whole_hashes(),
+            standby_copies: self.intake.staging.copies.hashes(),
             status: self.status(),
             condition: self.gossip.vitals.own(),
             round_trip: self.kit.round_trip,

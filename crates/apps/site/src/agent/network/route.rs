@@ -3,6 +3,7 @@
 //! A request starts at the node that answers the site's long poll, and moves to the next when that node fails. An upload
 //! that leaves a node loses the bytes that the node has received. So it waits for a silent node as long again as it has
 //! already spent sending there, which we call its *stake*. Waiting then never costs much more than starting over would.
+//! The stake has a limit, because nodes keep a second copy of an upload that takes long.
 
 use std::mem;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use wardround_protocol::Refusal;
 use super::link::Link;
 use super::nodes::{Nodes, Setback};
 use crate::agent::stopped::Stopped;
+use crate::agent::timers::Timers;
 
 /// The state of one request between its tries.
 pub struct Route<'a, L> {
@@ -102,7 +104,7 @@ impl<'a, L: Link> Route<'a, L> {
                 activity.distrust();
                 Err(Error::Unavailable("the node stepped aside".into()))
             }
-            () = activity.quiet_for(self.nodes.timers.dead_connection() + self.nodes.allowance()) => {
+            () = activity.quiet_for(self.nodes.timers.dead_connection() + self.nodes.allowance(), self.nodes.timers) => {
                 Err(Error::Unavailable("the connection stalled".into()))
             }
         };
@@ -176,7 +178,7 @@ impl<'a, L: Link> Route<'a, L> {
         let was_polled = self.nodes.polled() == *node;
         loop {
             self.nodes.until(|picker| picker.current() != *node).await;
-            activity.quiet_for(timers.transfer_gap()).await;
+            activity.quiet_for(timers.transfer_gap(), timers).await;
             // The failed poll was probe enough, if starting over is quicker than another probe.
             let poll_has_just_failed = was_polled && !self.nodes.failed_back();
             if poll_has_just_failed && activity.at_stake() < timers.0.round_trip() {
@@ -227,10 +229,10 @@ impl Activity {
     }
 
     /// Waits until nothing has moved for `least`, and for as long again as is at stake.
-    async fn quiet_for(&self, least: Duration) {
+    async fn quiet_for(&self, least: Duration, timers: Timers) {
         let deadline = || {
             let signs = self.signs();
-            signs.last + least + signs.at_stake
+            signs.last + least + signs.at_stake.min(timers.0.slow_upload())
         };
         while Instant::now() < deadline() {
             sleep_until(deadline()).await;
