@@ -7,6 +7,8 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use tokio::time::{Instant, timeout};
 
+use crate::LongBody;
+
 /// The least that a sender must keep up. Only time spent waiting for the sender counts against it.
 #[derive(Debug, Clone, Copy)]
 pub struct Pace {
@@ -47,16 +49,26 @@ pub struct PacedBody {
     received: usize,
     pace: Pace,
     slack_left: Duration,
+    /// There is one only if the body should have exactly `max_bytes`.
+    long_body: Option<LongBody>,
 }
 
 impl PacedBody {
     pub fn new(body: Body, max_bytes: usize, pace: Pace) -> Self {
-        Self { body, max_bytes, received: 0, pace, slack_left: pace.slack }
+        Self { body, max_bytes, received: 0, pace, slack_left: pace.slack, long_body: None }
+    }
+
+    /// For a body that should have exactly `len` bytes. Knowing that, its connection can read it in fewer, longer runs.
+    pub fn of_length(body: Body, len: usize, long_body: LongBody) -> Self {
+        let mut body = Self::new(body, len, Pace::default());
+        body.long_body = Some(long_body);
+        body
     }
 
     /// The next piece, or none at the end.
     pub async fn next(&mut self) -> Result<Option<Bytes>, BodyError> {
         self.check_size()?;
+        self.note_left(self.max_bytes - self.received);
         let start = Instant::now();
         let frame = timeout(self.slack_left, self.body.frame()).await.map_err(|_| BodyError::TooSlow)?;
         let Some(frame) = frame.transpose().map_err(|_| BodyError::Broken)? else { return Ok(None) };
@@ -68,6 +80,12 @@ impl PacedBody {
         Ok(Some(piece))
     }
 
+    fn note_left(&self, bytes: usize) {
+        if let Some(long_body) = &self.long_body {
+            long_body.note_left(bytes);
+        }
+    }
+
     fn check_size(&self) -> Result<(), BodyError> {
         let at_least = self.body.size_hint().lower().saturating_add(self.received as u64);
         if at_least > self.max_bytes as u64 {
@@ -75,6 +93,12 @@ impl PacedBody {
         } else {
             Ok(())
         }
+    }
+}
+
+impl Drop for PacedBody {
+    fn drop(&mut self) {
+        self.note_left(0);
     }
 }
 

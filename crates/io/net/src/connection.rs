@@ -105,11 +105,13 @@ impl Server {
     }
 
     async fn converse(&self, stream: Stream, caller: &Caller) {
+        let long_body = stream.get_ref().0.long_body();
         let mut stream = TimeoutStream::new(stream);
         stream.set_write_timeout(Some(self.limits.idle_timeout));
         let mut stream = pin!(stream);
         let service = service_fn(|mut request| {
             request.extensions_mut().insert(caller.clone());
+            request.extensions_mut().insert(long_body.clone());
             self.router.clone().call(request)
         });
         let is_member = caller.membership().is_some();

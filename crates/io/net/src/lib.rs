@@ -8,6 +8,7 @@ mod client;
 mod connection;
 mod lanes;
 mod limits;
+mod low_water;
 mod plain;
 mod pool;
 mod proxy;
@@ -22,6 +23,7 @@ pub use client::{
     Client, PROTOCOL, PROTOCOL_HEADER, SimulatedNetwork, client, lanes, simulate, urgent_client,
 };
 pub use limits::{Limits, raise_open_file_limit};
+pub use low_water::LongBody;
 pub use plain::serve_plain;
 pub use proxy::proxy_answer;
 pub use reqwest;

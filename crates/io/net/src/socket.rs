@@ -13,6 +13,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio_util::io::poll_read_buf;
 
+use crate::low_water::{LongBody, LowWater};
+
 const READ_BYTES: usize = 128 << 10;
 /// Otherwise the kernel takes megabytes of each download at once, whatever pace the node has set.
 #[cfg(target_os = "linux")]
@@ -23,13 +25,19 @@ pub struct Socket {
     /// Only members are worth the memory.
     is_buffered: bool,
     buffer: BytesMut,
+    low_water: LowWater,
 }
 
 impl Socket {
     /// Call it on the runtime that will do the handshake.
     pub fn new(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
-        Ok(Self { stream: move_here(&stream)?, is_buffered: false, buffer: BytesMut::new() })
+        let (buffer, low_water) = Default::default();
+        Ok(Self { stream: move_here(&stream)?, is_buffered: false, buffer, low_water })
+    }
+
+    pub fn long_body(&self) -> LongBody {
+        self.low_water.long_body.clone()
     }
 
     /// Call it on the runtime that will serve the member.
@@ -46,9 +54,11 @@ impl Socket {
             poll_read_buf(Pin::new(&mut self.stream), context, &mut self.buffer)
         });
         if let Poll::Ready(done @ Poll::Ready(_)) = read {
+            self.low_water.note_read();
             return done;
         }
         self.buffer = BytesMut::new();
+        self.low_water.note_waiting(&self.stream, context)?;
         Poll::Pending
     }
 }
@@ -97,4 +107,29 @@ impl AsyncWrite for Socket {
 /// A socket is watched by the runtime that made it, which would otherwise wake for all of its traffic.
 fn move_here(stream: &TcpStream) -> io::Result<TcpStream> {
     TcpStream::from_std(stream.as_fd().try_clone_to_owned()?.into())
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::low_water::LONGEST_WAIT;
+
+    #[tokio::test]
+    async fn a_few_bytes_of_a_long_body_wait_for_more_but_not_for_ever() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut sender = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut socket = Socket::new(listener.accept().await.unwrap().0).unwrap();
+        socket.settle_for_member().unwrap();
+        socket.long_body().note_left(usize::MAX);
+        for byte in 0..2 {
+            let began = Instant::now();
+            let (read, _) = tokio::join!(biased; socket.read_u8(), sender.write_u8(byte));
+            assert_eq!(read.unwrap(), byte);
+            assert!(began.elapsed() >= LONGEST_WAIT);
+        }
+    }
 }

@@ -12,7 +12,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use wardround_identity::{Caller, Digest, Kit, Membership, Name, Role, Signed, codec};
 use wardround_ledger::{Command, Ledger, Outcome, Rejection, Study};
-use wardround_net::{BodyError, Pace};
+use wardround_net::{BodyError, LongBody, Pace, PacedBody};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Refusal, RoundId, StudyQuery};
 
@@ -39,6 +39,7 @@ pub struct Call {
     /// The round that the request names, once it is known, for the audit log.
     pub round: Option<RoundId>,
     caller: Caller,
+    long_body: LongBody,
     uri: Uri,
 }
 
@@ -244,6 +245,11 @@ impl Call {
         Ok((self.site().await?.name, self.or_refuse(query.map_err(|_| None)).await?))
     }
 
+    /// For an upload or a batch, which must have exactly `len` bytes.
+    pub fn body_of_length(&self, body: Body, len: usize) -> PacedBody {
+        PacedBody::of_length(body, len, self.long_body.clone())
+    }
+
     pub async fn bad_body(&self, error: BodyError) -> Failure {
         match error {
             BodyError::TooLarge { .. } => self.refuse(Refusal::WrongSize).await,
@@ -293,7 +299,8 @@ where
     async fn from_request_parts(parts: &mut Parts, services: &S) -> Result<Self, Infallible> {
         let caller = parts.extensions.remove().unwrap_or(Caller::Stranger);
         let (log, access) = (FromRef::from_ref(services), FromRef::from_ref(services));
-        Ok(Self { log, access, round: None, caller, uri: parts.uri.clone() })
+        let long_body = parts.extensions.remove().unwrap_or_default();
+        Ok(Self { log, access, round: None, caller, long_body, uri: parts.uri.clone() })
     }
 }
 

@@ -135,7 +135,7 @@ pub async fn keep_batch(State(intake): State<Arc<Intake>>, call: Call, body: Bod
     // A parameter takes at least a byte in a model, and at most two words in an upload.
     let mut sum = intake.pool.take(label.words.min(2 * MAX_MODEL_BYTES));
     let mut rest = sum.bytes_mut();
-    let mut body = PacedBody::new(body, rest.len(), Pace::default());
+    let mut body = call.body_of_length(body, rest.len());
     while let Some(piece) = body.next().await.map_err(Failure::unavailable)? {
         rest.write_all(&piece)?;
     }

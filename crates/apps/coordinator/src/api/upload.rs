@@ -7,7 +7,6 @@ use axum::extract::State;
 use tokio::time::{Instant, sleep, sleep_until};
 use wardround_identity::{Signed, codec};
 use wardround_ledger::{Admission, Verdict};
-use wardround_net::{Pace, PacedBody};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::{Checkpoint, Offer, Receipt, Refusal, Upload, UploadQuery, Work};
 
@@ -137,7 +136,7 @@ async fn fill(call: &Call, staging: &Staging, slot: &Arc<Slot>, offset: u64, bod
     if offset != received as u64 {
         return Err(offer_again());
     }
-    let mut body = PacedBody::new(body, slot.len - received, Pace::default());
+    let mut body = call.body_of_length(body, slot.len - received);
     let filled = loop {
         match body.next().await {
             Ok(Some(piece)) => {

@@ -17,6 +17,8 @@ use super::words::Words;
 
 /// BLAKE3 is several times faster on whole, aligned runs than on pieces as the network cuts them.
 const HASH_STRIDE: usize = 128 << 10;
+/// Each write to a scratch file hands the thread's other tasks to another thread, which costs more than a short write.
+const WRITE_STRIDE: usize = 2 * HASH_STRIDE;
 
 pub struct Slot {
     pub upload: Signed<Upload>,
@@ -54,6 +56,8 @@ enum State {
 struct Filling {
     room: Room,
     received: usize,
+    /// The last of the bytes received, which wait to be hashed and written to the scratch file.
+    unwritten: Vec<u8>,
     hasher: blake3::Hasher,
     turn: Turn,
     /// When it last got a stride further. A trickle of bytes, or of offers, does not hold on to memory.
@@ -63,9 +67,10 @@ struct Filling {
 
 impl Slot {
     pub fn new(upload: Signed<Upload>, len: usize, room: Room) -> Self {
-        let hasher = blake3::Hasher::new();
+        let (unwritten, hasher) = Default::default();
         let now = Instant::now();
-        let filling = Filling { room, received: 0, hasher, turn: Turn(0), last_stride: now, began: now };
+        let filling =
+            Filling { room, received: 0, unwritten, hasher, turn: Turn(0), last_stride: now, began: now };
         Self {
             upload,
             len,
@@ -93,7 +98,7 @@ impl Slot {
     pub fn append(&self, turn: Turn, piece: &[u8]) -> Result<(), Interrupted> {
         match &mut *self.state.lock() {
             State::Filling(filling) if filling.turn == turn => {
-                filling.append(piece).map_err(Interrupted::Scratch)
+                filling.append(piece, self.len).map_err(Interrupted::Scratch)
             }
             _ => Err(Interrupted::Superseded),
         }
@@ -151,7 +156,7 @@ impl Slot {
     /// Up to `most` of an unfinished upload's bytes, from `offset` on.
     pub fn read_received(&self, offset: usize, most: usize) -> io::Result<Vec<u8>> {
         let State::Filling(filling) = &*self.state.lock() else { return Ok(Vec::new()) };
-        let range = offset.min(filling.received)..filling.received.min(offset + most);
+        let range = offset.min(filling.written())..filling.written().min(offset + most);
         match &filling.room {
             Room::Memory(words, _) => Ok(words.bytes()[range].to_vec()),
             Room::Scratch(file) => {
@@ -205,21 +210,44 @@ impl Room {
 }
 
 impl Filling {
-    fn append(&mut self, piece: &[u8]) -> io::Result<()> {
+    fn append(&mut self, piece: &[u8], len: usize) -> io::Result<()> {
         match &mut self.room {
             Room::Memory(words, _) => {
                 words.bytes_mut()[self.received..][..piece.len()].copy_from_slice(piece)
             }
-            Room::Scratch(file) => {
-                tokio::task::block_in_place(|| file.write_all_at(piece, self.received as u64))?;
-                self.hasher.update(piece);
-            }
+            Room::Scratch(_) => self.unwritten.extend_from_slice(piece),
         }
         if self.received % HASH_STRIDE + piece.len() >= HASH_STRIDE {
             self.last_stride = Instant::now();
         }
         self.received += piece.len();
         self.hash_up_to(self.received - self.received % HASH_STRIDE);
+        self.write_up_to(if self.received == len {
+            len
+        } else {
+            self.received - self.received % WRITE_STRIDE
+        })
+    }
+
+    fn written(&self) -> usize {
+        self.received - self.unwritten.len()
+    }
+
+    /// If the write fails, the bytes count as not received.
+    fn write_up_to(&mut self, end: usize) -> io::Result<()> {
+        let start = self.written();
+        if let Room::Scratch(file) = &self.room
+            && start < end
+        {
+            let bytes = &self.unwritten[..end - start];
+            if let Err(error) = tokio::task::block_in_place(|| file.write_all_at(bytes, start as u64)) {
+                (self.received, self.unwritten) = (start, Vec::new());
+                return Err(error);
+            }
+            self.hasher.update(bytes);
+            self.unwritten.drain(..end - start);
+            self.unwritten.shrink_to(2 * WRITE_STRIDE);
+        }
         Ok(())
     }
 
