@@ -190,7 +190,10 @@ impl Node {
         tasks.spawn(gossip.clone().listen(self.throttle.clone(), self.presence.clone()));
         tasks.spawn(self.presence.rounds.clone().follow(log.machine.cursors()));
         tasks.spawn(catch_up.run());
-        tasks.spawn(Batcher { log: log.clone(), gossip: gossip.clone(), intake: intake.clone() }.run());
+        let presence = self.presence.clone();
+        tasks.spawn(
+            Batcher { log: log.clone(), gossip: gossip.clone(), intake: intake.clone(), presence }.run(),
+        );
         tasks.spawn(StandbyCopier { log: log.clone(), gossip: gossip.clone(), intake: intake.clone() }.run());
         tasks.spawn(self.replication().run());
         tasks.spawn(self.shares.clone().run());

@@ -88,6 +88,12 @@ impl Timing {
         self.round_trips(100)
     }
 
+    /// The longest that a node lets a whole upload wait for others to share its batch. A site gives up a connection
+    /// that has been silent for half as long again.
+    pub fn longest_wait_for_receipt(self) -> Duration {
+        self.round_trips(200)
+    }
+
     /// The shortest time for which a site asks a node to hold its long poll.
     pub fn shortest_hold(self) -> Duration {
         self.round_trips(4)

@@ -2,19 +2,22 @@
 //!
 //! A study has one batch under way at a time, which takes all the uploads that became whole during the last. So batches grow
 //! with the load, and each supersedes the one before: what is kept grows with nodes, not with sites.
+//!
+//! Each batch is a copy of the whole sum, which costs more than receiving an upload. So the node rests between batches:
+//! briefly under load, and for long while sites are still training, when the round could not close anyway.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tracing::warn;
 use wardround_identity::Digest;
 use wardround_ledger::{Admission, Batch, BootId, Command, Outcome, Round, Verdict};
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{RoundId, Stage};
+use wardround_protocol::{RoundId, Stage, Work};
 use wardround_secagg::inquest::{BLOCK_WORDS, Projections, Projector};
 
 use super::Intake;
@@ -24,11 +27,16 @@ use crate::copies::copy_to_peers;
 use crate::log::Log;
 use crate::peers::BatchLabel;
 use crate::peers::gossip::Gossip;
+use crate::presence::Presence;
 use crate::signals::StudySignals;
 
 /// Few enough to stay in a core's cache while every upload is added.
 const PIECE_WORDS: usize = 1 << 15;
 const LONGEST_REST: Duration = Duration::from_secs(2);
+/// While sites are still training, a rest is this many times as long as a batch takes.
+const REST_PER_BATCH_WHILE_TRAINING: u32 = 30;
+/// Such a rest is at most this part of the time box, because the node's death would make its waiting uploads start over.
+const BOX_PER_REST: u32 = 20;
 
 /// Makes this node's batches, with a task for each study.
 #[derive(Clone)]
@@ -36,6 +44,7 @@ pub struct Batcher {
     pub log: Arc<Log>,
     pub gossip: Arc<Gossip>,
     pub intake: Arc<Intake>,
+    pub presence: Arc<Presence>,
 }
 
 type Whole = (Arc<Slot>, Arc<Room>);
@@ -73,7 +82,8 @@ impl Batcher {
                 verdicts = self.commit(batch, parent.map(|(_, sum)| sum), &uploads) => verdicts,
                 () = signals.past(round.number, Stage::Upload) => continue,
             };
-            rest_until = Instant::now() + rest.after(began.elapsed());
+            let pause = rest.after(began.elapsed());
+            rest_until = Instant::now() + pause;
             if self.standing_sum(round, &id).is_some() {
                 last_accepted = Some(id);
             }
@@ -81,7 +91,35 @@ impl Batcher {
                 continue;
             }
             self.settle(uploads, verdicts).await;
+            self.rest_while_sites_train(round, pause * REST_PER_BATCH_WHILE_TRAINING).await;
         }
+    }
+
+    /// Rests for up to `longest`, unless the round might close or the node needs the room that a batch would free.
+    async fn rest_while_sites_train(&self, round: RoundId, longest: Duration) {
+        let (timing, began) = (self.log.timing, Instant::now());
+        while let Some(time_box) = self.time_box_while_sites_train(round)
+            && !self.intake.staging.has_lacked_room(round.study, began)
+        {
+            let rest = longest.min(time_box / BOX_PER_REST).min(timing.longest_wait_for_receipt());
+            let Some(left) = rest.checked_sub(began.elapsed()).filter(|left| !left.is_zero()) else { return };
+            sleep(left.min(timing.report_interval())).await;
+        }
+    }
+
+    /// The round's time box, if that has not ended and the round is sure to wait for a site that is still training.
+    fn time_box_while_sites_train(&self, round: RoundId) -> Option<Duration> {
+        let (notes, online) = (self.presence.rounds.notes(round), self.presence.online(Some(round.study)));
+        let ledger = self.log.ledger();
+        let is_training = |site: u32| {
+            online.get(site as usize) == Some(&true)
+                && matches!(notes.work(site), Work::Fetching | Work::Training)
+        };
+        let settings = &ledger.studies().get(round.study)?.settings;
+        let time_box = Duration::from_millis(settings.expected_training_ms);
+        let waits = settings.inclusion_hundredths > 0 && notes.age < time_box;
+        let mut owing = ledger.open_round(round)?.owing().filter_map(|site| ledger.roster().get(site));
+        (waits && owing.any(|site| is_training(site.number))).then_some(time_box)
     }
 
     /// Waits for uploads that the log would accept. Those of one call are all for one round.

@@ -44,6 +44,8 @@ pub struct Staging {
     bytes_to_scratch: AtomicU64,
     /// By study. It is notified when an upload has become whole.
     completed: Mutex<BTreeMap<Digest, Arc<Notify>>>,
+    /// When an offer last found no room.
+    last_turned_away: Mutex<Option<Instant>>,
     pool: Pool,
     scratch: Scratch,
     throttle: Arc<Throttle>,
@@ -70,6 +72,7 @@ impl Staging {
             bytes_to_memory,
             bytes_to_scratch,
             completed,
+            last_turned_away: Mutex::default(),
             pool,
             scratch,
             throttle,
@@ -96,7 +99,10 @@ impl Staging {
             Some(copy) => copy,
             None => match self.find_room(round.study, words).await? {
                 Some(room) => Arc::new(Slot::new(upload.clone(), words * 4, room)),
-                None => return Ok(None),
+                None => {
+                    *self.last_turned_away.lock() = Some(Instant::now());
+                    return Ok(None);
+                }
             },
         };
         let mut slots = self.slots.lock();
@@ -148,6 +154,14 @@ impl Staging {
             }
             completed.notified().await;
         }
+    }
+
+    /// Whether an offer has found no room since then, or the study's whole uploads take half of its memory.
+    pub fn has_lacked_room(&self, study: Digest, since: Instant) -> bool {
+        let is_whole_in_memory =
+            |slot: &&Arc<Slot>| slot.whole().is_some_and(|room| matches!(*room, Room::Memory(..)));
+        let bytes: usize = self.of_study(study).iter().filter(is_whole_in_memory).map(|slot| slot.len).sum();
+        *self.last_turned_away.lock() > Some(since) || bytes / 1024 > MEMORY_KIB / 2
     }
 
     pub fn whole_hashes(&self) -> BTreeSet<Digest> {

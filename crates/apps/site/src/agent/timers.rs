@@ -40,7 +40,7 @@ impl Timers {
 
     /// How long a connection may carry nothing before it is given up, even though its node answers on others (30 s).
     pub fn dead_connection(self) -> Duration {
-        self.0.round_trips(300)
+        self.0.longest_wait_for_receipt() * 3 / 2
     }
 
     /// The pause before each try at returning to the site's first choice of node (10 s).

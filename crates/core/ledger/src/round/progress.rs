@@ -49,6 +49,14 @@ impl Round {
         Some((1000 * intake.records() / all.sum::<u64>().max(1)) as u32)
     }
 
+    /// The sites of the cohort whose uploads have not been accepted, and that have not withdrawn.
+    pub fn owing(&self) -> impl Iterator<Item = &Name> {
+        let unaccepted = self.intake().into_iter().flat_map(|intake| {
+            intake.dealt.ring_indices.keys().filter(|site| !intake.accepted.contains_key(*site))
+        });
+        unaccepted.filter(|site| !self.withdrawn.contains(*site))
+    }
+
     fn awaited(&self) -> Vec<Name> {
         let sites =
             |owes: &dyn Fn(&Name) -> bool| self.invited.iter().filter(|site| owes(site)).cloned().collect();
