@@ -53,10 +53,10 @@ class Cluster:
             except subprocess.TimeoutExpired:
                 process.kill()
 
-    def start_site(self, number: int, trainer: Sequence[object]) -> None:
+    def start_site(self, number: int, trainer: Sequence[object], proxy: str | None = None) -> None:
         kit, state = self._layout["site_kits"][f"site-{number}"], self.folder / f"state-{number}"
         command = [self._program, "site", "--kit", kit, "--state", state, "--", *trainer]
-        self.sites[number] = self._start(f"site-{number}", command)
+        self.sites[number] = self._start(f"site-{number}", command, proxy)
 
     def start_dashboard(self, role: str = "operator") -> str:
         """Returns its first sign-in link. The later ones are in its log."""
@@ -123,9 +123,11 @@ class Cluster:
     def log(self, name: str) -> str:
         return (self.folder / f"{name}.log").read_text()
 
-    def _start(self, name: str, command: Sequence[object]) -> subprocess.Popen:
+    def _start(self, name: str, command: Sequence[object], proxy: str | None = None) -> subprocess.Popen:
         # Many trainers share this machine, so each gets one thread.
         environment = {**os.environ, "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+        if proxy:
+            environment["WARDROUND_PROXY"] = proxy
         with open(self.folder / f"{name}.log", "ab") as log:
             process = subprocess.Popen(
                 list(map(str, command)), stdin=subprocess.DEVNULL, stdout=log, stderr=log, env=environment

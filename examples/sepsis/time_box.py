@@ -10,15 +10,20 @@ import sys
 import time
 from pathlib import Path
 
+import numpy as np
+
 import network
 import records
 import study
 import wardround
 from cluster import Cluster, wait_for
 from score import auroc_of
-from train_paced import MEDIAN_S, WAYS
+from slow_links import SlowLinks
+from train_paced import WAYS
 
-GOAL = 0.80
+PADDING = 1_100_000
+"""Unused parameters for `--slow-links`, so that the model outweighs the protocol's messages and is sent as
+a large one is."""
 
 
 def main() -> None:
@@ -29,15 +34,19 @@ def main() -> None:
     parser.add_argument("--sites", type=int, default=100)
     parser.add_argument("--seconds", type=int, default=200, help="how long each study runs")
     parser.add_argument("--box", type=float, default=1, help="as a share of the median training time")
+    parser.add_argument("--median-s", type=float, default=3, help="the median training time")
+    parser.add_argument("--goal", type=float, default=0.80, help="the AUROC whose time is reported")
+    parser.add_argument("--slow-links", action="store_true", help="make transfers as costly as at full size")
     parser.add_argument("--ways", nargs="+", choices=WAYS, default=WAYS)
     arguments = parser.parse_args()
     arguments.out.mkdir(parents=True)
     test, results = records.held_out(arguments.data), {}
     for way in arguments.ways:
         curve, counted = run_study(arguments, way, test)
-        reached = next((f"after {seconds:.0f} s" for seconds, auroc in curve if auroc >= GOAL), "never")
+        goal = arguments.goal
+        reached = next((f"after {seconds:.0f} s" for seconds, auroc in curve if auroc >= goal), "never")
         print(
-            f"{way}: AUROC {GOAL} {reached}; {curve[-1][1]:.4f} at the end; "
+            f"{way}: AUROC {goal} {reached}; {curve[-1][1]:.4f} at the end; "
             f"{len(curve)} versions; {counted} sites counted",
             flush=True,
         )
@@ -49,15 +58,20 @@ def run_study(arguments: argparse.Namespace, way: str, test: records.Records) ->
     """Returns each version's time and AUROC, and how many sites were ever counted."""
     sites, folder = arguments.sites, arguments.out / way
     folder.mkdir()
-    wardround.save_model(network.initial("small"), folder / study.DEFAULT["model"])
+    model, box_s = folder / study.DEFAULT["model"], arguments.box * arguments.median_s
+    padding = {"padding": np.zeros(PADDING, np.float32)} if arguments.slow_links else {}
+    wardround.save_model(network.initial("small") | padding, model)
     size = {"rounds": 10_000, "invite": sites * 3 // 4, "quorum": sites // 2}
-    closing = {"expected_training_s": arguments.box * MEDIAN_S} | ({"inclusion": 0} if way == "whole" else {})
-    trainer = [sys.executable, Path(__file__).with_name("train_paced.py"), way, arguments.seed]
+    closing = {"expected_training_s": box_s} | ({"inclusion": 0} if way == "whole" else {})
+    script = Path(__file__).with_name("train_paced.py")
+    trainer = [sys.executable, script, way, arguments.seed, arguments.median_s]
+    links = SlowLinks(model.stat().st_size, box_s, size["invite"], arguments.seed)
     with Cluster(folder, study.write(folder, study.DEFAULT | size | closing), sites) as cluster:
         # The clock starts once every hospital has loaded its records.
         cluster.steer("pause")
         for site in range(sites):
-            cluster.start_site(site, [*trainer, "--data", arguments.data, "--sites", sites, "--site", site])
+            share = ["--data", arguments.data, "--sites", sites, "--site", site]
+            cluster.start_site(site, trainer + share, links.add_site() if arguments.slow_links else None)
         wait_for(lambda: cluster.status()["sites_online"] == sites, "the sites to start")
         cluster.steer("resume")
         time.sleep(arguments.seconds)

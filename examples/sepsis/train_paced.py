@@ -1,6 +1,6 @@
 """`train_numpy.py`, slowed to the speed of a drawn hospital, for `time_box.py`.
 
-Its first two arguments are one of `WAYS` and a seed.
+Its first three arguments are one of `WAYS`, a seed, and the median training time in seconds.
 """
 
 import sys
@@ -16,7 +16,6 @@ from train_numpy import train
 
 WAYS = ("whole", "boxed", "normalized")
 """Every step however long it takes; the steps that fit the time box; and those, weighed as in FedNova."""
-MEDIAN_S = 3.0
 SIGMA = np.log(20) / 2.326
 """The 99th percentile takes 20 times the median."""
 PERSISTENT_SHARE = 0.8
@@ -25,11 +24,11 @@ MEAN_WORK = 0.7
 
 
 def main() -> None:
-    way, seed = sys.argv.pop(1), int(sys.argv.pop(1))
+    way, seed, median_s = sys.argv.pop(1), int(sys.argv.pop(1)), float(sys.argv.pop(1))
     records, site = from_command_line(__doc__)
     for task in wardround.connect(samples=len(records)):
         recipe = Recipe(**task.settings)
-        step_s = training_s(seed, site, task.version) / recipe.steps
+        step_s = median_s * slowness(seed, site, task.version) / recipe.steps
         batches = list(paced(recipe.batches(records, 1000 * seed + site, task.version), step_s, task, way))
         start, weights = task.weights, train(task.weights, batches, recipe)
         if way == "normalized" and batches:
@@ -38,9 +37,10 @@ def main() -> None:
         task.submit(weights)
 
 
-def training_s(seed: int, site: int, version: int) -> float:
+def slowness(seed: int, site: int, version: int) -> float:
+    """The site's training time for this version, over the median."""
     fixed, fresh = (np.random.default_rng(key).normal() for key in ([seed, site], [seed, site, version + 1]))
-    return MEDIAN_S * np.exp(SIGMA * (PERSISTENT_SHARE**0.5 * fixed + (1 - PERSISTENT_SHARE) ** 0.5 * fresh))
+    return np.exp(SIGMA * (PERSISTENT_SHARE**0.5 * fixed + (1 - PERSISTENT_SHARE) ** 0.5 * fresh))
 
 
 def paced(batches: Iterator[Records], step_s: float, task: wardround.Task, way: str) -> Iterator[Records]:
