@@ -51,12 +51,10 @@ impl Layout {
     }
 
     /// The likely length of a round's uploads in words, for a site that has not been told the round's encoding yet.
-    pub fn likely_upload_words(&self, limits: &UpdateLimits, is_first_version: bool) -> usize {
-        let unlearned = || self.encoding(limits, &Calibration::default(), Weights::of([1; 3])).ok();
-        (is_first_version || self.parameters() <= SMALL_MODEL)
-            .then(unlearned)
-            .flatten()
-            .map_or(self.parameters(), |encoding| encoding.words())
+    /// It is that of a study's first round, which later rounds keep unless packing fails.
+    pub fn likely_upload_words(&self, limits: &UpdateLimits) -> usize {
+        let unlearned = self.encoding(limits, &Calibration::default(), Weights::of([1; 3]));
+        unlearned.map_or(self.parameters(), |encoding| encoding.words())
     }
 
     /// A length in words that no round's uploads exceed. The true length is that of the round's encoding.

@@ -105,7 +105,7 @@ impl<T: Trainer> Bench<T> {
         let layout = model.layout().clone();
         let limits = job.invitation().charter.body.limits.clone();
         // If the speed test failed, the download is the only sign of the link's speed.
-        let upload = self.uplink.time_for(self.upload_bytes(&layout, &limits, base)).unwrap_or(download);
+        let upload = self.uplink.time_for(self.upload_bytes(&layout, &limits)).unwrap_or(download);
         let time_left = TimeBox { length, age: began.elapsed(), download, upload }.time_left(rand::random());
         let task = match job.into_task(model.clone(), time_left) {
             Ok(task) => task,
@@ -180,10 +180,9 @@ impl<T: Trainer> Bench<T> {
     }
 
     /// A forecast of the upload's length, which is known only once the cohort has closed. It seldom changes from one
-    /// round to the next, except in a study's first rounds.
-    fn upload_bytes(&self, layout: &Layout, limits: &UpdateLimits, base: Version) -> u64 {
-        let last = self.uplink.last_upload_bytes().filter(|_| base.number > 2);
-        last.unwrap_or_else(|| 4 * layout.likely_upload_words(limits, base.number == 0) as u64)
+    /// round to the next.
+    fn upload_bytes(&self, layout: &Layout, limits: &UpdateLimits) -> u64 {
+        self.uplink.last_upload_bytes().unwrap_or_else(|| 4 * layout.likely_upload_words(limits) as u64)
     }
 }
 
