@@ -63,6 +63,16 @@ Two of five with hung disks gave 7.2 s and 100%. The misses are in bold:
   For a while the benchmark turned spot checks off. That made it less strict, so they are on again.
 - **The 77%** is within the noise above. We did not look into it.
 
+We repeated the main cases in the same way at `6c7a44e`, after the new encoding and [the change to heartbeats](#the-healthy-case). All 18 met every target.
+
+| Fault | Leader of 3 | Follower of 3 | Leader of 5 | Follower of 5 |
+|---|---|---|---|---|
+| `refuse_connections` | 4.8 s, 118% | 5.0 s, 98% | 4.7 s, 91% | 3.0 s, 113% |
+| `partition_from_followers` | | 3.2 s, 92% | | 3.4 s, 89% |
+| `hang_disk` | 4.2 s, 107% | 3.9 s, 112% | 4.7 s, 102% | 3.7 s, 95% |
+| `slow_100` | 4.4 s, 86% | 6.6 s, 106% | 4.5 s, 93% | 4.4 s, 100% |
+| `slow_3` | 2.3 s, 89% | 4.9 s, 80% | 4.1 s, 107% | 4.0 s, 88% |
+
 ## On separate machines
 
 `bench/sick_machines.py` with `scenarios/sick_machines.toml`: one 2-core VM for each node, and the sites on another. The faults are real routing rules and real clocks. Rounds take 1.1 to 1.4 s.
