@@ -5,6 +5,7 @@ import socket
 import subprocess
 import sys
 import tempfile
+import textwrap
 from collections.abc import Iterator
 
 import pytest
@@ -185,6 +186,27 @@ def test_it_finds_a_trainer_that_fails_steps_too_far_or_is_slow(healthy, work, e
     healthy.write_study(expected_training_s=0.01)
     try:
         assert examine(healthy, f"--kit a --study-file study.toml -- {sys.executable} odd.py") == expected
+    finally:
+        healthy.write_study()
+
+
+@pytest.mark.parametrize(("steps", "expected"), [(1, {"trainer_few_values": "warning"}), (10, {})])
+def test_it_warns_of_a_fresh_adam_that_takes_only_one_step(healthy, steps, expected):
+    script = f"""
+        import torch, wardround
+        for task in wardround.connect(samples=1):
+            weights = task.state_dict()["w"].requires_grad_()
+            optimizer = torch.optim.Adam([weights])
+            for _ in range({steps}):
+                optimizer.zero_grad()
+                (torch.randn(16, 1000) @ weights - 1).square().mean().backward()
+                optimizer.step()
+            task.submit({{"w": weights}})
+    """
+    (healthy.folder / "adam.py").write_text(textwrap.dedent(script))
+    healthy.write_study(parameters=1000)
+    try:
+        assert examine(healthy, f"--kit a --study-file study.toml -- {sys.executable} adam.py") == expected
     finally:
         healthy.write_study()
 

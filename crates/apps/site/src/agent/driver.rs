@@ -31,8 +31,9 @@ use super::spending::Spending;
 use super::stopped::Stopped;
 use super::store::Store;
 use super::terms_log::TermsLog;
+use super::training::Bench;
 use super::training::uplink::Uplink;
-use super::training::{self, Bench};
+use super::update_log;
 use super::upload::Uploader;
 use crate::machine::{Charge, Effect, Input, MaskJob, Misbehaviour, Outgoing, ProofJob, Site, TrainJob};
 
@@ -289,7 +290,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 return Ok(Some(Input::Failed { round, cause: WithdrawalCause::UpdateLost }));
             }
             let masked = blocking(|| job.run()).await;
-            training::report(&masked, &layout);
+            update_log::report(&masked, &layout);
             Ok(Some(Input::Masked(masked)))
         });
     }

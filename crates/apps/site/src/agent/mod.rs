@@ -17,6 +17,7 @@ mod store;
 mod terms_log;
 mod timers;
 mod training;
+mod update_log;
 mod upload;
 
 use std::time::Duration;

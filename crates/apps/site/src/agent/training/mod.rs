@@ -16,7 +16,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::FusedFuture;
 use tokio::time::{Instant, timeout};
-use tracing::{info, warn};
+use tracing::warn;
 use wardround_model::{FewValues, Layout, Model, UpdateLimits};
 use wardround_net::blocking;
 use wardround_protocol::{Invitation, Version, WithdrawalCause, Work};
@@ -32,7 +32,7 @@ use crate::agent::network::link::Link;
 use crate::agent::network::nodes::Nodes;
 use crate::agent::spending::Spending;
 use crate::agent::stopped::Stopped;
-use crate::machine::{Input, Masked, TrainJob};
+use crate::machine::{Input, TrainJob};
 
 /// The trainer, and the model that it was last given.
 pub struct Bench<T> {
@@ -183,26 +183,6 @@ impl<T: Trainer> Bench<T> {
     /// round to the next.
     fn upload_bytes(&self, layout: &Layout, limits: &UpdateLimits) -> u64 {
         self.uplink.last_upload_bytes().unwrap_or_else(|| 4 * layout.likely_upload_words(limits) as u64)
-    }
-}
-
-/// Tells the site's own operator what was done to its update, by tensor names and never by values.
-pub fn report(masked: &Masked, layout: &Layout) {
-    let clipped = match masked.report() {
-        Ok(clipped) => clipped,
-        Err(why) => return warn!("withdrawing from the round: {why}"),
-    };
-    if clipped.is_outlier {
-        info!("the update was far larger than the other sites' have been, and was scaled down");
-    } else if clipped.factor == 0.0 {
-        info!("this round only measures the median size of the updates, so zeros were sent");
-    } else if clipped.factor < 1.0 {
-        info!("the update was longer than the study's clip_norm, and was scaled down to it");
-    }
-    if !clipped.tensors.is_empty() {
-        let tensors = clipped.tensors.iter().filter_map(|&index| layout.tensors().get(index));
-        let tensors: Vec<&str> = tensors.map(|tensor| tensor.name.as_str()).collect();
-        info!(?tensors, "these tensors were too large for one word each, and were scaled down");
     }
 }
 
