@@ -1,12 +1,16 @@
 """Python trainers under real agents and coordinators."""
 
 import contextlib
+import itertools
 import os
+import re
 import shlex
+import shutil
 import signal
 import subprocess
 import sys
 import textwrap
+import tomllib
 from pathlib import Path
 
 import numpy as np
@@ -16,6 +20,7 @@ import torch
 
 import study
 import torch_site
+import two_tasks
 import wardround
 from alliance import SMALLEST_STUDY
 from cluster import Cluster, wait_for
@@ -88,6 +93,48 @@ def test_a_pytorch_state_dict_is_averaged_and_keeps_its_types(model):
         mean = torch.stack([state[name].detach().double() for state in states]).mean(0)
         torch.testing.assert_close(saved[name], mean.to(tensor.dtype))
     assert torch.equal(saved["frozen.weight"], first["frozen.weight"])
+
+
+def test_a_hospital_that_alone_trains_a_head_is_not_clipped_and_costs_no_round(model):
+    torch.manual_seed(0)
+    wardround.save_model(two_tasks.network().state_dict(), model)
+    trainers = [[sys.executable, two_tasks.__file__, site] for site in range(4)]
+    # The sites take turns, so the head's owner is missing from some versions.
+    with running(model.parent, trainers, rounds=8, invite=3, quorum=3, expected_training_s=60) as cluster:
+        cluster.steer("pause")
+        wait_for(lambda: cluster.status()["sites_online"] == 4, "every site")
+        cluster.steer("resume")
+        finish(cluster)
+        saved = cluster.audit("saved")
+        assert [(line["round"], line["clipped_sites"]) for line in saved] == [(it, 0) for it in range(1, 9)]
+        assert {"site-0" in line["sites"] for line in saved[1:]} == {True, False}
+        versions = [safetensors.torch.load_file(cluster.fetch(version)) for version in range(9)]
+    for line, (old, new) in zip(saved, itertools.pairwise(versions), strict=True):
+        states = [two_tasks.trained(old, int(site.removeprefix("site-"))) for site in line["sites"]]
+        for name, tensor in new.items():
+            mean = torch.stack([state[name].double() for state in states]).mean(0)
+            assert (tensor - mean).norm() <= 1e-3 * (mean - old[name]).norm(), (line["version"], name)
+
+
+def test_the_first_limits_that_a_site_suggests_for_batch_normalization_do_for_all(model, tmp_path):
+    """The sites measure in different units, and each step of theirs makes the statistics grow."""
+    body = """
+        for task in wardround.connect(samples=1):
+            step = 2.0 * (1 + 3 * site) * (1 + task.version)
+            steps = {"running_var": step, "running_mean": step / 4, "weight": 0.01}
+            task.submit({name: array + steps[name.split(".")[1]] for name, array in task.weights.items()})
+    """
+    names = [f"{layer}.{kind}" for layer in range(8) for kind in ("running_var", "running_mean", "weight")]
+    wardround.save_model({name: np.ones(4, np.float32) for name in names}, model)
+    with running(model.parent, scripts(body), rounds=1) as cluster:
+        suggestion = wait_for(lambda: re.search("`(max_abs_update = .*?)`", cluster.log("site-0")), "advice")
+        shown = wait_for(lambda: re.search("aborts .*", cluster.ask("status")), "an abort")[0]
+        assert "because too few" in shown and "beyond max_abs_update" in shown
+    (again := tmp_path / "again").mkdir()
+    shutil.copy(model, again)
+    with running(again, scripts(body), rounds=2, **tomllib.loads(suggestion[1])) as cluster:
+        finish(cluster)
+        assert cluster.audit("withdrew") == []
 
 
 def test_a_flower_client_runs_unchanged(model, frameworks_python):

@@ -135,6 +135,12 @@ fn the_leader_takes_over_the_ranges_of_nodes_that_fail_while_stripping_masks() {
 }
 
 #[test]
+fn honest_hospitals_that_differ_are_not_clipped_and_cost_no_round() {
+    let report = pass("unusual_sites.toml");
+    assert_eq!((&report["aborted_rounds"], &report["clipped_versions"]), (&0.into(), &0.into()));
+}
+
+#[test]
 fn losing_the_majority_after_the_seal_costs_no_round() {
     let report = pass("every_attempt.toml");
     for waste in ["aborted_rounds", "trainings_repeated", "sums_discarded"] {

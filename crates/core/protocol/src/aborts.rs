@@ -32,7 +32,7 @@ impl fmt::Display for Aborts {
 
 fn why_aborted(reason: AbortReason) -> &'static str {
     match reason {
-        AbortReason::TooFewKeys | AbortReason::TooFewDeals => "too few sites answered the invitation",
+        AbortReason::TooFewKeys | AbortReason::TooFewDeals => "too few sites took part in it",
         AbortReason::TooFewUploads => "too few updates arrived",
         AbortReason::WindowRule => "too many neighbouring sites dropped out to unmask safely",
         AbortReason::RetryRule => "its sum, beside an earlier one, would have exposed a site",
