@@ -668,6 +668,7 @@ components:
         mode: {description: "`strict` while a lost round is unexplained", enum: [normal, strict]}
         aborts: {oneOf: [{$ref: "#/components/schemas/Aborts"}, {type: "null"}]}
         coverage: {oneOf: [{$ref: "#/components/schemas/Coverage"}, {type: "null"}]}
+        encoding: {$ref: "#/components/schemas/EncodingStatus"}
         retry_blocked: {type: boolean}
         retry_wait: {oneOf: [{$ref: "#/components/schemas/RetryWait"}, {type: "null"}]}
         metrics: {oneOf: [{$ref: "#/components/schemas/Metrics"}, {type: "null"}]}
@@ -733,6 +734,38 @@ components:
             clips_per_site: {$ref: "#/components/schemas/Count"}
             clip_steps: {$ref: "#/components/schemas/Count"}
             noise_steps: {$ref: "#/components/schemas/Count"}
+    EncodingStatus:
+      description: What the encoding has done. `clipped_sites`, `clip_norm` and `upload` are those of the last saved round.
+      type: object
+      properties:
+        clipped_sites: {$ref: "#/components/schemas/Count"}
+        clipped_versions: {$ref: "#/components/schemas/Count"}
+        recently_clipped_versions: {description: Among the last ten, type: integer}
+        clip_norm: {type: [number, "null"]}
+        upload:
+          type: [object, "null"]
+          properties:
+            words: {$ref: "#/components/schemas/Count"}
+            parameters: {$ref: "#/components/schemas/Count"}
+            doubled:
+              description: Why there are two words, of four bytes each, for a parameter
+              oneOf:
+                - {enum: [null, small_model, strict_mode, precision]}
+                - type: object
+                  properties:
+                    after_repeat:
+                      type: object
+                      properties:
+                        cause: {$ref: "#/components/schemas/RepeatCause"}
+                        versions_left: {description: The last saved version is one of them, type: integer}
+        repeated_rounds: {$ref: "#/components/schemas/Count"}
+        last_repeat:
+          type: [object, "null"]
+          properties:
+            round: {$ref: "#/components/schemas/Count"}
+            cause: {$ref: "#/components/schemas/RepeatCause"}
+    RepeatCause:
+      enum: [updates_grew, tensor_overflow, too_coarse, no_median]
     UpdateLimits:
       description: The charter's limits on one site's update. `by_name` gives `max_abs_update` for tensors whose names match a pattern.
       type: object

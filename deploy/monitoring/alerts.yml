@@ -104,6 +104,25 @@ groups:
           summary: "{{ $labels.study }}: {{ $value }} online sites keep being too late to be counted"
           runbook: docs/runbook.md#sitesleftout
 
+      - alert: SitesKeepBeingClipped
+        expr: >
+          max by (study) (wardround_study_recently_clipped_versions >= 3
+          and wardround_study_running == 1 and on (instance) wardround_node_leads == 1)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.study }}: {{ $value }} of the last ten versions clipped a site as an outlier"
+          runbook: docs/runbook.md#siteskeepbeingclipped
+
+      - alert: UploadsStayDoubled
+        expr: >
+          max by (study) (max without (reason) (wardround_study_uploads_doubled{reason!="small_model"}) == 1
+          and wardround_study_running == 1 and on (instance) wardround_node_leads == 1)
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.study }}: for an hour, sites have sent up to twice their usual uploads"
+          runbook: docs/runbook.md#uploadsstaydoubled
+
       - alert: SitesShutOut
         expr: max by (study) (wardround_sites_suspended + on (instance) group_left wardround_sites_convicted > 0 and on (instance) wardround_node_leads == 1)
         for: 30m

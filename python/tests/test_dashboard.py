@@ -5,12 +5,16 @@ import re
 import shutil
 import signal
 import subprocess
+import sys
 
+import numpy as np
 import pytest
 from playwright.sync_api import Page, expect, sync_playwright
 
+import study
+import wardround
 from cluster import Cluster, wait_for
-from watched import advance, fetch, watched
+from watched import STUDY, advance, fetch, watched
 
 expect.set_options(timeout=120_000)
 
@@ -76,6 +80,57 @@ def test_it_follows_a_study_through_the_death_of_the_leader_and_of_the_majority(
             cluster.restart_replica(node)
         (tmp_path / "gate").write_text("5")
         expect(page.locator("#title")).to_have_text("Finished")
+
+
+# Site 0 is broken from version 2 to 4. Site 1 then starts to train a head. Site 2 sends only signs.
+UNUSUAL = """
+import sys, numpy as np, wardround
+site, random = int(sys.argv[1]), np.random.default_rng()
+for task in wardround.connect(samples=100):
+    size = 0.1 if site == 0 and 1 <= task.version <= 3 else 1e-4
+    sizes = {"trunk": size, "head": 5e-3 if site == 1 and task.version >= 4 else size}
+    steps = {name: random.normal(1, 1, array.shape) for name, array in task.weights.items()}
+    if site == 2:
+        steps["trunk"] = np.sign(steps["trunk"])
+    task.submit({name: array + sizes[name] * steps[name] for name, array in task.weights.items()})
+"""
+
+
+def test_clipping_a_repeat_and_doubled_uploads_show_everywhere_that_people_look(page, tmp_path):
+    model = {"trunk": np.zeros(1_100_000, np.float32), "head": np.zeros(20_000, np.float32)}
+    wardround.save_model(model, tmp_path / STUDY["model"])
+    terms = STUDY | {"rounds": 6, "invite": 4, "quorum": 4}
+    with Cluster(tmp_path, study.write(tmp_path, terms), 4) as cluster:
+        cluster.ask("study", "pause", "--at-version", "5")
+        for site in range(4):
+            cluster.start_site(site, [sys.executable, "-c", UNUSUAL, site])
+        wait_for(lambda: cluster.status()["version"] == 5, "version 5")
+        page.goto(cluster.start_dashboard())
+        sentences = {
+            "clipping": "So far 3 versions had an outlier",
+            "repeats": "Round 5 was repeated, because a tensor of some site's update was too large",
+            "uploads": "9.0 MB for the last version, twice the usual size, because of the repeated round",
+        }
+        for row, sentence in sentences.items():
+            expect(page.locator(f"#{row}")).to_contain_text(sentence)
+            assert sentence in " ".join(cluster.ask("status").split())
+        expect(page.locator("#concerns")).to_contain_text("3 of the last 10 versions clipped a site")
+
+        metrics = [
+            'updates_clipped_total{study="watched"} 3',
+            'study_recently_clipped_versions{study="watched"} 3.0',
+            'repeats_total{study="watched",reason="tensor_overflow"} 1',
+            'study_uploads_doubled{study="watched",reason="after_repeat"} 1',
+        ]
+        url = f"http://{cluster.replica(1)['monitor']}/metrics"
+        wait_for(lambda: all(f"wardround_{line}\n" in fetch(url)[1] for line in metrics), "the metrics")
+
+        def warned(words: str) -> list[int]:
+            return [len(re.findall(f"WARN.*{words}", cluster.log(f"site-{site}"))) for site in range(4)]
+
+        assert warned("far larger than the other sites'") == [3, 0, 0, 0]
+        assert warned("few distinct values in `trunk`") == [0, 0, 1, 0]
+        assert warned("`head` was too large for one word") == [0, 1, 0, 0]
 
 
 def test_it_is_not_held_up_by_a_frozen_leader(page, tmp_path):

@@ -49,6 +49,7 @@ export function drawSites({ sites }) {
 }
 
 function ending(last) {
+  if (last?.repeated) return `To be repeated, because ${last.repeated}`;
   if (last?.aborted) return `Aborted: ${words(last.aborted)}`;
   return last?.version ? `Saved as version ${count(last.version)} after ${duration(last.ended_ms)}` : "";
 }

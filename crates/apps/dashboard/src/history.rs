@@ -56,7 +56,10 @@ pub struct Round {
     sealed_ms: Option<u64>,
     ended_ms: Option<u64>,
     version: Option<u64>,
+    clipped_sites: u32,
     aborted: Option<AbortReason>,
+    /// Why it was repeated, if its encoding did not fit.
+    repeated: Option<String>,
 }
 
 #[derive(Clone, Serialize)]
@@ -132,7 +135,11 @@ impl History {
             Event::Accepted { .. } => round.accepted += 1,
             Event::Voided { ref sites, .. } => round.accepted = before.saturating_sub(sites.len()),
             Event::Sealed { .. } => round.sealed_ms = Some(age_ms),
-            Event::Saved { version, .. } => (round.ended_ms, round.version) = (Some(age_ms), Some(version)),
+            Event::Saved { version, clipped_sites, .. } => {
+                (round.ended_ms, round.version, round.clipped_sites) =
+                    (Some(age_ms), Some(version), clipped_sites)
+            }
+            Event::Recalibrated { cause, .. } => round.repeated = Some(cause.to_string()),
             Event::Aborted { reason, .. } => (round.ended_ms, round.aborted) = (Some(age_ms), Some(reason)),
             _ => {}
         }

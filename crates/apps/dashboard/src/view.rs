@@ -26,6 +26,15 @@ struct Cluster {
     nodes: Vec<NodeView>,
     sites: Vec<Site>,
     history: History,
+    encoding: Encoding,
+}
+
+/// What the encoding has done, in the words of `wardround status`.
+#[derive(Serialize)]
+struct Encoding {
+    clipping: Option<String>,
+    repeats: Option<String>,
+    uploads: Option<String>,
 }
 
 /// [`Progress`] without its lists, which are in the sites' states.
@@ -58,5 +67,10 @@ pub fn of(dashboard: &Dashboard) -> View {
         },
     );
     let (now, status, nodes) = (look.clock, look.status.clone(), look.nodes.clone());
-    View { member, verdict, cluster: Some(Cluster { now, status, round, nodes, sites, history }) }
+    let encoding = Encoding {
+        clipping: status.encoding.describe_clipping(),
+        repeats: status.encoding.describe_repeats(),
+        uploads: status.encoding.describe_uploads(),
+    };
+    View { member, verdict, cluster: Some(Cluster { now, status, round, nodes, sites, history, encoding }) }
 }

@@ -7,7 +7,7 @@ use wardround_identity::{Digest, Membership, Name, Time};
 use wardround_model::{Metrics, UpdateLimits};
 use wardround_privacy::Privacy;
 
-use crate::{Aborts, Coverage, Mode, RetryWait, Stage, Standing};
+use crate::{Aborts, Coverage, EncodingStatus, Mode, RetryWait, Stage, Standing};
 
 /// One node's view, which may be stale.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,6 +39,8 @@ pub struct Status {
     pub mode: Mode,
     /// There are none if no round has been aborted since the newest version.
     pub aborts: Option<Aborts>,
+    #[serde(default)]
+    pub encoding: EncodingStatus,
     /// A quorum is online, but the retry rule lets no round start, or none finish without a site that keeps failing.
     pub retry_blocked: bool,
     /// What it waits for. This names sites, so only operators and auditors are told.

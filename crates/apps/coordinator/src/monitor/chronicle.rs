@@ -67,9 +67,13 @@ fn tell(Line { seq, at, study: name, event }: Line, began: &mut BTreeMap<Name, T
         Event::Accepted { .. } => tallies.note_accepted(study),
         Event::Refused { reason, count, .. } => tallies.refusals.add(study, &reason, count),
         Event::Withdrew { cause, .. } => tallies.withdrawals.add(study, &cause, 1),
-        Event::Saved { round, version, hash, sites, .. } => {
-            tallies.note_saved(study, seconds, sites.len());
-            info!(seq, study, round, version, sites = sites.len(), seconds, %hash, "saved a version");
+        Event::Saved { round, version, hash, sites, clipped_sites, .. } => {
+            tallies.note_saved(study, seconds, sites.len(), clipped_sites);
+            info!(seq, study, round, version, sites = sites.len(), clipped_sites, seconds, %hash, "saved a version");
+        }
+        Event::Recalibrated { round, cause } => {
+            tallies.repeats.add(study, &cause, 1);
+            info!(seq, study, round, cause = name_of(&cause), "repeating a round, because {cause}");
         }
         Event::Aborted { round, reason } => {
             tallies.aborts.add(study, &reason, 1);

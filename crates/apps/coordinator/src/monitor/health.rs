@@ -78,6 +78,7 @@ impl Monitor {
             paused: study.is_some_and(|study| study.paused()),
             mode: study.map(Study::mode).unwrap_or_default(),
             aborts: study.and_then(Study::aborts),
+            encoding: study.map(Study::encoding_status).unwrap_or_default(),
             retry_blocked: retry_wait.is_some(),
             retry_wait,
             coverage: study.and_then(|study| study.coverage(online_sites, self.training_kept(study.digest))),

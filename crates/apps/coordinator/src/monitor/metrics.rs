@@ -16,7 +16,8 @@ use prometheus_client::registry::Registry;
 use serde::Serialize;
 use wardround_identity::Time;
 use wardround_ledger::{Ledger, Round, Study};
-use wardround_protocol::{Health, SicknessCause, Stage, Status};
+use wardround_protocol::{EncodingStatus, Health, SicknessCause, Stage, Status};
+use wardround_secagg::encoding::Doubled;
 
 use super::health::Monitor;
 
@@ -27,8 +28,10 @@ pub struct Tallies {
     pub refusals: ByReason,
     pub withdrawals: ByReason,
     pub inquests: ByReason,
+    pub repeats: ByReason,
     accepted: Family<Labels<1>, Counter>,
     counted: Family<Labels<1>, Counter>,
+    clipped: Family<Labels<1>, Counter>,
     round_seconds: Family<Labels<1>, Histogram, fn() -> Histogram>,
     started: Instant,
     waiting_since: Mutex<BTreeMap<String, Instant>>,
@@ -70,19 +73,19 @@ impl ByReason {
 
 impl Default for Tallies {
     fn default() -> Self {
-        let (accepted, counted, aborts, refusals, withdrawals, inquests, waiting_since) = Default::default();
         let histogram: fn() -> Histogram = || Histogram::new(exponential_buckets(0.25, 2.0, 17));
-        let (round_seconds, started) = (Family::new_with_constructor(histogram), Instant::now());
         Self {
-            accepted,
-            aborts,
-            refusals,
-            withdrawals,
-            inquests,
-            round_seconds,
-            counted,
-            started,
-            waiting_since,
+            aborts: ByReason::default(),
+            refusals: ByReason::default(),
+            withdrawals: ByReason::default(),
+            inquests: ByReason::default(),
+            repeats: ByReason::default(),
+            accepted: Family::default(),
+            counted: Family::default(),
+            clipped: Family::default(),
+            round_seconds: Family::new_with_constructor(histogram),
+            started: Instant::now(),
+            waiting_since: Mutex::default(),
         }
     }
 }
@@ -92,10 +95,11 @@ impl Tallies {
         self.accepted.get_or_create(&[("study", study.into())]).inc();
     }
 
-    pub fn note_saved(&self, study: &str, seconds: f64, sites: usize) {
+    pub fn note_saved(&self, study: &str, seconds: f64, sites: usize, clipped_sites: u32) {
         let label = [("study", study.into())];
         self.round_seconds.get_or_create(&label).observe(seconds);
         self.counted.get_or_create(&label).inc_by(sites as u64);
+        self.clipped.get_or_create(&label).inc_by(clipped_sites.into());
         self.restart_wait(study);
     }
 
@@ -111,6 +115,8 @@ impl Tallies {
         );
         registry.register("updates_accepted", "Masked updates accepted", self.accepted.clone());
         registry.register("updates_counted", "Masked updates in saved versions", self.counted.clone());
+        registry.register("updates_clipped", "Those of them that were outliers", self.clipped.clone());
+        registry.register("repeats", "Rounds repeated for their encoding", self.repeats.0.clone());
         registry.register("aborts", "Rounds that ended without a version", self.aborts.0.clone());
         registry.register("refusals", "Requests refused, at any node", self.refusals.0.clone());
         registry.register("withdrawals", "Sites that left a round", self.withdrawals.0.clone());
@@ -145,22 +151,30 @@ fn of_node(monitor: &Monitor, health: &Health) -> Gauges {
 
 /// The gauges of each study that is unfinished or was started last.
 fn register_studies(monitor: &Monitor, tallies: &Tallies, registry: &mut Registry) {
-    let (mut families, stages) = (BTreeMap::new(), Family::<Labels<2>, Gauge<u64, AtomicU64>>::default());
+    let mut families = BTreeMap::new();
+    let [stages, doubled]: [Family<Labels<2>, Gauge<u64, AtomicU64>>; 2] = Default::default();
     let in_use = Vec::from_iter(monitor.log.ledger().studies().in_use().map(|study| study.digest));
     for digest in in_use {
         let (status, ledger) = (monitor.status(Some(digest)), monitor.log.ledger());
         let Some(study) = ledger.studies().get(digest) else { continue };
         let label = || ("study", study.name().to_string());
-        for (name, help, value) in [of_study(&status, study, tallies), of_round(study.round())].concat() {
+        let gauges =
+            [of_study(&status, study, tallies), of_encoding(&status.encoding), of_round(study.round())];
+        for (name, help, value) in gauges.concat() {
             let family: &Family<Labels<1>, Gauge<f64, AtomicU64>> = families.entry((name, help)).or_default();
             family.get_or_create(&[label()]).set(value);
         }
         for stage in STAGES {
             stages.get_or_create(&[label(), ("stage", name_of(&stage))]).set((stage == status.stage).into());
         }
+        for (reason, holds) in reasons_for_doubling(&status.encoding) {
+            doubled.get_or_create(&[label(), ("reason", reason.into())]).set(holds.into());
+        }
     }
     families.into_iter().for_each(|((name, help), family)| registry.register(name, help, family));
     registry.register("round_stage", "1 for the stage that the round is in", stages);
+    let help = "1 for the reason why the last version's uploads had two words for each parameter";
+    registry.register("study_uploads_doubled", help, doubled);
 }
 
 fn of_study(status: &Status, study: &Study, tallies: &Tallies) -> Gauges {
@@ -200,6 +214,30 @@ fn of_study(status: &Status, study: &Study, tallies: &Tallies) -> Gauges {
             "The share of what sites could have trained in their last rounds that was saved",
             coverage.and_then(|coverage| coverage.training_kept).unwrap_or(f64::NAN),
         ),
+    ]
+}
+
+fn of_encoding(encoding: &EncodingStatus) -> Gauges {
+    let upload_bytes = encoding.upload.map_or(0, |upload| upload.bytes());
+    vec![
+        ("study_clipped_sites", "Outliers that the last version clipped", encoding.clipped_sites.into()),
+        (
+            "study_recently_clipped_versions",
+            "How many of the last ten versions clipped an outlier",
+            encoding.recently_clipped_versions.into(),
+        ),
+        ("study_upload_bytes", "What each site sent for the last version", upload_bytes as f64),
+    ]
+}
+
+/// Each reason for which uploads can be doubled, and whether it held for the last version.
+fn reasons_for_doubling(encoding: &EncodingStatus) -> [(&'static str, bool); 4] {
+    let doubled = encoding.upload.and_then(|upload| upload.doubled);
+    [
+        ("small_model", doubled == Some(Doubled::SmallModel)),
+        ("strict_mode", doubled == Some(Doubled::StrictMode)),
+        ("after_repeat", matches!(doubled, Some(Doubled::AfterRepeat { .. }))),
+        ("precision", doubled == Some(Doubled::Precision)),
     ]
 }
 

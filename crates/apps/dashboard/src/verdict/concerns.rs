@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wardround_identity::Time;
-use wardround_protocol::{InquestCause, Standing};
+use wardround_protocol::{InquestCause, RECENT_VERSIONS, Standing};
 
 use super::Level::{Critical, Warning};
 use super::{BLINK, Concern, Level, Scene, names, some};
@@ -15,6 +15,7 @@ const GRACE: Duration = Duration::from_secs(10);
 const RENEWAL_NOTICE: Duration = Duration::from_secs(30 * 86_400);
 const DISK_RESERVE_BYTES: u64 = 2 << 30;
 const MANY_ABORTS: u32 = 3;
+const MANY_CLIPPED_VERSIONS: u32 = 3;
 
 impl Scene<'_> {
     pub(super) fn concerns(&self) -> Vec<Concern> {
@@ -23,6 +24,7 @@ impl Scene<'_> {
         let others = [
             self.aborts(),
             self.left_out(),
+            self.clipping(),
             self.nodes_down(),
             self.nodes_sick(),
             self.disks(),
@@ -87,6 +89,15 @@ impl Scene<'_> {
     fn left_out(&self) -> Option<Concern> {
         let text = self.look.status.coverage.as_ref()?.warning()?;
         concern(!self.look.status.finished, Warning, "SitesLeftOut", text)
+    }
+
+    fn clipping(&self) -> Option<Concern> {
+        let status = &self.look.status;
+        let count = status.encoding.recently_clipped_versions;
+        let text = format!(
+            "{count} of the last {RECENT_VERSIONS} versions clipped a site whose update was far larger than the rest."
+        );
+        concern(count >= MANY_CLIPPED_VERSIONS && !status.finished, Warning, "SitesKeepBeingClipped", text)
     }
 
     fn nodes_down(&self) -> Option<Concern> {

@@ -1,6 +1,7 @@
 //! All that belongs to one study: its terms, its versions, its rounds and what it has learned about its sites.
 
 mod archive;
+mod encoding_record;
 mod inquests;
 mod operate;
 mod rejected_sums;
@@ -19,11 +20,12 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signed};
 use wardround_model::Metrics;
 use wardround_protocol::{
-    AbortReason, Aborts, Charter, Coverage, Event, Invitation, LEFT_OUT_IN_A_ROW, Mode, Participation,
-    PrivacySpent, Settings, Target, Version, WithdrawalCause,
+    AbortReason, Aborts, Charter, Coverage, EncodingStatus, Event, Invitation, LEFT_OUT_IN_A_ROW, Mode,
+    Participation, PrivacySpent, Settings, Target, Version, WithdrawalCause,
 };
-use wardround_secagg::encoding::{Calibration, Width};
+use wardround_secagg::encoding::Calibration;
 
+use self::encoding_record::EncodingRecord;
 use self::rejected_sums::RejectedSums;
 pub(crate) use self::standing::STRIKES_TO_BENCH;
 use self::strict_mode::StrictMode;
@@ -51,8 +53,7 @@ pub struct Study {
     /// Leads to the newest version from the one before.
     pub compact_step: Option<Digest>,
     pub calibration: Calibration,
-    /// The length of the uploads from which the last saved version was made.
-    pub width: Option<Width>,
+    encoding_record: EncodingRecord,
     pub metrics: Option<Metrics>,
     pub finished: bool,
     /// Waiting for the round under way to end.
@@ -156,6 +157,10 @@ impl Study {
         Some(Aborts { rounds: *aborts, last_reason: (*last_abort)?, withdrawals: withdrawals.clone() })
     }
 
+    pub fn encoding_status(&self) -> EncodingStatus {
+        self.encoding_record.status
+    }
+
     pub(crate) fn wants_round(&self) -> bool {
         !(self.finished || self.paused() || self.opened_sums.restored_at.is_some())
     }
@@ -173,7 +178,7 @@ impl Study {
             optimizer_state: None,
             compact_step: None,
             calibration: Calibration::default(),
-            width: None,
+            encoding_record: EncodingRecord::default(),
             metrics: None,
             finished: false,
             pause_at_version: None,
@@ -217,6 +222,7 @@ impl Study {
         _: OnMajority,
         audit: &mut Audit,
     ) {
+        self.encoding_record.note_saved(&new);
         let NewVersion {
             version,
             optimizer_state,
@@ -224,7 +230,6 @@ impl Study {
             calibration,
             clipped_sites,
             clip_norm,
-            width,
             metrics,
             ..
         } = new;
@@ -244,7 +249,6 @@ impl Study {
         self.strict_mode.note_version(version.number);
         (self.optimizer_state, self.compact_step) = (optimizer_state, compact_step);
         self.calibration = self.opened_sums.note_saved(calibration);
-        self.width = Some(width);
         self.metrics = metrics.or(self.metrics);
         self.attempts = Attempts::default();
         if metrics.is_some_and(|metrics| reached(&self.settings.target, &metrics)) {

@@ -84,6 +84,7 @@ impl Study {
             }
             Decision::Recalibrate(cause, calibration, inquiry) => {
                 shared.audit.record(Event::Recalibrated { round: number, cause });
+                self.encoding_record.note_repeated(number, cause);
                 self.calibration = calibration;
                 self.abort_with(number, AbortReason::Recalibrate, Some(inquiry), shared)
             }

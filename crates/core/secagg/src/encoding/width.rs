@@ -32,6 +32,12 @@ pub enum Doubled {
     Precision,
 }
 
+impl Width {
+    pub fn bytes(&self) -> u64 {
+        4 * self.words
+    }
+}
+
 impl fmt::Display for Doubled {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

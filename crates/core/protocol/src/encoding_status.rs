@@ -1,0 +1,95 @@
+//! What the encoding has done to a study's updates: whom it clipped, which rounds it repeated, and how long uploads are.
+//!
+//! `wardround status` and the dashboard both show the sentences that are made here.
+
+use serde::{Deserialize, Serialize};
+use wardround_secagg::encoding::{Doubled, RepeatCause, Width};
+
+/// How many of the latest versions count as recent.
+pub const RECENT_VERSIONS: u32 = 10;
+
+/// It holds only totals, since the coordinator never learns which site was clipped.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct EncodingStatus {
+    /// How many sites the last saved round clipped as outliers.
+    pub clipped_sites: u32,
+    /// How many versions had such a site: in the whole study, and among the last [`RECENT_VERSIONS`].
+    pub clipped_versions: u64,
+    pub recently_clipped_versions: u32,
+    /// The L2 norm to which that round clipped every update, if the charter asks for that.
+    pub clip_norm: Option<f32>,
+    /// The length of that round's uploads.
+    pub upload: Option<Width>,
+    pub repeated_rounds: u64,
+    pub last_repeat: Option<RepeatedRound>,
+}
+
+/// A round that was aborted because its encoding did not fit the updates.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RepeatedRound {
+    pub round: u64,
+    pub cause: RepeatCause,
+}
+
+impl EncodingStatus {
+    /// There is nothing to say before the first saved round.
+    pub fn describe_clipping(&self) -> Option<String> {
+        self.upload?;
+        let &Self { clipped_sites, clipped_versions, recently_clipped_versions, .. } = self;
+        Some(match self.clip_norm {
+            Some(norm) => {
+                format!("The last version scaled each update down to an L2 norm of at most {norm:.2e}.")
+            }
+            None if clipped_versions == 0 => "No site has been clipped.".into(),
+            None => format!(
+                "The last version clipped {}. So far {} had an outlier, {recently_clipped_versions} of them \
+                 among the last {RECENT_VERSIONS}.",
+                counted(clipped_sites.into(), "site"),
+                counted(clipped_versions, "version"),
+            ),
+        })
+    }
+
+    pub fn describe_repeats(&self) -> Option<String> {
+        let RepeatedRound { round, cause } = self.last_repeat?;
+        let last = format!("Round {round} was repeated, because {cause}.");
+        Some(match self.repeated_rounds {
+            1 => last,
+            rounds => format!("{last} So far {rounds} rounds were."),
+        })
+    }
+
+    pub fn describe_uploads(&self) -> Option<String> {
+        let upload = self.upload?;
+        let size = match upload.bytes() as f64 {
+            bytes @ ..1e6 => format!("{:.0} kB", bytes / 1e3),
+            bytes => format!("{:.1} MB", bytes / 1e6),
+        };
+        let start = format!("Each site sent {size} for the last version");
+        Some(match upload.doubled {
+            None => format!("{start}, about four bytes for each parameter."),
+            Some(Doubled::SmallModel) => {
+                format!("{start}, about eight bytes for each parameter, as in any small model.")
+            }
+            Some(why @ Doubled::Precision) => {
+                let times = upload.words as f64 / upload.parameters as f64;
+                format!("{start}, {times:.1} times the usual size, because {why}.")
+            }
+            Some(Doubled::AfterRepeat { versions_left, .. }) => {
+                let rest = counted(versions_left.saturating_sub(1).into(), "more version");
+                format!(
+                    "{start}, twice the usual size, because of the repeated round. That lasts for {rest}."
+                )
+            }
+            Some(why) => format!("{start}, twice the usual size, because {why}."),
+        })
+    }
+}
+
+fn counted(count: u64, thing: &str) -> String {
+    match count {
+        0 => format!("no {thing}s"),
+        1 => format!("1 {thing}"),
+        _ => format!("{count} {thing}s"),
+    }
+}
