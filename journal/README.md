@@ -17,6 +17,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [One promise for the saved step](one-promise.md)
 - [Honest outliers](outliers.md)
 - [One bound on the whole update](one-bound.md)
+- [Hospitals that differ: measuring the result, and showing it](unusual-hospitals.md)
 - [Limits on one site's update](limits.md)
 - [Versions that one site holds back](held-back.md)
 - [Deciding the retry rule](retry-rule.md)
@@ -86,6 +87,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The promise checker](promise-checker.md)
 - [Losing a disk while a majority is down](lost-disks.md)
 - [Testing privacy](privacy-tests.md)
+- [Checking that each test of an attack can fail](removing-fixes.md)
 - [Where `make test` spends its time](test-time.md)
 - [Following the guides](following-the-guides.md)
 - [The final check](final-check.md)

@@ -430,3 +430,9 @@ that the versions given to its trainer never go back, which it did not before. N
 | Test | Change |
 |---|---|
 | `sites_that_have_trained_wait_for_an_online_site_and_not_for_an_offline_one` | It pins a wait that [was changed on purpose](closing-rule.md#the-set-up-was-the-hard-part-again), so it now expects a quarter of the time box where it expected half, and is renamed. A new test keeps the half for a site that has sent its keys. |
+
+## The attack with an old key reaches the holders
+
+| Test | Change |
+|---|---|
+| `site-machine/tests/hostile/old_key.rs` | It wrote the root of its junk shares at an offset that had moved, and so [passed without its fix](removing-fixes.md). It now finds the root by its value. A new control shows that the same junk under the victim's own key does bring disclosures. |
