@@ -11,7 +11,7 @@ use super::terms::{Extent, Terms};
 /// A tensor is judged by its first values that moved. One in which fewer moved is not judged.
 const SAMPLE: usize = 512;
 
-/// The most magnitudes that count as few. Quantising to 8 bits leaves 127, and ordinary training gives over 350.
+/// The most magnitudes that count as few. Quantising to 8 bits leaves at most that many.
 const FEW: usize = 128;
 
 /// Magnitudes are the same if they agree in this many bits after the leading one, which is about three digits.
@@ -22,14 +22,11 @@ struct Sampled(Vec<Vec<f64>>);
 
 impl Terms {
     /// The floating-point tensors, by index, whose values in `update` are few even with their noise.
-    ///
-    /// # Panics
-    /// If `update` is shorter than the model.
     pub fn few_valued_tensors(&self, mut update: &[f32], base: &impl BaseModel) -> Vec<usize> {
         let (mut extents, mut sample, mut old) = (Vec::new(), Vec::new(), Sampled(Vec::new()));
         for (tensor, &extent) in self.tensors.iter().enumerate() {
-            let values = update.split_off(..extent.len).expect("the update has every tensor");
-            let moved: Vec<usize> = (0..extent.len).filter(|&it| values[it] != 0.0).take(SAMPLE).collect();
+            let values = update.split_off(..extent.len).unwrap_or_default();
+            let moved: Vec<usize> = (0..values.len()).filter(|&it| values[it] != 0.0).take(SAMPLE).collect();
             let mut before = vec![0.0; moved.len()];
             moved.iter().zip(before.chunks_mut(1)).for_each(|(&index, it)| base.read(tensor, index, it));
             sample.extend(moved.iter().map(|&index| values[index].to_bits()));
