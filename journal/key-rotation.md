@@ -36,7 +36,8 @@ in 4 of 19 runs, and behind a `cluster add` that waits for its new node it can l
 | **Vote it out first, ahead of any change that waits, and shut it out when it has no vote** | There is never a voter that may not be heard. The cost is that a thief's node gets the log for about a second longer, and it has had all of it until then |
 
 A replica in a thief's hands could obstruct that vote, for example by leading and not handing over. So a node that has caught up stops hearing a revoked replica after 100 round trips, whether or not it has been voted out.
-Tests: `a_restart_during_a_revocation_needs_no_operator_even_behind_a_node_that_is_being_added`, on real processes, and `a_revoked_replica_that_is_not_voted_out_is_heard_for_a_while_and_then_shut_out`.
+That time counts only while the others could vote without it. At first it always counted, and [one seed in 10,000 stalled for good](blind-spots.md#what-the-sweeps-found).
+Tests: `a_restart_during_a_revocation_needs_no_operator_even_behind_a_node_that_is_being_added`, on real processes, and `a_revoked_replica_that_is_not_voted_out_is_shut_out_a_while_after_the_others_can_vote_without_it`.
 No test plays a replica that really obstructs the vote.
 
 ## Getting a new key to the right nodes

@@ -167,6 +167,7 @@ impl Node {
             log: log.clone(),
             lifecycle: lifecycle.clone(),
             peers: gossip.peers.clone(),
+            gossip: gossip.clone(),
         };
         let catch_up = CatchUp {
             log: log.clone(),

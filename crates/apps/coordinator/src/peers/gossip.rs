@@ -79,6 +79,10 @@ impl Gossip {
         self.reports.borrow().values().any(|report| report.standby_copies.contains(upload))
     }
 
+    pub fn may_vote(&self, peer: NodeId) -> bool {
+        self.reports.borrow().get(&peer).is_some_and(|report| report.may_vote)
+    }
+
     pub fn statuses(&self) -> Vec<NodeStatus> {
         self.reports.borrow().values().map(|report| report.status.clone()).collect()
     }

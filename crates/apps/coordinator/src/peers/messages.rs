@@ -110,6 +110,8 @@ pub struct Report {
     /// The hashes of the uploads of which this node keeps standby copies.
     pub standby_copies: BTreeSet<Digest>,
     pub status: NodeStatus,
+    /// Whether it has recovered far enough since its start to stand for election. It need not have heard a leader.
+    pub may_vote: bool,
     pub condition: Condition,
     /// The setting in the node's kit, which should be the same on all nodes.
     pub round_trip: RoundTrip,

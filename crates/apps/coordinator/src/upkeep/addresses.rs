@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use wardround_identity::{Kit, NodeAddress};
 use wardround_ledger::NodeId;
 use wardround_net::blocking;
@@ -16,6 +16,7 @@ use wardround_protocol::ClusterConfig;
 use crate::lifecycle::Lifecycle;
 use crate::log::Log;
 use crate::peers::Peers;
+use crate::peers::gossip::Gossip;
 
 /// The task that follows the cluster configuration.
 pub struct Addresses {
@@ -23,6 +24,7 @@ pub struct Addresses {
     pub log: Arc<Log>,
     pub lifecycle: Arc<Lifecycle>,
     pub peers: Peers,
+    pub gossip: Arc<Gossip>,
 }
 
 impl Addresses {
@@ -30,7 +32,8 @@ impl Addresses {
         // A node that is still catching up must hear every voter, revoked or not.
         let expel = async {
             self.lifecycle.until_caught_up().await;
-            shut_out_lingering_replicas(&self.peers).await;
+            let may_vote = |id| id == self.log.boot_id.node || self.gossip.may_vote(id);
+            shut_out_lingering_replicas(&self.peers, may_vote).await;
         };
         tokio::join!(self.ask_peers(), self.follow(), expel);
     }
@@ -97,13 +100,20 @@ pub async fn until_removed(peers: &Peers, this_node: NodeId) {
 }
 
 /// A revoked replica is heard until it is voted out, and one in a thief's hands could use that to prevent the vote.
-/// So it is given only so long.
-async fn shut_out_lingering_replicas(peers: &Peers) {
+/// So it is given only so long. The time counts only while the others could vote without it, because one of them that
+/// has restarted may need its log.
+async fn shut_out_lingering_replicas(peers: &Peers, may_vote: impl Fn(NodeId) -> bool) {
     let mut cluster_configs = peers.known_cluster_config();
     loop {
         let revoking = cluster_configs.borrow_and_update().revoking.clone();
         if !revoking.is_empty() {
-            sleep(peers.timing().expulsion()).await;
+            let mut able_since = Instant::now();
+            while able_since.elapsed() < peers.timing().expulsion() {
+                sleep(peers.timing().report_interval()).await;
+                if !cluster_configs.borrow().has_majority_of(&may_vote) {
+                    able_since = Instant::now();
+                }
+            }
             peers.shut_out(&revoking.iter().map(|revocation| revocation.node).collect());
         }
         _ = cluster_configs.changed().await;
@@ -112,27 +122,38 @@ async fn shut_out_lingering_replicas(peers: &Peers) {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
     use wardround_identity::{NodeAddress, Root, Terms};
     use wardround_protocol::{ClusterConfig, NodeRevocation};
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_revoked_replica_that_is_not_voted_out_is_heard_for_a_while_and_then_shut_out() {
+    async fn a_revoked_replica_that_is_not_voted_out_is_shut_out_a_while_after_the_others_can_vote_without_it()
+     {
         let address = |id| NodeAddress { id, url: format!("https://node-{id}"), voter: true };
         let kit = Root::generate((1..=3).map(address).collect()).node_kit(1, &Terms::default());
         let peers = Peers::new(&kit, 1);
         let is_heard = |id| !peers.is_shut_out(id) && peers.get(id).is_some();
+        let second_may_vote = Cell::new(false);
         let test = async {
             let revoking = vec![NodeRevocation { node: 3, by: "olga".parse().unwrap() }];
-            peers.hear(&ClusterConfig { revision: 1, revoking, ..ClusterConfig::default() });
+            peers.hear(&ClusterConfig {
+                revision: 1,
+                replicas: [1, 2, 3].into(),
+                revoking,
+                ..ClusterConfig::default()
+            });
+            sleep(peers.timing().expulsion() * 3).await;
+            second_may_vote.set(true);
             sleep(peers.timing().expulsion() * 9 / 10).await;
             assert_eq!([2, 3].map(is_heard), [true, true]);
             sleep(peers.timing().expulsion() / 5).await;
             assert_eq!([2, 3].map(is_heard), [true, false]);
         };
         tokio::select! {
-            () = shut_out_lingering_replicas(&peers) => unreachable!(),
+            () = shut_out_lingering_replicas(&peers, |id| id != 2 || second_may_vote.get()) => unreachable!(),
             () = test => {}
         }
     }

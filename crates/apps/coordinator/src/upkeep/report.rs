@@ -38,6 +38,7 @@ impl Reporter {
             uploads: self.intake.staging.whole_hashes(),
             standby_copies: self.intake.staging.copies.hashes(),
             status: self.status(),
+            may_vote: self.log.replica.status().borrow().may_vote,
             condition: self.gossip.vitals.own(),
             round_trip: self.kit.round_trip,
             clock: Time::now(),
