@@ -1,14 +1,16 @@
 //! The leader's changes to the cluster: who follows the log, who votes, and who leads.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{ChangeMembers, EmptyNode, Precondition};
+use openraft::{ChangeMembers, EmptyNode, EntryPayload, Precondition};
 
 use crate::applier::Raft;
 use crate::node::Node;
+use crate::types::{Membership, Types};
 use crate::{Members, NodeId, Unavailable};
 
 /// The futures are boxed for the same reason as in `serve`.
@@ -31,8 +33,12 @@ impl Node {
 
     pub fn set_voters(&self, term: u64, voters: BTreeSet<NodeId>) -> BoxFuture<'_, Result<(), Unavailable>> {
         Box::pin(async move {
-            if self.committed_members()?.electorates == [voters.clone()] {
+            let Members { electorates, .. } = self.committed_members()?;
+            if electorates == [voters.clone()] {
                 return Ok(());
+            }
+            if !electorates.contains(&voters) {
+                self.add_electorate(term, voters.clone()).await?;
             }
             self.change(term, ChangeMembers::ReplaceAllVoters(voters)).await
         })
@@ -49,17 +55,33 @@ impl Node {
         raft.trigger().transfer_leader(heir).await.map_err(|_| Unavailable::Stopped)
     }
 
-    /// What was decided in one term must not be carried out in a later one, when another leader may have acted.
-    async fn change(&self, term: u64, change: ChangeMembers<NodeId, EmptyNode>) -> Result<(), Unavailable> {
+    /// Commits the joint configuration of the present voters and the next.
+    ///
+    /// `openraft` would skip it when one voter comes or goes. Two of four voters could then commit that change and all
+    /// that follows. The recovery gate relies on a majority of the old voters having stored every change.
+    async fn add_electorate(&self, term: u64, voters: BTreeSet<NodeId>) -> Result<(), Unavailable> {
         let raft = self.running()?;
-        let leader = raft.metrics().borrow_watched().last_applied.map(|applied| applied.leader_id);
+        let present = Arc::clone(&raft.metrics().borrow_watched().committed_membership_config);
+        let electorates = [present.membership().get_joint_config(), &[voters][..]].concat();
+        let nodes: BTreeSet<_> = present.membership().nodes().map(|(id, _)| *id).collect();
+        let joint = Membership::new(electorates, nodes).map_err(did_not_change)?;
+        let is_unchanged = Precondition::LastMembershipLogId { last_membership_log_id: *present.log_id() };
+        let appending =
+            raft.append_membership(joint, EntryPayload::Blank, [self.still_leads(term)?, is_unchanged]);
+        appending.await.map(drop).map_err(did_not_change)
+    }
+
+    async fn change(&self, term: u64, change: ChangeMembers<NodeId, EmptyNode>) -> Result<(), Unavailable> {
+        let changing = self.running()?.change_membership_if(change, true, [self.still_leads(term)?]);
+        changing.await.map(drop).map_err(did_not_change)
+    }
+
+    /// What was decided in one term must not be carried out in a later one, when another leader may have acted.
+    fn still_leads(&self, term: u64) -> Result<Precondition<Types>, Unavailable> {
+        let leader = self.running()?.metrics().borrow_watched().last_applied.map(|applied| applied.leader_id);
         let committed_leader_id =
             leader.filter(|leader| leader.term == term).ok_or(Unavailable::LeaderLost)?;
-        let still_leads = [Precondition::CommittedLeaderId { committed_leader_id }];
-        raft.change_membership_if(change, true, still_leads).await.map(drop).map_err(|error| {
-            tracing::debug!(%error, "the members did not change");
-            Unavailable::LeaderLost
-        })
+        Ok(Precondition::CommittedLeaderId { committed_leader_id })
     }
 
     fn committed_members(&self) -> Result<Members, Unavailable> {
@@ -70,4 +92,9 @@ impl Node {
     fn running(&self) -> Result<&Raft, Unavailable> {
         self.raft.get().ok_or(Unavailable::NoLeader)
     }
+}
+
+fn did_not_change(error: impl Display) -> Unavailable {
+    tracing::debug!(%error, "the members did not change");
+    Unavailable::LeaderLost
 }

@@ -2,6 +2,7 @@
 //!
 //! An old disk has an old list of voters. So the voters to hear are those of the best log seen so far, and a better
 //! log may change them. Any later change was stored by a majority of these, one of which would have shown it.
+//! That holds because every change goes through a joint configuration (see `crate::changes`).
 
 use std::collections::{BTreeMap, BTreeSet};
 

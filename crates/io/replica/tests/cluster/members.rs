@@ -75,6 +75,21 @@ async fn an_old_disk_with_old_voters_does_not_help_to_forget_a_command() {
     assert!(cluster.agree().await.contains(&1));
 }
 
+/// Raft alone would let A and B commit as two of three. If B then lost its disk, nothing that C and D know would tell it
+/// to wait for A.
+#[tokio::test(flavor = "multi_thread")]
+async fn half_of_four_voters_cannot_make_themselves_a_majority_by_removing_one() {
+    let cluster = Cluster::running(4).await;
+    let [a, b, c, d] = cluster.roles().await;
+    let (leader, term) = (cluster.replica(a), cluster.status(a).term);
+    cluster.network.cut(&[a, b], &[c, d]);
+    let removal = tokio::spawn(async move { leader.set_voters(term, [a, b, c].into()).await });
+    cluster.commits_nothing(&[a, b]).await;
+    removal.abort();
+    cluster.network.heal();
+    cluster.commit(a, 1).await;
+}
+
 /// Node 4's old disk says that it is a learner, which has promised nothing.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_voter_whose_old_disk_is_a_learners_does_not_help_to_forget_a_command() {
