@@ -13,7 +13,8 @@ from playwright.sync_api import Page, expect, sync_playwright
 
 import study
 import wardround
-from cluster import Cluster, wait_for
+from alliance import SITES, Alliance, command
+from cluster import TIMEOUT_S, Cluster, wait_for
 from watched import STUDY, advance, fetch, watched
 
 expect.set_options(timeout=120_000)
@@ -131,6 +132,32 @@ def test_clipping_a_repeat_and_doubled_uploads_show_everywhere_that_people_look(
         assert warned("far larger than the other sites'") == [3, 0, 0, 0]
         assert warned("few distinct values in `trunk`") == [0, 0, 1, 0]
         assert warned("`head` was too large for one word") == [0, 1, 0, 0]
+
+
+def test_it_lists_several_studies_and_shows_the_one_that_is_chosen(page, tmp_path):
+    with Alliance(tmp_path) as alliance:
+        alliance.start_nodes()
+        alliance.enrol()
+        alliance.start_study(name="stalled")
+        for run in (1, 2):
+            wardround.save_model({"w": np.full(4, run, np.float32)}, tmp_path / f"first-{run}.safetensors")
+        alliance.write_study(name="sweep", runs=2, model="first-{run}.safetensors")
+        alliance.run("study sign study.toml --root root --out charter.json")
+        # Each hospital's one agent waits for the first run, and then goes on to the second.
+        alliance.start_sites("--study sweep")
+        for run in (1, 2):
+            alliance.operate(f"study start study.toml --charter charter.json --run {run}")
+        alliance.start("dashboard", command("dashboard --kit operator"))
+        page.goto(wait_for(lambda: re.search(r"(http://\S+)\n", alliance.log("dashboard")), "its link")[1])
+        expect(page.locator("#studies a")).to_have_text(
+            ["stalled0 of 2, too few sites", "sweep-12 of 2, finished", "sweep-22 of 2, finished"]
+        )
+        expect(page.locator("#title")).to_have_text("Stalled")
+        page.get_by_role("link", name="sweep-1").click()
+        expect(page.locator("#study")).to_have_text("sweep-1")
+        expect(page.locator("#title")).to_have_text("Finished")
+        expect(page.locator("#times .finishing")).to_have_count(2)
+        assert [alliance.processes[site].wait(TIMEOUT_S) for site in SITES] == [0, 0, 0]
 
 
 def test_it_is_not_held_up_by_a_frozen_leader(page, tmp_path):

@@ -4,11 +4,11 @@ import { AuditLog } from "./audit.js";
 import { byId, fill, html } from "./dom.js";
 import { drawRound, drawSites } from "./round.js";
 import { drawCredentials, drawInquests, drawNodes, drawReasons } from "./standing.js";
-import { drawCurves, drawEncoding, drawFigures, drawTimes, drawParticipation } from "./study.js";
+import { drawCurves, drawEncoding, drawFigures, drawStudies, drawTimes, drawParticipation } from "./study.js";
 
 const INTERVAL_MS = 1000;
 const TIMEOUT_MS = 30_000;
-const PANELS = [drawFigures, drawRound, drawSites, drawCurves, drawTimes, drawEncoding, drawParticipation, drawNodes, drawCredentials, drawInquests, drawReasons];
+const PANELS = [drawStudies, drawFigures, drawRound, drawSites, drawCurves, drawTimes, drawEncoding, drawParticipation, drawNodes, drawCredentials, drawInquests, drawReasons];
 const SIGN_IN = { level: "neutral", title: "Sign in", doing: "Open the newest link that `wardround dashboard` printed. Each works once." };
 const STOPPED = { level: "critical", title: "Not connected", doing: "`wardround dashboard` does not answer, so what follows is old." };
 
@@ -29,13 +29,13 @@ async function call(path, method = "GET") {
 async function signIn() {
   const token = location.hash.slice(1);
   if (!token) return;
-  history.replaceState(null, "", location.pathname);
+  history.replaceState(null, "", location.pathname + location.search);
   const response = await fetch("api/sign-in", { method: "POST", body: token });
   if (response.ok) localStorage.session = await response.text();
 }
 
 async function refresh() {
-  const view = await call("api/view").then((response) => response.json()).catch((error) => error);
+  const view = await call(`api/view${location.search}`).then((response) => response.json()).catch((error) => error);
   if (view instanceof SignedOut) {
     // Starting afresh leaves nothing of the study in the page.
     if (!main.hidden) location.reload();

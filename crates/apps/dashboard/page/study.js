@@ -6,6 +6,18 @@ import { byId, byName, count, duration, fill, html, note, table } from "./dom.js
 const LEAST_BARS = 12;
 const MOST_ROWS = 6;
 
+/** A link to each study, if there are several. */
+export function drawStudies({ studies, status }) {
+  const link = ({ name, version, rounds, level, state }) =>
+    html(
+      "a",
+      { href: `?study=${name}`, className: level, ariaCurrent: name === status.study ? "page" : null },
+      html("b", { className: "dot" }, name),
+      html("small", {}, `${count(version)} of ${count(rounds)}, ${state}`),
+    );
+  fill("studies", ...(studies.length > 1 ? studies.map(link) : []));
+}
+
 export function drawFigures({ status, nodes, history }) {
   const ended = history.rounds.filter((round) => round.ended_ms !== null);
   const saved = ended.filter((round) => round.version !== null);

@@ -14,6 +14,7 @@ mod thinned;
 mod verdict;
 mod view;
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -23,7 +24,7 @@ use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::time::sleep;
 use wardround_client::{Client, Error};
-use wardround_identity::{Kit, Membership};
+use wardround_identity::{Kit, Membership, Name};
 use wardround_protocol::AuditQuery;
 
 use crate::history::Histories;
@@ -43,6 +44,7 @@ pub async fn run(kit: &Kit, listener: TcpListener, announce: impl Fn(&str) + Sen
         member: kit.membership().body,
         sign_in: SignIn::new(Box::new(announce)),
         latest: Mutex::default(),
+        chosen: Mutex::default(),
         history: Mutex::default(),
     });
     let serving = async { wardround_net::serve_plain(listener, server::router(dashboard.clone())).await };
@@ -59,6 +61,8 @@ struct Dashboard {
     member: Membership,
     sign_in: SignIn,
     latest: Mutex<Latest>,
+    /// The last look at each study that a page has chosen. These are taken only while a page asks.
+    chosen: Mutex<BTreeMap<Name, Arc<Look>>>,
     history: Mutex<Histories>,
 }
 
@@ -81,6 +85,19 @@ impl Dashboard {
             }
             sleep(INTERVAL).await;
         }
+    }
+
+    /// Until there has been a look at the chosen study, this is about the study that the nodes show by default.
+    async fn latest_of(&self, study: Option<Name>) -> Latest {
+        let latest = self.latest.lock().clone();
+        let (Some(study), Some(look)) = (study, &latest.look) else { return latest };
+        if look.status.study.as_ref() == Some(&study) {
+            return latest;
+        }
+        if let Some(look) = look.at(&study, &self.client).await {
+            self.chosen.lock().insert(study.clone(), look.into());
+        }
+        Latest { look: self.chosen.lock().get(&study).cloned().or(latest.look), ..latest }
     }
 
     async fn follow_audit_log(&self) -> Result<Infallible, Error> {

@@ -6,7 +6,7 @@ use futures::future::join_all;
 use serde::Serialize;
 use tokio::time::timeout;
 use wardround_client::{Client, Error, Node};
-use wardround_identity::Time;
+use wardround_identity::{Name, Time};
 use wardround_protocol::{Health, Progress, SiteStatus, Status};
 
 /// Every look waits this long for a frozen node.
@@ -17,6 +17,8 @@ pub struct Look {
     pub taken: Instant,
     /// By the cluster's clock, to which all its other times refer.
     pub clock: Time,
+    /// Every study. The three fields that follow are about one of them.
+    pub studies: Vec<Status>,
     pub status: Status,
     pub progress: Option<Progress>,
     pub sites: Vec<SiteStatus>,
@@ -42,21 +44,29 @@ impl Look {
         let status = client.status().await?;
         // A node that is cut off still answers, so the audit log too must be read from the one that knows best.
         let node = client.prefer(status.node).expect("some node has just answered");
-        let details = async { tokio::try_join!(node.health(), node.progress(), node.sites()) };
+        let asking = async { tokio::try_join!(node.health(), node.studies(), details(node, &status)) };
         let health_of = async |node: &Node| timeout(HEALTH_WAIT, node.health()).await.ok()?.ok();
         let (details, healths) =
-            tokio::join!(timeout(DETAIL_WAIT, details), join_all(client.nodes().iter().map(health_of)));
+            tokio::join!(timeout(DETAIL_WAIT, asking), join_all(client.nodes().iter().map(health_of)));
         // Even a refusal is only trouble here. If it stands, the next request for the status will meet it.
-        let Ok(Ok((health, progress, sites))) = details else {
+        let Ok(Ok((health, studies, (progress, sites)))) = details else {
             return Err(Error::Unavailable(format!("node {} stopped answering", status.node)));
         };
         let (clock, nodes) = (health.clock, nodes(health, healths.into_iter().flatten().collect()));
         let (taken, out_of_touch_for) = (Instant::now(), Duration::ZERO);
-        let mut look = Self { taken, clock, status, progress, sites, nodes, out_of_touch_for };
+        let mut look = Self { taken, clock, studies, status, progress, sites, nodes, out_of_touch_for };
         if let Some(before) = before {
             look.follow(before);
         }
         Ok(look)
+    }
+
+    /// The same look, but at another of its studies. `None` if it has no such study, or its node has stopped answering.
+    pub async fn at(&self, study: &Name, client: &Client) -> Option<Self> {
+        let status = self.studies.iter().find(|status| status.study.as_ref() == Some(study))?.clone();
+        let (progress, sites) = details(client.prefer(status.node)?, &status).await.ok()?;
+        let (studies, nodes) = (self.studies.clone(), self.nodes.clone());
+        Some(Self { studies, status, progress, sites, nodes, ..*self })
     }
 
     pub fn healths(&self) -> impl Iterator<Item = &Health> {
@@ -83,6 +93,11 @@ impl NodeView {
     fn is_away(&self) -> bool {
         !self.answers || self.health.as_ref().is_some_and(|health| !health.in_touch)
     }
+}
+
+async fn details(node: &Node, status: &Status) -> Result<(Option<Progress>, Vec<SiteStatus>), Error> {
+    let node = status.study.iter().cloned().fold(node.clone(), Node::about);
+    tokio::try_join!(node.progress(), node.sites())
 }
 
 /// The nodes as `witness` lists them, since the kit's list may be old or a load balancer.

@@ -10,9 +10,11 @@ use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
+use wardround_protocol::StudyQuery;
 
 use crate::search::{self, Found, Search};
-use crate::{Dashboard, runbook, view};
+use crate::view::{self, View};
+use crate::{Dashboard, runbook};
 
 const SCRIPT: &str = "text/javascript; charset=utf-8";
 const FILES: [(&str, &str, &str); 10] = [
@@ -39,7 +41,7 @@ type Shared = State<Arc<Dashboard>>;
 
 pub fn router(dashboard: Arc<Dashboard>) -> Router {
     let calls = Router::new()
-        .route("/api/view", get(async |State(dashboard): Shared| Json(view::of(&dashboard))))
+        .route("/api/view", get(show))
         .route("/api/audit", get(search_audit_log))
         .route("/api/sign-out", post(sign_out))
         .route_layer(from_fn_with_state(dashboard.clone(), require_session))
@@ -81,6 +83,10 @@ async fn sign_in(State(dashboard): Shared, token: String) -> Result<String, (Sta
 
 async fn sign_out(State(dashboard): Shared, headers: HeaderMap) {
     dashboard.sign_in.end(session(&headers));
+}
+
+async fn show(State(dashboard): Shared, Query(query): Query<StudyQuery>) -> Json<View> {
+    Json(view::of(&dashboard, dashboard.latest_of(query.study).await))
 }
 
 async fn search_audit_log(

@@ -7,7 +7,7 @@ use wardround_protocol::{Progress, Stage, Status};
 use crate::history::History;
 use crate::look::NodeView;
 use crate::sites::{self, Site};
-use crate::verdict::{Scene, Verdict};
+use crate::verdict::{Scene, Summary, Verdict};
 use crate::{Dashboard, Latest};
 
 #[derive(Serialize)]
@@ -21,6 +21,7 @@ pub struct View {
 #[derive(Serialize)]
 struct Cluster {
     now: Time,
+    studies: Vec<Summary>,
     status: Status,
     round: Option<Round>,
     nodes: Vec<NodeView>,
@@ -48,8 +49,8 @@ struct Round {
     needed: u32,
 }
 
-pub fn of(dashboard: &Dashboard) -> View {
-    let (Latest { look, trouble }, member) = (dashboard.latest.lock().clone(), dashboard.member.clone());
+pub fn of(dashboard: &Dashboard, Latest { look, trouble }: Latest) -> View {
+    let member = dashboard.member.clone();
     let Some(look) = look else { return View { member, verdict: Verdict::unknown(trouble), cluster: None } };
     let (sites, history) = (
         sites::describe(&look.sites, look.progress.as_ref()),
@@ -72,5 +73,7 @@ pub fn of(dashboard: &Dashboard) -> View {
         repeats: status.encoding.describe_repeats(),
         uploads: status.encoding.describe_uploads(),
     };
-    View { member, verdict, cluster: Some(Cluster { now, status, round, nodes, sites, history, encoding }) }
+    let studies = look.studies.iter().map(Summary::of).collect();
+    let cluster = Cluster { now, studies, status, round, nodes, sites, history, encoding };
+    View { member, verdict, cluster: Some(cluster) }
 }

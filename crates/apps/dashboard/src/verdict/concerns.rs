@@ -14,7 +14,7 @@ const GRACE: Duration = Duration::from_secs(10);
 /// The root is offline, and a hospital's change process is slow.
 const RENEWAL_NOTICE: Duration = Duration::from_secs(30 * 86_400);
 const DISK_RESERVE_BYTES: u64 = 2 << 30;
-const MANY_ABORTS: u32 = 3;
+pub(super) const MANY_ABORTS: u32 = 3;
 const MANY_CLIPPED_VERSIONS: u32 = 3;
 
 impl Scene<'_> {

@@ -1,6 +1,7 @@
 //! Whether the study is healthy, and what it is waiting for, in words.
 
 mod concerns;
+mod summary;
 #[cfg(test)]
 mod tests;
 
@@ -10,6 +11,7 @@ use serde::Serialize;
 use wardround_identity::Membership;
 use wardround_protocol::{Progress, Stage};
 
+pub use self::summary::Summary;
 use crate::history::History;
 use crate::look::Look;
 use crate::sites::{Site, State};

@@ -13,7 +13,8 @@ const MINUTE: Duration = Duration::from_secs(60);
 
 /// Five minutes into a box of ten, `a` and `b` are accepted, and one of `c` and `d` must follow. `e` did not deal.
 fn healthy() -> Look {
-    let status = json!({"study": "sepsis", "studies": ["sepsis"], "version": 6, "rounds": 9, "round": 7,
+    let status = json!({"study": "sepsis", "studies": ["sepsis"], "unfinished": ["sepsis"],
+        "version": 6, "rounds": 9, "round": 7,
         "stage": "upload", "invited": 5, "accepted": 2, "quorum": 3, "finished": false, "paused": false,
         "retry_blocked": false, "silent_nodes": [], "sites_enrolled": 6,
         "sites_online": 6, "mode": "normal", "standings": {"clear": 6}, "node": 1, "leader": 1, "in_touch": true,
@@ -34,6 +35,7 @@ fn healthy() -> Look {
     Look {
         taken: Instant::now(),
         clock: Time(0) + 5 * MINUTE,
+        studies: Vec::new(),
         status: from_value(status).unwrap(),
         progress: from_value(progress).unwrap(),
         sites: ["a", "b", "c", "d", "e", "f"].map(site).into(),

@@ -1,0 +1,32 @@
+//! One study in a few words, for the list of studies. Only its status is known here.
+
+use serde::Serialize;
+use wardround_identity::Name;
+use wardround_protocol::Status;
+
+use super::Level;
+use super::concerns::MANY_ABORTS;
+
+#[derive(Serialize)]
+pub struct Summary {
+    name: Option<Name>,
+    version: u64,
+    rounds: u64,
+    level: Level,
+    state: &'static str,
+}
+
+impl Summary {
+    pub fn of(status: &Status) -> Self {
+        let keeps_aborting = status.aborts.as_ref().is_some_and(|aborts| aborts.rounds >= MANY_ABORTS);
+        let (level, state) = match status {
+            Status { finished: true, .. } => (Level::Neutral, "finished"),
+            Status { paused: true, .. } => (Level::Neutral, "paused"),
+            Status { retry_blocked: true, .. } => (Level::Critical, "retry blocked"),
+            _ if status.sites_online < status.quorum => (Level::Critical, "too few sites"),
+            _ if keeps_aborting => (Level::Warning, "rounds abort"),
+            _ => (Level::Healthy, "running"),
+        };
+        Self { name: status.study.clone(), version: status.version, rounds: status.rounds, level, state }
+    }
+}
