@@ -16,6 +16,7 @@ use crate::Plan;
 use crate::env::Ms;
 use crate::intruder::Outsiders;
 use crate::plan::pick;
+use crate::studies::OtherStudy;
 
 /// What a right wall clock says when the run begins.
 pub const EPOCH: Time = Time(1_800_000_000_000);
@@ -75,6 +76,15 @@ impl Cast {
         let mut root = self.root.clone();
         root.nodes.push(address(id, false));
         save(&root.node_kit(id, &terms(self.certificate_lifetime)), &self.folder);
+    }
+
+    /// The same study under another name, which every hospital approves too.
+    pub fn second_study(&self) -> OtherStudy {
+        let charter = self.root.sign(Charter { name: name("second"), ..self.charter.body.clone() });
+        let (approvals, name) = (Approvals::in_kit(&self.folder), &charter.body.name);
+        approvals.add_unsynced(name, charter.body.digest()).expect("it can be written");
+        let approval = approvals.choose(Some(name)).expect("it was just written");
+        OtherStudy::new(charter, approval)
     }
 
     /// `folder` is empty.

@@ -19,6 +19,7 @@ use crate::node::Node;
 use crate::platform::network::Network;
 use crate::platform::system;
 use crate::site::Site;
+use crate::studies::OtherStudy;
 use crate::{Coverage, Plan, Promise, Violation};
 
 /// Virtual milliseconds, since the run began or as a span.
@@ -34,6 +35,7 @@ pub struct Env {
     pub rng: StdRng,
     pub plan: Plan,
     pub cast: Cast,
+    pub other_study: Option<OtherStudy>,
     /// The machine whose code is running.
     pub running: Party,
     pub phase: Phase,
@@ -110,9 +112,12 @@ pub fn with<T>(work: impl FnOnce(&mut Env) -> T) -> T {
 
 pub fn start(plan: Plan, folder: &Path) {
     let mut rng = StdRng::seed_from_u64(plan.seed);
+    let cast = Cast::draw(&plan, folder, &mut rng);
+    let study = cast.charter.body.name.clone();
     let env = Env {
         now: 0,
-        cast: Cast::draw(&plan, folder, &mut rng),
+        other_study: plan.has_two_studies.then(|| cast.second_study()),
+        cast,
         rng,
         running: Party::Operator,
         phase: Phase::SettingUp,
@@ -125,8 +130,8 @@ pub fn start(plan: Plan, folder: &Path) {
         node_changes: NodeChanges::default(),
         nodes_unwell_until: 0,
         network: Network::default(),
-        log: Log::default(),
-        history: History::default(),
+        log: Log::of(&study),
+        history: History::of(&study),
         coverage: Coverage::default(),
         story: Vec::new(),
     };

@@ -19,13 +19,12 @@ use crate::wiretap::Answered;
 
 #[derive(Default)]
 pub struct History {
+    /// The study in view.
+    pub study: Observed,
     pub export: String,
     pub lines: Vec<Line>,
-    pub rounds: BTreeMap<u64, Transcript>,
     /// Every saved file that was seen on a disk.
     pub files: BTreeMap<Digest, Bytes>,
-    /// Each with the audit line that the site was told of.
-    pub receipts: Vec<(Upload, u64)>,
     pub answers: Vec<Answered>,
     pub probes: Vec<Probe>,
     pub outsiders: BTreeMap<Name, Requests>,
@@ -33,13 +32,22 @@ pub struct History {
     pub provoked: BTreeSet<(Name, Refusal)>,
     /// The lies that sites with right clocks accused the coordinator of, each with the site's number.
     pub accusations: Vec<(usize, String)>,
-    /// The versions that nodes gave the operator: the number, the hash, and how many audit lines there were by then.
-    pub downloads: Vec<(u64, Digest, usize)>,
     pub exports: Vec<Export>,
     /// Sites send a message again until it is answered, and each is recorded once.
     messages: BTreeSet<Digest>,
     /// Those that were noticed as they happened.
     pub violations: Vec<Violation>,
+}
+
+/// The part of the history that belongs to one study.
+#[derive(Default)]
+pub struct Observed {
+    pub name: Option<Name>,
+    pub rounds: BTreeMap<u64, Transcript>,
+    /// Each with the audit line that the site was told of.
+    pub receipts: Vec<(Upload, u64)>,
+    /// The versions that nodes gave the operator: the number, the hash, and how many audit lines there were by then.
+    pub downloads: Vec<(u64, Digest, usize)>,
 }
 
 /// The audit log as one node gave it at the end of the run.
@@ -77,13 +85,37 @@ pub struct Update {
     pub values: Vec<f32>,
 }
 
+impl Observed {
+    pub fn of(study: &Name) -> Self {
+        Self { name: Some(study.clone()), ..Self::default() }
+    }
+}
+
 impl History {
+    pub fn of(study: &Name) -> Self {
+        Self { study: Observed::of(study), ..Self::default() }
+    }
+
     pub fn round(&mut self, number: u64) -> &mut Transcript {
-        self.rounds.entry(number).or_default()
+        self.study.rounds.entry(number).or_default()
+    }
+
+    /// The lines from this one on that concern the study in view. Any refusal does, whichever study it names.
+    pub fn lines_from(&self, first: usize) -> impl DoubleEndedIterator<Item = &Line> + Clone {
+        self.lines[first..].iter().filter(|line| {
+            line.study.is_none()
+                || line.study == self.study.name
+                || matches!(line.event, Event::Refused { .. })
+        })
+    }
+
+    /// Those that came since the last call with this counter.
+    pub fn new_lines(&self, seen: &mut usize) -> Vec<&Line> {
+        self.lines_from(std::mem::replace(seen, self.lines.len())).collect()
     }
 
     pub fn events(&self) -> impl Iterator<Item = &Event> {
-        self.lines.iter().map(|line| &line.event)
+        self.lines_from(0).map(|line| &line.event)
     }
 
     pub fn event(&self, seq: u64) -> Option<&Event> {

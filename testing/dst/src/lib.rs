@@ -18,6 +18,7 @@ mod plan;
 mod platform;
 mod script;
 mod site;
+mod studies;
 mod sweep;
 mod wiretap;
 mod world;

@@ -4,10 +4,11 @@
 
 use std::collections::BTreeMap;
 
-use wardround_fixtures::CurrentStudy;
-use wardround_identity::{Digest, codec};
-use wardround_ledger::{Applied, BootId, Command, Decision, Entry, Ledger, NodeId, Outcome, Round, Verdict};
-use wardround_protocol::{AbortReason, Line};
+use wardround_identity::{Digest, Name, codec};
+use wardround_ledger::{
+    Applied, BootId, Command, Decision, Entry, Ledger, NodeId, Outcome, Round, Study, Verdict,
+};
+use wardround_protocol::{AbortReason, Cursor, Line};
 
 use crate::Promise;
 use crate::check::{Boots, judge_entry};
@@ -18,6 +19,7 @@ pub struct Log {
     /// By index.
     pub entries: BTreeMap<u64, Committed>,
     pub ledger: Ledger,
+    pub in_view: Option<Name>,
     boots: Boots,
 }
 
@@ -27,6 +29,25 @@ pub struct Committed {
     pub entry: Digest,
     outcome_and_lines: Digest,
     pub ledger: Digest,
+}
+
+/// These are about the study in view.
+impl Log {
+    pub fn of(study: &Name) -> Self {
+        Self { in_view: Some(study.clone()), ..Self::default() }
+    }
+
+    pub fn study(&self) -> Option<&Study> {
+        self.ledger.studies().named(self.in_view.as_ref()?)
+    }
+
+    pub fn round(&self) -> Option<&Round> {
+        self.study()?.round()
+    }
+
+    pub fn cursor(&self) -> Cursor {
+        self.study().map(Study::cursor).unwrap_or_default()
+    }
 }
 
 impl Env {
@@ -106,7 +127,11 @@ impl Env {
     /// The rare path that this command shows, if it takes effect now.
     fn path_if_done(&self, command: &Command) -> Option<&'static str> {
         let ledger = &self.log.ledger;
-        let mut batches = ledger.round().into_iter().flat_map(Round::batches);
+        let study = match command {
+            Command::Decide { study, .. } => ledger.studies().get(*study),
+            _ => self.log.study(),
+        };
+        let mut batches = study.and_then(Study::round).into_iter().flat_map(Round::batches);
         let has_restarted =
             |storing_node: &BootId| ledger.boot_id_of(storing_node.node) != Some(*storing_node);
         let is_running =
@@ -119,7 +144,7 @@ impl Env {
                 decision:
                     Decision::Recalibrate(..) | Decision::Investigate(..) | Decision::Abort(AbortReason::Garbage),
                 ..
-            } => ledger.can_review_histograms().then_some("round: ended by its size histograms"),
+            } => study?.can_review_histograms().then_some("round: ended by its size histograms"),
             Command::Stored { storing_node, batches: stored, .. } => batches
                 .filter(|(id, kept)| stored.contains(id) && !ledger.is_stored(kept))
                 .any(|(_, kept)| {

@@ -7,7 +7,6 @@ use std::time::Duration;
 use axum::Router;
 use wardround_coordinator::simulation::{self, Inspector, Observer, RaftStatus};
 use wardround_coordinator::{Config, UpkeepConfig};
-use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Digest, Kit};
 use wardround_ledger::{Applied, BootId, Command, Entry, Ledger, NodeId};
 
@@ -115,7 +114,7 @@ impl Env {
     /// Notes which nodes have made good the loss of their disks. An aggregator owes no copies of the saved files.
     pub fn note_repairs(&mut self) {
         let ledger = &self.log.ledger;
-        let files = || ledger.study().into_iter().flat_map(|study| study.files());
+        let files = || ledger.studies().iter().flat_map(|study| study.files());
         for (id, node) in self.nodes.iter_mut().filter(|(_, node)| node.is_damaged && node.is_ready()) {
             let is_whole = files().all(|hash| node.disk.durable_model(&hash).is_some());
             node.is_damaged = !is_whole && !ledger.cluster_config().aggregators.contains(id);

@@ -4,23 +4,24 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use wardround_client::{Client, Download, Error, Node};
-use wardround_fixtures::CurrentStudy;
 use wardround_identity::Digest;
 use wardround_protocol::{AuditQuery, ModelQuery, NewStudy, Operation, Stage, Steering};
 
 use crate::cast::address;
 use crate::env::{self, Phase, STEP};
 use crate::history::Export;
+use crate::studies::{StudyNumber, about};
 
 const LOOKS_FOR_A_PAUSE: Duration = Duration::from_secs(2);
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 pub async fn run() {
-    start_study().await.expect("a new cluster takes a study");
+    start_studies().await.expect("a new cluster takes its studies");
     env::with(|env| env.phase = Phase::Storm { until: env.now + env.plan.storm.longest });
-    tokio::join!(end_own_pauses(), ask_for_unsaved_versions());
+    tokio::join!(end_own_pauses(), join_all(env::with(|env| env.studies()).map(ask_for_unsaved_versions)));
 }
 
 /// The operation may make no sense by the time it arrives, or never arrive.
@@ -54,48 +55,54 @@ pub async fn export_audit_logs() {
     }
 }
 
-async fn start_study() -> Result<(), Error> {
-    let (memberships, study) = env::with(|env| {
-        let cast = &env.cast;
-        let study = NewStudy {
-            charter: cast.charter.clone(),
-            settings: cast.settings.clone(),
-            first_model: cast.first_model.bytes().clone(),
-        };
-        (cast.hospitals.iter().map(|hospital| hospital.membership.clone()).collect(), study)
-    });
+async fn start_studies() -> Result<(), Error> {
+    let memberships = env::with(|env| env.cast.hospitals.iter().map(|it| it.membership.clone()).collect());
     let client = client();
     client.operate(&Operation::Enrol(memberships)).await?;
-    client.start_study(&study, |_| {}).await.map(drop)
+    let mut studies = Vec::from_iter(env::with(|env| env.studies()));
+    if env::with(|env| env.plan.seed.is_multiple_of(2)) {
+        studies.reverse();
+    }
+    for study in studies {
+        let study = about(study, |env| NewStudy {
+            charter: env.cast.charter.clone(),
+            settings: env.cast.settings.clone(),
+            first_model: env.cast.first_model.bytes().clone(),
+        });
+        client.start_study(&study, |_| {}).await?;
+    }
+    Ok(())
 }
 
 async fn end_own_pauses() {
     loop {
         sleep(LOOKS_FOR_A_PAUSE).await;
-        if env::with(|env| env.log.ledger.study().is_some_and(|study| study.paused())) {
+        if env::with(|env| env.log.study().is_some_and(|study| study.paused())) {
             operate(env::with(|env| env.cast.steer(Steering::Resume))).await;
         }
     }
 }
 
 /// Asks for the next version while it is being made, which is when a node might hand it out too soon.
-async fn ask_for_unsaved_versions() {
-    let first = client().nodes()[0].clone();
+async fn ask_for_unsaved_versions(study: StudyNumber) {
+    let first = client().nodes()[0].clone().about(about(study, |env| env.cast.charter.body.name.clone()));
     loop {
         sleep(Duration::from_millis(2 * STEP)).await;
-        let next = env::with(|env| {
-            let study = env.log.ledger.study().filter(|_| env.log.ledger.cursor().stage == Stage::Unmask)?;
+        let next = about(study, |env| {
+            let study = env.log.study().filter(|_| env.log.cursor().stage == Stage::Unmask)?;
             Some((study.newest().number + 1, env.some_member()))
         });
         if let Some((version, node)) = next {
-            tokio::spawn(timeout(TIMEOUT, read_version(first.beside(address(node, true)), version)));
+            tokio::spawn(timeout(TIMEOUT, read_version(first.beside(address(node, true)), study, version)));
         }
     }
 }
 
-async fn read_version(node: Node, version: u64) -> Result<(), Error> {
+async fn read_version(node: Node, study: StudyNumber, version: u64) -> Result<(), Error> {
     let bytes = whole(node.model(ModelQuery { version, offset: 0, compact: false }).await?).await?;
-    env::with(|env| env.history.downloads.push((version, Digest::of(&bytes), env.history.lines.len())));
+    about(study, |env| {
+        env.history.study.downloads.push((version, Digest::of(&bytes), env.history.lines.len()))
+    });
     Ok(())
 }
 

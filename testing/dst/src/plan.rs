@@ -36,6 +36,7 @@ pub struct Plan {
     /// The shorter ones must be renewed several times in a run.
     pub certificate_lifetime: Duration,
     pub has_intruder: bool,
+    pub has_two_studies: bool,
     pub storm: Storm,
     /// The one fault of a scripted run, until it has struck.
     pub script: Option<Script>,
@@ -108,6 +109,7 @@ impl Plan {
             membership_ends: rng.random_bool(0.15).then(|| pick(rng, &[2_000, 5_000, 10_000, 3_600_000])),
             certificate_lifetime: 30 * DAY,
             has_intruder: false,
+            has_two_studies: seed % 7 == 4,
             storm: Storm::draw(rng),
             inclusion_hundredths: pick(rng, &[0, 50, 500]),
             script: None,

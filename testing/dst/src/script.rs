@@ -4,7 +4,6 @@
 //! the log to show its moment, and then strikes once. The seed still draws the rest, such as the number of nodes.
 
 use clap::ValueEnum;
-use wardround_fixtures::CurrentStudy;
 use wardround_protocol::{Event, Operation, Stage};
 
 use crate::Plan;
@@ -42,6 +41,7 @@ impl Script {
             parameters: 15,
             links: Links::fast(),
             has_intruder: false,
+            has_two_studies: false,
             drift: false,
             membership_ends: None,
             script: Some(self),
@@ -81,7 +81,7 @@ impl Env {
     }
 
     fn lose_a_sealed_batch(&mut self, aftermath: &mut Aftermath) -> Option<()> {
-        let sealed = self.log.ledger.round().filter(|round| round.stage() > Stage::Upload)?;
+        let sealed = self.log.round().filter(|round| round.stage() > Stage::Upload)?;
         let batch = *sealed.batches().next()?.0;
         for id in 1..=self.plan.nodes {
             self.crash(Party::Node(id), aftermath);
@@ -104,7 +104,7 @@ impl Env {
     }
 
     fn revoke_after_opening(&mut self, aftermath: &mut Aftermath) -> Option<()> {
-        self.log.ledger.round().filter(|round| round.stage() == Stage::Unmask)?;
+        self.log.round().filter(|round| round.stage() == Stage::Unmask)?;
         let counted = self.history.lines.iter().rev().find_map(|line| match &line.event {
             Event::Sealed { sites, .. } => sites.first().cloned(),
             _ => None,

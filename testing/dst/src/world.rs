@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use rayon::ThreadPoolBuilder;
 use serde::{Deserialize, Serialize};
-use wardround_fixtures::CurrentStudy;
 use wardround_identity::Digest;
 
 use crate::check::{self, Watch};
@@ -33,7 +32,8 @@ struct World {
     /// Those that are up.
     machines: BTreeMap<Party, Machine>,
     aftermath: Aftermath,
-    watch: Watch,
+    /// By study.
+    watches: [Watch; 2],
 }
 
 /// Rounds cost much of a run's time, so a storm that only aborts them is cut short.
@@ -116,8 +116,10 @@ impl World {
             if env.is_on_a_tick() || env.log.entries.len() > entries {
                 env.note_repairs();
                 env.keep_saved_files();
-                let noticed = self.watch.look(env);
-                env.history.violations.extend(noticed);
+                for study in env.studies() {
+                    let noticed = env.about(study, |env| env.named(self.watches[study].look(env)));
+                    env.history.violations.extend(noticed);
+                }
             }
         });
     }
@@ -182,7 +184,7 @@ impl Env {
 
     /// Copies each newly saved file for the checkers, before a fault can take it.
     fn keep_saved_files(&mut self) {
-        let saved = self.log.ledger.study().into_iter().flat_map(|study| study.files());
+        let saved = self.log.ledger.studies().iter().flat_map(|study| study.files());
         for hash in saved {
             if !self.history.files.contains_key(&hash)
                 && let Some(bytes) = self.nodes.values().find_map(|node| node.disk.durable_model(&hash))
@@ -193,7 +195,7 @@ impl Env {
     }
 
     fn has_had_enough_rounds(&self) -> bool {
-        self.log.ledger.cursor().round > MOST_STORMY_ROUNDS || self.study_has_ended()
+        self.log.cursor().round > MOST_STORMY_ROUNDS || self.study_has_ended()
     }
 
     fn nodes_are_up_to_date(&self) -> bool {
@@ -206,15 +208,27 @@ impl Env {
             })
     }
 
-    /// The study has ended, and every site in good standing knows it.
+    /// The studies have ended, and every site in good standing knows it.
     fn sites_have_finished(&self) -> bool {
         let mut sites = self.sites.iter().zip(&self.cast.hospitals);
-        self.study_has_ended()
-            && sites.all(|(site, it)| site.has_finished || !self.is_in_good_standing(&it.name))
+        self.all_studies_have_ended()
+            && sites.all(|(site, it)| site.agents_at_work == 0 || !self.is_in_good_standing(&it.name))
     }
 
     pub fn study_has_ended(&self) -> bool {
-        self.log.ledger.study().is_some_and(|study| study.finished)
+        self.log.study().is_some_and(|study| study.finished)
+    }
+
+    pub fn all_studies_have_ended(&self) -> bool {
+        self.log.ledger.studies().iter().filter(|study| study.finished).count() == self.studies().len()
+    }
+
+    /// Says which study each violation is of, if there are two.
+    fn named(&self, mut violations: Vec<Violation>) -> Vec<Violation> {
+        for violation in violations.iter_mut().filter(|_| self.other_study.is_some()) {
+            violation.detail += &format!(" (in {})", self.cast.charter.body.name);
+        }
+        violations
     }
 
     fn verdict(&mut self) -> Run {
@@ -223,9 +237,16 @@ impl Env {
         let mut next_entropy = [0; 8];
         system::fill_with_entropy(&mut next_entropy);
         let entries: Vec<_> = self.log.entries.values().map(|committed| committed.entry).collect();
+        let mut violations = self.history.violations.clone();
+        for study in self.studies() {
+            violations.extend(self.about(study, |env| env.named(check::judge(env))));
+        }
+        if self.other_study.is_some() && self.all_studies_have_ended() {
+            self.coverage.reach("study: finished beside another");
+        }
         Run {
-            violations: [self.history.violations.clone(), check::judge(self)].concat(),
-            exposure: check::exposure(self),
+            violations,
+            exposure: self.studies().find_map(|study| self.about(study, |env| check::exposure(env))),
             coverage: std::mem::take(&mut self.coverage),
             fingerprint: Digest::of_value(
                 "wardround simulated log",

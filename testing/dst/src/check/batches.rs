@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 
-use wardround_fixtures::CurrentStudy;
 use wardround_identity::Digest;
 use wardround_ledger::BootId;
 use wardround_protocol::{AbortReason, Event};
@@ -24,12 +23,12 @@ const SUSPICION: Ms = 1_000;
 impl Watch {
     pub fn look(&mut self, env: &Env) -> Finding {
         let mut gone = std::mem::take(&mut self.standing);
-        for (id, kept) in env.log.ledger.round().into_iter().flat_map(|round| round.batches()) {
+        for (id, kept) in env.log.round().into_iter().flat_map(|round| round.batches()) {
             is_kept(id, &kept.storing_nodes, env)?;
             self.standing
                 .insert(*id, gone.remove(id).unwrap_or_else(|| (kept.storing_nodes.clone(), env.now)));
         }
-        let lines = &env.history.lines[std::mem::replace(&mut self.lines_seen, env.history.lines.len())..];
+        let lines = env.history.new_lines(&mut self.lines_seen);
         let is_left_out = |site| {
             lines
                 .iter()

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wardround_identity::Digest;
-use wardround_ledger::{BootId, Command, Decision, Ledger, NodeId, Outcome, ShareCheck};
+use wardround_ledger::{BootId, Command, Decision, Ledger, NodeId, Outcome, ShareCheck, Study};
 use wardround_protocol::{ClusterConfig, Event, Line};
 
 use super::{Finding, ensure};
@@ -63,8 +63,9 @@ impl Boots {
             }
             _ => {}
         }
-        if wrote(|event| matches!(event, Event::Sealed { .. })) {
-            for (id, _) in ledger.open_rounds().flat_map(|round| round.batches()) {
+        for line in lines.iter().filter(|line| matches!(line.event, Event::Sealed { .. })) {
+            let study = line.study.as_ref().and_then(|name| ledger.studies().named(name));
+            for (id, _) in study.and_then(Study::round).into_iter().flat_map(|round| round.batches()) {
                 let boots = self.stored.get(id).into_iter().flatten();
                 self.outlast_a_minority(boots, config).map_err(|why| format!("sealed a batch {why}"))?;
             }

@@ -18,7 +18,7 @@ pub fn check(env: &Env) -> Finding {
                 hashes.push(*hash);
             }
             Event::Invited { round, .. } => {
-                let bases = env.history.rounds.get(round).into_iter().flat_map(|round| &round.bases);
+                let bases = env.history.study.rounds.get(round).into_iter().flat_map(|round| &round.bases);
                 for base in bases {
                     let is_newest =
                         base.number + 1 == hashes.len() as u64 && hashes.last() == Some(&base.hash);
@@ -28,7 +28,7 @@ pub fn check(env: &Env) -> Finding {
             _ => {}
         }
     }
-    for &(number, served, lines) in &env.history.downloads {
+    for &(number, served, lines) in &env.history.study.downloads {
         let saves_it = |line: &Line| matches!(line.event, Event::Saved { version, hash, .. } if (version, hash) == (number, served));
         ensure!(
             env.history.lines[..lines].iter().any(saves_it),

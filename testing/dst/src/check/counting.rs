@@ -47,7 +47,7 @@ fn log_adds_up(env: &Env) -> Finding {
 }
 
 fn receipts_name_their_lines(env: &Env) -> Finding {
-    for (Upload { round, site, hash, .. }, seq) in &env.history.receipts {
+    for (Upload { round, site, hash, .. }, seq) in &env.history.study.receipts {
         let is_logged = matches!(env.history.event(*seq),
             Some(Event::Accepted { round: r, site: s, hash: h, .. }) if (r, s, h) == (round, site, hash));
         ensure!(is_logged, "{site} was told that line {seq} accepts it in round {round}");

@@ -1,12 +1,10 @@
 //! At every moment each saved file would outlast a power cut, and the loss of as many more disks as may still be lost.
 
-use wardround_fixtures::CurrentStudy;
-
 use super::{Finding, ensure};
 use crate::env::Env;
 
 pub fn look(env: &Env) -> Finding {
-    for file in env.log.ledger.study().into_iter().flat_map(|study| study.files()) {
+    for file in env.log.study().into_iter().flat_map(|study| study.files()) {
         let (having, lacking): (Vec<_>, Vec<_>) = env
             .replicas()
             .iter()

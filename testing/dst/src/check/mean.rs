@@ -22,7 +22,7 @@ pub fn check(env: &Env) -> Finding {
         match event {
             Event::Accepted { round, site, hash, .. } => _ = uploads.insert((round, site), hash),
             Event::Saved { round, version, hash, parent, sites, clipped_sites, .. } => {
-                let transcript = &env.history.rounds[round];
+                let transcript = &env.history.study.rounds[round];
                 let counted = sites.iter().map(|site| transcript.updates.get(uploads.get(&(round, site))?));
                 let counted: Vec<_> =
                     counted.collect::<Option<_>>().ok_or("an upload is counted that no site made")?;

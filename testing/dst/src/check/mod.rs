@@ -21,7 +21,6 @@ mod verdicts;
 mod write_ahead;
 
 use serde::{Deserialize, Serialize};
-use wardround_fixtures::CurrentStudy;
 
 pub(crate) use self::boots::Boots;
 pub(crate) use self::retry::exposure;
@@ -103,7 +102,7 @@ pub(crate) fn judge(env: &Env) -> Vec<Violation> {
 impl Watch {
     pub fn look(&mut self, env: &Env) -> Vec<Violation> {
         // Inquests are slow, so a run that holds one for a wrong sum ends at once.
-        let has_suspects = !env.log.ledger.suspended().is_empty();
+        let has_suspects = env.log.study().is_some_and(|study| !study.suspended().is_empty());
         violations([
             (Promise::Honesty, if has_suspects { honesty::check(env) } else { Ok(()) }),
             (Promise::BatchesKept, self.batches.look(env)),

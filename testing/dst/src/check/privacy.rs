@@ -27,7 +27,7 @@ struct Adversary<'a> {
 pub fn check(env: &Env) -> Finding {
     shares_are_all_there_is(env)?;
     let (least, everyone) = ((env.plan.quorum - env.plan.colluders) as usize, 1u32 << env.plan.sites);
-    for (number, round) in &env.history.rounds {
+    for (number, round) in &env.history.study.rounds {
         let (Some(committee), Some(holding)) = (&round.committee, &round.holding) else { continue };
         let pool = Pool::of(round);
         let is_opened = env.history.events().any(|event| *event == Event::Opened { round: *number });
@@ -55,9 +55,13 @@ pub fn check(env: &Env) -> Finding {
 /// Pooling round by round leaves nothing out only if no secret serves twice, as in a retry, and none leaves by another way.
 fn shares_are_all_there_is(env: &Env) -> Finding {
     let mut first_used = BTreeMap::new();
-    for (number, round) in &env.history.rounds {
+    let elsewhere = env.other_study.iter().flat_map(|other| other.observed.rounds.values());
+    let elsewhere =
+        BTreeSet::from_iter(elsewhere.flat_map(|round| &round.deals).map(|it| &it.dealing.body.mask_key));
+    for (number, round) in &env.history.study.rounds {
         ensure!(round.disclosers.is_empty(), "{:?} disclosed a key in round {number}", round.disclosers);
         for Dealing { site, mask_key, .. } in round.deals.iter().map(|deal| &deal.dealing.body) {
+            ensure!(!elsewhere.contains(mask_key), "{site} dealt the same secrets in both studies");
             let first = *first_used.entry(mask_key).or_insert(number);
             ensure!(first == number, "{site} dealt the same secrets in rounds {first} and {number}");
         }

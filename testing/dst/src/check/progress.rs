@@ -4,7 +4,6 @@
 
 use std::collections::BTreeSet;
 
-use wardround_fixtures::CurrentStudy;
 use wardround_identity::Name;
 use wardround_protocol::{AbortReason, Cursor, Event, Stage};
 
@@ -32,14 +31,15 @@ const MOST_ATTEMPTS: u32 = 20;
 
 impl Watch {
     pub fn look(&mut self, env: &Env) -> Finding {
-        let (cursor, study) = (env.log.ledger.cursor(), env.log.ledger.study());
+        let (cursor, study) = (env.log.cursor(), env.log.study());
         let version = study.map_or(0, |study| study.newest().number);
         self.attempts += u32::from(cursor.round > self.cursor.round);
         if env.is_stormy() || version > self.version {
             (self.version, self.attempts) = (version, 0);
         }
         let has_a_sick_node = env.is_stormy() && env.plan.storm.sickness.is_some();
-        if (env.is_stormy() && !has_a_sick_node) || cursor != self.cursor {
+        let only_the_other_is_left = env.study_has_ended() && !env.all_studies_have_ended();
+        if (env.is_stormy() && !has_a_sick_node) || only_the_other_is_left || cursor != self.cursor {
             (self.cursor, self.moved_at) = (cursor, env.now);
         }
         if has_a_sick_node {
@@ -48,7 +48,7 @@ impl Watch {
             let lost = env.history.events().find(|event| is_a_lost_round(event));
             ensure!(lost.is_none(), "one sick node has cost a round: {lost:?}");
         }
-        let misjudged = env.history.rounds.get(&cursor.round).is_some_and(|round| round.misjudged);
+        let misjudged = env.history.study.rounds.get(&cursor.round).is_some_and(|round| round.misjudged);
         let limit = LONGEST_STALL + if misjudged { LONGEST_SILENCE } else { 0 };
         ensure!(env.now - self.moved_at <= limit, "nothing has moved for {} s at {cursor:?}", limit / 1_000);
         if cursor.stage == Stage::Upload && !misjudged && env.now - self.moved_at > LONGEST_RESEND {
@@ -67,7 +67,7 @@ fn is_a_lost_round(event: &Event) -> bool {
 /// The sites in good standing whose uploads were voided, and that have not been accepted again, withdrawn or been left out.
 fn yet_to_send_again(env: &Env, number: u64) -> BTreeSet<&Name> {
     let (mut sites, mut left_out) = (BTreeSet::new(), BTreeSet::<&Name>::new());
-    for line in &env.history.lines {
+    for line in env.history.lines_from(0) {
         match &line.event {
             Event::Voided { round, sites: voided } if *round == number => sites.extend(voided),
             Event::LeftOut { round, sites: unwanted } if *round == number => left_out.extend(unwanted),

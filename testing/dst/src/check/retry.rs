@@ -57,7 +57,7 @@ pub fn exposure(env: &Env) -> Option<String> {
 }
 
 fn is_open(round: u64, env: &Env) -> bool {
-    Pool::of(&env.history.rounds[&round]).has_self_seeds()
+    Pool::of(&env.history.study.rounds[&round]).has_self_seeds()
         || env.history.events().any(|event| *event == Event::Opened { round })
 }
 

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use wardround_fixtures::CurrentStudy;
 use wardround_identity::Digest;
 use wardround_ledger::NodeId;
 use wardround_protocol::{AbortReason, Event, Stage};
@@ -19,8 +18,7 @@ pub struct Watch {
 
 impl Watch {
     pub fn look(&mut self, env: &Env) -> Finding {
-        let lines = &env.history.lines;
-        for line in &lines[std::mem::replace(&mut self.lines_seen, lines.len())..] {
+        for line in env.history.new_lines(&mut self.lines_seen) {
             match line.event {
                 Event::Sealed { .. } => self.note_disks(env)?,
                 Event::Aborted { round, reason: AbortReason::BatchLost } => {
@@ -37,7 +35,7 @@ impl Watch {
 
     /// A disk that is lost may take a batch with it just before the seal, since the log hears of that only later.
     fn note_disks(&mut self, env: &Env) -> Finding {
-        let sealed = env.log.ledger.round().filter(|round| round.stage() > Stage::Upload);
+        let sealed = env.log.round().filter(|round| round.stage() > Stage::Upload);
         self.on_disk.clear();
         for (id, _) in sealed.into_iter().flat_map(|round| round.batches()) {
             let (having, lacking): (Vec<_>, Vec<_>) =

@@ -1,6 +1,5 @@
 //! A dealer that has vanished cannot deal again, so a cohort's encrypted shares must be on a majority's disks.
 
-use wardround_fixtures::CurrentStudy;
 use wardround_protocol::Event;
 
 use super::{Finding, ensure};
@@ -16,12 +15,11 @@ pub struct Watch {
 impl Watch {
     /// Looks at the disks themselves whenever a cohort has been formed.
     pub fn look(&mut self, env: &Env) -> Finding {
-        let lines = &env.history.lines;
-        let new_lines = &lines[std::mem::replace(&mut self.lines_seen, lines.len())..];
+        let new_lines = env.history.new_lines(&mut self.lines_seen);
         let is_a_new_round = new_lines.iter().any(|line| matches!(line.event, Event::Invited { .. }));
         self.minority = if is_a_new_round { env.minority() } else { env.minority().min(self.minority) };
         let has_new_cohort = new_lines.iter().any(|line| matches!(line.event, Event::CohortFormed { .. }));
-        let Some(round) = env.log.ledger.round().filter(|_| has_new_cohort) else { return Ok(()) };
+        let Some(round) = env.log.round().filter(|_| has_new_cohort) else { return Ok(()) };
         for (hash, _) in round.share_files() {
             let has_it_or_is_excused =
                 env.nodes.values().filter(|node| node.losses > 0 || node.disk.durable_file(hash).is_some());

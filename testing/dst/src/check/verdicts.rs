@@ -37,7 +37,7 @@ const OF_THE_CALLER: [Refusal; 4] =
 
 pub fn check(env: &Env) -> Finding {
     let facts = Facts::of(env);
-    for line in &env.history.lines {
+    for line in env.history.lines_from(0) {
         if let Event::Accepted { round, site, context, .. } = &line.event {
             let against = facts.against(site, *round, Some(*context), line.seq);
             ensure!(against.is_empty(), "line {} accepts {site}, who is owed {against:?}", line.seq);
@@ -62,7 +62,7 @@ pub fn judge_entry(command: &Command, outcome: &Outcome, env: &Env) -> Finding {
 impl<'a> Facts<'a> {
     fn of(env: &'a Env) -> Self {
         let mut facts = Self::default();
-        for line in &env.history.lines {
+        for line in env.history.lines_from(0) {
             let seq = line.seq;
             match &line.event {
                 Event::Alliance(AllianceEvent::Revoked { site, .. }) => _ = facts.revoked.insert(site, seq),

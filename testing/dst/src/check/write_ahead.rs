@@ -9,7 +9,7 @@ use super::{Finding, ensure};
 use crate::env::Env;
 
 pub fn check(env: &Env) -> Finding {
-    for (number, round) in &env.history.rounds {
+    for (number, round) in &env.history.study.rounds {
         let mut masked = BTreeSet::new();
         for site in round.updates.values().map(|update| &update.upload.site) {
             ensure!(masked.insert(site), "{site} masked two updates alike in round {number}");

@@ -8,7 +8,6 @@ mod sickness;
 use std::collections::BTreeSet;
 
 use rand::RngExt;
-use wardround_fixtures::CurrentStudy;
 use wardround_ledger::{Command, NodeId};
 use wardround_protocol::{Cursor, Operation, Stage, Steering};
 
@@ -142,7 +141,7 @@ impl Env {
         if let Some((laggard, _)) = aftermath.laggard.take_if(|(_, due)| *due <= self.now) {
             self.leave_laggard_with_an_old_disk(laggard, aftermath);
         }
-        let Cursor { round, stage, .. } = self.log.ledger.cursor();
+        let Cursor { round, stage, .. } = self.log.cursor();
         if let Some((_, site)) =
             aftermath.spoiler.take_if(|(aborted, _)| *aborted < round && stage == Stage::Upload)
         {
@@ -248,14 +247,14 @@ impl Env {
             Fault::OperatorAborts => {
                 aftermath
                     .operations
-                    .push(self.cast.steer(Steering::AbortRound { round: self.log.ledger.cursor().round }));
+                    .push(self.cast.steer(Steering::AbortRound { round: self.log.cursor().round }));
             }
             Fault::OperatorPauses => {
                 aftermath.operations.push(self.cast.steer(Steering::Pause { at_version: 0 }))
             }
             Fault::SpoiledRetry if aftermath.spoiler.is_some() => return false,
             Fault::SpoiledRetry => {
-                let round = self.log.ledger.cursor().round;
+                let round = self.log.cursor().round;
                 aftermath.operations.push(self.cast.steer(Steering::AbortRound { round }));
                 aftermath.spoiler = Some((round, number));
             }
@@ -320,7 +319,7 @@ impl Env {
     }
 
     fn crash_storing_nodes(&mut self, aftermath: &mut Aftermath) -> bool {
-        let batches = self.log.ledger.round().into_iter().flat_map(|round| round.batches());
+        let batches = self.log.round().into_iter().flat_map(|round| round.batches());
         let Some(storing_nodes) = batches.map(|(_, kept)| kept.storing_nodes.clone()).next() else {
             return false;
         };

@@ -64,8 +64,10 @@ const FOR_NODES: [Route; 13] = [
     (Method::POST, peer_route::UNMASK_RANGE),
     (Method::GET, peer_route::AUDIT),
 ];
-const FOR_MEMBERS: [Route; 6] = [
+const FOR_MEMBERS: [Route; 8] = [
     (Method::GET, route::MODEL),
+    (Method::GET, route::STUDIES),
+    (Method::GET, route::VERSIONS),
     (Method::GET, route::STATUS),
     (Method::GET, route::SITES),
     (Method::GET, route::AUDIT),

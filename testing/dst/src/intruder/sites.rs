@@ -4,7 +4,6 @@ use std::io;
 
 use bytes::Bytes;
 use futures::stream;
-use wardround_fixtures::CurrentStudy;
 use wardround_identity::{Digest, Kit, Signed, codec};
 use wardround_net::reqwest::{Body, Method};
 use wardround_protocol::{Event, Refusal, SiteMessage, Stage, Upload, Withdrawal, WithdrawalCause, route};
@@ -19,10 +18,10 @@ const FAR_AHEAD: u64 = 1_000;
 pub(super) fn draw(env: &mut Env) -> Option<Attempt> {
     let site = choose_site(env);
     let (kit, other) = (env.cast.site_kit(site), env.cast.site_kit((site + 1) % env.plan.sites));
-    let (cursor, study) = (env.log.ledger.cursor(), env.cast.charter.body.digest());
+    let (cursor, study) = (env.log.cursor(), env.cast.charter.body.digest());
     let round = cursor.round.saturating_sub(env.draw(0..4) / 3);
     let is_over = round < cursor.round || cursor.stage > Stage::Upload;
-    let transcript = env.history.rounds.get(&round)?;
+    let transcript = env.history.study.rounds.get(&round)?;
     let sent =
         transcript.updates.values().map(|update| &update.upload).find(|it| it.site == kit.name()).cloned();
     let holding = transcript.holding.as_ref();
@@ -47,6 +46,22 @@ pub(super) fn draw(env: &mut Env) -> Option<Attempt> {
     };
     let bytes_for = |round| format!("{}?study={study}&round={round}&offset=0", route::UPLOAD);
     let sign = |upload| kit.key.sign(upload);
+    if let Some(study) = env.other_study.as_ref().map(|other| other.charter.body.digest())
+        && env.chance(0.3)
+    {
+        let genuine = sign(sent?);
+        let body = Upload { study, ..genuine.body };
+        env.coverage.reach("intruder: replayed an upload into another study");
+        return Some(if env.chance(0.5) {
+            offer(
+                "relabelled for another study",
+                Signed { body, signature: genuine.signature },
+                &[Refusal::BadSignature],
+            )
+        } else {
+            offer("signed again for another study", sign(body), &ANY_FOR_AN_UPLOAD)
+        });
+    }
     let unwanted =
         |upload| Attempt { may_be_welcomed: true, ..offer("unwanted", sign(upload), &ANY_FOR_AN_UPLOAD) };
     let is_invited = env.history.events().any(
@@ -94,7 +109,7 @@ pub(super) fn draw(env: &mut Env) -> Option<Attempt> {
 
 /// Half of the time, it is a site that the round under way wants no upload from, if there is one.
 fn choose_site(env: &mut Env) -> usize {
-    let number = env.log.ledger.cursor().round;
+    let number = env.log.cursor().round;
     let unwanted = env.history.events().filter_map(|event| match event {
         Event::Withdrew { round, site, .. } if *round == number => Some(site),
         Event::LeftOut { round, sites } if *round == number => sites.first(),

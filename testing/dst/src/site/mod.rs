@@ -4,7 +4,9 @@ mod tap;
 mod trainer;
 
 use std::collections::BTreeMap;
+use std::io;
 
+use wardround_disk::Disk;
 use wardround_identity::Name;
 use wardround_site::{Agent, Stopped};
 
@@ -12,35 +14,50 @@ use self::tap::Tap;
 use self::trainer::RandomTrainer;
 use crate::env::{self, Env, Ms, Party};
 use crate::platform::disk::MemoryDisk;
+use crate::studies::{StudyNumber, about};
 
 #[derive(Default)]
 pub struct Site {
     pub disk: MemoryDisk,
-    /// Whether the agent has seen the study end.
-    pub has_finished: bool,
-    /// The update that it last trained in each round.
-    trained: BTreeMap<u64, Vec<f32>>,
+    /// How many of its agents have yet to see their study end.
+    pub agents_at_work: usize,
+    /// The update that it last trained in each round of each study.
+    trained: BTreeMap<(StudyNumber, u64), Vec<f32>>,
 }
 
 /// An agent that the coordinator has shut out stops, and is started again this much later.
 const RESTART_AFTER: Ms = 5_000;
 
-/// Starts the agent on the current runtime.
+/// Starts an agent for each study on the current runtime. They share the kit and the disk.
 pub fn start(site: usize) {
-    let agent = env::with(|env| {
-        env.sites[site].has_finished = false;
-        let (kit, approval) = (env.cast.site_kit(site), env.cast.approval.clone());
-        Agent::new(kit, approval, env.sites[site].disk.mount(), RandomTrainer { site })
+    let studies = env::with(|env| {
+        env.sites[site].agents_at_work = env.studies().len();
+        env.studies()
+    });
+    studies.for_each(|study| start_agent(site, study));
+}
+
+fn start_agent(site: usize, study: StudyNumber) {
+    // If the disk has failed, the machine is about to crash.
+    let Ok(state) = env::with(|env| env.sites[site].state(study)) else { return };
+    let agent = about(study, |env| {
+        Agent::new(env.cast.site_kit(site), env.cast.approval.clone(), state, RandomTrainer { site, study })
     });
     tokio::spawn(async move {
-        let ending = agent.map_links(|node| Tap { site, node }).run().await;
+        let ending = agent.map_links(|node| Tap { site, study, node }).run().await;
         env::with(|env| match ending {
-            Ok(()) => env.sites[site].has_finished = true,
+            Ok(()) => env.sites[site].agents_at_work -= 1,
             Err(Stopped::ShutOut(_)) => env.ailments_mut(Party::Site(site)).down = env.now + RESTART_AFTER,
             Err(Stopped::Disk(_)) if env.sites[site].disk.has_failed() => {}
             Err(stopped) => env.history.accusations.push((site, stopped.to_string())),
         });
     });
+}
+
+impl Site {
+    fn state(&self, study: StudyNumber) -> io::Result<Disk> {
+        if study == 0 { Ok(self.disk.mount()) } else { self.disk.mount().sub("second") }
+    }
 }
 
 impl Env {

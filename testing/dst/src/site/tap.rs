@@ -15,24 +15,26 @@ use wardround_site::{Link, ModelPieces, UploadPieces, memory_on};
 
 use crate::env::{self, Env};
 use crate::history::Update;
+use crate::studies::{StudyNumber, about};
 
 /// One site's link to one node.
 pub struct Tap {
     pub site: usize,
+    pub study: StudyNumber,
     pub node: Node,
 }
 
 impl Link for Tap {
     async fn poll(&self, poll: &Poll, on_heartbeat: impl Fn() + Send + Sync) -> Result<SiteEvents, Error> {
         let site_events = self.node.poll_with_heartbeats(poll, on_heartbeat).await?;
-        env::with(|env| {
+        about(self.study, |env| {
             site_events.events.iter().for_each(|event| env.history.heard(site_events.cursor.round, event))
         });
         Ok(site_events)
     }
 
     async fn send(&self, message: &SiteMessage) -> Result<(), Error> {
-        env::with(|env| {
+        about(self.study, |env| {
             env.history.sent(&self.name(env), message);
             self.leak_if_planted(message, env);
         });
@@ -41,9 +43,11 @@ impl Link for Tap {
 
     async fn offer(&self, signed: &Signed<Upload>) -> Result<Offer, Error> {
         let upload = &signed.body;
-        env::with(|env| {
-            let (samples, values) =
-                (env.cast.hospitals[self.site].samples, env.sites[self.site].trained[&upload.round].clone());
+        about(self.study, |env| {
+            let (samples, values) = (
+                env.cast.hospitals[self.site].samples,
+                env.sites[self.site].trained[&(self.study, upload.round)].clone(),
+            );
             let updates = &mut env.history.round(upload.round).updates;
             updates.entry(upload.hash).or_insert(Update { upload: upload.clone(), samples, values });
         });
@@ -56,7 +60,7 @@ impl Link for Tap {
 
     async fn upload(&self, query: UploadQuery, rest: UploadPieces) -> Result<Receipt, Error> {
         let round = query.round;
-        let is_damaged = env::with(|env| {
+        let is_damaged = about(self.study, |env| {
             let is_damaged =
                 query.offset == 0 && env.is_stormy() && env.chance(env.plan.storm.spoiled_uploads);
             let intact = (!is_damaged).then(|| self.name(env));
@@ -90,7 +94,7 @@ impl Link for Tap {
     }
 
     fn beside(&self, address: NodeAddress) -> Option<Self> {
-        Some(Self { site: self.site, node: self.node.beside(address) })
+        Some(Self { node: self.node.beside(address), ..*self })
     }
 }
 
@@ -102,7 +106,7 @@ impl Tap {
     /// Notes a refusal that came from a wrong clock.
     fn note_verdict<T>(&self, round: u64, answer: Result<T, Error>) -> Result<T, Error> {
         if let Err(Error::Refused { reason: Refusal::MembershipEnded, .. }) = answer {
-            env::with(|env| {
+            about(self.study, |env| {
                 let is_member = env.is_in_good_standing(&self.name(env));
                 env.history.round(round).misjudged |= is_member;
             });
@@ -112,11 +116,11 @@ impl Tap {
 
     /// A site has one upload in a round, which `check::write_ahead` sees to.
     fn note_receipt(&self, round: u64, receipt: &Receipt) {
-        env::with(|env| {
+        about(self.study, |env| {
             let name = self.name(env);
-            let mut uploads = env.history.rounds[&round].updates.values().map(|update| &update.upload);
+            let mut uploads = env.history.study.rounds[&round].updates.values().map(|update| &update.upload);
             let upload = uploads.find(|upload| upload.site == name).expect("it was offered first").clone();
-            env.history.receipts.push((upload, receipt.checkpoint.body.size - 1));
+            env.history.study.receipts.push((upload, receipt.checkpoint.body.size - 1));
         });
     }
 
@@ -143,7 +147,7 @@ impl Tap {
         is_leaked: fn(&Option<Share>) -> bool,
         env: &mut Env,
     ) -> Option<()> {
-        let (name, memory) = (self.name(env), memory_on(&env.sites[self.site].disk.mount())?);
+        let (name, memory) = (self.name(env), memory_on(&env.sites[self.site].state(self.study).ok()?)?);
         let round = env.history.round(release.round);
         let (secrets, holder_index) = (memory.secrets()?, round.committee.as_ref()?.holder_index_of(&name)?);
         let members = &round.holding.as_ref()?.cohort.members;

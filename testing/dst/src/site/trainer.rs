@@ -7,9 +7,11 @@ use wardround_trainer::{Failure, Task, Trained, Trainer};
 
 use crate::cast::TRAINING_MS;
 use crate::env::{self, Env};
+use crate::studies::StudyNumber;
 
 pub struct RandomTrainer {
     pub site: usize,
+    pub study: StudyNumber,
 }
 
 impl Trainer for RandomTrainer {
@@ -30,7 +32,7 @@ impl Trainer for RandomTrainer {
             let size = update_size(task.version, env);
             let parameters = 0..task.model.layout().parameters();
             let update: Vec<_> = parameters.map(|_| env.rng.random_range(-size..size)).collect();
-            env.sites[self.site].trained.insert(task.round, update.clone());
+            env.sites[self.site].trained.insert((self.study, task.round), update.clone());
             Ok(Trained { update, evaluation: None })
         })
     }

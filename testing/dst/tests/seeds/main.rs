@@ -63,6 +63,7 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
         "round: saved after every storing node of a sealed batch restarted",
         "round: sites left out",
         "round: sparse ring",
+        "study: finished beside another",
         "withdrew: KeysLost",
         "withdrew: UpdateLost",
     ];
