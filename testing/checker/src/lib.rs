@@ -13,12 +13,14 @@ mod record;
 mod rounds;
 mod run;
 mod signatures;
+mod studies;
 mod tree;
 
 pub use findings::Violation;
 pub use run::{Run, Unreadable};
+pub use studies::{check_folder, check_studies};
 
-/// Every promise that the run broke.
+/// Every promise that one study of a run broke.
 pub fn check(run: &Run) -> Vec<Violation> {
     let mut found = findings::Findings::default();
     for promise in promises::ALL {

@@ -25,6 +25,8 @@ pub struct Line {
     #[serde(skip)]
     pub clock_error_ms: i64,
     pub study: Option<String>,
+    #[serde(skip)]
+    pub is_of_another_study: bool,
     #[serde(flatten)]
     pub event: Event,
 }
@@ -149,11 +151,32 @@ impl Log {
                 at: 0,
                 clock_error_ms: 0,
                 study: None,
+                is_of_another_study: false,
                 event: Event::Unreadable,
             };
             Line { text: text.into(), ..serde_json::from_str(text).unwrap_or(unreadable) }
         });
         Self { lines: lines.collect(), tree: Tree::of(export.lines()) }
+    }
+
+    /// Blanks the events of the other studies that the log starts. The lines stay, so that each keeps its `seq`.
+    ///
+    /// A conviction holds in all studies, and a refusal may be filed under any.
+    pub fn set_other_studies_aside(&mut self, own: &str) {
+        let mut others = BTreeSet::new();
+        for line in &mut self.lines {
+            if let Event::StudyStarted { charter, .. } = &line.event
+                && charter.body.name != own
+            {
+                others.insert(charter.body.name.clone());
+            }
+            line.is_of_another_study = line.study.as_ref().is_some_and(|study| others.contains(study));
+            if line.is_of_another_study
+                && !matches!(line.event, Event::Convicted { .. } | Event::Refused { .. })
+            {
+                line.event = Event::Other;
+            }
+        }
     }
 
     pub fn charter(&self) -> Option<&Signed<Charter>> {

@@ -1,9 +1,9 @@
-//! The evidence of one run: its record, and each node's audit export.
+//! The evidence of one study in one run: its record, and each node's audit export.
 
 use std::collections::BTreeMap;
+use std::io;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
-use std::{fs, io};
+use std::path::PathBuf;
 
 use crate::cluster_config::ClusterConfig;
 use crate::faults::Faults;
@@ -35,18 +35,18 @@ pub enum Unreadable {
 }
 
 impl Run {
-    /// Reads `record.jsonl` and `audit/node-N.jsonl`. A missing export is for [`check`](crate::check) to report.
-    pub fn load(folder: &Path) -> Result<Self, Unreadable> {
-        let path = folder.join("record.jsonl");
-        let record = fs::read_to_string(&path).map_err(|cause| Unreadable::File { path, cause })?;
-        Self::parse(&record, |node| {
-            let export = fs::read(folder.join(format!("audit/node-{node}.jsonl"))).ok()?;
-            Some(String::from_utf8_lossy(&export).into())
-        })
+    /// For a run of one study. A missing export is for [`check`](crate::check) to report.
+    pub fn parse(record: &str, export_of: impl Fn(u64) -> Option<String>) -> Result<Self, Unreadable> {
+        Self::parse_study(record.lines().zip(1..), None, export_of)
     }
 
-    pub fn parse(record: &str, export_of: impl Fn(u64) -> Option<String>) -> Result<Self, Unreadable> {
-        let entries = record.lines().zip(1..).map(|(text, line)| {
+    /// `lines` are those of the record that concern the study, each with its number.
+    pub(crate) fn parse_study<'a>(
+        lines: impl Iterator<Item = (&'a str, usize)>,
+        study: Option<&str>,
+        export_of: impl Fn(u64) -> Option<String>,
+    ) -> Result<Self, Unreadable> {
+        let entries = lines.map(|(text, line)| {
             serde_json::from_str::<Entry>(text).map_err(|cause| Unreadable::Entry { line, cause })
         });
         let mut record = entries.collect::<Result<Vec<_>, _>>()?;
@@ -61,6 +61,7 @@ impl Run {
             cluster_config.last_nodes().filter_map(|node| Some((node, export_of(node)?))).collect();
         let longest = exports.values().max_by_key(|export| export.len());
         let mut log = longest.map_or_else(|| Log::parse(&lines_seen(&record)), |export| Log::parse(export));
+        study.iter().for_each(|study| log.set_other_studies_aside(study));
         let faults = Faults::of(&record);
         let errors_ms = faults.errors_of_the_cluster_ms(alliance.replicas);
         log.lines.iter_mut().for_each(|line| line.allow_for(&errors_ms, &span_us(&record)));

@@ -32,6 +32,13 @@ pub struct Charter {
     pub name: String,
     pub first_model: String,
     pub colluders: usize,
+    #[serde(default)]
+    pub members: Members,
+}
+
+#[derive(Default, Deserialize)]
+pub struct Members {
+    pub sites: Option<Vec<String>>,
 }
 
 impl Signed<Membership> {

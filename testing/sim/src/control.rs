@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::{Certificate, NodeAddress, Time};
 
 use crate::folder::RunFolder;
-use crate::record::Entry;
+use crate::record::Filed;
 use crate::runner::Usage;
 use crate::scenario::GarbageKind;
 use crate::world::Part;
@@ -35,11 +35,14 @@ pub struct Welcome {
 /// From the runner to a host.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
+    /// For the agent that this site runs for this study.
     Site {
+        study: usize,
         site: usize,
         order: SiteOrder,
     },
     Proceed {
+        study: usize,
         ask: u64,
     },
     /// Let delayed uploads arrive, then exit.
@@ -94,17 +97,18 @@ pub enum Deed {
 /// From a host to the runner.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Word {
-    Note(Box<Entry>),
+    Note(Box<Filed>),
+    /// The host cannot play its part, through no fault of the system.
+    OwnFailure(String),
     Reached {
         ask: u64,
+        study: usize,
         site: usize,
         round: u64,
         point: Point,
     },
     /// The agent is gone, and has let go of its files.
-    Stopped {
-        site: usize,
-    },
+    Stopped,
     /// A host's last word.
     Used(Usage),
 }

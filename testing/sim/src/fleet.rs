@@ -90,7 +90,8 @@ fn unpack(Welcome { files }: Welcome, folder: &RunFolder) -> anyhow::Result<()> 
 fn open_record(folder: &Path) -> anyhow::Result<(Vec<Fact>, Recorder)> {
     let path = RunFolder::at(folder).record();
     let text = fs::read_to_string(&path).with_context(|| format!("no run in {}", folder.display()))?;
-    let lines = text.lines().filter(|line| !line.contains(r#""party":"#));
+    let is_of_a_further_study = |line: &str| line.starts_with(r#"{"study":"simulation-"#);
+    let lines = text.lines().filter(|line| !line.contains(r#""party":"#) && !is_of_a_further_study(line));
     let entries = lines.filter_map(|line| serde_json::from_str::<record::Entry>(line).ok());
     Ok((entries.map(|entry| entry.fact).collect(), Recorder::append_to(&path)?))
 }

@@ -8,18 +8,20 @@ use serde::{Deserialize, Serialize};
 use wardround_identity::Name;
 
 use crate::scenario::Scenario;
-use crate::world::World;
+use crate::world::{World, study_name};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RunFolder {
     pub root: PathBuf,
     /// Holds each site's state. It is inside `root`, unless there are so many sites that it lives in memory.
     pub site_states: PathBuf,
+    /// Which of the run's studies [`Self::world`], the models and the sites' states are of.
+    pub study: usize,
 }
 
 impl RunFolder {
     pub fn at(root: &Path) -> Self {
-        Self { root: root.into(), site_states: root.join("sites") }
+        Self { root: root.into(), site_states: root.join("sites"), study: 0 }
     }
 
     pub(crate) fn fresh(root: &Path) -> anyhow::Result<Self> {
@@ -29,8 +31,21 @@ impl RunFolder {
     }
 
     pub fn world(&self) -> anyhow::Result<World> {
+        Ok(World::of_study(&self.whole_scenario()?, self.study))
+    }
+
+    pub fn whole_scenario(&self) -> anyhow::Result<Scenario> {
         let text = fs::read_to_string(self.scenario()).context("cannot read the run's scenario")?;
-        Ok(World::new(Scenario::parse(&text)?))
+        Ok(Scenario::parse(&text)?)
+    }
+
+    pub fn of_study(&self, study: usize) -> Self {
+        Self { study, ..self.clone() }
+    }
+
+    /// Holds the study's file and its models.
+    pub fn study_folder(&self) -> PathBuf {
+        self.for_study_in(&self.root)
     }
 
     pub fn scenario(&self) -> PathBuf {
@@ -46,7 +61,7 @@ impl RunFolder {
     }
 
     pub fn model(&self, version: u64) -> PathBuf {
-        self.root.join(format!("models/{version}.safetensors"))
+        self.study_folder().join(format!("models/{version}.safetensors"))
     }
 
     pub fn kit(&self, party: &Name) -> PathBuf {
@@ -71,11 +86,20 @@ impl RunFolder {
     }
 
     pub fn site_state(&self, site: &Name) -> PathBuf {
-        self.site_states.join(site.as_str())
+        self.for_study_in(&self.site_states).join(site.as_str())
+    }
+
+    /// The first study's files lie in `folder` itself, and each further study has a subfolder.
+    fn for_study_in(&self, folder: &Path) -> PathBuf {
+        if self.study == 0 {
+            folder.into()
+        } else {
+            folder.join("studies").join(study_name(self.study).as_str())
+        }
     }
 
     pub(crate) fn create(&self, scenario: &str) -> std::io::Result<()> {
-        for part in ["archive", "audit", "models", "kits", "logs", "nodes"] {
+        for part in ["archive", "audit", "kits", "logs", "nodes"] {
             fs::create_dir_all(self.root.join(part))?;
         }
         fs::create_dir_all(&self.site_states)?;

@@ -10,6 +10,7 @@ pub mod fleet;
 mod folder;
 mod garbage;
 mod network;
+mod own_failures;
 mod random;
 pub mod record;
 mod runner;
@@ -26,14 +27,15 @@ pub use folder::RunFolder;
 pub use random::{RandomScenario, any_scenario};
 pub use runner::{Fleet, Footprint, Held, Launcher, Venue};
 pub use verdict::{
-    Auroc, CoordinatorReport, FaultReport, Report, SiteReport, VersionReport, broken_promises,
+    Auroc, CoordinatorReport, FaultReport, Report, SiteReport, StudyReport, VersionReport, broken_promises,
 };
 
 /// Plays the scenario in `text`. All that the run leaves behind is in `folder`, which must be new or empty.
 ///
 /// `settings` are lines of `study.toml`, for trying other values than the defaults.
 pub async fn run(text: &str, settings: &str, folder: &Path, venue: Venue) -> anyhow::Result<Report> {
-    let many_sites = scenario::Scenario::parse(text)?.study.enrolled > runner::MOST_PROCESSES;
+    let agents: usize = scenario::Scenario::parse(text)?.studies().map(|it| it.study.enrolled).sum();
+    let many_sites = agents > runner::MOST_PROCESSES;
     let settings =
         settings.parse().context("a setting is not a line of study.toml; write it as key=value")?;
     let mut folder = RunFolder::fresh(folder)?;

@@ -37,6 +37,27 @@ fn a_study_survives_every_kind_of_fault() {
 }
 
 #[test]
+fn four_studies_at_once_each_keep_every_promise_through_faults_and_a_saboteur() {
+    let report = pass("several_studies.toml");
+    let saved = report["by_study"].as_array().unwrap().iter().map(|study| study["saved_versions"].as_u64());
+    assert!(saved.eq([6, 6, 6, 20].map(Some)), "{report:#}");
+}
+
+#[test]
+fn running_out_of_open_files_is_the_simulators_failure_and_breaks_no_promise() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut command = Command::new("sh");
+    command.args(["-c", r#"ulimit -n 90 && exec "$@""#, "sh", env!("CARGO_BIN_EXE_wardround-sim"), "sim"]);
+    command
+        .arg(Path::new(SCENARIOS).join("several_studies.toml"))
+        .args(["--keep", "run", "--report", "report"]);
+    let output = command.current_dir(&folder).output().unwrap();
+    let report: Value = serde_json::from_slice(&fs::read(folder.path().join("report")).unwrap()).unwrap();
+    assert!(!output.status.success() && report["violations"] == serde_json::json!([]), "{report:#}");
+    assert!(report["not_run"].to_string().contains("ran out of open files"), "{report:#}");
+}
+
+#[test]
 fn wrong_clocks_lock_nobody_out_and_one_of_them_costs_nothing() {
     let (_, audit) = pass_with_audit("wrong_clocks.toml");
     // Until version 9 is saved, only one clock is wrong at a time.

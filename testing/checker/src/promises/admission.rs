@@ -34,12 +34,26 @@ pub fn check(run: &Run, found: &mut Findings) {
             Event::Convicted { site } => _ = roster.convicted.insert(site),
             Event::Reinstated { site } => _ = roster.convicted.remove(site.as_str()),
             Event::Accepted(acceptance) => {
+                named_in_charter(run, line, acceptance, found);
                 authorized(&roster, study, line, acceptance, found);
                 timely(&rounds[&acceptance.upload.round], line.seq, acceptance, found);
             }
             _ => {}
         }
     }
+}
+
+fn named_in_charter(run: &Run, line: &Line, acceptance: &Acceptance, found: &mut Findings) {
+    let (site, sites) =
+        (&acceptance.upload.site, run.log.charter().and_then(|it| it.body.members.sites.as_ref()));
+    let is_named = sites.is_none_or(|sites| sites.contains(site));
+    require!(
+        found,
+        "admission.in_study",
+        is_named,
+        "line {} accepts {site}, which the charter does not name",
+        line.seq
+    );
 }
 
 fn authorized(roster: &Roster, study: &str, line: &Line, acceptance: &Acceptance, found: &mut Findings) {

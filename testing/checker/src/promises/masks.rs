@@ -49,6 +49,32 @@ fn look_random(run: &Run, found: &mut Findings) {
     }
 }
 
+/// The first words of each site's uploads in the studies checked so far, by site and round.
+#[derive(Default)]
+pub struct AcrossStudies(BTreeMap<(String, u64), Vec<(String, Words)>>);
+
+type Words = Vec<u32>;
+
+impl AcrossStudies {
+    /// A site has the same key, and often the same round number and model, in two studies. Its masks must still differ.
+    pub fn check(&mut self, study: &str, run: &Run, found: &mut Findings) {
+        let with_bytes = run.honest_uploads().filter(|(_, exchange, _)| !exchange.first_words.is_empty());
+        for (_, exchange, Upload { round, site, .. }) in with_bytes {
+            let (words, earlier) = (&exchange.first_words, self.0.entry((site.clone(), *round)).or_default());
+            for (other, old) in earlier.iter().filter(|(other, _)| other != study) {
+                let alike = are_small(words.iter().zip(old).map(|(new, old)| new.wrapping_sub(*old)));
+                require!(
+                    found,
+                    "masks.own_to_each_study",
+                    !alike,
+                    "{site} masked round {round} as it did in {other}"
+                );
+            }
+            earlier.push((study.into(), words.clone()));
+        }
+    }
+}
+
 fn are_small(words: impl Iterator<Item = u32>) -> bool {
     words.filter(|word| word.cast_signed().unsigned_abs() < SMALL).count() >= TOO_MANY_SMALL
 }

@@ -6,7 +6,7 @@ mod durability;
 mod holders;
 mod kept;
 mod majority;
-mod masks;
+pub mod masks;
 mod one_log;
 mod quorum;
 mod receipts;

@@ -65,10 +65,10 @@ fn signed(run: &Run, found: &mut Findings) {
     require!(found, "one_log.signed", ends_signed, "the export does not end on a checkpoint");
 }
 
-/// A run has one study. Every line about it or its rounds names it, and no line names another.
+/// Every line about the study or its rounds names it, and no line names a study that was never started.
 fn names_the_study(run: &Run, found: &mut Findings) {
     let name = run.log.charter().map(|charter| &charter.body.name);
-    for line in &run.log.lines {
+    for line in run.log.lines.iter().filter(|line| !line.is_of_another_study) {
         let is_about_it = rounds::round_of(&line.event).is_some()
             || matches!(line.event, Event::StudyStarted { .. } | Event::StudyFinished);
         let is_right = line.study.as_ref() == name || line.study.is_none() && !is_about_it;

@@ -46,10 +46,13 @@ fn refusal_logged(
     found: &mut Findings,
 ) {
     let Exchange { party, node, request, .. } = exchange;
-    let logged = match seq.and_then(|seq| run.log.lines.get(seq)).map(|line| &line.event) {
+    let line = seq.and_then(|seq| run.log.lines.get(seq));
+    let logged = match line.map(|line| &line.event) {
         Some(Event::Refused { round, site, reason, count }) => {
             let names_party = site.as_ref().map_or(given == "unknown_credential", |site| site == party);
-            let names_round = site.is_none() || request.upload().is_none_or(|upload| upload.round == *round);
+            let names_study = line.is_some_and(|line| !line.is_of_another_study);
+            let names_round =
+                site.is_none() || request.upload().is_none_or(|upload| names_study && upload.round == *round);
             names_party && names_round && reason == given && told <= *count
         }
         _ => false,

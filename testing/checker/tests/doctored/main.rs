@@ -7,6 +7,7 @@ mod log;
 mod privacy;
 mod signing;
 mod story;
+mod studies;
 mod versions;
 
 #[test]

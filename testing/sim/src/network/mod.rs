@@ -2,6 +2,8 @@
 
 mod proxy;
 mod rate;
+mod relays;
 
 pub use proxy::{Direction, Firewall, Path, Proxy};
 pub use rate::Rate;
+pub use relays::Relay;

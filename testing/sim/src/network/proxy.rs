@@ -13,6 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Rate;
+use crate::own_failures;
 use crate::record::now_us;
 
 /// Listens until it is dropped, which also ends its connections.
@@ -56,6 +57,7 @@ pub struct Direction {
     pub backlog_us: Arc<AtomicU64>,
 }
 
+const WHO: &str = "a simulated link";
 /// The most bytes in flight on a path that has no rate.
 const LARGEST_WINDOW: usize = 16 << 20;
 /// Timers fire late, which adds to a path's delay.
@@ -65,16 +67,30 @@ const LARGEST_PIECE: usize = 64 * 1024;
 /// its sender.
 const SOCKET_BUFFER: u32 = 256 * 1024;
 
+/// Every proxy listens on this port, at a loopback address of its own. With a port each, the 30,000 proxies of 10,000
+/// sites would take more than the kernel has for outgoing connections.
+const PORT: u16 = 17_000;
+
 impl Proxy {
     pub fn start(to: SocketAddr, path: Path) -> io::Result<Self> {
-        let socket = socket()?;
-        socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
-        let listener = socket.listen(4096)?;
+        let listener = loop {
+            let (socket, [a, b, c]) = (socket()?, rand::random::<[u8; 3]>().map(|byte| byte.clamp(1, 254)));
+            match socket.bind((Ipv4Addr::new(127, a, b, c), PORT).into()) {
+                Ok(()) => break socket.listen(4096)?,
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse && !is_taken_everywhere() => {}
+                Err(error) => return Err(error),
+            }
+        };
         let address = listener.local_addr()?;
         let mut accepting = JoinSet::new();
         accepting.spawn(accept(listener, to, path));
         Ok(Self { address, _accepting: accepting })
     }
+}
+
+/// Whether another program listens on [`PORT`] at every address. No proxy takes this one.
+fn is_taken_everywhere() -> bool {
+    std::net::TcpStream::connect((Ipv4Addr::LOCALHOST, PORT)).is_ok()
 }
 
 impl Path {
@@ -167,7 +183,10 @@ async fn accept(listener: TcpListener, to: SocketAddr, path: Path) {
     loop {
         match listener.accept().await {
             Ok((caller, _)) => drop(connections.spawn(connection(caller, to, path.clone()))),
-            Err(_out_of_files) => sleep(Duration::from_millis(50)).await,
+            Err(error) => {
+                own_failures::note_if_shortage(WHO, &error);
+                sleep(Duration::from_millis(50)).await;
+            }
         }
         while connections.try_join_next().is_some() {}
     }
@@ -190,7 +209,8 @@ async fn relay(caller: &mut TcpStream, to: SocketAddr, path: &Path) -> io::Resul
     path.until_firewall(|firewall| firewall == Firewall::Open).await;
     path.outbound.uncut().await;
     path.inbound.uncut().await;
-    let mut callee = socket()?.connect(to).await?;
+    let connecting = async { socket()?.connect(to).await };
+    let mut callee = connecting.await.inspect_err(|error| _ = own_failures::note_if_shortage(WHO, error))?;
     caller.set_nodelay(true)?;
     callee.set_nodelay(true)?;
     let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());

@@ -14,7 +14,19 @@ use wardround_identity::{Digest, Name, PublicKey};
 use wardround_protocol::{Sickness, Version};
 use wardround_secagg::encoding::{Calibration, Weights};
 
-use crate::scenario::{DiskOnReturn, FaultAction};
+use crate::own_failures;
+use crate::scenario::{DiskOnReturn, FaultAction, Scenario};
+use crate::world::{Cast, World, site_name, study_name};
+
+/// One line of the record.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Filed {
+    /// Left out if the entry concerns every study, as all do in a run of one study.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub study: Option<Name>,
+    #[serde(flatten)]
+    pub entry: Entry,
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
@@ -161,6 +173,30 @@ pub struct Fault {
     pub hours: Option<f64>,
 }
 
+impl Fact {
+    pub(crate) fn attempt(world: &World, cast: &Cast, round: u64) -> Self {
+        Self::Attempt {
+            round,
+            version: cast.version,
+            attempt: cast.attempt,
+            ideal_s: cast.ideal_s(world),
+            training_s: cast.parts.iter().map(|(site, part)| (site_name(*site), part.training_s)).collect(),
+            dropouts: cast.dropouts.keys().copied().map(site_name).collect(),
+        }
+    }
+
+    /// Whether it is about the nodes, the one audit log or a whole hospital.
+    fn concerns_every_study(&self) -> bool {
+        match self {
+            Self::Exchange(exchange) => matches!(exchange.request, Request::Audit { .. }),
+            Self::Struck { blow, .. } => blow.starts_with("reboot"),
+            Self::Fault(_) | Self::Healed { .. } | Self::Elected { .. } | Self::SteppedAside(_) => true,
+            Self::Replacing { .. } | Self::Replaced { .. } => true,
+            _ => false,
+        }
+    }
+}
+
 impl Fault {
     /// A fault with no details, which no event of the scenario has caused.
     pub fn by_hand(action: FaultAction, nodes: Vec<u64>) -> Self {
@@ -186,11 +222,19 @@ impl Fault {
 
 /// Takes entries from any task. They reach the file at once, so a run that is killed leaves its record.
 #[derive(Clone)]
-pub struct Recorder(Arc<dyn Fn(Entry) + Send + Sync>);
+pub struct Recorder {
+    sink: Arc<dyn Fn(Filed) + Send + Sync>,
+    study: Option<Name>,
+}
 
 impl Recorder {
-    pub fn new(sink: impl Fn(Entry) + Send + Sync + 'static) -> Self {
-        Self(Arc::new(sink))
+    pub fn new(sink: impl Fn(Filed) + Send + Sync + 'static) -> Self {
+        Self { sink: Arc::new(sink), study: None }
+    }
+
+    /// A recorder that files its entries under this study, if the scenario has several.
+    pub fn about(&self, study: usize, whole: &Scenario) -> Self {
+        Self { sink: self.sink.clone(), study: whole.studies().nth(1).map(|_| study_name(study)) }
     }
 
     pub fn create(path: &Path) -> io::Result<Self> {
@@ -203,25 +247,32 @@ impl Recorder {
         let file = File::options().append(true).open(path)?;
         Ok(Self::new(move |entry| {
             if let Err(error) = (&file).write_all(&json_line(&entry)) {
-                tracing::error!(%error, "the record is incomplete");
+                own_failures::note(format!("the record is incomplete: {error}"));
             }
         }))
     }
 
     pub fn note(&self, fact: Fact) {
-        self.add(Entry { at_us: now_us(), fact });
+        let study = self.study.clone().filter(|_| !fact.concerns_every_study());
+        self.add(Filed { study, entry: Entry { at_us: now_us(), fact } });
     }
 
-    pub fn add(&self, entry: Entry) {
-        self.0(entry);
+    pub fn add(&self, filed: Filed) {
+        (self.sink)(filed);
     }
 }
 
-/// The entries in order of time.
-pub fn read(path: &Path) -> anyhow::Result<Vec<Entry>> {
-    let lines = BufReader::new(File::open(path)?).lines();
-    let mut entries =
-        lines.map(|line| Ok(serde_json::from_str(&line?)?)).collect::<anyhow::Result<Vec<Entry>>>()?;
+/// The entries that concern this study, in order of time.
+pub fn read(path: &Path, study: &Name) -> anyhow::Result<Vec<Entry>> {
+    // A line's study comes first in it, so the many lines of other studies need no parsing.
+    let own = format!(r#"{{"study":"{study}","#);
+    let mut entries = Vec::<Entry>::new();
+    for line in BufReader::new(File::open(path)?).lines() {
+        let line = line?;
+        if line.starts_with(&own) || !line.starts_with(r#"{"study":"#) {
+            entries.push(serde_json::from_str(&line)?);
+        }
+    }
     entries.sort_by_key(|entry| entry.at_us);
     Ok(entries)
 }

@@ -10,23 +10,27 @@ mod processes;
 mod stage;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
+use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::director::Director;
+use self::director::further::FurtherStudy;
 pub use self::observe::footprints::{Footprint, Held};
 use self::observe::lookout::Lookout;
 use self::observe::{aftermath, readers};
 use self::processes::cluster::Cluster;
 pub use self::processes::process::{Launcher, Usage};
 pub use self::processes::sites::MOST_PROCESSES;
-use self::processes::sites::Sites;
+use self::processes::sites::{Ask, Sites};
 use self::stage::Stage;
 pub use self::stage::venue::{Fleet, Venue};
 use crate::folder::RunFolder;
+use crate::own_failures;
 use crate::record::now_us;
 use crate::world::seconds;
 
@@ -35,6 +39,7 @@ use crate::world::seconds;
 pub struct Outcome {
     pub violations: Vec<String>,
     pub not_run: Vec<String>,
+    pub own_failures: Vec<String>,
     /// How the venue differed from the real thing, or limited what could be measured.
     pub notes: Vec<String>,
     /// When the runner gave up on a study that had not finished.
@@ -52,43 +57,68 @@ const LAST_FAULTS: Duration = Duration::from_secs(10);
 /// How long healed nodes get to catch up.
 const CATCHING_UP: Duration = Duration::from_secs(60);
 
-/// Fails only if the run could not begin. Whatever goes wrong after that is a violation.
+/// Fails only if the run could not begin. Whatever goes wrong after that is a violation, unless the simulator itself failed.
 pub async fn play(folder: RunFolder, venue: Venue, settings: toml::Table) -> anyhow::Result<Outcome> {
     wardround_net::raise_open_file_limit();
     let stage = Arc::new(Stage::new(folder, venue, settings)?);
     let cluster = Arc::new(Cluster::start(stage.clone())?);
-    open_study(&stage, &cluster).await?;
+    open_studies(&stage, &cluster).await?;
 
     let scenario = &stage.world.scenario;
     let (mut sites, mut asks) = Sites::gather(stage.clone()).await?;
     (0..scenario.study.enrolled).try_for_each(|site| sites.start(site))?;
     let (lookout, mut lines) = Lookout::start(&stage);
-    let mut reading = JoinSet::new();
-    for reader in 0..scenario.readers.count {
-        reading.spawn(readers::read(stage.clone(), stage.reader_kit(reader)?, reader, lookout.hurrier()));
-    }
-    for replica in (0..stage.replicas().len()).filter(|_| scenario.readers.count > 0) {
-        let kit = stage.reader_kit(scenario.readers.count + replica)?;
-        reading.spawn(readers::pry(stage.clone(), kit, replica));
-    }
+    let reading = start_readers(&stage, &lookout)?;
 
+    let (mut further, mut further_saved) = (JoinSet::new(), Vec::new());
+    for ((stage, mut asks), lines) in stage.further.iter().zip(asks.split_off(1)).zip(lines.split_off(1)) {
+        let study = FurtherStudy::new(stage.clone(), sites.agents.clone(), lookout.hurrier());
+        further_saved.push(study.saved.clone());
+        further.spawn(async move {
+            let played = study.run(&mut asks, lines).await;
+            tokio::spawn(release_all(asks));
+            played
+        });
+    }
     let mut director = Director::new(stage.clone(), cluster.clone(), sites, lookout);
-    let limit_s = scenario.expect.give_up_after_s;
-    let played = timeout(seconds(limit_s), director.run(&mut asks, &mut lines)).await;
-    let played =
-        played.unwrap_or_else(|_| Err(anyhow!("stalled: the study had not finished after {limit_s} s")));
-    let releasing = tokio::spawn(async move {
-        while let Some(ask) = asks.recv().await {
-            ask.proceed();
-        }
-    });
-    let outcome = wind_up(&stage, director, reading, played).await;
+    let (limit_s, mut asks) = (scenario.expect.give_up_after_s, asks.remove(0));
+    let played = tokio::select! {
+        played = director.run(&mut asks, &mut lines[0], &mut further) => played,
+        () = sleep(seconds(limit_s)) => Err(anyhow!("stalled: the study had not finished after {limit_s} s")),
+        _ = own_failures::first("the runner") => Err(anyhow!("the run was broken off")),
+    };
+    further.shutdown().await;
+    let releasing = tokio::spawn(release_all(asks));
+    let saved =
+        [director.saved].into_iter().chain(further_saved.iter().map(|saved| saved.load(Relaxed))).collect();
+    let outcome = wind_up(&stage, director, reading, played, saved).await;
     releasing.abort();
     cluster.stop().await;
     Ok(outcome)
 }
 
-async fn open_study(stage: &Stage, cluster: &Cluster) -> anyhow::Result<()> {
+/// Every study has the scenario's readers.
+fn start_readers(first: &Arc<Stage>, lookout: &Lookout) -> anyhow::Result<JoinSet<()>> {
+    let (count, mut reading) = (first.world.scenario.readers.count, JoinSet::new());
+    for stage in [first].into_iter().chain(&first.further).filter(|_| count > 0) {
+        for reader in 0..count {
+            reading.spawn(readers::read(stage.clone(), stage.reader_kit(reader)?, reader, lookout.hurrier()));
+        }
+        for replica in 0..stage.replicas().len() {
+            reading.spawn(readers::pry(stage.clone(), stage.reader_kit(count + replica)?, replica));
+        }
+    }
+    Ok(reading)
+}
+
+/// For a study that is over: no site has to wait any more.
+async fn release_all(mut asks: UnboundedReceiver<Ask>) {
+    while let Some(ask) = asks.recv().await {
+        ask.proceed();
+    }
+}
+
+async fn open_studies(stage: &Stage, cluster: &Cluster) -> anyhow::Result<()> {
     let a_node_fails = async {
         loop {
             cluster.check_alive().await?;
@@ -96,16 +126,18 @@ async fn open_study(stage: &Stage, cluster: &Cluster) -> anyhow::Result<()> {
         }
     };
     tokio::select! {
-        opened = timeout(STARTING, stage.open_study()) => opened.context("the coordinator did not start")?,
+        opened = timeout(STARTING, stage.open_studies()) => opened.context("the coordinator did not start")?,
         failed = a_node_fails => failed,
     }
 }
 
+/// `saved` is the newest version of each study.
 async fn wind_up(
     stage: &Stage,
     mut director: Director,
     mut reading: JoinSet<()>,
     played: anyhow::Result<()>,
+    saved: Vec<u64>,
 ) -> Outcome {
     let (cluster, scenario) = (director.cluster.clone(), &stage.world.scenario);
     let finished = played.is_ok();
@@ -118,7 +150,9 @@ async fn wind_up(
     let (sites, ()) = tokio::join!(director.sites.finish(), director.strikes.mischiefs.finish());
     // A study that broke off may go on, and a line seen after the export would seem lost from it.
     drop(director.lookout);
-    results.push(aftermath::fetch_models(stage, &members, director.saved, timeout).await);
+    for (stage, newest) in stage.all().zip(saved) {
+        results.push(aftermath::fetch_models(stage, &members, newest, timeout).await);
+    }
     // A reader that was refused after the export would name a line that the export lacks.
     reading.shutdown().await;
     results.push(aftermath::export_audits(stage, &members, Instant::now() + timeout).await);
@@ -133,6 +167,7 @@ async fn wind_up(
     Outcome {
         violations,
         not_run: [scenario.not_run.clone(), missed, director.script.senders.never_found(scenario)].concat(),
+        own_failures: own_failures::all(),
         notes,
         broke_off_us,
         coordinator,

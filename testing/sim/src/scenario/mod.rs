@@ -38,6 +38,8 @@ pub struct Scenario {
     pub value_events: Vec<ValueEvent>,
     pub garbage: Vec<Garbage>,
     pub expect: Expect,
+    /// The studies of other shapes that run beside this one and its copies.
+    pub beside: Vec<Scenario>,
     /// What the file asks for that the simulator does not know or cannot inject.
     pub not_run: Vec<String>,
 }
@@ -69,9 +71,18 @@ impl Scenario {
         let table = text.parse().map_err(|error: toml::de::Error| BadScenario::Syntax(error.to_string()))?;
         let mut file = Fields::new(String::new(), table);
         let mut scenario = Self::from_fields(&mut file)?;
+        scenario.beside = file.tables("beside", |table| scenario.with_other_study(table))?;
         scenario.not_run = file.into_unknown();
         scenario.not_run.extend(scenario.beyond_the_simulator());
         Ok(scenario)
+    }
+
+    /// One entry for each study of the run. The first is this one, whose rounds alone set events off.
+    pub fn studies(&self) -> impl Iterator<Item = &Self> {
+        [self]
+            .into_iter()
+            .chain(&self.beside)
+            .flat_map(|shape| std::iter::repeat_n(shape, shape.study.studies))
     }
 
     /// The timing of every event.
@@ -142,9 +153,31 @@ impl Scenario {
             value_events: file.events("value_event", |event| ValueEvent::parse(event, &tensors))?,
             garbage: file.events("garbage", Garbage::parse)?,
             expect: file.table("expect", Expect::parse)?,
+            beside: Vec::new(),
             not_run: Vec::new(),
             study,
             tensors,
+        })
+    }
+
+    /// Reads a `[[beside]]` table: a study with its own tables, on this scenario's nodes and the first of its sites.
+    fn with_other_study(&self, table: &mut Fields) -> Parsed<Self> {
+        let study = table.table("study", Study::parse)?;
+        if study.enrolled > self.study.enrolled {
+            return Err(table.bad("study.enrolled", "must be at most the scenario's own"));
+        }
+        Ok(Self {
+            tensors: table.table("model", |model| Tensor::parse_all(model, &study))?,
+            declared: Declared {
+                round_trip: self.declared.round_trip,
+                ..table.table("declared", Declared::parse)?
+            },
+            training: table.table("training", Training::parse)?,
+            samples: table.table("samples", Samples::parse)?,
+            dropouts: table.table("dropouts", Dropouts::parse)?,
+            study: Study { replicas: self.study.replicas, aggregators: self.study.aggregators, ..study },
+            task: None,
+            ..self.clone()
         })
     }
 

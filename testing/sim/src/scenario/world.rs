@@ -19,6 +19,8 @@ pub struct Study {
     pub replicas: u64,
     pub aggregators: u64,
     pub colluders: Option<u32>,
+    /// How many copies of the study run at once.
+    pub studies: usize,
 }
 
 /// What an operator knows beforehand. Drawn values are clamped to it.
@@ -31,7 +33,7 @@ pub struct Declared {
     pub round_trip: RoundTrip,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Tensor {
     pub name: String,
     pub shape: Vec<usize>,
@@ -120,6 +122,8 @@ pub struct Task {
 /// Far more than one machine can play. Reading a scenario takes memory for each.
 const MOST_SITES: usize = 100_000;
 
+const MOST_STUDIES: usize = 1000;
+
 impl Study {
     pub(super) fn parse(table: &mut Fields) -> Parsed<Self> {
         let enrolled = table.required("enrolled")?;
@@ -131,7 +135,11 @@ impl Study {
             replicas: table.or("replicas", 3)?,
             aggregators: table.or("aggregators", 0)?,
             colluders: table.optional("colluders")?,
+            studies: table.or("studies", 1)?,
         };
+        if !(1..=MOST_STUDIES).contains(&study.studies) {
+            return Err(table.bad("studies", &format!("must be from 1 to {MOST_STUDIES}")));
+        }
         if enrolled > MOST_SITES {
             return Err(table.bad("enrolled", &format!("must be at most {MOST_SITES}")));
         }

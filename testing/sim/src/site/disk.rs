@@ -34,7 +34,8 @@ pub fn open(scenario: &Scenario, state: &Path) -> io::Result<Disk> {
 
 /// Whether the sites' disks skip the writing of their uploads. The report's notes say so.
 pub fn drops_uploads(scenario: &Scenario) -> bool {
-    !has_reboots(scenario) && 4 * scenario.parameters() * scenario.study.invited > MOST_BYTES
+    !has_reboots(scenario)
+        && 4 * scenario.parameters() * scenario.study.invited * scenario.study.studies > MOST_BYTES
 }
 
 fn has_reboots(scenario: &Scenario) -> bool {

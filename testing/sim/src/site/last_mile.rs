@@ -1,10 +1,12 @@
 //! A site's own link, as its region describes it. The proxies run in the site's process, so they scale with sites.
 
+use std::collections::BTreeMap;
 use std::net::ToSocketAddrs;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Weak};
 
 use anyhow::Context;
+use parking_lot::Mutex;
 use rand::RngExt;
 use rand_distr::Exp1;
 use tokio::sync::Notify;
@@ -14,17 +16,45 @@ use wardround_identity::NodeAddress;
 use crate::network::{Direction, Path, Proxy, Rate};
 use crate::world::{Draws, World, seconds};
 
+/// The links of one process's sites. A site's agents share its link, which lasts for as long as one of them runs.
+#[derive(Default)]
+pub struct LastMiles(Mutex<BTreeMap<usize, Weak<LastMile>>>);
+
 #[derive(Default)]
 pub struct LastMile {
-    proxies: Vec<Proxy>,
+    /// By node.
+    proxies: BTreeMap<u64, Proxy>,
     resetting: JoinSet<()>,
     /// When the site last had bytes waiting for its uplink.
     pub backlog_us: Arc<AtomicU64>,
 }
 
-impl LastMile {
+impl LastMiles {
     /// Points `nodes` at proxies that share the link's capacity. A site outside every region needs none.
-    pub fn lay(world: &World, site: usize, nodes: &mut [NodeAddress]) -> anyhow::Result<Self> {
+    pub fn connect(
+        &self,
+        world: &World,
+        site: usize,
+        nodes: &mut [NodeAddress],
+    ) -> anyhow::Result<Arc<LastMile>> {
+        let mut links = self.0.lock();
+        let link = match links.get(&site).and_then(Weak::upgrade) {
+            Some(link) => link,
+            None => Arc::new(LastMile::lay(world, site, nodes)?),
+        };
+        links.insert(site, Arc::downgrade(&link));
+        for node in nodes {
+            link.proxies
+                .get(&node.id)
+                .iter()
+                .for_each(|proxy| node.url = format!("https://{}", proxy.address));
+        }
+        Ok(link)
+    }
+}
+
+impl LastMile {
+    fn lay(world: &World, site: usize, nodes: &[NodeAddress]) -> anyhow::Result<Self> {
         let mut last_mile = Self::default();
         let Some(region) = world.region(site) else { return Ok(last_mile) };
         let direction = |mbit: Option<f64>| Direction {
@@ -41,14 +71,13 @@ impl LastMile {
         for node in nodes {
             let address = node.url.trim_start_matches("https://").to_socket_addrs()?.next();
             let proxy = Proxy::start(address.context("a node's host has no address")?, path.clone())?;
-            node.url = format!("https://{}", proxy.address);
-            last_mile.proxies.push(proxy);
+            last_mile.proxies.insert(node.id, proxy);
         }
         if let Some(mean_gap_s) = region.connection_reset_mean_gap_s {
             last_mile.resetting.spawn(reset_now_and_then(
                 path.resets,
                 mean_gap_s,
-                world.draws.of("resets").site(site),
+                world.common_draws.of("resets").site(site),
             ));
         }
         Ok(last_mile)

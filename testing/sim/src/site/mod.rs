@@ -28,21 +28,24 @@ use wardround_site::Agent;
 
 use self::actor::Actor;
 pub use self::disk::drops_uploads;
-use self::last_mile::LastMile;
+use self::last_mile::LastMiles;
 use self::link::Watched;
 use self::trainer::Sleeper;
 use crate::control::{Order, Point, SiteOrder, Word};
 use crate::folder::RunFolder;
+use crate::own_failures;
 use crate::record::{Fact, Recorder, json_line};
 use crate::runner::Usage;
-use crate::world::{Updates, World};
+use crate::world::{Updates, World, study_name};
 
-/// What the sites of one process share.
+/// What the agents of one study in one process share.
 struct Host {
     folder: RunFolder,
     world: World,
-    updates: Updates,
     recorder: Recorder,
+    updates: Arc<Updates>,
+    /// These and the fields below, down to `uploads`, are shared with the other studies.
+    last_miles: Arc<LastMiles>,
     voice: Voice,
     /// Uploads on their way, which may outlive their agents.
     uploads: TaskTracker,
@@ -63,25 +66,28 @@ pub async fn host(
     orders: impl AsyncRead + Unpin,
     runner: impl Write + Send + 'static,
 ) -> anyhow::Result<()> {
-    let host = Arc::new(Host::new(folder, Voice(Arc::new(Mutex::new(runner))))?);
-    let (mut actors, mut agents) = (BTreeMap::new(), BTreeMap::<usize, JoinHandle<()>>::new());
+    let hosts = Host::for_each_study(&folder, Voice(Arc::new(Mutex::new(runner))))?;
+    let voice = hosts[0].voice.clone();
+    tokio::spawn(async move { voice.say(&Word::OwnFailure(own_failures::first("a host of sites").await)) });
+    let (mut actors, mut agents) = (BTreeMap::new(), BTreeMap::<_, JoinHandle<()>>::new());
     let mut orders = BufReader::new(orders).lines();
     while let Some(order) = orders.next_line().await? {
         match serde_json::from_str(&order)? {
-            Order::Site { site, order } => {
+            Order::Site { study, site, order } => {
+                let (host, key) = (&hosts[study], (study, site));
                 let actor =
-                    actors.entry(site).or_insert_with(|| Arc::new(Actor::new(host.clone(), site))).clone();
+                    actors.entry(key).or_insert_with(|| Arc::new(Actor::new(host.clone(), site))).clone();
                 match order {
-                    SiteOrder::Start => _ = agents.insert(site, tokio::spawn(run_agent(actor))),
-                    SiteOrder::Stop => _ = tokio::spawn(stop_agent(actor, agents.remove(&site))),
+                    SiteOrder::Start => _ = agents.insert(key, tokio::spawn(run_agent(actor))),
+                    SiteOrder::Stop => _ = tokio::spawn(stop_agent(actor, agents.remove(&key))),
                     SiteOrder::Mischief(order) => _ = host.uploads.spawn(mischief::make(actor, order)),
                     order => actor.obey(order),
                 }
             }
-            Order::Proceed { ask } => host.answer(ask),
+            Order::Proceed { study, ask } => hosts[study].answer(ask),
             Order::Finish => {
                 agents.values().for_each(JoinHandle::abort);
-                let host = host.clone();
+                let host = hosts[0].clone();
                 tokio::spawn(async move { host.finish().await });
             }
         }
@@ -90,19 +96,33 @@ pub async fn host(
 }
 
 impl Host {
-    fn new(folder: RunFolder, voice: Voice) -> anyhow::Result<Self> {
-        let world = folder.world()?;
-        let to_runner = voice.clone();
+    fn for_each_study(folder: &RunFolder, voice: Voice) -> anyhow::Result<Vec<Arc<Self>>> {
+        let (whole, to_runner) = (folder.whole_scenario()?, voice.clone());
         let recorder = Recorder::new(move |entry| to_runner.say(&Word::Note(Box::new(entry))));
-        let (uploads, asked, unanswered) = Default::default();
-        Ok(Self { updates: Updates::new(&world), folder, world, recorder, voice, uploads, asked, unanswered })
+        let (last_miles, uploads, mut hosts) = (Arc::default(), TaskTracker::new(), Vec::<Arc<Self>>::new());
+        for study in 0..whole.studies().count() {
+            let world = World::of_study(&whole, study);
+            let alike = hosts.iter().find(|host| host.world.scenario.tensors == world.scenario.tensors);
+            hosts.push(Arc::new(Self {
+                folder: folder.of_study(study),
+                recorder: recorder.about(study, &whole),
+                updates: alike.map_or_else(|| Arc::new(Updates::new(&world)), |host| host.updates.clone()),
+                world,
+                last_miles: Arc::clone(&last_miles),
+                voice: voice.clone(),
+                uploads: uploads.clone(),
+                asked: AtomicU64::default(),
+                unanswered: Mutex::default(),
+            }));
+        }
+        Ok(hosts)
     }
 
     /// Waits until the runner lets the site go on.
     async fn ask(&self, site: usize, round: u64, point: Point) {
         let (ask, (answer, answered)) = (self.asked.fetch_add(1, Relaxed), oneshot::channel());
         self.unanswered.lock().insert(ask, answer);
-        self.voice.say(&Word::Reached { ask, site, round, point });
+        self.voice.say(&Word::Reached { ask, study: self.folder.study, site, round, point });
         let _ = answered.await;
     }
 
@@ -129,16 +149,20 @@ async fn run_agent(actor: Arc<Actor>) {
     let host = &actor.host;
     let run = async {
         let mut kit = Kit::load(host.folder.kit(&actor.name))?;
-        let last_mile = LastMile::lay(&host.world, actor.site, &mut kit.nodes)?;
+        let last_mile = host.last_miles.connect(&host.world, actor.site, &mut kit.nodes)?;
         actor.state.send_modify(|state| {
             (state.kit, state.backlog_us) = (Some(kit.clone()), last_mile.backlog_us.clone())
         });
-        let approval = Approvals::in_kit(host.folder.kit(&actor.name)).choose(None)?;
+        let approval =
+            Approvals::in_kit(host.folder.kit(&actor.name)).choose(Some(&study_name(host.folder.study)))?;
         actor.state.send_modify(|state| state.study = approval.charter);
         let agent = Agent::new(kit, approval, host.open_disk(&actor)?, Sleeper(actor.clone()));
         anyhow::Ok(agent.map_links(|node| Watched { node, actor: actor.clone() }).run().await?)
     };
-    if let Err(error) = run.instrument(tracing::info_span!("site", name = %actor.name)).await {
+    if let Err(error) =
+        run.instrument(tracing::info_span!("site", name = %actor.name, study = host.folder.study + 1)).await
+        && !own_failures::note_if_caused_by_shortage("a host of sites", &error)
+    {
         host.recorder.note(Fact::Failed { party: actor.name.to_string(), detail: format!("{error:#}") });
     }
 }
@@ -149,7 +173,7 @@ async fn stop_agent(actor: Arc<Actor>, agent: Option<JoinHandle<()>>) {
     while agent.as_ref().is_some_and(|agent| !agent.is_finished()) || actor.host.open_disk(&actor).is_err() {
         tokio::time::sleep(Duration::from_millis(1)).await;
     }
-    actor.host.voice.say(&Word::Stopped { site: actor.site });
+    actor.host.voice.say(&Word::Stopped);
 }
 
 impl Voice {

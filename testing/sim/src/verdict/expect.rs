@@ -8,13 +8,11 @@ use crate::record::{Entry, Fact};
 use crate::scenario::{Expect, Scenario, SiteEvent};
 
 pub fn unmet(scenario: &Scenario, timeline: &Timeline, record: &[Entry]) -> Vec<String> {
-    let mut unmet = no_save_during_faults(&scenario.expect, &scenario.site_events, timeline, record);
-    unmet.extend(saved_versions(&scenario.expect, timeline));
-    unmet
+    no_save_during_faults(&scenario.expect, &scenario.site_events, timeline, record)
 }
 
-fn saved_versions(expect: &Expect, timeline: &Timeline) -> Option<String> {
-    let saved = timeline.saved.len() as u64;
+/// `saved` counts the versions of all studies.
+pub fn saved_versions(expect: &Expect, saved: u64) -> Option<String> {
     let expected = expect.saved_versions.filter(|expected| *expected != saved)?;
     Some(format!("{saved} versions were saved, not {expected}"))
 }

@@ -9,6 +9,7 @@ mod figures;
 mod records;
 mod replay;
 mod report;
+mod studies;
 mod timeline;
 mod training;
 mod waste;
@@ -21,7 +22,7 @@ use wardround_protocol::Event;
 use self::contributions::Contributions;
 use self::records::Records;
 pub use self::replay::Auroc;
-pub use self::report::{CoordinatorReport, FaultReport, Report, SiteReport, VersionReport};
+pub use self::report::{CoordinatorReport, FaultReport, Report, SiteReport, StudyReport, VersionReport};
 use self::timeline::Timeline;
 use self::training::Training;
 use crate::folder::RunFolder;
@@ -29,14 +30,36 @@ use crate::record::{self, Entry, Fact};
 use crate::runner::Outcome;
 use crate::scenario::{GarbageKind, Moment};
 use crate::site::drops_uploads;
-use crate::world::World;
+use crate::world::{World, study_name};
 
 pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
-    let (world, record) = (folder.world()?, record::read(&folder.record())?);
-    let timeline = Timeline::of(&record);
+    let whole = folder.whole_scenario()?;
+    let of_studies = (0..whole.studies().count()).map(|study| judge_study(&folder.of_study(study), &outcome));
+    let mut report = studies::in_one(of_studies.collect::<anyhow::Result<_>>()?);
+    report.violations.extend(expect::saved_versions(&whole.expect, report.saved_versions));
+    report.violations.splice(..0, [broken_promises(&folder.root)?, outcome.violations].concat());
+    report.notes.splice(..0, outcome.notes);
+    report.not_run = outcome.not_run;
+    report.footprints = outcome.footprints;
+    if !outcome.own_failures.is_empty() {
+        report.unconfirmed = std::mem::take(&mut report.violations);
+        report
+            .not_run
+            .extend(outcome.own_failures.iter().map(|failure| format!("the simulator failed: {failure}")));
+    }
+    Ok(report)
+}
+
+/// The report of one study. It leaves out the checker's findings and the runner's, which cover the whole run.
+fn judge_study(folder: &RunFolder, outcome: &Outcome) -> anyhow::Result<Report> {
+    let name = study_name(folder.study);
+    let (world, record) = (folder.world()?, record::read(&folder.record(), &name)?);
+    let timeline = Timeline::of_study(name, &record);
     let contributions = Contributions::new(&world, &record, &timeline);
     let averages = averages::check(&world, folder, &contributions, &timeline.saved);
-    let mut unmet = expect::unmet(&world.scenario, &timeline, &record);
+    // A scenario's rounds are those of the first study.
+    let mut unmet =
+        if folder.study == 0 { expect::unmet(&world.scenario, &timeline, &record) } else { Vec::new() };
     let auroc = Auroc::of(&world, folder, &contributions, &timeline.saved).unwrap_or_else(|error| {
         unmet.push(format!("the task cannot be replayed: {error:#}"));
         None
@@ -44,17 +67,17 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
     unmet.extend(auroc.and_then(|auroc| auroc.violation(&world.scenario.expect)));
     let (convicted, framed) = convictions(&timeline, &record);
     unmet.extend(framed.iter().map(|site| format!("{site} was convicted, and had sent no garbage")));
-    let broken = broken_promises(&folder.root)?;
     let training = Training::of(&world, &record, &timeline.saved);
     let records = Records::of(&world, &record, &timeline.saved);
     let versions = figures::versions(&world, &record, &timeline, &training, &records);
     let last_stall_s = figures::last_stall_s(&timeline, outcome.broke_off_us);
     Ok(Report {
-        coordinator: CoordinatorReport::of(&outcome),
-        violations: [broken, outcome.violations, timeline.failures.clone(), unmet, averages.violations]
-            .concat(),
-        not_run: outcome.not_run,
-        notes: [outcome.notes, notes(&world, folder, &timeline)].concat(),
+        coordinator: CoordinatorReport::of(outcome),
+        violations: [timeline.failures.clone(), unmet, averages.violations].concat(),
+        not_run: Vec::new(),
+        unconfirmed: Vec::new(),
+        notes: notes(&world, folder, &timeline),
+        by_study: Vec::new(),
         saved_versions: timeline.saved.len() as u64,
         aborted_rounds: timeline.aborted_rounds(),
         clipped_versions: timeline.saved.iter().filter(|saved| saved.clipped_sites > 0).count(),
@@ -73,7 +96,7 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
         stepped_aside: timeline.stepped_aside.clone(),
         elections: elections::unexplained(&world.scenario, &timeline, &record),
         site: figures::site(&timeline, outcome.sites),
-        footprints: outcome.footprints,
+        footprints: Vec::new(),
         records_counted: records.counted(),
         heaviest_counted: records.heaviest_counted(),
         counted_share_by_region: figures::counted_share_by_region(&world, &timeline),
@@ -85,8 +108,7 @@ pub fn judge(folder: &RunFolder, outcome: Outcome) -> anyhow::Result<Report> {
 
 /// What the promise checker finds in a run's folder.
 pub fn broken_promises(folder: &Path) -> anyhow::Result<Vec<String>> {
-    let run = wardround_checker::Run::load(folder)?;
-    Ok(wardround_checker::check(&run).iter().map(ToString::to_string).collect())
+    Ok(wardround_checker::check_folder(folder)?)
 }
 
 /// The convicted sites, and those of them that the scenario had not set to hide garbage.
@@ -107,14 +129,16 @@ fn convictions(timeline: &Timeline, record: &[Entry]) -> (Vec<Name>, Vec<Name>) 
 fn notes(world: &World, folder: &RunFolder, timeline: &Timeline) -> Vec<String> {
     let in_memory =
         (!folder.site_states.starts_with(&folder.root)).then(|| "sites kept their state in memory".into());
-    let late =
-        timeline.faults.iter().filter(|outage| outage.fault.moment != Moment::Saved.to_string()).filter(
-            |outage| {
-                timeline.saved.iter().any(|saved| {
-                    saved.round == outage.fault.round && saved.proposed_us + 1000 < outage.from_us
-                })
-            },
-        );
+    let late = timeline
+        .faults
+        .iter()
+        .filter(|outage| folder.study == 0 && outage.fault.moment != Moment::Saved.to_string())
+        .filter(|outage| {
+            timeline
+                .saved
+                .iter()
+                .any(|saved| saved.round == outage.fault.round && saved.proposed_us + 1000 < outage.from_us)
+        });
     let late =
         late.map(|outage| format!("{} came after its round's version was proposed", outage.fault.event));
     let unkept = drops_uploads(&world.scenario).then(|| {

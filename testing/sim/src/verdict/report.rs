@@ -13,6 +13,8 @@ use crate::scenario::FaultAction;
 pub struct Report {
     pub violations: Vec<String>,
     pub not_run: Vec<String>,
+    /// What would be violations, had the simulator itself not failed. That failure may have caused them.
+    pub unconfirmed: Vec<String>,
     /// How this run differed from the real thing, where it did.
     pub notes: Vec<String>,
     pub saved_versions: u64,
@@ -32,6 +34,8 @@ pub struct Report {
     pub auroc: Option<Auroc>,
     pub wall_s: f64,
     pub ideal_s: f64,
+    pub by_study: Vec<StudyReport>,
+    /// Of the first study. The others' are in `by_study`.
     pub versions: Vec<VersionReport>,
     pub faults: Vec<FaultReport>,
     /// The changes of leader that no injected fault explains.
@@ -47,6 +51,19 @@ pub struct Report {
     pub sites_never_counted: usize,
     pub convicted: Vec<String>,
     pub honest_sites_convicted: usize,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct StudyReport {
+    pub study: String,
+    pub saved_versions: u64,
+    pub aborted_rounds: usize,
+    pub wall_s: f64,
+    pub ideal_s: f64,
+    pub training_kept: Option<f64>,
+    pub records_counted: f64,
+    /// The `seconds` of each version.
+    pub seconds: Vec<f64>,
 }
 
 #[derive(Clone, Debug, Serialize)]

@@ -9,7 +9,7 @@ use crate::record::{Entry, Exchange, Fact, Fault, Reply};
 
 #[derive(Default)]
 pub struct Timeline<'a> {
-    /// The audit log, with the time at which the operator first saw each line.
+    /// The audit log without the lines of other studies, with the time at which the operator first saw each line.
     pub lines: Vec<(u64, Line)>,
     pub saved: Vec<Saved>,
     pub faults: Vec<Outage<'a>>,
@@ -22,6 +22,8 @@ pub struct Timeline<'a> {
     /// By version: when the simulator stopped holding it back, and when any client first knew of it.
     started_us: BTreeMap<u64, u64>,
     seen_us: BTreeMap<u64, u64>,
+    study: Option<Name>,
+    next_seq: u64,
 }
 
 #[derive(Default)]
@@ -44,8 +46,13 @@ pub struct Outage<'a> {
 }
 
 impl<'a> Timeline<'a> {
+    #[cfg(test)]
     pub fn of(record: &'a [Entry]) -> Self {
-        let mut timeline = Self::default();
+        Self::of_study(crate::world::study_name(0), record)
+    }
+
+    pub fn of_study(study: Name, record: &'a [Entry]) -> Self {
+        let mut timeline = Self { study: Some(study), ..Self::default() };
         record.iter().for_each(|entry| timeline.add(entry));
         timeline
     }
@@ -105,7 +112,11 @@ impl<'a> Timeline<'a> {
     }
 
     fn add_line(&mut self, at_us: u64, line: Line) {
-        if line.seq != self.lines.len() as u64 {
+        if line.seq != self.next_seq {
+            return;
+        }
+        self.next_seq += 1;
+        if line.study.is_some() && line.study != self.study {
             return;
         }
         if let Event::Saved { round, version, hash, sites, clipped_sites, clip_norm, .. } = line.event.clone()

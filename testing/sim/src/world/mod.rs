@@ -24,6 +24,8 @@ use crate::scenario::{Among, Region, Scenario};
 pub struct World {
     pub scenario: Scenario,
     pub draws: Draws,
+    /// The draws that are the same in all studies of a run.
+    pub common_draws: Draws,
     /// The sites that `[samples] giants` describes, largest first.
     pub giants: Vec<usize>,
     /// By site, an index into the scenario's regions.
@@ -40,12 +42,19 @@ impl World {
     }
 
     pub fn new(scenario: Scenario) -> Self {
-        let draws = Draws::new(scenario.seed);
+        Self::of_study(&scenario, 0)
+    }
+
+    /// The world of one of [`Scenario::studies`]. Each has its own draws, but a site has the same link in all.
+    pub fn of_study(whole: &Scenario, study: usize) -> Self {
+        let scenario = whole.studies().nth(study).expect("the caller counted the studies").clone();
+        let common_draws = Draws::new(whole.seed);
+        let draws = if study == 0 { common_draws } else { common_draws.of("study").at(study as u64) };
         let mut by_size: Vec<_> =
             (0..scenario.study.enrolled).map(|site| (size(draws, site), site)).collect();
         by_size.sort_by(|a, b| b.0.total_cmp(&a.0));
         let giants = by_size.iter().take(scenario.samples.giants.len()).map(|(_, site)| *site).collect();
-        Self { regions: place_in_regions(&scenario, draws), scenario, draws, giants }
+        Self { regions: place_in_regions(whole, common_draws), scenario, draws, common_draws, giants }
     }
 
     pub fn layout(&self) -> Layout {
@@ -91,7 +100,7 @@ impl World {
     /// A site that is enrolled in mid-study gets the region of a founding site, drawn at random.
     pub fn region(&self, site: usize) -> Option<&Region> {
         let founders = self.regions.len();
-        let drawn = || (self.draws.of("region").site(site).uniform() * founders as f64) as usize;
+        let drawn = || (self.common_draws.of("region").site(site).uniform() * founders as f64) as usize;
         let founder = if site < founders { site } else { drawn() };
         Some(&self.scenario.network.regions[(*self.regions.get(founder)?)?])
     }
@@ -119,6 +128,12 @@ impl World {
 
 pub fn site_name(site: usize) -> Name {
     format!("site-{site}").parse().expect("a letter, then letters, digits and a dash")
+}
+
+/// The first is called `simulation`, and the others `simulation-2`, `simulation-3` and so on.
+pub fn study_name(study: usize) -> Name {
+    let number = if study == 0 { String::new() } else { format!("-{}", study + 1) };
+    format!("simulation{number}").parse().expect("a letter, then letters, digits and a dash")
 }
 
 pub fn site_index(name: &Name) -> Option<usize> {

@@ -7,7 +7,7 @@ use rand_distr::{Exp1, StandardNormal, StudentT};
 use super::{Course, Draws, Network, World};
 use crate::scenario::{Dist, Tensor, ValueChange};
 
-/// The pools, by tensor.
+/// The pools, by tensor. Studies with the same tensors have the same pools, and cut from them at other places.
 pub struct Updates(Vec<Vec<f32>>);
 
 /// One site's update for one version. Any stretch of it can be made without the rest.
@@ -57,7 +57,7 @@ const NONZERO_ROWS: f64 = 0.02;
 impl Updates {
     pub fn new(world: &World) -> Self {
         let tensors = world.scenario.tensors.iter();
-        Self(tensors.map(|tensor| pool(tensor, world.draws.of("pool").of(&tensor.name))).collect())
+        Self(tensors.map(|tensor| pool(tensor, world.common_draws.of("pool").of(&tensor.name))).collect())
     }
 
     /// `version` is the one being made. The attempt plays no part, as a retry trains on the same model and records.

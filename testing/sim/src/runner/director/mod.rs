@@ -3,6 +3,7 @@
 //! It does one thing at a time. So while it injects a fault, every site that reaches a point waits.
 
 mod attempt;
+pub mod further;
 mod holds;
 mod script;
 
@@ -29,7 +30,7 @@ use crate::runner::processes::cluster::Cluster;
 use crate::runner::processes::sites::{Ask, Sites};
 use crate::runner::stage::Stage;
 use crate::scenario::{DiskOnReturn, Moment, SiteAction, Until};
-use crate::world::{Cast, site_index, site_name};
+use crate::world::{Cast, site_index};
 
 pub struct Director {
     stage: Arc<Stage>,
@@ -90,20 +91,22 @@ impl Director {
         }
     }
 
-    /// Until the study has finished.
+    /// Until the study has finished, and the `further` ones have too.
     pub async fn run(
         &mut self,
         asks: &mut UnboundedReceiver<Ask>,
         lines: &mut UnboundedReceiver<Line>,
+        further: &mut JoinSet<anyhow::Result<()>>,
     ) -> anyhow::Result<()> {
         let mut ticks = interval(TICK);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        while !self.finished {
+        while !(self.finished && further.is_empty()) {
             tokio::select! {
                 biased;
                 _ = ticks.tick() => self.tick().await?,
                 Some(strike) = self.strikes.expired() => self.strikes.recover(&mut self.sites, &strike)?,
                 Some(done) = self.chores.join_next() => done??,
+                Some(done) = further.join_next() => done??,
                 Some(line) = lines.recv() => self.hear(line.event).await?,
                 Some(ask) = asks.recv() => self.answer(Instant::now(), ask).await?,
             }
@@ -155,14 +158,7 @@ impl Director {
         let mut cast = Cast::new(world, version, attempt, invited);
         self.script.change_values(world, &mut cast, round, &self.stage.recorder);
         let cues = self.script.write(world, &mut cast);
-        self.stage.recorder.note(Fact::Attempt {
-            round,
-            version,
-            attempt,
-            ideal_s: cast.ideal_s(world),
-            training_s: cast.parts.iter().map(|(site, part)| (site_name(*site), part.training_s)).collect(),
-            dropouts: cast.dropouts.keys().copied().map(site_name).collect(),
-        });
+        self.stage.recorder.note(Fact::attempt(world, &cast, round));
         (self.round, self.playing) = (round, Some(Playing { cast, attempt: cues }));
         if attempt == 0 {
             self.remember_disks(version).await?;
@@ -292,7 +288,7 @@ impl Director {
 
     async fn tick(&mut self) -> anyhow::Result<()> {
         self.cluster.check_alive().await?;
-        self.sites.check_alive()?;
+        self.sites.check_alive().await?;
         let overdue = self
             .waiting
             .iter()

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::attempt::Attempt;
 use crate::record::{Fact, Recorder};
 use crate::runner::inject::senders::{Litter, Senders};
-use crate::runner::inject::strikes::{Blow, Strike};
+use crate::runner::inject::strikes::{Blow, DROPOUT, Strike};
 use crate::scenario::{Among, Moment, Rounds, SiteAction, SiteEvent, Target, When};
 use crate::world::{Cast, World, seconds, site_name};
 
@@ -35,8 +35,6 @@ pub struct Script {
     /// The sites of each value event, by its index and the version.
     changed: BTreeMap<(usize, u64), Vec<usize>>,
 }
-
-const DROPOUT: &str = "dropouts";
 
 impl Script {
     pub fn write(&mut self, world: &World, cast: &mut Cast) -> Attempt<Act> {

@@ -41,10 +41,10 @@ impl Credentials {
         match action {
             CredentialAction::Expire { renew_after } => {
                 let certificate = issue(now - lifetime - Duration::from_millis(1));
-                sites.order(site, SiteOrder::Certificate { certificate, renew_from: now + renew_after });
+                sites.order_all(site, &SiteOrder::Certificate { certificate, renew_from: now + renew_after });
             }
             CredentialAction::RotateAndUseBoth => {
-                sites.order(site, SiteOrder::Certificate { certificate: issue(now), renew_from: now });
+                sites.order_all(site, &SiteOrder::Certificate { certificate: issue(now), renew_from: now });
                 mischiefs.order(sites, site, Mischief { round, deed: Deed::UseOldCertificate, per_s: None });
             }
             CredentialAction::Revoke | CredentialAction::RevokeAndEnrolNewSite => {

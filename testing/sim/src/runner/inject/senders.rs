@@ -125,7 +125,7 @@ fn roles(event: &Garbage) -> impl Iterator<Item = (GarbageKind, usize)> {
 /// Has a well-formed kit from another alliance, in the name of one of this alliance's sites.
 async fn stranger(stage: Arc<Stage>, number: usize, round: u64, per_s: Option<f64>, over: CancellationToken) {
     let mut kit =
-        Root::generate(stage.wiring.for_sites()).kit(site_name(number), Role::Site, &Terms::default());
+        Root::generate(stage.wiring.for_site(number)).kit(site_name(number), Role::Site, &Terms::default());
     kit.root = stage.root.public();
     let party = format!("stranger-{number}").parse().expect("a letter, then letters, digits and a dash");
     let sender = Sender::new(party, kit, stage.recorder.clone());

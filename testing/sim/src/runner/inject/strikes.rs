@@ -14,6 +14,9 @@ use crate::runner::stage::Stage;
 use crate::scenario::{CredentialAction, DiskOnReturn, Until};
 use crate::world::site_name;
 
+/// What the record has as the event of a dropout.
+pub const DROPOUT: &str = "dropouts";
+
 #[derive(Clone, Debug)]
 pub struct Strike {
     pub site: usize,
@@ -58,7 +61,7 @@ impl Strikes {
         self.stage.recorder.note(Fact::Struck { site: site_name(site), round, event, blow });
         match strike.blow {
             Blow::Silence => {
-                sites.set_silent(site, true);
+                strike.set_silent(sites, true);
                 match strike.duration {
                     Some(duration) => self.recover_after(duration, strike),
                     None => self.until_attempt_ends.push(strike),
@@ -90,7 +93,7 @@ impl Strikes {
         self.stage.recorder.note(Fact::Recovered { site: site_name(strike.site) });
         match strike.blow {
             Blow::Reboot(disk) => sites.power_on(strike.site, disk)?,
-            _ => sites.set_silent(strike.site, false),
+            _ => strike.set_silent(sites, false),
         }
         Ok(())
     }
@@ -115,6 +118,17 @@ impl Strikes {
             tokio::time::sleep(duration).await;
             strike
         });
+    }
+}
+
+impl Strike {
+    /// A dropout belongs to one study's round. Any other event cuts the whole hospital off.
+    fn set_silent(&self, sites: &Sites, silent: bool) {
+        if self.event == DROPOUT {
+            sites.agents.set_silent(0, self.site, silent);
+        } else {
+            sites.set_silent(self.site, silent);
+        }
     }
 }
 

@@ -80,9 +80,12 @@ async fn back_up(stage: &Stage) -> anyhow::Result<()> {
         Ok(bytes)
     });
     let snapshot = Snapshot::from_bytes(&fetching.await?)?;
-    let newest =
-        snapshot.versions().into_values().flatten().next_back().context("the backup has no version")?;
-    stage.recorder.note(Fact::BackedUp { audit_lines: snapshot.audit_lines(), newest });
+    let versions = snapshot.versions();
+    for stage in stage.all() {
+        let newest =
+            *versions.get(stage.name()).and_then(|all| all.last()).context("the backup lacks a study")?;
+        stage.recorder.note(Fact::BackedUp { audit_lines: snapshot.audit_lines(), newest });
+    }
     Ok(())
 }
 

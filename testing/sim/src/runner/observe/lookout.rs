@@ -9,6 +9,7 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use wardround_client::{Error, Node};
+use wardround_identity::Name;
 use wardround_protocol::{AuditQuery, Line, Refusal, Status};
 
 use crate::record::{Fact, Reply, Request};
@@ -34,7 +35,8 @@ struct Watcher {
     stage: Arc<Stage>,
     node: Node,
     view: Arc<Mutex<View>>,
-    lines: mpsc::UnboundedSender<Line>,
+    /// By study.
+    lines: BTreeMap<Name, mpsc::UnboundedSender<Line>>,
 }
 
 const SHORTEST_GAP: Duration = Duration::from_millis(2);
@@ -42,11 +44,12 @@ const LONGEST_GAP: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Lookout {
-    /// Each audit line comes out of the channel once, in order.
-    pub fn start(stage: &Arc<Stage>) -> (Self, mpsc::UnboundedReceiver<Line>) {
+    /// Each audit line about a study comes out of that study's channel once, in order.
+    pub fn start(stage: &Arc<Stage>) -> (Self, Vec<mpsc::UnboundedReceiver<Line>>) {
         let (view, hurry, mut tasks) =
             (Arc::<Mutex<View>>::default(), watch::Sender::new(()), JoinSet::new());
-        let (lines, heard) = mpsc::unbounded_channel();
+        let (lines, heard): (Vec<_>, _) = stage.all().map(|_| mpsc::unbounded_channel()).unzip();
+        let lines: BTreeMap<_, _> = stage.all().map(|stage| stage.name().clone()).zip(lines).collect();
         for node in stage.operator.nodes() {
             let watcher = Watcher {
                 stage: stage.clone(),
@@ -144,7 +147,9 @@ impl Watcher {
         for line in texts.iter().map_while(|text| serde_json::from_str::<Line>(text).ok()) {
             if line.seq == view.lines_seen {
                 view.lines_seen += 1;
-                let _ = self.lines.send(line);
+                if let Some(lines) = line.study.as_ref().and_then(|study| self.lines.get(study)) {
+                    let _ = lines.send(line);
+                }
             }
         }
         if view.lines_seen > before {

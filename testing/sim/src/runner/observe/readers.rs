@@ -19,7 +19,7 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// Records every answer as it came. Like any reader, it fetches only versions above the highest that it holds.
 pub async fn read(stage: Arc<Stage>, kit: Kit, first_node: usize, saw_a_save: watch::Sender<()>) {
     let (name, recorder) = (kit.name(), &stage.recorder);
-    let replicas = Node::all(&kit);
+    let replicas = Vec::from_iter(Node::all(&kit).into_iter().map(|node| node.about(stage.name().clone())));
     let mut held = 0;
     for node in replicas.iter().cycle().skip(first_node) {
         sleep(seconds(stage.world.scenario.readers.poll_s)).await;
@@ -40,7 +40,8 @@ pub async fn read(stage: Arc<Stage>, kit: Kit, first_node: usize, saw_a_save: wa
 ///
 /// The first byte would already be too much, so the rest is not downloaded.
 pub async fn pry(stage: Arc<Stage>, kit: Kit, replica: usize) {
-    let (name, recorder, node) = (kit.name(), &stage.recorder, &Node::all(&kit)[replica]);
+    let (name, recorder, node) =
+        (kit.name(), &stage.recorder, &Node::all(&kit).swap_remove(replica).about(stage.name().clone()));
     let mut version = 1;
     loop {
         sleep(seconds(stage.world.scenario.readers.poll_s)).await;

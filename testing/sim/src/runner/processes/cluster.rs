@@ -10,7 +10,7 @@ use wardround_faulty_disk as faulty;
 use wardround_identity::NodeAddress;
 
 use super::disks;
-use super::process::{Process, Usage};
+use super::process::{Process, Usage, note_if_the_machine_ended};
 use crate::clock;
 use crate::control::Role;
 use crate::record::{Fact, Fault};
@@ -131,6 +131,7 @@ impl Cluster {
     pub async fn check_alive(&self) -> anyhow::Result<()> {
         for (id, node) in self.nodes.lock().await.iter_mut() {
             if let Some(status) = node.process.as_mut().and_then(Process::exit_status) {
+                note_if_the_machine_ended(&format!("node {id}"), status, &self.stage.folder.root);
                 anyhow::bail!("node {id} ended by itself ({status}); see logs/node-{id}.log");
             }
         }
@@ -212,7 +213,7 @@ impl Node {
 
 /// A fleet's nodes are not the runner's to start.
 fn spawn(stage: &Stage, id: u64) -> anyhow::Result<Option<Process>> {
-    let Venue::Here(launcher) = &stage.venue else { return Ok(None) };
+    let Venue::Here(launcher) = &*stage.venue else { return Ok(None) };
     let (listen, peers) = (stage.wiring.listening(id), stage.wiring.for_node(id));
     let role = Role::Node { folder: stage.folder.clone(), id, listen, peers };
     launcher.spawn(&role, &stage.folder.log(&format!("node-{id}"))).map(Some)

@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::fs::{self, File};
 use std::ops::AddAssign;
+use std::os::unix::process::ExitStatusExt;
 use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 
 use crate::control::Role;
+use crate::own_failures;
 
 /// A command line that ends up in [`crate::Child::run`], with one more argument appended.
 #[derive(Clone, Debug)]
@@ -65,6 +67,10 @@ impl Process {
         usage
     }
 
+    pub async fn wait(&mut self) -> std::io::Result<ExitStatus> {
+        self.0.wait().await
+    }
+
     pub fn exit_status(&mut self) -> Option<ExitStatus> {
         self.0.try_wait().ok().flatten()
     }
@@ -90,6 +96,19 @@ impl AddAssign for Usage {
         self.cpu_s += other.cpu_s;
         self.peak_rss_mb = self.peak_rss_mb.max(other.peak_rss_mb);
         self.disk_written_mb += other.disk_written_mb;
+    }
+}
+
+/// Notes a failure of the simulator's own if a process that ended unasked was killed from outside, or its disk is full.
+pub fn note_if_the_machine_ended(process: &str, status: ExitStatus, folder: &Path) {
+    const NEARLY_FULL_BYTES: u64 = 256 << 20;
+    if status.signal() == Some(Signal::KILL.as_raw()) {
+        own_failures::note(format!(
+            "{process} was killed from outside, most likely because the machine ran out of memory"
+        ));
+    } else if rustix::fs::statvfs(folder).is_ok_and(|disk| disk.f_bavail * disk.f_frsize < NEARLY_FULL_BYTES)
+    {
+        own_failures::note(format!("the run's disk was full when {process} ended"));
     }
 }
 

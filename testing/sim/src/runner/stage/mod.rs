@@ -5,9 +5,11 @@ pub mod venue;
 pub mod wiring;
 
 use std::fs;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use rayon::prelude::*;
 use wardround_client::Client;
 use wardround_identity::{Approvals, Kit, Membership, Name, NodeAddress, Role, Root, Signed, Terms, Time};
 use wardround_protocol::{Definition, NewStudy, Operation, Steering, StudyFile};
@@ -17,14 +19,17 @@ use self::venue::Venue;
 use self::wiring::Wiring;
 use crate::folder::RunFolder;
 use crate::record::{Fact, Recorder, Reply, Request};
-use crate::world::{World, site_name};
+use crate::world::{World, site_name, study_name};
 
+/// The run as one of its studies sees it. The first study's stage also serves for all that concerns the whole run.
 pub struct Stage {
+    /// The other studies' stages, if this is the first's.
+    pub further: Vec<Arc<Stage>>,
     pub world: World,
     pub folder: RunFolder,
     pub recorder: Recorder,
-    pub venue: Venue,
-    pub wiring: Wiring,
+    pub venue: Arc<Venue>,
+    pub wiring: Arc<Wiring>,
     pub root: Root,
     /// It is not held to the nodes' rates, and never gives up.
     pub operator: Client,
@@ -36,22 +41,22 @@ pub struct Stage {
 const ENROLMENT_BATCH: usize = 500;
 
 impl Stage {
-    /// Founds the alliance, signs the study, and writes the nodes' and the operator's kits.
+    /// Founds the alliance, signs the studies, and writes the nodes' and the operator's kits.
     ///
     /// `settings` are the user's own lines of the study file.
     pub fn new(folder: RunFolder, venue: Venue, settings: toml::Table) -> anyhow::Result<Self> {
-        let world = folder.world()?;
+        let whole = folder.whole_scenario()?;
         let (mut root, wiring) = match &venue {
             Venue::Here(_) => {
-                let wiring = Wiring::new(&world.scenario).context("cannot listen on loopback")?;
+                let wiring = Wiring::new(&whole).context("cannot listen on loopback")?;
                 (Root::generate(wiring.direct()), wiring)
             }
             Venue::Fleet(fleet) => {
-                fleet.check(&world.scenario)?;
+                fleet.check(&whole)?;
                 (fleet.root.clone(), Wiring::straight_to(fleet.root.nodes.clone()))
             }
         };
-        root.round_trip = world.scenario.declared.round_trip;
+        root.round_trip = whole.declared.round_trip;
         let mut operator = root.kit("operator".parse()?, Role::Operator, &Terms::default());
         operator.nodes = wiring.for_observers(wiring.with_newcomers());
         let nodes = operator.nodes.iter().map(|node| {
@@ -60,47 +65,79 @@ impl Stage {
             kit
         });
         nodes.chain([operator.clone()]).try_for_each(|kit| kit.save_unsynced(folder.kit(&kit.name())))?;
-        let (recorder, study) = (Recorder::create(&folder.record())?, &world.scenario.study);
-        let (replicas, nodes) = (study.replicas, root.nodes.len() as u64);
-        recorder.note(Fact::Founded { root: root.public(), replicas, nodes, quorum: study.quorum });
-        fs::write(folder.model(0), world.first_model()?.bytes())?;
-        let Definition { charter, settings, first_model } =
-            study_file(&world, &folder, settings)?.define(Time::now())?;
-        Ok(Self {
-            study: NewStudy {
-                charter: root.sign(charter),
-                settings,
-                first_model: first_model.bytes().clone(),
-            },
-            recorder,
-            operator_name: operator.name(),
-            operator: Client::new(&operator).with_timeout(Duration::from_secs(365 * 24 * 3600)),
-            world,
-            folder,
-            venue,
-            wiring,
-            root,
-        })
+        let (recorder, venue, wiring) =
+            (Recorder::create(&folder.record())?, Arc::new(venue), Arc::new(wiring));
+        let stage_of = |index: usize| -> anyhow::Result<Self> {
+            let (world, folder) = (World::of_study(&whole, index), folder.of_study(index));
+            let (recorder, study) = (recorder.about(index, &whole), &world.scenario.study);
+            let (replicas, nodes) = (study.replicas, root.nodes.len() as u64);
+            recorder.note(Fact::Founded { root: root.public(), replicas, nodes, quorum: study.quorum });
+            fs::create_dir_all(folder.study_folder().join("models"))?;
+            fs::write(folder.model(0), world.first_model()?.bytes())?;
+            let mut file = study_file(&world, &folder, settings.clone())?;
+            if study.enrolled < whole.study.enrolled {
+                file.sites = Some((0..study.enrolled).map(site_name).collect());
+            }
+            let Definition { charter, settings, first_model } = file.define(Time::now())?;
+            Ok(Self {
+                further: Vec::new(),
+                operator_name: operator.name(),
+                operator: Client::new(&operator)
+                    .with_timeout(Duration::from_secs(365 * 24 * 3600))
+                    .about(&charter.name),
+                study: NewStudy {
+                    charter: root.sign(charter),
+                    settings,
+                    first_model: first_model.bytes().clone(),
+                },
+                recorder,
+                world,
+                folder,
+                venue: venue.clone(),
+                wiring: wiring.clone(),
+                root: root.clone(),
+            })
+        };
+        let further = (1..whole.studies().count()).map(|index| stage_of(index).map(Arc::new));
+        Ok(Self { further: further.collect::<anyhow::Result<_>>()?, ..stage_of(0)? })
     }
 
-    /// Enrols the sites and starts the study, paused before its first round.
-    pub async fn open_study(&self) -> anyhow::Result<()> {
-        let sites = (0..self.world.scenario.study.enrolled).map(|site| self.admit(site));
+    /// This stage and the further ones.
+    pub fn all(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(self.further.iter().map(Arc::as_ref))
+    }
+
+    /// The stages of the studies for which this site runs an agent.
+    pub fn of_site(&self, site: usize) -> impl Iterator<Item = &Self> {
+        self.all().filter(move |stage| stage.study.charter.body.members.has_site(&site_name(site)))
+    }
+
+    pub fn name(&self) -> &Name {
+        &self.study.charter.body.name
+    }
+
+    /// Enrols the sites and starts the studies, each paused before its first round.
+    pub async fn open_studies(&self) -> anyhow::Result<()> {
+        let sites = (0..self.world.scenario.study.enrolled).into_par_iter().map(|site| self.admit(site));
         for batch in sites.collect::<anyhow::Result<Vec<_>>>()?.chunks(ENROLMENT_BATCH) {
             self.operate(Operation::Enrol(batch.to_vec())).await?;
         }
-        self.operator.start_study(&self.study, |_| {}).await?;
-        self.steer(Steering::Pause { at_version: 0 }).await
+        for stage in self.all() {
+            stage.operator.start_study(&stage.study, |_| {}).await?;
+            stage.steer(Steering::Pause { at_version: 0 }).await?;
+        }
+        Ok(())
     }
 
-    /// Writes a site's kit, with the study approved.
+    /// Writes a site's kit, with its studies approved.
     pub fn admit(&self, site: usize) -> anyhow::Result<Signed<Membership>> {
         let region = self.world.region(site).and_then(|region| region.name.parse().ok());
         let mut kit = self.root.kit(site_name(site), Role::Site, &Terms { region, ..Terms::default() });
-        kit.nodes = self.wiring.for_sites();
+        kit.nodes = self.wiring.for_site(site);
         kit.save_unsynced(self.folder.kit(&kit.name()))?;
-        let charter = &self.study.charter.body;
-        Approvals::in_kit(self.folder.kit(&kit.name())).add_unsynced(&charter.name, charter.digest())?;
+        for charter in self.of_site(site).map(|stage| &stage.study.charter.body) {
+            Approvals::in_kit(self.folder.kit(&kit.name())).add_unsynced(&charter.name, charter.digest())?;
+        }
         Ok(kit.membership())
     }
 
@@ -116,7 +153,7 @@ impl Stage {
     }
 
     pub async fn steer(&self, act: Steering) -> anyhow::Result<()> {
-        self.operate(Operation::Steer { study: self.study.charter.body.name.clone(), act }).await
+        self.operate(Operation::Steer { study: self.name().clone(), act }).await
     }
 
     pub async fn operate(&self, operation: Operation) -> anyhow::Result<()> {
@@ -138,7 +175,7 @@ fn study_file(world: &World, folder: &RunFolder, settings: toml::Table) -> anyho
         ClipNorm::None => "none".into(),
     };
     let mut file = toml::toml! {
-        name = "simulation"
+        name = (study_name(folder.study).to_string())
         model = "models/0.safetensors"
         rounds = (study.rounds as i64)
         invite = (study.invited as i64)
@@ -151,7 +188,7 @@ fn study_file(world: &World, folder: &RunFolder, settings: toml::Table) -> anyho
     // A study always withstands one colluder, which covers a world with none.
     file.extend(study.colluders.map(|colluders| ("colluders".into(), colluders.max(1).into())));
     file.extend(settings);
-    let path = folder.root.join("study.toml");
+    let path = folder.study_folder().join("study.toml");
     fs::write(&path, file.to_string())?;
     Ok(StudyFile::load(&path)?)
 }

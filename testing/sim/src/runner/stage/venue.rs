@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::net::SocketAddr;
-use std::ops::Range;
 
 use anyhow::{Context, ensure};
 use tokio::io::AsyncWriteExt;
@@ -76,7 +75,7 @@ impl Fleet {
     pub(in crate::runner) async fn welcome(
         listener: &TcpListener,
         folder: &RunFolder,
-        sites: Range<usize>,
+        sites: impl Iterator<Item = usize>,
     ) -> anyhow::Result<TcpStream> {
         let mut files = BTreeMap::new();
         let kits = sites.map(|site| fs::read_dir(folder.kit(&site_name(site))));

@@ -7,9 +7,12 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use wardround_identity::NodeAddress;
 
 use super::links::{End, Links};
-use crate::network::Proxy;
+use crate::network::{Proxy, Relay};
 use crate::record::Fault;
 use crate::scenario::{FaultAction, Scenario};
+
+/// An agent has had over ten connections at a round's start, and each takes two open files in a relay.
+const AGENTS_PER_RELAY: usize = 400;
 
 #[derive(Default)]
 pub struct Wiring {
@@ -19,6 +22,8 @@ pub struct Wiring {
     listening: BTreeMap<u64, SocketAddr>,
     /// By caller and callee.
     proxies: BTreeMap<(End, u64), Proxy>,
+    /// For a run with many agents, these take the place of the sites' proxies. Each has its addresses by node.
+    relays: Vec<(Relay, BTreeMap<u64, SocketAddr>)>,
     links: Links,
 }
 
@@ -57,8 +62,15 @@ impl Wiring {
         [&self.direct[..], &self.newcomers].concat()
     }
 
-    pub fn for_sites(&self) -> Vec<NodeAddress> {
-        self.as_seen_by(End::Sites, self.direct())
+    pub fn for_site(&self, site: usize) -> Vec<NodeAddress> {
+        let Some(relay) = site.checked_rem(self.relays.len()) else {
+            return self.as_seen_by(End::Sites, self.direct());
+        };
+        let address = |node: NodeAddress| NodeAddress {
+            url: format!("https://{}", self.relays[relay].1[&node.id]),
+            ..node
+        };
+        self.direct().into_iter().map(address).collect()
     }
 
     pub fn for_node(&self, from: u64) -> Vec<NodeAddress> {
@@ -95,7 +107,12 @@ impl Wiring {
     fn start_proxies(&mut self, scenario: &Scenario) -> io::Result<()> {
         let hits_clients = scenario.has_fault(FaultAction::affects_client_links);
         let mut callers = Vec::from_iter(hits_clients.then_some(End::Observers));
-        callers.extend((hits_clients || scenario.network.coordinator_mbit.is_some()).then_some(End::Sites));
+        if hits_clients || scenario.network.coordinator_mbit.is_some() {
+            match scenario.studies().map(|it| it.study.enrolled).sum::<usize>().div_ceil(AGENTS_PER_RELAY) {
+                ..=1 => callers.push(End::Sites),
+                relays => (0..relays).try_for_each(|_| self.start_relay())?,
+            }
+        }
         callers
             .extend(self.listening.keys().copied().map(End::Node).filter(|_| scenario.shapes_node_links()));
         for caller in callers {
@@ -103,6 +120,19 @@ impl Wiring {
                 self.proxies.insert((caller, node), Proxy::start(address, self.links.path(caller, node))?);
             }
         }
+        Ok(())
+    }
+
+    fn start_relay(&mut self) -> io::Result<()> {
+        let way = |(&node, &address)| (node, address, self.links.path(End::Sites, node));
+        let ways: Vec<_> = self.listening.iter().map(way).collect();
+        self.relays.push(Relay::start(move || {
+            let (mut proxies, mut addresses) = (Vec::new(), BTreeMap::new());
+            for (node, to, path) in ways {
+                addresses.insert(node, proxies.push_mut(Proxy::start(to, path)?).address);
+            }
+            Ok((proxies, addresses))
+        })?);
         Ok(())
     }
 }

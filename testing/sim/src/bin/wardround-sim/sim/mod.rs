@@ -12,7 +12,7 @@ use serde_json::json;
 use wardround_identity::Root;
 use wardround_program::files;
 use wardround_program::output::Output;
-use wardround_sim::{Fleet, Launcher, RandomScenario, Report, Venue};
+use wardround_sim::{Fleet, Launcher, RandomScenario, Report, StudyReport, Venue};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -135,8 +135,16 @@ fn summary(report: &Report) -> String {
         "{saved_versions} versions saved in {wall_s:.1} s (ideal {ideal_s:.1} s), {aborted_rounds} rounds aborted, \
          largest error {max_rel_l2_error:.1e}"
     )];
+    for StudyReport { study, saved_versions, wall_s, ideal_s, .. } in
+        report.by_study.iter().filter(|_| report.by_study.len() > 1)
+    {
+        lines.push(format!("{study}: {saved_versions} versions in {wall_s:.1} s (ideal {ideal_s:.1} s)"));
+    }
     lines.extend(report.training_kept.map(|kept| format!("{:.0}% of the training was kept", 100.0 * kept)));
     lines.extend(report.violations.iter().map(|violation| format!("violation: {violation}")));
     lines.extend(report.not_run.iter().map(|item| format!("not run: {item}")));
+    lines.extend(
+        report.unconfirmed.iter().map(|item| format!("unconfirmed, since the simulator failed: {item}")),
+    );
     lines.join("\n")
 }
