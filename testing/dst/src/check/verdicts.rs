@@ -41,7 +41,8 @@ pub fn check(env: &Env) -> Finding {
         if let Event::Accepted { round, site, context, .. } = &line.event {
             let against = facts.against(site, *round, Some(*context), line.seq);
             ensure!(against.is_empty(), "line {} accepts {site}, who is owed {against:?}", line.seq);
-            let is_intact = env.history.rounds.get(round).is_some_and(|it| it.sent_intact.contains(site));
+            let is_intact =
+                env.history.study.rounds.get(round).is_some_and(|it| it.sent_intact.contains(site));
             ensure!(is_intact, "line {} accepts {site}, who has sent only damaged bytes", line.seq);
         }
     }

@@ -5,6 +5,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
+use nix::sys::socket::setsockopt;
+use nix::sys::socket::sockopt::IpBindAddressNoPort;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
@@ -31,6 +33,9 @@ pub struct Path {
     pub resets: Arc<Notify>,
     /// Without one, every connection is let through.
     pub firewall: Option<watch::Receiver<Firewall>>,
+    /// Whether each site calls a node from an address of its own, as real sites do. Thousands of sites would use up the
+    /// ports of one address, and the handshakes that a node allows it.
+    pub has_own_address: bool,
 }
 
 /// What becomes of the caller's connections. Of two rules that overlap, the later one here holds.
@@ -209,7 +214,16 @@ async fn relay(caller: &mut TcpStream, to: SocketAddr, path: &Path) -> io::Resul
     path.until_firewall(|firewall| firewall == Firewall::Open).await;
     path.outbound.uncut().await;
     path.inbound.uncut().await;
-    let connecting = async { socket()?.connect(to).await };
+    let connecting = async {
+        let socket = socket()?;
+        if path.has_own_address && to.ip().is_loopback() {
+            // The site's own link chooses the address, and a relay behind it keeps that.
+            let from = Some(caller.peer_addr()?).filter(|peer| peer.ip() != Ipv4Addr::LOCALHOST);
+            setsockopt(&socket, IpBindAddressNoPort, &true)?;
+            socket.bind((from.unwrap_or(caller.local_addr()?).ip(), 0).into())?;
+        }
+        socket.connect(to).await
+    };
     let mut callee = connecting.await.inspect_err(|error| _ = own_failures::note_if_shortage(WHO, error))?;
     caller.set_nodelay(true)?;
     callee.set_nodelay(true)?;

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 use self::director::Director;
 use self::director::further::FurtherStudy;
 pub use self::observe::footprints::{Footprint, Held};
+use self::observe::load::Load;
 use self::observe::lookout::Lookout;
 use self::observe::{aftermath, readers};
 use self::processes::cluster::Cluster;
@@ -82,16 +83,19 @@ pub async fn play(folder: RunFolder, venue: Venue, settings: toml::Table) -> any
     }
     let mut director = Director::new(stage.clone(), cluster.clone(), sites, lookout);
     let (limit_s, mut asks) = (scenario.expect.give_up_after_s, asks.remove(0));
+    let mut load = Load::default();
     let played = tokio::select! {
         played = director.run(&mut asks, &mut lines[0], &mut further) => played,
         () = sleep(seconds(limit_s)) => Err(anyhow!("stalled: the study had not finished after {limit_s} s")),
         _ = own_failures::first("the runner") => Err(anyhow!("the run was broken off")),
+        never = load.watch() => match never {},
     };
     further.shutdown().await;
     let releasing = tokio::spawn(release_all(asks));
     let saved =
         [director.saved].into_iter().chain(further_saved.iter().map(|saved| saved.load(Relaxed))).collect();
-    let outcome = wind_up(&stage, director, reading, played, saved).await;
+    let mut outcome = wind_up(&stage, director, reading, played, saved).await;
+    outcome.notes.extend(load.note());
     releasing.abort();
     cluster.stop().await;
     Ok(outcome)

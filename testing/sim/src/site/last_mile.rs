@@ -16,6 +16,8 @@ use wardround_identity::NodeAddress;
 use crate::network::{Direction, Path, Proxy, Rate};
 use crate::world::{Draws, World, seconds};
 
+const MOST_ON_ONE_ADDRESS: usize = 400;
+
 /// The links of one process's sites. A site's agents share its link, which lasts for as long as one of them runs.
 #[derive(Default)]
 pub struct LastMiles(Mutex<BTreeMap<usize, Weak<LastMile>>>);
@@ -65,6 +67,7 @@ impl LastMile {
         let path = Path {
             outbound: direction(region.up_mbit),
             inbound: direction(region.down_mbit),
+            has_own_address: world.scenario.study.enrolled > MOST_ON_ONE_ADDRESS,
             ..Path::default()
         };
         last_mile.backlog_us = path.outbound.backlog_us.clone();

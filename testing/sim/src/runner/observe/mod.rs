@@ -2,6 +2,7 @@
 
 pub mod aftermath;
 pub mod footprints;
+pub mod load;
 pub mod lookout;
 pub mod meter;
 pub mod readers;

@@ -7,7 +7,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpListener};
 use wardround_identity::NodeAddress;
 
 use super::links::{End, Links};
-use crate::network::{Proxy, Relay};
+use crate::network::{Path, Proxy, Relay};
 use crate::record::Fault;
 use crate::scenario::{FaultAction, Scenario};
 
@@ -129,7 +129,10 @@ impl Wiring {
         self.relays.push(Relay::start(move || {
             let (mut proxies, mut addresses) = (Vec::new(), BTreeMap::new());
             for (node, to, path) in ways {
-                addresses.insert(node, proxies.push_mut(Proxy::start(to, path)?).address);
+                addresses.insert(
+                    node,
+                    proxies.push_mut(Proxy::start(to, Path { has_own_address: true, ..path })?).address,
+                );
             }
             Ok((proxies, addresses))
         })?);
