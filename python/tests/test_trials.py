@@ -71,13 +71,14 @@ def test_the_study_that_init_writes_learns_and_overwrites_nothing():
 
 def test_dev_runs_two_studies_at_once_each_with_its_own_sites():
     # No trainer goes on until both studies are training.
-    meet = "open(sys.argv[2], 'w'); [time.sleep(0.05) for _ in iter(lambda: {'a', 'b'} <= {*os.listdir()}, True)]"
+    meet = "open(sys.argv[2], 'w')\n    while not {'a', 'b'} <= {*os.listdir()}: time.sleep(0.05)"
     for name, sites in (("a", (0, 1, 2)), ("b", (1, 2, 3))):
         prepare(during=meet, name=name, sites=[f"site-{site}" for site in sites])
         Path("study.toml").rename(f"{name}.toml")
-    run(command(f"dev --study a.toml --study b.toml --sites 4 -- {sys.executable} train.py {{site}} {{study}}"))
+    run(command(DEV.replace("study.toml --sites 3", "a.toml --study b.toml --sites 4") + " {study}"))
     for name, step in (("a", MEAN_STEP), ("b", 29 / 72)):
-        np.testing.assert_allclose(wardround.load_model(f"trial/{name}.safetensors")["w"], 2 * step, rtol=1e-3)
+        weights = wardround.load_model(f"trial/{name}.safetensors")["w"]
+        np.testing.assert_allclose(weights, 2 * step, rtol=1e-3)
 
 
 def test_dev_can_be_run_again_and_leaves_nothing_running(tmp_path):
