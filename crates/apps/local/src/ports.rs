@@ -4,10 +4,11 @@ use anyhow::{Result, ensure};
 
 /// Loopback ports for servers that may start later, or stop for a while.
 ///
-/// They lie below the range from which the system picks for outgoing connections, so that no site takes a node's port
-/// while the node is down. Nor does another local alliance: each port stays claimed until this process ends.
+/// They lie below the range from which the system picks for outgoing connections, which on some systems starts at
+/// 16,384. So no site takes a node's port while the node is down. Nor does another local alliance: each port stays
+/// claimed until this process ends.
 pub fn free_ports(count: usize) -> Result<Vec<u16>> {
-    let draws = (0..count + 1000).map(|_| rand::random_range(10_000..32_768));
+    let draws = (0..count + 1000).map(|_| rand::random_range(10_000..16_384));
     let ports: Vec<_> = draws.filter(|&port| claim(port)).take(count).collect();
     ensure!(ports.len() == count, "cannot find {count} free ports on 127.0.0.1; stop other servers");
     Ok(ports)
