@@ -9,7 +9,8 @@ use std::collections::BTreeMap;
 use tokio::sync::watch;
 use wardround_identity::Digest;
 
-/// At 20 million parameters: eight uploads, four batches, a model and its compact step.
+/// The memory for uploads, batches and cached models. At 20 million parameters it holds eight uploads, four batches, a
+/// model and its compact step.
 const BYTES: usize = 1050 << 20;
 /// However large the model, one upload can arrive while another's batch is being copied.
 pub const LEAST_UPLOADS: usize = 2;

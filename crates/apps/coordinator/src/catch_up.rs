@@ -66,7 +66,7 @@ impl CatchUp {
         tokio::join!(self.keep_up(), self.scrub());
     }
 
-    /// There may be no leader yet to say which files are saved, so it takes all that enough peers have.
+    /// Copies every file that enough peers have. There may be no leader yet to say which of them are saved versions.
     async fn copy_peers_files(&self) {
         if is_planted(Bug::NoGate) {
             return;
@@ -95,7 +95,7 @@ impl CatchUp {
         }
     }
 
-    /// From enough replicas to meet every majority that this node may have been in.
+    /// Lists the files of enough replicas to overlap every majority that this node may have been in.
     async fn peers_files(&self) -> Option<BTreeSet<Digest>> {
         let (me, members) = (self.log.boot_id.node, self.log.replica.status().borrow().members.clone());
         let is_enough = |heard: &_| {
@@ -140,7 +140,7 @@ impl CatchUp {
         }
     }
 
-    /// Once the ledger here shows this boot, it also shows all that counted on an earlier one.
+    /// Logs this boot. Once the ledger here shows this boot, it also shows all that counted on an earlier one.
     async fn join(&self) {
         while !self.log.has_joined() {
             let replaces = self.log.ledger().boot_id_of(self.log.boot_id.node);

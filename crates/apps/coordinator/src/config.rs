@@ -17,7 +17,7 @@ pub struct Config {
     pub trust_disk: bool,
     /// A command that is given each new model's path, and rejects the model by failing.
     pub validate: Option<Vec<String>>,
-    /// Of the certificates that this node renews.
+    /// The lifetime of the certificates that this node renews.
     pub certificate_lifetime: Duration,
     pub upkeep: UpkeepConfig,
 }
@@ -32,7 +32,7 @@ pub struct UpkeepConfig {
 }
 
 impl Default for UpkeepConfig {
-    /// Half a week of ten-minute rounds.
+    /// The default lasts for half a week of ten-minute rounds.
     fn default() -> Self {
         Self { archive: None, warn_below_versions: 500 }
     }

@@ -35,9 +35,11 @@ pub trait Observer: Send + Sync {
 
 pub struct Machine {
     kit: Kit,
-    /// It follows the ledger's rotations of the cluster key, and is changed only under the ledger's lock.
+    /// The cluster key that signs audit lines. It follows the ledger's rotations of the cluster key, and is changed
+    /// only under the ledger's lock.
     authority: RwLock<Arc<Authority>>,
-    /// It may hold lines that the ledger has yet to replay, so clients get only those below the ledger's frontier.
+    /// The audit log's store. It may hold lines that the ledger has yet to replay, so clients get only those below the
+    /// ledger's frontier.
     pub audit: Arc<Store>,
     /// How many of the ledger's audit lines the store has. They are written outside the ledger's lock, so that a disk
     /// that hangs does not stop everyone who reads the ledger.

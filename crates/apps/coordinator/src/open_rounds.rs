@@ -22,7 +22,7 @@ pub struct OpenRounds(Mutex<BTreeMap<RoundId, (Instant, RoundNotes)>>);
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct RoundNotes {
     pub age: Duration,
-    /// By enrolment number.
+    /// How far each site has got, by enrolment number.
     work: Vec<Work>,
 }
 
@@ -51,7 +51,7 @@ impl OpenRounds {
         }
     }
 
-    /// For telling the other nodes.
+    /// The notes on every open round, for telling the other nodes.
     pub fn all(&self) -> Vec<(RoundId, RoundNotes)> {
         self.0.lock().iter().map(|(&round, entry)| (round, as_of_now(entry))).collect()
     }

@@ -80,7 +80,7 @@ impl Presence {
         }
     }
 
-    /// By enrolment number, for the whole cluster.
+    /// Whether each site is online at any node, by enrolment number.
     pub fn online(&self, study: PolledFor) -> Vec<bool> {
         let (studies, now) = (self.studies.lock(), Instant::now());
         let lately = |seen: &Seen| seen.here.max(seen.elsewhere).is_some_and(|at| now - at < self.linger);

@@ -27,7 +27,8 @@ const WAITING_LINES: usize = 8;
 pub struct Refusals {
     log: Arc<Log>,
     queues: Mutex<BTreeMap<Option<Name>, Queue>>,
-    /// For the messages that only the log can judge. It is apart, so that late uploads slow no site's messages.
+    /// Each site's allowance for messages that only the log can judge. It is kept apart, so that late uploads slow no
+    /// site's messages.
     messages: Mutex<BTreeMap<Name, Allowance>>,
 }
 
@@ -44,7 +45,7 @@ struct Waiting {
     seq: watch::Sender<Option<u64>>,
 }
 
-/// When the lines written so far will have been paid for.
+/// A caller's allowance of audit lines, kept as the time by which the lines written so far will have been paid for.
 struct Allowance(Instant);
 
 impl Refusals {

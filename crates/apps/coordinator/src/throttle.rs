@@ -28,7 +28,8 @@ const RISE: f64 = 1.25;
 const CAREFUL_RISE: f64 = 1.04;
 const NEAR: Range<f64> = 0.5..1.3;
 const FALL: f64 = 0.7;
-/// Little may have been sent only because little was wanted.
+/// The least share of its rate that the throttle keeps in one step. The measured rate alone is no guide, because little
+/// may have been sent only since little was wanted.
 const STEEPEST_FALL: f64 = 0.25;
 const REFILL: Duration = Duration::from_millis(10);
 /// How much of its rate an idle node saves up.
@@ -55,12 +56,12 @@ struct Rate {
     before_fall: Option<(f64, f64)>,
 }
 
-/// Since the last look.
+/// What the throttle has seen since its last look.
 #[derive(Default)]
 struct Seen {
     sent_bytes: u64,
     throttled: bool,
-    /// Of the promptest answer. One late peer says nothing about this node.
+    /// The delay of the promptest peer's answer. One late peer says nothing about this node.
     delay: Option<Duration>,
 }
 
@@ -141,7 +142,8 @@ impl Rate {
         }
     }
 
-    /// With no answer at all it stays: the peers may be gone, or later than ever.
+    /// Revises the rate. If no peer has answered at all, the rate stays, since the peers may be gone or may be later
+    /// than ever.
     fn revise(&mut self, seen: &Seen, span: Duration) {
         let Some(delay) = seen.delay else { return };
         let (rate, sent) = (self.bytes_per_s, seen.sent_bytes as f64 / span.as_secs_f64());

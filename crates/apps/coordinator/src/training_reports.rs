@@ -28,7 +28,7 @@ impl TrainingReports {
         self.0.lock().insert((study, site), (Instant::now(), report));
     }
 
-    /// By study. A site that overstates its figures counts as one that used the whole time box.
+    /// The reports' sums, by study. A site that overstates its figures counts as one that used the whole time box.
     pub fn sums(&self) -> BTreeMap<Digest, TrainingSum> {
         let (mut reports, mut sums) = (self.0.lock(), BTreeMap::<_, TrainingSum>::new());
         reports.retain(|_, (heard, _)| heard.elapsed() < LIFETIME);

@@ -96,7 +96,8 @@ impl RangeUnmasker {
         }
     }
 
-    /// From memory, or from a peer. Those known to have it are asked first, in no order, so that they share the load.
+    /// Gets a range of a batch from memory, or from a peer. Peers known to have it are asked first, in no order, so
+    /// that they share the load.
     async fn range_of(&self, id: Digest, words: Range<usize>) -> Box<dyn AsRef<[u32]> + Send + Sync> {
         let inventories = self.gossip.inventories();
         let is_listed = |peer: &Peer| {

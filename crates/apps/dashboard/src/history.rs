@@ -42,7 +42,7 @@ pub struct Point {
     loss: Option<f64>,
 }
 
-/// Each moment is in milliseconds since `began`.
+/// The course of one round. Each moment is in milliseconds since `began`.
 #[derive(Clone, Default, Serialize)]
 pub struct Round {
     round: u64,

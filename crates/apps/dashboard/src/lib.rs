@@ -32,7 +32,8 @@ use crate::look::Look;
 use crate::sign_in::SignIn;
 
 const INTERVAL: Duration = Duration::from_millis(500);
-/// Short, since a page that says "no answer" is better than one that seems to be current.
+/// How long the dashboard waits for a node. That is short, since a page that says "no answer" is better than one that
+/// seems to be current.
 const TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Serves until the cluster refuses the kit, and returns that refusal.

@@ -9,13 +9,13 @@ use wardround_client::{Client, Error, Node};
 use wardround_identity::{Name, Time};
 use wardround_protocol::{Health, Progress, SiteStatus, Status};
 
-/// Every look waits this long for a frozen node.
+/// How long a node may take to report its health. Every look waits this long for a frozen node.
 const HEALTH_WAIT: Duration = Duration::from_millis(1500);
 const DETAIL_WAIT: Duration = Duration::from_secs(5);
 
 pub struct Look {
     pub taken: Instant,
-    /// By the cluster's clock, to which all its other times refer.
+    /// The time of this look by the cluster's clock, to which all its other times refer.
     pub clock: Time,
     /// Every study. The three fields that follow are about one of them.
     pub studies: Vec<Status>,
@@ -31,7 +31,7 @@ pub struct Look {
 pub struct NodeView {
     pub id: u64,
     pub voter: bool,
-    /// To this process or to its peers.
+    /// Whether the node answers this process or any of its peers.
     pub answers: bool,
     pub health: Option<Health>,
     /// For how long every look has found it down or cut off.

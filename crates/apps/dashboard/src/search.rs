@@ -9,7 +9,8 @@ use wardround_client::{Client, Error};
 use wardround_protocol::AuditQuery;
 
 const PAGE_LINES: usize = 25;
-/// Each is tried only if those before it did not fill the page.
+/// How many of the newest audit lines are searched. Each stretch is tried only if those before it did not fill the
+/// page.
 const STRETCHES: [u64; 3] = [500, 5_000, 50_000];
 const LONGEST_LIST: usize = 6;
 const LONGEST_TEXT: usize = 128;
@@ -18,7 +19,8 @@ const LEAST_HASH_PREFIX: usize = 8;
 
 #[derive(Deserialize)]
 pub struct Search {
-    /// Each must be in the line as a whole word, such as `mercy`, or as a field, such as `round:12`.
+    /// The words to search for. Each must be in the line as a whole word, such as `mercy`, or as a field, such as
+    /// `round:12`.
     words: String,
     before: Option<u64>,
 }

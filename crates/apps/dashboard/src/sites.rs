@@ -26,10 +26,10 @@ pub enum State {
     /// The same, and it is offline.
     Silent,
     Accepted,
-    /// It has done all that the round has asked so far.
+    /// The site has done all that the round has asked so far.
     Ready,
     Withdrew,
-    /// It was invited, and the round has gone on without it.
+    /// The site was invited, and the round has gone on without it.
     Missed,
     Barred,
     Idle,

@@ -19,7 +19,7 @@ pub struct Plan {
     pub aggregators: usize,
     /// One entry for each of `site-0`, `site-1`, ...: its region.
     pub site_regions: Vec<Option<Name>>,
-    /// Of everyone's first certificate, and of renewals.
+    /// The lifetime of everyone's first certificate, and of renewals.
     pub certificate_lifetime: Duration,
 }
 
@@ -30,7 +30,7 @@ impl Plan {
     }
 }
 
-/// Each party's kit is in a folder of its name, and the root is in `root`.
+/// An alliance on this machine. Each party's kit is in a folder of its name, and the root is in `root`.
 #[derive(Debug)]
 pub struct LocalAlliance {
     pub dir: PathBuf,

@@ -46,7 +46,8 @@ impl Session {
         Ok(kit)
     }
 
-    /// It renews the kit's certificate as needed, and takes no answer older than one that this kit has been given.
+    /// Makes a client of the cluster. It renews the kit's certificate as needed, and takes no answer older than one
+    /// that this kit has been given.
     pub fn client(&self) -> Result<Client> {
         let (kit, seen) = (self.kit()?, self.seen()?);
         Ok(Client::new(&kit).with_timeout(self.timeout).having_seen(seen))

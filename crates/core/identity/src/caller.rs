@@ -7,10 +7,10 @@ use crate::{Certificate, Membership, PublicKey, Signed};
 /// A connection outlives that moment, so dates, revocation and role are checked on each request.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Caller {
-    /// It showed no certificate, or none of this alliance.
+    /// The client showed no certificate, or none of this alliance.
     Stranger,
-    /// It holds the key of this genuine certificate. The certificate may have expired, be dated in the future, or be
-    /// from a cluster key of an earlier key epoch.
+    /// The client holds the key of this genuine certificate. The certificate may have expired, be dated in the future,
+    /// or be from a cluster key of an earlier key epoch.
     Member(Certificate),
 }
 

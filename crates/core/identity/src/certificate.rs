@@ -62,7 +62,8 @@ impl Certificate {
         &self.0.claims.subject
     }
 
-    /// Of the cluster key that issued it. One that the root issued itself counts as of the first.
+    /// The key epoch of the cluster key that issued this certificate. One that the root issued itself counts as of the
+    /// first epoch.
     pub fn epoch(&self) -> u32 {
         self.issuer().and_then(|issuer| issuer.body.role.epoch()).unwrap_or(FIRST_EPOCH)
     }
@@ -169,7 +170,7 @@ impl<'de> Deserialize<'de> for Certificate {
     }
 }
 
-/// Under the arc that ITU-T X.667 leaves free of registration.
+/// The identifier of our extension. It is under the arc that ITU-T X.667 leaves free of registration.
 const CLAIMS_OID: &[u64] = &[2, 25, 0x7761_7264_726f_756e, 1];
 /// The start of a DER sequence whose length takes two bytes.
 const LONG_SEQUENCE: &[u8] = b"\x30\x82";

@@ -20,7 +20,7 @@ pub struct ClusterKey {
 #[serde(deny_unknown_fields)]
 pub struct NodeAddress {
     pub id: u64,
-    /// Such as `https://one.example.org:443`.
+    /// The node's address, such as `https://one.example.org:443`.
     pub url: String,
     /// Whether it is a replica. An aggregator does not vote, but takes uploads and serves models.
     pub voter: bool,
@@ -76,7 +76,8 @@ impl ClusterKey {
         }
     }
 
-    /// Never goes back to an earlier key epoch, which another program with the same kit may have left behind.
+    /// Saves the membership of the newest cluster key. It never goes back to an earlier key epoch, which another
+    /// program with the same kit may have left behind.
     pub(crate) fn save_newest(membership: &Signed<Membership>, folder: Folder) -> Result<(), KitError> {
         let stored = folder.read(NEWEST, |text| serde_json::from_str::<Signed<Membership>>(text));
         match stored {

@@ -30,7 +30,7 @@ pub enum KitError {
     ForeignRotation,
 }
 
-/// Each file is replaced whole or not at all, and only its owner can read it.
+/// A folder of credentials. Each file is replaced whole or not at all, and only its owner can read it.
 #[derive(Clone, Copy)]
 pub(crate) struct Folder<'a> {
     path: &'a Path,
@@ -84,7 +84,7 @@ impl<'a> Folder<'a> {
         removed.map_err(|cause| KitError::Unwritable { path, cause })
     }
 
-    /// Never replaces a key, since nothing could bring it back.
+    /// Writes a new private key. It never replaces one, since nothing could bring that back.
     pub fn write_key(self, name: &str, key: &SigningKey) -> Result<(), KitError> {
         if !self.has(name) {
             self.write(name, &Zeroizing::new(pem::encode(&pem::Pem::new("PRIVATE KEY", &key.to_pkcs8()[..]))))

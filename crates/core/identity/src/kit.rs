@@ -18,7 +18,7 @@ pub struct Kit {
     pub key: SigningKey,
     pub nodes: Vec<NodeAddress>,
     pub round_trip: RoundTrip,
-    /// Only nodes have cluster keys.
+    /// The cluster keys, which only nodes have.
     pub cluster: Option<Keyring>,
     /// The time by which this party issues and judges certificates.
     pub clock: Clock,
@@ -78,7 +78,7 @@ impl Kit {
         self.write(Folder::at(dir.as_ref()))
     }
 
-    /// For thousands of throwaway kits, which need not outlast a power cut.
+    /// Saves the kit without fsync. That is for thousands of throwaway kits, which need not outlast a power cut.
     pub fn save_unsynced(&self, dir: impl AsRef<Path>) -> Result<(), KitError> {
         self.write(Folder::at(dir.as_ref()).unsynced())
     }
@@ -99,7 +99,7 @@ impl Kit {
         self.certificate().membership().body.role
     }
 
-    /// Of the newest cluster key that this party has heard of.
+    /// The key epoch of the newest cluster key that this party has heard of.
     pub fn epoch(&self) -> u32 {
         epoch_of(&self.newest_key.read())
     }

@@ -38,7 +38,7 @@ pub enum Role {
 }
 
 impl Role {
-    /// Only a cluster key has one.
+    /// The key epoch, which only a cluster key has.
     pub fn epoch(self) -> Option<u32> {
         if let Self::Cluster { epoch } = self { Some(epoch) } else { None }
     }

@@ -26,7 +26,7 @@ pub struct Terms {
     pub region: Option<Name>,
     /// When the membership ends.
     pub not_after: Time,
-    /// Of the first certificate.
+    /// The lifetime of the first certificate.
     pub certificate_lifetime: Duration,
 }
 

@@ -25,7 +25,8 @@ pub struct Rotation {
     /// The log in which the key may change. A new node's kit gets its keys in a rotation that has none, and that no
     /// log accepts.
     pub anchor: Option<Anchor>,
-    /// Each copy also holds the keys since the first, since a node may have to replay the log from there.
+    /// A copy of the new key for each node. Each copy also holds the keys since the first, since a node may have to
+    /// replay the log from there.
     pub copies: Vec<EncryptedKeys>,
 }
 
@@ -159,7 +160,8 @@ impl Keyring {
 
 const ROTATION_KEY: &str = "rotation.key";
 const ROTATION: &str = "rotation.json";
-/// Each AES key encrypts one plaintext: it derives from the new cluster key, whose key epoch fixes the list of keys.
+/// A fixed nonce is safe here, because each AES key encrypts one plaintext. That key derives from the new cluster key,
+/// whose key epoch fixes the list of keys.
 const NONCE: [u8; 12] = [0; 12];
 
 fn cipher(membership: &Membership, rotation_key: &SigningKey) -> Aes256Gcm {

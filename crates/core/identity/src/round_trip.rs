@@ -25,7 +25,8 @@ pub struct BadRoundTrip(u64);
 impl RoundTrip {
     /// The default. A faster network gets no shorter timers, because they also allow for disks and busy cores.
     pub const SHORTEST: Self = Self { ms: 100 };
-    /// Beyond this, the timers would outgrow limits that others set, such as a proxy's on a silent connection.
+    /// The longest round trip that can be declared. Beyond this, the timers would outgrow limits that others set, such
+    /// as a proxy's on a silent connection.
     pub const LONGEST: Self = Self { ms: 1000 };
 
     pub const fn get(self) -> Duration {

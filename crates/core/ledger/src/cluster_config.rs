@@ -13,7 +13,7 @@ use crate::audit::Audit;
 use crate::nodes::Nodes;
 use crate::{NodeId, Outcome, Rejection, Roster};
 
-/// With fewer, one failure stops the study.
+/// The fewest replicas that a change may leave. With fewer, one failure stops the study.
 const LEAST_REPLICAS: usize = 3;
 
 impl Nodes {

@@ -20,7 +20,7 @@ use crate::{BootId, NodeId, ShareCheck};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Entry {
-    /// By the proposer's clock.
+    /// When the command was proposed, by the cluster's agreed time as its proposer knew it.
     pub at: Time,
     pub command: Command,
 }
@@ -137,7 +137,7 @@ pub struct Batch {
     pub serial: u64,
     pub parent: Option<Digest>,
     pub uploads: Vec<Signed<Upload>>,
-    /// Of each upload, by [`Round::challenge`](crate::Round::challenge), in case of an inquest.
+    /// The projections of each upload under [`Round::challenge`](crate::Round::challenge), in case of an inquest.
     pub projections: Vec<Projections>,
     pub storing_nodes: Vec<BootId>,
 }
@@ -184,7 +184,7 @@ pub enum Decision {
 pub struct NewVersion {
     pub version: Version,
     pub optimizer_state: Option<Digest>,
-    /// Unlike the other files it is only in memory, since sites can do without it.
+    /// The hash of the compact step. Unlike the other files it is kept only in memory, since sites can do without it.
     pub compact_step: Option<Digest>,
     pub calibration: Calibration,
     pub clipped_sites: u32,
@@ -203,14 +203,14 @@ pub struct Inquiry {
     pub after: Pass,
     pub shape: Shape,
     pub scope: Scope,
-    /// For each counted place.
+    /// The claim about each counted site, by ring index.
     pub claims: BTreeMap<u32, Claim>,
 }
 
 /// What a node found on checking an answer or an opening.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Finding {
-    /// The answer of the site at this place holds. `edges` are by its neighbours' places.
+    /// The answer of the site at this ring index holds. `edges` are by its neighbours' ring indices.
     Sound {
         ring_index: u32,
         edges: Vec<(u32, Attestation)>,

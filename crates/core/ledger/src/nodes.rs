@@ -43,7 +43,8 @@ impl Nodes {
         if self.boot_id_of(boot_id.node) == Some(boot_id) { Outcome::Done } else { Outcome::NoOp }
     }
 
-    /// No nodes at all, but those that were removed or revoked stay shut out.
+    /// The nodes of a cluster that is restored from a backup. It has none yet, but those that were removed or revoked
+    /// stay shut out.
     pub fn of_a_new_cluster(&self) -> Self {
         let revoked = self.cluster_config.revoking.iter().map(|revocation| revocation.node);
         Self {

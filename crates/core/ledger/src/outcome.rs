@@ -17,9 +17,9 @@ pub enum Outcome {
         seq: u64,
     },
     Rejected(Rejection),
-    /// For a batch, by upload.
+    /// The verdict on each upload of a batch.
     Judged(Vec<Verdict>),
-    /// For [`Command::Refuse`](crate::Command::Refuse): the first of its consecutive lines.
+    /// The refusals of a [`Command::Refuse`](crate::Command::Refuse) are in consecutive audit lines, from this one on.
     Recorded {
         first_seq: u64,
     },
@@ -30,7 +30,8 @@ pub enum Verdict {
     Accepted {
         seq: u64,
     },
-    /// It has no audit line yet. The node records one for each request that it refuses, as only it knows of those.
+    /// The upload is refused, and has no audit line yet. The node records one for each request that it refuses, as only
+    /// it knows of those.
     Refused(Refusal),
     /// Nothing is wrong with this upload, but its batch was turned down. Put it in another.
     Again,

@@ -30,9 +30,9 @@ pub(crate) struct Acceptance {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Part {
     Silent,
-    /// It answered, and then withdrew or the round was aborted.
+    /// The site answered, and then withdrew or the round was aborted.
     Answered,
-    /// It answered, and the round was saved without it.
+    /// The site answered, and the round was saved without it.
     LeftOut,
     Counted,
 }

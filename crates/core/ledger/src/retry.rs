@@ -14,7 +14,8 @@ use wardround_secagg::retry::SiteSet;
 
 use crate::Roster;
 
-/// It lasts as long as its study, and holds one bit for each enrolled site and opened sum.
+/// The retry rule's record of the sums that were opened. It lasts as long as its study, and holds one bit for each
+/// enrolled site and opened sum.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct OpenedSums {
     /// The era of each of the study's versions, from its first model on.

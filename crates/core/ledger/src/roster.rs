@@ -17,7 +17,7 @@ pub struct Roster {
     revoked: BTreeSet<Name>,
     revoked_staff: BTreeSet<(Role, Name)>,
     revoked_nodes: BTreeSet<NodeId>,
-    /// By name, so that a new key is no way back.
+    /// The convicted sites. They are listed by name, so that a new key is no way back.
     convicted: BTreeSet<Name>,
     /// Every key ever enrolled, so that one that was replaced or revoked never returns.
     keys: BTreeSet<PublicKey>,

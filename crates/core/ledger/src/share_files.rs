@@ -101,7 +101,7 @@ impl ShareFile {
         codec::encode(&(&self.holders, tables))
     }
 
-    /// This builds every table's Merkle tree, which takes about 50 µs for each dealer.
+    /// Reads a file's bytes. This builds every table's Merkle tree, which takes about 50 µs for each dealer.
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let (holders, tables): Stored = codec::decode(bytes).ok()?;
         let table = |(binding, shares)| Arc::new(ShareTable::new(binding, shares, &holders));

@@ -11,7 +11,7 @@ use crate::Study;
 /// The studies. None is ever removed, so that a name is used once and finished studies' models stay fetchable.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Studies {
-    /// In the order in which they were started.
+    /// The studies, in the order in which they were started.
     all: Vec<Study>,
     /// Each study's index in `all`, by the digest of its charter.
     indices: BTreeMap<Digest, usize>,
@@ -24,7 +24,7 @@ pub struct Studies {
 pub struct Cursors(BTreeMap<Digest, Cursor>);
 
 impl Studies {
-    /// In the order in which they were started.
+    /// The studies, in the order in which they were started.
     pub fn iter(&self) -> impl DoubleEndedIterator<Item = &Study> {
         self.all.iter()
     }

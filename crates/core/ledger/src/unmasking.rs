@@ -32,7 +32,7 @@ pub struct Unmasking {
     dealers: [Vec<Dealer>; 2],
     counted: Weights,
     challenge: Challenge,
-    /// By counted place: the site's weight, and its upload's projection.
+    /// Each counted site's ring index and weight, and its upload's projections.
     uploads: Vec<(u32, u32, Projections)>,
     spot_check: bool,
     allows_repair: bool,
@@ -42,7 +42,7 @@ pub struct Unmasking {
 pub struct Unmasked {
     pub files: Next,
     pub compact_step: Option<Vec<u8>>,
-    /// To propose once its `storing_nodes` are filled in.
+    /// The version to propose, once its `storing_nodes` are filled in.
     pub new: NewVersion,
 }
 
@@ -190,8 +190,8 @@ impl Unmasking {
         self.inquiry(cause, scope, Pass::Updates, encoding).map(Some)
     }
 
-    /// If the scope has the update in it, this expands the open masks again, site by site. That costs as much as
-    /// stripping them did.
+    /// Works out what an inquest must ask. If the scope has the update in it, this expands the open masks again, site
+    /// by site. That costs as much as unmasking did.
     fn inquiry(
         &self,
         cause: InquestCause,
@@ -213,7 +213,7 @@ impl Unmasking {
         Ok(Inquiry { cause, after, shape, scope, claims: claims.collect() })
     }
 
-    /// What one pass takes off each place's upload.
+    /// What one pass takes off each site's upload.
     fn masks_by_ring_index(&self, pass: Pass, encoding: &UploadFormat) -> Result<Vec<Masks>, Decision> {
         let unmasker = Unmasker {
             context: *self.context.digest().as_bytes(),

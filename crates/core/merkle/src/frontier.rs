@@ -18,7 +18,7 @@ impl Frontier {
         self.push_and_report(leaf, |_| {});
     }
 
-    /// Also reports the hash of each subtree that the leaf fills: its own, then its parent's, and so on.
+    /// Appends a leaf, and reports the hash of each subtree that it fills: its own, then its parent's, and so on.
     pub fn push_and_report(&mut self, leaf: &[u8], mut report: impl FnMut(Hash)) {
         let mut hash = Hash::of_leaf(leaf);
         report(hash);

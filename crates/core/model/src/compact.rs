@@ -18,7 +18,8 @@ const BLOCK: usize = LANES * LANES;
 const PACKED_BYTES: usize = 4 + 2 * (BLOCK - LANES);
 const LARGEST: f32 = 16_383.0;
 const ZERO: i32 = 16_384;
-/// Smaller tensors, such as biases and norms, go as they are: they cost little, and each element may matter.
+/// The smallest tensor whose step is rounded. Smaller ones, such as biases and norms, go as they are: they cost little,
+/// and each element may matter.
 const LEAST_ELEMENTS: usize = 16_384;
 
 impl Layout {

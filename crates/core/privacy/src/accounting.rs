@@ -18,7 +18,7 @@ pub struct Rho(pub f64);
 /// The conversion gets this share of delta. The rest pays for the rare events that `docs/privacy.md` lists.
 const SHARE_OF_DELTA: f64 = 0.999;
 
-/// Enough for either search to reach the precision of a float.
+/// How many steps each search takes. That is enough to reach the precision of a float.
 const SEARCH_STEPS: usize = 120;
 
 impl Rho {

@@ -23,9 +23,9 @@ pub struct Noised {
     holds_update: bool,
 }
 
-/// More threads would take more from the trainer, which runs meanwhile.
+/// The most threads that draw noise. More would take more from the trainer, which runs meanwhile.
 const MOST_THREADS: usize = 8;
-/// Fewer values are not worth a thread.
+/// The fewest values that are worth a thread.
 const LEAST_PART: usize = 1 << 14;
 /// Room after the values, so that the rest of an upload can be appended without a copy.
 const SPARE_WORDS: usize = 1 << 10;

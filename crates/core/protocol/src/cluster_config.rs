@@ -14,7 +14,7 @@ pub struct ClusterConfig {
     #[serde(rename = "voters")]
     pub replicas: BTreeSet<u64>,
     pub aggregators: BTreeSet<u64>,
-    /// Only those that an operator gave. Each party reaches the founders as its own kit says.
+    /// The addresses that an operator gave. Each party reaches the founding nodes as its own kit says.
     pub addresses: BTreeMap<u64, String>,
     /// The addresses to which nodes are about to move. Nobody uses one until its node has been found there.
     pub moves: BTreeMap<u64, String>,
@@ -35,7 +35,7 @@ pub struct NodeRevocation {
     pub by: Name,
 }
 
-/// With both, a replacement.
+/// An order to add a node, to remove one, or with both to replace one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeChange {
     pub add: Option<NodeAddress>,
@@ -47,11 +47,12 @@ pub struct NodeChange {
 pub struct NodeStatus {
     pub id: u64,
     pub release: String,
-    /// Of the cluster key that it uses.
+    /// The key epoch of the cluster key that the node uses.
     pub key_epoch: u32,
-    /// It serves, votes if it should, and has its share of what is kept, so another node may be stopped.
+    /// Whether the node serves, votes if it should, and has its share of what is kept, so that another node may be
+    /// stopped.
     pub ready: bool,
-    /// It is being stopped or removed.
+    /// Whether the node is being stopped or removed.
     pub leaving: bool,
     /// Why it has stepped aside, if it has.
     pub sickness: Option<crate::Sickness>,
@@ -110,7 +111,7 @@ impl ClusterConfig {
         self.electorates().iter().any(|replicas| replicas.contains(&node))
     }
 
-    /// All that follow the log, the newcomer too.
+    /// All nodes that follow the log, including one that is joining.
     pub fn nodes(&self) -> BTreeSet<u64> {
         self.replicas
             .iter()

@@ -8,7 +8,7 @@ use wardround_secagg::encoding::Weights;
 
 use crate::{Context, Dealing};
 
-/// A member's index is its *place* on the ring.
+/// A member's index is its *ring index*: its place on the ring.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cohort {
     pub members: Vec<Member>,
@@ -20,7 +20,7 @@ pub struct Member {
     pub dealing: Signed<Dealing>,
 }
 
-/// One member with the proof of its place, for sites that need not see the whole cohort.
+/// One member with the proof of its ring index, for sites that need not see the whole cohort.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Placed {
     pub ring_index: u32,
@@ -33,7 +33,7 @@ pub struct Placed {
 pub struct Placement {
     pub context: Context,
     pub own: Placed,
-    /// In the order of `Ring::neighbours`.
+    /// The site's neighbours, in the order of `Ring::neighbours`.
     pub neighbours: Vec<Placed>,
 }
 

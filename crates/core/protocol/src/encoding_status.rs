@@ -8,7 +8,8 @@ use wardround_secagg::encoding::{Doubled, RepeatCause, Width};
 /// How many of the latest versions count as recent.
 pub const RECENT_VERSIONS: u32 = 10;
 
-/// It holds only totals, since the coordinator never learns which site was clipped.
+/// How the study's updates have been clipped and encoded. It holds only totals, since the coordinator never learns
+/// which site was clipped.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct EncodingStatus {
     /// How many sites the last saved round clipped as outliers.
@@ -32,7 +33,7 @@ pub struct RepeatedRound {
 }
 
 impl EncodingStatus {
-    /// There is nothing to say before the first saved round.
+    /// Describes the clipping in words. There is nothing to say before the first saved round.
     pub fn describe_clipping(&self) -> Option<String> {
         self.upload?;
         let &Self { clipped_sites, clipped_versions, recently_clipped_versions, .. } = self;

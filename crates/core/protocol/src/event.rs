@@ -17,7 +17,7 @@ use crate::{
 pub struct Line {
     /// Counts from 0, without gaps.
     pub seq: u64,
-    /// By the proposing node's clock, so only `seq` gives the order.
+    /// When the line was proposed. Nodes' times differ a little, so only `seq` gives the order.
     pub at: Time,
     /// The study that the line is about, if its [`Subject`] is one. Its round and version numbers are that study's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -52,7 +52,7 @@ pub enum Event {
         settings: Settings,
         by: Name,
     },
-    /// For the rounds invited from here on.
+    /// The study's settings were changed, for the rounds invited from here on.
     Amended {
         #[serde(serialize_with = "spelling::without_absent_keys")]
         settings: Settings,
@@ -70,7 +70,7 @@ pub enum Event {
     Stopped {
         by: Name,
     },
-    /// No round starts while the newest version is `at_version` or later.
+    /// The study is paused. No round starts while the newest version is `at_version` or later.
     Paused {
         at_version: u64,
         by: Name,
@@ -319,8 +319,8 @@ impl From<AllianceEvent> for Event {
 }
 
 impl Line {
-    /// Far above the longest real line, which names every site of a round. It only keeps a damaged file or a hostile
-    /// node from filling memory.
+    /// The size limit of a line. It is far above the longest real line, which names every site of a round, and only
+    /// keeps a damaged file or a hostile node from filling memory.
     pub const MAX_BYTES: usize = 16 << 20;
 
     pub fn to_json(&self) -> String {

@@ -33,11 +33,13 @@ pub struct PendingProofs {
     /// Names what the site is asked to do. It is the default if there is nothing to say.
     pub digest: Digest,
     pub rounds: Vec<u64>,
-    /// For the rounds in which there is something to do. Left out if the site's poll had this digest.
+    /// A request for each round in which there is something to do. They are left out if the site's poll had this
+    /// digest.
     pub proof_requests: Vec<ProofRequest>,
 }
 
-/// It repeats all that the site once heard of the round, so that a site need keep only a few hashes.
+/// An inquest's question to one site. It repeats all that the site once heard of the round, so that a site need keep
+/// only a few hashes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ProofRequest {
     pub placement: Placement,
@@ -49,7 +51,7 @@ pub struct ProofRequest {
     pub residue: Projection,
     /// False once the log has the site's answer.
     pub wants_answer: bool,
-    /// What neighbours signed that differs from what this site did, by their places.
+    /// What neighbours signed that differs from what this site did, by their ring indices.
     pub disputes: Vec<(u32, Attestation)>,
 }
 
@@ -93,7 +95,7 @@ pub struct Answer {
     pub question: Question,
     pub own: End,
     pub claim: Claim,
-    /// One for each counted neighbour, by place.
+    /// One for each counted neighbour, by ring index.
     pub edges: Vec<AnsweredEdge>,
     pub proof: Smallness,
 }
@@ -102,7 +104,7 @@ pub struct Answer {
 pub struct AnsweredEdge {
     pub other: End,
     pub commitments: Commitments,
-    /// Of the [`EdgeClaim`].
+    /// The signature of the [`EdgeClaim`].
     pub signature: Signature,
 }
 

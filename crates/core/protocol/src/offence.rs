@@ -16,7 +16,8 @@ pub struct Conviction {
     pub offence: Offence,
 }
 
-/// No site that follows the protocol signs any of these, whatever the coordinator and other sites tell it.
+/// The evidence on which a site is convicted. No site that follows the protocol signs any of these, whatever the
+/// coordinator and other sites tell it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Offence {

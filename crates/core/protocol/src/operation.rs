@@ -55,7 +55,7 @@ pub enum Steering {
     AllowRetry(Signed<RetryWaiver>),
     /// End the study now, aborting the round under way.
     Stop,
-    /// For the rounds after the one under way, within the same charter.
+    /// Changes the settings within the same charter, for the rounds after the one under way.
     Amend(Settings),
     /// Make an earlier version's model the next version, aborting the round under way.
     Restore(Signed<Restoration>),

@@ -12,8 +12,8 @@ pub struct RetryWaiver {
     pub study: Digest,
     /// The waiver can be used only while this version is the newest.
     pub version: u64,
-    /// They lose the rule's protection on this version's model. If that was restored, they also lose it on the way
-    /// back to where the study had got before.
+    /// The sites to exempt. They lose the rule's protection on this version's model. If that was restored, they also
+    /// lose it on the way back to where the study had got before.
     pub sites: Vec<Name>,
     /// The cluster was restored from a backup, and may go on without knowing which sums were opened after that.
     /// The time at which the restored cluster formed names that restore, so the waiver is no good for another.

@@ -28,9 +28,9 @@ pub struct Invitation {
     pub charter: Signed<Charter>,
     /// The version to train on.
     pub base: Version,
-    /// At least the charter's least quorum.
+    /// The round's quorum, which is at least the charter's least quorum.
     pub quorum: u32,
-    /// At least the charter's least training time.
+    /// The round's time box, which is at least the charter's least training time.
     pub expected_training_ms: u64,
     /// A JSON object that the charter's hyperparameters allow. It is handed to the trainer as it is.
     pub trainer_settings: String,
@@ -67,7 +67,8 @@ pub struct Dealing {
     pub signer: PublicKey,
     pub committee: Digest,
     pub mask_key: MaskKey,
-    /// Without it, a site that opened its mask with this one could be opening its mask with a third.
+    /// The proof that the dealer knows its mask key's secret. Without it, a site that opened its mask with this one
+    /// could be opening its mask with a third.
     pub possession: KeyProof,
     /// The site's sample count, capped by the charter.
     pub weight: u32,
@@ -89,11 +90,11 @@ pub struct Context {
     /// The digest of the whole [`Invitation`], which names the model and holds all that the trainer is told.
     pub invitation: Digest,
     pub committee: Digest,
-    /// The root of the Merkle tree over the cohort's members, by place.
+    /// The root of the Merkle tree over the cohort's members, by ring index.
     pub cohort: wardround_merkle::Hash,
     pub ring: Ring,
     pub quorum: u32,
-    /// Of the whole cohort.
+    /// The weights of the whole cohort.
     pub weights: Weights,
     pub calibration: Calibration,
 }
@@ -119,7 +120,7 @@ pub struct Seal {
 /// Enough of a [`Seal`] to check what the holders confirmed, without every site's signature.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SealSummary {
-    /// By place.
+    /// Whether each site is counted, by ring index.
     pub counted: Vec<bool>,
     pub uploads: Digest,
 }
@@ -158,7 +159,8 @@ pub struct Release {
     /// Says which of each dealer's encrypted shares the holder answers for.
     pub holder_index: u32,
     pub secret: Secret,
-    /// By place. `None` where the seal does not open this secret, or the dealer's ciphertext did not open.
+    /// The shares, by ring index. One is `None` where the seal does not open this secret, or the dealer's ciphertext
+    /// did not open.
     #[serde(deserialize_with = "crate::bounded::by_ring_index")]
     pub shares: Vec<Option<Share>>,
 }
@@ -222,7 +224,7 @@ impl Committee {
         self.holders[holder_index as usize].keys.body.share_key
     }
 
-    /// By holder index.
+    /// The holders' keys, by holder index.
     pub fn share_keys(&self) -> Vec<ShareKey> {
         (0..self.size()).map(|holder_index| self.share_key(holder_index)).collect()
     }
@@ -284,7 +286,7 @@ impl Seal {
         SealSummary { counted: self.counted(), uploads: Digest::of_value("wardround uploads v1", self) }
     }
 
-    /// By place.
+    /// Whether each site is counted, by ring index.
     pub fn counted(&self) -> Vec<bool> {
         self.uploads.iter().map(Option::is_some).collect()
     }

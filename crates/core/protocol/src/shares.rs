@@ -105,7 +105,7 @@ impl Grievance {
 }
 
 impl WrongSecret {
-    /// It does not check the dealing's signature.
+    /// Whether the evidence shows what it claims. It does not check the dealing's signature.
     pub(crate) fn is_shown(&self) -> bool {
         let Dealing { mask_key, terms, .. } = self.dealing.body;
         let binding = *self.dealing.body.binding().as_bytes();

@@ -65,9 +65,9 @@ pub struct Poll {
     pub hold_ms: u32,
     /// The digest of the last [`PendingProofs`] heard.
     pub pending_proofs: Digest,
-    /// In the round of `after`.
+    /// How far the site has got in the round of `after`.
     pub work: Work,
-    /// In the round before the latest one that invited the site.
+    /// How long the site trained in the round before the latest one that invited it.
     pub training: Option<TrainingKept>,
 }
 
@@ -75,7 +75,7 @@ pub struct Poll {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SiteEvents {
     pub cursor: Cursor,
-    /// About `cursor.round`, in order. A site that is not invited gets none but [`SiteEvent::KeepUp`].
+    /// The events of `cursor.round`, in order. A site that is not invited gets none but [`SiteEvent::KeepUp`].
     #[serde(deserialize_with = "crate::bounded::events")]
     pub events: Vec<SiteEvent>,
     /// The study that the poll names has saved its last version.
@@ -87,7 +87,8 @@ pub struct SiteEvents {
     pub stepped_aside: bool,
     /// `None` if there are no site events, and `cursor` may be only the poll's own.
     pub pending_proofs: Option<PendingProofs>,
-    /// When it grows, the nodes have changed, and the site should ask for the [`ClusterConfig`](crate::ClusterConfig).
+    /// The revision of the list of nodes. When it grows, the nodes have changed, and the site should ask for the
+    /// [`ClusterConfig`](crate::ClusterConfig).
     pub cluster_config_revision: u64,
     /// The time since the invitation to `cursor.round`, if that round is under way. Its time box counts from then.
     pub round_age_ms: Option<u64>,
@@ -97,7 +98,7 @@ pub struct SiteEvents {
 }
 
 impl SiteEvents {
-    /// For a poll that has been held for long enough.
+    /// The answer to a poll that has been held for long enough without news.
     pub fn nothing(cursor: Cursor) -> Self {
         Self {
             cursor,
@@ -138,7 +139,8 @@ pub enum SiteEvent {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KeepUp {
     pub base: Version,
-    /// By then the invited sites have their models, and most are still training.
+    /// How long the site should wait before it fetches. By then the invited sites have their models, and most are still
+    /// training.
     pub after_ms: u64,
 }
 
@@ -146,6 +148,6 @@ pub struct KeepUp {
 pub struct Holding {
     pub context: Context,
     pub cohort: Arc<Cohort>,
-    /// By place.
+    /// The shares dealt to this holder, by the dealer's ring index.
     pub encrypted_shares: Vec<Delivery>,
 }

@@ -10,19 +10,19 @@ use crate::Refusal;
 pub enum Standing {
     /// Nothing is held against the site, and it is invited in its turn.
     Clear,
-    /// It was in every sum that `--validate` rejected. It takes turns with other such sites to sit out.
+    /// The site was in every sum that `--validate` rejected. It takes turns with other such sites to sit out.
     BenchedForValidation,
-    /// Its proofs for two lost rounds rest on masks that no neighbour has confirmed. It sits out while the study has
-    /// sites to spare.
+    /// The site's proofs for two lost rounds rest on masks that no neighbour has confirmed. It sits out while the study
+    /// has sites to spare.
     BenchedForStrikes,
-    /// It owes a proof to an inquest that honest sites can bring about. It is invited only if the study cannot go on
-    /// without it.
+    /// The site owes a proof to an inquest that honest sites can bring about. It is invited only if the study cannot go
+    /// on without it.
     Suspended,
-    /// It owes a proof to an inquest into sabotage, and is not invited until it gives one.
+    /// The site owes a proof to an inquest into sabotage, and is not invited until it gives one.
     Suspect,
-    /// Its membership has ended.
+    /// The site's membership has ended.
     Expired,
-    /// Its own signed messages prove that it broke the protocol.
+    /// The site's own signed messages prove that it broke the protocol.
     Convicted,
     /// An operator has removed it.
     Revoked,

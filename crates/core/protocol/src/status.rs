@@ -32,12 +32,12 @@ pub struct Status {
     /// The charter's cap on a site's weight, and its limits on a site's update.
     pub max_samples: Option<u32>,
     pub limits: Option<UpdateLimits>,
-    /// There is none if the study adds no noise.
+    /// The privacy budget spent, or `None` if the study adds no noise.
     pub privacy: Option<PrivacySpent>,
     pub finished: bool,
     pub paused: bool,
     pub mode: Mode,
-    /// There are none if no round has been aborted since the newest version.
+    /// The rounds aborted since the newest version, if any.
     pub aborts: Option<Aborts>,
     #[serde(default)]
     pub encoding: EncodingStatus,
@@ -45,7 +45,8 @@ pub struct Status {
     pub retry_blocked: bool,
     /// What it waits for. This names sites, so only operators and auditors are told.
     pub retry_wait: Option<RetryWait>,
-    /// There is none before the first version. It names sites, so only operators and auditors are told.
+    /// Whose records and training the saved versions hold, or `None` before the first version. It names sites, so only
+    /// operators and auditors are told.
     pub coverage: Option<Coverage>,
     /// The sites' latest evaluation.
     pub metrics: Option<Metrics>,
@@ -131,7 +132,7 @@ pub struct Progress {
     pub round: u64,
     pub base_version: u64,
     pub began: Time,
-    /// From `began`. It is no deadline: a round that lacks its quorum waits on.
+    /// The time box, counted from `began`. It is no deadline: a round that lacks its quorum waits on.
     pub time_box_ms: u64,
     pub stage: Stage,
     /// The answers that this stage has had, and the fewest with which it can end.
@@ -158,7 +159,7 @@ pub struct SiteStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Participation {
     pub invited: u64,
-    /// In how many saved versions.
+    /// In how many saved versions the site was counted.
     pub counted: u64,
     /// The length of the rounds that it answered and was not counted in: at most this much training was for nothing.
     pub wasted_ms: u64,

@@ -13,7 +13,8 @@ pub const MAX_INVITED: u32 = 10_000;
 /// The largest model file.
 pub const MAX_MODEL_BYTES: usize = 4 << 30;
 
-/// Half of the largest committee, which then still unmasks with a quarter of its holders gone.
+/// The most colluders that a charter can tolerate. That is half of the largest committee, which then still unmasks with
+/// a quarter of its holders gone.
 pub const MAX_COLLUDERS: u32 = wardround_secagg::MAX_HOLDERS / 2;
 
 /// The terms of a study, signed by the offline root. The ledger, the sites and `audit verify` all enforce them.
@@ -29,7 +30,7 @@ pub struct Charter {
     /// The [`layout_digest`] of the first model, and so of every version. Without it a coordinator could hand out the
     /// model in a coarser number format, or rename a tensor so that another limit applies to it.
     pub layout: Digest,
-    /// No sum of fewer sites is ever unmasked.
+    /// The least quorum. No sum of fewer sites is ever unmasked.
     pub least_quorum: u32,
     /// How many sites may side with a lying coordinator before privacy is lost.
     pub colluders: u32,
@@ -39,7 +40,8 @@ pub struct Charter {
     pub limits: UpdateLimits,
     /// The most versions that the study may save. The more sums there are, the more they reveal of each site.
     pub max_rounds: u64,
-    /// No trainer is asked to stop before it has had this long. Otherwise a coordinator could silence all sites but one.
+    /// The least training time. No trainer is asked to stop before it has had this long. Otherwise a coordinator could
+    /// silence all sites but one.
     pub least_training_ms: u64,
     pub hyperparameters: Hyperparameters,
     /// Set if the sites add noise for differential privacy.
@@ -61,7 +63,8 @@ pub struct Settings {
     pub rounds: u64,
     pub invite: u32,
     pub quorum: u32,
-    /// Also the round's time box: trainers that can stop early are asked to have their updates in by then.
+    /// How long training usually takes. It is also the round's time box: trainers that can stop early are asked to have
+    /// their updates in by then.
     pub expected_training_ms: u64,
     /// After the time box: how much longer a round may take for 1% more records, in hundredths of a percent. At 0 a
     /// round closes at its quorum, even within the time box.
@@ -82,10 +85,10 @@ pub struct Settings {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Graph {
-    /// As few neighbours as the colluders allow.
+    /// Each site masks with as few neighbours as the colluders allow.
     #[default]
     Ring,
-    /// Everyone with everyone. No safer, and recovery is quadratic; kept for comparison.
+    /// Every site masks with every other. That is no safer, and recovery is quadratic. It is kept for comparison.
     Complete,
 }
 
@@ -185,7 +188,8 @@ impl Charter {
         Digest::of_value("wardround study v1", self)
     }
 
-    /// With differential privacy every site weighs the same, because its number of samples tells of its records.
+    /// A site's weight in the average. With differential privacy every site weighs the same, because its number of
+    /// samples tells of its records.
     pub fn weight_of(&self, samples: u64) -> u32 {
         if self.privacy.is_some() { 1 } else { samples.min(self.max_weight.into()).max(1) as u32 }
     }

@@ -19,10 +19,11 @@ use crate::{
 
 /// An even trade of time for records, which counts the most records in an hour.
 pub const DEFAULT_INCLUSION: f64 = 1.0;
-/// Long enough for a hospital to mend a link or a server.
+/// The default time for a site to answer, which is long enough for a hospital to mend a link or a server.
 const DEFAULT_ANSWER_DEADLINE_S: u64 = 24 * 3600;
 const DEFAULT_SPOT_CHECK_RATE: f64 = 0.01;
-/// Of `expected_training_s`. A site on a thin link needs the rest for its transfers, or it misses the round.
+/// The default least training time, as a share of `expected_training_s`. A site on a thin link needs the rest for its
+/// transfers, or it misses the round.
 const DEFAULT_LEAST_TRAINING_SHARE: f64 = 0.25;
 const MAX_TRAINER_SETTINGS_BYTES: usize = 64 << 10;
 /// A hospital must be able to read them all before it approves.

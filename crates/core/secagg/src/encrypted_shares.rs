@@ -35,7 +35,7 @@ pub enum OpenError {
 const COMMITMENT_BYTES: usize = 16;
 const HEADER_BYTES: usize = 3 * COMMITMENT_BYTES;
 const TAG_BYTES: usize = 16;
-/// Each key encrypts one plaintext.
+/// A fixed nonce is safe here, because each key encrypts one plaintext.
 const NONCE: [u8; 12] = [0; 12];
 
 impl EncryptedShares {

@@ -134,7 +134,7 @@ impl Mask {
         Self { seed: Label::Split.bytes(&[key]), sign: Sign::Plus, words: ALL_WORDS }
     }
 
-    /// The mask of an edge as `own` applies it. The lower place adds it and the higher subtracts it.
+    /// The mask of an edge as `own` applies it. The lower ring index adds it and the higher subtracts it.
     pub(crate) fn pairwise(
         context: &[u8; 32],
         secret: &Scalar,

@@ -25,7 +25,7 @@ pub enum Pass {
 }
 
 impl Secret {
-    /// In the order of their indices.
+    /// The three secrets, in the order of their indices.
     pub const ALL: [Self; 3] = [Self::SelfSeed, Self::MaskKey, Self::HistogramSeed];
 
     /// Whether this secret of a site may be opened, given whether the seal counts that site.

@@ -69,7 +69,7 @@ impl Ring {
     ///
     /// Cutting a ring takes two such gaps, so no colluders can then split the honest counted sites and learn the
     /// sum of a part. The complete graph cannot be cut, and only needs more counted sites than colluders.
-    /// `counted` is indexed by place; the rule fails if it has another length.
+    /// `counted` is indexed by ring index; the rule fails if it has another length.
     pub fn window_rule_holds(self, counted: &[bool], colluders: u32) -> bool {
         if counted.len() != self.size as usize {
             return false;

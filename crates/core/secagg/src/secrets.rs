@@ -33,7 +33,7 @@ impl Secrets {
         MaskKey::of(&self.mask_secret())
     }
 
-    /// For [`MaskKey::is_owned`].
+    /// Makes the proof that [`MaskKey::is_owned`] checks.
     pub fn prove_mask_key(&self, binding: &[u8; 32]) -> KeyProof {
         KeyProof::new(Purpose(Label::Possession, binding), &self.mask_secret(), &[])
     }

@@ -15,11 +15,11 @@ pub struct DealTerms {
     threshold: u8,
     self_seed_commitment: [u8; 32],
     histogram_seed_commitment: [u8; 32],
-    /// Of [`shares_tree`].
+    /// The root of [`shares_tree`].
     shares_root: Hash,
     pub(crate) ephemeral_key: ShareKey,
-    /// Without it a dealer could copy a victim's key, and honest holders who proved their encrypted shares unreadable would
-    /// open the victim's.
+    /// The proof that the dealer knows its ephemeral key's secret. Without it a dealer could copy a victim's key, and
+    /// honest holders who proved their encrypted shares unreadable would open the victim's.
     ownership: KeyProof,
 }
 

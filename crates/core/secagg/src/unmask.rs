@@ -41,7 +41,7 @@ pub struct Dealer {
 /// Why the sum cannot be unmasked. If several sites are at fault, it names the same one every time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum UnmaskError {
-    /// The caller did not pass one dealer for each place.
+    /// The caller did not pass one dealer for each ring index.
     #[error("got {dealers} dealers for a ring of {ring_indices} places; pass one for each place, in order")]
     WrongCohortSize { dealers: usize, ring_indices: u32 },
     /// A secret that is needed has too few shares so far.
@@ -63,13 +63,13 @@ impl Unmasker {
     /// The masks that one pass takes off the sum of the counted uploads. Those of the first pass bare the sum of the
     /// size histograms, and those of both bare the whole sum.
     ///
-    /// `dealers` lists the whole cohort by place. An absent site with no counted neighbour left nothing in the sum,
+    /// `dealers` lists the whole cohort by ring index. An absent site with no counted neighbour left nothing in the sum,
     /// and needs no shares.
     pub fn unmask(&self, pass: Pass, dealers: &[Dealer]) -> Result<Masks, UnmaskError> {
         Ok(self.unmask_each(pass, dealers)?.into_iter().fold(Masks::default(), Masks::and))
     }
 
-    /// The same masks, by the place whose upload holds what they cancel. The first pass cancels masks with absent sites
+    /// The same masks, by the ring index whose upload holds what they cancel. The first pass cancels masks with absent sites
     /// on all words, so use [`Masks::within`] to have the size histograms alone.
     pub fn unmask_each(&self, pass: Pass, dealers: &[Dealer]) -> Result<Vec<Masks>, UnmaskError> {
         if dealers.len() != self.ring.size() as usize {

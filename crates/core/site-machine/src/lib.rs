@@ -320,7 +320,8 @@ impl Site {
         }
     }
 
-    /// With its secrets gone, the site could not help with this round even if it were talked into it.
+    /// Leaves the round and erases its secrets, so that the site could not help with this round even if it were talked
+    /// into it.
     fn sit_out(&mut self, round: u64, why: SitOut, effects: &mut Vec<Effect>) {
         self.leave_round();
         let cause = match why {

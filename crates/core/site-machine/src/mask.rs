@@ -58,9 +58,9 @@ struct Body {
     clipped: Clipped,
 }
 
-/// Beyond this, encoding and hashing take most of the time anyway.
+/// The most threads that apply masks. Beyond this, encoding and hashing take most of the time anyway.
 const MOST_THREADS: usize = 4;
-/// Less is not worth a thread.
+/// The fewest words that are worth a thread.
 const LEAST_PART_WORDS: usize = 1 << 16;
 
 impl MaskJob {

@@ -66,7 +66,8 @@ pub(super) struct Case {
     pub threshold: u32,
     pub secrets: Secrets,
     pub shape: Shape,
-    /// Its own, since a coordinator that could choose them would learn the update's size.
+    /// The bounds that the site must prove. They are its own, since a coordinator that could choose them would learn
+    /// the update's size.
     pub bounds: Bounds,
     /// Whether the study has differential privacy.
     pub is_noised: bool,
@@ -74,7 +75,7 @@ pub(super) struct Case {
     pub question: Option<Digest>,
 }
 
-/// By round.
+/// What the site keeps for possible inquests, by round.
 pub(super) type Cases = BTreeMap<u64, Case>;
 
 impl Memory {
@@ -97,7 +98,8 @@ impl Memory {
         }
     }
 
-    /// Just before an open round, to hear all of it again, and otherwise just after the last.
+    /// Where the site resumes after a start. That is just before an open round, in order to hear all of it again, and
+    /// otherwise just after the last round.
     pub(super) fn cursor_at_boot(&self) -> Cursor {
         let Some(Joined { round, .. }) = self.joined else { return Cursor::default() };
         let round = round.saturating_sub(self.write_ahead.is_some().into());

@@ -15,7 +15,7 @@ use super::misbehaviour::require;
 pub(super) struct Peers {
     root: PublicKey,
     now: Time,
-    /// From the charter of the last invitation.
+    /// The study's members, from the charter of the last invitation.
     members: Members,
     verified: BTreeMap<Name, Signed<Membership>>,
 }

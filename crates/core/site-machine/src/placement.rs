@@ -1,4 +1,4 @@
-//! Phase 3, for a member of the cohort: check its place and its neighbours, and agree on masks with them.
+//! Phase 3, for a member of the cohort: check its ring index and its neighbours, and agree on masks with them.
 
 use wardround_protocol::{Context, Placed, Placement};
 use wardround_secagg::encoding::UploadFormat;
@@ -9,7 +9,7 @@ use super::misbehaviour::{SitOut, require};
 use super::peers::{Peers, check_members, distinct};
 use super::{Identity, Misbehaviour};
 
-/// A site's place, with the masks that it has agreed with its real neighbours.
+/// A site's ring index, with the masks that it has agreed with its real neighbours.
 pub(super) struct CheckedRingIndex {
     ring_index: u32,
     pairwise: Masks,

@@ -24,11 +24,12 @@ pub(super) struct Witness {
     pub heard: Digest,
     /// The last upload's round and bytes, kept until its residue has been checked against them.
     pub upload: Option<(u64, Bytes)>,
-    /// Each round with the place whose edge was opened, or `None` for the answer.
+    /// The proofs given so far. Each is a round with the ring index whose edge was opened, or with `None` for the
+    /// answer.
     given: BTreeSet<(u64, Option<u32>)>,
 }
 
-/// More than an honest coordinator lists.
+/// The most rounds for which a site keeps what an inquest needs. An honest coordinator lists fewer.
 const MOST_CASES: usize = 8;
 
 impl Witness {

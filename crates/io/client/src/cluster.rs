@@ -108,7 +108,7 @@ impl Client {
         .await
     }
 
-    /// Without a number, the newest.
+    /// The version with this number, or without one the newest.
     pub async fn version(&self, number: Option<u64>) -> Result<Version, Error> {
         let status = self.status().await?;
         let number = number.unwrap_or(status.version);
@@ -235,7 +235,8 @@ impl Client {
         }
     }
 
-    /// For the kit's next use. Nothing depends on it now, so it takes the first answer and does not wait long.
+    /// Stores the nodes' addresses for the kit's next use. Nothing depends on that now, so it takes the first answer
+    /// and does not wait long.
     async fn learn_addresses(&self) {
         if self.kit.is_pinned() {
             return;

@@ -127,7 +127,7 @@ impl Node {
         self.start(self.http.get(self.at(route::MODEL)).query(&self.about).query(&query)).await
     }
 
-    /// Without a number, the newest that this node knows.
+    /// The version with this number, or without one the newest that this node knows.
     pub async fn version(&self, number: Option<u64>) -> Result<Option<Version>, Error> {
         self.json(self.http.get(self.at(route::VERSION)).query(&self.about).query(&VersionQuery { number }))
             .await

@@ -49,7 +49,8 @@ pub struct PacedBody {
     received: usize,
     pace: Pace,
     slack_left: Duration,
-    /// There is one only if the body should have exactly `max_bytes`.
+    /// The hint to the connection that a long body is coming. There is one only if the body should have exactly
+    /// `max_bytes`.
     long_body: Option<LongBody>,
 }
 
@@ -58,7 +59,8 @@ impl PacedBody {
         Self { body, max_bytes, received: 0, pace, slack_left: pace.slack, long_body: None }
     }
 
-    /// For a body that should have exactly `len` bytes. Knowing that, its connection can read it in fewer, longer runs.
+    /// Wraps a body that should have exactly `len` bytes. Knowing that, its connection can read it in fewer, longer
+    /// runs.
     pub fn of_length(body: Body, len: usize, long_body: LongBody) -> Self {
         let mut body = Self::new(body, len, Pace::default());
         body.long_body = Some(long_body);

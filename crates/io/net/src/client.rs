@@ -152,7 +152,8 @@ impl Client {
     }
 }
 
-/// Well under the server's idle timeout, so that a request never races the server's closing.
+/// How long an idle connection is kept. That is well under the server's idle timeout, so that a request never races the
+/// server's closing.
 const LONGEST_IDLE: Duration = Duration::from_secs(45);
 
 #[derive(Debug)]

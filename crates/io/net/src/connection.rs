@@ -31,7 +31,8 @@ pub struct Server {
     limits: Limits,
     handshakes: Pool<IpAddr>,
     strangers: Pool<IpAddr>,
-    /// By role and name, or a site called like a node could crowd that node's connections out.
+    /// The members' connections. They are counted by role and name, or a site called like a node could crowd that
+    /// node's connections out.
     members: Pool<(Role, Name)>,
     turns: Turns<IpAddr>,
     runtimes: Runtimes,

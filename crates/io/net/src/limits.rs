@@ -15,9 +15,9 @@ pub struct Limits {
     pub handshakes: usize,
     /// Connections of callers from outside the alliance, each good for one request.
     pub strangers: usize,
-    /// For handshakes and strangers. A flood of either can take no more cores than this.
+    /// The number of threads for handshakes and strangers. A flood of either can take no more cores than this.
     pub door_threads: usize,
-    /// For all members but the other nodes.
+    /// The number of threads for all members but the other nodes.
     pub member_threads: usize,
     pub handshake_timeout: Duration,
     /// How long a handshake is safe from newer ones. Without it, a crowd would evict itself and nobody would finish.

@@ -16,13 +16,14 @@ use tokio_util::io::poll_read_buf;
 use crate::low_water::{LongBody, LowWater};
 
 const READ_BYTES: usize = 128 << 10;
-/// Otherwise the kernel takes megabytes of each download at once, whatever pace the node has set.
+/// The most unsent bytes that the kernel may hold for a socket. Otherwise the kernel takes megabytes of each download
+/// at once, whatever pace the node has set.
 #[cfg(target_os = "linux")]
 const UNSENT_BYTES: u32 = 256 << 10;
 
 pub struct Socket {
     stream: TcpStream,
-    /// Only members are worth the memory.
+    /// Whether the socket has a buffer of its own. Only members are worth the memory.
     is_buffered: bool,
     buffer: BytesMut,
     low_water: LowWater,

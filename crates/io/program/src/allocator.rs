@@ -8,14 +8,14 @@ use std::alloc::{GlobalAlloc, Layout, System};
 
 use rustix::mm::{Advice, madvise};
 
-/// From here on a block has a mapping of its own, so the hint never fattens the heap of small objects.
+/// The size from which a block has a mapping of its own, so that the hint never fattens the heap of small objects.
 const LARGE_BYTES: usize = 8 << 20;
 
 /// The allocator. Each program installs it with `#[global_allocator]`.
 pub struct HugePages;
 
-/// By itself glibc keeps freed blocks of up to 32 MiB, in eight heaps for each core, so a process with many threads
-/// grows to many times what it uses. Call it before any thread starts.
+/// Limits the freed memory that glibc keeps. By itself glibc keeps freed blocks of up to 32 MiB, in eight heaps for
+/// each core, so a process with many threads grows to many times what it uses. Call it before any thread starts.
 pub(crate) fn limit_hoarding() {
     #[cfg(target_env = "gnu")]
     for (setting, value) in [

@@ -26,7 +26,8 @@ impl Output {
     }
 }
 
-/// For a command that only prints, and may go on for long: it has succeeded when a reader such as `head` has seen enough.
+/// Counts it as success when a reader such as `head` has seen enough and left. That suits a command that only prints,
+/// and may go on for long.
 pub fn until_reader_leaves(outcome: Result<()>) -> Result<()> {
     match outcome {
         Err(error) if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) => Ok(()),

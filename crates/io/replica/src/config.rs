@@ -6,8 +6,8 @@ use crate::Error;
 use crate::timers::Timers;
 use crate::types::{Membership, NOBODY, NodeId};
 
-/// When a cluster forms, the same on every node but for `id` and `trust_disk`. From then on the log says who is in
-/// it, and these lists only say whom a starting node asks first.
+/// A replica's settings. When a cluster forms, they are the same on every node but for `id` and `trust_disk`. From then
+/// on the log says who is in it, and these lists only say whom a starting node asks first.
 #[derive(Clone, Debug, Default)]
 pub struct Config {
     pub id: NodeId,

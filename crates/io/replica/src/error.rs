@@ -17,7 +17,7 @@ pub enum Unavailable {
     NoHeir,
     #[error("this node has stopped; try another")]
     Stopped,
-    /// Unlike the others, trying again does not help.
+    /// The command is too large. Unlike with the other errors, trying again does not help.
     #[error("the command cannot be encoded in {MAX_COMMAND_BYTES} bytes; split it up")]
     TooLarge,
 }

@@ -19,7 +19,7 @@ pub trait Machine: Send + Sync + 'static {
     /// and is the same on every node.
     fn apply(&self, index: u64, command: Self::Command) -> io::Result<Self::Outcome>;
 
-    /// All that has been applied. May block.
+    /// Encodes all that has been applied. It may block.
     fn snapshot(&self) -> io::Result<Vec<u8>>;
 
     /// Replaces the state. It runs on the runtime that started the replica, and may take long: if it needs

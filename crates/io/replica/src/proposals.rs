@@ -11,12 +11,13 @@ use crate::peers::wire::{Reply, Request};
 use crate::types::{Commands, MAX_COMMANDS_PER_ENTRY};
 use crate::{NodeId, Unavailable};
 
-/// Beyond this, proposers wait their turn.
+/// The most proposals that may be queued. Beyond this, proposers wait their turn.
 pub(crate) const MAX_QUEUED: usize = 1024;
 
 /// An entry takes no more commands once it is this large.
 const FULL_ENTRY_BYTES: usize = 1 << 20;
-/// Enough to fill a long link. While all are out, proposals gather.
+/// The most entries that a node has under way at once, which is enough to fill a long link. While all are out,
+/// proposals gather.
 const MAX_ENTRIES_IN_FLIGHT: usize = 8;
 
 pub(crate) struct Proposal {

@@ -19,7 +19,8 @@ pub struct Status {
     pub recovering: bool,
     /// Neither the gate nor the owner holds this node back, should it be a voter.
     pub may_vote: bool,
-    /// By the best log that this node knows of, committed or not. Empty until it has passed the gate.
+    /// The members, by the best log that this node knows of, committed or not. They are empty until it has passed the
+    /// gate.
     pub members: Members,
     /// The voters whose silence keeps this node from starting, or from knowing that it has caught up.
     pub waiting_for: Vec<NodeId>,

@@ -63,7 +63,7 @@ pub(crate) fn weight_bytes(entry: &Entry) -> usize {
     }
 }
 
-/// Of the entry that founds a cluster.
+/// The id of the entry that founds a cluster.
 pub(crate) fn first_log_id() -> LogId {
     LogId::new_term_index(0, 0)
 }
@@ -72,7 +72,8 @@ pub(crate) fn term_of(vote: &Vote) -> u64 {
     vote.leader_id.term
 }
 
-/// These locks are the standard ones, which a panic poisons: a vote must never be cast from half-changed state.
+/// Locks a mutex. These locks are the standard ones, which a panic poisons: a vote must never be cast from half-changed
+/// state.
 pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("nothing panics while it holds a lock")
 }

@@ -17,14 +17,14 @@ use crate::wire::{self, Answer, Reader, Writer};
 /// How long the agent waits for a trainer before it gives up on that process.
 #[derive(Clone, Copy, Debug)]
 pub struct Timeouts {
-    /// For the first start. Later starts get ten times what the last took, and at least a minute.
+    /// The time allowed for the first start. Later starts get ten times what the last took, and at least a minute.
     pub first_start: Duration,
     /// The least that cancelled work may run on. It gets as long as a restart would take, if that is more:
     /// waiting first and restarting then costs at most twice what the better choice would have.
     pub least_grace: Duration,
     /// The pause after a crash, which doubles until an update is submitted, up to 64 times this.
     pub first_pause: Duration,
-    /// For the script to exit once the study is over.
+    /// The time allowed for the script to exit once the study is over.
     pub wind_up: Duration,
 }
 
@@ -207,7 +207,7 @@ impl Supervisor {
         }
     }
 
-    /// After it submits, a script may do as it likes, until that has cost it a whole round.
+    /// Waits between two tasks. After it submits, a script may do as it likes, until that has cost it a whole round.
     async fn between_tasks(&mut self, Running { process, reader, .. }: &mut Running) -> Result<u64, End> {
         let earliest = Instant::now() + self.grace();
         let give_up = async {

@@ -27,7 +27,7 @@ pub(crate) fn split(socket: UnixStream) -> (Reader, Writer) {
 /// How a trainer ends a task.
 pub(crate) enum Answer {
     Given(Result<Trained, Failure>),
-    /// It asked for the next task instead.
+    /// The script asked for the next task without submitting an update.
     Skipped {
         samples: u64,
     },

@@ -75,8 +75,8 @@ impl Call {
         Ok(member.clone())
     }
 
-    /// For what any member may know, even from a node that has not caught up or has been removed. A revoked node may ask
-    /// too, since that is how it learns to stop serving.
+    /// Admits a request for what any member may know, even at a node that has not caught up or has been removed. A
+    /// revoked node may ask too, since that is how it learns to stop serving.
     pub async fn member_at_any_time(&self) -> Reply<()> {
         let is_a_node =
             self.caller.membership().is_some_and(|member| matches!(member.role, Role::Node { .. }));
@@ -133,7 +133,8 @@ impl Call {
         if holds { Ok(()) } else { Err(self.refuse(otherwise).await) }
     }
 
-    /// Without an audit line there is no verdict: there is no majority, or the caller is far ahead of its pace.
+    /// Records a refusal in the audit log. If that fails, the caller gets no verdict and must try again. It fails when
+    /// there is no majority, or when the caller has been refused too often lately.
     pub async fn refuse(&self, reason: Refusal) -> Failure {
         self.refuse_in(self.round.or_else(|| self.latest_round_of_named_study()), reason).await
     }
@@ -245,7 +246,7 @@ impl Call {
         Ok((self.site().await?.name, self.or_refuse(query.map_err(|_| None)).await?))
     }
 
-    /// For an upload or a batch, which must have exactly `len` bytes.
+    /// Wraps the body of an upload or a batch, which must have exactly `len` bytes.
     pub fn body_of_length(&self, body: Body, len: usize) -> PacedBody {
         PacedBody::of_length(body, len, self.long_body.clone())
     }

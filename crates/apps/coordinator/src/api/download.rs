@@ -30,7 +30,7 @@ pub struct Downloads {
     pub files: Files,
     pub throttle: Arc<Throttle>,
     pub archive: Arc<OptionalArchive>,
-    /// So that studies share a full link equally, however many sites each has.
+    /// A queue for each study, so that studies share a full link equally, however many sites each has.
     pub queues: StudyQueues,
 }
 
@@ -74,7 +74,8 @@ impl Downloads {
         ))
     }
 
-    /// Not throttled: a round may be waiting for it, and a peer fetches only a few at a time.
+    /// Sends a file to another node. This is not throttled, because a round may be waiting for it, and a peer fetches
+    /// only a few files at a time.
     pub async fn send_to_peer(&self, hash: Digest) -> Reply<Response> {
         let len = self.files.local_len(hash).await.ok_or(Failure::Missing)?;
         Ok(respond(len, Body::from_stream(self.pieces(hash, 0..len))))

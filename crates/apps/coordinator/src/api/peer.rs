@@ -28,9 +28,9 @@ use crate::upkeep::rotation;
 
 /// A snapshot in the middle of the largest round is the longest.
 const MAX_RAFT_BYTES: usize = 1 << 30;
-/// It takes about 20 bytes for each node.
+/// The size limit of a peer's report of its condition, which takes about 20 bytes for each node.
 const MAX_CONDITION_BYTES: usize = 64 << 10;
-/// Its masks take about 22 bytes each.
+/// The size limit of a request to unmask a range. Each of its masks takes about 22 bytes.
 const MAX_PART_BYTES: usize = 256 << 20;
 /// A file of encrypted shares could hold all the deals of the largest round.
 const MAX_SHARE_FILE_BYTES: usize = 512 << 20;

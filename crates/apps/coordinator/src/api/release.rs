@@ -7,7 +7,8 @@ use wardround_net::{PROTOCOL, PROTOCOL_HEADER};
 
 use super::failure::{Failure, Reply};
 
-/// It is trouble and no verdict, so in the middle of an upgrade the caller goes on to another node.
+/// Turns away a caller that speaks another protocol. That is trouble and not a refusal, so in the middle of an upgrade
+/// the caller goes on to another node.
 pub async fn check(request: Request, next: Next) -> Reply<Response> {
     match request.headers().get(PROTOCOL_HEADER) {
         Some(theirs) if theirs != PROTOCOL => Err(Failure::unavailable(format_args!(

@@ -107,8 +107,9 @@ async fn make_room(call: &Call, intake: &Intake, gossip: &Gossip, upload: &Signe
     }
 }
 
-/// Before asking for bytes. Another node may have had them accepted, and died before telling the site or this node. Or
-/// it is alive and about to, and the site left it during an election.
+/// Judges an offer once no other node is about to have the same upload accepted. Another node may have had it accepted,
+/// and died before telling the site or this node. Or that node is alive and about to do so, and the site left it during
+/// an election.
 async fn admit_once_settled(call: &Call, gossip: &Gossip, upload: &Signed<Upload>) -> Reply<Admission> {
     let is_elsewhere = || gossip.is_about_to_be_judged(&upload.body.hash);
     // The other node may answer its peers and yet be unable to reach the leader, so the wait has an end.

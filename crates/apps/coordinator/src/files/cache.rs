@@ -13,7 +13,7 @@ use crate::budget::{Budget, Claim};
 const FILES_PER_STUDY: usize = 4;
 
 pub struct Cache {
-    /// Most recently used last.
+    /// The cached files, with the most recently used last.
     files: Mutex<VecDeque<Cached>>,
     budget: Budget,
 }

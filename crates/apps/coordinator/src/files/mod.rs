@@ -29,7 +29,7 @@ use crate::budget::Budget;
 use crate::peers::{FileLabel, Peers};
 
 const PIECE_BYTES: u64 = 256 << 10;
-/// Each holds a whole file in memory, and a connection.
+/// How many files are fetched from peers at once. Each fetch holds a whole file in memory, and a connection.
 pub const PARALLEL_RESTORES: usize = 4;
 
 #[derive(Clone)]
@@ -41,7 +41,8 @@ struct Shared {
     index: Mutex<Index>,
     cache: Cache,
     restoring: Semaphore,
-    /// So that 300 sites that ask at once cause one read, and a file is never removed while it is being kept.
+    /// A lock for each file and kind of work. With it, 300 sites that ask at once cause one read, and a file is never
+    /// removed while it is being written.
     turns: Mutex<BTreeMap<(Digest, Work), Weak<Turn>>>,
     /// Old versions are checked one at a time, so that their readers cannot keep the disk and the cores busy.
     checking: Arc<Turn>,
@@ -102,7 +103,7 @@ impl Files {
         self.write(hash, bytes).await
     }
 
-    /// From memory, from disk, or else from a peer.
+    /// Loads a file from memory, from disk, or else from a peer.
     ///
     /// Callers that waited for a fetch share its failure. With a silent peer each fetch takes seconds to fail, and
     /// hundreds of sites would otherwise wait for one each, in a row.
@@ -134,7 +135,7 @@ impl Files {
         Ok(())
     }
 
-    /// For old versions, which must not push the newest out of memory.
+    /// Loads a file without caching it, so that readers of old versions do not push the newest out of memory.
     pub async fn load_uncached(&self, hash: Digest) -> io::Result<Bytes> {
         match self.read(hash).await {
             Some(bytes) => Ok(bytes),
@@ -314,7 +315,8 @@ fn check_in_pieces(disk: &Disk, hash: Digest) -> io::Result<u64> {
     if Digest::from(hasher.finalize()) == hash { Ok(len) } else { Err(mismatch()) }
 }
 
-/// Such an error says nothing about the file, of which there may be no other copy.
+/// Whether the error means that the machine is short of a resource. Such an error says nothing about the file, of which
+/// there may be no other copy.
 pub fn is_shortage(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::OutOfMemory | io::ErrorKind::ResourceBusy)
 }

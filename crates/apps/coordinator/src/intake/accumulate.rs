@@ -30,7 +30,7 @@ use crate::peers::gossip::Gossip;
 use crate::presence::Presence;
 use crate::signals::StudySignals;
 
-/// Few enough to stay in a core's cache while every upload is added.
+/// How many words of a sum are worked on at a time. They stay in a core's cache while every upload is added.
 const PIECE_WORDS: usize = 1 << 15;
 const LONGEST_REST: Duration = Duration::from_secs(2);
 /// While sites are still training, a rest is this many times as long as a batch takes.

@@ -32,7 +32,7 @@ pub struct Intake {
     pub batches: Batches,
     pub store: Arc<Store>,
     pub pool: Pool,
-    /// For files that need not outlast the process.
+    /// The folder for files that need not outlast the process.
     pub scratch: Disk,
     pub shapes: Shapes,
 }

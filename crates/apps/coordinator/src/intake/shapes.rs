@@ -18,7 +18,7 @@ pub struct Shapes {
     files: Files,
     /// The layout of each study's model.
     layouts: Mutex<BTreeMap<Digest, Layout>>,
-    /// For each study, a round's number and the shape of that round's uploads.
+    /// The number of each study's latest round, with the shape of that round's uploads.
     shapes: Mutex<BTreeMap<Digest, (u64, Shape)>>,
 }
 

@@ -17,7 +17,8 @@ use super::words::Words;
 
 /// BLAKE3 is several times faster on whole, aligned runs than on pieces as the network cuts them.
 const HASH_STRIDE: usize = 128 << 10;
-/// Each write to a scratch file hands the thread's other tasks to another thread, which costs more than a short write.
+/// How many bytes are written to a scratch file at a time. Each write to a scratch file hands the thread's other tasks
+/// to another thread, which costs more than a short write.
 const WRITE_STRIDE: usize = 2 * HASH_STRIDE;
 
 pub struct Slot {
@@ -48,7 +49,7 @@ pub enum Interrupted {
 
 enum State {
     Filling(Box<Filling>),
-    /// All there, and matching the signed hash.
+    /// The upload has arrived in full, and matches its signed hash.
     Whole(Arc<Room>),
     Closed,
 }
@@ -60,7 +61,7 @@ struct Filling {
     unwritten: Vec<u8>,
     hasher: blake3::Hasher,
     turn: Turn,
-    /// When it last got a stride further. A trickle of bytes, or of offers, does not hold on to memory.
+    /// When the upload last got a stride further. A trickle of bytes, or of offers, does not hold on to memory.
     last_stride: Instant,
     began: Instant,
 }
@@ -131,7 +132,7 @@ impl Slot {
         }
     }
 
-    /// Never waits for a writer, which means that it is not.
+    /// Whether the upload is whole. It never waits for a writer, since an upload that has one is not whole.
     pub fn seems_whole(&self) -> bool {
         matches!(self.state.try_lock().as_deref(), Some(State::Whole(_)))
     }
@@ -153,7 +154,7 @@ impl Slot {
         filling.began.elapsed() > span.mul_f64(filling.received as f64 / self.len as f64)
     }
 
-    /// Up to `most` of an unfinished upload's bytes, from `offset` on.
+    /// Reads up to `most` of an unfinished upload's bytes, from `offset` on.
     pub fn read_received(&self, offset: usize, most: usize) -> io::Result<Vec<u8>> {
         let State::Filling(filling) = &*self.state.lock() else { return Ok(Vec::new()) };
         let range = offset.min(filling.written())..filling.written().min(offset + most);
@@ -233,7 +234,7 @@ impl Filling {
         self.received - self.unwritten.len()
     }
 
-    /// If the write fails, the bytes count as not received.
+    /// Writes out the bytes up to `end`. If the write fails, the bytes count as not received.
     fn write_up_to(&mut self, end: usize) -> io::Result<()> {
         let start = self.written();
         if let Room::Scratch(file) = &self.room

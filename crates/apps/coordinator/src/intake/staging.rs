@@ -30,7 +30,7 @@ use crate::throttle::Throttle;
 const MEMORY_KIB: usize = 640 << 10;
 /// Full memory that takes in less than this is waiting for its sites' links, not for this node's cores or its own link.
 const BUSY_BYTES_PER_S: u64 = 100 << 20;
-/// About what a disk takes. Beyond it, more scratch files would not bring the uploads in any sooner.
+/// About the rate at which a disk takes bytes. Beyond it, more scratch files would not bring the uploads in any sooner.
 const SCRATCH_BYTES_PER_S: u64 = 400 << 20;
 
 pub struct Staging {
@@ -38,11 +38,12 @@ pub struct Staging {
     /// Notified when a slot or a standby copy is opened.
     used: Notify,
     slots: Mutex<Slots>,
-    /// By study, so that a small upload never queues behind another study's large ones. The budget bounds their sum.
+    /// Each study's allowance of memory, so that a small upload never queues behind another study's large ones. The
+    /// budget bounds their sum.
     memory_kib: Mutex<BTreeMap<Digest, Arc<Semaphore>>>,
     bytes_to_memory: AtomicU64,
     bytes_to_scratch: AtomicU64,
-    /// By study. It is notified when an upload has become whole.
+    /// A signal for each study, which is notified when one of its uploads has become whole.
     completed: Mutex<BTreeMap<Digest, Arc<Notify>>>,
     /// When an offer last found no room.
     last_turned_away: Mutex<Option<Instant>>,
@@ -55,9 +56,9 @@ pub struct Staging {
 
 #[derive(Default)]
 struct Slots {
-    /// By study and site.
+    /// The uploads under way, by study and site.
     by_site: BTreeMap<(Digest, Name), Arc<Slot>>,
-    /// By study. Uploads for rounds before this one can no longer count.
+    /// Each study's first round that can still take uploads.
     first_open_rounds: BTreeMap<Digest, u64>,
 }
 

@@ -11,7 +11,7 @@ use wardround_protocol::Upload;
 use super::scratch::Scratch;
 use super::slot::{Room, Slot};
 
-/// By the upload's hash.
+/// The standby copies that this node keeps, by the upload's hash.
 #[derive(Default)]
 pub struct StandbyCopies {
     slots: Mutex<BTreeMap<Digest, Arc<Slot>>>,

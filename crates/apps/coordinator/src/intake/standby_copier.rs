@@ -34,7 +34,7 @@ pub struct StandbyCopier {
 type Copied = BTreeMap<Digest, (NodeId, usize)>;
 
 const MOST_PIECE_BYTES: usize = 4 << 20;
-/// Less is sent again in a moment, even on a thin link.
+/// The fewest bytes that are worth copying. Fewer can be sent again in a moment, even on a thin link.
 const LEAST_PIECE_BYTES: usize = 128 << 10;
 /// An upload is slow if it takes more than this part of the time box, and more than `Timing::slow_upload`.
 const BOX_PER_SLOW_UPLOAD: u32 = 20;

@@ -10,7 +10,8 @@ use wardround_identity::Digest;
 
 use crate::budget::{Budget, Claim};
 
-/// It never holds more than was once in use at the same time, and sheds what overdrew the budget.
+/// A pool of large buffers for reuse. It never holds more than was once in use at the same time, and sheds what
+/// overdrew the budget.
 #[derive(Clone, Default)]
 pub struct Pool {
     spares: Arc<Mutex<Vec<Vec<u32>>>>,
@@ -43,8 +44,8 @@ impl Pool {
         let _freed_outside_the_lock = mem::take(&mut *self.spares.lock());
     }
 
-    /// Without a spare of this length, others are freed to make up for the new buffer. The smallest go first, so
-    /// that a small study's uploads seldom cost a large study its spares.
+    /// Takes a spare buffer of this length. Without a spare of this length, others are freed to make up for the new
+    /// buffer. The smallest go first, so that a small study's uploads seldom cost a large study its spares.
     fn take_spare(&self, len: usize) -> Option<Vec<u32>> {
         let (mut freed_outside_the_lock, mut owed) = (Vec::new(), len);
         let mut spares = self.spares.lock();
@@ -74,7 +75,7 @@ impl Words {
         bytemuck::cast_slice_mut(&mut self.words)
     }
 
-    /// For sending, without a copy.
+    /// The words as bytes for sending, without a copy.
     pub fn share(self: &Arc<Self>) -> Bytes {
         as_bytes(self.range(0..self.len()))
     }
@@ -91,7 +92,7 @@ impl Words {
     }
 }
 
-/// Without a copy.
+/// Views words as bytes, without a copy.
 pub fn as_bytes(words: impl AsRef<[u32]> + Send + 'static) -> Bytes {
     struct Cast<W>(W);
     impl<W: AsRef<[u32]>> AsRef<[u8]> for Cast<W> {

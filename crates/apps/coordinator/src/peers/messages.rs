@@ -102,7 +102,7 @@ pub struct Report {
     /// False just after the node has started, when `sites` lacks those that have yet to reconnect.
     pub has_its_sites: bool,
     pub rounds: Vec<(RoundId, RoundNotes)>,
-    /// By study, over the sites that poll this node.
+    /// The training that the sites which poll this node have reported, summed for each study.
     pub training: BTreeMap<Digest, TrainingSum>,
     pub batches: BTreeSet<Digest>,
     /// The hashes of the whole uploads that wait here for a verdict.

@@ -38,7 +38,8 @@ pub struct Peers(Arc<Directory>);
 struct Directory {
     kit: Kit,
     own: NodeId,
-    /// It only grows, so that a transfer can go on borrowing a peer while the cluster changes.
+    /// Every peer that this node has known. The list only grows, so that a transfer can go on borrowing a peer while
+    /// the cluster changes.
     peers: boxcar::Vec<Peer>,
     /// The peer that last had what was wanted.
     helpful: AtomicU64,
@@ -53,9 +54,9 @@ pub struct Peer {
     url: RwLock<String>,
     is_removed: AtomicBool,
     http: wardround_net::Client,
-    /// So that Raft never waits for a connection behind a transfer.
+    /// Connections for Raft alone, so that it never waits behind a transfer.
     raft_http: wardround_net::Client,
-    /// Only for echoes, so that it never has an open connection.
+    /// A client for echoes alone, so that each echo needs a new connection.
     echo_http: wardround_net::Client,
 }
 
@@ -76,7 +77,8 @@ impl Peers {
         peers
     }
 
-    /// Of two addresses for one node, the later holds. For one caller at a time.
+    /// Sets the peers' addresses. Of two addresses for one node, the later holds. Only one caller at a time may use
+    /// this.
     pub fn set(&self, nodes: Vec<NodeAddress>) {
         let Directory { kit, own, peers, .. } = &*self.0;
         let others = nodes.iter().filter(|node| node.id != *own);
@@ -157,7 +159,7 @@ impl Peers {
         }
     }
 
-    /// By id.
+    /// The peers, in the order of their ids.
     pub fn all(&self) -> impl Iterator<Item = &Peer> {
         let mut peers: Vec<_> =
             self.0.peers.iter().map(|(_, peer)| peer).filter(|peer| peer.is_in_the_cluster()).collect();
@@ -219,7 +221,8 @@ impl Peer {
         decode(self.fetch(route::ARCHIVED, &Wanted { id }).await?).await
     }
 
-    /// It goes Raft's way, and so keeps a connection open there: an election need not wait for a handshake.
+    /// Asks the peer for its report. The call uses Raft's connections and so keeps one open, which spares an election
+    /// the wait for a handshake.
     pub async fn report(&self, own: Condition) -> io::Result<Report> {
         let request =
             self.raft_http.post(format!("{}{}", self.url.read(), route::REPORT)).body(codec::encode(&own));

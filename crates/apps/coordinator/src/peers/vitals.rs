@@ -25,7 +25,7 @@ pub struct Lag {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Condition {
     pub node: NodeId,
-    /// It has caught up, and is neither sick nor being stopped.
+    /// Whether the node has caught up, and is neither sick nor being stopped.
     pub is_working: bool,
     pub sickness: Option<Sickness>,
     /// The ratio of its worst lag.

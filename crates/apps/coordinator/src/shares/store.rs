@@ -19,9 +19,9 @@ use crate::peers::FileLabel;
 
 pub struct Store {
     disk: Disk,
-    /// By hash.
+    /// The files of shares, by hash.
     files: Mutex<BTreeMap<Digest, Entry>>,
-    /// By study.
+    /// A lock for each study, which callers take in order to fetch its files.
     turns_to_load: Mutex<BTreeMap<Digest, Arc<tokio::sync::Mutex<()>>>>,
 }
 

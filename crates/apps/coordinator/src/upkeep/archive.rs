@@ -18,7 +18,8 @@ use wardround_net::blocking;
 
 use crate::files;
 
-/// Its callers try again themselves, and an operator should soon hear of a wrong address.
+/// How long a failing request to the archive is retried. That is short, because callers try again themselves, and an
+/// operator should soon hear of a wrong address.
 const RETRY_TIME: Duration = Duration::from_secs(3);
 
 pub struct Archive {

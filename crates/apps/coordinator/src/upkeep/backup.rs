@@ -25,7 +25,7 @@ pub const LEDGER: &str = "ledger";
 pub const AUDIT: &str = "audit.jsonl";
 pub const MODELS: &str = "models";
 
-/// All of a backup that could be gone a moment later. Versions and audit lines stay, and are fetched as usual.
+/// The part of a backup that could be gone a moment later. Versions and audit lines stay, and are fetched as usual.
 #[derive(Serialize, Deserialize)]
 pub struct Snapshot {
     pub(crate) backup: Backup,

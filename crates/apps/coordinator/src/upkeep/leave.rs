@@ -27,7 +27,7 @@ pub async fn gracefully(log: &Log, gossip: &Gossip, replication: &BatchReplicati
     }
 }
 
-/// For a node that was removed. It still tells callers where the others are.
+/// Ends the service of a node that was removed. It still tells callers where the others are.
 pub async fn retire(log: &Log, lifecycle: &Lifecycle) {
     lifecycle.set_leaving();
     log.replica.shutdown().await;

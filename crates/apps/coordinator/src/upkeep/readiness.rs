@@ -26,7 +26,8 @@ fn votes_if_it_should(log: &Log) -> bool {
     !log.keeps_versions() || log.replica.status().borrow().may_vote
 }
 
-/// Before the first reports come in, this node would think that it is the only one to hold batches.
+/// Whether this node hears enough replicas for a majority. Before the first reports come in, this node would think that
+/// it is the only one to hold batches.
 fn hears_a_majority(log: &Log, gossip: &Gossip) -> bool {
     let heard = gossip.statuses().iter().map(|peer| peer.id).collect();
     log.replica.status().borrow().members.make_a_majority(log.boot_id.node, &heard)

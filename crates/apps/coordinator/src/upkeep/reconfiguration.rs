@@ -81,7 +81,7 @@ impl Reconfiguration {
             && replicas.intersection(&ready).count() > replicas.len() / 2
     }
 
-    /// Until a majority of the next replicas has each file that was saved before the commitment.
+    /// Waits until a majority of the next replicas has each file that was saved before the commitment.
     async fn until_stocked(&self, cluster_config: &ClusterConfig) {
         let (next, earlier) = (cluster_config.next_replicas(), self.saved_files());
         loop {

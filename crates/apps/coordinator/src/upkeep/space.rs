@@ -11,7 +11,7 @@ use wardround_net::blocking;
 
 use crate::log::Log;
 
-/// For the logs, which grow whatever the model's size.
+/// The least free space that a node wants for its logs, which grow whatever the model's size.
 const LEAST_FREE_BYTES: u64 = 1 << 30;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const REMINDER: Duration = Duration::from_secs(3600);
@@ -21,7 +21,8 @@ pub struct Gauge {
     disk: Disk,
     log: Arc<Log>,
     warn_below_versions: u64,
-    /// As of the last check. A network volume that hangs would otherwise stop every report and health check.
+    /// The free space as of the last check. Asking each time would let a network volume that hangs stop every report
+    /// and health check.
     free_bytes: Mutex<Option<u64>>,
 }
 

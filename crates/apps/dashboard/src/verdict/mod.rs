@@ -16,7 +16,8 @@ use crate::history::History;
 use crate::look::Look;
 use crate::sites::{Site, State};
 
-/// Longer than an election or a busy node's silence, so that neither is an alarm.
+/// How long trouble must last to be shown. That is longer than an election or a busy node's silence, so that neither is
+/// an alarm.
 const BLINK: Duration = Duration::from_secs(8);
 const MOST_NAMED: usize = 4;
 

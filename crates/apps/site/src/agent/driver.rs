@@ -74,7 +74,7 @@ type TaskResult = Result<Option<Input>, Stopped>;
 #[derive(Default)]
 struct RoundTasks {
     over: CancellationToken,
-    /// Also when the round is over.
+    /// Cancelled when the site should stop training and uploading, which includes the end of the round.
     work_stopped: CancellationToken,
     /// Cancelled when the message last queued has its answer.
     last_message: Option<CancellationToken>,

@@ -55,8 +55,8 @@ pub struct Agent<T, L = Node> {
 }
 
 impl<T: Trainer> Agent<T> {
-    /// It works only for the charter in `approval`. `disk` is the site's state folder, which it must find again after a
-    /// reboot.
+    /// Makes an agent that works only for the charter in `approval`. `disk` is the site's state folder, which it must
+    /// find again after a reboot.
     pub fn new(kit: Kit, approval: Approval, disk: Disk, trainer: T) -> Self {
         let links = Node::distinct(&kit).into_iter().map(|node| node.about(approval.study.clone())).collect();
         Self { links, kit, approval, disk, trainer, longest_hold: timers::LONGEST_HOLD }

@@ -53,7 +53,8 @@ struct Book {
 pub(super) const FILE: &str = "receipts.jsonl";
 /// How many receipts are checked again at a start, since a reboot may have cut their check short.
 const RECHECKED: usize = 8;
-/// Each lost batch brings another receipt. A coordinator that claims more losses is only filling the disk.
+/// The most receipts that are kept for one round. Each lost batch brings another receipt. A coordinator that claims
+/// more losses is only filling the disk.
 const MOST_IN_A_ROUND: usize = 16;
 /// A coordinator could hide a fork by withholding proofs, so a long wait for one is reported.
 const OVERDUE: Duration = Duration::from_secs(600);

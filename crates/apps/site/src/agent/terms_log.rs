@@ -24,7 +24,7 @@ impl TermsLog {
     }
 }
 
-/// All that an invitation says of the operator's choices, by the names in `study.toml`.
+/// Lists all that an invitation says of the operator's choices, by the names in `study.toml`.
 fn settings(invitation: &Invitation) -> [(&'static str, String); 3] {
     let Invitation { round: _, charter: _, base: _, quorum, expected_training_ms, trainer_settings } =
         invitation;

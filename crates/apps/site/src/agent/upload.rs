@@ -34,7 +34,7 @@ enum Ending {
     BytesLost,
 }
 
-/// Small enough to show progress on a thin link.
+/// The size of the pieces in which an upload is sent. They are small enough to show progress on a thin link.
 const PIECE_BYTES: usize = 64 * 1024;
 
 impl<L: Link> Uploader<L> {
@@ -43,8 +43,8 @@ impl<L: Link> Uploader<L> {
         Self { nodes, receipts, outgoing, all_sent }
     }
 
-    /// Once `closed`, it sends no more bytes. But the last acceptances are what closes a round, and that site events can
-    /// overtake their receipts.
+    /// Sends the upload, and keeps its receipt. Once `closed`, it sends no more bytes. It still waits a while for the
+    /// receipt, because the last acceptances are what closes a round, and that news can overtake their receipts.
     pub async fn run(
         self,
         closed: CancellationToken,

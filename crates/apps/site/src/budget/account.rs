@@ -12,7 +12,7 @@ use super::record::{Entry, Limit};
 pub struct Account {
     pub data_set: Name,
     pub limit: Limit,
-    /// In the order in which they were approved.
+    /// The studies, in the order in which they were approved.
     pub studies: Vec<StudyAccount>,
 }
 
@@ -96,7 +96,8 @@ impl Account {
         }
     }
 
-    /// It is infinite if the limit is for the hospital, and a study that hides only patients has had an upload.
+    /// The privacy spent so far. It is infinite if the limit is for the hospital, and a study that hides only patients
+    /// has had an upload.
     fn spent(&self) -> Rho {
         let of_study = |study: &StudyAccount| {
             study.terms.cost(self.limit.unit).unwrap_or(Rho(f64::INFINITY)) * study.uploads

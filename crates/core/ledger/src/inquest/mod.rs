@@ -15,7 +15,8 @@ use crate::audit::Audit;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Inquests {
-    /// By round. A site that owes anything is soon invited no more, so there are at most a few for each site.
+    /// The open inquests, by round. A site that owes a proof is soon invited no more, so there are at most a few for
+    /// each site.
     pub open: BTreeMap<u64, Record>,
     /// Answers and openings ever taken.
     pub findings: usize,
@@ -36,7 +37,8 @@ impl Inquests {
         self.open.values_mut().filter_map(|record| record.excuse(site).then_some(())).count() > 0
     }
 
-    /// It stays a witness in the others, even where it has answered: its edges may yet convict it or a neighbour.
+    /// Excuses the site from the inquests that honest sites can bring about. It stays a witness in the others, even
+    /// where it has answered, because its edges may yet convict it or a neighbour.
     pub fn excuse_if_harmless(&mut self, site: &Name) {
         self.open
             .values_mut()

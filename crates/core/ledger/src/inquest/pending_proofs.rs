@@ -6,7 +6,8 @@ use wardround_protocol::{PendingProofs, ProofRequest};
 use super::Inquests;
 use super::record::Record;
 
-/// More than a site can owe answers in, and fewer than it can remember.
+/// The most inquests that are listed to one site. It must cover all in which the site can owe a proof, and stay below
+/// the site's `MOST_CASES`.
 const MOST_ROUNDS: usize = 6;
 
 /// A site's part in one inquest.

@@ -17,18 +17,19 @@ use crate::{Inquiry, Roster, Round};
 /// size they have none, or a forger could use the bound that it has lifted.
 const ROUNDS_OF_GRACE: u64 = 2;
 
-/// It holds no share and no sum.
+/// What the ledger keeps of a round for its inquest. It holds no share and no sum.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Record {
     pub question: Question,
-    /// Without its encrypted shares.
+    /// The round's cohort and committee, without the encrypted shares.
     pub dealt: Dealt,
     pub seal: Arc<SealSummary>,
     pub endorsement: Arc<Endorsement>,
     pub cause: InquestCause,
-    /// The counted sites, by place, but for those that were excused.
+    /// The counted sites, by ring index, but for those that were excused.
     pub witnesses: BTreeMap<u32, Witness>,
-    /// By signer, then other end. An edge that both ends sign alike is forgotten.
+    /// The signed edges that have found no match yet, by signer and then by the other end. An edge that both ends sign
+    /// alike is forgotten.
     pub unmatched: BTreeMap<(u32, u32), Attestation>,
     /// Edges whose ends differ, the later to answer first. Only that one owes the opening, so a site that has
     /// answered need not keep its secrets for a neighbour that may never return.
@@ -39,7 +40,7 @@ pub(crate) struct Record {
 pub(crate) struct Witness {
     pub claim: Claim,
     pub has_answered: bool,
-    /// Until it has answered, and has opened the edges that it must.
+    /// Whether the site has yet to answer, or to open the edges that it must.
     pub owes: bool,
     is_suspended: bool,
 }

@@ -22,7 +22,7 @@ use crate::{
     Studies, Study, Verdict,
 };
 
-/// Its canonical encoding is the snapshot.
+/// The coordinator's replicated state. Its canonical encoding is the snapshot.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Ledger {
     roster: Roster,
@@ -39,7 +39,7 @@ pub struct Ledger {
 #[derive(Debug)]
 pub struct Applied {
     pub outcome: Outcome,
-    /// To append to the audit log before anyone hears the outcome.
+    /// The lines to append to the audit log before anyone hears the outcome.
     pub lines: Vec<String>,
 }
 

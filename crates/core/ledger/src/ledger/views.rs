@@ -32,7 +32,7 @@ impl Ledger {
         self.study_of(message.round_id().study)?.screen(sender, message)
     }
 
-    /// For bytes that come without an offer: why no offer for that round could succeed, if none could.
+    /// Judges bytes that come without an offer. It says why no offer for that round could succeed, if none could.
     pub fn screen_upload(&self, site: &Name, round: RoundId) -> Result<(), Refusal> {
         self.study_of(round.study)?.screen_upload(site, round.number)
     }

@@ -17,7 +17,7 @@ use crate::{Outcome, Roster, ShareCheck};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Confirming {
     pub sealed: Sealed,
-    /// By holder index.
+    /// The holders' signatures so far, by holder index.
     pub signatures: BTreeMap<u32, Signature>,
 }
 

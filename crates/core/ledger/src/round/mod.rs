@@ -47,7 +47,7 @@ pub struct Round {
     pub(crate) withdrawals: BTreeMap<WithdrawalCause, u32>,
     /// The sites that have said that they no longer have their secrets, and so cannot answer as holders.
     without_secrets: BTreeSet<Name>,
-    /// By ring index, the holder indices whose complaints were upheld.
+    /// For each dealer's ring index, the holder indices whose complaints were upheld.
     unreadable: BTreeMap<u32, BTreeSet<u32>>,
     pub(crate) phase: Phase,
 }

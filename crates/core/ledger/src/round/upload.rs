@@ -15,7 +15,7 @@ use crate::{Batch, BootId, Outcome, Verdict};
 /// What the ledger would say to an upload that it does not refuse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admission {
-    /// It would be accepted now.
+    /// The upload would be accepted now.
     Welcome,
     /// These very bytes were accepted, in this audit line.
     Accepted { seq: u64 },
@@ -28,7 +28,7 @@ pub struct Kept {
     pub storing_nodes: Vec<BootId>,
     /// Who has said since that it is on their disk.
     pub stored_by: Vec<BootId>,
-    /// Its own sites and those of all the batches that it superseded.
+    /// The batch's own sites, and those of all the batches that it superseded.
     pub sites: Vec<Name>,
 }
 
@@ -38,7 +38,7 @@ pub(crate) struct Intake {
     pub accepted: BTreeMap<Name, Signed<Upload>>,
     /// The hashes of the uploads that were accepted and then voided. Their sites may send only those bytes again.
     voided: BTreeMap<Name, Digest>,
-    /// Of each site's upload that was accepted.
+    /// The projections of each site's upload that was accepted.
     pub projections: BTreeMap<Name, Projections>,
     /// Accepted sites that could not send again. They withdraw if their batch is lost.
     pub leaving: BTreeMap<Name, WithdrawalCause>,

@@ -13,7 +13,7 @@ use crate::{BootId, Roster, Round, Study};
 
 /// What the leader knows beside the ledger. It may be stale or wrong.
 pub struct Liveness<'a> {
-    /// From any fixed moment, by a clock that never goes back.
+    /// The time since any fixed moment, by a clock that never goes back.
     pub now: Duration,
     pub wall_clock: Time,
     /// Whether the site of this enrolment number has polled any node for this study lately.

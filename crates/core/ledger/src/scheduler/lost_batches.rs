@@ -15,8 +15,9 @@ pub(super) struct LostBatches {
 }
 
 impl LostBatches {
-    /// Before the seal, losing a batch only makes its sites send again. After it the round is lost too, so a node that
-    /// has the batch on disk gets the time that a site would get to come back.
+    /// Decides what to do about a batch that no node reports. Before the seal, losing a batch only makes its sites send
+    /// again. After it the round is lost too, so a node that has the batch on disk gets the time that a site would get
+    /// to come back.
     pub fn lost_batch(
         &mut self,
         round: &Round,

@@ -39,7 +39,7 @@ const LONGEST_BLINK: Duration = Duration::from_millis(500);
 /// The leader's policy for one study. Call [`Scheduler::decide`] whenever the ledger changes, and about ten times a second.
 pub struct Scheduler {
     term: u64,
-    /// For drawing invitations.
+    /// The seed from which invitations are drawn.
     seed: u64,
     timing: Timing,
     last_look: Option<Duration>,

@@ -6,7 +6,7 @@ use wardround_protocol::Cursor;
 
 use super::waits::Wait;
 
-/// Each moment is by the scheduler's clock.
+/// What the scheduler remembers of a round's progress. Each moment is by the scheduler's clock.
 #[derive(Default)]
 pub(super) struct Pace {
     now: Duration,
@@ -82,7 +82,7 @@ impl Pace {
         self.now - self.phase_began.max(self.last_paused)
     }
 
-    /// Since the last arrival, or the phase's beginning.
+    /// The time since the last arrival, or since the phase began.
     pub fn quiet(&self) -> Duration {
         self.now - self.last_arrival
     }

@@ -35,7 +35,7 @@ impl<'a> SchedulerContext<'a> {
         self.rule.allows(intake.dealt.ring_indices.keys().filter(is_expected))
     }
 
-    /// For a round that has its quorum, in a set that the rule forbids.
+    /// Leaves sites out of a round that has its quorum, but in a set that the retry rule forbids.
     ///
     /// An upload cannot be taken out of its batch, so the batch is voided and its other sites send the same bytes
     /// again. That is far cheaper than training again.
@@ -56,7 +56,7 @@ impl<'a> SchedulerContext<'a> {
         ))
     }
 
-    /// For a round whose dealers do not contain an allowed set yet.
+    /// Decides whether to abort a round whose dealers do not yet contain a set that the retry rule allows.
     pub(super) fn give_up_on_dealers(&self, round: &Round) -> Option<Decision> {
         (self.has_timed_out() || self.is_ruled_out(round)).then_some(Decision::Abort(AbortReason::RetryRule))
     }

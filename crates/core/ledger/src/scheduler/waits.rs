@@ -25,12 +25,12 @@ pub(super) struct Wait {
 /// The waits of one study as it stands now, in the order in which a round meets them.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Waits {
-    /// Before the first round, for one more site to come online. A study's sites start at about the same time.
+    /// The wait before the first round for one more site to come online. A study's sites start at about the same time.
     pub gathering: Duration,
-    /// After two or more aborts in a row. Rounds that fail at once must not fill the audit log.
+    /// The pause after two or more aborts in a row. Rounds that fail at once must not fill the audit log.
     pub backoff: Duration,
-    /// For the proofs that online sites owe to an inquest. Without this wait, a site that answers at once with a false
-    /// proof could spoil a second round.
+    /// The wait for the proofs that online sites owe to an inquest. Without this wait, a site that answers at once with
+    /// a false proof could spoil a second round.
     pub proofs: Wait,
     /// The round's age until which the keys of further online sites are awaited, while the committee has room.
     pub keys: Duration,
@@ -46,22 +46,25 @@ pub(super) struct Waits {
     /// The round's age until which the cohort stays open at any cost for a site that has not answered its invitation,
     /// and still counts as online. In a large study some site has always just dropped out, so this must be short.
     pub unheard_deals: Duration,
-    /// For the deals of online sites that have sent keys. They are at work, and only a busy machine or link delays them.
+    /// The wait for the deals of online sites that have sent keys. They are at work, and only a busy machine or link
+    /// delays them.
     pub deals: Wait,
-    /// For online sites that are still training, while the round lacks its quorum. Then it is aborted.
+    /// The wait for online sites that are still training, while the round lacks its quorum. After it, the round is
+    /// aborted.
     pub trainers: Wait,
-    /// For uploads that have begun and do not end, if the round lacks its quorum and no site is training any more.
+    /// The wait for uploads that have begun and do not end, if the round lacks its quorum and no site is training any
+    /// more.
     pub uploads: Duration,
-    /// For sites without which the round fails: time for a link to return or a server to reboot.
+    /// The wait for sites without which the round fails: time for a link to return or a server to reboot.
     pub abort_timeout: Duration,
-    /// For holders' shares once the sum counts as opened. An abort would then constrain every retry.
+    /// The wait for holders' shares once the sum counts as opened. An abort would then constrain every retry.
     pub opened_sum: Duration,
     /// The longest that the other waits stand still in an outage. There is a limit because the sites that are gone may
     /// never return, and a lower quorum takes effect only between rounds.
     pub outage: Duration,
-    /// For a batch whose storing nodes are all gone: time for a node that copied it from them to say so.
+    /// The wait for a batch whose storing nodes are all gone: time for a node that copied it from them to say so.
     pub lost_batch: Duration,
-    /// For a batch that a living storing node does not list: time for the slowest report to arrive.
+    /// The wait for a batch that a living storing node does not list: time for the slowest report to arrive.
     pub unlisted_batch: Duration,
 }
 
@@ -109,7 +112,8 @@ impl Wait {
     }
 }
 
-/// Nothing after one abort, a quarter of a second after two, and twice as long after each further one.
+/// The pause before the next round. There is none after one abort. It is a quarter of a second after two, and twice as
+/// long after each further one.
 fn backoff(aborts_in_a_row: u32) -> Duration {
     match aborts_in_a_row.checked_sub(2) {
         Some(doublings) => Duration::from_millis(250).saturating_mul(2u32.saturating_pow(doublings)),

@@ -42,7 +42,7 @@ pub struct Study {
     pub settings: Settings,
     /// The digest of the charter, by which sites and log entries name the study.
     pub digest: Digest,
-    /// By number. Version 0 is the charter's first model.
+    /// The saved versions, by number. Version 0 is the charter's first model.
     pub versions: Vec<Version>,
     /// Earlier versions are in the archive, and the nodes need not keep them.
     pub archived_before: u64,
@@ -282,7 +282,7 @@ impl Study {
         }
     }
 
-    /// For a round that forms its cohort now.
+    /// The calibration for a round that forms its cohort now.
     pub(crate) fn next_calibration(&self) -> Calibration {
         let calibration = self.calibration.clone();
         match self.mode() {

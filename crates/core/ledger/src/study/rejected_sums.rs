@@ -22,7 +22,8 @@ pub(crate) struct RejectedSums {
 
 /// A rest must outlast the retry and two more rounds, so that each site sits out and comes back within it.
 const FIRST_REST_VERSIONS: u64 = 4;
-/// It doubles with each further rejected sum, up to this. Then a site that was implicated by chance is asked again.
+/// The most versions for which an implicated site is benched. The time doubles with each further rejected sum up to
+/// this, so a site that was implicated by chance is asked again.
 const LONGEST_REST_VERSIONS: u64 = 64;
 
 impl Study {

@@ -66,8 +66,9 @@ impl Study {
         is_next || copies.any(|version| self.opened_sums.has_opened_on(version.number))
     }
 
-    /// Only the leader knows who is online, so it chooses the sites. The deadline then starts again, so that a site
-    /// which drops out of the next retry has as long as these had.
+    /// Exempts sites from the retry rule once its deadline has passed. Only the leader knows who is online, so it
+    /// chooses the sites. The deadline then starts again, so that a site which drops out of the next retry has as long
+    /// as these had.
     pub(crate) fn exempt_after_deadline(&mut self, sites: Vec<Name>, shared: &mut Shared) -> Outcome {
         let Shared { roster, audit, .. } = shared;
         if self.retry_deadline().is_none_or(|due| audit.at < due) {

@@ -21,7 +21,7 @@ impl Study {
         }
     }
 
-    /// For bytes that come without an offer: why no offer for that round could succeed, if none could.
+    /// Judges bytes that come without an offer. It says why no offer for that round could succeed, if none could.
     pub(crate) fn screen_upload(&self, site: &Name, round: u64) -> Result<(), Refusal> {
         match self.participation.of(site).last_acceptance {
             Some(acceptance) if acceptance.round == round => Ok(()),
@@ -89,7 +89,7 @@ fn wants(sealed: &Sealed, holder_index: u32, release: &Release) -> Result<bool, 
     Ok(sealed.wants(holder_index, release.secret))
 }
 
-/// So that no entry in the log is larger than an honest site's.
+/// Refuses a list of the wrong length, so that no entry in the log is larger than an honest site's.
 fn of_length<T>(list: &[T], length: usize) -> Result<(), Refusal> {
     if list.len() == length { Ok(()) } else { Err(Refusal::Malformed) }
 }

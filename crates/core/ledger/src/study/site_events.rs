@@ -8,7 +8,8 @@ use super::Study;
 use crate::round::Phase;
 use crate::{Roster, Round};
 
-/// Shorter rounds have no lull in which to keep up.
+/// The shortest time box for which uninvited sites are told to fetch the model early. Shorter rounds have no lull in
+/// which to do so.
 const LEAST_TRAINING_MS: u64 = 1000;
 
 impl Study {

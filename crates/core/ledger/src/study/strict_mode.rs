@@ -31,11 +31,13 @@ struct LostRound {
     had_tight_bounds: bool,
 }
 
-/// It doubles each time, so sites that cannot be named cost a number of rounds that is logarithmic in the study's.
+/// For how many versions the first spell of strict mode lasts. It doubles each time, so sites that cannot be named cost
+/// a number of rounds that is logarithmic in the study's.
 const FIRST_STRICT_MODE_VERSIONS: u64 = 16;
 
 impl Study {
-    /// For the round with this challenge, of which its sites know nothing. After the last, they are gone.
+    /// Whether this round gets a spot check. The draw uses the challenge, so sites cannot predict it. The last version
+    /// is never checked, because its sites exit.
     pub(crate) fn wants_spot_check(&self, challenge: &Challenge) -> bool {
         let [a, b, c, d, ..] = *Digest::of_value("wardround spot check v1", challenge).as_bytes();
         let is_drawn = u32::from_le_bytes([a, b, c, d]) % 1_000_000 < self.settings.spot_check_millionths;

@@ -23,7 +23,7 @@ pub struct Calibration {
     pub(super) median: Option<Median>,
     /// `None` until the first size histograms are in.
     pub(super) trust: Option<Trust>,
-    /// For each tensor that can be packed, in order.
+    /// The packing of each tensor that can be packed, in order.
     pub(super) packings: Vec<Packing>,
     /// How often packing has failed in this study.
     pub(super) failures: u32,
@@ -134,7 +134,7 @@ impl Calibration {
         Packing { bound: packing.bound.clamp(1, TOP_CLASS), ..packing }
     }
 
-    /// With no bounds on the tensors, and so with nothing left to hold fixed.
+    /// This calibration with no bounds on the tensors, and so with nothing left to hold fixed.
     pub(super) fn released(mut self) -> Self {
         self.packings.iter_mut().for_each(|packing| packing.bound = TOP_CLASS);
         Self { is_fixed: false, ..self }

@@ -38,8 +38,9 @@ pub struct Clipped {
 /// The randomness with which a site turns its values into words.
 #[derive(Clone)]
 pub struct Rounding {
-    /// It need not be secret, but it must differ between the sites of a round, or the rounding errors of equal
-    /// updates would add up instead of cancelling. The same update and seed always give the same mean.
+    /// The seed of the random rounding. It need not be secret, but it must differ between the sites of a round, or the
+    /// rounding errors of equal updates would add up instead of cancelling. The same update and seed always give the
+    /// same mean.
     pub seed: u32,
     /// Secret, and new in each round. It decides how a value is split into a high word and a low limb, which has no
     /// effect on the mean.

@@ -8,7 +8,7 @@ use crate::inquest::{Bounds, Shape};
 /// The encoding of a round's uploads. The study's charter decides which kind it is.
 #[derive(Clone, Debug)]
 pub enum UploadFormat {
-    /// Without differential privacy. Its scales are learned from the sites' size histograms.
+    /// The format without differential privacy. Its scales are learned from the sites' size histograms.
     Learned(Encoding),
     Noised(NoisedEncoding),
 }

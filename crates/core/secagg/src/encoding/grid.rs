@@ -53,11 +53,12 @@ pub(super) struct Scales {
 #[derive(Clone, Debug)]
 pub(super) struct Grid {
     pub extent: Extent,
-    /// Its elements in an update, and so their high words in an upload.
+    /// The tensor's elements in an update, and so their high words in an upload.
     pub high: Range<usize>,
     /// Where its low limbs lie, if it has any.
     pub low: Option<Range<usize>>,
-    /// Its limit over the default one. It is divided by this in the norm of a whole update.
+    /// The tensor's limit divided by the default limit. The tensor is measured in this unit in the norm of a whole
+    /// update.
     pub unit: f64,
     /// `None` for a tensor that is never packed.
     pub packing: Option<Packing>,

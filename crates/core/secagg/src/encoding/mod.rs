@@ -91,7 +91,7 @@ impl Encoding {
     /// The most sites whose votes the 16 bits of a histogram's cell can tell from negative ones.
     pub const MAX_SITES: u32 = 32_767;
 
-    /// Any `calibration` is safe to pass.
+    /// Sets up a round's encoding. Any `calibration` is safe to pass.
     pub fn new(terms: &Terms, calibration: &Calibration, cohort: Weights) -> Result<Self, EncodingError> {
         if let Some(limit) = terms.unusable_limit() {
             return Err(EncodingError::Limit(limit));
@@ -186,8 +186,8 @@ impl Encoding {
         if self.bound < TOP_CLASS { self.whole.edge(self.bound) } else { f64::INFINITY }
     }
 
-    /// By tensor. They are infinite for a tensor that is never packed, and until they are learned. An honest coordinator
-    /// repeats a round in which they cut a site that is no outlier.
+    /// The bounds of each tensor. They are infinite for a tensor that is never packed, and until they are learned. An
+    /// honest coordinator repeats a round in which they cut a site that is no outlier.
     pub fn tensor_bounds(&self) -> Vec<TensorBounds> {
         let bounds = |grid: &Grid| {
             let size = grid.overflow_bound().map_or(f64::INFINITY, |bound| grid.classes().edge(bound));

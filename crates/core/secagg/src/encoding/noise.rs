@@ -141,7 +141,7 @@ pub(super) fn centred(random: u32) -> f64 {
     (f64::from(random.cast_signed()) + 0.5) / (1u64 << 32) as f64
 }
 
-/// Unlike `f64::max` this ignores no NaN, so it is one vector instruction.
+/// The greater of two numbers. Unlike `f64::max` this ignores no NaN, so it is one vector instruction.
 #[inline(always)]
 pub(super) fn greater(a: f64, b: f64) -> f64 {
     if a > b { a } else { b }

@@ -24,7 +24,7 @@ pub enum Review {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Repeat {
     pub cause: RepeatCause,
-    /// For the next attempt.
+    /// The calibration for the next attempt.
     pub next: Calibration,
     pub rows: HistogramRows,
 }

@@ -52,14 +52,15 @@ pub enum Format {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ClipNorm {
-    /// Only updates that are far larger than the rest, and at most as many as there may be colluders.
+    /// Clips only updates that are far larger than the rest, and at most as many as there may be colluders.
     #[default]
     Outliers,
-    /// Each whole update, to the median L2 norm of those that the last version counted, which is kept from `floor` to `ceiling`.
+    /// Clips each whole update, to the median L2 norm of those that the last version counted, which is kept from
+    /// `floor` to `ceiling`.
     Median { floor: f32, ceiling: f32 },
-    /// Each whole update, to this L2 norm.
+    /// Clips each whole update, to this L2 norm.
     Fixed(f32),
-    /// No update, so the step is the plain weighted mean.
+    /// Clips no update, so the step is the plain weighted mean.
     None,
 }
 

@@ -9,7 +9,7 @@ use super::calibration::RepeatCause;
 /// The length of a round's uploads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Width {
-    /// Each word has four bytes.
+    /// The upload's length in words of four bytes.
     pub words: u64,
     pub parameters: u64,
     /// `None` if nearly all of the model is packed into one word for each parameter.

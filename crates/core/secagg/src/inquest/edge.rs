@@ -32,7 +32,7 @@ pub struct Edge {
 pub struct Commitments(Vec<[u8; 32]>);
 
 impl Edge {
-    /// Any edge at all. The true one comes from [`Secrets::edge`](crate::Secrets::edge).
+    /// Makes any edge at all. The true one comes from [`Secrets::edge`](crate::Secrets::edge).
     pub fn new(projection: Projection, blinding_key: [u8; 32], adds: bool) -> Self {
         Self { projection, blinding_key: Zeroizing::new(blinding_key), adds }
     }

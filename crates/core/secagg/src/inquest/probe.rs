@@ -53,7 +53,7 @@ impl HistogramRow {
 }
 
 impl HistogramRows {
-    /// If there are too few, they repeat.
+    /// Takes the first of these rows, and repeats them if there are too few.
     pub(crate) fn first_of(rows: impl IntoIterator<Item = HistogramRow>) -> Self {
         let rows: Vec<_> = rows.into_iter().take(HISTOGRAM_ROWS.end).collect();
         let mut rows = rows.into_iter().cycle();

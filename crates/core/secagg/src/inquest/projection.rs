@@ -52,7 +52,7 @@ pub struct Projection([[u32; ROWS / 2]; 2]);
 /// All that a node keeps of an upload in case of an inquest.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Projections {
-    /// Its vote rows are zero.
+    /// The projection of the update, whose histogram rows are zero.
     pub(super) update: Projection,
     /// The masked total of each cell of each histogram row, little-endian, since nobody knows yet which will be in doubt.
     pub(super) cells: Vec<[u8; 2]>,
@@ -107,7 +107,8 @@ impl Bounds {
     /// Whatever the words, a row exceeds this many times their norm with probability below 3e-8 (Hoeffding).
     pub(crate) const SLACK: f64 = 6.0;
 
-    /// From the largest norm of an honest site's words. A bound of half the ring proves nothing, but is valid.
+    /// The bound that follows from the largest norm of an honest site's words. A bound of half the ring proves nothing,
+    /// but is valid.
     pub(crate) fn for_norm(norm: f64) -> Self {
         Self { elements: ((Self::SLACK * norm).ceil() as i32).cast_unsigned() }
     }

@@ -29,7 +29,7 @@ pub struct Sketch {
 }
 
 impl Projector {
-    /// For words that come a block at a time.
+    /// Begins a projection of words that come a block at a time.
     pub fn sketch(&self) -> Sketch {
         Sketch::new(*self)
     }
@@ -145,7 +145,7 @@ fn add_tile(words: &[u32], plus: &[u32], minus: &[u32], rows: &mut [u32]) {
     }
 }
 
-/// All ones if that bit is set.
+/// A word of all ones if that bit of the coin is set, and otherwise zero.
 #[inline(always)]
 fn spread(coin: u32, bit: u32) -> u32 {
     (coin.wrapping_shl(31u32.wrapping_sub(bit)).cast_signed() >> 31).cast_unsigned()

@@ -43,7 +43,7 @@ pub struct Smallness {
 /// The library keeps 20 KiB of tables for each bit of a proof, so one proof of everything would take 160 MiB.
 const VALUES_PER_PROOF: usize = 16;
 const VALUES_PER_ROW: usize = 3;
-/// More than any ring has neighbours.
+/// The offset that keeps a carry positive. It is more than any ring has neighbours.
 const CARRY_SHIFT: i64 = 1 << 31;
 
 static PARAMETERS: LazyLock<RangeParameters<RistrettoPoint>> = LazyLock::new(|| {
@@ -98,7 +98,7 @@ impl Smallness {
         })
     }
 
-    /// Each edge comes with whether the prover is the end that added its mask.
+    /// Checks the proof. Each edge comes with whether the prover is the end that added its mask.
     pub fn holds<'a>(
         &self,
         binding: &[u8; 32],

@@ -17,7 +17,7 @@ const MOST_TRIED: usize = 512;
 
 /// The rule as it stands for one model.
 pub struct Rule<T> {
-    /// Without the exempt sites.
+    /// The sets of sites whose sums were opened, without the exempt sites.
     opened: Vec<BTreeSet<T>>,
     exempt: BTreeSet<T>,
 }

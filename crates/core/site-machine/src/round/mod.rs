@@ -35,7 +35,7 @@ pub(crate) struct Round {
 pub(crate) struct Turn<'a> {
     pub me: &'a Identity,
     pub peers: &'a mut Peers,
-    /// Any change is durable before any of `effects` happens.
+    /// The round's write-ahead record. Any change is durable before any of `effects` happens.
     pub write_ahead: &'a mut WriteAheadRecord,
     pub stage: Stage,
     /// The masked bytes that the site has signed in this round, if it has them.

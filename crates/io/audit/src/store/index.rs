@@ -18,7 +18,7 @@ const HASH_BYTES: u64 = 32;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Position {
     pub frontier: Frontier,
-    /// In the file of lines.
+    /// The line's offset in the file of lines.
     pub offset: u64,
 }
 

@@ -39,7 +39,8 @@ struct Item {
 }
 
 impl Evidence {
-    /// For someone who has heard of this key epoch of the cluster key. An export must then be signed by it or a later.
+    /// The evidence of someone who has heard of this key epoch of the cluster key. An export must then be signed by
+    /// that key or a later one.
     pub fn since_epoch(newest_epoch: u32) -> Self {
         Self { newest_epoch, ..Self::default() }
     }

@@ -11,7 +11,7 @@ use super::flaw::{Flaw, ensure};
 pub(super) struct Inquests {
     /// The round that ended last, with its counted sites, if its sum was opened and no round has begun since.
     pub just_ended: Option<(u64, BTreeSet<Name>)>,
-    /// By round: the sites that have yet to answer, each with whether it is suspended.
+    /// The sites that have yet to answer each round's inquest, each with whether it is suspended.
     owing: BTreeMap<u64, BTreeMap<Name, bool>>,
     /// The rounds whose inquests suspect sabotage.
     into_sabotage: BTreeSet<u64>,
@@ -44,12 +44,12 @@ impl Inquests {
         owing.into_keys().next().map_or(Ok(()), |site| Err(Flaw::StillOwes(site)))
     }
 
-    /// For a site that was convicted, reinstated, revoked or given a new key.
+    /// Drops the proofs owed by a site that was convicted, reinstated, revoked or given a new key.
     pub fn excuse(&mut self, site: &Name) {
         self.owing.values_mut().for_each(|owing| _ = owing.remove(site));
     }
 
-    /// For a site that the quorum needs.
+    /// Drops the proofs owed by a site that the quorum needs.
     pub fn let_off(&mut self, site: Name) -> Result<(), Flaw> {
         let mut debts = self.owing.iter().filter(|(_, owing)| owing.contains_key(&site));
         ensure(!debts.any(|(round, _)| self.into_sabotage.contains(round)), Flaw::StillOwes(site.clone()))?;

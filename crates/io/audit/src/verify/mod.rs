@@ -58,7 +58,7 @@ pub struct Report {
     pub checkpoint: Checkpoint,
     /// The time of the last line.
     pub until: Time,
-    /// Of the cluster key that signed the last line.
+    /// The key epoch of the cluster key that signed the last line.
     pub epoch: u32,
     /// Checkpoints in the evidence that a cluster key signed for lines after its replacement. They do not count.
     /// One that disagrees with the log fails the check, unless [`Evidence::waive_retired_keys`] was called.
@@ -71,7 +71,7 @@ struct Verifier<'a> {
     evidence: &'a Evidence,
     frontier: Frontier,
     at: Time,
-    /// All so far, since a rotation may name any of them.
+    /// Every checkpoint so far, since a rotation may name any of them.
     checkpoints: Vec<Checkpoint>,
     signer: Signer,
     by_retired_keys: u64,

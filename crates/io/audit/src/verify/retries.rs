@@ -72,7 +72,7 @@ impl Retries {
         Ok(())
     }
 
-    /// It does nothing where no deadline applies.
+    /// Starts the retry rule's deadline. It does nothing where no deadline applies.
     pub fn start_deadline(&mut self, start: Time) {
         self.current().waiting_since.iter_mut().for_each(|since| *since = start);
     }
@@ -104,7 +104,7 @@ impl Retries {
         self.lineage.insert(version, self.era);
     }
 
-    /// In this era and the later ones, as far as sums have been opened in them.
+    /// Exempts sites from the retry rule in this era and the later ones, as far as sums have been opened in them.
     pub fn exempt(&mut self, sites: &[Name]) {
         let numbers = self.number(sites);
         for (_, era) in self.eras.range_mut(self.era..).filter(|(_, it)| !it.opened.is_empty()) {

@@ -98,7 +98,8 @@ impl Round {
         self.check_counted(sites)
     }
 
-    /// Some reasons can be known only from what was opened, so the line that records the opening must be there.
+    /// Checks the reason for an abort. Some reasons can be known only from what was opened, so the line that records
+    /// the opening must be there.
     pub fn abort(&self, reason: AbortReason) -> Result<(), Flaw> {
         match reason {
             AbortReason::RejectedByValidation => self.require(Phase::Opened),
@@ -125,7 +126,7 @@ impl Round {
         )
     }
 
-    /// Only a round that is taking uploads has one to give.
+    /// The digest of the round's context, which only a round that is taking uploads has.
     fn context(&self) -> Result<Digest, Flaw> {
         match self.phase {
             Phase::Uploading { context } => Ok(context),

@@ -32,7 +32,8 @@ pub(crate) struct Link {
     known: Mutex<Known>,
 }
 
-/// Under one lock, so that no reply is counted between learning of a restart and acting on it.
+/// What a node knows of its peers. It is under one lock, so that no reply is counted between learning of a restart and
+/// acting on it.
 pub(crate) struct Known {
     pub incarnations: Incarnations,
     /// Whether this node has announced its incarnation, which then stays as it is.

@@ -14,7 +14,7 @@ use crate::{Members, NodeId};
 pub(crate) struct Tally {
     pub term: u64,
     pub given_up: bool,
-    /// It may lag a change by a moment, which matters to progress alone.
+    /// The cluster's members. It may lag a change by a moment, which matters to progress alone.
     pub members: Members,
     me: NodeId,
     leading_since: Option<Instant>,

@@ -60,11 +60,11 @@ pub(crate) struct Answer {
     pub position: Position,
     /// Whether the position is known to cover all that the voter did in its earlier incarnations.
     pub caught_up: bool,
-    /// At that position, or as configured if the log is empty.
+    /// The members at that position, or as configured if the log is empty.
     pub members: Members,
 }
 
-/// Every message carries the incarnations that its sender knows of.
+/// Encodes a message. Every message carries the incarnations that its sender knows of.
 pub(crate) fn pack(incarnations: &Incarnations, message: &impl Serialize) -> io::Result<Vec<u8>> {
     encode(&(FORMAT, incarnations, message))
 }

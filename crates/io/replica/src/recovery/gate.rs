@@ -39,7 +39,7 @@ struct State {
     standing: Standing,
     /// The voters that did not answer the latest probes, if too few did.
     silent: Vec<NodeId>,
-    /// By the best log that the latest probes found.
+    /// The members, by the best log that the latest probes found.
     members: Members,
     voting_allowed: bool,
 }
@@ -128,7 +128,8 @@ impl Gate {
         Ok(self.describe(store, caught_up))
     }
 
-    /// Until this node has caught up, its peers' logs know better than its own.
+    /// The members as the peers know them, if this node has not caught up. Until then their logs know better than its
+    /// own.
     pub fn members_while_behind(&self, store: &Store) -> Option<Members> {
         (!self.has_caught_up(store)).then(|| lock(&self.state).members.clone())
     }

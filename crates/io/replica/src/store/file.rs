@@ -37,7 +37,7 @@ pub(super) struct LogFile {
 pub(super) enum Fault {
     /// The file's bytes are wrong. Memory or peers can replace them.
     Damage(String),
-    /// Such as a full disk. Only an operator can help.
+    /// A failure such as a full disk, with which only an operator can help.
     Fatal(String),
 }
 

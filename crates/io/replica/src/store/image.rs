@@ -67,7 +67,7 @@ impl Image {
         }
     }
 
-    /// At [`Self::position`].
+    /// The members at [`Self::position`].
     pub fn members(&self) -> Option<Members> {
         let (covered, is_ahead) = (self.covered(), self.last_log_id() > self.covered());
         let logged = self.memberships.range(covered.map_or(0, |covered| covered.index + 1)..).next_back();

@@ -15,7 +15,8 @@ const MOST_LINKS: usize = 1024;
 
 pub struct Addresses<L> {
     kit: Kit,
-    /// It only grows, so that a transfer can go on borrowing its link. The site knows a node by its index here.
+    /// A link to every node that the site has known. The list only grows, so that a transfer can go on borrowing its
+    /// link. The site knows a node by its index here.
     links: boxcar::Vec<L>,
     book: Mutex<Book>,
 }

@@ -49,7 +49,7 @@ pub trait Link: Sized + Send + Sync + 'static {
     /// From now on, a connection that has been idle for longer is not used again.
     fn limit_idleness(&self, _limit: Duration) {}
 
-    /// Without this and [`Self::beside`], the site keeps to the nodes that its kit lists.
+    /// Asks for the list of nodes. Without this and [`Self::beside`], the site keeps to the nodes that its kit lists.
     fn cluster_config(&self) -> impl Future<Output = Option<ClusterConfig>> + Send {
         async { None }
     }

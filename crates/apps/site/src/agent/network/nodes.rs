@@ -26,7 +26,7 @@ pub struct Nodes<L> {
     pub(super) addresses: Addresses<L>,
     pub(super) renewal: Renewal,
     pub(super) longest_hold: Duration,
-    /// Its current node is the one that gets the long poll.
+    /// The choice among the nodes. Its current node is the one that gets the long poll.
     picker: watch::Sender<Picker>,
     /// The revision of the list of nodes, as the last site events named it.
     cluster_config_revision: watch::Sender<u64>,

@@ -23,7 +23,7 @@ use crate::agent::stopped::Stopped;
 /// The way to the newest version that the site has been told of. It is in memory only.
 pub struct Download {
     file: FileDownload,
-    /// From `file`'s version on, in order. All but the last have ended.
+    /// The compact steps from `file`'s version on, in order. All but the last have ended.
     steps: Vec<Step>,
 }
 

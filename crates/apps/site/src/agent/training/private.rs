@@ -17,7 +17,8 @@ use crate::budget::Allowance;
 /// Draws each round's noise while the trainer works.
 #[derive(Default)]
 pub struct NoiseSource {
-    /// If a round ends early, the next takes over its unused noise. So aborted rounds cannot pile up draws.
+    /// The noise that is being drawn. If a round ends early, the next takes over its unused noise. So aborted rounds
+    /// cannot pile up draws.
     drawing: Option<JoinHandle<Noise>>,
 }
 

@@ -13,7 +13,7 @@ pub struct Turn {
 }
 
 impl Turn {
-    /// Until the trainer returns, it is taken to need the whole time box.
+    /// Begins a site's turn in a round. Until the trainer returns, it is taken to need the whole time box.
     pub fn begin(round: u64, base_version: u64) -> Self {
         Self { round, base_version, if_counted: TrainingKept { kept_percent: 0, possible_percent: 100 } }
     }

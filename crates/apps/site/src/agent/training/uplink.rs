@@ -32,7 +32,7 @@ pub struct Stopwatch {
 #[derive(Default)]
 struct Learned {
     speed: Option<Speed>,
-    /// At 0 a speed test is due.
+    /// How many uploads are left before the next speed test.
     uploads_until_test: u32,
     last_upload_bytes: Option<u64>,
 }

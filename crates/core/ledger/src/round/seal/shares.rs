@@ -14,7 +14,7 @@ use crate::{CohortShares, Roster, ShareCheck};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Shares {
-    /// By ring index, what the dealer's encrypted shares are bound to.
+    /// What each dealer's encrypted shares are bound to, by ring index.
     bindings: Vec<Digest>,
     /// Indexed by [`Secret`].
     openings: [Opening; 3],

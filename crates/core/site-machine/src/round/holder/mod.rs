@@ -22,7 +22,7 @@ pub(crate) struct CheckedCohort {
     context: Context,
     cohort: Arc<Cohort>,
     holder_index: u32,
-    /// By ring index. `None` where the ciphertext did not open.
+    /// The shares from each dealer, by ring index. They are `None` where the ciphertext did not open.
     shares: Vec<Option<[Share; 3]>>,
 }
 
@@ -52,7 +52,7 @@ impl CheckedCohort {
         &self.context
     }
 
-    /// By ring index.
+    /// The cohort's members, by ring index.
     pub fn members(&self) -> &[Member] {
         &self.cohort.members
     }

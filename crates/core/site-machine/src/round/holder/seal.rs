@@ -43,7 +43,7 @@ impl CheckedSeal {
         &self.confirmation
     }
 
-    /// By ring index.
+    /// Whether each site is counted, by ring index.
     pub fn counted(&self) -> &[bool] {
         &self.counted
     }

@@ -6,7 +6,8 @@ use super::properties;
 use super::state::{Cluster, Id, Message, Subject};
 use super::steps::{Fate, Step};
 
-/// Every run within these bounds is explored. Lost messages, repeated requests and rounds of probes have no bound.
+/// The bounds of a search. Every run within these bounds is explored. Lost messages, repeated requests and rounds of
+/// probes have no bound.
 #[derive(Clone, Copy, Debug)]
 pub struct Search {
     pub voters: u8,

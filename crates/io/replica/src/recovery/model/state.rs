@@ -55,7 +55,7 @@ pub struct Own {
     /// The highest term and the best log that the current round of probes has found.
     pub best_heard: Disk,
     pub restarts: u8,
-    /// It lost data and has not caught up. The gate assumes that this is only ever true of a minority.
+    /// Whether the voter lost data and has not caught up. The gate assumes that this is only ever true of a minority.
     pub has_lost_data: bool,
     pub is_gone: bool,
 }
