@@ -16,7 +16,7 @@ pub struct NoiseArgs {
     /// The versions that the budget must last for
     #[arg(long, default_value_t = 100, requires = "epsilon")]
     rounds: u64,
-    /// The most uploads of one site, as in [privacy] [default: 5% more than --rounds]
+    /// The most uploads of one site, as in study.toml [default: 5% more than --rounds]
     #[arg(long, requires = "epsilon")]
     uploads: Option<u32>,
 }
