@@ -13,7 +13,7 @@ from playwright.sync_api import Page, expect, sync_playwright
 
 import study
 import wardround
-from alliance import SITES, Alliance, command
+from alliance import SITES, SMALLEST_STUDY, TRAINER, Alliance, command
 from cluster import TIMEOUT_S, Cluster, wait_for
 from watched import STUDY, advance, fetch, watched
 
@@ -261,3 +261,16 @@ def test_three_thousand_sites_fit_the_first_screen_and_each_can_be_found(page, t
         cluster.kill_site(2)
         expect(page.locator("#title")).to_have_text("Stalled")
         expect(page.locator("#concerns")).to_contain_text("Offline: site-2.")
+
+
+def test_it_shows_the_privacy_budget_that_a_study_has_spent(page, tmp_path):
+    wardround.save_model({"w": np.zeros(4, np.float32)}, tmp_path / "first.safetensors")
+    privacy = {"unit": "hospital", "epsilon": 8, "delta": 1e-6, "clip": 1.0, "uploads": 4}
+    terms = SMALLEST_STUDY | {"rounds": 1, "expected_training_s": 1, "privacy": privacy}
+    terms["settings"] = {"training_s": 0}
+    with Cluster(tmp_path, study.write(tmp_path, terms), 3) as cluster:
+        for site in range(3):
+            cluster.start_site(site, [sys.executable, "-c", TRAINER])
+        page.goto(cluster.start_dashboard())
+        expect(page.locator("#epsilon-spent")).to_contain_text(re.compile(r"3\.\d\dof 8, for the hospital"))
+        expect(page.locator("#quality")).to_contain_text("Sites send no metrics")
