@@ -139,6 +139,8 @@ pub fn in_plain_words(charter: &Charter) -> String {
             format!(
                 "- A hospital's update is masked. Within one round, it is only ever opened in a sum over at least {least_quorum} hospitals (the least quorum).\n\
                  - Within that round, this holds even if the coordinator lies and {colluders} hospital(s) collude with it. Those know their own part of the sum.\n\
+                 - The sum still shows weights that only one hospital moves. It can also show an update that has only a few distinct values, such as signs. \
+                 The agent warns in its log if it sends one of those.\n\
                  - The study adds no noise, so this does not hold across rounds. A coordinator that lies can run two rounds on one model, with and without one hospital, and subtract the sums. \
                  That can give it the hospital's exact update, and an update can reveal patients' records. \
                  The agent cannot prevent this. It warns in its log whenever it uploads again for the same model.\n\
