@@ -28,41 +28,23 @@ pub(crate) fn limit_hoarding() {
     }
 }
 
-/// Blocks below this size come from mimalloc, which is quicker when many threads make and free small objects.
-const SMALL_BYTES: usize = 32 << 10;
-
-// SAFETY: a block's size decides which allocator gets every call about it, and the size is always passed along.
+// SAFETY: every call goes to `System` unchanged, and so does its result.
 unsafe impl GlobalAlloc for HugePages {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        hint(unsafe { allocator_for(layout.size()).alloc(layout) }, layout.size())
+        hint(unsafe { System.alloc(layout) }, layout.size())
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        hint(unsafe { allocator_for(layout.size()).alloc_zeroed(layout) }, layout.size())
+        hint(unsafe { System.alloc_zeroed(layout) }, layout.size())
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        if (layout.size() < SMALL_BYTES) == (size < SMALL_BYTES) {
-            return hint(unsafe { allocator_for(size).realloc(block, layout, size) }, size);
-        }
-        // SAFETY: the caller vouches for the new size, and the two blocks do not overlap.
-        unsafe {
-            let moved = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
-            if !moved.is_null() {
-                moved.copy_from_nonoverlapping(block, size.min(layout.size()));
-                self.dealloc(block, layout);
-            }
-            moved
-        }
+        hint(unsafe { System.realloc(block, layout, size) }, size)
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
-        unsafe { allocator_for(layout.size()).dealloc(block, layout) }
+        unsafe { System.dealloc(block, layout) }
     }
-}
-
-fn allocator_for(size: usize) -> &'static dyn GlobalAlloc {
-    if size < SMALL_BYTES { &mimalloc::MiMalloc } else { &System }
 }
 
 fn hint(block: *mut u8, size: usize) -> *mut u8 {
