@@ -75,6 +75,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [The first version's figures](first-version.md)
 - [Bottlenecks on one machine](bottlenecks.md)
 - [More nodes, more bytes a second](scale-out.md)
+- [A cheaper round for small models](cheaper-rounds.md)
 
 ## Testing
 

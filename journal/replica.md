@@ -16,7 +16,7 @@ See `recovery-gate.md` for old and empty disks. Alternatives without numbers wer
   counted an earlier life. Heartbeats say how long ago the leader heard a majority, so followers know it too.
 - **Standard terms**, not `openraft`'s default, which allows several leaders in a term. Callers can use a term as a fence.
 - **No batching delay.** Up to 8 entries of up to 64 commands are in flight from a node, and proposals gather only while
-  all are out. Outcomes come back from the leader, since a follower may skip the entry by way of a snapshot.
+  all are out. (They have since been made to [gather briefly](cheaper-rounds.md#smaller-changes).) Outcomes come back from the leader, since a follower may skip the entry by way of a snapshot.
 
 ## Figures
 
