@@ -89,3 +89,52 @@ each of which must first succeed on the same sum without noise. Each figure is t
 
 In the fourth and fifth rows the reader trusts the digits, so it now does worse than the mean, and the figures without noise are the review's. Asked which of 1,000 codes a hospital's patients had, a reader of a float32 embedding made no error before, and now makes 492.
 Values that only the victim moved can still be read: 14.5% of its moved values among 5 slow bfloat16 trainers, and 0.2% among 200.
+
+### Hostile trainers
+
+*Before* is commit `a742dbb`, and *after* is `336e0ec`, which differs from it only by this change. The first four rows are a review's scripts, with stock nodes and eight stock agents.
+
+| | Before | After |
+|---|---|---|
+| Trainers that enlarge another tensor in each attempt, repeats in 4 versions: one of them | 0 | 0 |
+| Two of them, which is more than `c` | 18 | 1 |
+| One of them, with `clip_norm = "none"` | 18 | 0 |
+| A trainer adds a million to an index buffer | The study stops for good (in the review, on `7d6f251`). | That site withdraws once, and all 8 versions are saved. |
+| `wardround-sim sim scenarios/hostile.toml`: rounds lost, sites convicted, in each of three runs | 2, 4 | 2, 4 |
+| Its seconds, on an 8-core VM | 33.3, 27.0, 32.0 | 27.6, 33.6, 33.9 |
+
+`python examples/sepsis/poison.py FOLDER results` ran once on the real stays. AUROC was 0.8426 under flipped signs, 0.8416 under flipped labels and 0.8428 under boosted updates, where [it had been](poison.md) 0.8441, 0.8413 and 0.8417.
+Without an attacker it was 0.8450, and the plain mean gave 0.8472. The 24 random worlds from `wardround-sim sim --any 70000` on broke no promise and clipped nobody. About half of such worlds have hospitals that differ.
+
+### At 20 million parameters
+
+An upload of the model in `scenarios/larkspur.toml` is 80,011,296 bytes, which is 0.014% more than four for each parameter. To compare the speed on one 8-core VM, we ran that scenario with a tenth of its sites and without its fault, twice on each commit:
+
+| | Before | After |
+|---|---|---|
+| `wall_s` less `ideal_s`, for four rounds | 6.9, 6.6 | 6.4, 6.3 |
+| A site's CPU seconds in a round | 0.37, 0.42 | 0.31, 0.30 |
+| From the last upload to the saved version, the mean in seconds | 0.88, 0.90 | 0.90, 0.88 |
+
+### What two words cost on thin links
+
+`wardround-sim sim scenarios/time_boxed.toml` has 50,900 parameters, a time box of 3 s, and a quarter of its sites on 2 Mbit/s links that break. It ran three times on each commit, in turns, on one 8-core VM.
+That machine is too small for 400 sites, so compare the columns only with each other.
+
+| | Before | After |
+|---|---|---|
+| MB that a site sends in a round | 0.28 | 0.47 |
+| Seconds for 20 versions | 137, 138, 177 | 157, 159, 164 |
+| The share of rural invitations that was counted | 0.91, 0.91, 0.91 | 0.91, 0.91, 0.91 |
+| Training kept: city | 0.93, 0.93, 0.91 | 0.94, 0.93, 0.93 |
+| Training kept: rural | 0.45, 0.46, 0.45 | 0.35, 0.35, 0.36 |
+
+So the study is 15% slower at the median, and rural sites train about a fifth less. The second word takes them 0.8 s, which is over a quarter of this compressed time box. At real speed the worst case is a model of 2^20 parameters, whose second words take 17 s at 2 Mbit/s.
+
+We also ran it with a fifth of the sites, which that machine can carry. It took 93, 90 and 93 s before, and 90, 100 and 97 s after. Only 0.50, 0.37 and 0.26 of the rural invitations were counted before, and 0.32, 0.34 and 0.35 after.
+That run says little about the second word, because sites already sent 0.39 to 0.43 MB before, against 0.45 now. But it shows that a box of 3 s is too short for 0.4 MB on such links, and suggests that the overloaded machine's longer rounds flatter the rural share above.
+
+## A wrong guess
+
+The design promised about 1,350 lines in `encoding/`, down from 1,635. It has 2,090. Rules did go: the featherweight, each tensor's holds and trust, the outlier row, and the repairs of single tensors.
+But the noise and its warning, the rules for restores, and the causes that `status` shows came in their place.
