@@ -18,7 +18,7 @@ Noise from floats leaks through its last bits, so we wanted an exact integer sam
 | The same algorithm in 64-bit integers, written by the reviewer | 0.22 µs | We write no such code ourselves |
 | Poisson or normal samplers of `rand_distr` | 0.09 µs, by the review | They use floats |
 
-**So we miss the target: 20M values take 18 s on four cores** of an AMD EPYC VM (`cargo run --release -p wardround-privacy --example noise_cost`). We guessed that the deviation or the allocator would matter. A deviation of 16 is only 8% quicker than one of 65,535,
+**So we miss the target: 20M values take 18 s on four cores**, and 8 s on eight, of an AMD EPYC VM (`cargo run --release -p wardround-privacy --example noise_cost`). We guessed that the deviation or the allocator would matter. A deviation of 16 is only 8% quicker than one of 65,535,
 and the profile is flat, in rational arithmetic. The noise does not depend on the update, so the agent draws it while the trainer works, and the round waits for none of it. A word-sized path in OpenDP would close the gap.
 
 OpenDP brings about 45 packages, some of them old, and 90 s of processor time to a clean build. `make wheel` still links. Its manifest names a licence file and no licence, so `scripts/check_dependencies.py` lists it by hand.
@@ -65,8 +65,10 @@ We chose the settings in a replay, training on eight tenths of the stays and sco
 | Patient, epsilon 3, 50 rounds | Clips of 1 to 3, learning rates of 0.4 to 1.6 | 0.780 to 0.811 | 2.5 and 1.2 |
 | Hospital, epsilon 8, 30 rounds | Clips of 0.05 to 0.3, learning rates of 1 to 4 | 0.768 to 0.811 | 0.3 and 2 |
 
-The real runs, on 8-core VMs, are in `docs/performance/privacy.jsonl`. Each took 130 to 200 s, and none had an aborted round. Their learning rates at other epsilons follow a rule of thumb, so the curve for local noise may be a little low.
-"Almost no noise" is epsilon 10,000 with the same clipping. In two of the 18 runs a few trainers were late.
+The real runs, on 8-core VMs, are in `docs/performance/privacy.jsonl`. Each took 120 to 200 s, and none had an aborted round. Their learning rates at other epsilons follow a rule of thumb, so the curve for local noise may be a little low.
+"Almost no noise" is epsilon 10,000 with the same clipping.
+The patients' runs were repeated with the low `max_samples` that [the section on poison](#poison) led to. Before that, epsilon 3 gave 0.825, 0.825 and 0.816.
+In six of the 18 patients' runs, up to 9 of 5,000 turns of a trainer were late. We suspect spot checks, since all sites then compute proofs on the one machine, and the example now has none.
 
 ## The attacks
 
@@ -75,6 +77,8 @@ an update stands out by 1.45 deviations, and the best choice among 400 is then r
 Our first crafted model read only 3 records without noise. A higher threshold, and a server step large enough to show the sum's digits, made that 11.
 
 With planted patients on a real cluster at epsilon 3, the audit's lower bound was 0.6, and 4.7 without the noise. That bound is loose, so the test also measures how far a patient stands out: 0.53 deviations, where the noise should give 0.56.
+
+We planted six bugs: no wait before the upload, masks used twice, one upload too many, an old kit accepted, an answer without the stored upload, and 2% less noise. Each failed the test that is named for it.
 
 ## Poison
 
