@@ -21,6 +21,9 @@ It is not part of `make test`, because a test that waits in vain for a cluster t
 
 ## What it found
 
+The list has 114 removals. Each breaks at least one test, and every test of an attack in the listed suites breaks under some removal. That is about 180 tests.
+The figures are from a full run of 111 removals, and a second run of the three that were added for four tests which the first had listed as never failing.
+
 - **Two checks had no test.** A site refuses to give a proof for a round in which it was declared absent, or about a histogram row that does not exist. Both now have one, in `it_changes_one_part_of_a_proof_request_that_the_victim_would_answer`.
 - **Two tests of the encoding outlived our first list of removals.** One attack, votes that are moved down, is stopped by either of two checks, so it takes the removal of both. The other test needed a removal that we had not thought of.
   Neither test was empty, and no test besides that of the old key had to be changed.
