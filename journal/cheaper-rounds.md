@@ -76,3 +76,8 @@ In `fanout.toml` it also [waits for the sites that are at work](../docs/closing.
 
 The set-up is 52 of the 133 ms. So even a free set-up would give 1.6 times the rate, and not 2.5. It would need two open rounds in the ledger and in every site's write-ahead record, which is where the privacy argument lives.
 Sending only the keys ahead is simpler and saves 16 ms. But fresh keys are also how a site shows that it is alive, so sites that had since gone would become holders. At real speed neither gains anything, because sites train during the set-up.
+
+## A stall that the seeds found
+
+One seed in 3,400 lost two disks a few seconds apart, and with them a file of shares. Holders' polls then failed for ever, and the round waited for sites that seemed to be at work. Two rules were missing.
+A restarted node now counts as ready only once it has written the files that are short of disks. And a leader that cannot get a file for the abort timeout aborts the round as `shares_lost`, which the script `lost-shares` plays.

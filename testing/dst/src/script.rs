@@ -4,6 +4,7 @@
 //! the log to show its moment, and then strikes once. The seed still draws the rest, such as the number of nodes.
 
 use clap::ValueEnum;
+use wardround_identity::Digest;
 use wardround_protocol::{Event, Operation, Stage};
 
 use crate::Plan;
@@ -17,6 +18,8 @@ pub enum Script {
     WipedDebtor,
     /// Just after the seal, every node crashes and comes back without one of the sealed batches.
     LostSealedBatch,
+    /// Just after the cohort is formed, every node crashes and comes back without one file of encrypted shares.
+    LostShares,
     /// A round is aborted after its sum was opened, and a site of that sum is revoked.
     RevokedAfterOpening,
     /// A replica is replaced, and every node crashes just after the newcomer has got its vote.
@@ -52,7 +55,10 @@ impl Script {
             // A site has some rounds to answer a spot check, so the study must outlast them.
             Self::WipedDebtor => Plan { quorum: 4, versions: 5, spot_check_millionths: 1_000_000, ..plan },
             Self::LostUpload => Plan { quorum: 4, ..plan },
-            Self::LostSealedBatch | Self::RevokedAfterOpening | Self::CrashInAReplacement => plan,
+            Self::LostSealedBatch
+            | Self::LostShares
+            | Self::RevokedAfterOpening
+            | Self::CrashInAReplacement => plan,
         }
     }
 }
@@ -62,6 +68,7 @@ impl Env {
         let struck = match self.plan.script {
             Some(Script::WipedDebtor) => self.wipe_a_debtor(aftermath),
             Some(Script::LostSealedBatch) => self.lose_a_sealed_batch(aftermath),
+            Some(Script::LostShares) => self.lose_shares(aftermath),
             Some(Script::RevokedAfterOpening) => self.revoke_after_opening(aftermath),
             Some(Script::CrashInAReplacement) => self.crash_in_a_replacement(aftermath),
             Some(Script::LostUpload) => self.lose_an_upload(aftermath),
@@ -83,13 +90,25 @@ impl Env {
     fn lose_a_sealed_batch(&mut self, aftermath: &mut Aftermath) -> Option<()> {
         let sealed = self.log.round().filter(|round| round.stage() > Stage::Upload)?;
         let batch = *sealed.batches().next()?.0;
+        self.lose_everywhere(batch, aftermath);
+        Some(())
+    }
+
+    fn lose_shares(&mut self, aftermath: &mut Aftermath) -> Option<()> {
+        let formed = self.log.round().filter(|round| round.stage() == Stage::Upload)?;
+        let file = *formed.share_files().next()?.0;
+        self.lose_everywhere(file, aftermath);
+        Some(())
+    }
+
+    /// Crashes every node, and takes this file from each disk.
+    fn lose_everywhere(&mut self, file: Digest, aftermath: &mut Aftermath) {
         for id in 1..=self.plan.nodes {
             self.crash(Party::Node(id), aftermath);
             let node = self.node(id);
-            node.disk.lose_file(batch);
+            node.disk.lose_file(file);
             node.losses += 1;
         }
-        Some(())
     }
 
     fn lose_an_upload(&mut self, aftermath: &mut Aftermath) -> Option<()> {

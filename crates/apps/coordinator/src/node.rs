@@ -185,7 +185,13 @@ impl Node {
         let mut tasks = JoinSet::new();
         tasks.spawn(watchdog.run());
         tasks.spawn(addresses.run());
-        tasks.spawn(readiness::settle(log.clone(), gossip.clone(), self.replication(), lifecycle.clone()));
+        tasks.spawn(readiness::settle(
+            log.clone(),
+            gossip.clone(),
+            self.replication(),
+            self.shares.clone(),
+            lifecycle.clone(),
+        ));
         tasks.spawn(rotation::run(config.kit.clone(), gossip.clone()));
         tasks.spawn(self.space.clone().watch());
         tasks.spawn(gossip.clone().listen(self.throttle.clone(), self.presence.clone()));

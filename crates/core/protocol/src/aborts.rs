@@ -38,6 +38,7 @@ fn why_aborted(reason: AbortReason) -> &'static str {
         AbortReason::RetryRule => "its sum, beside an earlier one, would have exposed a site",
         AbortReason::TooFewConfirmations | AbortReason::TooFewShares => "too few sites helped to unmask it",
         AbortReason::BadShares => "a site dealt false shares of its secrets",
+        AbortReason::SharesLost => "every node that held some of its encrypted shares was lost",
         AbortReason::BatchLost => "every disk that held some of its uploads was lost",
         AbortReason::Recalibrate => "its encoding did not fit the updates",
         AbortReason::Garbage => "its sum was not one that honest sites could have made",

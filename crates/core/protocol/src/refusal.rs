@@ -77,6 +77,8 @@ pub enum AbortReason {
     BadShares,
     /// Every disk that held a sealed batch was lost. That takes more disks than the cluster is built to lose.
     BatchLost,
+    /// No node that answers has some of the cohort's encrypted shares, so the holders cannot be given theirs.
+    SharesLost,
     /// The scales did not fit the updates. The next round uses better ones.
     Recalibrate,
     /// The sum is not one that honest sites could have made.

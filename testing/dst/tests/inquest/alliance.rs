@@ -203,6 +203,7 @@ impl Alliance {
             round_age: self.clock - self.round_began,
             alive: &[NODE].into(),
             held: &held,
+            has_shares: true,
         };
         let command = self.scheduler.decide(self.ledger.study().unwrap(), self.ledger.roster(), &liveness);
         command.into_iter().for_each(|command| _ = self.apply(command));

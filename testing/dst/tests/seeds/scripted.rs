@@ -17,6 +17,11 @@ fn a_sealed_round_whose_batch_is_on_no_disk_is_aborted_and_the_study_goes_on() {
 }
 
 #[test]
+fn a_round_whose_encrypted_shares_are_on_no_disk_is_aborted_and_the_study_goes_on() {
+    assert_finishes_by(Script::LostShares, "aborted: SharesLost");
+}
+
+#[test]
 fn a_revoked_site_of_an_opened_sum_is_exempted_at_the_deadline_and_the_study_goes_on() {
     assert_finishes_by(Script::RevokedAfterOpening, "study: retry deadline passed");
 }

@@ -122,6 +122,7 @@ impl Leader {
             round_age: notes.age,
             alive: &inventories.keys().copied().collect(),
             held: &inventories.into_values().flatten().collect(),
+            has_shares: study.round().is_none_or(|round| self.shares.has_all_of(round)),
         };
         scheduler.decide(study, ledger.roster(), &liveness)
     }

@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use tracing::debug;
 use wardround_disk::Disk;
 use wardround_identity::{Digest, Name};
-use wardround_ledger::{BootId, CohortShares, Decision, Ledger, ShareCheck};
+use wardround_ledger::{BootId, CohortShares, Decision, Ledger, Round, ShareCheck};
 use wardround_net::blocking;
 use wardround_protocol::{AbortReason, RoundId, SiteEvents, SiteMessage};
 
@@ -87,6 +87,19 @@ impl Shares {
         evidence.await.map_or(decision, Decision::BlameDealers)
     }
 
+    /// Whether all of this round's files are in memory here.
+    pub fn has_all_of(&self, round: &Round) -> bool {
+        round.share_files().all(|(&hash, _)| self.store.has(hash))
+    }
+
+    /// Waits until this node has done its part for the files of every open round, so that another node may fail.
+    pub async fn until_safe(&self) {
+        let studies = Vec::from_iter(self.log.ledger().open_rounds().map(|round| round.id().study));
+        for study in studies {
+            self.load_and_store(study).await;
+        }
+    }
+
     /// The shares of a round's cohort, or `None` if the round has none or is over. It waits for files that are missing.
     async fn of_cohort(&self, round: RoundId) -> io::Result<Option<CohortShares>> {
         let look = || self.log.ledger().open_round(round)?.cohort_shares(|hash| self.store.get(hash));
@@ -104,15 +117,16 @@ impl Shares {
         loop {
             let cursors = self.log.ledger().studies().cursors();
             self.store.remove(|round| round.study == signals.study && cursors.has_ended(round)).await;
-            let (loaded, stored) =
-                (self.load_missing(signals.study).await, self.store_endangered(signals.study).await);
-            match loaded.and(stored) {
-                Ok(()) => _ = changes.changed().await,
-                Err(error) => {
-                    debug!("cannot get or store a file of encrypted shares yet: {error}");
-                    sleep(self.log.timing.retry_pause()).await;
-                }
-            }
+            self.load_and_store(signals.study).await;
+            _ = changes.changed().await;
+        }
+    }
+
+    /// Tries until the open round's files are in memory, and those that are short of disks are on this node's too.
+    async fn load_and_store(&self, study: Digest) {
+        while let Err(error) = self.load_missing(study).await.and(self.store_endangered(study).await) {
+            debug!("cannot get or store a file of encrypted shares yet: {error}");
+            sleep(self.log.timing.retry_pause()).await;
         }
     }
 

@@ -8,14 +8,17 @@ use crate::intake::replication::BatchReplication;
 use crate::lifecycle::Lifecycle;
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
+use crate::shares::Shares;
 
 pub async fn settle(
     log: Arc<Log>,
     gossip: Arc<Gossip>,
     replication: BatchReplication,
+    shares: Arc<Shares>,
     lifecycle: Arc<Lifecycle>,
 ) {
     lifecycle.until_caught_up().await;
+    shares.until_safe().await;
     replication.until_safe_and(|| votes_if_it_should(&log) && hears_a_majority(&log, &gossip)).await;
     lifecycle.set_settled();
     info!("node {} is ready", log.boot_id.node);

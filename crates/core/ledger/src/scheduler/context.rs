@@ -28,6 +28,8 @@ pub struct Liveness<'a> {
     pub alive: &'a BTreeSet<BootId>,
     /// The batches that any of them has.
     pub held: &'a BTreeSet<Digest>,
+    /// Whether this node has all of the round's files of encrypted shares. It keeps asking its peers for any that it lacks.
+    pub has_shares: bool,
 }
 
 /// The ledger, the leader's view and its memory, at one look.

@@ -47,6 +47,8 @@ pub struct Scheduler {
     clock: Duration,
     pace: Pace,
     lost_batches: LostBatches,
+    /// When the leader last had the shares that the round needed, by `clock`.
+    had_shares: Duration,
 }
 
 impl Scheduler {
@@ -59,6 +61,7 @@ impl Scheduler {
             clock: Duration::ZERO,
             pace: Pace::default(),
             lost_batches: LostBatches::default(),
+            had_shares: Duration::ZERO,
         }
     }
 
@@ -72,6 +75,11 @@ impl Scheduler {
         self.pace.observe(self.clock, study.cursor(), arrivals, needed);
         let rule = study.retry_rule(roster);
         let waits = Waits::new(study, self.timing);
+        // Holders need their shares before the seal. The phases after it end by their own deadlines.
+        if liveness.has_shares || study.cursor().stage != Stage::Upload {
+            self.had_shares = self.clock;
+        }
+        let are_shares_lost = self.clock - self.had_shares > waits.abort_timeout;
         let mut context = SchedulerContext {
             roster,
             study,
@@ -83,6 +91,7 @@ impl Scheduler {
         };
         let (round, decision) = match study.round() {
             None => (study.last_round + 1, context.start_round(self.seed)?),
+            Some(round) if are_shares_lost => (round.number(), Decision::Abort(AbortReason::SharesLost)),
             Some(round) => {
                 context.wait_out_an_outage(round, since_last_look);
                 let lost =

@@ -60,6 +60,7 @@ impl Leader {
             round_age: self.took_over_at + self.now,
             alive: &self.alive,
             held: &batches.map(|(id, _)| *id).collect(),
+            has_shares: true,
         };
         let Command::Decide { decision, .. } =
             self.scheduler.decide(ledger.study()?, ledger.roster(), &liveness)?
