@@ -41,10 +41,15 @@ impl Survey {
         &all.max_by_key(|answer| answer.position.last).unwrap_or(&self.own).members
     }
 
-    /// The highest term and the best log among the peers.
+    /// The highest term among the peers, and the best log among those that vote.
+    ///
+    /// A node that was just voted out can have a better log, but it will never lead, so nobody may wait for its entries.
+    /// All that is committed is on a majority of the voters, since they have stored the joint configuration.
     pub fn best(&self) -> Position {
         let term = self.answers.values().map(|answer| answer.position.term).max().unwrap_or(0);
-        Position { term, last: self.last() }
+        let voters = self.members().voters();
+        let logs = self.answers.iter().filter(|(peer, _)| voters.contains(peer));
+        Position { term, last: logs.filter_map(|(_, answer)| answer.position.last).max() }
     }
 
     /// Whether every majority has a member that answered and still remembers.
@@ -113,6 +118,15 @@ mod tests {
     #[test]
     fn hearing_everyone_always_suffices() {
         assert!((1..=9).all(|voters| survey(voters, 0, voters - 1).is_complete()));
+    }
+
+    #[test]
+    fn an_entry_that_only_a_former_voter_has_is_not_waited_for() {
+        let mut survey = survey(3, 1, 0);
+        survey.note(3, answer(9, [1, 2, 4], true)).unwrap();
+        survey.note(4, answer(8, [1, 2, 4], true)).unwrap();
+        assert!(survey.is_complete());
+        assert_eq!(survey.best().last.map(|it| it.index), Some(8));
     }
 
     #[test]
