@@ -10,7 +10,9 @@ use wardround_identity::{
 };
 use wardround_ledger::{Authority, NodeId};
 use wardround_model::{DType, Model, Optimizer, Real, Tensor, UpdateLimits};
-use wardround_protocol::{Charter, Graph, Hyperparameters, Operation, Settings, Steering, Target};
+use wardround_protocol::{
+    Charter, ClusterConfig, Graph, Hyperparameters, Operation, Settings, Steering, Target,
+};
 
 use crate::Plan;
 use crate::env::Ms;
@@ -71,9 +73,11 @@ impl Cast {
         self.hospitals.iter().position(|hospital| hospital.name == *site)
     }
 
-    /// Makes the kit of a node that joins later, as `wardround alliance issue node --url` does.
-    pub fn issue_node_kit(&self, id: NodeId) {
+    /// Makes the kit of a node that joins later, as `wardround alliance issue node --url` does. The operator has given the
+    /// root the present list of nodes, as `docs/operations.md` asks.
+    pub fn issue_node_kit(&self, id: NodeId, config: &ClusterConfig) {
         let mut root = self.root.clone();
+        root.nodes = config.update(&root.nodes);
         root.nodes.push(address(id, false));
         save(&root.node_kit(id, &terms(self.certificate_lifetime)), &self.folder);
     }

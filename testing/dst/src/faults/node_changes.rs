@@ -80,7 +80,7 @@ impl Env {
         changes.revoked.extend(lost);
         changes.count += 1;
         if let Some(new) = joining {
-            self.cast.issue_node_kit(new);
+            self.cast.issue_node_kit(new, self.log.ledger.cluster_config());
             self.nodes.insert(new, Default::default());
         }
         let add = joining.map(|id| address(id, kind != AddAggregator));
