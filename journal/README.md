@@ -84,6 +84,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Random worlds and long studies](long-runs.md)
 - [The first deterministic simulation modelled the shells, and kept the cryptography real](deterministic-simulation.md)
 - [The deterministic simulation runs the real node and the real agent](simulating-the-real-node.md)
+- [Closing the blind spots of the tests](blind-spots.md)
 - [Model checking the recovery gate](model-checking.md)
 - [The promise checker](promise-checker.md)
 - [Losing a disk while a majority is down](lost-disks.md)

@@ -436,3 +436,17 @@ that the versions given to its trainer never go back, which it did not before. N
 | Test | Change |
 |---|---|
 | `site-machine/tests/hostile/old_key.rs` | It wrote the root of its junk shares at an offset that had moved, and so [passed without its fix](removing-fixes.md). It now finds the root by its value. A new control shows that the same junk under the victim's own key does bring disclosures. |
+
+## The deterministic simulation's new checks
+
+[The journal](blind-spots.md) has the background. New faults were added to the seeds, so each seed's run changed. No limit was changed.
+
+| Test | Change |
+|---|---|
+| The check that a batch is accepted on enough nodes | It moved from `batches.rs`, which looked every 50 ms, to `boots.rs`, which judges every entry. `batch-without-copies` now breaks `EnoughCopies`. |
+| The check that a refusal names its audit line | It moved from `counting.rs`, which saw what sites heard, to `verdicts.rs`, which sees all that nodes answer. |
+| The checks of copies of files, sealed batches and shares | They count by the replicas in the log, which can now change, and not by the nodes at the start. A batch may be voided if a node that kept it was removed. |
+| The intruder's offer for a site that the round does not want (seed 4326) | It demanded a refusal from a node that had not yet applied the withdrawal. A welcome is now judged only by `verdicts.rs`, which knows how far that node had got. |
+| When a node is excused from giving a verdict (27 seeds, such as 103637) | A node that crashed still counted as well until the next tick of 50 ms, so a reset connection looked like a verdict withheld. The simulation now looks at every step. All 27 pass. |
+| The kit of a node that is added (seed 207743) | It listed the founders, all of whom had left. It now lists the present nodes, as `docs/operations.md` tells an operator to arrange. |
+| `a_revoked_replica_that_is_not_voted_out_…` | It keeps its two assertions, and first requires that the replica is heard for as long as the others cannot vote. |

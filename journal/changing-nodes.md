@@ -16,6 +16,7 @@ the ledger is at least as strict. After the first, the set of older models is fi
 without one, a cancellation could race a change that Raft had already been given. Each call to Raft names its term, so a leader that lost and regained office cannot act on an old reading.
 
 A replacement is one joint change, so with one of three dead the cluster never has four voters of which three are needed.
+Every other change of voters is joint too, although `openraft` would skip that step. [Without it the log forked](blind-spots.md#what-the-sweeps-found).
 
 The founders used to come from each node's kit. A node that joined later, with another list, would have replayed the log to another ledger. They are now the ledger's first entry.
 
