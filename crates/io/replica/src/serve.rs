@@ -44,8 +44,7 @@ impl Node {
             Request::Vote(ask) => self.raft()?.vote(ask).await.map(Reply::Voted).map_err(io::Error::other),
             Request::Append { append, heard_ago } => self.serve_append(append, heard_ago).await,
             Request::Snapshot { vote, meta, state } => {
-                let installed = self.raft()?.install_full_snapshot(vote, Snapshot { meta, snapshot: state });
-                Ok(Reply::Installed(installed.await.map_err(io::Error::other)?.vote))
+                self.serve_snapshot(vote, Snapshot { meta, snapshot: state }).await
             }
             Request::Propose(commands) => {
                 let written = self.raft()?.client_write(commands).await.map_err(io::Error::other)?;
@@ -57,6 +56,15 @@ impl Node {
                 Ok(Reply::Ordered { index: read.map_err(io::Error::other)?.0.index(), outcomes: Vec::new() })
             }
         }
+    }
+
+    /// An empty append comes first, which cuts the log where it contradicts the snapshot's last entry. `openraft` would
+    /// instead drop all that it does not know to be committed, and after a restart that includes committed entries.
+    async fn serve_snapshot(&self, vote: Vote, snapshot: Snapshot) -> io::Result<Reply> {
+        let (raft, prev_log_id) = (self.raft()?, snapshot.meta.last_log_id);
+        let empty = AppendEntriesRequest { vote, prev_log_id, entries: Vec::new(), leader_commit: None };
+        _ = raft.append_entries(empty).await.map_err(io::Error::other)?;
+        Ok(Reply::Installed(raft.install_full_snapshot(vote, snapshot).await.map_err(io::Error::other)?.vote))
     }
 
     /// The heir stands at once, without asking the election timer, so the gate has its say here.

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::rig::{A_WHILE, Cluster, Command};
 
@@ -57,6 +57,29 @@ async fn a_dead_follower_does_not_keep_old_entries_alive() {
         }
     }
     panic!("the log was never purged");
+}
+
+/// The old leader's log has two changes of members that it does not know to be committed once it has restarted.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_snapshot_that_contradicts_the_end_of_a_log_is_installed_after_a_restart() {
+    let cluster = Cluster::running(3).await;
+    let [old, b, c] = cluster.roles().await;
+    let (leader, term) = (cluster.replica(old), cluster.status(old).term);
+    for nodes in [[1, 2, 3, 4].into(), [1, 2, 3].into()] {
+        _ = leader.set_nodes(term, nodes).await;
+    }
+    cluster.network.cut(&[old], &[b, c]);
+    for id in 1..=6 {
+        _ = timeout(Duration::from_millis(10), leader.propose(Command::new(id))).await;
+    }
+    drop(leader);
+    cluster.kill(old).await;
+    cluster.commit(b, 7).await;
+    [b, c].into_iter().for_each(|id| cluster.replica(id).compact());
+    sleep(A_WHILE).await;
+    cluster.network.heal();
+    cluster.start(old);
+    assert!(cluster.agree().await.contains(&7));
 }
 
 /// Wipes a follower again and again, until the leader can no longer refill it from the log. Returns that node.
