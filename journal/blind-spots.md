@@ -64,9 +64,9 @@ All ran on 8-core VMs, with `wardround-dst --seeds A..B` in the test build. A se
 | 100,000 to 120,399 | 29 | 192 | One fork of the log, one stall in a revocation, and 27 times a check was wrong |
 | 200,000 to 208,999 | 6 | 92 | The same fork three times, two stalls on a former voter's entry, and one kit that the simulation issued wrongly |
 | 3,400 from 300,000 on | 1 | 33 | Lost shares |
-@LAST@
+| 400,000 to 420,399 | 3 | 164 | Lost shares once, and twice an assertion in `openraft` |
 
-Four of the five bugs in the system need a change of nodes, which the simulation had never made before.
+Five of the six bugs in the system need a change of nodes, which the simulation had never made before.
 
 **The log could fork when a cluster of two or four voters gained or lost one** (seed 102041, mended in `19c3b62`). We believed that `openraft` goes through a joint configuration in every change, and the recovery gate's argument relies on that.
 It skips that step when one voter comes or goes, which is safe in plain Raft. So two of four voters committed the removal of a third, and nine more entries. One of the two then came back with an old disk.
@@ -81,7 +81,11 @@ They now count only while the others could vote without it. The cost is that a s
 
 **A replica waited for an entry that only a former voter had** (seeds 201872 and 202742). A leader lost its disk after sending the last entry of a replacement to the leaver alone. The gate's floor now comes from the voters' logs only.
 
-**Not mended: a round whose encrypted shares are lost waits, and is not aborted** (seed 304001 at `19c3b62`). Disks were lost one after another, each after the last node had reported ready, and all other nodes crashed meanwhile.
+**A snapshot made `openraft` drop committed entries for a moment** (seeds 414463 and 414783). If a snapshot contradicts the end of a log, it truncates all that it does not know to be committed, and a node that has just restarted knows little.
+Its own debug assertion fails if those entries include a change of members. The replica now first cuts the log at the contradiction alone. Switching the library's assertions off would have hidden the fork above in two seeds.
+The mend gives these seeds other runs, so `a_snapshot_that_contradicts_the_end_of_a_log_is_installed_after_a_restart` shows it. That test fails without it.
+
+**Not mended: a round whose encrypted shares are lost waits, and is not aborted** (seed 304001 at `19c3b62`, and 417196). In the first, disks were lost one after another, each after the last node had reported ready, and all other nodes crashed meanwhile.
 A holder's polls then failed with "not found" until the check gave up after 90 s. We read this as a file of shares that was on no node any more, and did not confirm it. No saved version was at risk.
 
 ## Random worlds of real processes
