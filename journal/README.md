@@ -11,7 +11,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Key-homomorphic masks: measured, and not built](key-homomorphic-masks.md)
 - [Shares and their encryption](shares.md)
 - [Binding all that a site is told](binding.md)
-- [Making room for many studies](studies.md)
+- [Many studies on one cluster](studies.md)
 - [Only holders see the whole cohort](linear-cohort.md)
 - [The encoding: one word for each parameter, and no calibration round](encoding.md)
 - [One promise for the saved step](one-promise.md)

@@ -1,10 +1,10 @@
-# Making room for many studies
+# Many studies on one cluster
 
 ## The problem
 
 An alliance will want a second model, or two settings side by side. An independent review estimated that running two studies at once would touch 70 to 100 files. The ledger had one study, one round, one
 round counter and one set of inquests as separate fields, and nine files added methods over them. The roster held each site's turnout and last acceptance. Versions and rounds were numbered across studies, and
-an upload, a batch, a leader's decision and an audit line named only a round. Those formats are free to change until the first release, so we changed them now. A cluster still runs one study at a time.
+an upload, a batch, a leader's decision and an audit line named only a round. Those formats are free to change until the first release, so we changed them now. Then we lifted the limit.
 
 ## What we chose
 
@@ -45,12 +45,50 @@ Each study now has its own scheduler, finisher, batcher, replication task and st
 
 The tasks of a finished study are not stopped. They wait on channels that no longer change, which costs nothing. Stopping them would have needed a rule for who removes the last round's batches, and another for a study that is extended after it has finished.
 
-## What running several at once still takes
+## Who belongs to a study
 
-1. **Lift the limit** in `Ledger::check_new_study` and `Ledger::steer`, and the verifier's `SecondStudy`. Then delete `Studies::running`.
-2. **Presence** is one bit for each site, and must become one for each site and study.
-3. **Memory and the link** are shared with no regard to studies. The model cache keeps only the current study's files, and so do aggregators. The log is compacted after every study's every round.
-4. **Who may read what.** Every site is invited to every study, and every site and reader may fetch every study's models.
-5. **Metrics** have no `study` label. The dashboard keeps a history for each study, but shows only the current one. `roster list` shows the current study's turnout. `study list` and `model list` are missing, and so is `dev` with several studies.
-6. **A refused poll or download** is filed under the current study, and should be filed under the one that it names.
-7. **The simulator, the checker and the deterministic simulation** play one study in a run. So a change of study is tested in the ledger, the verifier and on real nodes, but not under injected faults.
+The lists of sites and readers are in the charter. We also weighed naming the studies in each membership, or letting the operator keep the lists. With the first, every new study would need a new membership for each of its sites.
+With the second, an operator could fill a study with colluders, or give its models to any reader. In the charter, a hospital sees its partners before it approves, and `audit verify` can check each invitation.
+The price is that the lists cannot change.
+
+## One signature for a series
+
+The root could have signed a template from which the operator makes studies. But then digests, approvals and the verifier would each have needed a second kind of charter.
+Instead each run has an ordinary charter, and differs from run 1 only in its number, its name and its first model. The signature is checked against run 1's charter, which anyone can derive.
+So runs have different digests, and nothing else in the system knows of series.
+
+The root lists a first model for each run. Two runs from one model have first steps that can be subtracted, and the retry rule sees only one study.
+
+## Sharing a node
+
+One queue for all would let a large study hold up a small one. A fixed share for each study would leave most of a node idle. So each study has its own queue, and the heads of those queues take turns at the link and at the cores that check proofs.
+Memory cannot be shared by turns, since an upload holds it for minutes. Each study may therefore always stage two uploads, beyond the common budget.
+
+Lifting the limit showed one real collision: all studies wrote their candidate for `--validate` to one file.
+
+With twenty studies beside a full-size one, [none took more than 1.06 times its ideal](../docs/machines.md#twenty-studies). The nodes' cores were about a quarter busy, so that run does not show what happens when they are full.
+
+## Testing them
+
+The checker and the deterministic simulation were written for one study. We kept their rules as they are, and show them one study at a time: the other studies' lines are passed over, and keep their numbers.
+One new rule in each looks across studies, for masks that serve in two.
+
+In the deterministic simulation the two studies have the same sites, terms and first model, so a missing check of the study has the best chance to matter. Of 2,000 such seeds, 1,999 passed.
+The other stalled while a node was being replaced, before either study had begun a round.
+
+@MANY@
+
+## A simulator for 10,000 sites
+
+All sites' connections pass through the runner, because they share each node's rate. That took two open files for each, and 4,000 sites used up 20,000.
+
+| Option | Against |
+|---|---|
+| Several processes, each with a fixed part of the rate | An idle part would be lost to the others, which changes what we measure |
+| Several processes, with the rates in shared memory | Faults, delays and resets would have to cross processes too |
+| **Threads with their own table of open files** | One `unsafe` system call, and no socket may pass between threads |
+
+Three more limits lay behind that one. Each proxy had its own port, and now has its own loopback address. All sites called from one address, which has too few ports, and which a node allows only so many handshakes.
+And a proxy went on dialling a busy node for a caller that had given up. With 10,000 sites, 150,000 such calls were waiting, and the second round never ended.
+
+A lack of files, ports, memory or disk now breaks the run off, and the report says that the simulator failed. Whatever the checker found is kept under `unconfirmed`, since a real bug may be among it.

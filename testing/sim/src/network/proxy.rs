@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use nix::sys::socket::setsockopt;
 use nix::sys::socket::sockopt::IpBindAddressNoPort;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{Notify, mpsc, watch};
@@ -224,7 +224,10 @@ async fn relay(caller: &mut TcpStream, to: SocketAddr, path: &Path) -> io::Resul
         }
         socket.connect(to).await
     };
-    let mut callee = connecting.await.inspect_err(|error| _ = own_failures::note_if_shortage(WHO, error))?;
+    let mut callee = tokio::select! {
+        connected = connecting => connected.inspect_err(|error| _ = own_failures::note_if_shortage(WHO, error))?,
+        () = given_up(caller) => return Ok(()),
+    };
     caller.set_nodelay(true)?;
     callee.set_nodelay(true)?;
     let ((from_caller, to_caller), (from_callee, to_callee)) = (caller.split(), callee.split());
@@ -235,6 +238,17 @@ async fn relay(caller: &mut TcpStream, to: SocketAddr, path: &Path) -> io::Resul
     tokio::select! {
         done = &mut inbound => done,
         done = outbound => inbound.await.and(done),
+    }
+}
+
+/// A caller that gives up on a node with a full queue must not be heard there later. Otherwise the node would spend its
+/// time on handshakes with callers that are gone, and never catch up.
+async fn given_up(caller: &TcpStream) {
+    loop {
+        sleep(Duration::from_millis(500)).await;
+        if caller.ready(Interest::READABLE).await.map_or(true, |ready| ready.is_read_closed()) {
+            return;
+        }
     }
 }
 

@@ -197,7 +197,7 @@ mod tests {
 
         let dir = tempfile::tempdir().unwrap();
         let folder = RunFolder::at(dir.path());
-        folder.create("").unwrap();
+        fs::create_dir_all(folder.model(0).parent().unwrap()).unwrap();
         fs::write(folder.model(0), world.first_model().unwrap().bytes()).unwrap();
         fs::write(folder.model(1), model.bytes()).unwrap();
         let sites = (0..counted).map(site_name).collect();
