@@ -76,7 +76,7 @@ One new rule in each looks across studies, for masks that serve in two.
 In the deterministic simulation the two studies have the same sites, terms and first model, so a missing check of the study has the best chance to matter. Of 2,000 such seeds, 1,999 passed.
 The other stalled while a node was being replaced, before either study had begun a round.
 
-@MANY@
+In the simulator we played 22 of the fault scenarios with two studies, and 12 `--random` and 40 `--any` worlds with three. None of the 74 had a violation.
 
 ## A simulator for 10,000 sites
 
@@ -89,6 +89,16 @@ All sites' connections pass through the runner, because they share each node's r
 | **Threads with their own table of open files** | One `unsafe` system call, and no socket may pass between threads |
 
 Three more limits lay behind that one. Each proxy had its own port, and now has its own loopback address. All sites called from one address, which has too few ports, and which a node allows only so many handshakes.
-And a proxy went on dialling a busy node for a caller that had given up. With 10,000 sites, 150,000 such calls were waiting, and the second round never ended.
+And a proxy went on dialling a busy node for a caller that had given up. With 10,000 sites, 150,000 such calls were waiting at once.
+
+These are single runs of `many_links.toml`, with the three nodes and all sites on one 8-core machine that allows 20,000 open files. The ideal for its two versions is 74 s.
+
+| Sites | Declared round trip | Result |
+|---|---|---|
+| 4,000 | 100 ms | Passed in 88 s |
+| 10,000 | 1,000 ms | Passed in 266 s, with no election. All cores were busy for 247 s |
+| 10,000 | 100 ms | **Nothing was saved in nine minutes,** when we stopped it. An earlier run saved one version in 349 s, and no second |
+
+In the last row the cores are too few for the timers. Sites take a slow node for a silent one and connect again, and the handshakes seem to keep the nodes slow. We have not tried that row on a larger machine.
 
 A lack of files, ports, memory or disk now breaks the run off, and the report says that the simulator failed. Whatever the checker found is kept under `unconfirmed`, since a real bug may be among it.
