@@ -450,3 +450,9 @@ that the versions given to its trainer never go back, which it did not before. N
 | When a node is excused from giving a verdict (27 seeds, such as 103637) | A node that crashed still counted as well until the next tick of 50 ms, so a reset connection looked like a verdict withheld. The simulation now looks at every step. All 27 pass. |
 | The kit of a node that is added (seed 207743) | It listed the founders, all of whom had left. It now lists the present nodes, as `docs/operations.md` tells an operator to arrange. |
 | `a_revoked_replica_that_is_not_voted_out_…` | It keeps its two assertions, and first requires that the replica is heard for as long as the others cannot vote. |
+
+## A large model's first round has one word for each parameter
+
+| Test | Change |
+|---|---|
+| `test_behind_a_balancer_a_broken_upload_goes_on_at_the_node_that_has_its_start` | Its lower limit noticed that the new encoding halved this upload. Both limits are halved, so a quarter of the upload may still be sent twice. |

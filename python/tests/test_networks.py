@@ -49,9 +49,9 @@ def test_behind_a_balancer_a_broken_upload_goes_on_at_the_node_that_has_its_star
         alliance.start_sites(WARDROUND_PROXY=firewall.url)
         alliance.finish()
     assert firewall.connections_lost >= 5 * len(SITES)
-    # In this round each parameter takes two words. The lower limit notices if that ever changes.
-    uploads = 8 * parameters * len(SITES)
-    assert uploads <= firewall.bytes_sent < uploads + 2 * parameters * len(SITES)
+    # In this round each parameter takes one word. The lower limit notices if that ever changes.
+    uploads = 4 * parameters * len(SITES)
+    assert uploads <= firewall.bytes_sent < uploads + parameters * len(SITES)
 
 
 @pytest.mark.parametrize("fault", ["killed", "frozen", "cut_off"])
