@@ -95,7 +95,7 @@ impl Model {
 }
 
 impl FewValues {
-    pub const ADVICE: &str = "Signs, quantised updates and a single step of a fresh Adam do this. Train for more \
+    pub const ADVICE: &str = "Signs, quantised updates or weights, and a single step of a fresh Adam do this. Train for more \
         steps and send the weights as they are, or add noise of your own that is as wide as the gaps between the values.";
 }
 

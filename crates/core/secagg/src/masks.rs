@@ -120,13 +120,9 @@ impl Mask {
         Self { seed, sign: Sign::Plus, words: first_histogram..ALL_WORDS.end }
     }
 
-    /// The offsets with which a site rounds its update. They hide nothing, and are never added to an upload.
-    pub(crate) fn dither(seed: u32, squares: &[u8]) -> Self {
-        Self {
-            seed: Label::Dither.bytes(&[&seed.to_le_bytes(), squares]),
-            sign: Sign::Plus,
-            words: ALL_WORDS,
-        }
+    /// The secret words from which a site takes the noise and the rounding of its update. They are never added to an upload.
+    pub(crate) fn dither(seed: u32, update: &[u8]) -> Self {
+        Self { seed: Label::Dither.bytes(&[&seed.to_le_bytes(), update]), sign: Sign::Plus, words: ALL_WORDS }
     }
 
     /// The random words with which a site splits its values into two words. They are never added to an upload either.

@@ -10,7 +10,7 @@ use super::Encoding;
 use super::classes::Class;
 use super::grid::Grid;
 use super::histograms::append_vote;
-use super::noise::{self, BaseModel, Noise, centred, greater, value};
+use super::noise::{self, BaseModel, Noise, centred, greater};
 use super::terms::LIMIT_TOLERANCE;
 use crate::masks::{Mask, Masks};
 
@@ -76,10 +76,10 @@ impl Encoding {
     ) -> Result<Encoded, EncodeError> {
         self.check(update.len(), weight, extra.len())?;
         let mut words: Vec<u32> = bytemuck::cast_vec(update);
-        let surveys = self.survey(&words)?;
+        self.check_limits(&words)?;
         let extents: Vec<_> = self.grids.iter().map(|grid| grid.extent).collect();
         let noises = noise::for_update(&extents, &words, base);
-        let mut inputs = Inputs::new(base, rounding, &surveys);
+        let mut inputs = Inputs::new(base, rounding, &words);
         let measure = |(tensor, grid)| inputs.measure(tensor, grid, noises[tensor], &words);
         let measures: Vec<Measure> = self.grids.iter().enumerate().map(measure).collect();
         let (factors, votes, clipped) = self.clip_and_vote(&measures);
@@ -109,15 +109,15 @@ impl Encoding {
         }
     }
 
-    fn survey(&self, floats: &[u32]) -> Result<Vec<Survey>, EncodeError> {
-        let checked = |(tensor, grid): (usize, &Grid)| match survey(&floats[grid.high.clone()]) {
-            Survey { largest, .. } if !largest.is_finite() => Err(EncodeError::NotFinite { tensor }),
-            Survey { largest, .. } if largest > grid.extent.limit as f32 * LIMIT_TOLERANCE => {
+    fn check_limits(&self, floats: &[u32]) -> Result<(), EncodeError> {
+        let check = |(tensor, grid): (usize, &Grid)| match largest_magnitude(&floats[grid.high.clone()]) {
+            largest if !largest.is_finite() => Err(EncodeError::NotFinite { tensor }),
+            largest if largest > grid.extent.limit as f32 * LIMIT_TOLERANCE => {
                 Err(EncodeError::BeyondLimit { tensor, largest })
             }
-            survey => Ok(survey),
+            _ => Ok(()),
         };
-        self.grids.iter().enumerate().map(checked).collect()
+        self.grids.iter().enumerate().try_for_each(check)
     }
 
     /// Returns what each tensor is multiplied by, and the vote for each histogram row.
@@ -168,13 +168,6 @@ impl fmt::Debug for Encoded {
 /// Separate sums for each lane let the compiler use vector instructions without reordering anything.
 const LANES: usize = 8;
 
-/// What a first pass finds in a tensor as the trainer gave it.
-struct Survey {
-    /// The largest magnitude. It is not finite if any element is not.
-    largest: f32,
-    squares: [f64; LANES],
-}
-
 /// The norm and the largest magnitude of a tensor with its noise. In a slow half-precision trainer the noise is a good
 /// part of both, so they are what the clipping must go by.
 struct Measure {
@@ -196,14 +189,12 @@ impl<'a, B: BaseModel> Inputs<'a, B> {
     ///
     /// These words must be secret and have no pattern. A coordinator that knew them could take the noise off again. And at a
     /// coarse scale a site's word is non-zero only where its offset is near a half, so it could read that site's signs. The
-    /// key comes from the update's own sums of squares: they are as secret as the update, and the same update always gives
-    /// the same words, so a retry offers no second sample of the noise.
-    fn new(base: &'a B, rounding: &Rounding, surveys: &[Survey]) -> Self {
-        let squares: Vec<u8> =
-            surveys.iter().flat_map(|survey| survey.squares).flat_map(f64::to_le_bytes).collect();
+    /// key is a hash of the whole update: it is as secret as the update, and the same update always gives the same words, so
+    /// a retry offers no second sample of the noise.
+    fn new(base: &'a B, rounding: &Rounding, floats: &[u32]) -> Self {
         Self {
             base,
-            dither: Masks(vec![Mask::dither(rounding.seed, &squares)]),
+            dither: Masks(vec![Mask::dither(rounding.seed, bytemuck::cast_slice(floats))]),
             split: Masks(vec![Mask::split(&rounding.split_key)]),
             old: Vec::new(),
             random: Vec::new(),
@@ -246,21 +237,12 @@ impl<'a, B: BaseModel> Inputs<'a, B> {
     }
 }
 
+/// The result is not finite if any element is not.
 #[multiversion(targets("x86_64+avx512f+avx512dq+avx512vl", "x86_64+avx2"))]
-fn survey(floats: &[u32]) -> Survey {
-    let (mut squares, mut largest) = ([0.0; LANES], 0);
-    for block in floats.chunks(512 * LANES) {
-        // Without their signs, floats order as integers do, with NaN above infinity.
-        let magnitudes = block.iter().map(|bits| bits.cast_signed() & i32::MAX);
-        largest = magnitudes.fold(largest, i32::max);
-        let mut add = |row: &[u32]| {
-            squares.iter_mut().zip(row).for_each(|(sum, &bits)| *sum += value(bits) * value(bits))
-        };
-        let (rows, rest) = block.as_chunks::<LANES>();
-        rows.iter().for_each(|row| add(row));
-        add(rest);
-    }
-    Survey { largest: f32::from_bits(largest.cast_unsigned()), squares }
+fn largest_magnitude(floats: &[u32]) -> f32 {
+    // Without their signs, floats order as integers do, with NaN above infinity.
+    let magnitudes = floats.iter().map(|bits| bits.cast_signed() & i32::MAX);
+    f32::from_bits(magnitudes.fold(0, i32::max).cast_unsigned())
 }
 
 /// The sum of the squares and the largest magnitude of some elements with their noise.

@@ -1,4 +1,5 @@
-//! Finds the updates that the noise cannot hide: those with only a few distinct values, such as signs.
+//! Finds the updates that the noise cannot hide: those with only a few distinct values, such as signs, and those that
+//! lead to only a few, such as quantised weights.
 //!
 //! Their values lie much further apart than a step of the number format, so one site's part can still be read from the
 //! last digits of a weighted sum. Only the trainer can change that, so the site's staff are warned.
@@ -21,7 +22,7 @@ const BITS: u32 = 10;
 struct Sampled(Vec<Vec<f64>>);
 
 impl Terms {
-    /// The floating-point tensors, by index, whose values in `update` are few even with their noise.
+    /// The floating-point tensors, by index, in which `update` or the new weights have few values even with their noise.
     pub fn few_valued_tensors(&self, mut update: &[f32], base: &impl BaseModel) -> Vec<usize> {
         let (mut extents, mut sample, mut old) = (Vec::new(), Vec::new(), Sampled(Vec::new()));
         for (tensor, &extent) in self.tensors.iter().enumerate() {
@@ -40,9 +41,10 @@ impl Terms {
             // Any evenly spread words will do here, since nothing is sent.
             let random = (0u32..).map(|index| index.wrapping_mul(0x9e37_79b9));
             let noisy = values.iter().zip(&old.0[tensor]).zip(random);
-            let noisy = noisy.map(|((&value, &old), random)| noises[tensor].add(value, old, random));
-            let magnitudes: BTreeSet<u64> = noisy.map(|it| it.abs().to_bits() >> (52 - BITS)).collect();
-            extents[tensor].is_real() && values.len() == SAMPLE && magnitudes.len() <= FEW
+            let noisy: Vec<f64> =
+                noisy.map(|((&value, &old), random)| noises[tensor].add(value, old, random)).collect();
+            let is_judged = extents[tensor].is_real() && values.len() == SAMPLE;
+            is_judged && magnitudes(&noisy).min(new_magnitudes(&noisy, &old.0[tensor])) <= FEW
         };
         (0..extents.len()).filter(|&tensor| is_few_valued(tensor)).collect()
     }
@@ -52,4 +54,19 @@ impl BaseModel for Sampled {
     fn read(&self, tensor: usize, first: usize, values: &mut [f64]) {
         values.copy_from_slice(&self.0[tensor][first..][..values.len()]);
     }
+}
+
+/// How many different magnitudes an update has.
+fn magnitudes(update: &[f64]) -> usize {
+    BTreeSet::from_iter(update.iter().map(|value| value.abs().to_bits() >> (52 - BITS))).len()
+}
+
+/// How many different magnitudes the new weights have. They are told apart as finely as the update's median is, since
+/// ordinary weights can all be near 1.
+fn new_magnitudes(update: &[f64], old: &[f64]) -> usize {
+    let mut sizes: Vec<f64> = update.iter().map(|value| value.abs()).collect();
+    sizes.sort_by(f64::total_cmp);
+    let width = sizes[sizes.len() / 2] / f64::from(1 << BITS);
+    let new = old.iter().zip(update).map(|(old, value)| ((old + value).abs() / width).round().to_bits());
+    BTreeSet::from_iter(new).len()
 }

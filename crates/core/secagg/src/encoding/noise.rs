@@ -131,7 +131,7 @@ impl Spacing {
 
 /// The float whose bits these are.
 #[inline(always)]
-pub(super) fn value(bits: u32) -> f64 {
+fn value(bits: u32) -> f64 {
     f32::from_bits(bits).into()
 }
 

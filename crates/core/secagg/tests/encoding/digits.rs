@@ -242,3 +242,59 @@ fn quantised_and_sparse_updates_are_few_valued_and_ordinary_ones_are_not() {
         assert!(!Round::new(format, file_step, one_step).is_few_valued());
     }
 }
+
+/// Every site moves every value by one step, so the coordinator knows each update but for its signs. It encodes a guess
+/// with the site's public seed, and takes the noise that the guess got off the sum.
+#[test]
+fn the_noise_cannot_be_worked_out_from_the_magnitudes_of_an_update() {
+    let one_step = |old, rng: &mut SmallRng| old + BFLOAT16_STEP * normal(rng).signum();
+    let round = Round::new(Format::Bfloat16, BFLOAT16_STEP, one_step);
+    let share_read_with = |guess: &Round| {
+        let noise =
+            guess.opened_sum().into_iter().zip(guess.exact_sum()).map(|(opened, exact)| opened - exact);
+        let cleaned: Vec<f64> =
+            round.opened_sum().iter().zip(noise).map(|(sum, noise)| sum - noise).collect();
+        round.share_read(&cleaned, BFLOAT16_STEP)
+    };
+    let without_signs = Round::new(Format::Bfloat16, BFLOAT16_STEP, |old, _| old + BFLOAT16_STEP);
+    let (with_the_truth, with_a_guess) = (share_read_with(&round), share_read_with(&without_signs));
+    assert!(with_the_truth > 0.99 && with_a_guess < 0.005, "{with_a_guess} was read");
+}
+
+/// The old values are a mean and lie on no grid, so the update itself has many values.
+#[test]
+fn quantised_weights_can_still_be_read_and_so_are_warned_of() {
+    for step in [1e-3, 1.0 / 64.0] {
+        let round = Round::in_steps(Format::Float32, FLOAT32_STEP, step);
+        assert!(round.share_read(&round.opened_sum(), step) > 0.99 && round.is_few_valued());
+    }
+    // A normalisation layer's weights are all near 1, and are not few for that.
+    let mut round = Round::in_steps(Format::Float32, FLOAT32_STEP, FLOAT32_STEP * 1000.0);
+    round.old.fill(1.0);
+    let rng = &mut SmallRng::seed_from_u64(1);
+    round.updates[0].fill_with(|| (1.0 + 1e-5 * normal(rng) as f32) - 1.0);
+    assert!(!round.is_few_valued());
+}
+
+/// The trainer works in float16, and adds its difference to the file's float32 values. The new values then fill no
+/// coarser format, though the update is a whole number of its steps.
+#[test]
+fn a_known_limit_is_that_an_update_on_a_fine_grid_of_its_own_is_read_with_no_warning() {
+    let difference = |rng: &mut SmallRng| rounded(100.0 * FLOAT16_STEP * normal(rng), FLOAT16_STEP);
+    let mut round = Round::new(Format::Float32, FLOAT32_STEP, |old, rng| old + difference(rng));
+    let sum = round.opened_sum();
+    assert!(!round.is_few_valued());
+    round.old.fill(0.0);
+    let share = round.share_read(&sum, FLOAT16_STEP);
+    println!("{share} of the update was read");
+    assert!(share > 0.5);
+}
+
+/// The saved version is rounded as coarsely, but a server's optimizer and a clipping norm see the noise before that.
+#[test]
+fn a_known_limit_is_that_a_trainer_which_is_finer_than_the_file_gets_the_noise_of_the_file() {
+    let round = Round::new(Format::Bfloat16, BFLOAT16_STEP, |old, _| old + 1e-5);
+    let times = norm(round.sent_by(0).into_iter()) / norm(values(&round.updates[0]));
+    println!("the noise makes the update {times:.0} times as large");
+    assert!(times > 20.0);
+}
