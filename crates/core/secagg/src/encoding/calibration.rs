@@ -52,6 +52,8 @@ pub struct Clipping {
     median: Option<Median>,
     /// The tensors' bounds, if an outlier was clipped. Otherwise they cut nobody, and so do not matter.
     fixed: Option<Vec<Class>>,
+    /// Without this, the first size histograms after a restore would be taken on trust.
+    trust: Option<Trust>,
 }
 
 /// What is learned for one large tensor, to pack it into one word.
@@ -109,7 +111,7 @@ impl Calibration {
     /// For the calibration that [`Review::Open`](super::Review::Open) gives.
     pub fn clipping(&self) -> Clipping {
         let fixed = self.is_fixed.then(|| self.packings.iter().map(|packing| packing.bound).collect());
-        Clipping { bound: self.bound, median: self.median, fixed }
+        Clipping { bound: self.bound, median: self.median, fixed, trust: self.trust }
     }
 
     /// The calibration for a version that follows a restore, and that an earlier run has reached too. `earlier` is how
@@ -158,9 +160,9 @@ impl Default for Calibration {
 }
 
 impl Clipping {
-    /// A calibration that clips the same updates alike, and knows nothing else.
+    /// A calibration that clips the same updates alike and trusts the same sizes, and knows nothing else.
     pub fn calibration(&self) -> Calibration {
-        self.imposed_on(Calibration { bound: self.bound, ..Calibration::default() })
+        self.imposed_on(Calibration { bound: self.bound, trust: self.trust, ..Calibration::default() })
     }
 
     fn imposed_on(&self, mut calibration: Calibration) -> Calibration {

@@ -3,9 +3,11 @@
 mod accuracy;
 mod alliance;
 mod clipping;
+mod colluders;
 mod differing;
 mod digits;
 mod endless;
+mod extremes;
 mod full_size;
 mod hostile;
 mod repeats;

@@ -8,10 +8,10 @@ use crate::world::norm;
 
 const HONEST: [f32; 5] = [1e-4, 1e-5, 1e-4, 1e-3, 1e-3];
 /// The site whose trainer is broken in [`with_outlier`].
-const OUTLIER: usize = 3;
+pub const OUTLIER: usize = 3;
 
 /// Honest updates, multiplied by what `times` gives for a site and a tensor.
-fn honest(times: impl Fn(usize, usize) -> f32 + Sync + Copy) -> impl Trainers + Copy {
+pub fn honest(times: impl Fn(usize, usize) -> f32 + Sync + Copy) -> impl Trainers + Copy {
     // The version has no part in the values, as after a restore.
     move |task: Task| {
         draws(&LENGTHS, 0.6, |_, it| HONEST[it] * times(task.site, it))(Task { version: 1, ..task })
@@ -19,11 +19,11 @@ fn honest(times: impl Fn(usize, usize) -> f32 + Sync + Copy) -> impl Trainers + 
 }
 
 /// The same, except that one site sends noise.
-fn with_outlier(times: impl Fn(usize, usize) -> f32 + Sync + Copy) -> impl Trainers + Copy {
+pub fn with_outlier(times: impl Fn(usize, usize) -> f32 + Sync + Copy) -> impl Trainers + Copy {
     honest(move |site, tensor| if site == OUTLIER { 0.3 / HONEST[tensor] } else { times(site, tensor) })
 }
 
-fn calibrated(sites: usize, size: Size, clip_norm: ClipNorm) -> Alliance {
+pub fn calibrated(sites: usize, size: Size, clip_norm: ClipNorm) -> Alliance {
     let mut alliance = Alliance::new(vec![100; sites], size, &LENGTHS).with_clip_norm(clip_norm);
     alliance.run(6, honest(|_, _| 1.0)).repeats.clear();
     alliance

@@ -1,0 +1,96 @@
+//! The corners of what a charter and a cohort allow: the most sites, the widest weights and limits, and the least values.
+
+use wardround_secagg::encoding::{
+    Calibration, ClipNorm, Encoding, Extent, Format, Terms, Verdict, Weights, ZeroModel,
+};
+
+use crate::alliance::{Alliance, LENGTHS, Task, any_calibration};
+use crate::repeats::{OUTLIER, honest};
+use crate::world::Size::{Large, Small};
+use crate::world::{add_words, norm, rounding};
+
+/// Every site sends the same update, which is what takes a sum nearest to wrapping.
+fn verdict_on_equal_updates(encoding: &Encoding, weights: &[u32], update: &[f32]) -> Verdict {
+    let mut sum = vec![0; encoding.words()];
+    for (site, &weight) in (0..).zip(weights) {
+        let words = encoding.encode(update.to_vec(), &ZeroModel, weight, &[], &rounding(site)).unwrap().words;
+        add_words(&mut sum, &words);
+    }
+    encoding.decode(sum, Weights::of(weights.iter().copied()), 0)
+}
+
+#[test]
+fn the_most_sites_at_their_limits_do_not_wrap_a_sum() {
+    let most = Encoding::MAX_SITES as usize;
+    let one_giant = [u32::MAX].into_iter().chain(vec![1; most - 1]).collect();
+    for weights in [vec![u32::MAX; most], one_giant, vec![1]] {
+        for (limit, default_limit, small_model) in [(9e29f32, 1e-30, 0), (1e-30, 1e30, 10)] {
+            let real = Extent { len: 1, limit: limit.into(), format: Format::Float32 };
+            let counter = Extent { len: 1, limit: f64::from(1 << 24), format: Format::Integer };
+            let terms =
+                Terms { tensors: vec![real, counter], small_model, ..Terms::uniform([], default_limit) };
+            let cohort = Weights::of(weights.iter().copied());
+            let encoding = Encoding::new(&terms, &Calibration::default(), cohort).unwrap();
+            let update = [-limit * 1.0001, 16_777_216.0];
+            let Verdict::Good(mean) = verdict_on_equal_updates(&encoding, &weights, &update) else {
+                panic!()
+            };
+            let errors = mean.values.iter().zip(update).map(|(mean, update)| (mean / update - 1.0).abs());
+            assert!(errors.fold(0.0, f32::max) < 2e-4, "{:?} for {update:?}", mean.values);
+        }
+    }
+}
+
+#[test]
+fn subnormal_updates_make_no_garbage_under_the_least_bounds() {
+    let (weights, least) = ([1, u32::MAX, 7], f32::from_bits(1));
+    for clip_norm in [ClipNorm::Outliers, ClipNorm::MEDIAN, ClipNorm::Fixed(f32::MIN_POSITIVE)] {
+        for (limit, value) in [(1e-30, least), (1e30, least), (1e-30, 1e-30), (1e30, 1e30), (1.0, -0.0)] {
+            for unpacked_versions in [0, 1] {
+                let terms = Terms { clip_norm, small_model: 0, ..Terms::uniform([2000], limit) };
+                let calibration =
+                    any_calibration(0, Some((0, 0)), vec![(0, 0, None)], unpacked_versions, None);
+                let encoding = Encoding::new(&terms, &calibration, Weights::of(weights)).unwrap();
+                match verdict_on_equal_updates(&encoding, &weights, &[value; 2000]) {
+                    Verdict::Good(mean) => {
+                        assert!(mean.values.iter().all(|it| it.abs() <= 2.0 * value.abs()))
+                    }
+                    Verdict::Repeat(_) => assert_eq!(unpacked_versions, 0),
+                    Verdict::Garbage(_) => panic!("{value:e} under a limit of {limit:e} is garbage"),
+                }
+            }
+        }
+    }
+}
+
+/// The scales are set for the cohort's whole weight. Two words are never judged too coarse, since there is no third.
+#[test]
+fn a_known_limit_is_that_a_giant_which_drops_out_raises_the_floor_of_a_round_without_a_bound() {
+    for (giant, is_accurate) in [(100_000, true), (u32::MAX, false)] {
+        let mut alliance = Alliance::new([giant, 100, 100, 100, 100, 100, 100, 100], Small, &LENGTHS);
+        alliance.absent = vec![0];
+        let error = alliance.run(1, honest(|_, _| 1.0)).error;
+        println!("the error is {error:.1e} if a site of weight {giant} drops out");
+        assert_eq!(error < 1e-3, is_accurate);
+    }
+}
+
+/// An outlier has no say in the packing, or one broken trainer would double everyone's uploads.
+#[test]
+fn a_known_limit_is_that_a_packed_tensor_which_only_an_outlier_moves_may_be_coarse() {
+    let mut alliance = Alliance::new([100; 8], Large, &LENGTHS);
+    alliance.run(2, honest(|_, tensor| f32::from(tensor != 1)));
+    let trainers = honest(|site, tensor| match (site, tensor) {
+        (OUTLIER, 1) => 1.0,
+        (OUTLIER, _) => 500.0,
+        _ => f32::from(tensor != 1),
+    });
+    let (attempt, mean) = alliance.save(trainers, |_| ());
+    let task = Task { version: 1, site: OUTLIER, attempt: 0, encoding: &attempt.encoding };
+    let share = attempt.clipping_of(OUTLIER).factor / 8.0;
+    let exact: Vec<f64> = trainers(task)[1].iter().map(|&value| share * f64::from(value)).collect();
+    let errors = mean.values[LENGTHS[0]..].iter().zip(&exact).map(|(&mean, exact)| f64::from(mean) - exact);
+    let error = norm(errors) / norm(exact.iter().copied());
+    println!("the error is {error:.1e}");
+    assert!(alliance.repeats.is_empty() && error > 1e-3);
+}
