@@ -17,6 +17,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [One promise for the saved step](one-promise.md)
 - [Honest outliers](outliers.md)
 - [One bound on the whole update](one-bound.md)
+- [Attacking the encoding](attacking-the-encoding.md)
 - [Hospitals that differ: measuring the result, and showing it](unusual-hospitals.md)
 - [Limits on one site's update](limits.md)
 - [Versions that one site holds back](held-back.md)

@@ -425,6 +425,19 @@ that the versions given to its trainer never go back, which it did not before. N
 | The binding test | It replays a third study, whose calibration has packings, since a small model no longer learns any. |
 | `secagg/tests/encoding` | Tests of rules that are gone, such as the widening of a light site's bounds, were replaced by ports of the reviews' 28 tests. |
 
+An independent review, which wrote none of these changes, compared each with the test before it. **Five are as strict, and the rule of `2c` is not.**
+
+| Test | Verdict |
+|---|---|
+| The true mean | As strict. The tolerances are the same, and a step is still held to the unclipped mean unless the audit log admits clipping. It is stricter in one way: a site that is within the whole bound may no longer be cut in any tensor. |
+| The rule of `2c` | **Looser, and it cannot be made as strict, because the promise itself was weakened.** The old rule fails on what the design now asks for: an outlier is clipped although up to `c` other sites are just below the bound. The new rule checks exactly the new promise, and the limit of `c` clipped sites is unchanged. No test showed that either rule could fail, so one now pins its edge. The simulator does not check that the bound lies 45 times above the last round's sizes. `one_site_that_grows_is_counted_or_clipped_but_causes_no_repeat` does. |
+| `boosted_update` | As strict. The words are still 20 times the bound that an inquest proves. |
+| The boost in a first round | As strict. Only the model's size changed, and every assertion stayed. |
+| The binding test | As strict. The two old studies remain, and the third covers the field that they no longer have. |
+| `secagg/tests/encoding` | As strict for the rules that remain, judged by the tests that are there now and not line by line. [The review's own attacks](attacking-the-encoding.md) found three faults that they missed. |
+
+The list above leaves out the ledger's `recalibrate_when_updates_are_too_fine_and_the_next_round_succeeds`. A small model can no longer be too fine, so it now has the updates grow. It also demands the audit line with the cause, and is as strict.
+
 ## The wait for a site that does not answer its invitation
 
 | Test | Change |

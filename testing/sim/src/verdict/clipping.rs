@@ -84,12 +84,17 @@ impl<'a> Clipper<'a> {
             clipped <= allowed,
             "{clipped} sites were clipped as outliers, and the charter allows {allowed}"
         );
-        others.sort_by(|a, b| b.total_cmp(a));
-        let rest = others.get(2 * allowed).copied().unwrap_or(0.0);
-        let is_fair = outliers.iter().all(|&norm| norm >= 0.999 * LEAST_OUTLIER * rest);
+        let is_fair = are_far_beyond_the_rest(&outliers, others, allowed);
         ensure!(is_fair, "a site was clipped that was not far beyond the rest");
         Ok(())
     }
+}
+
+/// `norms` has all sites, the outliers among them.
+fn are_far_beyond_the_rest(outliers: &[f64], mut norms: Vec<f64>, allowed: usize) -> bool {
+    norms.sort_by(|a, b| b.total_cmp(a));
+    let rest = norms.get(2 * allowed).copied().unwrap_or(0.0);
+    outliers.iter().all(|&norm| norm >= 0.999 * LEAST_OUTLIER * rest)
 }
 
 fn cut_to_tensor_bounds(encoding: &Encoding, site: &mut Counted) {
@@ -111,4 +116,15 @@ pub fn clip_to(world: &World, clip: f64, counted: &mut [Counted]) -> Vec<f64> {
         norm
     };
     counted.par_iter_mut().map(clip_one).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::are_far_beyond_the_rest;
+
+    #[test]
+    fn an_outlier_may_have_one_site_near_it_if_one_may_collude_and_not_two() {
+        assert!(are_far_beyond_the_rest(&[40.0], vec![1.0, 39.0, 40.0, 10.0], 1));
+        assert!(!are_far_beyond_the_rest(&[40.0], vec![1.0, 39.0, 40.0, 10.1], 1));
+    }
 }
