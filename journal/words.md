@@ -13,6 +13,7 @@ The journal's older entries keep their words, because each tells how things stoo
 | Before | Now |
 |---|---|
 | votes, ballot | size histograms, histogram row |
+| vote, for one site's entry in a size histogram | size report, or report. The labels `vote seed` and `vote mask` stay, since keys are derived from them |
 | life | incarnation in the replicated log; boot id in the ledger |
 | generation | key epoch for the cluster key; epoch for connections; era for the retry rule's record |
 | held back | rejected by validation |

@@ -127,7 +127,7 @@ fn each_tensor_stays_accurate_through_jumps_of_scale_and_bad_trainers() {
 }
 
 #[test]
-fn a_round_that_is_repeated_for_its_votes_opens_no_update_though_nodes_fail_in_the_first_pass() {
+fn a_round_that_is_repeated_for_its_reports_opens_no_update_though_nodes_fail_in_the_first_pass() {
     let (report, audit) = pass_with_audit("two_passes.toml");
     let aborted: Vec<_> = audit.iter().filter(|line| line["kind"] == "aborted").collect();
     assert_eq!(aborted.iter().map(|line| &line["reason"]).collect::<Vec<_>>(), ["recalibrate"]);

@@ -31,15 +31,15 @@ pub enum Garbage {
     AdmittedBoost,
     /// Half the norm bound, with the size histograms of an honest update. That spoils the sum, and no inquest can tell.
     Understated,
-    /// A vote in a second class.
+    /// A report in a second class.
     ExtraHistogram,
-    /// Moves a vote out of a class that has none.
+    /// Moves a report out of a class that has none.
     NegativeHistograms,
     /// Moves five size histograms up by nine classes, so that more sites than may collude seem to have grown.
     LiftedHistograms,
-    /// Each size histograms for a class above the bound, and the first moves one more vote there.
+    /// Each reports a class above the bound, and the first moves one more report there.
     SpreadHighHistograms,
-    /// The same, but the one more vote comes from a word that has none, so the histogram row is malformed.
+    /// The same, but the one more report comes from a word that has none, so the histogram row is malformed.
     SpreadNegativeHistograms,
 }
 
@@ -55,7 +55,7 @@ pub enum Defence {
     FalseEdge,
     /// Shares it out among hostile neighbours, who sign the same false edges.
     Pool,
-    /// Hostile neighbours move their vote rows along their edges, so that as many as can be have one vote or none in every row.
+    /// Hostile neighbours move their report rows along their edges, so that as many as can be have one report or none in every row.
     PoolHistograms,
 }
 
@@ -263,7 +263,7 @@ impl Plot {
         let number = |placed: &Placed| {
             hospitals.iter().position(|site| site.me.name == *placed.member.site()).unwrap()
         };
-        // A true vote stays where it is, since a neighbour's row has no room for it.
+        // A true report stays where it is, since a neighbour's row has no room for it.
         let (rows, ranges) = (hidden(*own, claim, neighbours, edges), claim.ranges());
         let is_sound_histogram =
             |row: usize| row < 16 && ranges[row].contains(&rows.rows()[row].cast_signed());

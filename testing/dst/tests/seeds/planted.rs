@@ -67,7 +67,7 @@ fn giving_both_shares_breaks_a_write_ahead_and_bares_a_site() {
 }
 
 #[test]
-fn giving_an_absent_sites_vote_seed_breaks_a_write_ahead_and_bares_its_votes() {
+fn giving_an_absent_sites_histogram_seed_breaks_a_write_ahead_and_bares_its_reports() {
     assert_caught(Bug::AllHistogramSeeds, Promise::WriteAheadRecord);
     assert_caught(Bug::AllHistogramSeeds, Promise::Privacy);
 }

@@ -93,7 +93,7 @@ impl Moment {
         ("invited", Self::Invited),
         ("keys_shared", Self::KeysShared),
         ("intake_closed", Self::IntakeClosed),
-        ("opening_votes", Self::OpeningHistograms),
+        ("opening_histograms", Self::OpeningHistograms),
         ("unmasking", Self::Unmasking),
         ("before_saved", Self::BeforeSaved),
         ("saved", Self::Saved),

@@ -10,7 +10,7 @@ const BOOST: u32 = 20;
 
 impl World {
     /// The update is stretched to the round's bound, as far as the limit on elements allows, and its words are then
-    /// multiplied. The votes stay those of the honest update, and the check words are made to fit.
+    /// multiplied. The reports stay those of the honest update, and the check words are made to fit.
     pub fn boosted(&self, encoding: &Encoding, update: &[f32], weight: u32) -> Option<Vec<u32>> {
         let limit = self.scenario.declared.max_abs_update;
         let norm = update.iter().map(|value| f64::from(*value).powi(2)).sum::<f64>().sqrt();

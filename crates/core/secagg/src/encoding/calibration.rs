@@ -68,11 +68,11 @@ pub(super) struct Packing {
     pub fineness: Option<u8>,
 }
 
-/// What a study takes on trust about the size of whole updates. Votes that are far from it open an inquest, because
+/// What a study takes on trust about the size of whole updates. Reports that are far from it open an inquest, because
 /// forged ones could lift the bound for poison, or lower it until honest sites are clipped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Trust {
-    /// Rises are measured from this class. It follows the votes slowly downwards, and never upwards.
+    /// Rises are measured from this class. It follows the reports slowly downwards, and never upwards.
     pub size: Class,
     /// Falls are measured from this one, which was the median site's class at the last inquest.
     pub median: Class,

@@ -6,7 +6,7 @@ use std::ops::Range;
 use rayon::prelude::*;
 
 use super::grid::{Grid, signed};
-use super::learn::{Count, TensorVotes};
+use super::learn::{Count, TensorReports};
 use super::noise::greater;
 use super::terms::SUM_TOLERANCE;
 use super::{Calibration, Encoding, Repeat, Weights};
@@ -17,7 +17,7 @@ use crate::inquest::{Bounds, HistogramRows};
 #[derive(Clone, Debug, PartialEq)]
 pub enum Verdict {
     Good(Mean),
-    /// The sites' updates cancelled so far that rounding spoils their mean, which the votes could not show. The next
+    /// The sites' updates cancelled so far that rounding spoils their mean, which the reports could not show. The next
     /// attempt has two words, and clips as this one did.
     Repeat(Repeat),
     /// Sites that follow the protocol cannot have made this sum. Abort the round, and hold an inquest.
@@ -37,9 +37,9 @@ pub struct Mean {
     pub clipped_sites: u32,
     /// The round was strict, and its sum was cut down to one that honest sites could have made. Hold an inquest.
     pub is_repaired: bool,
-    /// The votes moved the clipping far. Hold an inquest on them.
+    /// The reports moved the clipping far. Hold an inquest on them.
     pub has_large_change: bool,
-    /// The votes that any inquest on this round should examine.
+    /// The reports that any inquest on this round should examine.
     pub rows: HistogramRows,
 }
 
@@ -84,7 +84,7 @@ impl Encoding {
         }
 
         let high_words = self.grids.iter().zip(&magnitudes).filter(|(grid, _)| grid.packing.is_some());
-        let signal = |(tensor, (_, high)): (&TensorVotes, _)| self.signal(tensor, high, &sum, counted);
+        let signal = |(tensor, (_, high)): (&TensorReports, _)| self.signal(tensor, high, &sum, counted);
         let signals: Vec<f64> = count.tensors.iter().zip(high_words).map(signal).collect();
         let mut tensors = count.tensors.iter().zip(&signals);
         if let Some((tensor, _)) = tensors.find(|(tensor, signal)| tensor.is_too_coarse(**signal)) {
@@ -119,7 +119,7 @@ impl Encoding {
         norms.map(|norm| norm * norm).sum::<f64>().sqrt()
     }
 
-    /// The most that the sites' votes allow of that norm.
+    /// The most that the sites' reports allow of that norm.
     ///
     /// All updates may point one way, and the heaviest sites may have the largest. Each site's rounding moves an
     /// element by less than a high word.
@@ -142,7 +142,7 @@ impl Encoding {
     }
 
     /// A low estimate of the norm that a tensor's mean would have without rounding.
-    fn signal(&self, tensor: &TensorVotes, high: &Magnitude, sum: &[u32], counted: Weights) -> f64 {
+    fn signal(&self, tensor: &TensorReports, high: &Magnitude, sum: &[u32], counted: Weights) -> f64 {
         let grid = tensor.grid;
         let found = if grid.is_packed() { *high } else { Magnitude::of(grid, |part| grid.values(sum, part)) };
         (found.squares.sqrt() / self.words_per_unit(grid, counted) - tensor.rounding_error()).max(0.0)

@@ -1,4 +1,4 @@
-//! A site's side: add the noise, clip, scale and round an update in place, and vote on its size.
+//! A site's side: add the noise, clip, scale and round an update in place, and report its size.
 
 use std::fmt;
 use std::ops::Range;
@@ -9,7 +9,7 @@ use zeroize::Zeroizing;
 use super::Encoding;
 use super::classes::Class;
 use super::grid::Grid;
-use super::histograms::append_vote;
+use super::histograms::append_report;
 use super::noise::{self, BaseModel, Noise, centred, greater};
 use super::terms::LIMIT_TOLERANCE;
 use crate::masks::{Mask, Masks};
@@ -82,7 +82,7 @@ impl Encoding {
         let mut inputs = Inputs::new(base, rounding, &words);
         let measure = |(tensor, grid)| inputs.measure(tensor, grid, noises[tensor], &words);
         let measures: Vec<Measure> = self.grids.iter().enumerate().map(measure).collect();
-        let (factors, votes, clipped) = self.clip_and_vote(&measures);
+        let (factors, reports, clipped) = self.clip_and_report(&measures);
 
         words.reserve_exact(self.words() - words.len());
         words.resize(self.extra_range().start, 0);
@@ -92,7 +92,7 @@ impl Encoding {
         }
         self.write_check_words(&mut words);
         words.extend(extra);
-        votes.into_iter().for_each(|class| append_vote(class, &mut words));
+        reports.into_iter().for_each(|class| append_report(class, &mut words));
         Ok(Encoded { words, clipped })
     }
 
@@ -120,8 +120,8 @@ impl Encoding {
         self.grids.iter().enumerate().try_for_each(check)
     }
 
-    /// Returns what each tensor is multiplied by, and the vote for each histogram row.
-    fn clip_and_vote(&self, measures: &[Measure]) -> (Vec<f64>, Vec<Class>, Clipped) {
+    /// Returns what each tensor is multiplied by, and the report for each histogram row.
+    fn clip_and_report(&self, measures: &[Measure]) -> (Vec<f64>, Vec<Class>, Clipped) {
         let tensors = || self.grids.iter().zip(measures);
         let real = tensors().filter(|(grid, _)| grid.extent.is_real());
         let in_units = real.map(|(grid, measure)| measure.norm / grid.unit);
@@ -133,7 +133,7 @@ impl Encoding {
             tensors: Vec::new(),
         };
 
-        let (mut factors, mut votes) = (Vec::new(), vec![class]);
+        let (mut factors, mut reports) = (Vec::new(), vec![class]);
         for (tensor, (grid, measure)) in tensors().enumerate() {
             let mut factor = if grid.extent.is_real() { clipped.factor } else { 1.0 };
             if let Some(packing) = grid.packing {
@@ -146,11 +146,11 @@ impl Encoding {
                     clipped.tensors.push(tensor);
                 }
                 // An outlier has no say in the packing, or one broken trainer would double everyone's uploads.
-                votes.push(if clipped.is_outlier { 0 } else { class });
+                reports.push(if clipped.is_outlier { 0 } else { class });
             }
             factors.push(factor);
         }
-        (factors, votes, clipped)
+        (factors, reports, clipped)
     }
 }
 

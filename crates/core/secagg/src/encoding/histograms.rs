@@ -1,10 +1,10 @@
 //! The size histograms: what each site says about the size of its update, and the histograms that their sum makes.
 //!
 //! A site fills in one *histogram row* for its whole update, and then one for each tensor that can be packed. A row has
-//! a word for each size class above 0. An honest site sets at most one of them to 1, which is its *vote*.
+//! a word for each size class above 0. An honest site sets at most one of them to 1, which is its *size report*.
 //!
 //! Two neighbouring classes make a *cell*. An inquest can prove only the low 16 bits of each cell's total, so nothing
-//! else is trusted here: higher bits are ignored, and a lie within a cell moves a vote by at most one class.
+//! else is trusted here: higher bits are ignored, and a lie within a cell moves a report by at most one class.
 
 use super::classes::{Class, TOP_CLASS};
 use crate::histogram_rows::{CELLS, ROW_WORDS, cells};
@@ -13,22 +13,22 @@ use crate::inquest::HistogramRow;
 /// The index of the whole update's row.
 pub(super) const WHOLE_ROW: usize = 0;
 
-/// How many sites voted for each class.
+/// How many sites reported each class.
 #[derive(Clone, Copy)]
 pub(super) struct Histogram([u16; TOP_CLASS as usize + 1]);
 
-/// Appends a site's row with a vote for `class`.
-pub(super) fn append_vote(class: Class, words: &mut Vec<u32>) {
+/// Appends a site's row with a report of `class`.
+pub(super) fn append_report(class: Class, words: &mut Vec<u32>) {
     words.extend((1..=ROW_WORDS).map(|word| u32::from(word == usize::from(class))));
 }
 
-/// Reads the sum of `counted` sites' rows. The error has cells that their honest votes cannot add up to.
+/// Reads the sum of `counted` sites' rows. The error has cells that their honest reports cannot add up to.
 pub(super) fn read(words: &[u32], counted: u32) -> Result<Vec<Histogram>, Vec<HistogramRow>> {
     let rows = words.as_chunks().0.iter().enumerate();
     rows.map(|(index, row)| Histogram::read(index, row, counted)).collect()
 }
 
-/// What an inquest examines to show that a row has no forged votes from the cell of `class` upwards, nor above that cell.
+/// What an inquest examines to show that a row has no forged reports from the cell of `class` upwards, nor above that cell.
 pub(super) fn rows_around(row: usize, class: Class) -> [HistogramRow; 2] {
     let cell = usize::from(class.saturating_sub(1) / 2);
     [HistogramRow::new(row, cell..CELLS), HistogramRow::new(row, (cell + 1).min(CELLS - 1)..CELLS)]
@@ -52,7 +52,7 @@ impl Histogram {
         self.descending().nth(sites as usize).unwrap_or(0)
     }
 
-    /// The largest class that a site voted for without exceeding `ceiling`.
+    /// The largest class that a site reported without exceeding `ceiling`.
     pub fn largest_up_to(self, ceiling: Class) -> Class {
         self.descending().find(|&class| class <= ceiling).unwrap_or(0)
     }
@@ -71,7 +71,7 @@ impl Histogram {
         (class, (255 * (sites - 2 * below) / (2 * inside)) as u8)
     }
 
-    /// A negative total looks like a very large one, so a row with one has more votes than sites.
+    /// A negative total looks like a very large one, so a row with one has more reports than sites.
     fn read(index: usize, row: &[u32; ROW_WORDS], counted: u32) -> Result<Self, Vec<HistogramRow>> {
         let cells = cells(row);
         let Some(zeros) = counted.checked_sub(cells.into_iter().map(u32::from).sum()) else {

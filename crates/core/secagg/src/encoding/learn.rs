@@ -16,7 +16,7 @@ const ROOM_TO_RISE: Class = 11;
 /// A site that is no outlier can rise by this many classes, which is sixteen times, within any bound.
 const LEAST_ROOM_TO_RISE: Class = 8;
 
-/// Votes this many classes above the trusted size, which is eight times, open an inquest.
+/// Reports this many classes above the trusted size, which is eight times, open an inquest.
 const LARGE_RISE: Class = 6;
 
 /// The relative error of a saved tensor is at most 1e-3. This is the most that its estimate may be.
@@ -27,14 +27,14 @@ pub(super) struct Count<'a> {
     pub encoding: &'a Encoding,
     pub whole: Histogram,
     /// For the tensors that can be packed.
-    pub tensors: Vec<TensorVotes<'a>>,
+    pub tensors: Vec<TensorReports<'a>>,
     pub counted: Weights,
     /// How many sites may be outliers, or may lie about their size, without moving the bound.
     pub tolerated: u32,
 }
 
-/// The votes on one tensor that can be packed. Outliers have none.
-pub(super) struct TensorVotes<'a> {
+/// The reports on one tensor that can be packed. Outliers have none.
+pub(super) struct TensorReports<'a> {
     pub row: usize,
     pub grid: &'a Grid,
     packing: Packing,
@@ -44,7 +44,7 @@ pub(super) struct TensorVotes<'a> {
 }
 
 impl<'a> Count<'a> {
-    /// The error has the cells that honest votes cannot add up to.
+    /// The error has the cells that honest reports cannot add up to.
     pub fn new(
         encoding: &'a Encoding,
         words: &[u32],
@@ -55,7 +55,7 @@ impl<'a> Count<'a> {
         let histograms = histograms::read(words, counted.sites).map_err(HistogramRows::first_of)?;
         let cohort = encoding.scales.cohort;
         let tensors = (WHOLE_ROW + 1..).zip(encoding.packable()).filter_map(|(row, grid)| {
-            Some(TensorVotes { row, grid, packing: grid.packing?, sizes: histograms[row], counted, cohort })
+            Some(TensorReports { row, grid, packing: grid.packing?, sizes: histograms[row], counted, cohort })
         });
         let tolerated = encoding.clip_norm.outliers(colluders);
         Ok(Self { encoding, whole: histograms[WHOLE_ROW], tensors: tensors.collect(), counted, tolerated })
@@ -67,9 +67,9 @@ impl<'a> Count<'a> {
     }
 
     /// How many sites were clipped by what the study has learned. Sites overflow in a sum that is opened only while the
-    /// bounds are fixed. The votes do not show whether the same ones did so in different tensors, so this is the least.
+    /// bounds are fixed. The reports do not show whether the same ones did so in different tensors, so this is the least.
     pub fn clipped_sites(&self) -> u32 {
-        self.outliers() + self.tensors.iter().map(TensorVotes::overflowed).max().unwrap_or(0)
+        self.outliers() + self.tensors.iter().map(TensorReports::overflowed).max().unwrap_or(0)
     }
 
     /// This round's calibration, for a round that may not be strict.
@@ -81,7 +81,7 @@ impl<'a> Count<'a> {
     pub fn after_saving(&self, signals: &[f64]) -> Calibration {
         let old = self.unchanged();
         let unpacked_versions = old.unpacked_versions.saturating_sub(1);
-        let next_packing = |(tensor, &signal): (&TensorVotes, &f64)| {
+        let next_packing = |(tensor, &signal): (&TensorReports, &f64)| {
             let packing = tensor.next_packing(signal, self.whole.above(0) > 0);
             // Two words cannot overflow, so a bound would only cost repeats.
             Packing { bound: if unpacked_versions > 0 { TOP_CLASS } else { packing.bound }, ..packing }
@@ -100,7 +100,7 @@ impl<'a> Count<'a> {
         }
     }
 
-    /// The bound that suits these votes. Two words have precision to spare, so it falls by only one class a version, and
+    /// The bound that suits these reports. Two words have precision to spare, so it falls by only one class a version, and
     /// large sites that take turns do not outgrow it again and again.
     pub fn next_bound(&self) -> Class {
         let (bound, rest) = (self.encoding.bound, self.rest());
@@ -118,32 +118,34 @@ impl<'a> Count<'a> {
     }
 
     /// The classes of this round that the study's clipping follows.
-    pub fn voted(&self) -> Trust {
+    pub fn reported(&self) -> Trust {
         match self.encoding.clip_norm {
             ClipNorm::Median { .. } => Trust { size: self.median().class, median: self.median().class },
             _ => Trust { size: self.rest(), median: self.whole.median_of_movers() },
         }
     }
 
-    /// Whether the votes move the clipping so far that the sites must prove them.
+    /// Whether the reports move the clipping so far that the sites must prove them.
     pub fn has_large_change(&self) -> bool {
-        let (Some(trusted), voted) = (self.encoding.calibration.trust, self.voted()) else { return false };
+        let (Some(trusted), reported) = (self.encoding.calibration.trust, self.reported()) else {
+            return false;
+        };
         let large_fall = match self.encoding.clip_norm {
-            ClipNorm::Outliers if voted.size > 0 => ROOM_TO_RISE,
+            ClipNorm::Outliers if reported.size > 0 => ROOM_TO_RISE,
             ClipNorm::Median { .. } => 2 * LARGE_RISE,
             _ => return false,
         };
-        voted.size.saturating_sub(trusted.size) >= LARGE_RISE
-            || trusted.median.saturating_sub(voted.median) >= large_fall
+        reported.size.saturating_sub(trusted.size) >= LARGE_RISE
+            || trusted.median.saturating_sub(reported.median) >= large_fall
     }
 
-    /// The votes that an inquest should examine: the whole update's, then those in the row that caused a repeat, and then
-    /// those of the tensors that are said to be smallest, since forged votes can do harm only by making a packing tight.
+    /// The reports that an inquest should examine: the whole update's, then those in the row that caused a repeat, and then
+    /// those of the tensors that are said to be smallest, since forged reports can do harm only by making a packing tight.
     pub fn doubtful_rows(&self, cause: Option<usize>) -> HistogramRows {
         let mut tensors: Vec<_> =
             self.tensors.iter().map(|tensor| (tensor.row, tensor.sizes.median_of_movers())).collect();
         tensors.sort_by_key(|&(row, median)| (Some(row) != cause, median == 0, median));
-        let rows = std::iter::once((WHOLE_ROW, self.voted().size)).chain(tensors);
+        let rows = std::iter::once((WHOLE_ROW, self.reported().size)).chain(tensors);
         HistogramRows::first_of(rows.flat_map(|(row, class)| rows_around(row, class)))
     }
 
@@ -152,14 +154,14 @@ impl<'a> Count<'a> {
         self.whole.largest_without(self.tolerated)
     }
 
-    /// Without an inquest the trusted size never rises. It stays a little above the votes, so that a size which merely
+    /// Without an inquest the trusted size never rises. It stays a little above the reports, so that a size which merely
     /// swings opens none later.
     fn next_trust(&self) -> Option<Trust> {
-        let voted = self.voted();
+        let reported = self.reported();
         match self.encoding.calibration.trust {
-            None => (voted.size > 0).then_some(voted),
-            Some(_) if self.has_large_change() => Some(voted),
-            Some(trusted) if voted.size > 0 && voted.size + 2 < trusted.size => {
+            None => (reported.size > 0).then_some(reported),
+            Some(_) if self.has_large_change() => Some(reported),
+            Some(trusted) if reported.size > 0 && reported.size + 2 < trusted.size => {
                 Some(Trust { size: trusted.size - 1, ..trusted })
             }
             unchanged => unchanged,
@@ -167,7 +169,7 @@ impl<'a> Count<'a> {
     }
 }
 
-impl TensorVotes<'_> {
+impl TensorReports<'_> {
     /// How many sites, outliers aside, were cut to fit this tensor's bound.
     pub fn overflowed(&self) -> u32 {
         self.sizes.above(self.packing.bound)

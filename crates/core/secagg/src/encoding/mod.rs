@@ -88,7 +88,7 @@ pub enum EncodingError {
 }
 
 impl Encoding {
-    /// The most sites whose votes the 16 bits of a histogram's cell can tell from negative ones.
+    /// The most sites whose reports the 16 bits of a histogram's cell can tell from negative ones.
     pub const MAX_SITES: u32 = 32_767;
 
     /// Sets up a round's encoding. Any `calibration` is safe to pass.

@@ -2,11 +2,11 @@
 //!
 //! A round is repeated for one of two reasons. If the bound on the whole update is too tight, it is widened, and it never
 //! narrows within a version. If packing fails, all tensors get two words, and then it cannot fail again. So the repeats
-//! come to an end. Each opens an inquest on the votes that caused it, which shuts out a site that forged them.
+//! come to an end. Each opens an inquest on the reports that caused it, which shuts out a site that forged them.
 
 use super::calibration::{Calibration, RepeatCause};
 use super::classes::Class;
-use super::learn::{Count, OUTLIER_GAP, TensorVotes};
+use super::learn::{Count, OUTLIER_GAP, TensorReports};
 use super::{Encoding, Weights};
 use crate::inquest::HistogramRows;
 
@@ -64,11 +64,11 @@ impl Count<'_> {
     fn repeat(&self) -> Option<Repeat> {
         let old = self.unchanged();
         if self.encoding.clip == Some(0.0) {
-            let next = Calibration { median: Some(self.median()), trust: Some(self.voted()), ..old };
+            let next = Calibration { median: Some(self.median()), trust: Some(self.reported()), ..old };
             return Some(self.repeat_with(RepeatCause::NoMedian, None, next));
         }
         if self.is_too_tight() {
-            let (bound, trust) = (self.next_bound(), Some(self.voted()));
+            let (bound, trust) = (self.next_bound(), Some(self.reported()));
             let unpacked_versions = old.unpacked_versions.max(1);
             let next = Calibration { bound, trust, unpacked_versions, ..old.released() };
             return Some(self.repeat_with(RepeatCause::UpdatesGrew, None, next));
@@ -76,7 +76,7 @@ impl Count<'_> {
         if let Some(tensor) = self.tensors.iter().find(|tensor| self.may_widen_for(tensor.overflowed())) {
             return Some(self.repeat_unpacked(RepeatCause::TensorOverflow, tensor.row, old.released()));
         }
-        let is_too_coarse = |tensor: &&TensorVotes| tensor.is_too_coarse(tensor.greatest_mean_norm());
+        let is_too_coarse = |tensor: &&TensorReports| tensor.is_too_coarse(tensor.greatest_mean_norm());
         self.tensors.iter().find(is_too_coarse).map(|tensor| self.repeat_finer(tensor.row, old))
     }
 

@@ -10,7 +10,7 @@ use super::{Projection, Projections, Projector, Shape};
 use crate::Masks;
 use crate::histogram_rows::{self, CELLS, ROW_WORDS};
 
-/// Some neighbouring cells of one histogram row, in which each site must prove that it cast one vote or none.
+/// Some neighbouring cells of one histogram row, in which each site must prove that it sent one report or none.
 ///
 /// Neighbours who collude can move any amount between their rows. But `m` of them still cannot hold more than `m` size histograms
 /// in these cells, or fewer than none, which is just what it takes to move a bound.

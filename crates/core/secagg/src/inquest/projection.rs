@@ -18,7 +18,7 @@ pub(super) const HISTOGRAM_ROWS: Range<usize> = 0..16;
 pub(super) const ELEMENT_ROWS: Range<usize> = 16..42;
 pub(super) const CHECK_ROWS: Range<usize> = 42..ROWS;
 
-/// What one vote adds to a vote row.
+/// What one report adds to a report row.
 pub(super) const ONE_HISTOGRAM: i32 = 1 << 16;
 
 /// The words that a sketch takes at a time.

@@ -18,7 +18,7 @@ const TOP_BIT: u32 = 1 << 31;
 /// Every element is ±1000.
 const NORM: f64 = 31_623.0;
 
-/// All of each histogram row, and the first one's cells above the honest vote's.
+/// All of each histogram row, and the first one's cells above the honest report's.
 fn scope() -> Scope {
     let rows =
         [HistogramRow::new(0, 0..CELLS), HistogramRow::new(1, 0..CELLS), HistogramRow::new(0, 21..CELLS)];

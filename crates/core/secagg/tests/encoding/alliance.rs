@@ -234,14 +234,14 @@ impl Attempt {
         self.encoding.write_check_words(&mut self.uploads[0].1.words);
     }
 
-    /// Has the first counted site move `votes` of the others' votes in a row, from the fullest class to the one that `to`
+    /// Has the first counted site move `reports` of the others' reports in a row, from the fullest class to the one that `to`
     /// makes of it. Row 0 is the whole update's.
-    pub fn forge(&mut self, row: usize, votes: u32, to: impl Fn(usize) -> usize) {
+    pub fn forge(&mut self, row: usize, reports: u32, to: impl Fn(usize) -> usize) {
         let (first, sum) = (self.encoding.histogram_words().start + 96 * row, self.sum());
         let from = (0..95).max_by_key(|class| sum[first + class]).unwrap();
         let own = &mut self.uploads[0].1.words[first..][..95];
-        own[from] = own[from].wrapping_sub(votes);
-        own[to(from).min(94)] = own[to(from).min(94)].wrapping_add(votes);
+        own[from] = own[from].wrapping_sub(reports);
+        own[to(from).min(94)] = own[to(from).min(94)].wrapping_add(reports);
     }
 }
 

@@ -46,7 +46,7 @@ fn an_outlier_costs_no_repeat_and_no_second_word() {
     }
 }
 
-/// It lies low while the packing narrows, and then enlarges another tensor in each attempt. Its votes are true.
+/// It lies low while the packing narrows, and then enlarges another tensor in each attempt. Its reports are true.
 #[test]
 fn one_hostile_trainer_buys_no_repeat_in_a_small_model_and_ever_fewer_in_a_large_one() {
     let trainers = |task: Task| {
@@ -122,7 +122,7 @@ fn honest_sites_get_past_a_fixed_bound_also_after_a_restore_and_in_a_strict_roun
     }
 }
 
-/// Its row has exactly one vote, so it passes every inquest.
+/// Its row has exactly one report, so it passes every inquest.
 #[test]
 fn one_site_that_claims_to_be_an_outlier_beside_an_honest_one_costs_one_repeat() {
     let trainers = one_tensor(|task| if task.site == 5 { 0.1 } else { 1e-4 });
@@ -133,13 +133,13 @@ fn one_site_that_claims_to_be_an_outlier_beside_an_honest_one_costs_one_repeat()
     assert_eq!(alliance.repeats.len(), 1);
 }
 
-/// Honest updates shrink by a tenth in each version. One site keeps its own vote and one other where they were.
+/// Honest updates shrink by a tenth in each version. One site keeps its own report and one other where they were.
 #[test]
 fn forged_histograms_cannot_hold_a_bound_up_unnoticed() {
     let trainers = one_tensor(|task| 1e-2 * 0.9f32.powi(task.version as i32));
     let [mut honest, mut forged] = [(); 2].map(|()| Alliance::new([100; 12], Small, &[10_000]));
     let first = honest.attempt(trainers);
-    let held = first.sum()[first.encoding.histogram_words()].iter().position(|&votes| votes > 0).unwrap();
+    let held = first.sum()[first.encoding.histogram_words()].iter().position(|&reports| reports > 0).unwrap();
     for _ in 0..60 {
         honest.run(1, trainers);
         if forged.save(trainers, |attempt| attempt.forge(0, 2, |_| held)).1.has_large_change {
@@ -150,7 +150,7 @@ fn forged_histograms_cannot_hold_a_bound_up_unnoticed() {
     assert!(forged < 8.0 * honest, "the bound is {} times the honest one, with no inquest", forged / honest);
 }
 
-/// One site moves seven of twelve votes, one class further down in each version.
+/// One site moves seven of twelve reports, one class further down in each version.
 #[test]
 fn forged_histograms_cannot_walk_the_median_down_unnoticed() {
     let (mut alliance, trainers) = (calibrated(Small, ClipNorm::MEDIAN), one_tensor(|_| 1e-4));

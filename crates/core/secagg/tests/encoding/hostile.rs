@@ -18,12 +18,12 @@ fn bound(study: &mut Study) -> f64 {
     study.round().encoding.outlier_bound()
 }
 
-/// Moves `votes` from a histogram row's fullest class to the one that `to` makes of it.
-fn forge(round: &mut Round, row: usize, votes: u32, to: impl Fn(usize) -> usize) {
+/// Moves `reports` from a histogram row's fullest class to the one that `to` makes of it.
+fn forge(round: &mut Round, row: usize, reports: u32, to: impl Fn(usize) -> usize) {
     let classes = round.row(row);
     let fullest = (0..classes.len()).max_by_key(|&class| classes[class]).unwrap();
-    classes[fullest] -= votes;
-    classes[to(fullest).min(94)] += votes;
+    classes[fullest] -= reports;
+    classes[to(fullest).min(94)] += reports;
 }
 
 fn is_garbage(round: &Round) -> bool {
@@ -123,7 +123,7 @@ fn as_many_liars_as_may_collude_neither_loosen_nor_tighten_the_bound() {
             honest.save();
             let saved = forged.save_tampered(|round| match class {
                 Some(class) => forge(round, 0, 15, |_| class),
-                // They cast no vote.
+                // They sent no report.
                 None => *round.row(0).iter_mut().max().unwrap() -= 15,
             });
             assert!(saved.aborts == 0 && saved.error < 1e-3, "{saved:?}");
@@ -187,9 +187,9 @@ fn a_repeat_that_forged_histograms_cause_has_an_inquest_on_their_row() {
     }
 }
 
-/// Such votes would make one tensor's packing so tight that it cut the honest sites.
+/// Such reports would make one tensor's packing so tight that it cut the honest sites.
 #[test]
-fn a_spot_check_examines_a_tensor_whose_votes_were_moved_down() {
+fn a_spot_check_examines_a_tensor_whose_reports_were_moved_down() {
     let mut study = Study::new(400, &[tensor(Constant, 500, 2e-3); 40], 9).sized(Large);
     let saved = study.save_tampered(|round| forge(round, 23, 190, |class| class - 20));
     assert_eq!(saved.mean.rows.0[2].row, 23);

@@ -183,7 +183,7 @@ mod tests {
     }
 
     #[test]
-    fn opening_votes_comes_with_the_first_shares_of_mask_keys_while_the_others_are_held() {
+    fn opening_histograms_comes_with_the_first_shares_of_mask_keys_while_the_others_are_held() {
         let mut attempt = attempt(Moment::OpeningHistograms);
         assert_eq!(admit(&mut attempt, Point::BeforeMaskKeys), 1);
         assert_eq!(attempt.reach(0, Point::MaskKeysReleased), ["fault"]);
