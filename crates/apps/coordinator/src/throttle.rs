@@ -77,6 +77,16 @@ impl Throttle {
         }
     }
 
+    /// Lets the piece pass if it need not wait, and returns whether it did.
+    pub fn try_pass(&self, piece: &[u8]) -> bool {
+        let bytes = u32::try_from(piece.len()).unwrap_or(u32::MAX);
+        let Ok(permits) = self.bytes.try_acquire_many(bytes) else { return false };
+        permits.forget();
+        self.wanted.notify_one();
+        self.seen.lock().sent_bytes += u64::from(bytes);
+        true
+    }
+
     /// Waits for this piece's turn.
     pub async fn pass(&self, piece: &[u8]) {
         let bytes = u32::try_from(piece.len()).unwrap_or(u32::MAX);

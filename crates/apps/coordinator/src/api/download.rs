@@ -105,7 +105,10 @@ impl Downloads {
         Body::from_stream(pieces.and_then(move |piece| {
             let (throttle, queue) = (throttle.clone(), queue.clone());
             async move {
-                queue.then(throttle.pass(&piece)).await;
+                // A queue wakes one task at a time, which holds a busy node to about 1 GB/s. So it is only for waiting.
+                if !throttle.try_pass(&piece) {
+                    queue.then(throttle.pass(&piece)).await;
+                }
                 Ok(piece)
             }
         }))
