@@ -11,7 +11,7 @@ from pathlib import Path
 import matplotlib.pyplot as plt
 
 SCENARIOS = Path(__file__).parent.parent / "scenarios"
-SETTINGS = ["0", "0.5", "3", "8", "20"]
+SETTINGS = ["0", "1", "3", "8"]
 
 
 def main() -> None:
@@ -22,7 +22,7 @@ def main() -> None:
     options = parser.parse_args()
     options.reports.mkdir(exist_ok=True)
     whole = {setting: point(options, "long_tail", setting) for setting in SETTINGS}
-    draw(whole, point(options, "time_boxed", "0.5"), options.picture)
+    draw(whole, point(options, "time_boxed", "1"), options.picture)
 
 
 def point(options: argparse.Namespace, scenario: str, inclusion: str) -> tuple[int, float]:
