@@ -796,6 +796,12 @@ components:
         loss_millionths: {$ref: "#/components/schemas/MaybeCount"}
         auroc_millionths: {$ref: "#/components/schemas/MaybeCount"}
         auprc_millionths: {$ref: "#/components/schemas/MaybeCount"}
+        named:
+          description: >-
+            Each metric that the charter names, or null if too few sites reported it. A figure has one key, which is its kind:
+            `sum` (`value`), `mean` (`value`, `records`), `histogram` (`shape`, `counts`) or `feature` (`count`, `mean`, `variance`, `histogram`).
+          type: object
+          additionalProperties: {type: [object, "null"]}
     Recovery:
       description: The list `waiting_for` is empty once the node has heard enough replicas.
       type: object

@@ -25,6 +25,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Opening the votes before the updates](votes-first.md)
 - [The inquest](inquest.md)
 - [Differential privacy that the sites enforce](privacy.md)
+- [Any metric, and counts that cannot be solved for](metrics.md)
 - [What the root signs, and what a hospital approves](charter.md)
 
 ## The coordinator

@@ -469,3 +469,10 @@ The list above leaves out the ledger's `recalibrate_when_updates_are_too_fine_an
 | Test | Change |
 |---|---|
 | `test_behind_a_balancer_a_broken_upload_goes_on_at_the_node_that_has_its_start` | Its lower limit noticed that the new encoding halved this upload. Both limits are halved, so a quarter of the upload may still be sent twice. |
+
+## Metrics are blurred by default
+
+| Test | Change |
+|---|---|
+| `python/tests/watched.py`, and the tests of a target and of Flower and FLARE clients | They compare pooled figures with exact values, so their studies now set `exact_metrics`. The watched study also has one named metric. Their faults and checks are unchanged. |
+| `site-machine/tests/specification` | Its site now evaluates on no records. A site that does not evaluate [sends random words](metrics.md#silent-sites-cover-the-words), which the reference cannot predict. |

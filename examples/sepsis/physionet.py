@@ -1,5 +1,8 @@
 """The format of the PhysioNet/Computing in Cardiology Challenge 2019: a file a stay, a row an hour."""
 
+import functools
+import json
+import os
 from pathlib import Path
 from typing import NamedTuple
 
@@ -9,8 +12,8 @@ import numpy as np
 class Measure(NamedTuple):
     """A typical value and spread in intensive care.
 
-    These are round clinical figures, the same everywhere. Statistics of the records would have to be
-    shared between hospitals first.
+    These are round clinical figures, the same everywhere. `normalize.py` finds the alliance's own, which
+    replace them if `SEPSIS_NORMALIZATION` names its file.
     """
 
     typical: float
@@ -77,12 +80,26 @@ def write(path: Path, stay: np.ndarray) -> None:
     np.savetxt(path, stay, fmt="%.5g", delimiter="|", header="|".join(COLUMNS), comments="")
 
 
+def symmetric(values: np.ndarray) -> np.ndarray:
+    """Each of `MEASURES` as it is, or its logarithm if it is skewed."""
+    return np.where(_SKEWED, np.log(np.maximum(values, 0.01)), values)
+
+
 def standardize(values: np.ndarray) -> np.ndarray:
     """Each of `MEASURES` in spreads from its typical value."""
-    logarithm = np.log(np.maximum(values, 0.01) / np.maximum(_TYPICAL, 0.01))
-    return np.where(_SKEWED, logarithm, values - _TYPICAL) / _SPREAD
+    centres, spreads = _normalization()
+    return (symmetric(values) - centres) / spreads
+
+
+@functools.cache
+def _normalization() -> tuple[np.ndarray, np.ndarray]:
+    centres, spreads = symmetric(_TYPICAL), _SPREAD.copy()
+    if file := os.environ.get("SEPSIS_NORMALIZATION"):
+        for name, pooled in json.loads(Path(file).read_text()).items():
+            centres[COLUMNS.index(name)], spreads[COLUMNS.index(name)] = pooled["mean"], pooled["spread"]
+    return centres, spreads
 
 
 def in_units(standard: np.ndarray) -> np.ndarray:
-    """The inverse of `standardize`."""
+    """The inverse of `standardize` with the clinical figures."""
     return np.where(_SKEWED, _TYPICAL * np.exp(standard * _SPREAD * _SKEWED), _TYPICAL + standard * _SPREAD)

@@ -142,7 +142,7 @@ def test_a_flower_client_runs_unchanged(model, frameworks_python):
     save = f"import flower_site, wardround.flower as f; f.save_model(flower_site.Client(), {str(model)!r})"
     subprocess.run([frameworks_python, "-c", save], cwd=here, check=True)
     trainers = [[frameworks_python, here / "flower_site.py"]] * 3
-    with running(model.parent, trainers, settings={"step": 0.01}) as cluster:
+    with running(model.parent, trainers, settings={"step": 0.01}, exact_metrics=True) as cluster:
         final = [array[0] for array in finish(cluster).values()]
         np.testing.assert_allclose(final, np.arange(12) * 1.03, rtol=1e-5)
         assert cluster.audit("saved")[0]["metrics"]["loss_millionths"] == 500_000
@@ -325,7 +325,9 @@ def test_a_study_stops_when_the_pooled_evaluation_reaches_its_target(model):
             task.evaluate([0, 1], [low, low + 0.2], loss=site)
             task.submit({name: array + 0.25 for name, array in task.weights.items()})
     """
-    with running(model.parent, scripts(body), rounds=50, target={"auroc": 0.9}) as cluster:
+    with running(
+        model.parent, scripts(body), rounds=50, target={"auroc": 0.9}, exact_metrics=True
+    ) as cluster:
         finish(cluster)
         metrics = [line["metrics"] for line in cluster.audit("saved")]
     assert [figures["auroc_millionths"] for figures in metrics] == [666_667, 666_667, 1_000_000]

@@ -73,6 +73,21 @@ def test_each_round_gives_the_update_of_plain_training_whatever_came_before(
         np.testing.assert_allclose(update, expected, atol=1e-6)
 
 
+@pytest.mark.parametrize("kind", COMMANDS)
+def test_only_the_metrics_that_the_study_names_are_passed_on(kind, frameworks_python, first, monkeypatch):
+    monkeypatch.chdir(CLIENTS)
+    net = task.Net()
+    net.load_state_dict(wardround.to_state_dict(wardround.load_model(first)))
+    _, accuracy = task.score(net, task.load_data(1, SETTINGS["batch-size"]))
+    name = "eval_acc" if kind == "message api" else "accuracy"
+    with Agent([frameworks_python, *(word.replace("{site}", "1") for word in COMMANDS[kind])]) as agent:
+        agent.give(first, SETTINGS, metrics={name: "mean"})
+        _, metric, _ = agent.receive(), agent.receive(), agent.update()
+        agent.finish()
+    expected = {"value": pytest.approx(accuracy), "records": task.RECORDS}
+    assert (metric["name"], metric["measurement"]) == (name, expected)
+
+
 def test_a_flare_script_that_is_launched_once_keeps_its_momentum(frameworks_python, first):
     (_, one), (_, two) = two_rounds(frameworks_python, [*FLARE, "--launch-once", *FLARE_SCRIPT], first)
     assert np.abs(one - two).max() > 0.01
@@ -81,6 +96,7 @@ def test_a_flare_script_that_is_launched_once_keeps_its_momentum(frameworks_pyth
 @pytest.mark.parametrize("kind", ["message api", "flare"])
 def test_a_study_on_real_nodes_gives_the_model_of_plain_federated_averaging(kind, frameworks_python, first):
     study = SMALLEST_STUDY | {"model": first, "rounds": 3, "max_abs_update": 10.0, "clip_norm": "none"}
+    study |= {"exact_metrics": True}
     result = wardround.simulate([frameworks_python, *COMMANDS[kind]], study | {"settings": SETTINGS})
     weights = wardround.load_model(first)
     for row in result.history:

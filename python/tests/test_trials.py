@@ -65,7 +65,7 @@ def test_the_study_that_init_writes_learns_and_overwrites_nothing():
     rows = list(map(json.loads, Path("trial/example.history.jsonl").read_text().splitlines()))
     assert [row["version"] for row in rows] == list(range(1, 21))
     assert rows[0]["auroc"] == 0.5 and rows[-1]["auroc"] > 0.8 and rows[-1]["loss"] < 0.7 * rows[0]["loss"]
-    assert f"AUROC {rows[-1]['auroc']:.4f}" in printed
+    assert f"AUROC {rows[-1]['auroc']:.4f}" in printed and f"accuracy {rows[-1]['accuracy']:.4f}" in printed
     assert "study.toml exists" in run(command("init"), status=1).stderr
 
 

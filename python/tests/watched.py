@@ -17,7 +17,8 @@ import wardround
 from alliance import SMALLEST_STUDY
 from cluster import Cluster, wait_for
 
-STUDY = SMALLEST_STUDY | {"name": "watched", "rounds": 5, "spot_check_rate": 0}
+STUDY = SMALLEST_STUDY | {"name": "watched", "rounds": 5, "spot_check_rate": 0, "exact_metrics": True}
+STUDY |= {"metrics": {"dice": "mean"}}
 
 # What is site-0's alone. In the second version it is the only site that evaluates.
 STEP, LOSS, RECORDS = 0.37415, 7.12345, 611_953
@@ -36,6 +37,7 @@ for task in wardround.connect(samples=100):
         task.evaluate(loss={LOSS}, records={RECORDS})
     elif task.version != 1:
         task.evaluate(loss=1.0, records={RECORDS} + 1000)
+    task.report(dice=0.625)
     task.submit({{name: array + ({STEP} if site == 0 else 0.25) for name, array in task.weights.items()}})
 """
 

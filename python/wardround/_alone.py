@@ -17,13 +17,14 @@ from numpy.typing import NDArray
 
 from ._file import Model, read
 from ._link import AgentError
+from ._metrics import from_study_file
 from ._patients import Privacy
 from ._task import Task
 
 ROUNDS = 3
 
 
-def tasks_alone() -> Iterator[Task]:
+def tasks_alone(samples: int) -> Iterator[Task]:
     path = Path(os.environ.get("WARDROUND_STUDY_FILE", "study.toml"))
     if not path.is_file():
         raise AgentError(
@@ -36,14 +37,16 @@ def tasks_alone() -> Iterator[Task]:
     import tomllib
 
     study = tomllib.loads(path.read_text())
-    if missing := [key for key in ("name", "model", "rounds") if key not in study]:
+    required = ("name", "model", "rounds") if study.get("train", True) else ("name", "rounds")
+    if missing := [key for key in required if key not in study]:
         raise ValueError(f"{path} has no `{missing[0]}`; docs/study-file.md lists the required keys")
     rounds = min(study["rounds"], ROUNDS)
     _say(f"no site agent started this script, so it trains alone on {path}, for {rounds} rounds")
-    return _tasks(study, read(path.parent / study["model"]), rounds)
+    nothing = Model({"nothing": np.zeros(1, np.float32)}, has_order=False)
+    return _tasks(study, read(path.parent / study["model"]) if "model" in study else nothing, rounds, samples)
 
 
-def _tasks(study: dict[str, Any], first: Model, rounds: int) -> Iterator[Task]:
+def _tasks(study: dict[str, Any], first: Model, rounds: int, samples: int) -> Iterator[Task]:
     model = Model(first.copy(), first.has_order)
     for version in range(rounds):
         recipient = _Recipient(model, version + 1)
@@ -59,6 +62,8 @@ def _tasks(study: dict[str, Any], first: Model, rounds: int) -> Iterator[Task]:
             settings,
             deadline=None,
             privacy=_privacy(study),
+            metrics=from_study_file(study.get("metrics", {})),
+            samples=samples,
         )
         yield task
         if task._open:
@@ -85,6 +90,8 @@ class _Recipient:
             raise ValueError(f"the weights do not fit the model: {fields['message']}")
         if kind == "evaluation" and fields["loss"] is not None:
             _say(f"round {self._round}: the loss before training is {fields['loss']:.4f}")
+        if kind == "metric":
+            _say(f"round {self._round}: `{fields['name']}` is {fields['measurement']}")
         if kind == "update":
             self._apply(dict(zip(sorted(self._tensors), payload, strict=True)))
 

@@ -15,6 +15,7 @@ from types import TracebackType
 from ._alone import tasks_alone
 from ._file import parse
 from ._link import AgentError, Link, has_agent
+from ._metrics import from_agent
 from ._patients import Privacy
 from ._task import Task
 
@@ -31,7 +32,7 @@ def connect(*, samples: int) -> Iterator[Task]:
     """
     if not isinstance(samples, numbers.Integral) or not 0 < samples < 2**64:
         raise ValueError(f"samples is {samples!r}; pass a whole number above 0, such as len(records)")
-    return _tasks(_link(), int(samples)) if has_agent() else tasks_alone()
+    return _tasks(_link(), int(samples)) if has_agent() else tasks_alone(int(samples))
 
 
 def _tasks(link: Link, samples: int) -> Iterator[Task]:
@@ -51,9 +52,9 @@ def _next_task(link: Link, samples: int) -> Task | None:
     model = parse(link.read(message["bytes"]))
     settings = json.loads(message["settings"] or "{}")
     privacy = Privacy(**message["privacy"]) if message.get("privacy") else None
-    return Task(
-        link, model, message["study"], message["version"], message["round"], settings, deadline, privacy
-    )
+    study, version, round = message["study"], message["version"], message["round"]
+    metrics = from_agent(message.get("metrics", {}))
+    return Task(link, model, study, version, round, settings, deadline, privacy, metrics, samples)
 
 
 @functools.cache

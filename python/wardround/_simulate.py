@@ -33,7 +33,8 @@ class Result:
     """A row for each saved version, ready for `pandas.DataFrame`.
 
     It has `version`, `round`, `seconds`, `sites` and `clipped_sites`. Its `loss`, `auroc`, `auprc` and
-    `records` are the sites' evaluation of the model that the round started from, or else `None`.
+    `records` are the sites' evaluation of the model that the round started from, or else `None`. So is
+    each of the study's `[metrics]`, under its name. `wardround.export` writes the rows to other tools.
     """
 
 

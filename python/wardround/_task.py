@@ -12,6 +12,7 @@ import numpy as np
 
 from ._file import Model
 from ._link import Recipient
+from ._metrics import Metric, measure
 from ._patients import NoGradientError, Patient, Privacy, descent
 from ._tensors import Weights, to_array, to_state_dict
 from ._update import WrongShapeError, update
@@ -37,6 +38,8 @@ class Task:
     """What the study tells every trainer, such as a learning rate."""
     privacy: Privacy | None
     """The terms of the study's differential privacy, if it has any."""
+    metrics: dict[str, Metric]
+    """The study's `[metrics]`: the names to `report`, each with its `kind`."""
 
     def __init__(
         self,
@@ -48,6 +51,8 @@ class Task:
         settings: dict[str, Any],
         deadline: float | None,
         privacy: Privacy | None,
+        metrics: dict[str, Metric],
+        samples: int,
     ) -> None:
         self.weights = model.copy()
         self.study = study
@@ -55,6 +60,9 @@ class Task:
         self.round = round
         self.settings = settings
         self.privacy = privacy
+        self.metrics = metrics
+        self._samples = samples
+        self._passed_on: set[str] = set()
         self._link = link
         self._model = model
         self._deadline = deadline
@@ -89,7 +97,8 @@ class Task:
 
         `labels` are 0 or 1, `scores` are probabilities, and `loss` is the mean over the records. To report
         only a loss, say how many `records` it covers. The figures leave the site under the update's mask, so
-        the alliance learns only their sum over the round's sites. A study with `[privacy]` sends none.
+        the alliance learns only their sum over the round's sites. Every site should report the same ones,
+        or the round may withhold them. A study with `[privacy]` sends none.
         """
         self._require_open()
         if (labels is None) != (scores is None) or (labels is None and records is None):
@@ -113,10 +122,40 @@ class Task:
             negatives=len(negatives),
         )
 
-    def submit(self, weights: Mapping[str, Any], *, partial: bool = False) -> None:
+    def report(
+        self, metrics: Mapping[str, Any] | None = None, /, *, records: int | None = None, **named: Any
+    ) -> None:
+        """Reports metrics that the study's `[metrics]` names: `task.report(accuracy=0.9, confusion=matrix)`.
+
+        A `sum` is a number, and a `histogram` is an array of counts. A `feature` is an array with a value for
+        each record, in which NaN means missing. A `mean` is such an array too, or else a number that covers
+        `records` records, by default the site's `samples`. Call it before `submit`, as often as you like.
+
+        Every site should report every metric, or the round may withhold it. A study with `[privacy]` sends
+        none.
+        """
+        self._require_open()
+        if self.privacy is not None:
+            return
+        covered = self._samples if records is None else int(records)
+        if covered < 0:
+            raise ValueError(f"records is {records}; pass the number of records that the means cover")
+        for name, reported in {**(metrics or {}), **named}.items():
+            if name not in self.metrics:
+                raise ValueError(
+                    f"the study's [metrics] has no `{name}`, only {sorted(self.metrics)}. Add a line such as "
+                    f'`"{name}" = "mean"` there, or report only the names in task.metrics'
+                )
+            if (measurement := measure(name, self.metrics[name], reported, covered)) is None:
+                log.warning("leaving out `%s` in round %d, because it is not finite", name, self.round)
+            else:
+                self._link.send("metric", name=name, measurement=measurement)
+
+    def submit(self, weights: Mapping[str, Any] | None = None, *, partial: bool = False) -> None:
         """Hands in the new weights, not the difference: NumPy arrays or a PyTorch `state_dict`.
 
-        With `partial`, tensors that are left out, such as frozen ones, count as unchanged.
+        With `partial`, tensors that are left out, such as frozen ones, count as unchanged. Without `weights`
+        all do, which is how a study with `train = false` ends a task.
 
         If the weights have the wrong shape or are not finite, the agent logs why and withdraws from this
         round, and the script goes on to the next. Weights that come too late are dropped.
@@ -124,7 +163,7 @@ class Task:
         self._require_open()
         try:
             if not self.cancelled:
-                tensors = update(self._model.tensors, weights, partial=partial)
+                tensors = update(self._model.tensors, weights or {}, partial=partial or weights is None)
                 self._link.send("update", *tensors, values=sum(tensor.size for tensor in tensors))
         except WrongShapeError as error:
             self._link.send("wrong_shape", message=str(error)[:1000])
@@ -153,6 +192,17 @@ class Task:
             log.exception("round %d gets zeros from this site", self.round)
             self._link.send("wrong_shape", message=str(error)[:1000])
         self._close()
+
+    def _pass_on(self, metrics: Mapping[str, Any] | None, records: int | None) -> list[str]:
+        """Reports those of another framework's metrics that the study names, and returns the others' names.
+
+        The first of a name counts, so that a metric from training does not replace that from evaluation.
+        """
+        metrics = metrics or {}
+        new = (metrics.keys() & self.metrics.keys()) - self._passed_on
+        self._passed_on |= new
+        self.report({name: metrics[name] for name in sorted(new)}, records=records)
+        return sorted(name for name in metrics if name not in self.metrics)
 
     def _close(self) -> None:
         self._open = False

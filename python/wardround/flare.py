@@ -117,6 +117,7 @@ class _ClientAPI(InProcessClientAPI):  # type: ignore[misc]
         loss = next((model.metrics[key] for key in _LOSSES if key in (model.metrics or {})), None)
         if loss is not None:
             task.evaluate(loss=loss, records=self._samples)
+        task._pass_on(model.metrics, self._samples)
         weights = dict(model.params)
         if model.params_type == ParamsType.DIFF:
             # The script may have changed the arrays that it received, so this takes the originals.

@@ -37,7 +37,7 @@ def run(
     by a crafted round, for instance so that Adam's moments overflow and all its later updates are zero.
 
     `samples` takes the place of the count that training returns, because a site declares its weight before
-    it trains. The loss from evaluation is reported under the mask. Other metrics are not sent.
+    it trains. The loss, and the metrics that the study's `[metrics]` names, are reported under the mask.
 
     Each message's config holds the study's settings, the round's number from 1, and `time_left` if the round
     sets a time. `context.node_config` is `node_config`. `context.run_config` is `run_config`, with the

@@ -14,7 +14,7 @@ from flwr.app import DEFAULT_TTL, Array, ArrayRecord, ConfigRecord, Context, Mes
 from flwr.clientapp import ClientApp
 
 from .._task import Task
-from ._common import Config, Options, UnsupportedError, config, warn_once
+from ._common import Config, Options, UnsupportedError, config, report, warn_once
 
 # These mods wait for messages that only a Flower server sends.
 _UNSUPPORTED_MODS = {
@@ -47,7 +47,9 @@ class ClientAppAdapter:
         run_config = _flatten(self._options.run_config) | _flatten(task.settings)
         context = Context(0, 0, dict(self._options.node_config), RecordDict(), run_config)
         if self._evaluates:
-            _report_loss(task, self._ask("evaluate", task, context))
+            reply = self._ask("evaluate", task, context)
+            _report_loss(task, reply)
+            _report_metrics(task, reply)
         self._submit(task, self._ask("train", task, context))
         if len(context.state) > 0:
             warn_once("context.state is emptied after each round, so that no round can affect the next")
@@ -83,6 +85,7 @@ class ClientAppAdapter:
             )
         [record] = reply.array_records.values()
         weights = {name: array.numpy() for name, array in record.items()}
+        _report_metrics(task, reply)
         self._options.check_count(_examples(_metrics(reply)))
         # Flower numbers the arrays of a record that was made from a list.
         if list(weights) == [str(index) for index in range(len(weights))]:
@@ -100,6 +103,13 @@ def _report_loss(task: Task, reply: RecordDict) -> None:
         warn_once(f"no loss is reported: that needs `eval_loss` and `num-examples`, not {sorted(metrics)}")
     elif records > 0:
         task.evaluate(loss=metrics[losses[0]], records=records)
+
+
+def _report_metrics(task: Task, reply: RecordDict) -> None:
+    """Flower packs the metrics of a `client_fn`'s client as a config, since they may be text."""
+    packed = (reply.config_records.get(f"{result}.metrics", {}) for result in ("fitres", "evaluateres"))
+    metrics = _metrics(reply) | {name: value for record in packed for name, value in record.items()}
+    report(task, metrics, _examples(metrics))
 
 
 def _metrics(reply: RecordDict) -> Config:

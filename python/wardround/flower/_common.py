@@ -64,6 +64,15 @@ def config(task: Task) -> Config:
     return {**task.settings, "server-round": task.version + 1, "server_round": task.version + 1, **time_left}
 
 
+def report(task: Task, metrics: Config, records: int | None) -> None:
+    """Sends the metrics that the study names. No hospital has agreed to send any other."""
+    others = set(task._pass_on(metrics, records)) - {"num-examples", "num_examples", "loss", "eval_loss"}
+    if others and task.privacy is None:
+        warn_once(
+            f"the metrics {sorted(others)} are not sent; to pool them, name them in the study's [metrics]"
+        )
+
+
 def is_a(value: object, flower_class: str) -> bool:
     """Like `isinstance`, without importing Flower."""
     kinds = type(value).__mro__

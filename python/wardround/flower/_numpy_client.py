@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from typing import Any, Protocol
 
 from .._task import Task
-from ._common import Config, Options, Parameters, UnsupportedError, config, is_a
+from ._common import Config, Options, Parameters, UnsupportedError, config, is_a, report
 
 
 class NumPyClient(Protocol):
@@ -29,9 +29,15 @@ class NumPyClientAdapter:
         order = self.options.order(task)
         client = self._build()
         if self.options.evaluate:
-            loss, records, _ = client.evaluate([task.weights[name].copy() for name in order], config(task))
-            task.evaluate(loss=loss, records=records)
-        parameters, counted, _ = client.fit([task.weights[name] for name in order], config(task))
+            loss, records, metrics = client.evaluate(
+                [task.weights[name].copy() for name in order], config(task)
+            )
+            # A client that does not implement `evaluate` answers with no records.
+            if records > 0:
+                task.evaluate(loss=loss, records=records)
+            report(task, metrics, records)
+        parameters, counted, metrics = client.fit([task.weights[name] for name in order], config(task))
+        report(task, metrics, counted)
         self.options.check_count(counted)
         self.options.submit_list(task, parameters)
 

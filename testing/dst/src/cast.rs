@@ -112,6 +112,7 @@ impl Cast {
             limits: UpdateLimits::uniform(1.0),
             max_rounds: plan.versions,
             privacy: None,
+            metrics: Default::default(),
             least_training_ms: TRAINING_MS / 4,
             hyperparameters: Hyperparameters { optimizer: settings.optimizer, ..Hyperparameters::default() },
             // Short enough for the progress check to see the study go on after it.

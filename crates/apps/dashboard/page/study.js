@@ -5,6 +5,7 @@ import { byId, byName, count, duration, fill, html, note, table } from "./dom.js
 
 const LEAST_BARS = 12;
 const MOST_ROWS = 6;
+const MOST_COUNTS = 25;
 
 /** A link to each study, if there are several. */
 export function drawStudies({ studies, status }) {
@@ -47,6 +48,48 @@ export function drawCurves({ status, history }) {
   if (status.privacy) return ["quality", "loss"].forEach((id) => Chart.empty(id, "Sites send no metrics in a study with differential privacy."));
   drawCurve("quality", ["auroc", "auprc"], history);
   drawCurve("loss", ["loss"], history);
+}
+
+/** The metrics that the study names: a table of the latest figures, and a chart of the chosen one. */
+export function drawMetrics({ status, history }) {
+  const named = status.metrics?.named ?? {};
+  const names = Object.keys(named);
+  document.querySelectorAll(".metrics").forEach((section) => (section.hidden = !names.length));
+  if (!names.length) return;
+  const choice = byId("metric");
+  if (String([...choice.options].map((option) => option.value)) !== String(names)) {
+    choice.replaceChildren(...names.map((name) => html("option", {}, name)));
+  }
+  fill("metrics", table(["Name", "Value"], names.map((name) => [name, describeFigure(named[name])]), ""));
+  const [name, figure] = [choice.value, named[choice.value]];
+  const counts = figure?.histogram?.counts ?? figure?.feature?.histogram;
+  const points = history.curve.filter((point) => Object.hasOwn(point.named, name)).map((point) => [point.version, point.named[name]]);
+  if (counts?.length) {
+    const chart = new Chart("metric-chart", integers(-0.5, counts.length - 0.5), integers(0, 1.15 * Math.max(1, ...counts)));
+    counts.forEach((records, cell) => chart.bar("training", [cell - 0.4, cell + 0.4], [0, records], `Bin ${cell}: ${count(records)}`));
+    chart.show(`The counts of ${name}`);
+  } else if (points.length) {
+    const values = points.map(([, value]) => value);
+    const [least, most] = [Math.min(...values), Math.max(...values)];
+    const room = 0.08 * (most - least || Math.abs(most) || 1);
+    const chart = new Chart("metric-chart", integers(0, Math.max(1, points.at(-1)[0])), numbers(least - room, most + room));
+    chart.line("training", points);
+    chart.show(`${name} by version`);
+  } else {
+    Chart.empty("metric-chart", "This metric has nothing to draw.");
+  }
+}
+
+function describeFigure(figure) {
+  if (!figure) return "Withheld, because too few sites reported it";
+  const short = (value) => (Number.isInteger(value) ? count(value) : String(Number(value.toPrecision(4))));
+  const { sum, mean, histogram, feature } = figure;
+  if (feature) return `count ${count(feature.count)}, mean ${short(feature.mean)}, variance ${short(feature.variance)}`;
+  if (!histogram) return short((sum ?? mean).value);
+  const { shape, counts } = histogram;
+  if (counts.length > MOST_COUNTS) return `${count(counts.reduce((all, records) => all + records))} in ${counts.length} cells`;
+  const rows = Map.groupBy(counts, (_, cell) => Math.floor(cell / shape.at(-1)));
+  return [...rows.values()].map((row) => `[${row.join(", ")}]`).join(" ");
 }
 
 export function drawTimes({ history }) {

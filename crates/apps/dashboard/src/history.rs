@@ -40,6 +40,8 @@ pub struct Point {
     auroc: Option<f64>,
     auprc: Option<f64>,
     loss: Option<f64>,
+    /// The sums and means that the charter names.
+    named: BTreeMap<String, f64>,
 }
 
 /// The course of one round. Each moment is in milliseconds since `began`.
@@ -101,7 +103,7 @@ impl History {
             Event::Invited { round, quorum, ref sites, .. } => {
                 self.begin(Round { round, began: at, quorum, invited: sites.len(), ..Round::default() })
             }
-            Event::Saved { version, metrics, .. } => {
+            Event::Saved { version, ref metrics, .. } => {
                 let Some(metrics) = metrics else { return };
                 let figure = |millionths: Option<u64>| millionths.map(|value| value as f64 / 1e6);
                 self.curve.push(Point {
@@ -109,6 +111,11 @@ impl History {
                     auroc: figure(metrics.auroc_millionths.map(u64::from)),
                     auprc: figure(metrics.auprc_millionths.map(u64::from)),
                     loss: figure(metrics.loss_millionths),
+                    named: metrics
+                        .named
+                        .iter()
+                        .filter_map(|(name, it)| Some((name.clone(), it.as_ref()?.value()?)))
+                        .collect(),
                 });
             }
             Event::Aborted { reason, .. } => *self.aborts.entry(reason).or_default() += 1,
@@ -217,7 +224,7 @@ mod tests {
         assert_eq!((&seen["rounds"][0]["ended_ms"], &seen["lines_read"]), (&json!(50), &json!(8)));
         assert_eq!(
             seen["curve"],
-            json!([{"version": 0, "auroc": Value::Null, "auprc": Value::Null, "loss": 1e-6}])
+            json!([{"version": 0, "auroc": Value::Null, "auprc": Value::Null, "loss": 1e-6, "named": {}}])
         );
     }
 

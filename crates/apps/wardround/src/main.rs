@@ -16,8 +16,8 @@ use tokio::runtime::{Builder, Runtime};
 use wardround_program::output::Output;
 
 use crate::commands::{
-    alliance, approve, audit, budget, cluster, completions, dashboard, dev, doctor, enrol, init, model, node,
-    plan, roster, sim, site, status, study,
+    alliance, approve, audit, budget, cluster, completions, dashboard, dev, doctor, enrol, init, metrics,
+    model, node, plan, roster, sim, site, status, study,
 };
 
 #[cfg(target_os = "linux")]
@@ -56,6 +56,8 @@ enum Command {
     Node(node::Args),
     /// Show how far the study has got
     Status(status::Args),
+    /// Show the pooled metrics of every saved version
+    Metrics(metrics::Args),
     /// Serve a page that shows the study, to a browser on this machine
     Dashboard(dashboard::Args),
     /// List and fetch saved models
@@ -104,6 +106,7 @@ async fn run(command: Command, output: Output) -> Result<()> {
         Command::Doctor(args) => doctor::run(args, output).await,
         Command::Node(args) => node::run(args).await,
         Command::Status(args) => status::run(args, output).await,
+        Command::Metrics(args) => metrics::run(args, output).await,
         Command::Dashboard(args) => dashboard::run(args, output).await,
         Command::Model(command) => model::run(command, output).await,
         Command::Audit(command) => audit::run(command, output).await,

@@ -67,6 +67,11 @@ impl SigningKey {
         Zeroizing::new([PKCS8_HEADER, self.0.as_bytes()].concat())
     }
 
+    /// A secret for one purpose, which lasts as long as this key and tells nothing about it.
+    pub fn derive_secret(&self, domain: &str) -> Zeroizing<[u8; 32]> {
+        Zeroizing::new(blake3::derive_key(domain, self.0.as_bytes()))
+    }
+
     /// Another key, which only a holder of this one can work out, and which tells nothing about this one.
     pub(crate) fn derive(&self, domain: &str, value: &impl Serialize) -> Self {
         let material = Zeroizing::new([self.seed(), &codec::encode(value)[..]].concat());

@@ -246,7 +246,7 @@ impl Unmasking {
             clipped_sites: mean.clipped_sites,
             clip_norm: encoding.clip().map(|norm| norm as f32),
             width: encoding.width(),
-            metrics: Metrics::from_sum(&mean.extra),
+            metrics: Metrics::from_sum(&mean.extra, &self.charter.metrics, self.uploads.len() as u32),
             storing_nodes: Vec::new(),
         };
         Ok(Unmasked { files, compact_step, new })

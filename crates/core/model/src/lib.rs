@@ -4,7 +4,6 @@
 
 mod compact;
 mod dtype;
-mod evaluation;
 mod file;
 mod layout;
 mod limits;
@@ -15,11 +14,12 @@ mod task;
 mod upload;
 
 pub use dtype::DType;
-pub use evaluation::{Evaluation, EvaluationError};
 pub use file::{Model, ModelError};
 pub use layout::{Layout, Tensor};
 pub use limits::{BeyondLimits, UpdateLimits};
-pub use metrics::Metrics;
+pub use metrics::{
+    BadMetric, Evaluation, EvaluationError, Figure, Measurement, MetricKind, MetricTerms, Metrics, Reporter,
+};
 pub use optimizer::{Adaptive, Optimizer, OptimizerError, OptimizerSettings, Real};
 pub use step::{Next, StepError};
 pub use task::{Task, Trained};

@@ -52,6 +52,12 @@ impl UpdateLimits {
         Self { max_abs_update, by_name: BTreeMap::new(), clip_norm: ClipNorm::default() }
     }
 
+    /// The limits of a study that trains nothing. They are the smallest that can be encoded, so a site whose trainer
+    /// changes a weight withdraws from the round.
+    pub fn no_training() -> Self {
+        Self { clip_norm: ClipNorm::None, ..Self::uniform(1e-30) }
+    }
+
     /// How far each element of this tensor may move.
     ///
     /// An integer or boolean tensor may be an index or a mask, which one site could otherwise rewrite for all. So it has 0,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wardround_privacy::Privacy;
 
-use crate::{Evaluation, Model};
+use crate::{Evaluation, MetricTerms, Model};
 
 /// One round's work.
 pub struct Task {
@@ -22,6 +22,8 @@ pub struct Task {
     pub least_time: Duration,
     /// Set in a study with differential privacy. If its unit is the patient, only clipped gradients are an update.
     pub privacy: Option<Privacy>,
+    /// The metrics that the trainer should report.
+    pub metrics: MetricTerms,
     /// Capacity to leave after the update, so that it can be encoded without being copied.
     pub spare_words: usize,
 }

@@ -18,7 +18,7 @@ pub struct FewValues {
 }
 
 impl Layout {
-    /// A round's encoding under the charter's `limits`, whose extra words are [`Evaluation::to_words`].
+    /// A round's encoding under the charter's `limits`, whose extra words are those of the loss and the scores.
     pub fn encoding(
         &self,
         limits: &UpdateLimits,

@@ -81,7 +81,7 @@ fn the_advice_for_batch_normalization_covers_every_layer_and_keeps_the_other_lim
 fn the_check_and_the_encoding_refuse_the_same_updates() {
     let (layout, limits) = (scalars(&["variance", "weight"]), limits(&[("var*", 100.0)]));
     let encoding = layout.encoding(&limits, &Calibration::default(), Weights::of([1])).unwrap();
-    let evaluation = wardround_model::Evaluation::to_words(None);
+    let evaluation = [0; wardround_model::Evaluation::WORDS];
     for (update, fits) in
         [([100.0, -1.0], true), ([100.005, 1.00005], true), ([100.02, 0.0], false), ([0.0, -1.0002], false)]
     {

@@ -273,7 +273,8 @@ impl Context {
 
     /// The same for a study that is known to have no differential privacy.
     pub fn encoding(&self, layout: &Layout, charter: &Charter) -> Result<Encoding, EncodingError> {
-        layout.encoding(&charter.limits, &self.calibration, self.weights)
+        let encoding = layout.encoding(&charter.limits, &self.calibration, self.weights)?;
+        Ok(encoding.with_more_extra_words(charter.metrics.named_words()))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signed, Statement, Time};
-use wardround_model::{Layout, Optimizer, UpdateLimits};
+use wardround_model::{BadMetric, Layout, MetricTerms, Optimizer, UpdateLimits};
 use wardround_privacy::{BadPrivacy, Privacy};
 
 use crate::{ForbiddenChange, Hyperparameters, Members, Series};
@@ -51,6 +51,8 @@ pub struct Charter {
     pub members: Members,
     /// Set if the root's signature covers further runs of this study.
     pub series: Option<Series>,
+    /// The figures that sites send beside their updates.
+    pub metrics: MetricTerms,
 }
 
 /// The settings in force. The operator chooses them, within the charter.
@@ -154,6 +156,12 @@ pub enum InvalidStudy {
         "sites send no metrics in a study with [privacy], so no target could be reached; remove [target]"
     )]
     PrivacyWithTarget,
+    #[error(
+        "sites send no metrics in a study with [privacy], because its epsilon would not cover them; remove [metrics]"
+    )]
+    PrivacyWithMetrics,
+    #[error(transparent)]
+    Metric(#[from] BadMetric),
     #[error("{0}; undo the change, or sign a new study")]
     Forbidden(#[from] ForbiddenChange),
 }
@@ -192,6 +200,11 @@ impl Charter {
     /// samples tells of its records.
     pub fn weight_of(&self, samples: u64) -> u32 {
         if self.privacy.is_some() { 1 } else { samples.min(self.max_weight.into()).max(1) as u32 }
+    }
+
+    /// Whether sites may change the model. A study that gathers statistics or scores a model does not.
+    pub fn trains(&self) -> bool {
+        self.limits != UpdateLimits::no_training()
     }
 
     /// Whether its noise, if it has any, gives the privacy that it promises.
@@ -249,6 +262,7 @@ impl Settings {
         }
         charter.hyperparameters.check_optimizer(&self.optimizer)?;
         charter.hyperparameters.check_trainer_settings(&self.trainer_settings)?;
+        charter.metrics.check()?;
         self.check_privacy(charter)
     }
 
@@ -260,6 +274,7 @@ impl Settings {
             }
             Some(_) if charter.least_training_ms == 0 => Err(InvalidStudy::PrivacyWithoutTime),
             Some(_) if self.target != Target::default() => Err(InvalidStudy::PrivacyWithTarget),
+            Some(_) if !charter.metrics.named.is_empty() => Err(InvalidStudy::PrivacyWithMetrics),
             _ => Ok(()),
         }
     }

@@ -1,6 +1,7 @@
 //! `study.toml`, and the defaults for all that it leaves out.
 
 mod limits;
+mod metrics;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -8,7 +9,7 @@ use std::{fs, io};
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Time};
-use wardround_model::{Model, ModelError, OptimizerError, OptimizerSettings};
+use wardround_model::{DType, Model, ModelError, OptimizerError, OptimizerSettings, Tensor};
 use wardround_privacy::{Privacy, Request, StudySize};
 
 pub use self::limits::{BadLimits, read_clip_norm};
@@ -33,8 +34,10 @@ const MAX_AMENDABLE: usize = 100;
 #[serde(deny_unknown_fields)]
 pub struct StudyFile {
     pub name: Name,
-    /// The first model. In the file it is relative to the file's folder.
-    pub model: PathBuf,
+    /// The first model. In the file it is relative to the file's folder. Only a study that trains nothing may have none.
+    pub model: Option<PathBuf>,
+    /// `false` makes this a study that only gathers metrics. Default: true.
+    pub train: Option<bool>,
     /// Versions to save.
     pub rounds: u64,
     /// How far the operator may raise `rounds`. Default: not at all.
@@ -51,7 +54,7 @@ pub struct StudyFile {
     /// No trainer is asked to stop before it has had this long. Default: a quarter of `expected_training_s`.
     pub least_training_s: Option<f64>,
     /// A number, or a table of numbers by tensor name pattern with a `default`.
-    pub max_abs_update: toml::Value,
+    pub max_abs_update: Option<toml::Value>,
     /// Default: [`usual_colluders`].
     pub colluders: Option<u32>,
     /// A site with more samples weighs this much. It is required, and is an option only so that the error can explain it.
@@ -73,6 +76,11 @@ pub struct StudyFile {
     pub spot_check_rate: Option<f64>,
     /// Turns differential privacy on.
     pub privacy: Option<Request>,
+    /// The kind of each named metric.
+    #[serde(default)]
+    pub metrics: toml::Table,
+    /// Whether sites send their counts without blurring them. Default: only in a study of one round.
+    pub exact_metrics: Option<bool>,
     #[serde(default)]
     pub graph: Graph,
     #[serde(default)]
@@ -141,6 +149,17 @@ pub enum StudyFileError {
     NoMaxSamples,
     #[error("in a study with [privacy], its `clip` does all the clipping; remove clip_norm")]
     ClipNormWithPrivacy,
+    #[error("model is missing; name the first model's file, or set train = false to gather only statistics")]
+    NoModel,
+    #[error(
+        "a study with train = false sends only metrics, and one with [privacy] sends none; remove one of them"
+    )]
+    PrivacyWithoutTraining,
+    #[error(
+        "in [metrics], `{0}` must be \"sum\", \"mean\", \"feature\", {{ kind = \"histogram\", shape = [3, 3] }} or \
+         {{ kind = \"feature\", range = [0, 100], bins = 20 }}"
+    )]
+    Metric(String),
     #[error(transparent)]
     Limits(#[from] BadLimits),
     #[error(transparent)]
@@ -155,7 +174,11 @@ impl StudyFile {
             .map_err(|error| StudyFileError::Unreadable { path: path.into(), error })?;
         let mut file: Self = toml::from_str(&text)
             .map_err(|error| StudyFileError::Syntax { path: path.into(), error: error.into() })?;
-        file.model = path.parent().unwrap_or(Path::new("")).join(&file.model);
+        file.model = file.model.map(|model| path.parent().unwrap_or(Path::new("")).join(model));
+        if !file.trains() {
+            // No mean of updates is taken, so the coordinator need not learn how many samples a site has.
+            file.max_samples.get_or_insert(1);
+        }
         Ok(file)
     }
 
@@ -171,7 +194,8 @@ impl StudyFile {
     /// One run of a series, as if it were a study by itself.
     pub fn of_run(&self, run: u32) -> Result<Self, StudyFileError> {
         let name = Series::name_of_run(&self.name, run).ok_or(StudyFileError::Runs)?;
-        let model = self.model.to_string_lossy().replace("{run}", &run.to_string()).into();
+        let of_run = |model: &PathBuf| model.to_string_lossy().replace("{run}", &run.to_string()).into();
+        let model = self.model.as_ref().map(of_run);
         Ok(Self { name, model, runs: None, ..self.clone() })
     }
 
@@ -218,6 +242,7 @@ impl StudyFile {
             answer_deadline_s: self.answer_deadline_s.unwrap_or(DEFAULT_ANSWER_DEADLINE_S),
             members: Members { sites: self.sites.clone(), readers: self.readers.clone() },
             series: None,
+            metrics: self.metric_terms()?,
         };
         settings.check(&charter)?;
         charter.privacy =
@@ -235,6 +260,9 @@ impl StudyFile {
     }
 
     fn privacy(&self, request: Request, charter: &Charter, model: &Model) -> Result<Privacy, StudyFileError> {
+        if !self.trains() {
+            return Err(StudyFileError::PrivacyWithoutTraining);
+        }
         if self.clip_norm.is_some() {
             return Err(StudyFileError::ClipNormWithPrivacy);
         }
@@ -248,10 +276,18 @@ impl StudyFile {
         Ok(Privacy::new(request, size).map_err(InvalidStudy::from)?)
     }
 
+    fn trains(&self) -> bool {
+        self.train.unwrap_or(true)
+    }
+
     fn first_model(&self) -> Result<Model, StudyFileError> {
-        let path = || self.model.clone();
-        let bytes =
-            fs::read(&self.model).map_err(|error| StudyFileError::Unreadable { path: path(), error })?;
+        let file = match &self.model {
+            Some(file) => file,
+            None if self.trains() => return Err(StudyFileError::NoModel),
+            None => return Ok(empty_model()),
+        };
+        let path = || file.clone();
+        let bytes = fs::read(file).map_err(|error| StudyFileError::Unreadable { path: path(), error })?;
         let model = Model::parse(bytes).and_then(|model| model.check_finite().map(|()| model));
         model.map_err(|error| StudyFileError::Model { path: path(), error })
     }
@@ -334,6 +370,11 @@ impl TargetTable {
             loss_millionths: millionths(self.loss, f64::MAX)?,
         })
     }
+}
+
+/// Stands in for the model of a study that has none, since every round starts from a version.
+fn empty_model() -> Model {
+    Model::from_tensors([(Tensor::new("nothing", [1], DType::F32), [0u8; 4])]).expect("one float is a model")
 }
 
 /// The values in a table and in the tables inside it, by names such as `settings.batch`.

@@ -176,6 +176,32 @@ fn a_charter_keeps_its_digest_through_json() {
     assert_eq!(read.digest(), charter.digest());
 }
 
+#[test]
+fn counts_are_exact_by_default_only_in_a_study_of_one_round() {
+    let is_exact = |text: &str| define(text, 0.0).unwrap().charter.metrics.exact;
+    let one_round = SMALLEST.replace("rounds = 100", "rounds = 1");
+    assert!(is_exact(&one_round) && is_exact(&format!("exact_metrics = true\n{SMALLEST}")));
+    assert!(!is_exact(SMALLEST) && !is_exact(&format!("max_rounds = 2\n{one_round}")));
+}
+
+#[test]
+fn metrics_that_cannot_be_pooled_are_refused_with_advice() {
+    let privacy = "[privacy]\nunit = 'hospital'\nepsilon = 8.0\ndelta = 1e-6\nclip = 1.0";
+    for (tail, advice) in [
+        ("[metrics]\nx = 'median'", "must be \"sum\""),
+        ("[metrics]\nloss = 'mean'", "rename the metric"),
+        ("[metrics]\n'a b' = 'mean'", "cannot name a metric"),
+        ("[metrics]\nx = { kind = 'histogram', shape = [4000000000, 4000000000, 9] }", "needs a shape"),
+        ("[metrics]\nx = { kind = 'feature', range = [1, 0], bins = 3 }", "two finite numbers that rise"),
+        ("[metrics]\nx = 'feature'", "set rounds = 1"),
+        (&format!("[metrics]\nx = 'mean'\n{privacy}"), "remove [metrics]"),
+        ("train = false", "remove max_abs_update"),
+    ] {
+        let error = define(&format!("{SMALLEST}\n{tail}"), 0.0).unwrap_err().to_string();
+        assert!(error.contains(advice), "{tail}: {error}");
+    }
+}
+
 const REFERENCE: &str = include_str!("../../../../docs/study-file.md");
 
 /// Every key that the table `prefix` accepts, and those of the tables inside it. The parser lists them when it is given

@@ -48,6 +48,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         limits: UpdateLimits::uniform(1.0),
         max_rounds: 100,
         privacy: None,
+        metrics: Default::default(),
         least_training_ms: 150_000,
         hyperparameters: Hyperparameters {
             trainer_settings: r#"{"batch":128}"#.into(),

@@ -4,7 +4,7 @@ use std::{fmt, thread};
 
 use bytes::Bytes;
 use wardround_identity::{Digest, Name};
-use wardround_model::{Evaluation, Model, Trained};
+use wardround_model::{Model, Reporter, Trained};
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::WithdrawalCause;
 use wardround_protocol::privacy::{Noised, Privacy};
@@ -40,8 +40,19 @@ pub(super) enum Contents {
 }
 
 pub(super) enum Work {
-    Learned { encoding: Encoding, weight: u32, rounding: Rounding, base: Model, trained: Trained },
-    Noised { encoding: NoisedEncoding, noised: Noised, charge: Charge },
+    Learned {
+        encoding: Encoding,
+        weight: u32,
+        rounding: Rounding,
+        base: Model,
+        trained: Trained,
+        reporter: Reporter,
+    },
+    Noised {
+        encoding: NoisedEncoding,
+        noised: Noised,
+        charge: Charge,
+    },
 }
 
 /// What [`MaskJob::run`] made. Its bytes are out of reach until the state machine has recorded them.
@@ -74,8 +85,8 @@ impl MaskJob {
 
     pub fn run(self) -> Masked {
         let (shape, bounds, encoded) = match self.work {
-            Work::Learned { encoding, weight, rounding, base, trained } => {
-                let metrics = Evaluation::to_words(trained.evaluation.as_ref());
+            Work::Learned { encoding, weight, rounding, base, trained, reporter } => {
+                let metrics = reporter.words(trained.evaluation.as_ref());
                 let encoded = encoding.encode(trained.update, &base, weight, &metrics, &rounding);
                 (encoding.shape(), encoding.bounds(weight), encoded)
             }

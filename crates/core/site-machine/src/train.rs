@@ -36,8 +36,10 @@ impl TrainJob {
             time_left,
             least_time: Duration::from_millis(invitation.charter.body.least_training_ms),
             privacy: invitation.charter.body.privacy,
+            metrics: invitation.charter.body.metrics.clone(),
             // The round's encoding is not known yet. Room that is never written takes no memory.
-            spare_words: layout.most_upload_words() - layout.parameters(),
+            spare_words: layout.most_upload_words() + invitation.charter.body.metrics.named_words()
+                - layout.parameters(),
             model,
         })
     }

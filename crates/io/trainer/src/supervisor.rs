@@ -176,8 +176,9 @@ impl Supervisor {
             exit = running.process.exit() => return Err(End::Crashed(exit)),
             job = self.inbox.next() => job?,
         };
-        let layout = task.model.layout().clone();
-        let answer = running.reader.answer(&layout, task.spare_words, task.privacy.map(|terms| terms.unit));
+        let (layout, metrics) = (task.model.layout().clone(), task.metrics.clone());
+        let unit = task.privacy.map(|terms| terms.unit);
+        let answer = running.reader.answer(&layout, &metrics, task.spare_words, unit);
         let instruct = async {
             // If a write fails, the reading side finds out why.
             let _ = running.writer.task(task, given).await;

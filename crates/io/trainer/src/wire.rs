@@ -3,6 +3,7 @@
 //! Each is a line of JSON, which says how many bytes follow it. Tensors go straight between the socket and
 //! their final place, so neither a model nor an update is ever held twice.
 
+use std::collections::BTreeMap;
 use std::io;
 
 use serde::{Deserialize, Serialize};
@@ -11,7 +12,7 @@ use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::time::Instant;
 use tracing::warn;
-use wardround_model::{Evaluation, Layout};
+use wardround_model::{Evaluation, Layout, Measurement, MetricKind, MetricTerms};
 use wardround_privacy::Unit;
 
 use crate::{Failure, Task, Trained};
@@ -39,14 +40,16 @@ impl Writer {
     /// Consumes the task, so that the model is not held while the trainer works.
     pub async fn task(&mut self, task: Task, given: Instant) -> io::Result<()> {
         let time_left = task.time_allowed(given.elapsed()).map(|allowed| allowed.as_secs_f64());
-        let Task { study, version, round, model, settings_json, privacy, .. } = task;
+        let Task { study, version, round, model, settings_json, privacy, metrics, .. } = task;
         let privacy = privacy.map(|terms| Clipping {
             unit: terms.unit,
             clip: terms.clip,
             max_samples: terms.clips_per_site,
         });
         let (study, settings, bytes) = (&study, &settings_json, model.bytes().len());
-        self.send(&ToTrainer::Task { study, version, round, settings, time_left, privacy, bytes }).await?;
+        let metrics = &metrics.named;
+        self.send(&ToTrainer::Task { study, version, round, settings, time_left, privacy, metrics, bytes })
+            .await?;
         self.0.write_all(model.bytes()).await
     }
 
@@ -83,14 +86,23 @@ impl Reader {
     pub async fn answer(
         &mut self,
         layout: &Layout,
+        metrics: &MetricTerms,
         spare_words: usize,
         unit: Option<Unit>,
     ) -> io::Result<Answer> {
-        let mut evaluation = None;
+        let mut evaluation = Evaluation::default();
         let result = loop {
             match self.receive().await? {
                 FromTrainer::Ready { samples } => return Ok(Answer::Skipped { samples }),
-                FromTrainer::Evaluation(head) => evaluation = self.evaluation(head).await?,
+                FromTrainer::Evaluation(head) => {
+                    let measured = self.evaluation(head).await?.unwrap_or_default();
+                    evaluation.set_loss_and_scores(measured);
+                }
+                FromTrainer::Metric { name, measurement } => {
+                    if let Err(error) = evaluation.report(metrics, name, measurement) {
+                        warn!("ignoring one of the trainer's metrics: {error}");
+                    }
+                }
                 FromTrainer::WrongShape { message } => break Err(Failure::WrongShape(message)),
                 FromTrainer::Exception { message } => break Err(Failure::Exception(message)),
                 FromTrainer::Update { values, per_patient } if values == layout.parameters() => {
@@ -98,6 +110,8 @@ impl Reader {
                     if unit == Some(Unit::Patient) && !per_patient {
                         break Err(Failure::NotPerPatient);
                     }
+                    warn_of_unreported(metrics, &evaluation);
+                    let evaluation = (evaluation != Evaluation::default()).then_some(evaluation);
                     break check_finite(&update, layout).map(|()| Trained { update, evaluation });
                 }
                 FromTrainer::Update { .. } => return Err(invalid("its update is not as long as the model")),
@@ -108,7 +122,7 @@ impl Reader {
 
     /// A bad evaluation is left out with a warning: it is no reason to waste the training.
     async fn evaluation(&mut self, head: EvaluationHead) -> io::Result<Option<Evaluation>> {
-        let mut evaluation = Evaluation::new(head.records, head.loss.map(|mean| mean * head.records as f64));
+        let mut evaluation = Evaluation::new(head.records, head.loss);
         for (mut left, positive) in [(head.positives, true), (head.negatives, false)] {
             while left > 0 {
                 let scores = self.floats(left.min(SCORES_AT_ONCE), 0).await?;
@@ -147,6 +161,7 @@ enum ToTrainer<'a> {
         settings: &'a str,
         time_left: Option<f64>,
         privacy: Option<Clipping>,
+        metrics: &'a BTreeMap<String, MetricKind>,
         bytes: usize,
     },
     Cancel,
@@ -168,6 +183,10 @@ enum FromTrainer {
         samples: u64,
     },
     Evaluation(EvaluationHead),
+    Metric {
+        name: String,
+        measurement: Measurement,
+    },
     Update {
         values: usize,
         /// The trainer's word that no patient moved the update by more than the clip over `max_samples`.
@@ -193,6 +212,17 @@ struct EvaluationHead {
 
 const LONGEST_LINE: u64 = 1 << 16;
 const SCORES_AT_ONCE: usize = 1 << 16;
+
+fn warn_of_unreported(metrics: &MetricTerms, evaluation: &Evaluation) {
+    let mut missing = metrics.named.keys().filter(|name| !evaluation.has_reported(name));
+    if let Some(first) = missing.next() {
+        warn!(
+            "the trainer did not report `{first}` and {} more of the study's metrics, so the round may withhold them \
+             from everyone; call task.report for each",
+            missing.count()
+        );
+    }
+}
 
 fn check_finite(mut update: &[f32], layout: &Layout) -> Result<(), Failure> {
     for tensor in layout.tensors() {
@@ -221,11 +251,15 @@ mod tests {
     fn nothing_that_a_trainer_writes_upsets_the_agent() {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build().unwrap();
         let layout = Layout::new(vec![Tensor::new("w", [2], DType::F32)]);
+        let named = [("m".into(), MetricKind::Histogram { shape: vec![2] })].into();
+        let metrics = MetricTerms { named, exact: false };
         // Four equals signs are a float of about 0.05.
         let answers = [
             concat!(
                 r#"{"kind":"evaluation","records":2,"loss":0.5,"positives":1,"negatives":1}"#,
                 "\n========",
+                r#"{"kind":"metric","name":"m","measurement":{"records":2,"value":0.5,"counts":[1,1]}}"#,
+                "\n",
                 r#"{"kind":"update","values":2}"#,
                 "\n========",
             ),
@@ -240,7 +274,7 @@ mod tests {
                 let write = async move { trainer.write_all(bytes).await };
                 let read = async {
                     let (mut reader, _writer) = split(agent);
-                    reader.ready().await.is_ok() && reader.answer(&layout, 3, None).await.is_ok()
+                    reader.ready().await.is_ok() && reader.answer(&layout, &metrics, 3, None).await.is_ok()
                 };
                 tokio::join!(write, read).1
             })

@@ -201,6 +201,7 @@ fn task() -> Task {
     let model = Model::from_tensors([(Tensor::new("w", [1], DType::F32), [0; 4])]).unwrap();
     Task {
         privacy: None,
+        metrics: Default::default(),
         study: "sepsis".into(),
         version: 3,
         round: 5,

@@ -123,7 +123,16 @@ impl Plot {
         let (encoding, elements) = (encoding(context, model), model.layout().parameters());
         let words_of = |value: f32| {
             let rounding = Rounding { seed: 0, split_key: [0; 32].into() };
-            encoding.encode(vec![value; elements], &ZeroModel, 10, &[0; 1032], &rounding).unwrap().words
+            encoding
+                .encode(
+                    vec![value; elements],
+                    &ZeroModel,
+                    10,
+                    &[0; wardround_model::Evaluation::WORDS],
+                    &rounding,
+                )
+                .unwrap()
+                .words
         };
         let (honest, at_bound, histograms) =
             (words_of(1.04 * STEP), words_of(1.0), encoding.histogram_words());

@@ -33,5 +33,5 @@ impl World {
 /// they need not be rounded as the agent's are.
 pub fn words_of(encoding: &Encoding, update: Vec<f32>, weight: u32) -> Option<Vec<u32>> {
     let rounding = Rounding { seed: 0, split_key: [0; 32].into() };
-    Some(encoding.encode(update, &ZeroModel, weight, &Evaluation::to_words(None), &rounding).ok()?.words)
+    Some(encoding.encode(update, &ZeroModel, weight, &[0; Evaluation::WORDS], &rounding).ok()?.words)
 }

@@ -82,7 +82,7 @@ impl Monitor {
             retry_blocked: retry_wait.is_some(),
             retry_wait,
             coverage: study.and_then(|study| study.coverage(online_sites, self.training_kept(study.digest))),
-            metrics: study.and_then(|study| study.metrics),
+            metrics: study.and_then(|study| study.metrics.clone()),
             sites_enrolled,
             sites_online,
             standings,

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use wardround_identity::{Approvals, Kit, Name, Role, Signed};
-use wardround_model::UpdateLimits;
+use wardround_model::{MetricTerms, UpdateLimits};
 use wardround_program::files;
 use wardround_program::output::Output;
 use wardround_protocol::{Charter, Hyperparameters, Members, Series, runs_of};
@@ -108,6 +108,7 @@ pub fn in_plain_words(charter: &Charter) -> String {
         members,
         series,
         privacy,
+        metrics,
     } = charter;
     let (members, series) =
         (describe_members(members), series.as_ref().map(describe_series).unwrap_or_default());
@@ -165,6 +166,13 @@ pub fn in_plain_words(charter: &Charter) -> String {
             ),
         ),
     };
+    let movement = if charter.trains() {
+        movement
+    } else {
+        "- The study trains nothing. A hospital sends only its metrics, and withdraws if its trainer changes a weight.".into()
+    };
+    let metrics =
+        if privacy.is_some() { "- A hospital sends none.".into() } else { describe_metrics(metrics) };
     format!(
         "The study {name}, signed by the alliance's root at {signed_at}.\n\
          Its charter has the digest {digest}.\n\
@@ -173,6 +181,9 @@ pub fn in_plain_words(charter: &Charter) -> String {
          \n\
          Privacy\n\
          {protection}\n\
+         \n\
+         Metrics\n\
+         {metrics}\n\
          \n\
          Training\n\
          - It starts from a model of {model_bytes} bytes, with the hash {first_model}.\n\
@@ -185,6 +196,24 @@ pub fn in_plain_words(charter: &Charter) -> String {
          How far one hospital may move the model\n\
          {movement}",
         digest = charter.digest(),
+    )
+}
+
+fn describe_metrics(MetricTerms { named, exact }: &MetricTerms) -> String {
+    let named: String =
+        named.iter().map(|(name, kind)| format!("- It sends `{}`: {kind}.\n", name.escape_debug())).collect();
+    let counts = if *exact {
+        "Counts are exact. The sums of two rounds or studies that differ in one hospital give that hospital's own figures, \
+         and many sums can be solved for every hospital's."
+    } else {
+        "The agent moves each count by a secret amount of about its square root, so that many rounds cannot be solved \
+         for the exact count. Its rough size can still be worked out."
+    };
+    format!(
+        "- A hospital sends its loss and histograms of its scores, if its trainer reports them.\n\
+         {named}\
+         - These are masked like the update. Every member of the study can read the pooled figures.\n\
+         - {counts}"
     )
 }
 

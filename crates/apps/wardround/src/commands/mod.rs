@@ -11,6 +11,7 @@ pub mod dev;
 pub mod doctor;
 pub mod enrol;
 pub mod init;
+pub mod metrics;
 pub mod model;
 pub mod node;
 pub mod plan;

@@ -67,7 +67,7 @@ fn encoded(site: usize) -> Vec<u8> {
             plants::update(site),
             &zeros(plants::PARAMETERS),
             7,
-            &Evaluation::to_words(None),
+            &[0; Evaluation::WORDS],
             &wardround_secagg::encoding::Rounding { seed: 0, split_key: [0; 32].into() },
         )
         .unwrap();

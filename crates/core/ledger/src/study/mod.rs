@@ -242,16 +242,17 @@ impl Study {
             sites,
             clipped_sites,
             clip_norm,
-            metrics,
+            metrics: metrics.clone(),
             epsilon_spent: self.privacy_spent().map(|spent| spent.epsilon_spent),
         });
         self.versions.push(version);
         self.strict_mode.note_version(version.number);
         (self.optimizer_state, self.compact_step) = (optimizer_state, compact_step);
         self.calibration = self.opened_sums.note_saved(calibration);
-        self.metrics = metrics.or(self.metrics);
+        let has_reached_target = metrics.as_ref().is_some_and(|it| reached(&self.settings.target, it));
+        self.metrics = metrics.or(self.metrics.take());
         self.attempts = Attempts::default();
-        if metrics.is_some_and(|metrics| reached(&self.settings.target, &metrics)) {
+        if has_reached_target {
             self.finish(audit);
         }
         self.between_rounds(audit);

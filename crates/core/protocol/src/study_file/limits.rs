@@ -13,6 +13,10 @@ const MAX_PATTERNS: usize = 100;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BadLimits {
+    #[error("max_abs_update is missing; set it to the furthest that one site may move a weight in a round")]
+    Missing,
+    #[error("no weight moves in a study with train = false; remove max_abs_update and clip_norm")]
+    WithoutTraining,
     #[error(
         "max_abs_update must be a number, or a table of numbers by tensor name with a default, \
          as in {{ default = 1.0, \"*.running_var\" = 100.0 }}"
@@ -34,7 +38,11 @@ pub enum BadLimits {
 impl StudyFile {
     /// The limits that this file asks for. [`Settings::check`](crate::Settings::check) checks their numbers.
     pub fn limits(&self) -> Result<UpdateLimits, BadLimits> {
-        let mut by_name = match &self.max_abs_update {
+        if !self.trains() {
+            let is_unset = self.max_abs_update.is_none() && self.clip_norm.is_none();
+            return if is_unset { Ok(UpdateLimits::no_training()) } else { Err(BadLimits::WithoutTraining) };
+        }
+        let mut by_name = match self.max_abs_update.as_ref().ok_or(BadLimits::Missing)? {
             Value::Table(table) => limits_by_name(table)?,
             single => [("default".into(), number(single).ok_or(BadLimits::MaxAbsUpdate)?)].into(),
         };

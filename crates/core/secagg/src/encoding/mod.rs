@@ -158,6 +158,11 @@ impl Encoding {
         self.shape().histogram_words()
     }
 
+    /// The same encoding with room for `more` extra words.
+    pub fn with_more_extra_words(self, more: usize) -> Self {
+        Self { extra_words: self.extra_words + more, ..self }
+    }
+
     /// What an inquest needs to know of an upload's layout.
     pub fn shape(&self) -> Shape {
         Shape {

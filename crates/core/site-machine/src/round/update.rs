@@ -8,7 +8,7 @@ use std::mem;
 
 use bytes::Bytes;
 use wardround_identity::Digest;
-use wardround_model::Model;
+use wardround_model::{Model, Reporter};
 use wardround_protocol::{Placement, SiteMessage, Upload, Withdrawal, WithdrawalCause};
 use wardround_secagg::encoding::{Rounding, UploadFormat};
 
@@ -150,7 +150,14 @@ impl Round {
             (UploadFormat::Learned(encoding), Contents::Plain(trained)) => {
                 let seed = rounding_seed(&turn.me.name, self.invited.invitation().base.number);
                 let rounding = Rounding { seed, split_key: secrets.split_key() };
-                Work::Learned { encoding, weight: turn.write_ahead.weight, rounding, base, trained }
+                let charter = self.invited.charter();
+                let reporter = Reporter {
+                    terms: charter.metrics.clone(),
+                    honest_sites: charter.least_quorum.saturating_sub(charter.colluders),
+                    site_secret: turn.me.key.derive_secret("wardround metric blur v1"),
+                    round_secret: secrets.split_key(),
+                };
+                Work::Learned { encoding, weight: turn.write_ahead.weight, rounding, base, trained, reporter }
             }
             (UploadFormat::Noised(encoding), Contents::Noised(noised)) => {
                 let charge = Charge {

@@ -80,6 +80,7 @@ impl Play {
             limits: UpdateLimits::uniform(1.0),
             max_rounds: 100,
             privacy: None,
+            metrics: Default::default(),
             least_training_ms: 0,
             // Wide enough that a test can tell sites different settings without leaving the charter.
             hyperparameters: Hyperparameters {

@@ -101,7 +101,9 @@ impl Study {
         reference.mask(&mut expected, first_histogram, place, &cohort);
 
         play.tell(site, Stage::Upload, [SiteEvent::Placement(play.placement(formed, site))]);
-        let (round, trained) = (play.invitation.round, Trained { update, evaluation: None });
+        // The words of an evaluation on no records are all zero.
+        let (round, trained) =
+            (play.invitation.round, Trained { update, evaluation: Evaluation::new(0, None).ok() });
         play.step(site, Input::Trained { round, base: play.model.clone(), trained });
         let upload = play.sent.uploads[&site].bytes.as_ref().unwrap();
         assert_eq!(upload.len(), 4 * expected.len());
@@ -153,8 +155,7 @@ fn encoded(
     let seed = *Digest::of_value("wardround rounding seed v1", &named).as_bytes().first_chunk().unwrap();
     let rounding = Rounding { seed: u32::from_le_bytes(seed), split_key: reference.split_key().into() };
     let (encoding, weight) = (play.encoding(formed), play.sent.deals[&site].dealing.body.weight);
-    let encoded =
-        encoding.encode(update, &play.model, weight, &Evaluation::to_words(None), &rounding).unwrap();
+    let encoded = encoding.encode(update, &play.model, weight, &[0; Evaluation::WORDS], &rounding).unwrap();
     (encoded.words, encoding.histogram_words().start)
 }
 

@@ -211,6 +211,7 @@ pub fn charter() -> Charter {
         limits: UpdateLimits::uniform(0.1),
         max_rounds: 10,
         privacy: None,
+        metrics: Default::default(),
         least_training_ms: 150_000,
         hyperparameters: Hyperparameters {
             trainer_settings: "{\"note\":\n\"é\"}".into(),

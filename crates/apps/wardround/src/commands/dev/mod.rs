@@ -4,7 +4,6 @@
 //! interrupted. It never restarts a node or a site, so that faults can be tried too.
 
 mod folder;
-mod history;
 mod sites;
 mod trial;
 

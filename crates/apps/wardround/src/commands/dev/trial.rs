@@ -16,8 +16,8 @@ use wardround_program::files;
 use wardround_program::output::Output;
 use wardround_protocol::{AuditQuery, Event, Line, NewStudy};
 
-use super::history::{Row, Scores};
 use super::sites::{Failure, Report, Sites};
+use crate::commands::metrics::Row;
 use crate::commands::status;
 
 pub struct Trial {
@@ -117,11 +117,9 @@ impl Trial {
             }
             for event in self.new_events(&mut next_line).await? {
                 match event {
-                    Event::Saved { round, version, sites, clipped_sites, metrics, .. } => {
-                        let (study, sites) = (self.study.clone(), sites.len());
+                    Event::Saved { .. } => {
                         let seconds = began.elapsed().as_millis() as f64 / 1e3;
-                        let scores = metrics.map(Scores::from).unwrap_or_default();
-                        let row = Row { study, version, round, seconds, sites, clipped_sites, scores };
+                        let row = Row::of(&self.study, seconds, &event).expect("it is a saved version");
                         writeln!(history, "{}", serde_json::to_string(&row)?)?;
                         self.output.print(&row, &row)?;
                         (self.aborts, self.has_trainer_failed) = (0, false);

@@ -61,6 +61,7 @@ pub fn first_task(study: &Definition, time_left: Option<Duration>) -> Task {
         time_left,
         least_time: Duration::from_millis(charter.least_training_ms),
         privacy: charter.privacy,
+        metrics: charter.metrics.clone(),
         spare_words: 0,
     }
 }

@@ -31,6 +31,7 @@ for task in wardround.connect(samples=len(labels)):
 
     risk = predict(weights, features)
     task.evaluate(labels, risk, loss=-np.log(np.where(labels, risk, 1 - risk)).mean())
+    task.report(accuracy=(risk > 0.5) == labels)  # any metric that study.toml names under [metrics]
 
     for _ in range(task.settings["steps"]):
         error = predict(weights, features) - labels

@@ -14,7 +14,7 @@ use wardround_protocol::privacy::Privacy;
 use wardround_protocol::{Coverage, Mode, NodeStatus, PrivacySpent, Stage, Standing, Status};
 
 use self::waiting::Waiting;
-use crate::commands::cluster;
+use crate::commands::{cluster, metrics};
 use crate::session::{Session, StudySession, obvious_study};
 
 #[derive(clap::Args)]
@@ -170,6 +170,7 @@ fn describe(status: &Status) -> String {
         ("aborts", status.aborts.as_ref().filter(|_| !status.finished).map(ToString::to_string)),
         ("mode", (status.mode == Mode::Strict).then(|| STRICT.into())),
         ("model", quality(status)),
+        ("metrics", named_metrics(status)),
         ("privacy", status.privacy.as_ref().map(privacy)),
         ("clipping", status.encoding.describe_clipping()),
         ("repeats", status.encoding.describe_repeats()),
@@ -239,7 +240,7 @@ fn training(coverage: &Coverage) -> Option<String> {
 }
 
 fn quality(status: &Status) -> Option<String> {
-    let metrics = status.metrics.as_ref()?;
+    let metrics = status.metrics.as_ref().filter(|metrics| metrics.sites > 0)?;
     let figures = [
         ("AUROC", metrics.auroc_millionths.map(u64::from)),
         ("AUPRC", metrics.auprc_millionths.map(u64::from)),
@@ -250,6 +251,12 @@ fn quality(status: &Status) -> Option<String> {
         .filter_map(|(name, value)| Some(format!("{name} {:.4}, ", value? as f64 / 1e6)))
         .collect();
     Some(format!("{figures}evaluated on {} records at {} sites", metrics.records, metrics.sites))
+}
+
+fn named_metrics(status: &Status) -> Option<String> {
+    let named = status.metrics.iter().flat_map(|metrics| &metrics.named);
+    let lines = Vec::from_iter(named.map(|(name, figure)| metrics::describe(name, figure.as_ref())));
+    (!lines.is_empty()).then(|| lines.join("\n         "))
 }
 
 fn cluster(status: &Status) -> String {

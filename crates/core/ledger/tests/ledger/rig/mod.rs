@@ -93,6 +93,7 @@ impl Rig {
             limits: UpdateLimits::uniform(1.0),
             max_rounds: 1_000,
             privacy: None,
+            metrics: Default::default(),
             least_training_ms: 250,
             hyperparameters: Hyperparameters {
                 amendable: [("expected_training_s".into(), Range::new(1.0, 600.0))].into(),

@@ -108,7 +108,7 @@ impl Rig {
                 update,
                 &self.model,
                 WEIGHT,
-                &Evaluation::to_words(None),
+                &[0; Evaluation::WORDS],
                 &Rounding { seed: own.ring_index, split_key: self.secrets(site).split_key() },
             )
             .unwrap()

@@ -1,0 +1,140 @@
+//! `wardround metrics`: a study's history, with the pooled metrics of each saved version.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::Result;
+use serde::Serialize;
+use serde_json::{Value, json};
+use wardround_identity::{Name, Time};
+use wardround_model::{Figure, Metrics};
+use wardround_program::output::Output;
+use wardround_protocol::{Event, Line};
+
+use crate::commands::audit;
+use crate::session::StudySession;
+
+#[derive(clap::Args)]
+#[command(
+    after_help = "With --json it prints a line for each version, which `python -m wardround.export` turns into CSV, TensorBoard or MLflow."
+)]
+pub struct Args {
+    #[command(flatten)]
+    session: StudySession,
+}
+
+pub async fn run(Args { session }: Args, output: Output) -> Result<()> {
+    let (study, client) = session.open().await?;
+    let (mut started, mut rows) = (Time(0), Vec::new());
+    let mut read = |line: &[u8]| {
+        let line: Line = serde_json::from_slice(line)?;
+        if line.study.as_ref() == Some(&study) {
+            if let Event::StudyStarted { .. } = line.event {
+                started = line.at;
+            }
+            rows.extend(Row::of(&study, line.at.since(started).as_secs_f64(), &line.event));
+        }
+        Ok(())
+    };
+    audit::each_line(&client, true, &mut read).await?;
+    rows.iter().try_for_each(|row| output.print(row, row))
+}
+
+/// One saved version. It is a line of this command's output, and of the history that `dev` writes.
+#[derive(Serialize)]
+pub struct Row {
+    study: Name,
+    version: u64,
+    round: u64,
+    /// Since the study started.
+    seconds: f64,
+    /// How many sites' updates were counted, and how many of those were scaled down.
+    sites: usize,
+    clipped_sites: u32,
+    /// This and all below are about the model that the round started from, which is the version before the row's.
+    loss: Option<f64>,
+    auroc: Option<f64>,
+    auprc: Option<f64>,
+    records: Option<u64>,
+    #[serde(flatten)]
+    named: Named,
+}
+
+impl Row {
+    /// `None` unless the event is the saving of a version.
+    pub fn of(study: &Name, seconds: f64, event: &Event) -> Option<Self> {
+        let &Event::Saved { round, version, ref sites, clipped_sites, ref metrics, .. } = event else {
+            return None;
+        };
+        let metrics = metrics.as_ref();
+        Some(Self {
+            study: study.clone(),
+            version,
+            round,
+            seconds,
+            sites: sites.len(),
+            clipped_sites,
+            loss: metrics.and_then(Metrics::loss),
+            auroc: metrics.and_then(Metrics::auroc),
+            auprc: metrics.and_then(Metrics::auprc),
+            records: metrics.map(|metrics| metrics.records).filter(|&records| records > 0),
+            named: Named(metrics.map(|metrics| metrics.named.clone()).unwrap_or_default()),
+        })
+    }
+}
+
+impl fmt::Display for Row {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { study, version, seconds, sites, clipped_sites, .. } = self;
+        write!(f, "{study}: version {version:<3} {seconds:>6.1} s  {sites} sites")?;
+        for (name, score) in [("loss", self.loss), ("AUROC", self.auroc), ("AUPRC", self.auprc)] {
+            if let Some(score) = score {
+                write!(f, "  {name} {score:.4}")?;
+            }
+        }
+        let is_long = |figure: &Option<Figure>| matches!(figure, Some(Figure::Feature { .. }));
+        for (name, figure) in self.named.0.iter().filter(|(_, figure)| !is_long(figure)) {
+            write!(f, "  {}", describe(name, figure.as_ref()))?;
+        }
+        if *clipped_sites > 0 {
+            write!(f, "  ({clipped_sites} clipped)")?;
+        }
+        for (name, figure) in self.named.0.iter().filter(|(_, figure)| is_long(figure)) {
+            write!(f, "\n  {}", describe(name, figure.as_ref()))?;
+        }
+        Ok(())
+    }
+}
+
+/// A named metric and its figure, for people.
+pub fn describe(name: &str, figure: Option<&Figure>) -> String {
+    match figure {
+        Some(figure) => format!("{name} {figure}"),
+        None => format!("{name} withheld (too few sites reported it)"),
+    }
+}
+
+/// In a row, a sum or a mean is a plain number, and a histogram is an array of its shape.
+struct Named(BTreeMap<String, Option<Figure>>);
+
+impl Serialize for Named {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_map(self.0.iter().map(|(name, figure)| (name, figure.as_ref().map(plain))))
+    }
+}
+
+fn plain(figure: &Figure) -> Value {
+    match figure {
+        Figure::Sum { value } | Figure::Mean { value, .. } => json!(value),
+        Figure::Histogram { shape, counts } => {
+            let cells = Vec::from_iter(counts.iter().map(|count| json!(count)));
+            let nest = |cells: Vec<Value>, &side: &u32| {
+                cells.chunks(side.max(1) as usize).map(Value::from).collect()
+            };
+            shape.iter().skip(1).rev().fold(cells, nest).into()
+        }
+        Figure::Feature { count, mean, variance, histogram } => {
+            json!({ "count": count, "mean": mean, "variance": variance, "histogram": histogram })
+        }
+    }
+}

@@ -1,0 +1,139 @@
+//! What one site measured on the version that it received.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use serde::Deserialize;
+
+use super::limbs::{COUNT_LIMIT, COUNT_WORDS, TOTAL_WORDS, VALUE_LIMIT};
+use super::terms::HEAD_WORDS;
+use super::{MetricKind, MetricTerms};
+
+/// One site's measurements. They leave the site only inside the masked sum. The default has measured nothing.
+#[derive(Clone, Default, PartialEq)]
+pub struct Evaluation {
+    pub(super) loss: Option<Measurement>,
+    /// The histograms of the positive and of the negative records' scores.
+    pub(super) scores: Option<[Vec<u64>; 2]>,
+    pub(super) named: BTreeMap<String, Measurement>,
+}
+
+/// One site's figures for one named metric. Those that its kind does not have are ignored.
+#[derive(Clone, Default, PartialEq, Deserialize)]
+#[serde(default)]
+pub struct Measurement {
+    /// The number of records behind a mean or a feature.
+    pub records: u64,
+    /// The sum, or the mean.
+    pub value: f64,
+    /// The mean of a feature's squared distances from its mean.
+    pub variance: f64,
+    /// A histogram, in row-major order.
+    pub counts: Vec<u64>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EvaluationError {
+    #[error(
+        "the loss is negative, not a number or above a million a record; report a finite loss of 0 or more"
+    )]
+    Loss,
+    #[error("a score is not between 0 and 1; report probabilities, not logits")]
+    Score,
+    #[error("the study's [metrics] has no `{}`", .0.escape_debug())]
+    Undeclared(String),
+    #[error("`{0}` has {1} counts, and the study's [metrics] gives it {2}")]
+    Cells(String, usize, usize),
+    #[error("`{0}` is out of range; values must be below 1e19 in size, and counts below 1e14")]
+    OutOfRange(String),
+}
+
+impl Evaluation {
+    /// Bins in each of the two score histograms.
+    pub const BINS: usize = 512;
+    /// The words of the loss and the scores, which every upload has. Those of the named metrics follow them.
+    pub const WORDS: usize = HEAD_WORDS + COUNT_WORDS + TOTAL_WORDS + Self::SCORE_WORDS;
+    pub(super) const SCORE_WORDS: usize = HEAD_WORDS + 2 * Self::BINS;
+
+    /// An evaluation on `records` records, with the mean of their losses if it was measured.
+    ///
+    /// A site with no records has nothing to add to the loss or the scores, and counts as having reported both.
+    pub fn new(records: u64, loss: Option<f64>) -> Result<Self, EvaluationError> {
+        if records == 0 {
+            let (loss, scores) = (Some(Measurement::default()), Some(Self::no_scores()));
+            return Ok(Self { loss, scores, ..Self::default() });
+        }
+        if loss.is_some_and(|loss| !(0.0..=1e6).contains(&loss)) {
+            return Err(EvaluationError::Loss);
+        }
+        if records >= COUNT_LIMIT {
+            return Err(EvaluationError::OutOfRange("records".into()));
+        }
+        let loss = loss.map(|value| Measurement { records, value, ..Measurement::default() });
+        Ok(Self { loss, ..Self::default() })
+    }
+
+    /// Adds each record's predicted probability and whether it is truly positive.
+    pub fn with_scores(
+        mut self,
+        scores: impl IntoIterator<Item = (f64, bool)>,
+    ) -> Result<Self, EvaluationError> {
+        for (score, positive) in scores {
+            self.scores.get_or_insert_with(Self::no_scores)[usize::from(!positive)][Self::bin(score)?] += 1;
+        }
+        Ok(self)
+    }
+
+    /// Takes the loss and the scores of `other`, and keeps its own named metrics.
+    pub fn set_loss_and_scores(&mut self, other: Self) {
+        (self.loss, self.scores) = (other.loss, other.scores);
+    }
+
+    /// Sets one of the metrics that `terms` name.
+    pub fn report(
+        &mut self,
+        terms: &MetricTerms,
+        name: String,
+        measurement: Measurement,
+    ) -> Result<(), EvaluationError> {
+        let Some(cells) = terms.named.get(&name).map(MetricKind::cells) else {
+            return Err(EvaluationError::Undeclared(name));
+        };
+        let Measurement { records, value, variance, counts } = &measurement;
+        if counts.len() != cells {
+            return Err(EvaluationError::Cells(name, counts.len(), cells));
+        }
+        let fits = value.abs() < VALUE_LIMIT
+            && (0.0..VALUE_LIMIT * VALUE_LIMIT).contains(variance)
+            && counts.iter().chain([records]).all(|&count| count < COUNT_LIMIT);
+        if !fits {
+            return Err(EvaluationError::OutOfRange(name));
+        }
+        self.named.insert(name, measurement);
+        Ok(())
+    }
+
+    pub fn has_reported(&self, name: &str) -> bool {
+        self.named.contains_key(name)
+    }
+
+    /// The bin of a probability: `floor(256 * (1 + z / (|z| + 8)))`, where `z` is its logit, held within ±1000.
+    /// Bins of equal width would lump together the low scores that a rare disease gives nearly everyone.
+    pub fn bin(score: f64) -> Result<usize, EvaluationError> {
+        if !(0.0..=1.0).contains(&score) {
+            return Err(EvaluationError::Score);
+        }
+        let logit = (score / (1.0 - score)).ln().clamp(-1000.0, 1000.0);
+        Ok(((1.0 + logit / (logit.abs() + 8.0)) * (Self::BINS / 2) as f64) as usize)
+    }
+
+    fn no_scores() -> [Vec<u64>; 2] {
+        [vec![0; Self::BINS], vec![0; Self::BINS]]
+    }
+}
+
+impl fmt::Debug for Evaluation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Evaluation(redacted)")
+    }
+}

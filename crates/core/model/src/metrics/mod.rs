@@ -1,0 +1,16 @@
+//! Metrics: what sites measure on their records, and send under the same mask as their updates.
+//!
+//! A charter declares them in its [`MetricTerms`]. A trainer's [`Evaluation`] becomes words of its upload, and the sum
+//! of those words becomes the alliance's [`Metrics`]. `docs/metrics.md` is the specification.
+
+mod blur;
+mod evaluation;
+mod limbs;
+mod pooled;
+mod terms;
+mod words;
+
+pub use evaluation::{Evaluation, EvaluationError, Measurement};
+pub use pooled::{Figure, Metrics};
+pub use terms::{BadMetric, MetricKind, MetricTerms};
+pub use words::Reporter;

@@ -1,0 +1,135 @@
+//! A site's evaluation as words of its upload.
+
+use num_bigint::BigInt;
+use zeroize::Zeroizing;
+
+use super::blur::{Blur, resample};
+use super::limbs::{self, COUNT_WORDS, SQUARES_WORDS, TOTAL_WORDS, UNIT_BITS};
+use super::terms::HEAD_WORDS;
+use super::{Evaluation, Measurement, MetricKind, MetricTerms};
+
+/// One site in one round, as far as its metrics go.
+pub struct Reporter {
+    pub terms: MetricTerms,
+    /// The least quorum less the colluders: the fewest honest sites in any sum.
+    pub honest_sites: u32,
+    /// Secret, and the same in every round and study, so that the blur cannot be averaged away.
+    pub site_secret: Zeroizing<[u8; 32]>,
+    /// Secret, and new in each round.
+    pub round_secret: Zeroizing<[u8; 32]>,
+}
+
+/// The chance that a round's sum shows a metric which only one or two honest sites reported.
+const EXPOSURE_RISK: f64 = 1e-6;
+/// A bin of scores has one word. No class has more records than this, so the sum over 4,096 sites cannot wrap.
+const MOST_SCORES: u64 = (1 << 20) - 1;
+
+impl Reporter {
+    /// The loss, the scores, and the named metrics in the order of their names.
+    pub fn words(&self, evaluation: Option<&Evaluation>) -> Vec<u32> {
+        let nothing = Evaluation::default();
+        let Evaluation { loss, scores, named } = evaluation.unwrap_or(&nothing);
+        let mut words =
+            self.or_cover("loss", MetricKind::Mean.words(), loss.as_ref().map(|it| self.loss(it)));
+        words.extend(self.or_cover(
+            "auroc",
+            Evaluation::SCORE_WORDS,
+            scores.as_ref().map(|it| self.scores(it)),
+        ));
+        for (name, kind) in &self.terms.named {
+            let reported = named.get(name).map(|it| named_words(kind, it, self.blur(name)));
+            words.extend(self.or_cover(name, kind.words(), reported));
+        }
+        words
+    }
+
+    /// The words of a metric that this site reported, or else what it sends in their place.
+    ///
+    /// If it always sent zeros, the sum could be one hospital's own figure. No count of the reporting sites could stop
+    /// that, because any site can forge a count under its mask. So it may send random words, which make the sum unreadable
+    /// for everyone. The chance is set so that some site nearly always does when all but two honest sites are silent, and
+    /// one silent site in a large round seldom costs the others their figure.
+    fn or_cover(&self, metric: &str, length: usize, reported: Option<Vec<u32>>) -> Vec<u32> {
+        reported.unwrap_or_else(|| {
+            let silent_sites = self.honest_sites.saturating_sub(2).max(1);
+            let mut draws = self.draws(metric);
+            let covers = fraction(draws()) >= EXPOSURE_RISK.powf(1.0 / f64::from(silent_sites));
+            (0..length).map(|_| if covers { draws() } else { 0 }).collect()
+        })
+    }
+
+    fn loss(&self, loss: &Measurement) -> Vec<u32> {
+        let mut words = head(loss.records > 0);
+        write_mean(loss.value, self.blur("loss").count(0, loss.records), &mut words);
+        words
+    }
+
+    /// Each class is blurred as a whole. Blurring each of its many bins would drown the AUROC.
+    fn scores(&self, classes: &[Vec<u64>; 2]) -> Vec<u32> {
+        let totals = [0, 1].map(|class| classes[class].iter().sum::<u64>());
+        let blurred = [0, 1].map(|class| self.blur("auroc").count(class, totals[class]));
+        let shrink = (MOST_SCORES as f64 / blurred[0].max(blurred[1]) as f64).min(1.0);
+        let (mut words, mut draws) = (head(totals != [0, 0]), self.draws("auroc"));
+        for (histogram, total) in classes.iter().zip(blurred) {
+            let counts = resample(histogram, (total as f64 * shrink) as u64, fraction(draws()));
+            words.extend(counts.map(|count| count as u32));
+        }
+        words
+    }
+
+    fn blur<'a>(&'a self, metric: &'a str) -> Blur<'a> {
+        Blur { secret: (!self.terms.exact).then_some(&self.site_secret), metric }
+    }
+
+    /// This round's secret random words for one metric.
+    fn draws(&self, metric: &str) -> impl FnMut() -> u32 + use<> {
+        let mut hasher = blake3::Hasher::new_derive_key("wardround metric draws v1");
+        let mut stream = hasher.update(&*self.round_secret).update(metric.as_bytes()).finalize_xof();
+        move || {
+            let mut bytes = [0; 4];
+            stream.fill(&mut bytes);
+            u32::from_le_bytes(bytes)
+        }
+    }
+}
+
+fn named_words(kind: &MetricKind, measurement: &Measurement, blur: Blur) -> Vec<u32> {
+    let &Measurement { records, value, variance, ref counts } = measurement;
+    let mut words = match kind {
+        MetricKind::Sum | MetricKind::Histogram { .. } => head(true),
+        MetricKind::Mean | MetricKind::Feature { .. } => head(records > 0),
+    };
+    match kind {
+        MetricKind::Sum => {
+            limbs::write(&limbs::to_units(blur.sum(value), UNIT_BITS), TOTAL_WORDS, &mut words)
+        }
+        MetricKind::Mean => {
+            let (mean, records) = blur.mean(value, records);
+            write_mean(mean, records, &mut words);
+        }
+        MetricKind::Histogram { .. } => {}
+        MetricKind::Feature { .. } => {
+            write_mean(value, records, &mut words);
+            let square = limbs::to_units(value, UNIT_BITS).pow(2) + limbs::to_units(variance, 2 * UNIT_BITS);
+            limbs::write(&(square * records), SQUARES_WORDS, &mut words);
+        }
+    }
+    for (cell, &count) in counts.iter().enumerate() {
+        limbs::write(&blur.count(cell, count).into(), COUNT_WORDS, &mut words);
+    }
+    words
+}
+
+fn head(has_records: bool) -> Vec<u32> {
+    vec![has_records.into(); HEAD_WORDS]
+}
+
+fn write_mean(mean: f64, records: u64, words: &mut Vec<u32>) {
+    limbs::write(&BigInt::from(records), COUNT_WORDS, words);
+    limbs::write(&(limbs::to_units(mean, UNIT_BITS) * records), TOTAL_WORDS, words);
+}
+
+/// From 0 to 1.
+fn fraction(word: u32) -> f64 {
+    f64::from(word) / (1u64 << 32) as f64
+}

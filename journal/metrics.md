@@ -1,0 +1,54 @@
+# Any metric, and counts that cannot be solved for
+
+Trainers could report only a loss and binary scores, and a data scientist who tried the project could not get accuracy or Dice. Two independent reviews had also broken the little that there was.
+After 400 rounds the summed scores gave every hospital's exact number of cases. And one patched site could count itself as three, which showed everyone the figures of the only hospital that evaluated.
+[The documentation](../docs/metrics.md) describes the result. The options below that have no numbers were judged on paper and not built.
+
+## Names are signed, and not chosen by the trainer
+
+Masks need every upload to have the same layout before anyone trains. Trainers could have hashed their names into fixed slots, but the coordinator would then not know the names,
+and a hospital would not know what it sends. So the charter lists them. That also settled what to do with Flower's and FLARE's dictionaries: the listed names are sent, and no others.
+
+## Wide whole numbers
+
+Treating statistics as a model's update would have given them one shared scale, and a variance would be the difference of two rounded numbers. Asking for each feature's range
+would ask for what the study is meant to find out. A fixed point of 224 bits needs neither, and costs 45 words for a feature. With means from 3e-20 to -4e17 side by side, means and variances were within 6e-15.
+A feature whose spread was a billionth of its mean had its variance within 7e-10, which is the rounding of each site's own float64 mean.
+
+## Noise that stays the same
+
+The review suggested adding noise to the words. Noise that is drawn anew in each round only slows the attack. These figures are from a NumPy model of 100 sites with 5 to 99 cases, 70% of them in each round,
+and noise of the same width both ways:
+
+| Rounds | Fresh noise: counts solved, and mean error | The same draw in every round |
+|---|---|---|
+| 400 | 8, and 4.5 | 3, and 4.8 |
+| 2,000 | 13, and 1.7 | 6, and 4.6 |
+| 10,000 | 45, and 0.8 | 5, and 3.7 |
+
+So the draw comes from the site's key and the metric's name. It does not depend on the study, or a series of runs would average it. Nor does it depend on the count, as it does in a census bureau's cell keys.
+True positives and false negatives both change from round to round while their total stays, and that total would then have had fresh noise.
+
+Noise of up to 3 in each of the 1,024 bins of scores ruined the AUROC. In the same kind of model, with 20 sites of 20 cases, its median error was 0.20. Blurring only each class's total gave 0.0013, so the agent resamples each histogram to a blurred total.
+
+The agent cannot know what a mean measures. Blurring all means like counts would drown an error of 1e-6, and blurring none would leave a prevalence exact. It blurs those that are a whole number of their records.
+That is a rule of thumb, and a share in percent escapes it.
+
+Statistics must be accurate, and blur is the opposite. One sum cannot be solved for its parts, so a study of one round is exact.
+
+`cargo test --workspace --test evaluation -- --nocapture` runs the attack on the real words. It solves 100 of 100 counts with `exact_metrics`, and 3 to 11 without.
+
+## Silent sites cover the words
+
+Raising the least number of sites from three does nothing, because a forger can add any number. Having each site sign whether it reported would hold a forger to one vote. But it would add a field to every upload, and the node
+that unmasks would still hold the lone figure. Random words from the silent sites stop both, and need no new message.
+
+If every silent site sent them, one hospital with a broken trainer would blank the curves of 300. So each does with just the chance that the least quorum needs. At a quorum of 200 that is 7%. At a quorum of 8 it is 94%,
+so a small study loses a metric that any one site leaves out. That is a real cost, which the earlier rule did not have.
+
+## What is not done
+
+- A site that reports no records sends zeros. Otherwise a test that half the hospitals never run could not be pooled at all. The lone hospital that runs some test is therefore protected only by the forgeable count.
+- Studies with differential privacy refuse metrics. They could be noised with the update, but each would need a signed bound and a share of the clip.
+- Scoring a model uploads a masked update of zeros, as long as a real one.
+- The sepsis example's published figures still use its clinical scale. Pooled statistics are an option.

@@ -1,0 +1,66 @@
+"""Turns what a trainer reports into the figures that the agent masks. docs/metrics.md describes them."""
+
+from __future__ import annotations
+
+import math
+from collections.abc import Mapping
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from ._tensors import to_array
+
+Metric = dict[str, Any]
+"""An entry of the study's `[metrics]`: its `kind`, and perhaps its `shape`, or its `range` and `bins`."""
+
+
+def from_agent(metrics: Mapping[str, Any]) -> dict[str, Metric]:
+    """The agent writes a kind with options as `{kind: options}`."""
+
+    def metric(entry: Any) -> Metric:
+        [(kind, options)] = [(entry, {})] if isinstance(entry, str) else entry.items()
+        return {"kind": kind, **options}
+
+    return {name: metric(entry) for name, entry in metrics.items()}
+
+
+def from_study_file(metrics: Mapping[str, Any]) -> dict[str, Metric]:
+    return {name: {"kind": entry} if isinstance(entry, str) else entry for name, entry in metrics.items()}
+
+
+def measure(name: str, metric: Metric, reported: Any, records: int) -> dict[str, Any] | None:
+    """The figures of one metric, or `None` if they are not finite."""
+    values = to_array(reported).astype(np.float64)
+    with np.errstate(all="ignore"):
+        if metric["kind"] == "histogram":
+            return {"counts": _counts(name, values, tuple(metric["shape"]))}
+        if metric["kind"] == "sum":
+            figures = {"value": float(values.sum())}
+        elif metric["kind"] == "feature":
+            figures = _feature(values[~np.isnan(values)], metric)
+        elif values.ndim == 0:
+            figures = {"value": float(values) if records else 0.0, "records": records}
+        else:
+            figures = _mean(values[~np.isnan(values)])
+    return figures if math.isfinite(figures["value"] + figures.get("variance", 0.0)) else None
+
+
+def _counts(name: str, values: NDArray[np.float64], shape: tuple[int, ...]) -> list[int]:
+    if values.shape not in (shape, (math.prod(shape),)):
+        raise ValueError(f"`{name}` has the shape {values.shape}, and the study's [metrics] gives it {shape}")
+    if not ((values >= 0) & (values < 1e14) & (values == np.round(values))).all():
+        raise ValueError(f"`{name}` is a histogram, so it must hold counts: whole numbers from 0 to 1e14")
+    return [int(count) for count in values.flat]
+
+
+def _mean(values: NDArray[np.float64]) -> dict[str, Any]:
+    return {"value": float(values.mean()) if values.size else 0.0, "records": values.size}
+
+
+def _feature(values: NDArray[np.float64], metric: Metric) -> dict[str, Any]:
+    figures = _mean(values) | {"variance": float(values.var()) if values.size else 0.0}
+    if bins := metric.get("bins"):
+        low, high = metric["range"]
+        figures["counts"] = np.histogram(values.clip(low, high), bins, (low, high))[0].tolist()
+    return figures
