@@ -165,6 +165,18 @@ def test_a_hospital_reads_the_terms_and_its_budget_outlasts_the_loss_of_its_reco
     assert "any one patient had not been" in approve("third.json")
 
 
+def test_a_forgotten_or_mistyped_data_set_gives_a_study_no_fresh_budget(alliance):
+    alliance.admit("a")
+    alliance.run("budget --kit a --epsilon 1 --data-set icu")
+    alliance.write_study(privacy=PATIENT | {"epsilon": 1000})
+    alliance.run("study sign study.toml --root root --out charter.json")
+    for options in ("", "--data-set icu-2"):
+        assert "has set no limit for" in alliance.attempt(f"approve charter.json --kit a {options}").stderr
+    assert [account["data_set"] for account in alliance.run("budget --kit a")] == ["icu"]
+    assert not (alliance.folder / "a/approved-test").exists()
+    assert "room for only 0" in alliance.attempt("approve charter.json --kit a --data-set icu").stdout
+
+
 @pytest.mark.parametrize(
     ("changes", "complaint"),
     [

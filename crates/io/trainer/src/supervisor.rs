@@ -51,6 +51,9 @@ pub(crate) struct Supervisor {
     /// How long the last successful start took.
     start_took: Option<Duration>,
     crashes_in_a_row: u32,
+    /// With differential privacy, the end of the last task's least training time. No abort has the trainer replaced
+    /// before then, because a coordinator could use the restart to make it late for the next task.
+    spared_until: Instant,
 }
 
 pub(crate) struct Running {
@@ -81,8 +84,8 @@ impl Supervisor {
         jobs: mpsc::Receiver<Job>,
         declared: watch::Sender<Declared>,
     ) -> Self {
-        let inbox = Inbox::new(jobs);
-        Self { program, args, timeout, inbox, declared, start_took: None, crashes_in_a_row: 0 }
+        let (inbox, spared_until) = (Inbox::new(jobs), Instant::now());
+        Self { program, args, timeout, inbox, declared, start_took: None, crashes_in_a_row: 0, spared_until }
     }
 
     pub fn spawn(&self) -> io::Result<Running> {
@@ -176,6 +179,9 @@ impl Supervisor {
             exit = running.process.exit() => return Err(End::Crashed(exit)),
             job = self.inbox.next() => job?,
         };
+        if task.privacy.is_some() {
+            self.spared_until = Instant::now() + task.least_time;
+        }
         let (layout, metrics) = (task.model.layout().clone(), task.metrics.clone());
         let unit = task.privacy.map(|terms| terms.unit);
         let answer = running.reader.answer(&layout, &metrics, task.spare_words, unit);
@@ -210,7 +216,7 @@ impl Supervisor {
 
     /// Waits between two tasks. After it submits, a script may do as it likes, until that has cost it a whole round.
     async fn between_tasks(&mut self, Running { process, reader, .. }: &mut Running) -> Result<u64, End> {
-        let earliest = Instant::now() + self.grace();
+        let earliest = self.end_of_grace();
         let give_up = async {
             self.inbox.missed().await?;
             self.inbox.during(sleep_until(earliest)).await?;
@@ -224,14 +230,15 @@ impl Supervisor {
 
     /// Lasts as long as cancelled work may run on. The study's last task gets longer, as no other is waiting.
     async fn grace_period(&self) {
-        sleep(self.grace()).await;
+        sleep_until(self.end_of_grace()).await;
         if self.inbox.is_study_over() {
             sleep(self.timeout.wind_up).await;
         }
     }
 
-    fn grace(&self) -> Duration {
-        self.start_took.unwrap_or_default().max(self.timeout.least_grace)
+    fn end_of_grace(&self) -> Instant {
+        let grace = self.start_took.unwrap_or_default().max(self.timeout.least_grace);
+        (Instant::now() + grace).max(self.spared_until)
     }
 }
 

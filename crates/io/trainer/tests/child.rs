@@ -6,8 +6,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use tempfile::TempDir;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use wardround_model::{DType, Evaluation, Model, Tensor};
+use wardround_privacy::{Privacy, Request, StudySize, Unit};
 use wardround_trainer::{ChildTrainer, Failure, Task, Timeouts, Trained, Trainer};
 
 const PRELUDE: &str = r#"
@@ -154,6 +155,33 @@ async fn a_hung_trainer_is_replaced_with_all_that_it_started() {
     cancel_when(&mut trainer, signalled(&dir, "busy")).await;
     assert_eq!(update(&mut trainer).await, Ok(vec![1.0]));
     ended(&signalled(&dir, "busy").await).await;
+}
+
+/// A restart could make it late for the next task, by a time that depends on the records.
+#[tokio::test]
+async fn with_differential_privacy_an_abort_restarts_no_trainer_within_its_least_time() {
+    let request = Request { unit: Unit::Patient, epsilon: 3.0, delta: 1e-6, clip: 1.0, uploads: None };
+    let size = StudySize { values: 1, versions: 1, invite: 3, honest_sites: 2, max_samples: 1 };
+    let privacy = Privacy::new(request, size).ok();
+    for before_pause in ["", "submit $ONE;"] {
+        let script = format!("next; {before_pause} signal busy; await go; while next; do submit $ONE; done");
+        let began = Instant::now();
+        let (mut trainer, dir) = start(&script, HASTY);
+        trainer.samples().await.unwrap();
+        // The grace period is as long as the start took.
+        let beyond_grace = 2 * began.elapsed() + Duration::from_millis(100);
+        for _ in 0..2 {
+            let training = trainer.train(Task { privacy, least_time: FOREVER, ..task() });
+            tokio::select! {
+                _ = training => {}
+                _ = async { signalled(&dir, "busy").await; sleep(beyond_grace).await } => {}
+            }
+        }
+        sleep(beyond_grace).await;
+        std::fs::write(dir.path().join("go"), "").unwrap();
+        assert_eq!(update(&mut trainer).await, Ok(vec![1.0]));
+        assert_eq!(starts(&dir), 1, "{before_pause}");
+    }
 }
 
 #[tokio::test]

@@ -357,7 +357,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             while next_input(&mut tasks).await?.is_some() {}
             Ok(())
         });
-        let (checked, ()) = tokio::join!(last_checks, async { bench.lock().await.trainer.finish().await });
+        let (checked, ()) = tokio::join!(last_checks, async { bench.lock().await.finish().await });
         checked.unwrap_or(Ok(()))
     }
 

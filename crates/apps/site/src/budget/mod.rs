@@ -51,6 +51,11 @@ pub enum BudgetError {
     #[error("this study is already charged to the data set {0}; approve it with `--data-set {0}`")]
     OtherDataSet(Name),
     #[error(
+        "the budgets of the data sets {0} and {1} both hold this study, so one file is a copy of the other. Keep the \
+         one that has spent more, and move the other out of the kit"
+    )]
+    ChargedTwice(Name, Name),
+    #[error(
         "line {line} of {} is damaged, so nobody can tell what was spent. Move the file away, set the limit again, \
          and run `wardround approve CHARTER --uploads-made N` for each study in it",
         path.display()
@@ -90,12 +95,16 @@ impl Budget {
 
     /// The budget to which the study with this charter is charged, if any.
     pub fn charged_for(kit: &Path, charter: Digest) -> Result<Option<Self>, BudgetError> {
+        let mut found: Option<Self> = None;
         for budget in Self::all(kit)? {
             if budget.account()?.is_some_and(|account| account.study(charter).is_some()) {
-                return Ok(Some(budget));
+                if let Some(first) = found {
+                    return Err(BudgetError::ChargedTwice(first.data_set, budget.data_set));
+                }
+                found = Some(budget);
             }
         }
-        Ok(None)
+        Ok(found)
     }
 
     /// `None` until a limit is set.

@@ -59,6 +59,45 @@ async fn a_sound_trainer_a_nan_a_huge_update_a_crash_and_a_hang_look_alike() {
     }
 }
 
+/// The coordinator aborts a round as soon as the trainer has begun, and so chooses how much of the next round is left
+/// for it. If that could fall between the times with and without one patient, the site's whole update would show them.
+#[tokio::test(start_paused = true)]
+async fn a_trainer_that_keeps_to_the_least_time_is_counted_although_the_coordinator_kept_it_busy() {
+    for (seconds, aborts) in [(31, 1), (32, 1), (59, 1), (59, 3)] {
+        let mut rig = approved();
+        rig.script.send_modify(|script| script.takes = seconds * SECOND);
+        rig.boot();
+        for aborted in 0..aborts {
+            rig.invite().await;
+            rig.until(|_| rig.script.borrow().begun > aborted).await;
+            rig.next_round();
+        }
+        let formed = upload(&mut rig).await;
+        assert!(holds_update(&rig, &formed), "a trainer that takes {seconds} s of 60 sent zeros");
+        assert_eq!(paid(&rig), 1);
+    }
+}
+
+/// The coordinator hands out a crafted model, and then says that the study is over. It sees when the agent's connections
+/// close, and in a series when the next run's open. No upload is made, so this would cost no budget.
+#[tokio::test(start_paused = true)]
+async fn the_moment_at_which_the_agent_leaves_does_not_tell_how_long_its_trainer_took() {
+    let mut left_after = Vec::new();
+    for seconds in [0, 3, 9, 20] {
+        let mut rig = approved();
+        rig.script.send_modify(|script| (script.hangs, script.takes_to_exit) = (true, seconds * SECOND));
+        rig.boot();
+        rig.invite().await;
+        rig.until(|_| rig.script.borrow().begun == 1).await;
+        let began = Instant::now();
+        rig.state().finished = true;
+        rig.exit().await.unwrap();
+        left_after.push(began.elapsed());
+        assert!(rig.script.borrow().finished || seconds == 20);
+    }
+    assert!(left_after.iter().all(|time| time.abs_diff(left_after[0]) < SECOND / 5), "{left_after:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn aborts_power_cuts_and_a_lost_or_restored_state_folder_give_no_upload_back() {
     let mut rig = approved();
@@ -144,6 +183,30 @@ async fn the_hospitals_limit_holds_across_studies_until_it_is_raised() {
 
     budget(&rig).set_limit(Limit { unit: Unit::Hospital, epsilon: 2.0 * EPSILON, delta: 1e-6 }).unwrap();
     rig.next_round();
+    rig.boot();
+    let formed = upload(&mut rig).await;
+    assert!(holds_update(&rig, &formed));
+}
+
+/// The copy would take this study's charges, and the first file those of later studies, each up to the whole limit.
+#[tokio::test(start_paused = true)]
+async fn a_copy_of_the_record_in_the_kit_is_not_a_second_budget() {
+    let mut rig = approved();
+    fs::copy(rig.kit().join("budget-records.jsonl"), rig.kit().join("budget-backup.jsonl")).unwrap();
+    rig.boot();
+    assert!(matches!(stop_in_next_round(&mut rig).await, BudgetError::ChargedTwice(..)));
+}
+
+/// This is a limit that `docs/privacy.md` states. A state folder counts only its own study's uploads.
+#[tokio::test(start_paused = true)]
+async fn a_kit_that_is_restored_between_two_studies_forgets_what_the_first_has_spent() {
+    let mut rig = approved();
+    let file = rig.kit().join("budget-records.jsonl");
+    let (terms, earlier): (_, Name) = (rig.play.privacy(), "earlier".parse().unwrap());
+    let old = fs::read(&file).unwrap();
+    let account = budget(&rig).add_study(&earlier, Digest::of(b"an earlier study"), terms, 3).unwrap();
+    assert_eq!(account.uploads_affordable(&terms), 0);
+    fs::write(&file, old).unwrap();
     rig.boot();
     let formed = upload(&mut rig).await;
     assert!(holds_update(&rig, &formed));

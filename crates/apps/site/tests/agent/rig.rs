@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::sync::{Arc, MutexGuard};
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use tempfile::TempDir;
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wardround_faulty_disk as faulty;
 use wardround_identity::{Approvals, Digest};
 use wardround_protocol::{Cursor, Receipt, SiteEvent, SiteMessage, Stage, WithdrawalCause};
@@ -38,6 +39,11 @@ pub struct Script {
     pub fails: Option<Failure>,
     /// Every value of the update, in place of [`PLANTED`].
     pub value: Option<f32>,
+    /// How long each task takes. Like a script that never looks at `task.cancelled`, it goes on with a cancelled one.
+    pub takes: Duration,
+    pub busy_until: Option<Instant>,
+    /// How long it takes to exit when the study is over.
+    pub takes_to_exit: Duration,
     pub begun: usize,
     /// Of the last task.
     pub time_left: Option<Duration>,
@@ -202,6 +208,13 @@ pub fn withdrew(state: &State, cause: WithdrawalCause) -> bool {
     matches!(state.messages.last(), Some(SiteMessage::Withdraw(withdrawal)) if withdrawal.cause == cause)
 }
 
+impl FakeTrainer {
+    async fn until_free(&self) {
+        let busy_until = self.0.borrow().busy_until;
+        OptionFuture::from(busy_until.map(sleep_until)).await;
+    }
+}
+
 impl Trainer for FakeTrainer {
     async fn samples(&mut self) -> Result<u64, Failure> {
         self.0.subscribe().wait_for(|script| !script.not_ready).await.unwrap();
@@ -209,17 +222,22 @@ impl Trainer for FakeTrainer {
     }
 
     async fn train(&mut self, task: Task) -> Result<Trained, Failure> {
+        self.until_free().await;
         self.0.send_modify(|script| {
+            script.busy_until = (!script.takes.is_zero()).then(|| Instant::now() + script.takes);
             script.begun += 1;
             script.time_left = task.time_allowed(Duration::ZERO);
             script.model = Digest::of(task.model.bytes());
         });
+        self.until_free().await;
         let failure = self.0.subscribe().wait_for(|script| !script.hangs).await.unwrap().fails.clone();
         let update = vec![self.0.borrow().value.unwrap_or(PLANTED); task.model.layout().parameters()];
         failure.map_or(Ok(Trained { update, evaluation: None }), Err)
     }
 
     async fn finish(&mut self) {
+        let takes = self.0.borrow().takes_to_exit;
+        sleep(takes).await;
         self.0.send_modify(|script| script.finished = true);
     }
 }

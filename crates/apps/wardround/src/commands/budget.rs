@@ -101,7 +101,15 @@ impl ChargeArgs {
             (None, Some(wanted)) => Budget::of(kit, wanted.clone()),
             (None, None) => Budget::of(kit, Budget::USUAL_DATA_SET.parse()?),
         };
-        let is_new = budget.account()?.is_none();
+        let (is_new, name) = (budget.account()?.is_none(), &budget.data_set);
+        // Otherwise a forgotten or mistyped name would give the study a budget of its own, beside the hospital's limit.
+        let others = Budget::all(kit)?.into_iter().map(|it| it.data_set).filter(|other| other != name);
+        let others = Vec::from_iter(others.map(|other| other.to_string())).join(", ");
+        ensure!(
+            !is_new || others.is_empty(),
+            "this hospital has set no limit for the data set {name}, only for {others}. Name the study's records with \
+             --data-set. If they share no patient with those, first run `wardround budget --data-set {name} --epsilon E`"
+        );
         let account = budget.add_study(&charter.name, digest, terms, self.uploads_made.unwrap_or(0))?;
         let made = account.study(digest).map_or(0, |study| study.uploads);
         let (wanted, affordable) =

@@ -144,6 +144,11 @@ impl<T: Trainer> Bench<T> {
         })
     }
 
+    /// Says that the study is over, and waits for the trainer to wind up.
+    pub async fn finish(&mut self) {
+        self.noise.finish(&mut self.trainer).await;
+    }
+
     /// Fetches the model, and meanwhile tests the uplink if that is due. Also returns how long the download took.
     async fn fetch_and_test_speed(
         &mut self,

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tokio::task::JoinHandle;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tracing::{info, warn};
 use wardround_protocol::privacy::{Noise, Noised, Privacy};
 use wardround_threads::{blocking, spawn_blocking};
@@ -14,12 +14,17 @@ use wardround_trainer::{Task, Trainer};
 
 use crate::budget::Allowance;
 
-/// Draws each round's noise while the trainer works.
+/// Draws each round's noise while the trainer works, and keeps the trainer to times that do not depend on the records.
 #[derive(Default)]
 pub struct NoiseSource {
     /// The noise that is being drawn. If a round ends early, the next takes over its unused noise. So aborted rounds
     /// cannot pile up draws.
     drawing: Option<JoinHandle<Noise>>,
+    /// By then a trainer that keeps to the least training time has ended every task that it was given. It is worked out
+    /// from the invitations alone, and never from what the trainer does.
+    trainer_free_at: Option<Instant>,
+    /// How long the trainer gets to exit when the study is over. It is set once the trainer has been given a model.
+    time_to_exit: Option<Duration>,
 }
 
 /// The share of the time left that the trainer is asked to keep to.
@@ -28,6 +33,8 @@ const TRAINING_SHARE: f64 = 0.9;
 const MARGIN_SHARE: f64 = 0.05;
 /// Several times what it takes to clip, round and add one value.
 const TIME_PER_VALUE: Duration = Duration::from_nanos(50);
+/// A trainer gets the least training time to exit, up to this.
+const LONGEST_EXIT: Duration = Duration::from_secs(10);
 
 impl NoiseSource {
     pub async fn train(
@@ -37,11 +44,12 @@ impl NoiseSource {
         terms: Privacy,
         allowance: Allowance,
     ) -> Noised {
-        let drawing = self.drawing.get_or_insert_with(|| spawn_blocking(move || Noise::draw(&terms)));
         task.time_left = Some(task.time_left.unwrap_or_default().mul_f64(TRAINING_SHARE));
         let time = task.time_allowed(Duration::ZERO).unwrap_or_default();
         let margin = time.mul_f64(MARGIN_SHARE);
-        let cut_off = Instant::now() + time + margin;
+        let cut_off = (Instant::now() + time).max(self.allow_for(task.least_time)) + margin;
+        self.time_to_exit = Some(task.least_time.min(LONGEST_EXIT));
+        let drawing = self.drawing.get_or_insert_with(|| spawn_blocking(move || Noise::draw(&terms)));
         let update = match allowance {
             Allowance::Update => Some(update_or_none(trainer, task, cut_off).await.unwrap_or_default()),
             Allowance::NoiseAlone => {
@@ -63,6 +71,22 @@ impl NoiseSource {
         });
         let (noised, ()) = tokio::join!(noised, sleep_until(release));
         noised
+    }
+
+    /// Lets the trainer wind up. If it has had a model, that takes a fixed time, since the coordinator sees the agent leave.
+    pub async fn finish(&self, trainer: &mut impl Trainer) {
+        match self.time_to_exit {
+            Some(time) => _ = tokio::join!(timeout(time, trainer.finish()), sleep(time)),
+            None => trainer.finish().await,
+        }
+    }
+
+    /// Returns when a task that is given now will have had its `least_time`, even if the trainer first has to end the
+    /// task of an aborted round. A coordinator could otherwise choose how much time is left for it.
+    fn allow_for(&mut self, least_time: Duration) -> Instant {
+        let now = Instant::now();
+        let start = self.trainer_free_at.map_or(now, |free_at| free_at.clamp(now, now + least_time));
+        *self.trainer_free_at.insert(start + least_time)
     }
 }
 
