@@ -26,14 +26,16 @@ pub fn describe(charter: &Charter, terms: &Privacy) -> String {
              - It does not hide the hospital. What its patients have in common can be learned, and a patient who is also in \
              another hospital's records counts at both.\n\
              - It rests on this hospital's trainer, which must scale each patient's gradient down to a size (its L2 norm) of \
-             {clip}, and finish in its time. `wardround doctor --study-file` tests both."
+             {clip}, and finish in its time. `wardround doctor --study-file` tests both on the first model.\n\
+             - A coordinator that lies can craft a model on which a processor is many times slower. If the trainer then runs \
+             out of time, the promise fails. docs/privacy.md says how to prevent that."
         ),
     };
     format!(
         "- The study has differential privacy for the {unit}, with epsilon {epsilon} and delta {delta:e}. Each hospital adds \
          a share of the noise, and masks its update. It is only ever opened in a sum over at least {quorum} hospitals.\n\
          {promise}\n\
-         - This covers repeated rounds, crafted models and the trained model itself. The agent makes at most {uploads} uploads \
+         - The noise covers repeated rounds, crafted models and the trained model itself. The agent makes at most {uploads} uploads \
          that hold an update, counts them itself, and sends only noise after that.\n\
          - The agent sends no metrics and no number of samples, and uploads at a fixed time. If the trainer fails or is late, \
          it sends zeros. The coordinator still sees that this hospital takes part, and when it is online.\n\

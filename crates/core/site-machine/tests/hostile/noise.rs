@@ -3,6 +3,7 @@
 use std::ops::Range;
 use std::thread;
 
+use wardround_identity::{Role, Terms};
 use wardround_protocol::privacy::{BadPrivacy, Noise, Privacy, Rho};
 use wardround_protocol::{SiteEvent, Stage};
 use wardround_secagg::Secret;
@@ -50,6 +51,60 @@ fn a_sum_of_exactly_the_quorum_has_all_the_noise_although_the_colluders_add_none
     assert!((0.98..1.03).contains(&(variance / needed)), "{variance} for {needed}");
 }
 
+/// Two studies have the same sites, model, round number and updates, as two runs of a series can.
+#[test]
+fn an_upload_from_another_study_neither_cancels_the_noise_nor_fills_a_quorum() {
+    let counted = 0..QUORUM as usize;
+    let (mut play, first) = open_sum(Play::private(8.0, 2), counted.clone(), 0..0, |_| vec![1.0]);
+    let replayed = play.sent.uploads[&5].upload.clone();
+    let next_study = |mut play: Play, name: &str| {
+        (0..SITES).for_each(|site| play.wipe(site));
+        play.sign_charter(|charter| charter.name = name.parse().unwrap());
+        play
+    };
+    play = next_study(play, "second");
+    play.invitation.round -= 1;
+    let (play, second) = open_sum(play, counted, 0..0, |_| vec![1.0]);
+    let difference = Vec::from_iter(first.iter().zip(second).map(|(first, second)| first - second));
+    let noise = mean_square(&difference).sqrt() / play.privacy().noise_in_clips(2 * QUORUM);
+    assert!((0.95..1.05).contains(&noise), "the difference has {noise} times the noise of two sums");
+
+    let mut liar = Coordinator::new(next_study(play, "third"));
+    let formed = upload_all(&mut liar);
+    let mut seal = liar.play.seal(&formed, &[]);
+    seal.uploads[liar.play.ring_index_of(&formed, 5)] = Some(replayed);
+    let lie = Misbehaviour::ForgedUpload { site: liar.play.kits[5].name() };
+    assert_eq!(liar.seal(HONEST_HOLDERS, &seal), all(HONEST_HOLDERS, lie));
+}
+
+/// This is a limit that `docs/privacy.md` states. The restored site deals the same secrets to a second committee, of other
+/// sites. One committee releases its self seed and the other its mask key, although the site has uploaded only once.
+#[test]
+fn a_site_that_is_restored_to_before_its_deal_can_be_made_to_bare_its_upload() {
+    let mut liar = Coordinator::new(Play::private(8.0, 10));
+    liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation());
+    let backup = liar.play.stored[VICTIM].clone();
+    let first = upload_all(&mut liar);
+    liar.unmask(&liar.play.seal(&first, &[]));
+    assert_eq!(liar.secrets_of_victim(&first), (true, false));
+    let mask_key = liar.play.sent.deals[&VICTIM].dealing.body.mask_key;
+
+    let mut play = liar.play;
+    for site in 0..VICTIM {
+        let name = format!("other-{site:02}").parse().unwrap();
+        play.kits[site] = play.root.kit(name, Role::Site, &Terms::default());
+        play.wipe(site);
+    }
+    play.stored[VICTIM] = backup;
+    play.reboot(VICTIM);
+    let mut liar = Coordinator::new(play);
+    // The victim's second upload is not used, so it does not help that its budget's record would stop it.
+    let second = upload_all(&mut liar);
+    liar.unmask(&liar.seal_without_victim(&second));
+    assert_eq!(liar.secrets_of_victim(&second), (false, true));
+    assert_eq!(liar.play.sent.deals[&VICTIM].dealing.body.mask_key, mask_key);
+}
+
 #[test]
 fn an_upload_holds_nothing_but_the_noised_values_and_their_check_words_and_every_site_weighs_the_same() {
     let mut liar = Coordinator::new(Play::private(8.0, 10));
@@ -82,6 +137,15 @@ fn sites_refuse_a_signed_charter_whose_noise_does_not_give_its_epsilon() {
         let lie = Misbehaviour::UnsoundPrivacy(BadPrivacy::TooLittleNoise);
         assert_eq!(liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation()), all(0..SITES, lie));
     }
+}
+
+/// Plays a round until every site has uploaded, and the honest holders have their shares.
+fn upload_all(liar: &mut Coordinator) -> Formed {
+    assert!(liar.tell(0..SITES, Stage::Keys, |play, _| play.invitation()).is_empty());
+    liar.deal();
+    let formed = liar.play.form();
+    assert!(liar.ring_index(0..SITES, &formed).is_empty() && liar.hold(HONEST_HOLDERS, &formed).is_empty());
+    formed
 }
 
 /// Plays the next round with a cohort of the `counted` sites, has the holders release their shares, and returns the sum
