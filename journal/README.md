@@ -56,6 +56,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [One way to fail over, and which of the agent's heuristics are needed](failover.md)
 - [Cancelling a trainer that does not cooperate](trainer-process.md)
 - [Balancers, proxies and firewalls](hospital-networks.md)
+- [Spending the time box on training](time-box.md)
 - [Fewer bytes for thin links](compact-steps.md)
 - [The sepsis example's model and settings](sepsis-model.md)
 - [Poison in the sepsis example](poison.md)
@@ -76,6 +77,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 
 - [The first version's figures](first-version.md)
 - [Bottlenecks on one machine](bottlenecks.md)
+- [What a round costs the nodes at real speed](real-speed-cost.md)
 - [More nodes, more bytes a second](scale-out.md)
 - [A cheaper round for small models](cheaper-rounds.md)
 

@@ -24,7 +24,7 @@ Working this through showed a flaw in the first version. A site killed between a
 next start, and act on it without writing again. It was saved only by a sync that the receipts happened to make. Every start now syncs first.
 
 **Not defended:** a state folder restored from a backup of the round under way. The site would mask a second update alike, and cannot tell.
-Keeping the masked bytes on disk, so that a rebooted site need not withdraw, was left out: it costs 80 MB of writes at every site in every round.
+Keeping the masked bytes on disk, so that a rebooted site need not withdraw, was left out: it costs 80 MB of writes at every site in every round. It was added later, when short outages were found to cost whole rounds.
 
 ## Telling a dead node from a slow one
 
