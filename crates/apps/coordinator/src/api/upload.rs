@@ -86,7 +86,8 @@ async fn admit(call: &Call, upload: &Signed<Upload>) -> Reply<Admission> {
 async fn make_room(call: &Call, intake: &Intake, gossip: &Gossip, upload: &Signed<Upload>) -> Reply<Offer> {
     let staging = &intake.staging;
     let is_new_here = staging.slot(&upload.body.site, upload.body.round_id()).is_none();
-    if is_new_here && gossip.has_standby_copy(&upload.body.hash) && staging.copies.refers(upload) {
+    let elsewhere = gossip.longest_standby_copy(&upload.body.hash);
+    if is_new_here && staging.copies.refers(upload, elsewhere, call.log.timing.slow_upload()) {
         return Ok(Offer::Wait);
     }
     let words = intake.shapes.of_round(upload.body.round_id()).await?.words();

@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{io, mem};
 
@@ -25,6 +26,8 @@ pub struct Slot {
     pub upload: Signed<Upload>,
     pub len: usize,
     state: Mutex<State>,
+    /// The same as in `state`, for readers that must not wait for a write to the disk.
+    received: AtomicUsize,
     verdict: watch::Sender<Option<Verdict>>,
 }
 
@@ -76,6 +79,7 @@ impl Slot {
             upload,
             len,
             state: Mutex::new(State::Filling(filling.into())),
+            received: AtomicUsize::new(0),
             verdict: watch::Sender::default(),
         }
     }
@@ -91,6 +95,10 @@ impl Slot {
         }
     }
 
+    pub fn received(&self) -> usize {
+        self.received.load(Relaxed)
+    }
+
     pub fn has_turn(&self, turn: Turn) -> bool {
         matches!(&*self.state.lock(), State::Filling(filling) if filling.turn == turn)
     }
@@ -99,7 +107,9 @@ impl Slot {
     pub fn append(&self, turn: Turn, piece: &[u8]) -> Result<(), Interrupted> {
         match &mut *self.state.lock() {
             State::Filling(filling) if filling.turn == turn => {
-                filling.append(piece, self.len).map_err(Interrupted::Scratch)
+                let appended = filling.append(piece, self.len);
+                self.received.store(filling.received, Relaxed);
+                appended.map_err(Interrupted::Scratch)
             }
             _ => Err(Interrupted::Superseded),
         }

@@ -1,10 +1,12 @@
 //! The standby copies that this node keeps of uploads that are arriving at its peers. See [`super::standby_copier`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use wardround_identity::{Digest, Signed};
 use wardround_protocol::Upload;
 
@@ -15,8 +17,10 @@ use super::slot::{Room, Slot};
 #[derive(Default)]
 pub struct StandbyCopies {
     slots: Mutex<BTreeMap<Digest, Arc<Slot>>>,
-    /// The uploads whose sites this node has sent on to the peer that has their copy.
-    referred: Mutex<BTreeMap<Digest, Signed<Upload>>>,
+    /// The copies whose sites have come here. Peers are still told of them, since the answer to such a site may be lost.
+    taken: Mutex<BTreeMap<Digest, Weak<Slot>>>,
+    /// The uploads whose sites this node has sent on to the peer that has their copy, and since when.
+    referred: Mutex<BTreeMap<Digest, (Signed<Upload>, Instant)>>,
 }
 
 /// Copies take at most this part of the free disk space, because the node's own uploads need it more.
@@ -46,18 +50,24 @@ impl StandbyCopies {
 
     /// Gives up the copy of this upload, whose site has come here to send the rest.
     pub fn take(&self, upload: &Signed<Upload>) -> Option<Arc<Slot>> {
-        self.slots.lock().remove(&upload.body.hash).filter(|slot| slot.upload == *upload)
+        let copy = self.slots.lock().remove(&upload.body.hash).filter(|slot| slot.upload == *upload)?;
+        self.taken.lock().insert(upload.body.hash, Arc::downgrade(&copy));
+        Some(copy)
     }
 
-    /// Whether to send this upload's site on to a peer that has a copy. That is done once, since the site may be unable
-    /// to reach the peer.
-    pub fn refers(&self, upload: &Signed<Upload>) -> bool {
-        let hash = upload.body.hash;
-        !self.slots.lock().contains_key(&hash) && self.referred.lock().insert(hash, upload.clone()).is_none()
+    /// Whether to send this upload's site on to a peer, whose copy has `elsewhere` bytes. The site may need several
+    /// tries, but it may also be unable to reach the peer at all, so this is done only for `span` after the first time.
+    pub fn refers(&self, upload: &Signed<Upload>, elsewhere: usize, span: Duration) -> bool {
+        let (hash, first) = (upload.body.hash, || (upload.clone(), Instant::now()));
+        let here = self.slots.lock().get(&hash).map_or(0, |copy| copy.received());
+        elsewhere > here && self.referred.lock().entry(hash).or_insert_with(first).1.elapsed() < span
     }
 
-    pub fn hashes(&self) -> BTreeSet<Digest> {
-        self.slots.lock().keys().copied().collect()
+    /// How many bytes each copy has, for telling the peers.
+    pub fn lengths(&self) -> BTreeMap<Digest, usize> {
+        let mut copies = Vec::from_iter(self.slots.lock().values().cloned());
+        self.taken.lock().retain(|_, copy| copy.upgrade().map(|copy| copies.push(copy)).is_some());
+        copies.iter().map(|copy| (copy.upload.body.hash, copy.received())).collect()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -66,6 +76,43 @@ impl StandbyCopies {
 
     pub fn retain(&self, is_wanted: impl Fn(&Signed<Upload>) -> bool) {
         self.slots.lock().retain(|_, slot| is_wanted(&slot.upload));
-        self.referred.lock().retain(|_, upload| is_wanted(upload));
+        self.referred.lock().retain(|_, (upload, _)| is_wanted(upload));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wardround_disk::Disk;
+    use wardround_identity::SigningKey;
+
+    use super::*;
+
+    fn upload() -> Signed<Upload> {
+        let hash = Digest::of(b"");
+        let upload = Upload { study: hash, round: 1, site: "site".parse().unwrap(), context: hash, hash };
+        SigningKey::generate().sign(upload)
+    }
+
+    #[test]
+    fn peers_hear_of_a_copy_that_its_site_has_taken_over_and_a_shorter_copy_sends_the_site_on() {
+        let (folder, upload, copies) = (tempfile::tempdir().unwrap(), upload(), StandbyCopies::default());
+        let scratch = Scratch::new(Disk::open(folder.path()).unwrap());
+        let copy = copies.open(upload.clone(), 100, &scratch).unwrap().unwrap();
+        copy.append(copy.resume().0, &[0; 40]).unwrap();
+        assert_eq!([40, 41].map(|elsewhere| copies.refers(&upload, elsewhere, Duration::MAX)), [false, true]);
+        copies.take(&upload).unwrap();
+        assert_eq!(copies.lengths()[&upload.body.hash], 40);
+        drop(copy);
+        assert!(copies.lengths().is_empty());
+    }
+
+    /// A site's first try at the peer often fails, on a connection that was reset while it was idle.
+    #[tokio::test(start_paused = true)]
+    async fn a_site_that_comes_back_is_sent_on_to_its_copy_again_but_not_for_ever() {
+        let (upload, copies) = (upload(), StandbyCopies::default());
+        for is_sent_on in [true, true, true, false] {
+            assert_eq!(copies.refers(&upload, 1, Duration::from_secs(10)), is_sent_on);
+            tokio::time::advance(Duration::from_secs(4)).await;
+        }
     }
 }

@@ -75,8 +75,11 @@ impl Gossip {
             .any(|report| report.status.sickness.is_none() && report.uploads.contains(upload))
     }
 
-    pub fn has_standby_copy(&self, upload: &Digest) -> bool {
-        self.reports.borrow().values().any(|report| report.standby_copies.contains(upload))
+    /// The length of the longest standby copy of this upload at a peer that works, or 0.
+    pub fn longest_standby_copy(&self, upload: &Digest) -> usize {
+        let reports = self.reports.borrow();
+        let working = reports.values().filter(|report| report.status.sickness.is_none());
+        working.filter_map(|report| report.standby_copies.get(upload).copied()).max().unwrap_or(0)
     }
 
     pub fn may_vote(&self, peer: NodeId) -> bool {

@@ -107,8 +107,8 @@ pub struct Report {
     pub batches: BTreeSet<Digest>,
     /// The hashes of the whole uploads that wait here for a verdict.
     pub uploads: BTreeSet<Digest>,
-    /// The hashes of the uploads of which this node keeps standby copies.
-    pub standby_copies: BTreeSet<Digest>,
+    /// The length so far of each standby copy that this node keeps, by its upload's hash.
+    pub standby_copies: BTreeMap<Digest, usize>,
     pub status: NodeStatus,
     /// Whether it has recovered far enough since its start to stand for election. It need not have heard a leader.
     pub may_vote: bool,

@@ -36,7 +36,7 @@ impl Reporter {
             training: self.presence.training.sums(),
             batches: self.intake.batches.ids(),
             uploads: self.intake.staging.whole_hashes(),
-            standby_copies: self.intake.staging.copies.hashes(),
+            standby_copies: self.intake.staging.copies.lengths(),
             status: self.status(),
             may_vote: self.log.replica.status().borrow().may_vote,
             condition: self.gossip.vitals.own(),
