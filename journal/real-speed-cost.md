@@ -21,7 +21,16 @@ The profile then showed that standby copies were dear because each piece went th
 
 ## The results
 
-RESULTS
+**Both targets are missed.** These are `wardround sim` runs on an idle 32-core machine, alternating with `875819e`.
+
+| | `875819e` | Now | Ratio | Target |
+|---|---|---|---|---|
+| `flat_out.toml`: the nodes' CPU-seconds | 356, 330, 306 | 337, 329, 332 | 1.01 | 0.7 |
+| A site's CPU-seconds a round | 0.98, 0.69, 0.64 | 0.82, 0.79, 0.79 | 1.15 | 1 |
+
+At full speed the profile is flat and the same as before: decrypting, copying, hashing, projecting and adding each upload, and fresh pages. The sites' rise is mostly the [noise that hides their digits](one-bound.md), which reads the base model twice.
+
+In the three [runs on separate machines](time-box.md#the-results), a real-speed round cost the nodes 277, 283 and 236 CPU-seconds, and 18, 25 and 17 GB of writes. Those VMs' networks take more CPU time than loopback does.
 
 ## What we did not do
 

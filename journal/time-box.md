@@ -19,7 +19,8 @@ It does not forecast a round's length, because elections and other fixed timers 
 | A speed that the hospital declares | One more setting that can be wrong. |
 | **A speed test during the download** | Chosen. The nodes' inbound links are idle then. It sends 1/32 of a model in every fourth round, and again after a missed round. |
 
-Only the first and the last were built. The test is accurate enough: at real speed, the 62 rural uploads that started just in time were accepted between 591 and 605 s into a box of 600 s.
+Only the first and the last were built. The test is accurate enough: in a first run at real speed, the 62 rural uploads that started just in time were accepted between 591 and 605 s into a box of 600 s.
+In the scaled copy a test lasts only 0.4 s, and on a busy machine it twice made a link look twice as fast, which cost that site its round.
 
 ## Spreading the fast uploads
 
@@ -36,6 +37,9 @@ and the site goes on from where that copy ends. We compared one round of the sca
 | Without standby copies | 79, 77, 78 | 0.80, 0.80, 0.80 | 235 MB |
 | **With them** | 81, 82, 81 | 0.83, 0.85, 0.82 | 630 to 760 MB |
 
+The sites that were still lost showed a bug. A node sent a site on to its copy only once, and the copy's node stopped reporting the copy as soon as the site's offer arrived. So one reset connection made the upload start over,
+in three of eight further runs. A node now sends a site on for 10 s, to whichever peer has more bytes than itself. In twelve runs after that, no slow upload started over. Four of them still lost one to three sites, which were seconds late for a grace of 1.2 s.
+
 Two other answers were not built. Keeping the round open for an upload that starts over would add five minutes. Having the site send to two nodes would halve the link that is already too thin.
 
 A leader that freezes costs more than one that dies, because a site waits up to 10 s for a silent node that has its bytes. In the scaled copy, two such runs took 70 s and lost two and three rural sites.
@@ -43,7 +47,24 @@ We did not run that at real speed, where the grace after the box is 12 s and not
 
 ## The results
 
-RESULTS
+Three runs of `real_rush.toml` at real speed, on the code of `e67cded`, near enough. Each had three 3-core VMs as nodes, limited to 1 Gbit/s, and three 6-core VMs for the sites ([how](../docs/machines.md#running-a-fleet)).
+The first is the scenario as it is. The others have other seeds and links. None had a violation or an aborted round.
+
+| | Target | Seed 4127 | Seed 5 | Seed 77 |
+|---|---|---|---|---|
+| Sites, and their uplinks in Mbit/s | | 160 at 200, 150 at 30, 70 at 5, 20 at 2 | 120 at 100, 170 at 20, 85 at 6, 25 at 3 | 200 at 500, 120 at 50, 60 at 4, 20 at 2 |
+| Their downlinks | | 500, 100, 25, 20 | 300, 80, 30, 25 | 1000, 150, 20, 15 |
+| Training kept | 0.85 | 0.862 | 0.867 | 0.858 |
+| The same in round 1 | 0.75 | 0.835 | 0.843 | 0.839 |
+| Each version, s. The leader dies in the third | 630 | 609, 619, 620 | 610, 610, 629 | 608, 610, 622 |
+| The worst region's counted share over the best's | 0.9 | 0.95 | 0.93 | 0.97 |
+| Sites counted, of 273 that did not drop | all | 273, 273, **272** | all | all |
+
+**The leader's death still costs something.** It made the round 12 to 20 s longer than a round without a fault usually is, because uploads that have no standby copy start over at the two other nodes.
+In the first run it also cost one site, whose upload of 21 s was too short for a copy and came 2 s too late. That run had a second election 6 s after the first, which we have not explained.
+In the third run a node stepped aside once during the downloads, because its calls to a peer waited 3 s on the full link. That cost no site.
+
+`crowded_links.toml` kept 0.82 at 28.6 s a version, against targets of 0.8 and 30 s, and its worst region was counted at 0.97 of the best. Another seed gave 0.82, 29.0 s and 0.93. Both ran on one 8-core VM.
 
 ## On real records
 
