@@ -14,6 +14,7 @@ os.environ["OPENBLAS_NUM_THREADS"] = "1"
 
 import numpy as np
 
+from wardround._file import Model
 from wardround._patients import Privacy, descent
 
 PATIENTS, FEATURES, UNITS = 200, 40, 256
@@ -65,7 +66,9 @@ def clips(model: dict[str, np.ndarray], patients: list[np.ndarray], allowed_s: f
         return {"first": stay.T @ back, "bias": back.sum(0), "second": hidden.T @ error, "out": model["out"]}
 
     deadline = time.thread_time() + allowed_s
-    step = descent(model, PRIVACY, patients, gradient, lambda: time.thread_time() > deadline)
+    step = descent(
+        Model(model, has_order=False), PRIVACY, patients, gradient, lambda: time.thread_time() > deadline
+    )
     return float(np.linalg.norm(np.concatenate([part.ravel() for part in step]))) * PRIVACY.max_samples
 
 

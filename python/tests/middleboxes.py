@@ -88,7 +88,7 @@ class Firewall:
     def __init__(self, idle_s=float("inf"), most_bytes=float("inf"), silently=False) -> None:
         self.idle_s, self.most_bytes, self.silently = idle_s, most_bytes, silently
         self.blocked_ports: set[int] = set()
-        self.connections_lost = self.bytes_sent = 0
+        self.connections_lost = self.open_connections = self.bytes_sent = self.bytes_received = 0
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.url = f"http://127.0.0.1:{self._listener.getsockname()[1]}"
         self._stop, self._closing = threading.Event(), asyncio.Event()
@@ -116,8 +116,10 @@ class Firewall:
             with contextlib.closing(far_writer):
                 writer.write(b"HTTP/1.1 200 OK\r\n\r\n")
                 flow = _Flow(self, port)
+                self.open_connections += 1
                 await flow.run((reader, far_writer), (far_reader, writer))
                 self.bytes_sent += flow.sent
+                self.open_connections -= 1
                 self.connections_lost += flow.is_lost
                 if flow.is_lost and self.silently:
                     await self._closing.wait()
@@ -145,6 +147,7 @@ class _Flow:
                     self.is_lost = True
                     return
                 self.sent += len(piece) * is_outward
+                self.firewall.bytes_received += len(piece) * (not is_outward)
                 self.last_heard = time.monotonic()
                 writer.write(piece)
                 await writer.drain()

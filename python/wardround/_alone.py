@@ -6,6 +6,7 @@ It trains a few rounds from the study's first model, each on its own last result
 from __future__ import annotations
 
 import os
+import re
 import sys
 from collections.abc import Iterator
 from copy import deepcopy
@@ -47,12 +48,12 @@ def tasks_alone(samples: int) -> Iterator[Task]:
 
 
 def _tasks(study: dict[str, Any], first: Model, rounds: int, samples: int) -> Iterator[Task]:
-    model = Model(first.copy(), first.has_order)
+    model = Model(first.copy(), first.has_order, _frozen(study, first))
     for version in range(rounds):
         recipient = _Recipient(model, version + 1)
         settings = deepcopy(study.get("settings", {}))
         # There is no deadline, because time passes at a breakpoint.
-        base = Model(model.copy(), model.has_order)
+        base = Model(model.copy(), model.has_order, model.frozen)
         task = Task(
             recipient,
             base,
@@ -71,6 +72,17 @@ def _tasks(study: dict[str, Any], first: Model, rounds: int, samples: int) -> It
         task._close()
 
 
+def _frozen(study: dict[str, Any], model: Model) -> frozenset[str]:
+    """Alone, a local tensor is trained like any other."""
+
+    def matching(patterns: list[str]) -> set[str]:
+        rules = [".*".join(map(re.escape, pattern.split("*"))) for pattern in patterns]
+        return {name for name in model.tensors if any(re.fullmatch(rule, name) for rule in rules)}
+
+    untrained = model.tensors.keys() - matching(study.get("trainable") or ["*"])
+    return frozenset((untrained | matching(study.get("frozen", []))) - matching(study.get("local", [])))
+
+
 def _privacy(study: dict[str, Any]) -> Privacy | None:
     """Alone, no noise is added, and the step is not scaled by the study's optimizer."""
     if (table := study.get("privacy")) is None:
@@ -83,6 +95,7 @@ class _Recipient:
 
     def __init__(self, model: Model, round: int) -> None:
         self._tensors = model.tensors
+        self._unfrozen = sorted(model.unfrozen())
         self._round = round
 
     def send(self, kind: str, *payload: NDArray[np.float32], **fields: Any) -> None:
@@ -93,7 +106,7 @@ class _Recipient:
         if kind == "metric":
             _say(f"round {self._round}: `{fields['name']}` is {fields['measurement']}")
         if kind == "update":
-            self._apply(dict(zip(sorted(self._tensors), payload, strict=True)))
+            self._apply(dict(zip(self._unfrozen, payload, strict=True)))
 
     def has_news(self) -> bool:
         return False

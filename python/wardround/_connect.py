@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import dataclasses
 import functools
 import json
 import numbers
@@ -49,7 +50,9 @@ def _next_task(link: Link, samples: int) -> Task | None:
     if message["kind"] == "finish":
         return None
     deadline = None if message["time_left"] is None else time.monotonic() + message["time_left"]
-    model = parse(link.read(message["bytes"]))
+    model = dataclasses.replace(
+        parse(link.read(message["bytes"])), frozen=frozenset(message.get("frozen", ()))
+    )
     settings = json.loads(message["settings"] or "{}")
     privacy = Privacy(**message["privacy"]) if message.get("privacy") else None
     study, version, round = message["study"], message["version"], message["round"]

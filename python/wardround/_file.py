@@ -56,6 +56,11 @@ class Model:
     tensors: Weights
     has_order: bool
     """Whether the file records the order of `tensors`. If not, they are sorted by name, 2 before 10."""
+    frozen: frozenset[str] = frozenset()
+    """The names of the tensors that the study does not train."""
+
+    def unfrozen(self) -> Weights:
+        return {name: array for name, array in self.tensors.items() if name not in self.frozen}
 
     def copy(self) -> Weights:
         return {name: array.copy() for name, array in self.tensors.items()}

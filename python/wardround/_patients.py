@@ -13,6 +13,7 @@ from typing import TYPE_CHECKING, Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from ._file import Model
 from ._tensors import Weights, to_array
 
 if TYPE_CHECKING:
@@ -67,7 +68,7 @@ def gradient_of(
 
 
 def descent(
-    model: Weights,
+    model: Model,
     privacy: Privacy,
     patients: Sequence[Patient],
     gradient: Callable[[Patient], Mapping[str, Any]],
@@ -75,7 +76,7 @@ def descent(
 ) -> list[NDArray[np.float32]]:
     """The negated sum of the patients' clipped gradients over `max_samples`, with tensors sorted by name."""
     # The noise allows for rounding to float32 once, so all before that is in float64.
-    total = {name: np.zeros(array.shape) for name, array in model.items()}
+    total = {name: np.zeros(array.shape) for name, array in model.unfrozen().items()}
     errors: list[Exception] = []
     for done, index in enumerate(random.sample(range(len(patients)), len(patients))):
         if should_stop():
@@ -99,10 +100,13 @@ def descent(
     return [np.ascontiguousarray(factor * total[name], np.float32) for name in sorted(total)]
 
 
-def _clipped(gradient: Mapping[str, Any], model: Weights, clip: float) -> Weights:
-    parts = {name: to_array(part).astype(np.float64) for name, part in gradient.items()}
+def _clipped(gradient: Mapping[str, Any], model: Model, clip: float) -> Weights:
+    # Frozen tensors are not sent, so they must not use up the clip.
+    parts = {
+        name: to_array(gradient[name]).astype(np.float64) for name in gradient if name not in model.frozen
+    }
     for name, part in parts.items():
-        if name not in model or part.shape != model[name].shape:
+        if name not in model.tensors or part.shape != model.tensors[name].shape:
             raise ValueError(f"the model has no tensor `{name}` of the shape {part.shape}")
     norm = _norm(parts)
     if not math.isfinite(norm):

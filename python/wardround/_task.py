@@ -28,6 +28,8 @@ class Task:
 
     weights: Weights
     """The model, as arrays that are yours to change. NumPy has no bfloat16, so that comes as float32."""
+    frozen: frozenset[str]
+    """The names of the `weights` that the study freezes. Do not train them. `submit` does not need them."""
     study: str
     """The name of the study, as in the charter that this hospital approved."""
     version: int
@@ -55,6 +57,7 @@ class Task:
         samples: int,
     ) -> None:
         self.weights = model.copy()
+        self.frozen = model.frozen
         self.study = study
         self.version = version
         self.round = round
@@ -154,8 +157,8 @@ class Task:
     def submit(self, weights: Mapping[str, Any] | None = None, *, partial: bool = False) -> None:
         """Hands in the new weights, not the difference: NumPy arrays or a PyTorch `state_dict`.
 
-        With `partial`, tensors that are left out, such as frozen ones, count as unchanged. Without `weights`
-        all do, which is how a study with `train = false` ends a task.
+        With `partial`, tensors that are left out count as unchanged. Without `weights` all do, which is how a
+        study with `train = false` ends a task.
 
         If the weights have the wrong shape or are not finite, the agent logs why and withdraws from this
         round, and the script goes on to the next. Weights that come too late are dropped.
@@ -163,7 +166,7 @@ class Task:
         self._require_open()
         try:
             if not self.cancelled:
-                tensors = update(self._model.tensors, weights or {}, partial=partial or weights is None)
+                tensors = update(self._model, weights or {}, partial=partial or weights is None)
                 self._link.send("update", *tensors, values=sum(tensor.size for tensor in tensors))
         except WrongShapeError as error:
             self._link.send("wrong_shape", message=str(error)[:1000])
@@ -183,7 +186,7 @@ class Task:
         if self.privacy is None or self.privacy.unit != "patient":
             raise ValueError('this study has no [privacy] with unit = "patient"; call task.submit(weights)')
         try:
-            step = descent(self._model.tensors, self.privacy, patients, gradient, lambda: self.should_stop)
+            step = descent(self._model, self.privacy, patients, gradient, lambda: self.should_stop)
             if not self.cancelled:
                 self._link.send("update", *step, values=sum(it.size for it in step), per_patient=True)
         except NoGradientError as error:

@@ -1,4 +1,7 @@
-"""From a script's new weights to an update: new minus old, as float32, with tensors sorted by name."""
+"""From a script's new weights to an update: new minus old, as float32, with tensors sorted by name.
+
+Frozen tensors are not part of it.
+"""
 
 from __future__ import annotations
 
@@ -8,21 +11,29 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from ._tensors import Weights, to_array
+from ._file import Model
+from ._tensors import to_array
 
 
 class WrongShapeError(Exception):
     """The weights are not those of the study's model."""
 
 
-def update(old: Weights, new: object, *, partial: bool) -> list[NDArray[np.float32]]:
+def update(model: Model, new: object, *, partial: bool) -> list[NDArray[np.float32]]:
+    old = model.unfrozen()
     if not isinstance(new, Mapping):
         raise WrongShapeError(f"they are a {type(new).__name__}, not a mapping from names to tensors")
     problems = []
-    if unknown := new.keys() - old.keys():
+    if unknown := new.keys() - model.tensors.keys():
         problems.append(f"the model has no {_some(unknown)}")
     if (missing := old.keys() - new.keys()) and not partial:
         problems.append(f"they lack {_some(missing)} (partial=True keeps absent tensors as they were)")
+    frozen = model.frozen & new.keys()
+    if changed := [name for name in frozen if _difference(name, model.tensors[name], new[name]).any()]:
+        problems.append(
+            f"the study freezes {_some(changed)}, which changed (do not train the tensors in task.frozen, "
+            "and keep frozen batch normalization in eval mode; leave out any whose type you convert)"
+        )
     if problems:
         raise WrongShapeError(", and ".join(problems))
     return [_difference(name, old[name], new.get(name, old[name])) for name in sorted(old)]

@@ -105,6 +105,7 @@ impl Cast {
             signed_at: EPOCH,
             first_model: Digest::of(first_model.bytes()),
             model_bytes: first_model.bytes().len() as u64,
+            tensors: Default::default(),
             layout: wardround_protocol::layout_digest(first_model.layout()),
             least_quorum: plan.quorum,
             colluders: plan.colluders,

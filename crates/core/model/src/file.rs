@@ -1,5 +1,7 @@
 //! A model as a safetensors file.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Range;
 
@@ -10,12 +12,16 @@ use safetensors::{Dtype, SafeTensorError, SafeTensors};
 use crate::{DType, Layout, Tensor};
 
 /// A parsed safetensors file. It shares the file's bytes, so parsing and cloning copy no weights.
+///
+/// It may be a *view* of the file, which lists [only](Self::only) some of its tensors.
 #[derive(Clone)]
 pub struct Model {
     bytes: Bytes,
     layout: Layout,
     /// Where each tensor lies in the file, in layout order.
     ranges: Vec<Range<usize>>,
+    /// The names of the file's tensors that are not in this view.
+    left_out: Vec<String>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -60,7 +66,7 @@ impl Model {
         if layout.parameters() == 0 {
             return Err(ModelError::NoParameters);
         }
-        Ok(Self { bytes, layout, ranges })
+        Ok(Self { bytes, layout, ranges, left_out: Vec::new() })
     }
 
     /// Writes a file from tensors and their little-endian bytes. Their order does not affect its bytes.
@@ -104,6 +110,56 @@ impl Model {
         Some((&self.layout.tensors()[index], self.tensor_bytes(index)))
     }
 
+    /// A view of the same file with only the tensors that are `wanted`. A step from it leaves the others as they are.
+    pub fn only(self, wanted: impl Fn(&Tensor) -> bool) -> Self {
+        let Self { bytes, layout, ranges, mut left_out } = self;
+        let (kept, others): (Vec<_>, Vec<_>) =
+            Vec::from(layout).into_iter().zip(ranges).partition(|(tensor, _)| wanted(tensor));
+        left_out.extend(others.into_iter().map(|(tensor, _)| tensor.name));
+        let (tensors, ranges) = kept.into_iter().unzip();
+        Self { bytes, layout: Layout::new(tensors), ranges, left_out }
+    }
+
+    /// The names of the file's tensors that are not in this view.
+    pub fn left_out(&self) -> &[String] {
+        &self.left_out
+    }
+
+    /// A copy in which the tensors of `other` replace those of the same name. `None` if one of them does not fit.
+    pub fn with_tensors_of(self, other: &Self) -> Option<Self> {
+        let mut file = self.bytes.to_vec();
+        for (tensor, values) in other.tensors() {
+            let index =
+                self.layout.position(&tensor.name).filter(|&it| self.layout.tensors()[it] == *tensor)?;
+            file[self.ranges[index].clone()].copy_from_slice(values);
+        }
+        Some(Self { bytes: file.into(), ..self })
+    }
+
+    /// The same tensors and metadata, in a file that ends with the tensors that `is_last` picks.
+    pub(crate) fn with_last(&self, is_last: impl Fn(&Tensor) -> bool) -> Self {
+        const PARSED: &str = "the header was parsed before";
+        let (length, rest) = self.bytes.split_first_chunk().expect(PARSED);
+        let mut header: BTreeMap<String, serde_json::Value> =
+            serde_json::from_slice(&rest[..u64::from_le_bytes(*length) as usize]).expect(PARSED);
+        let mut tensors: Vec<_> = self.tensors().collect();
+        // Within each part the widest types go first, as is usual, since that keeps them aligned.
+        tensors.sort_by_key(|(tensor, _)| (is_last(tensor), Reverse(tensor.dtype.size())));
+        let mut end = 0;
+        for (tensor, values) in &tensors {
+            let (dtype, start) = (file_type(tensor.dtype), end);
+            end += values.len();
+            let entry =
+                serde_json::json!({ "data_offsets": [start, end], "dtype": dtype, "shape": tensor.shape });
+            header.insert(tensor.name.clone(), entry);
+        }
+        let mut text = serde_json::to_vec(&header).expect("it is JSON");
+        text.resize(text.len().next_multiple_of(8), b' ');
+        let length = (text.len() as u64).to_le_bytes();
+        let parts = [&length[..], &text].into_iter().chain(tensors.iter().map(|&(_, values)| values));
+        Self::parse(Vec::from_iter(parts).concat()).expect("only the order has changed")
+    }
+
     pub(crate) fn tensor_bytes(&self, index: usize) -> &[u8] {
         &self.bytes[self.ranges[index].clone()]
     }
@@ -112,18 +168,21 @@ impl Model {
         (self.bytes, self.layout, self.ranges)
     }
 
-    /// Copies the header into `file`, which is as long as this one, and returns the room for each
-    /// tensor's bytes in layout order.
-    pub(crate) fn lay_out<'a>(&self, file: &'a mut [u8]) -> Vec<&'a mut [u8]> {
-        let header_len = file.len() - self.ranges.iter().map(Range::len).sum::<usize>();
-        let (header, mut rest) = file.split_at_mut(header_len);
-        header.copy_from_slice(&self.bytes[..header_len]);
+    /// Copies the header and the tensors that are left out into `file`, which is as long as this one. Returns the room
+    /// for each other tensor's bytes, in layout order.
+    pub(crate) fn lay_out<'a>(&self, mut file: &'a mut [u8]) -> Vec<&'a mut [u8]> {
         let mut file_order: Vec<usize> = (0..self.ranges.len()).collect();
-        file_order.sort_by_key(|&index| self.ranges[index].start);
+        file_order.sort_by_key(|&index| (self.ranges[index].start, self.ranges[index].end));
         let mut rooms: Vec<&mut [u8]> = self.ranges.iter().map(|_| Default::default()).collect();
+        let mut done = 0;
         for index in file_order {
-            (rooms[index], rest) = rest.split_at_mut(self.ranges[index].len());
+            let Range { start, end } = self.ranges[index];
+            let (unchanged, rest) = file.split_at_mut(start - done);
+            unchanged.copy_from_slice(&self.bytes[done..start]);
+            (rooms[index], file) = rest.split_at_mut(end - start);
+            done = end;
         }
+        file.copy_from_slice(&self.bytes[done..]);
         rooms
     }
 }
@@ -155,6 +214,9 @@ fn view<'a>(tensor: &Tensor, data: &'a [u8]) -> Result<TensorView<'a>, ModelErro
     if expected != found {
         return Err(ModelError::WrongSize { name: tensor.name.clone(), expected, found });
     }
-    let &(_, dtype) = TYPES.iter().find(|(ours, _)| *ours == tensor.dtype).expect("every type is listed");
-    Ok(TensorView::new(dtype, tensor.shape.clone(), data)?)
+    Ok(TensorView::new(file_type(tensor.dtype), tensor.shape.clone(), data)?)
+}
+
+fn file_type(dtype: DType) -> Dtype {
+    TYPES.iter().find(|(ours, _)| *ours == dtype).expect("every type is listed").1
 }

@@ -11,6 +11,7 @@ mod metrics;
 mod optimizer;
 mod step;
 mod task;
+mod tensor_terms;
 mod upload;
 
 pub use dtype::DType;
@@ -23,4 +24,5 @@ pub use metrics::{
 pub use optimizer::{Adaptive, Optimizer, OptimizerError, OptimizerSettings, Real};
 pub use step::{Next, StepError};
 pub use task::{Task, Trained};
+pub use tensor_terms::{TensorKind, TensorTerms};
 pub use upload::FewValues;

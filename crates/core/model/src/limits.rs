@@ -78,10 +78,12 @@ impl UpdateLimits {
         limits.all(|&limit| (1e-30..=1e30).contains(&f64::from(limit)))
     }
 
-    /// A pattern that matches no tensor, which is most likely a misspelling.
+    /// A pattern that matches no tensor, which is most likely a misspelling. Those that `wardround init` writes for
+    /// batch normalization are exempt, so that its study suits a model with or without it.
     pub fn unused_pattern(&self, layout: &Layout) -> Option<&str> {
         let is_unused = |pattern: &&str| !layout.tensors().iter().any(|tensor| applies(pattern, tensor));
-        self.by_name.keys().map(String::as_str).find(is_unused)
+        let patterns = self.by_name.keys().map(String::as_str);
+        patterns.filter(|pattern| !["*running_mean", "*running_var"].contains(pattern)).find(is_unused)
     }
 
     /// Checks an update as the encoding will, but finds every tensor that moved too far. It passes over NaN.
@@ -178,7 +180,7 @@ fn applies(pattern: &str, tensor: &Tensor) -> bool {
 }
 
 /// Whether `name` matches `pattern`, in which `*` stands for any text and all else for itself.
-fn matches(pattern: &str, name: &str) -> bool {
+pub(crate) fn matches(pattern: &str, name: &str) -> bool {
     let Some((start, rest)) = pattern.split_once('*') else { return pattern == name };
     let (middle, end) = rest.rsplit_once('*').unwrap_or(("", rest));
     let Some(inner) = name.strip_prefix(start).and_then(|name| name.strip_suffix(end)) else { return false };

@@ -13,6 +13,7 @@ pub struct Task {
     /// The version that `model` is.
     pub version: u64,
     pub round: u64,
+    /// The whole file, in a view of the tensors that the trainer may change. Those that it leaves out are frozen.
     pub model: Model,
     /// The study's settings for trainers, as a JSON object.
     pub settings_json: String,

@@ -265,6 +265,7 @@ impl Context {
     pub fn format(&self, layout: &Layout, charter: &Charter) -> Result<UploadFormat, EncodingError> {
         Ok(match charter.privacy {
             Some(terms) => {
+                let layout = charter.tensors.averaged_layout(layout);
                 UploadFormat::Noised(layout.noised_encoding(terms, &charter.limits, &self.calibration)?)
             }
             None => UploadFormat::Learned(self.encoding(layout, charter)?),
@@ -273,6 +274,7 @@ impl Context {
 
     /// The same for a study that is known to have no differential privacy.
     pub fn encoding(&self, layout: &Layout, charter: &Charter) -> Result<Encoding, EncodingError> {
+        let layout = charter.tensors.averaged_layout(layout);
         let encoding = layout.encoding(&charter.limits, &self.calibration, self.weights)?;
         Ok(encoding.with_more_extra_words(charter.metrics.named_words()))
     }

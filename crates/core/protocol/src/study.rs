@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use wardround_identity::{Digest, Name, Signed, Statement, Time};
-use wardround_model::{BadMetric, Layout, MetricTerms, Optimizer, UpdateLimits};
+use wardround_model::{BadMetric, Layout, MetricTerms, Optimizer, TensorTerms, UpdateLimits};
 use wardround_privacy::{BadPrivacy, Privacy};
 
 use crate::{ForbiddenChange, Hyperparameters, Members, Series};
@@ -27,6 +27,8 @@ pub struct Charter {
     pub first_model: Digest,
     /// The length of the first model's file, and so of every version's. No site fetches more on a node's word.
     pub model_bytes: u64,
+    /// Which tensors are frozen or local, and so are not uploaded.
+    pub tensors: TensorTerms,
     /// The [`layout_digest`] of the first model, and so of every version. Without it a coordinator could hand out the
     /// model in a coarser number format, or rename a tensor so that another limit applies to it.
     pub layout: Digest,

@@ -2,6 +2,7 @@
 
 mod limits;
 mod metrics;
+mod tensors;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -13,6 +14,7 @@ use wardround_model::{DType, Model, ModelError, OptimizerError, OptimizerSetting
 use wardround_privacy::{Privacy, Request, StudySize};
 
 pub use self::limits::{BadLimits, read_clip_norm};
+use self::tensors::BadTensors;
 use crate::{
     Charter, Graph, Hyperparameters, InvalidStudy, MAX_NAMED_MEMBERS, MAX_RUNS, Members, Range, Series,
     Settings, Target, layout_digest, usual_colluders,
@@ -55,6 +57,15 @@ pub struct StudyFile {
     pub least_training_s: Option<f64>,
     /// A number, or a table of numbers by tensor name pattern with a `default`.
     pub max_abs_update: Option<toml::Value>,
+    /// Patterns of the only tensors that are trained. Default: all.
+    #[serde(default)]
+    pub trainable: Vec<String>,
+    /// Patterns of the tensors that nobody changes.
+    #[serde(default)]
+    pub frozen: Vec<String>,
+    /// Patterns of the tensors that each site trains for itself.
+    #[serde(default)]
+    pub local: Vec<String>,
     /// Default: [`usual_colluders`].
     pub colluders: Option<u32>,
     /// A site with more samples weighs this much. It is required, and is an option only so that the error can explain it.
@@ -163,6 +174,8 @@ pub enum StudyFileError {
     #[error(transparent)]
     Limits(#[from] BadLimits),
     #[error(transparent)]
+    Tensors(#[from] BadTensors),
+    #[error(transparent)]
     Optimizer(#[from] OptimizerError),
     #[error(transparent)]
     Invalid(#[from] InvalidStudy),
@@ -220,7 +233,8 @@ impl StudyFile {
         if [&self.sites, &self.readers].into_iter().flatten().any(|names| names.len() > MAX_NAMED_MEMBERS) {
             return Err(StudyFileError::TooManyMembers);
         }
-        let (first_model, settings) = (self.first_model()?, self.operator_settings()?);
+        let (tensors, first_model) = self.tensor_terms(self.first_model()?)?;
+        let settings = self.operator_settings()?;
         let limits = self.limits()?;
         if let Some(pattern) = limits.unused_pattern(first_model.layout()) {
             return Err(BadLimits::UnusedPattern(pattern.into()).into());
@@ -230,6 +244,7 @@ impl StudyFile {
             signed_at: now,
             first_model: Digest::of(first_model.bytes()),
             model_bytes: first_model.bytes().len() as u64,
+            tensors,
             layout: layout_digest(first_model.layout()),
             least_quorum: self.quorum,
             colluders: self.colluders.unwrap_or(usual_colluders(self.invite, self.quorum)),
@@ -267,7 +282,7 @@ impl StudyFile {
             return Err(StudyFileError::ClipNormWithPrivacy);
         }
         let size = StudySize {
-            values: model.layout().parameters() as u64,
+            values: charter.tensors.averaged_layout(model.layout()).parameters() as u64,
             versions: charter.max_rounds,
             invite: self.invite,
             honest_sites: charter.least_quorum - charter.colluders,

@@ -40,6 +40,21 @@ fn the_default_colluders_leave_room_for_a_small_quorum() {
 }
 
 #[test]
+fn local_tensors_are_refused_where_they_would_carry_one_patient_into_the_others_gradients() {
+    let folder = tempfile::tempdir().unwrap();
+    let model = Model::from_tensors(["own", "w"].map(|name| (Tensor::new(name, [1], DType::F32), [0; 4])));
+    fs::write(folder.path().join("first.safetensors"), model.unwrap().bytes()).unwrap();
+    let define = |key: &str, unit: &str| {
+        let privacy = format!("{{ unit = '{unit}', epsilon = 3, delta = 1e-6, clip = 1 }}");
+        let path = folder.path().join("study.toml");
+        fs::write(&path, format!("{SMALLEST}{key} = ['own']\nprivacy = {privacy}")).unwrap();
+        StudyFile::load(&path).unwrap().define(Time(0)).map(|study| study.charter.privacy.unwrap().values)
+    };
+    assert_eq!((define("frozen", "patient").unwrap(), define("local", "hospital").unwrap()), (1, 1));
+    assert!(define("local", "patient").unwrap_err().to_string().contains("epsilon would be untrue"));
+}
+
+#[test]
 fn each_mistake_is_named() {
     for (right, wrong, advice) in [
         ("quorum = 8", "quorum = 13", "invite more sites"),
@@ -54,6 +69,9 @@ fn each_mistake_is_named() {
         ("= 1.0", "= { w = 1.0 }", "with a default"),
         ("= 1.0", "= { default = 1.0, w = 0 }", "from 1e-30 to 1e30"),
         ("= 1.0", "= { default = 1.0, '*.running_vra' = 9 }", "`*.running_vra` matches no tensor"),
+        ("= 1.0", "= 1.0\ntrainable = ['lora']", "`lora` matches no tensor"),
+        ("= 1.0", "= 1.0\nfrozen = ['*']", "nothing is left to average"),
+        ("= 1.0", "= 1.0\nlocal = ['w']", "nothing is left to average"),
         ("max_samples = 20000", "", "max_samples is missing; set it"),
         ("= 20000", "= 0", "max_samples is 0"),
         ("= 1.0", "= 1.0\nclip_norm = 'mean'", "\"none\" or a number"),

@@ -41,6 +41,7 @@ fn vectors() -> BTreeMap<&'static str, String> {
         signed_at: Time(1_000),
         first_model: Digest::of(b"model"),
         model_bytes: 5,
+        tensors: Default::default(),
         layout,
         least_quorum: 3,
         colluders: 1,

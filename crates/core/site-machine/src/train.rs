@@ -28,6 +28,8 @@ impl TrainJob {
     pub fn into_task(self, model: Model, time_left: Option<Duration>) -> Result<Task, Misbehaviour> {
         let (Self(invitation), layout) = (self, model.layout());
         require(layout_digest(layout) == invitation.charter.body.layout, Misbehaviour::WrongLayout)?;
+        let model = invitation.charter.body.tensors.averaged(model);
+        let layout = model.layout();
         Ok(Task {
             study: invitation.charter.body.name.to_string(),
             version: invitation.base.number,

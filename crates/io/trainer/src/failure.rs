@@ -23,4 +23,6 @@ pub enum Failure {
          without limit; call task.submit_gradients instead"
     )]
     NotPerPatient,
+    #[error("this site's local tensors cannot be read or stored: {0}")]
+    LocalTensors(String),
 }

@@ -47,9 +47,19 @@ impl Writer {
             max_samples: terms.clips_per_site,
         });
         let (study, settings, bytes) = (&study, &settings_json, model.bytes().len());
-        let metrics = &metrics.named;
-        self.send(&ToTrainer::Task { study, version, round, settings, time_left, privacy, metrics, bytes })
-            .await?;
+        let (metrics, frozen) = (&metrics.named, model.left_out());
+        self.send(&ToTrainer::Task {
+            study,
+            version,
+            round,
+            settings,
+            time_left,
+            privacy,
+            metrics,
+            frozen,
+            bytes,
+        })
+        .await?;
         self.0.write_all(model.bytes()).await
     }
 
@@ -114,7 +124,11 @@ impl Reader {
                     let evaluation = (evaluation != Evaluation::default()).then_some(evaluation);
                     break check_finite(&update, layout).map(|()| Trained { update, evaluation });
                 }
-                FromTrainer::Update { .. } => return Err(invalid("its update is not as long as the model")),
+                FromTrainer::Update { .. } => {
+                    return Err(invalid(
+                        "its update is not as long as the model's tensors that are not frozen",
+                    ));
+                }
             }
         };
         Ok(Answer::Given(result))
@@ -162,6 +176,7 @@ enum ToTrainer<'a> {
         time_left: Option<f64>,
         privacy: Option<Clipping>,
         metrics: &'a BTreeMap<String, MetricKind>,
+        frozen: &'a [String],
         bytes: usize,
     },
     Cancel,

@@ -12,6 +12,7 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tracing::{Instrument, error, info, warn};
+use wardround_disk::Disk;
 use wardround_identity::{Approval, Time};
 use wardround_model::Layout;
 use wardround_net::blocking;
@@ -66,6 +67,8 @@ pub(super) struct Records {
     pub receipts: Receipts,
     pub evidence: Evidence,
     pub spending: Spending,
+    /// The state folder, for the model's frozen and local tensors.
+    pub disk: Disk,
 }
 
 type TaskResult = Result<Option<Input>, Stopped>;
@@ -84,7 +87,7 @@ struct RoundTasks {
 
 impl<T: Trainer, L: Link> Driver<T, L> {
     pub fn new(nodes: Nodes<L>, approval: Approval, records: Records, trainer: T) -> Self {
-        let Records { store, kept_upload, receipts, evidence, spending } = records;
+        let Records { store, kept_upload, receipts, evidence, spending, disk } = records;
         let uplink = Uplink::default();
         Self {
             hold: nodes.timers.first_hold(),
@@ -96,7 +99,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
             kept_upload,
             receipts,
             evidence,
-            bench: Arc::new(Mutex::new(Bench::new(trainer, uplink.clone(), spending.clone()))),
+            bench: Arc::new(Mutex::new(Bench::new(trainer, uplink.clone(), spending.clone(), disk))),
             spending,
             uplink,
             tasks: JoinSet::new(),

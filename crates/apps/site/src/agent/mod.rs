@@ -94,8 +94,8 @@ impl<T: Trainer, L: Link> Agent<T, L> {
         info!(site = %me.name, %study, %charter, samples, "the trainer is ready; waiting for an invitation");
         let mut site = Site::new(me, charter, memory, samples);
         let kept_upload = KeptUpload::open(&disk, |bytes| site.take_back_upload(bytes))?;
-        let spending = Spending::new(&approval, disk);
-        let records = Records { store, kept_upload, receipts, evidence, spending };
+        let spending = Spending::new(&approval, disk.clone());
+        let records = Records { store, kept_upload, receipts, evidence, spending, disk };
         Driver::new(nodes, approval, records, trainer).run(site, witness).await
     }
 }

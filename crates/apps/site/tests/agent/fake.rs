@@ -20,7 +20,6 @@ pub struct Cluster {
     state: Arc<Mutex<State>>,
     key: ClusterKey,
     site: Kit,
-    model: Bytes,
 }
 
 #[derive(Default)]
@@ -30,6 +29,8 @@ pub struct State {
     pub events: Vec<(Cursor, SiteEvent)>,
     pub finished: bool,
     pub round_age_ms: Option<u64>,
+    /// Served to whoever asks for a version's file.
+    pub model: Bytes,
     /// Served to whoever asks for a compact step.
     pub step: Option<Bytes>,
     pub audit: Vec<String>,
@@ -91,7 +92,7 @@ pub struct FakeNode {
 
 impl Cluster {
     pub fn new(key: ClusterKey, site: Kit, model: Bytes) -> Self {
-        Self { state: Arc::default(), key, site, model }
+        Self { state: Arc::new(State { model, ..State::default() }.into()), key, site }
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {
@@ -253,7 +254,7 @@ impl Link for FakeNode {
             return Ok(stream::iter([Ok(step)]).boxed());
         }
         let next = |(node, offset): (Self, usize)| async move {
-            let rest = node.cluster.model.slice(offset..);
+            let rest = node.cluster.state().model.slice(offset..);
             if rest.is_empty() {
                 return Ok(None);
             }

@@ -11,6 +11,7 @@ mod privacy;
 mod receipts;
 mod rig;
 mod rounds;
+mod tensors;
 mod terms;
 mod time_box;
 mod transfers;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use wardround_identity::{Approvals, Kit, Name, Role, Signed};
-use wardround_model::{MetricTerms, UpdateLimits};
+use wardround_model::{MetricTerms, TensorTerms, UpdateLimits};
 use wardround_program::files;
 use wardround_program::output::Output;
 use wardround_protocol::{Charter, Hyperparameters, Members, Series, runs_of};
@@ -96,6 +96,7 @@ pub fn in_plain_words(charter: &Charter) -> String {
         signed_at,
         first_model,
         model_bytes,
+        tensors,
         layout,
         least_quorum,
         colluders,
@@ -188,6 +189,7 @@ pub fn in_plain_words(charter: &Charter) -> String {
          Training\n\
          - It starts from a model of {model_bytes} bytes, with the hash {first_model}.\n\
          - Every version must have the same tensor names, shapes and number formats, whose digest is {layout}.\n\
+         {tensors}\
          - Every trainer gets these settings: {trainer_settings}\n\
          - The average update is applied with {optimizer} ({hyperparameters}).\n\
          - {changes}\n\
@@ -196,6 +198,7 @@ pub fn in_plain_words(charter: &Charter) -> String {
          How far one hospital may move the model\n\
          {movement}",
         digest = charter.digest(),
+        tensors = describe_tensors(tensors),
     )
 }
 
@@ -215,6 +218,36 @@ fn describe_metrics(MetricTerms { named, exact }: &MetricTerms) -> String {
          - These are masked like the update. Every member of the study can read the pooled figures.\n\
          - {counts}"
     )
+}
+
+/// Whole lines, or nothing if every tensor is averaged.
+fn describe_tensors(TensorTerms { trainable, frozen, local, fixed_bytes }: &TensorTerms) -> String {
+    let line = |patterns: &[String], before: &str, after: &str| {
+        let names =
+            Vec::from_iter(patterns.iter().map(|pattern| pattern.escape_debug().to_string())).join(", ");
+        if patterns.is_empty() {
+            names
+        } else {
+            format!("- {before}, where * is any text: {names}. {after}\n")
+        }
+    };
+    let mut lines = [
+        line(trainable, "Only tensors with these names are averaged", "No others are uploaded."),
+        line(frozen, "Tensors with these names are frozen", "They are never uploaded."),
+        line(
+            local,
+            "Each hospital trains its own copy of the tensors with these names",
+            "They stay in its state folder, unencrypted, and can reveal its records. A coordinator that lies can spoil \
+             them with a crafted model, and so change this hospital's later updates.",
+        ),
+    ]
+    .concat();
+    if *fixed_bytes > 0 {
+        lines += &format!(
+            "- The agent downloads {fixed_bytes} of the model's bytes only once, and keeps them on disk.\n"
+        );
+    }
+    lines
 }
 
 fn describe_members(Members { sites, readers }: &Members) -> String {

@@ -312,7 +312,7 @@ async fn start(study: &Path, run: Run, charter_path: &Path, session: &Session, o
         Charter { least_quorum, max_rounds, least_training_ms, hyperparameters, series, privacy, ..wanted }
             == charter.body
             && file.asks_for(privacy.as_ref()),
-        "the name, first model, members, limits or [privacy] in {} are not those signed in {}; undo the change, or sign it again",
+        "the name, first model, members, limits, choice of tensors or [privacy] in {} are not those signed in {}; undo the change, or sign it again",
         study.display(),
         charter_path.display(),
     );

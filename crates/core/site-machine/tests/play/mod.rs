@@ -73,6 +73,7 @@ impl Play {
             signed_at: Time(1000),
             first_model: Digest::of(b"the first model"),
             model_bytes: base.bytes,
+            tensors: Default::default(),
             layout: layout_digest(model.layout()),
             least_quorum: QUORUM,
             colluders: COLLUDERS,

@@ -204,6 +204,7 @@ pub fn charter() -> Charter {
         signed_at: Time(START),
         first_model: model(0),
         model_bytes: 1,
+        tensors: Default::default(),
         layout: Digest::of(b"layout"),
         least_quorum: 3,
         colluders: 1,

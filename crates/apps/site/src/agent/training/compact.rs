@@ -5,7 +5,7 @@ use futures::TryStreamExt;
 use tokio::sync::watch;
 use wardround_client::Error;
 use wardround_identity::Digest;
-use wardround_model::Model;
+use wardround_model::{Model, TensorTerms};
 use wardround_net::blocking;
 use wardround_protocol::{ModelQuery, Version};
 
@@ -48,10 +48,12 @@ impl Step {
     }
 
     /// The file of the last step's version, if the steps lead from `parent` to its hash.
-    pub async fn apply_all(parent: Bytes, steps: Vec<Self>) -> Option<Bytes> {
+    pub async fn apply_all(parent: Bytes, steps: Vec<Self>, tensors: TensorTerms) -> Option<Bytes> {
         blocking(move || {
             let hash = steps.last()?.to.hash;
-            let apply = |file, step: Self| Model::parse(file).ok()?.after_compact_step(&step.so_far);
+            let apply = |file, step: Self| {
+                tensors.averaged(Model::parse(file).ok()?).after_compact_step(&step.so_far)
+            };
             steps.into_iter().try_fold(parent, apply).filter(|file| Digest::of(file) == hash)
         })
         .await

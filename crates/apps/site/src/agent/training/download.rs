@@ -3,6 +3,8 @@
 //! A site that has a version needs only a *compact step* to the next, which is about half as long as the file. A site
 //! whose downlink is too thin to fetch a whole file in one round goes on with that older file, and collects the steps
 //! from it meanwhile. If it began each new version afresh, it would never finish one.
+//!
+//! Frozen tensors lie at the [start of the file](super::fixed_part), so the download of a later version begins after them.
 
 use std::collections::TryReserveError;
 use std::mem;
@@ -12,9 +14,12 @@ use futures::TryStreamExt;
 use tracing::warn;
 use wardround_client::Error;
 use wardround_identity::Digest;
+use wardround_model::TensorTerms;
+use wardround_net::blocking;
 use wardround_protocol::{ModelQuery, Version};
 
 use super::compact::{Progress, Step};
+use super::fixed_part::FixedPart;
 use crate::agent::network::link::Link;
 use crate::agent::network::nodes::Nodes;
 use crate::agent::network::route::{Activity, Outcome, Route};
@@ -25,6 +30,7 @@ pub struct Download {
     file: FileDownload,
     /// The compact steps from `file`'s version on, in order. All but the last have ended.
     steps: Vec<Step>,
+    tensors: TensorTerms,
 }
 
 /// One version's whole file.
@@ -44,7 +50,9 @@ impl Download {
     /// The whole file of `version`, which matches its hash. The inner error means that it does not fit in memory.
     pub async fn fetch(
         version: Version,
+        tensors: &TensorTerms,
         slot: &mut Option<Self>,
+        fixed_part: &FixedPart,
         nodes: &Nodes<impl Link>,
         progress: &Progress,
     ) -> Result<Result<Bytes, TryReserveError>, Stopped> {
@@ -56,9 +64,12 @@ impl Download {
         }
         // The old buffer is used again, because fresh pages cost more than hashing.
         let buffer = slot.take().map(|old| old.file.into_buffer()).unwrap_or_default();
-        match FileDownload::new(version, buffer) {
+        let start =
+            fixed_part.start_of_download(buffer, tensors.fixed_bytes.min(version.bytes) as usize).await;
+        match FileDownload::new(version, start).await {
             Ok(file) => {
-                slot.insert(Self { file, steps: Vec::new() }).file.finish(nodes, progress).await.map(Ok)
+                let download = slot.insert(Self { file, steps: Vec::new(), tensors: tensors.clone() });
+                download.file.finish(nodes, progress).await.map(Ok)
             }
             Err(too_large) => Ok(Err(too_large)),
         }
@@ -103,16 +114,25 @@ impl Download {
         let Some(version) = self.steps.last().map(|step| step.to) else { return Ok(Some(parent)) };
         // With no other reference left, the steps are applied in the parent's own memory.
         self.file = FileDownload::empty(version);
-        self.file.whole = Step::apply_all(parent, mem::take(&mut self.steps)).await;
+        self.file.whole = Step::apply_all(parent, mem::take(&mut self.steps), self.tensors.clone()).await;
         Ok(self.file.whole.clone())
     }
 }
 
 impl FileDownload {
-    fn new(version: Version, mut so_far: Vec<u8>) -> Result<Self, TryReserveError> {
-        so_far.clear();
-        so_far.try_reserve_exact(version.bytes.try_into().unwrap_or(usize::MAX))?;
-        Ok(Self { so_far, ..Self::empty(version) })
+    /// `so_far` is what the site has of the file's start.
+    async fn new(version: Version, mut so_far: Vec<u8>) -> Result<Self, TryReserveError> {
+        so_far.try_reserve_exact(version.bytes.try_into().unwrap_or(usize::MAX) - so_far.len())?;
+        let mut file = Self { so_far, ..Self::empty(version) };
+        if file.so_far.is_empty() {
+            return Ok(file);
+        }
+        // Frozen tensors can have gigabytes.
+        Ok(blocking(move || {
+            file.hash_up_to(file.so_far.len() - file.so_far.len() % HASH_STRIDE);
+            file
+        })
+        .await)
     }
 
     fn empty(version: Version) -> Self {

@@ -2,6 +2,8 @@
 
 mod compact;
 mod download;
+mod fixed_part;
+mod local;
 mod private;
 mod time_box;
 mod turn;
@@ -17,13 +19,15 @@ use futures::FutureExt;
 use futures::future::FusedFuture;
 use tokio::time::{Instant, timeout};
 use tracing::warn;
-use wardround_model::{FewValues, Layout, Model, UpdateLimits};
+use wardround_disk::Disk;
+use wardround_model::{FewValues, Layout, Model, TensorTerms, UpdateLimits};
 use wardround_net::blocking;
 use wardround_protocol::{Invitation, Version, WithdrawalCause, Work};
 use wardround_trainer::{Failure, Trainer};
 
 use self::compact::Progress;
 use self::download::Download;
+use self::fixed_part::FixedPart;
 use self::private::NoiseSource;
 use self::time_box::TimeBox;
 use self::turn::Turn;
@@ -38,6 +42,9 @@ use crate::machine::{Input, TrainJob};
 pub struct Bench<T> {
     pub trainer: T,
     download: Option<Download>,
+    fixed_part: FixedPart,
+    /// The state folder, which holds the site's local tensors.
+    disk: Disk,
     uplink: Uplink,
     has_warned_of_few_values: bool,
     last_turn: Option<Turn>,
@@ -52,10 +59,12 @@ const LATEST_TEST: f64 = 0.7;
 const LONGEST_WAIT_FOR_TEST: f64 = 0.05;
 
 impl<T: Trainer> Bench<T> {
-    pub(super) fn new(trainer: T, uplink: Uplink, spending: Spending) -> Self {
+    pub(super) fn new(trainer: T, uplink: Uplink, spending: Spending, disk: Disk) -> Self {
         Self {
             trainer,
             download: None,
+            fixed_part: FixedPart::new(disk.clone()),
+            disk,
             uplink,
             has_warned_of_few_values: false,
             last_turn: None,
@@ -92,36 +101,38 @@ impl<T: Trainer> Bench<T> {
     ) -> Result<Input, Stopped> {
         let &Invitation { round, base, expected_training_ms, .. } = job.invitation();
         let length = Duration::from_millis(expected_training_ms);
-        let (fetched, download) = self.fetch_and_test_speed(nodes, base, length).await?;
+        let charter = job.invitation().charter.body.clone();
+        let (fetched, download) = self.fetch_and_test_speed(nodes, base, &charter.tensors, length).await?;
         let Ok(bytes) = fetched else {
             let why = format!("a model of {} bytes does not fit in this machine's memory", base.bytes);
             return Ok(withdraw(round, WithdrawalCause::TrainerFailed, why));
         };
-        let model = match Model::parse(bytes) {
+        self.fixed_part.keep(&bytes, charter.tensors.fixed_bytes as usize).await;
+        let whole = match Model::parse(bytes) {
             Ok(model) => model,
             Err(why) => return Ok(withdraw(round, WithdrawalCause::CoordinatorMisbehaved, why)),
         };
         nodes.note_work(round, Work::Training);
-        let layout = model.layout().clone();
-        let limits = job.invitation().charter.body.limits.clone();
+        let (model, limits) = (charter.tensors.averaged(whole.clone()), &charter.limits);
         // If the speed test failed, the download is the only sign of the link's speed.
-        let upload = self.uplink.time_for(self.upload_bytes(&layout, &limits)).unwrap_or(download);
+        let upload = self.uplink.time_for(self.upload_bytes(model.layout(), limits)).unwrap_or(download);
         let time_left = TimeBox { length, age: began.elapsed(), download, upload }.time_left(rand::random());
-        let task = match job.into_task(model.clone(), time_left) {
+        let task = match job.into_task(whole.clone(), time_left) {
             Ok(task) => task,
             Err(lie) => {
                 let why = format!("the coordinator broke the protocol: {lie}. Tell the alliance");
                 return Ok(withdraw(round, WithdrawalCause::CoordinatorMisbehaved, why));
             }
         };
+        let train = |task| local::train(&mut self.trainer, task, whole, &charter, &self.disk);
         if let Some(terms) = task.privacy {
             let spending = self.spending.clone();
             let allowance = blocking(move || spending.allowance(&terms)).await?;
-            let noised = self.noise.train(&mut self.trainer, task, terms, allowance).await;
+            let noised = self.noise.train(train, task, terms, allowance).await;
             return Ok(Input::Noised { round, base: model, noised });
         }
         let (called, allowed) = (Instant::now(), task.time_allowed(Duration::ZERO));
-        let trained = match self.trainer.train(task).await {
+        let trained = match train(task).await {
             Ok(trained) => trained,
             Err(failure) => return Ok(withdraw(round, cause_of(&failure), failure)),
         };
@@ -129,7 +140,7 @@ impl<T: Trainer> Bench<T> {
             turn.note_trained(called.elapsed(), allowed, length);
         }
         if !self.has_warned_of_few_values
-            && let Some(few) = model.few_values(&limits, &trained.update)
+            && let Some(few) = model.few_values(limits, &trained.update)
         {
             warn!(round, "{few}. {}", FewValues::ADVICE);
             self.has_warned_of_few_values = true;
@@ -154,10 +165,12 @@ impl<T: Trainer> Bench<T> {
         &mut self,
         nodes: &Nodes<impl Link>,
         base: Version,
+        tensors: &TensorTerms,
         time_box: Duration,
     ) -> Result<(Result<Bytes, TryReserveError>, Duration), Stopped> {
         let (began, progress) = (Instant::now(), Progress::default());
-        let mut fetching = pin!(Download::fetch(base, &mut self.download, nodes, &progress));
+        let mut fetching =
+            pin!(Download::fetch(base, tensors, &mut self.download, &self.fixed_part, nodes, &progress));
         if !self.uplink.is_test_due() || time_box < nodes.timers.shortest_planned_box() {
             return Ok((fetching.await?, began.elapsed()));
         }
@@ -165,7 +178,7 @@ impl<T: Trainer> Bench<T> {
         let mut testing = pin!(
             async {
                 _ = progress.subscribe().wait_for(|share| *share >= start_at).await;
-                self.uplink.test(nodes, base.bytes).await
+                self.uplink.test(nodes, base.bytes.saturating_sub(tensors.fixed_bytes)).await
             }
             .fuse()
         );
@@ -201,8 +214,10 @@ fn cause_of(failure: &Failure) -> WithdrawalCause {
     match failure {
         Failure::WrongShape(_) => WithdrawalCause::WrongShape,
         Failure::NotFinite(_) => WithdrawalCause::OutOfRange,
-        Failure::Exception(_) | Failure::Crashed(_) | Failure::Skipped | Failure::NotPerPatient => {
-            WithdrawalCause::TrainerFailed
-        }
+        Failure::Exception(_)
+        | Failure::Crashed(_)
+        | Failure::Skipped
+        | Failure::NotPerPatient
+        | Failure::LocalTensors(_) => WithdrawalCause::TrainerFailed,
     }
 }

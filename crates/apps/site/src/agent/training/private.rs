@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tracing::{info, warn};
 use wardround_protocol::privacy::{Noise, Noised, Privacy};
 use wardround_threads::{blocking, spawn_blocking};
-use wardround_trainer::{Task, Trainer};
+use wardround_trainer::{Failure, Task, Trained, Trainer};
 
 use crate::budget::Allowance;
 
@@ -37,9 +37,10 @@ const TIME_PER_VALUE: Duration = Duration::from_nanos(50);
 const LONGEST_EXIT: Duration = Duration::from_secs(10);
 
 impl NoiseSource {
-    pub async fn train(
+    /// `train` does the site's training. It is cut off if it is late.
+    pub async fn train<F: Future<Output = Result<Trained, Failure>>>(
         &mut self,
-        trainer: &mut impl Trainer,
+        train: impl FnOnce(Task) -> F,
         mut task: Task,
         terms: Privacy,
         allowance: Allowance,
@@ -51,7 +52,7 @@ impl NoiseSource {
         self.time_to_exit = Some(task.least_time.min(LONGEST_EXIT));
         let drawing = self.drawing.get_or_insert_with(|| spawn_blocking(move || Noise::draw(&terms)));
         let update = match allowance {
-            Allowance::Update => Some(update_or_none(trainer, task, cut_off).await.unwrap_or_default()),
+            Allowance::Update => Some(update_or_none(train, task, cut_off).await.unwrap_or_default()),
             Allowance::NoiseAlone => {
                 info!(
                     "this site has made all {} uploads that the study allows, and sends only noise",
@@ -90,9 +91,13 @@ impl NoiseSource {
     }
 }
 
-async fn update_or_none(trainer: &mut impl Trainer, task: Task, cut_off: Instant) -> Option<Vec<f32>> {
+async fn update_or_none<F: Future<Output = Result<Trained, Failure>>>(
+    train: impl FnOnce(Task) -> F,
+    task: Task,
+    cut_off: Instant,
+) -> Option<Vec<f32>> {
     let (round, layout) = (task.round, task.model.layout().clone());
-    let why = match timeout_at(cut_off, trainer.train(task)).await {
+    let why = match timeout_at(cut_off, train(task)).await {
         Ok(Ok(trained)) => return Some(layout.without_counters(trained.update)),
         Ok(Err(failure)) => failure.to_string(),
         Err(_) => "the trainer did not submit in time; stop training when task.should_stop says so".into(),

@@ -56,7 +56,7 @@ pub fn first_task(study: &Definition, time_left: Option<Duration>) -> Task {
         study: charter.name.to_string(),
         version: 0,
         round: 0,
-        model: first_model.clone(),
+        model: charter.tensors.unfrozen(first_model.clone()),
         settings_json: settings.trainer_settings.clone(),
         time_left,
         least_time: Duration::from_millis(charter.least_training_ms),
@@ -69,8 +69,10 @@ pub fn first_task(study: &Definition, time_left: Option<Duration>) -> Task {
 async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Finding {
     let Definition { charter, settings, first_model } = study;
     let time_left = Some(Duration::from_millis(settings.expected_training_ms)).filter(|time| !time.is_zero());
-    let (began, layout, task) = (Instant::now(), first_model.layout(), first_task(study, time_left));
-    let update = match trainer.train(task).await {
+    let (began, task) = (Instant::now(), first_task(study, time_left));
+    let (unfrozen, first_model) =
+        (task.model.layout().clone(), charter.tensors.averaged(first_model.clone()));
+    let mut update = match trainer.train(task).await {
         Ok(trained) => trained.update,
         Err(failure) => {
             return Finding::problem(
@@ -80,13 +82,15 @@ async fn train(trainer: &mut ChildTrainer, study: &Definition) -> Finding {
             );
         }
     };
+    charter.tensors.take_local(&unfrozen, &mut update);
     let (took, largest) =
         (began.elapsed(), update.iter().fold(0.0, |largest, value| value.abs().max(largest)));
     let found = format!("it trains in {took:.1?}, and moves a weight by up to {largest:.3}");
     if charter.privacy.is_some() && time_left.is_some_and(|time_box| took > time_box) {
         let fix = "This site would send zeros in every round. Stop training when `task.should_stop` says so.";
         Finding::problem("trainer_slow", found, fix)
-    } else if let (Err(beyond), None) = (charter.limits.check(layout, &update), charter.privacy) {
+    } else if let (Err(beyond), None) = (charter.limits.check(first_model.layout(), &update), charter.privacy)
+    {
         let found = format!("this site would withdraw from the round, because {beyond}");
         Finding::problem("trainer_steps_too_far", found, beyond.advice())
     } else if let (Some(few), None) = (first_model.few_values(&charter.limits, &update), charter.privacy) {

@@ -86,6 +86,7 @@ impl Rig {
             signed_at: START,
             first_model: Digest::of(self.model.bytes()),
             model_bytes: self.model.bytes().len() as u64,
+            tensors: Default::default(),
             layout: wardround_protocol::layout_digest(self.model.layout()),
             least_quorum: self.quorum as u32,
             colluders: 1,

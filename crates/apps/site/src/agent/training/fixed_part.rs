@@ -1,0 +1,62 @@
+//! The start of the model's file, which holds the frozen tensors and is the same in every version.
+//!
+//! The site keeps it on disk, so that it downloads it once in a study, however often it reboots or misses rounds. The
+//! file needs no checksum: it is only ever used as the start of a download, which must match its version's hash. The
+//! site can do without it, so a failure to write it is only a warning.
+
+use std::io;
+
+use bytes::Bytes;
+use tracing::warn;
+use wardround_disk::Disk;
+use wardround_net::blocking;
+
+pub struct FixedPart {
+    disk: Disk,
+    /// Whether this run of the agent has compared the file with a whole version.
+    is_checked: bool,
+}
+
+const FILE: &str = "frozen-tensors";
+
+impl FixedPart {
+    pub fn new(disk: Disk) -> Self {
+        Self { disk, is_checked: false }
+    }
+
+    /// As much as the site has of the first `len` bytes. `old` is a whole or partial download of any version.
+    pub async fn start_of_download(&self, mut old: Vec<u8>, len: usize) -> Vec<u8> {
+        old.truncate(len);
+        if old.len() == len {
+            return old;
+        }
+        let disk = self.disk.clone();
+        blocking(move || disk.read(FILE)).await.ok().filter(|kept| kept.len() == len).unwrap_or(old)
+    }
+
+    /// Makes sure that the disk has the first `len` bytes of `version`, which matches its hash.
+    pub async fn keep(&mut self, version: &Bytes, len: usize) {
+        if len == 0 || self.is_checked {
+            return;
+        }
+        self.is_checked = true;
+        let (disk, part) = (self.disk.clone(), version.slice(..len.min(version.len())));
+        if let Err(error) = blocking(move || write_if_changed(&disk, &part)).await {
+            warn!(
+                "the frozen tensors cannot be kept on disk, so a reboot would download them again: {error}"
+            );
+        }
+    }
+}
+
+fn write_if_changed(disk: &Disk, part: &[u8]) -> io::Result<()> {
+    if disk.read(FILE).is_ok_and(|kept| kept == part) {
+        return Ok(());
+    }
+    // A full disk would stop the site, so as much again must stay free.
+    let needed = 2 * part.len() as u64;
+    if disk.free_bytes()? < needed {
+        return Err(io::Error::other(format!("the state folder needs {} MB free", needed / 1_000_000)));
+    }
+    disk.write_atomically(FILE, part)
+}

@@ -1,0 +1,119 @@
+//! Frozen tensors are downloaded once, and local tensors are neither uploaded nor lost.
+
+use wardround_identity::Digest;
+use wardround_model::{DType, Model, Optimizer, Tensor, TensorTerms};
+use wardround_protocol::{Version, WithdrawalCause, layout_digest};
+
+use crate::play::Play;
+use crate::rig::*;
+
+const ADAPTER: usize = 100;
+const BASE: usize = 200_000;
+
+/// A study whose frozen `base` lies between the other two tensors until the file is arranged.
+fn rig() -> Rig {
+    let zeros = |name, len| (Tensor::new(name, [len], DType::F32), vec![0; 4 * len]);
+    let model = Model::from_tensors([zeros("adapter", ADAPTER), zeros("base", BASE), zeros("own", 2)]);
+    let mut tensors =
+        TensorTerms { frozen: vec!["base".into()], local: vec!["own".into()], ..TensorTerms::default() };
+    let mut play = Play::new();
+    play.model = tensors.arrange(model.unwrap());
+    let (bytes, layout) = (play.model.bytes().len() as u64, layout_digest(play.model.layout()));
+    play.invitation.base = Version { number: 3, hash: Digest::of(play.model.bytes()), bytes };
+    play.sign_charter(|charter| {
+        (charter.model_bytes, charter.layout, charter.tensors) = (bytes, layout, tensors)
+    });
+    let mut rig = Rig::of(play);
+    rig.boot();
+    rig
+}
+
+/// Saves so many versions that the site does not see, and prepares a round on the last.
+fn save(rig: &mut Rig, versions: u64) {
+    rig.next_round();
+    let averaged = rig.play.invitation.charter.body.tensors.averaged(rig.play.model.clone());
+    let file = Optimizer::default().step(&averaged, None, &[1.0; ADAPTER]).unwrap().model;
+    let base = &mut rig.play.invitation.base;
+    *base = Version { number: base.number + versions, hash: Digest::of(&file), ..*base };
+    rig.play.model = Model::parse(file).unwrap();
+    rig.state().model = rig.play.model.bytes().clone();
+}
+
+/// Plays a round, and returns the bytes of its download.
+async fn downloaded(rig: &mut Rig) -> usize {
+    rig.state().bytes_out = 0;
+    rig.upload().await;
+    rig.state().bytes_out
+}
+
+fn stored(rig: &Rig, version: u64) -> Option<f32> {
+    let file = std::fs::read(rig.path(&format!("local-{version}.safetensors"))).ok()?;
+    Some(DType::F32.values(Model::parse(file).unwrap().tensor("own").unwrap().1)[0] as f32)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_site_that_missed_versions_or_lost_power_fetches_only_the_adapter() {
+    let mut rig = rig();
+    assert_eq!(downloaded(&mut rig).await, rig.play.model.bytes().len());
+    assert!(rig.state().bytes_in < 4 * BASE / 100);
+    save(&mut rig, 5);
+    assert_eq!(downloaded(&mut rig).await, 4 * ADAPTER);
+    save(&mut rig, 1);
+    rig.cut_power().await;
+    rig.boot();
+    assert_eq!(downloaded(&mut rig).await, 4 * ADAPTER);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_download_that_outlasts_its_round_goes_on_where_it_was() {
+    let mut rig = rig();
+    rig.state().piece_time = 10 * SECOND;
+    rig.invite().await;
+    rig.until(|state| state.bytes_out > BASE).await;
+    save(&mut rig, 2);
+    rig.upload().await;
+    assert_eq!(rig.state().bytes_out, rig.play.model.bytes().len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn damaged_frozen_tensors_are_fetched_again_and_mended() {
+    let mut rig = rig();
+    rig.upload().await;
+    save(&mut rig, 1);
+    rig.cut_power().await;
+    let good = std::fs::read(rig.path("frozen-tensors")).unwrap();
+    let mut damaged = good.clone();
+    damaged[BASE] ^= 1;
+    std::fs::write(rig.path("frozen-tensors"), damaged).unwrap();
+    rig.boot();
+    assert_eq!(downloaded(&mut rig).await, 4 * ADAPTER + rig.play.model.bytes().len());
+    assert!(std::fs::read(rig.path("frozen-tensors")).unwrap() == good);
+}
+
+#[tokio::test(start_paused = true)]
+async fn local_tensors_move_on_once_for_each_version_and_outlast_a_power_cut() {
+    let mut rig = rig();
+    rig.upload().await;
+    save(&mut rig, 1);
+    rig.cut_power().await;
+    rig.boot();
+    for _attempt in 0..2 {
+        rig.upload().await;
+        assert_eq!((stored(&rig, 4), stored(&rig, 5)), (Some(PLANTED), Some(2.0 * PLANTED)));
+        rig.next_round();
+    }
+    save(&mut rig, 3);
+    rig.upload().await;
+    assert_eq!((stored(&rig, 4), stored(&rig, 8)), (None, Some(3.0 * PLANTED)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn training_that_goes_beyond_the_limits_leaves_the_local_tensors_alone() {
+    let mut rig = rig();
+    rig.script.send_modify(|script| (script.hangs, script.value) = (true, Some(1e6)));
+    let formed = rig.form_cohort().await;
+    rig.open_uploads(&formed);
+    rig.script.send_modify(|script| script.hangs = false);
+    rig.until(|state| withdrew(state, WithdrawalCause::OutOfRange)).await;
+    assert_eq!(stored(&rig, 4), None);
+}

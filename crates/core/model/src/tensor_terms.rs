@@ -1,0 +1,106 @@
+//! Which of a model's tensors are averaged, which are frozen, and which stay at each site.
+//!
+//! Every version is a whole model, but a round works on a view of it that has only the averaged tensors. So the
+//! encoding, the optimizer and compact steps need not know that there are others. See `journal/frozen-and-local.md`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::limits::matches;
+use crate::{Layout, Model, Tensor};
+
+/// The signed choice of tensors, by patterns of names in which `*` matches any text. By default all are averaged.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TensorTerms {
+    /// If there are any, all tensors that match none of them are frozen.
+    pub trainable: Vec<String>,
+    pub frozen: Vec<String>,
+    /// These take precedence over the other two lists.
+    pub local: Vec<String>,
+    /// How many bytes at the start of the file are the same in every version: the header, and the frozen and local
+    /// tensors. A site downloads them once. It is 0 if all tensors are averaged.
+    pub fixed_bytes: u64,
+}
+
+/// What a study does with one tensor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TensorKind {
+    /// Sites upload their changes to it.
+    Averaged,
+    /// Nobody changes it.
+    Frozen,
+    /// Each site trains its own copy. Saved versions keep the first model's values.
+    Local,
+}
+
+impl TensorTerms {
+    pub fn kind_of(&self, tensor: &Tensor) -> TensorKind {
+        let is_in = |patterns: &[String]| patterns.iter().any(|pattern| matches(pattern, &tensor.name));
+        if is_in(&self.local) {
+            TensorKind::Local
+        } else if is_in(&self.frozen) || !(self.trainable.is_empty() || is_in(&self.trainable)) {
+            TensorKind::Frozen
+        } else {
+            TensorKind::Averaged
+        }
+    }
+
+    /// A pattern that matches no tensor, which is most likely a misspelling.
+    pub fn unused_pattern(&self, layout: &Layout) -> Option<&str> {
+        let is_unused = |pattern: &&str| !layout.tensors().iter().any(|it| matches(pattern, &it.name));
+        self.patterns().find(is_unused)
+    }
+
+    pub fn patterns(&self) -> impl Iterator<Item = &str> {
+        self.trainable.iter().chain(&self.frozen).chain(&self.local).map(String::as_str)
+    }
+
+    /// The layout of an update.
+    pub fn averaged_layout(&self, layout: &Layout) -> Layout {
+        Layout::new(layout.tensors().iter().filter(|tensor| self.is_averaged(tensor)).cloned().collect())
+    }
+
+    /// The view of `model` that an update is for.
+    pub fn averaged(&self, model: Model) -> Model {
+        model.only(|tensor| self.is_averaged(tensor))
+    }
+
+    /// The view of `model` that a trainer may change: its averaged and its local tensors.
+    pub fn unfrozen(&self, model: Model) -> Model {
+        model.only(|tensor| self.kind_of(tensor) != TensorKind::Frozen)
+    }
+
+    /// Splits a trainer's change to the [unfrozen](Self::unfrozen) view into the update and the change to the local
+    /// tensors, which it returns. The update keeps its memory.
+    pub fn take_local(&self, unfrozen: &Layout, change: &mut Vec<f32>) -> Vec<f32> {
+        let (mut local, mut read, mut written) = (Vec::new(), 0, 0);
+        for tensor in unfrozen.tensors() {
+            let values = read..read + tensor.elements();
+            read = values.end;
+            if self.is_averaged(tensor) {
+                change.copy_within(values, written);
+                written += tensor.elements();
+            } else {
+                local.extend_from_slice(&change[values]);
+            }
+        }
+        change.truncate(written);
+        local
+    }
+
+    /// Makes a study's first model, whose file has the averaged tensors last, and sets [`Self::fixed_bytes`]. A site
+    /// that has any version then needs only the end of any other. If all are averaged, the file stays as it is.
+    pub fn arrange(&mut self, model: Model) -> Model {
+        if model.layout().tensors().iter().all(|tensor| self.is_averaged(tensor)) {
+            return model;
+        }
+        let model = model.with_last(|tensor| self.is_averaged(tensor));
+        let changing: usize =
+            self.averaged_layout(model.layout()).tensors().iter().map(Tensor::byte_len).sum();
+        self.fixed_bytes = (model.bytes().len() - changing) as u64;
+        model
+    }
+
+    fn is_averaged(&self, tensor: &Tensor) -> bool {
+        self.kind_of(tensor) == TensorKind::Averaged
+    }
+}

@@ -1,0 +1,49 @@
+//! The keys of `study.toml` that choose which tensors are averaged: `trainable`, `frozen` and `local`.
+
+use wardround_model::{Model, TensorTerms};
+use wardround_privacy::Unit;
+
+use super::StudyFile;
+
+/// A hospital must be able to read them all before it approves.
+const MAX_PATTERNS: usize = 100;
+
+#[derive(Debug, thiserror::Error)]
+pub enum BadTensors {
+    #[error("trainable, frozen and local have over {MAX_PATTERNS} patterns; use `*` to match many tensors")]
+    TooManyPatterns,
+    #[error(
+        "in trainable, frozen or local, `{0}` matches no tensor of the first model; correct it or remove it \
+         (a pattern must match a whole name, and `*` matches any text)"
+    )]
+    UnusedPattern(String),
+    #[error("every tensor is frozen or local, so nothing is left to average; narrow those patterns")]
+    NothingAveraged,
+    #[error(
+        "a local tensor depends on all of a hospital's patients, so one patient could change every other's gradient, \
+         and epsilon would be untrue; freeze those tensors, or use unit = \"hospital\""
+    )]
+    LocalWithPatientUnit,
+}
+
+impl StudyFile {
+    /// The file's choice of tensors, and the first model [arranged](TensorTerms::arrange) for it.
+    pub(super) fn tensor_terms(&self, model: Model) -> Result<(TensorTerms, Model), BadTensors> {
+        let (trainable, frozen, local) = (self.trainable.clone(), self.frozen.clone(), self.local.clone());
+        let mut terms = TensorTerms { trainable, frozen, local, fixed_bytes: 0 };
+        if terms.patterns().count() > MAX_PATTERNS {
+            return Err(BadTensors::TooManyPatterns);
+        }
+        if let Some(pattern) = terms.unused_pattern(model.layout()) {
+            return Err(BadTensors::UnusedPattern(pattern.into()));
+        }
+        if terms.averaged_layout(model.layout()).parameters() == 0 {
+            return Err(BadTensors::NothingAveraged);
+        }
+        if !terms.local.is_empty() && self.privacy.is_some_and(|request| request.unit == Unit::Patient) {
+            return Err(BadTensors::LocalWithPatientUnit);
+        }
+        let model = terms.arrange(model);
+        Ok((terms, model))
+    }
+}
