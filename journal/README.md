@@ -58,6 +58,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Balancers, proxies and firewalls](hospital-networks.md)
 - [Spending the time box on training](time-box.md)
 - [Fewer bytes for thin links](compact-steps.md)
+- [Frozen tensors, and tensors that stay at a site](frozen-and-local.md)
 - [The sepsis example's model and settings](sepsis-model.md)
 - [Poison in the sepsis example](poison.md)
 - [Trying a trainer in one command, in a notebook and under a debugger](trying-a-trainer.md)

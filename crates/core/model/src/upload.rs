@@ -87,8 +87,11 @@ impl Layout {
 
 impl Model {
     /// Whether `update`, which was trained on this model, could be read from a sum because its values are few.
+    ///
+    /// Running statistics are passed over. They look so in any ResNet, while all channels decay from their first value.
     pub fn few_values(&self, limits: &UpdateLimits, update: &[f32]) -> Option<FewValues> {
-        let tensors = self.layout().terms(limits).few_valued_tensors(update, self);
+        let mut tensors = self.layout().terms(limits).few_valued_tensors(update, self);
+        tensors.retain(|&index| self.layout().tensors()[index].statistic().is_none());
         let (&first, others) = tensors.split_first()?;
         Some(FewValues { first: self.layout().tensors()[first].name.clone(), others: others.len() })
     }

@@ -96,3 +96,13 @@ fn the_check_and_the_encoding_refuse_the_same_updates() {
         assert_eq!(matches!(encoded, Err(EncodeError::BeyondLimit { .. })), !fits, "{update:?}");
     }
 }
+
+#[test]
+fn a_variance_that_decays_evenly_sets_off_no_warning_of_few_values() {
+    let warns = |name| {
+        let ones = 1f32.to_le_bytes().repeat(10_000);
+        let model = wardround_model::Model::from_tensors([(Tensor::new(name, [10_000], DType::F32), ones)]);
+        model.unwrap().few_values(&limits(&[]), &[-0.271; 10_000]).is_some()
+    };
+    assert!(warns("bn.weight") && !warns("bn.running_var"));
+}
