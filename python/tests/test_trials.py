@@ -186,7 +186,8 @@ def test_a_notebook_can_interrupt_a_study_and_gets_the_model_and_history_of_the_
     cells = [
         DEFINITIONS,
         "wardround.simulate(trainer, study | {'name': 'stall', 'settings': {'s': 600}}, dir='run')",
-        "result = wardround.simulate(trainer, study | {'settings': {'s': 0}}, sites=3, dir='run')",
+        "result = wardround.simulate(trainer, study | {'exact_metrics': True, 'settings': {'s': 0}}, "
+        "sites=3, dir='run')",
         "import json; print(json.dumps([result.model['w'].tolist(), result.history]))",
     ]
     shown = run([frameworks_python, "-c", NOTEBOOK, *cells]).stdout
