@@ -50,10 +50,10 @@ Weights near 1e-20 give subnormal products, on which a Xeon made the gradients 1
 
 | | The sum without the target | With it |
 |---|---|---|
-| Three runs | 15.5, 14.9 and 15.3 clips | 10.8, 10.9 and 11.2 |
+| Five runs on a busy machine | 15.5, 14.9, 15.3, 16.7 and 15.0 clips | 10.8, 10.9, 11.2, 12.6 and 12.7 |
 | After `torch.set_flush_denormal(True)` | 18.0 | 18.1 |
 
-One stay of 336 hours displaced about 50 others, and moved the sum by 4.0 to 4.7 clips. If that happened in every round, an epsilon of 3 would be 15 to 18. We did not run it through a cluster.
+One stay of 336 hours displaced 25 to 50 others, and moved the sum by 2.3 to 4.7 clips. If that happened in every round, an epsilon of 3 would be about 8 to 18. We did not run it through a cluster.
 
 No small mend is sound. Sending zeros when time runs out is worse. A time slot for each patient cannot interrupt native code. Flushing subnormals ends this attack, but holds only for one thread and those that it starts later, and NumPy has no call for it.
 So the documents and `approve` now state the limit, and tell a trainer what to do. The hospital as the unit is not affected, since the agent clips whatever comes.
@@ -81,7 +81,7 @@ The test is `a_kit_that_is_restored_between_two_studies_forgets_what_the_first_h
 | Make an honest site fail an inquest | Derived again | Our first estimate was 2e-12, far above the stated 1e-20. It was wrong, because half of a row's coefficients are zero. The bound is 10.6 deviations. |
 | Overspend by aborts, reboots, two agents or several studies on one kit | Read, beside the existing tests | The check and the charge are one step under the file's lock. Each run of a series has its own digest, and is charged. |
 | Polls, speed tests, weights, withdrawals and values that are not finite | Read, beside the existing tests | None depends on the trainer. |
-| Named metrics, and frozen and local tensors | Read | A noised upload has no words for metrics. Local tensors carry all patients from round to round, and are refused with the patient as the unit. |
+| Named metrics, and frozen and local tensors | Read, and `study sign` tried with `[metrics]` | It is refused, and a noised upload has no words for metrics. Local tensors carry all patients from round to round, and are refused with the patient as the unit. |
 
 ## The random bytes
 
