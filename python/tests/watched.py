@@ -1,16 +1,19 @@
 """A small study to watch, whose trainers go on only as far as a test lets them."""
 
 import contextlib
-import ssl
+import io
+import socket
+import struct
 import sys
 import urllib.error
 import urllib.request
 from collections.abc import Iterator
-from http.client import HTTPSConnection
+from http.client import HTTPConnection
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from OpenSSL import SSL
 
 import study
 import wardround
@@ -75,13 +78,30 @@ class Reply(NamedTuple):
 
 
 def ask(cluster: Cluster, kit: str | None, method: str, target: str) -> Reply:
-    """One request to node 1's main port, with an empty body, as any HTTPS library can make it."""
-    tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
-    tls.check_hostname, tls.verify_mode = False, ssl.CERT_NONE
+    """One request to node 1's main port, with an empty body, as any HTTPS library can make it.
+
+    The key exchange needs OpenSSL 3.5, which pyOpenSSL brings and Python's own `ssl` often lacks.
+    """
+    tls, (host, port) = SSL.Context(SSL.TLS_CLIENT_METHOD), cluster.replica(1)["listen"].split(":")
     if kit:
         folder = cluster.folder / "cluster" / kit
-        tls.load_cert_chain(folder / "certificate.pem", folder / "identity.key")
-    with contextlib.closing(HTTPSConnection(cluster.replica(1)["listen"], context=tls, timeout=120)) as node:
+        tls.use_certificate_chain_file(str(folder / "certificate.pem"))
+        tls.use_privatekey_file(str(folder / "identity.key"))
+    with socket.create_connection((host, int(port))) as plain:
+        plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVTIMEO, struct.pack("ll", 120, 0))
+        node = HTTPConnection(host, int(port))
+        node.sock = TlsSocket(tls, plain)
+        node.sock.set_connect_state()
         node.request(method, target)
         reply = node.getresponse()
         return Reply(reply.status, reply.getheader("Content-Type"), reply.read())
+
+
+class TlsSocket(SSL.Connection):
+    """Adds what `http.client` needs."""
+
+    def makefile(self, *_) -> io.BufferedReader:
+        return io.BufferedReader(socket.SocketIO(self, "r"))
+
+    def close(self) -> None:
+        """The caller closes the plain socket, once the body has been read."""
