@@ -6,7 +6,7 @@ info:
   description: |
     A coordinator node's main port: HTTP/1.1 over mutual TLS. Any node answers any request. Present a kit's
     `certificate.pem` and `identity.key`. A node's certificate names no host: it carries a membership, which the caller
-    checks against the alliance's root key.
+    checks against the alliance's root key. The only key exchange is X25519MLKEM768, which takes OpenSSL 3.5 or its like.
 
     `x-roles` lists who may use a route. Anyone else is refused as `forbidden`, or without a membership as
     `unknown_credential`. A path or method that is not listed here is refused as `malformed`. A caller may name its
@@ -175,13 +175,13 @@ paths:
     get:
       summary: The audit log
       tags: [read]
-      x-roles: [auditor, operator]
+      x-roles: [site, auditor, operator]
       parameters:
         - {name: from, in: query, schema: {$ref: "#/components/schemas/Count"}, example: 0}
         - {name: unsigned, in: query, schema: {type: boolean}, example: false}
       responses:
         "200":
-          description: JSON lines, as in audit.md. Unless `unsigned`, the last is a checkpoint.
+          description: JSON lines, as in audit.md. Unless `unsigned`, the last is a checkpoint. A site gets only the hashes of the lines about other studies.
           content: {application/jsonl: {}}
         "403": {$ref: "#/components/responses/Refused"}
         "503": {$ref: "#/components/responses/Unavailable"}

@@ -19,8 +19,12 @@ impl Frontier {
     }
 
     /// Appends a leaf, and reports the hash of each subtree that it fills: its own, then its parent's, and so on.
-    pub fn push_and_report(&mut self, leaf: &[u8], mut report: impl FnMut(Hash)) {
-        let mut hash = Hash::of_leaf(leaf);
+    pub fn push_and_report(&mut self, leaf: &[u8], report: impl FnMut(Hash)) {
+        self.push_hash(Hash::of_leaf(leaf), report);
+    }
+
+    /// Like [`Self::push_and_report`], for a leaf of which only the hash is known.
+    pub fn push_hash(&mut self, mut hash: Hash, mut report: impl FnMut(Hash)) {
         report(hash);
         let merged_from = self.peaks.len() - self.size.trailing_ones() as usize;
         for left in self.peaks.drain(merged_from..).rev() {

@@ -7,6 +7,8 @@
 mod line;
 mod store;
 mod verify;
+mod withhold;
 
 pub use store::{Damage, Damaged, Rewound, Store};
 pub use verify::{Evidence, Flaw, Report, Tally, VerifyError, verify};
+pub use withhold::SiteView;

@@ -1,16 +1,18 @@
 //! The audit log, and proofs about it.
 
 use std::io;
+use std::sync::Arc;
 
 use axum::Json;
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use futures::stream;
-use wardround_audit::Store;
-use wardround_identity::{PublicKey, Role, Rotation, Signed};
+use futures::{TryStreamExt, stream};
+use wardround_audit::{SiteView, Store};
+use wardround_identity::{Membership, PublicKey, Role, Rotation, Signed};
 use wardround_ledger::{Command, Rejection};
 use wardround_merkle::Hash;
+use wardround_net::blocking;
 use wardround_protocol::{AllianceEvent, AuditQuery, ConsistencyQuery, Event, Line};
 
 use super::call::Call;
@@ -20,10 +22,11 @@ use crate::log::Log;
 pub const PAGE_BYTES: usize = 1 << 20;
 
 pub async fn export(call: Call) -> Reply<impl IntoResponse> {
-    call.member(|role| matches!(role, Role::Operator | Role::Auditor)).await?;
+    let member = call.member(|role| matches!(role, Role::Site | Role::Operator | Role::Auditor)).await?;
     let AuditQuery { from, unsigned } = call.query().await?;
     let log = call.log;
     let until = if unsigned { size(&log) } else { signed_size(&log).await };
+    let view = (member.role == Role::Site).then(|| Arc::new(view_of(&log, &member)));
     let pages = stream::try_unfold((log, from), move |(log, from)| async move {
         if from >= until {
             return io::Result::Ok(None);
@@ -34,6 +37,7 @@ pub async fn export(call: Call) -> Reply<impl IntoResponse> {
             lines => Ok(Some((page, (log, from + lines)))),
         }
     });
+    let pages = pages.and_then(move |page| as_seen_in(view.clone(), page));
     Ok(([(CONTENT_TYPE, "application/jsonl")], Body::from_stream(pages)))
 }
 
@@ -68,6 +72,20 @@ pub async fn check_anchor(log: &Log, root: &PublicKey, rotation: &Signed<Rotatio
         }
     }
     Err(rejected(Rejection::RotationForAnotherLog))
+}
+
+fn view_of(log: &Log, site: &Membership) -> SiteView {
+    let ledger = log.ledger();
+    let studies = ledger.studies().of_member(site);
+    let studies = studies.map(|study| (study.name().clone(), study.charter.body.members.clone())).collect();
+    SiteView { site: site.name.clone(), studies }
+}
+
+async fn as_seen_in(view: Option<Arc<SiteView>>, page: Vec<u8>) -> io::Result<Vec<u8>> {
+    match view {
+        Some(view) => blocking(move || view.of(&page)).await,
+        None => Ok(page),
+    }
 }
 
 fn size(log: &Log) -> u64 {

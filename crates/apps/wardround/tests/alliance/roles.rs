@@ -18,7 +18,7 @@ async fn each_role_can_do_only_its_own_part() {
     let rules: [(&str, &[&str]); 7] = [
         ("status", &everyone),
         ("model get --out model", &["site", "reader", "operator"]),
-        ("audit export", &["auditor", "operator"]),
+        ("audit export", &["site", "auditor", "operator"]),
         ("study start study.toml --charter charter.json", &["operator"]),
         ("study allow-retry waiver.json", &["operator"]),
         ("roster add site.admission", &["operator"]),

@@ -1,6 +1,6 @@
 //! Checkpoints that were handed out earlier, which every later export must still bear out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufRead;
 
 use serde::Deserialize;
@@ -18,6 +18,9 @@ pub struct Evidence {
     roots: BTreeMap<(u64, u32), Hash>,
     newest_epoch: u32,
     waives_retired_keys: bool,
+    allows_withheld_lines: bool,
+    /// The `seq` of each line for which there is a receipt.
+    receipts: BTreeSet<u64>,
 }
 
 /// The cluster key that signs at some line of the log.
@@ -53,6 +56,11 @@ impl Evidence {
         self.waives_retired_keys = true;
     }
 
+    /// Accepts a site's export, in which the lines about other studies are only hashes.
+    pub fn allow_withheld_lines(&mut self) {
+        self.allows_withheld_lines = true;
+    }
+
     /// Adds the checkpoints in a file of JSON lines: a site's receipts, an earlier export, or `checkpoint` lines
     /// kept from one. Each must be signed, so that a mismatch is the coordinator's doing and not the witness's.
     /// Returns how many there were.
@@ -67,11 +75,18 @@ impl Evidence {
             let epoch = signer.body.role.epoch().ok_or(Flaw::CheckpointSignature)?;
             let is_last =
                 |line: String| verify_inclusion(line.as_bytes(), size.wrapping_sub(1), size, &proof, &root);
+            let receipt = line.as_ref().map(|_| size.wrapping_sub(1));
             ensure(line.is_none_or(is_last), Flaw::ReceiptProof)?;
+            self.receipts.extend(receipt);
             count += 1;
             ensure(*self.roots.entry((size, epoch)).or_insert(root) == root, Flaw::Forked { size })
         })?;
         if count == 0 { Err(VerifyError::NoEvidence) } else { Ok(count) }
+    }
+
+    pub(super) fn check_withheld(&self, seq: u64) -> Result<(), Flaw> {
+        ensure(self.allows_withheld_lines, Flaw::Withheld)?;
+        ensure(!self.receipts.contains(&seq), Flaw::ReceiptWithheld)
     }
 
     /// Checks the roots for the log so far. Returns how many do not count, because a key signed them that had been

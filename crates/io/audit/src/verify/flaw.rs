@@ -59,8 +59,15 @@ pub enum Flaw {
          holder of a retired node's kit could have made it; export again, and give this one with --against"
     )]
     RetiredKey { found: u32, newest: u32 },
+    #[error(
+        "the line is withheld, as in a site's export; verify that with a site's --kit, or export the whole log with an \
+         auditor's"
+    )]
+    Withheld,
 
     // Evidence from elsewhere.
+    #[error("the line is withheld, although a receipt shows that it accepts the site's own update")]
+    ReceiptWithheld,
     #[error("the receipt's line is not in the tree that its checkpoint signs")]
     ReceiptProof,
     #[error(

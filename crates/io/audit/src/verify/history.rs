@@ -122,7 +122,7 @@ impl History {
         self.studies.values_mut().for_each(|study| study.excuse(site));
     }
 
-    fn excuse_from_inquests(&mut self, site: &Name) {
+    pub fn excuse_from_inquests(&mut self, site: &Name) {
         self.studies.values_mut().for_each(|study| study.inquests.excuse(site));
     }
 }

@@ -26,6 +26,7 @@ pub use self::flaw::{Flaw, VerifyError};
 use self::history::History;
 pub use self::study::Tally;
 use crate::line::read_line;
+use crate::withhold::{WITHHELD_PREFIX, Withheld};
 
 /// Checks a whole export, from `seq` 0 to a checkpoint.
 ///
@@ -40,7 +41,8 @@ pub fn verify(
         root_key,
         evidence,
         frontier: Frontier::default(),
-        at: Time::default(),
+        at: Some(Time::default()),
+        withheld: 0,
         checkpoints: Vec::new(),
         signer: Signer { epoch: FIRST_EPOCH, anchored: 0 },
         by_retired_keys: 0,
@@ -63,6 +65,8 @@ pub struct Report {
     /// Checkpoints in the evidence that a cluster key signed for lines after its replacement. They do not count.
     /// One that disagrees with the log fails the check, unless [`Evidence::waive_retired_keys`] was called.
     pub by_retired_keys: u64,
+    /// The lines of which a site's export has only the hashes. The tally leaves them out.
+    pub withheld: u64,
     pub tally: Tally,
 }
 
@@ -70,7 +74,9 @@ struct Verifier<'a> {
     root_key: &'a PublicKey,
     evidence: &'a Evidence,
     frontier: Frontier,
-    at: Time,
+    /// The time of the line above, unless that was withheld.
+    at: Option<Time>,
+    withheld: u64,
     /// Every checkpoint so far, since a rotation may name any of them.
     checkpoints: Vec<Checkpoint>,
     signer: Signer,
@@ -80,6 +86,28 @@ struct Verifier<'a> {
 
 impl Verifier<'_> {
     fn check(&mut self, text: &[u8]) -> Result<(), Flaw> {
+        if text.starts_with(WITHHELD_PREFIX) {
+            self.check_withheld(text)?;
+        } else {
+            self.check_line(text)?;
+        }
+        self.by_retired_keys += self.evidence.check_prefix(&self.frontier, self.signer)?;
+        Ok(())
+    }
+
+    fn check_withheld(&mut self, text: &[u8]) -> Result<(), Flaw> {
+        let withheld: Withheld = serde_json::from_slice(text)?;
+        ensure(serde_json::to_vec(&withheld)? == text, Flaw::NotCanonical)?;
+        let expected = self.frontier.size();
+        ensure(withheld.seq == expected, Flaw::OutOfSequence { expected, found: withheld.seq })?;
+        self.evidence.check_withheld(withheld.seq)?;
+        withheld.convicted.iter().for_each(|site| self.history.excuse_from_inquests(site));
+        self.frontier.push_hash(withheld.leaf, |_| {});
+        (self.at, self.withheld) = (None, self.withheld + 1);
+        Ok(())
+    }
+
+    fn check_line(&mut self, text: &[u8]) -> Result<(), Flaw> {
         let line: Line = serde_json::from_slice(text)?;
         // One spelling for each line, so that no other parser can read something else into it.
         ensure(line.is_spelled_as(text), Flaw::NotCanonical)?;
@@ -89,15 +117,14 @@ impl Verifier<'_> {
             self.check_checkpoint(checkpoint, signer)?;
             // Nothing signs an export's last line, so neither its spelling nor any of its fields may be free.
             ensure(line.to_json().as_bytes() == text, Flaw::NotCanonical)?;
-            ensure(line.at == self.at, Flaw::CheckpointTime)?;
+            ensure(self.at.is_none_or(|at| at == line.at), Flaw::CheckpointTime)?;
         }
         if let Event::Alliance(AllianceEvent::KeyRotated { rotation, .. }) = &line.event {
             self.check_rotation(rotation)?;
         }
-        self.at = line.at;
+        self.at = Some(line.at);
         self.history.record(line, self.root_key)?;
         self.frontier.push(text);
-        self.by_retired_keys += self.evidence.check_prefix(&self.frontier, self.signer)?;
         Ok(())
     }
 
@@ -137,7 +164,8 @@ impl Verifier<'_> {
         let by_retired_keys = self.by_retired_keys + self.evidence.check_end(lines, self.signer)?;
         Ok(Report {
             checkpoint,
-            until: self.at,
+            until: self.at.unwrap_or_default(),
+            withheld: self.withheld,
             epoch: self.signer.epoch,
             by_retired_keys,
             tally: self.history.into_tally(),
@@ -159,10 +187,16 @@ fn for_each_line(
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { checkpoint: Checkpoint { size, root }, until, epoch, tally, .. } = self;
+        let Self { checkpoint: Checkpoint { size, root }, until, epoch, withheld, tally, .. } = self;
         let Tally { saved, aborted, accepted, counted, in_aborted_rounds, voided, pending, refused, newest } =
             tally;
         writeln!(f, "lines     {}, until {until}", size + 1)?;
+        if *withheld > 0 {
+            writeln!(
+                f,
+                "withheld  {withheld} lines that are not about this site's studies; only their hashes were checked"
+            )?;
+        }
         writeln!(f, "root      {root} over the first {size}")?;
         writeln!(f, "signed    by the cluster key of key epoch {epoch}")?;
         writeln!(f, "rounds    {saved} saved, {aborted} aborted")?;

@@ -11,3 +11,4 @@ mod stored;
 mod story;
 mod studies;
 mod tampering;
+mod withheld;

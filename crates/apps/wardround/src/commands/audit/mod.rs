@@ -11,7 +11,8 @@ pub use self::download::each_line;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Print the audit log as JSON lines, byte for byte the same from every replica
+    /// Print the audit log as JSON lines, byte for byte the same from every replica. A site gets only the hashes of
+    /// the lines about other studies
     Export(export::Args),
     /// Check an export offline: its signatures, its versions, and what became of every accepted update
     Verify(verify::Args),

@@ -7,14 +7,15 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use serde_json::json;
 use wardround_audit::{Evidence, Report, verify};
-use wardround_identity::{Kit, PublicKey};
+use wardround_identity::{Kit, PublicKey, Role};
 use wardround_program::output::Output;
 
 #[derive(clap::Args)]
 pub struct Args {
     /// A whole, unfiltered export; /dev/stdin reads it from a pipe
     file: PathBuf,
-    /// Any kit of the alliance, for the root key and the newest cluster key that it knows of
+    /// Any kit of the alliance, for the root key and the newest cluster key that it knows of. With a site's
+    /// kit, the lines about other studies may be withheld
     #[arg(long, env = "WARDROUND_KIT", value_name = "DIR")]
     kit: Option<PathBuf>,
     /// The alliance's root key in hexadecimal, instead of a kit
@@ -33,7 +34,11 @@ pub fn run(Args { file, kit, root, against, waive_retired_keys }: Args, output: 
         Some(root) => (root, Evidence::default()),
         None => {
             let kit = Kit::load(kit.context("say which alliance to trust, with --kit DIR or --root KEY")?)?;
-            (kit.root, Evidence::since_epoch(kit.epoch()))
+            let mut evidence = Evidence::since_epoch(kit.epoch());
+            if kit.role() == Role::Site {
+                evidence.allow_withheld_lines();
+            }
+            (kit.root, evidence)
         }
     };
     if waive_retired_keys {
@@ -56,8 +61,8 @@ pub fn run(Args { file, kit, root, against, waive_retired_keys }: Args, output: 
         );
     }
     if output.json {
-        let Report { checkpoint, until, epoch, by_retired_keys, tally } = report;
-        let summary = json!({ "root": root, "checkpoint": checkpoint, "until": until, "epoch": epoch, "tally": tally, "checkpoints_by_retired_keys": by_retired_keys, "checkpoints_borne_out": checkpoints });
+        let Report { checkpoint, until, epoch, by_retired_keys, withheld, tally } = report;
+        let summary = json!({ "root": root, "checkpoint": checkpoint, "until": until, "epoch": epoch, "withheld": withheld, "tally": tally, "checkpoints_by_retired_keys": by_retired_keys, "checkpoints_borne_out": checkpoints });
         println!("{summary}");
         return Ok(());
     }

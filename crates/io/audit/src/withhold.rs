@@ -1,0 +1,89 @@
+//! The audit log as a site may read it: the lines about its own studies, and only the hashes of the others.
+//!
+//! The hashes are the Merkle tree's leaves, so the site can still check every checkpoint, and so every line it is shown.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use serde::{Deserialize, Serialize};
+use wardround_identity::Name;
+use wardround_merkle::Hash;
+use wardround_protocol::{AllianceEvent, Event, Line, Members};
+
+/// What one site may see.
+pub struct SiteView {
+    pub site: Name,
+    /// The studies whose charters admit the site, each with its members.
+    pub studies: BTreeMap<Name, Members>,
+}
+
+/// Stands in an export for a line that its reader may not see.
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "kind", rename = "withheld")]
+pub(crate) struct Withheld {
+    pub seq: u64,
+    pub leaf: Hash,
+    /// The site that the line convicts. A conviction in one study also ends what that site owes in the others.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub convicted: Option<Name>,
+}
+
+/// How every [`Withheld`] line begins, and no line of the log itself.
+pub(crate) const WITHHELD_PREFIX: &[u8] = br#"{"kind":"withheld","#;
+
+impl SiteView {
+    /// `page` is whole lines of the log. The result has one line for each.
+    pub fn of(&self, page: &[u8]) -> io::Result<Vec<u8>> {
+        let mut shown = Vec::with_capacity(page.len());
+        for text in page.split(|&byte| byte == b'\n').filter(|text| !text.is_empty()) {
+            let line: Line = serde_json::from_slice(text)?;
+            if self.shows(&line) {
+                shown.extend_from_slice(text);
+            } else {
+                let convicted =
+                    if let Event::Convicted { site, .. } = line.event { Some(site) } else { None };
+                let convicted = convicted.filter(|site| self.shares_a_study_with(site));
+                serde_json::to_writer(
+                    &mut shown,
+                    &Withheld { seq: line.seq, leaf: Hash::of_leaf(text), convicted },
+                )?;
+            }
+            shown.push(b'\n');
+        }
+        Ok(shown)
+    }
+
+    fn shows(&self, line: &Line) -> bool {
+        match (&line.study, &line.event) {
+            (Some(study), _) => self.studies.contains_key(study),
+            (None, Event::Alliance(event)) => self.needs(event),
+            (None, event) => matches!(event, Event::Refused { site: Some(site), .. } if *site == self.site),
+        }
+    }
+
+    /// Whether it takes this line to verify the site's studies.
+    #[deny(clippy::wildcard_enum_match_arm)]
+    fn needs(&self, event: &AllianceEvent) -> bool {
+        match event {
+            AllianceEvent::Enrolled { site, .. }
+            | AllianceEvent::Revoked { site, .. }
+            | AllianceEvent::Reinstated { site, .. } => self.shares_a_study_with(site),
+            AllianceEvent::Checkpoint { .. }
+            | AllianceEvent::KeyRotated { .. }
+            | AllianceEvent::ClusterRestored { .. }
+            | AllianceEvent::RestoredClusterFormed => true,
+            AllianceEvent::StaffRevoked { .. }
+            | AllianceEvent::NodeRevoked { .. }
+            | AllianceEvent::NodeChangeOrdered { .. }
+            | AllianceEvent::NodeChangeCancelled { .. }
+            | AllianceEvent::NodesChanged { .. }
+            | AllianceEvent::NodeMoveOrdered { .. }
+            | AllianceEvent::NodeMoved { .. }
+            | AllianceEvent::BackedUp { .. } => false,
+        }
+    }
+
+    fn shares_a_study_with(&self, site: &Name) -> bool {
+        *site == self.site || self.studies.values().any(|members| members.has_site(site))
+    }
+}
