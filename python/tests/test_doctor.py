@@ -34,8 +34,9 @@ def examine(alliance: Alliance, options: str, **circumstances) -> dict[str, str]
     assert all(finding["fix"] for finding in findings)
     assert run.returncode == any(finding["level"] == "problem" for finding in findings)
     assert "secret" not in run.stdout + run.stderr
-    # The test's own folder may well be in memory.
-    return {f["code"]: f["level"] for f in findings if f["code"] != "disk_volatile" or "/dev/shm" in options}
+    # The test's own folder may well be in memory, and its kernel may be old.
+    ignored = {"confine_none"} if "/dev/shm" in options else {"confine_none", "disk_volatile"}
+    return {f["code"]: f["level"] for f in findings if f["code"] not in ignored}
 
 
 def test_a_healthy_site_passes_every_check(healthy):
@@ -43,8 +44,10 @@ def test_a_healthy_site_passes_every_check(healthy):
         f"doctor --kit a --state a.state --study-file study.toml -- {sys.executable} train.py"
     )
     passed = {finding["code"] for finding in findings if finding["level"] == "ok"}
-    assert passed == {
+    # Which of the findings about confinement comes depends on the kernel.
+    assert passed - {"confine_ok", "confine_landlock"} == {
         "kit_ok",
+        "policy_ok",
         "route_ok",
         "clock_ok",
         "cluster_ok",

@@ -3,11 +3,15 @@
 //! [`machine`] decides: it checks all that the coordinator says, and keeps the site's write-ahead record through reboots.
 //! [`Agent`] acts: it finds a working node, moves the bytes, runs the trainer and keeps the receipts.
 //! [`budget`] is the hospital's record of what studies with differential privacy have spent.
+//! [`policy`] holds the hospital's own rules, and [`activity`] its record of what left the site.
 
+pub mod activity;
 mod agent;
 pub mod budget;
+pub mod policy;
 
 pub use agent::{
-    ACCUSATION, Agent, Link, ModelPieces, Stopped, UploadPieces, accept_restore, memory_on, stored_memory,
+    ACCUSATION, Agent, Link, ModelPieces, RECEIPTS_FILE, Stopped, UploadPieces, accept_restore,
+    is_state_folder, memory_on, stored_memory,
 };
 pub use wardround_site_machine as machine;

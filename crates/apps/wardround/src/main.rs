@@ -16,8 +16,8 @@ use tokio::runtime::{Builder, Runtime};
 use wardround_program::output::Output;
 
 use crate::commands::{
-    alliance, approve, audit, budget, cluster, completions, dashboard, dev, doctor, enrol, init, metrics,
-    model, node, plan, roster, sim, site, status, study,
+    alliance, approve, audit, budget, cluster, completions, confine, dashboard, dev, doctor, enrol, init,
+    metrics, model, node, plan, report, roster, sim, site, status, study,
 };
 
 #[cfg(target_os = "linux")]
@@ -50,6 +50,8 @@ enum Command {
     Budget(budget::Args),
     /// At a hospital: take part in an approved study, until it ends
     Site(site::Args),
+    /// At a hospital: show what its agents have sent and spent, and verify their receipts
+    Report(report::Args),
     /// Check the kit, clock, route, disk and trainer, and say how to fix what is wrong
     Doctor(doctor::Args),
     /// Run one node of the coordinator
@@ -89,6 +91,9 @@ enum Command {
     Fleet(sim::Args),
     /// Print the script that lets a shell complete these commands
     Completions(completions::Args),
+    /// For the agent's own use: give up access to its folders, and become the trainer
+    #[command(hide = true)]
+    Confine(confine::Args),
 }
 
 fn main() -> ExitCode {
@@ -103,6 +108,8 @@ async fn run(command: Command, output: Output) -> Result<()> {
         Command::Approve(args) => approve::run(args, output),
         Command::Budget(args) => budget::run(args, output),
         Command::Site(args) => site::run(args).await,
+        Command::Report(args) => report::run(args, output).await,
+        Command::Confine(args) => confine::run(args),
         Command::Doctor(args) => doctor::run(args, output).await,
         Command::Node(args) => node::run(args).await,
         Command::Status(args) => status::run(args, output).await,
@@ -122,9 +129,10 @@ async fn run(command: Command, output: Output) -> Result<()> {
 }
 
 /// A site mostly waits, and hundreds may share a machine in a trial, so it does without a thread for each core.
+/// A process can enter a user namespace only while it has one thread.
 fn runtime(command: &Command) -> Result<Runtime> {
     let mut builder = match command {
-        Command::Site(_) => Builder::new_current_thread(),
+        Command::Site(_) | Command::Confine(_) => Builder::new_current_thread(),
         _ => Builder::new_multi_thread(),
     };
     Ok(builder.enable_all().build()?)

@@ -46,6 +46,10 @@ impl Session {
         Ok(kit)
     }
 
+    pub fn kit_dir(&self) -> &Path {
+        &self.kit
+    }
+
     /// Makes a client of the cluster. It renews the kit's certificate as needed, and takes no answer older than one
     /// that this kit has been given.
     pub fn client(&self) -> Result<Client> {

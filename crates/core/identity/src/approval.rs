@@ -114,7 +114,7 @@ impl Approvals {
     }
 
     /// The names of the approved studies, in order.
-    fn studies(&self) -> Result<Vec<Name>, KitError> {
+    pub fn studies(&self) -> Result<Vec<Name>, KitError> {
         let files = fs::read_dir(&self.kit).and_then(Iterator::collect::<Result<Vec<_>, _>>);
         let files = files.map_err(|cause| KitError::Unreadable { path: self.kit.clone(), cause })?;
         let study_of =

@@ -69,6 +69,8 @@ pub struct Poll {
     pub work: Work,
     /// How long the site trained in the round before the latest one that invited it.
     pub training: Option<TrainingKept>,
+    /// The hospital's policy lets the site join no round now. It counts as offline, and polls only to hear of inquests.
+    pub resting: bool,
 }
 
 /// What a site has not heard yet. A later round, or [`Stage::Ended`], ends the round that it was in.

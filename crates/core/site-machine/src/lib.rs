@@ -114,6 +114,16 @@ impl Site {
         self.witness.upload.as_ref().is_some_and(|(round, _)| self.memory.cases.contains_key(round))
     }
 
+    /// The round that the site has joined and not yet left.
+    pub fn open_round(&self) -> Option<u64> {
+        self.memory.open_round()
+    }
+
+    /// Whether an inquest asks, or may yet ask, about one of the site's uploads.
+    pub fn may_owe_proofs(&self) -> bool {
+        !self.memory.cases.is_empty()
+    }
+
     /// What to poll after.
     pub fn cursor(&self) -> Cursor {
         self.cursor

@@ -1,9 +1,11 @@
 //! What the site agent knows of training: a [`Task`] goes in, and an update comes out.
 //!
 //! [`ChildTrainer`] runs a hospital's script as a child process, which can crash, hang or be cancelled while
-//! the agent goes on holding shares. The child sees models and settings, and never a key.
+//! the agent goes on holding shares. The child sees models and settings, and never a key. A [`Confinement`] keeps it
+//! from fetching one for itself.
 
 mod child;
+mod confinement;
 mod failure;
 mod job;
 mod process;
@@ -11,6 +13,7 @@ mod supervisor;
 mod wire;
 
 pub use child::ChildTrainer;
+pub use confinement::{Confinement, Method};
 pub use failure::Failure;
 pub use supervisor::Timeouts;
 pub use wardround_model::{Task, Trained};

@@ -72,7 +72,7 @@ async fn answer_poll(
     let mut note_presence = || {
         let study = call.log.ledger().studies().get(poll.study).map(|study| study.digest);
         if online.as_ref().is_none_or(|online: &Polling| online.study != study) {
-            online = number.map(|number| presence.polling(study, number));
+            online = number.filter(|_| !poll.resting).map(|number| presence.polling(study, number));
         }
     };
     note_presence();

@@ -17,10 +17,13 @@ use wardround_identity::{Approval, Time};
 use wardround_model::Layout;
 use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
-use wardround_protocol::{KeepUp, SiteEvent, SiteEvents, SiteMessage, Withdrawal, WithdrawalCause, Work};
+use wardround_protocol::{
+    KeepUp, Poll, SiteEvent, SiteEvents, SiteMessage, Withdrawal, WithdrawalCause, Work,
+};
 use wardround_trainer::Trainer;
 
 use super::evidence::{ACCUSATION, Evidence};
+use super::gate::Gate;
 use super::kept_upload::KeptUpload;
 use super::left_out::LeftOut;
 use super::network::link::Link;
@@ -41,6 +44,7 @@ use crate::machine::{Charge, Effect, Input, MaskJob, Misbehaviour, Outgoing, Pro
 pub(super) struct Driver<T, L> {
     nodes: Arc<Nodes<L>>,
     approval: Approval,
+    gate: Gate,
     terms_log: TermsLog,
     left_out: LeftOut,
     store: Store,
@@ -86,13 +90,14 @@ struct RoundTasks {
 }
 
 impl<T: Trainer, L: Link> Driver<T, L> {
-    pub fn new(nodes: Nodes<L>, approval: Approval, records: Records, trainer: T) -> Self {
+    pub fn new(nodes: Nodes<L>, approval: Approval, gate: Gate, records: Records, trainer: T) -> Self {
         let Records { store, kept_upload, receipts, evidence, spending, disk } = records;
         let uplink = Uplink::default();
         Self {
             hold: nodes.timers.first_hold(),
             nodes: Arc::new(nodes),
             approval,
+            gate,
             terms_log: TermsLog::default(),
             left_out: LeftOut::default(),
             store,
@@ -124,13 +129,14 @@ impl<T: Trainer, L: Link> Driver<T, L> {
 
     async fn take_part(&mut self, mut site: Site) -> Result<(), Stopped> {
         self.poll(&site);
-        while let Some(input) = next_input(&mut self.tasks).await? {
+        while let Some(mut input) = next_input(&mut self.tasks).await? {
             let was_site_events = matches!(input, Input::SiteEvents(_));
-            if let Input::SiteEvents(site_events) = &input {
+            if let Input::SiteEvents(site_events) = &mut input {
                 let age = Duration::from_millis(site_events.round_age_ms.unwrap_or(0));
                 self.round_began = Instant::now().checked_sub(age).unwrap_or_else(Instant::now);
                 self.check_other_studies(site_events)?;
                 self.check_approval(site_events).await?;
+                self.gate.filter(&site, site_events);
             }
             if let Input::Trained { round, base, .. } | Input::Noised { round, base, .. } = &input {
                 self.nodes.note_work(*round, Work::Trained);
@@ -154,6 +160,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
                 self.erase_upload();
             }
             if was_site_events {
+                self.gate.check(&site)?;
                 self.poll(&site);
             }
         }
@@ -234,7 +241,8 @@ impl<T: Trainer, L: Link> Driver<T, L> {
     }
 
     fn poll(&mut self, site: &Site) {
-        let (nodes, poll, hold) = (self.nodes.clone(), site.poll(), self.hold);
+        let poll = Poll { resting: self.gate.is_resting(site), ..site.poll() };
+        let (nodes, hold) = (self.nodes.clone(), self.hold);
         self.spawn(async move { Ok(Some(Input::SiteEvents(nodes.site_events(poll, hold).await?))) });
     }
 

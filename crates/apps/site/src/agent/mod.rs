@@ -6,6 +6,7 @@
 
 mod driver;
 mod evidence;
+mod gate;
 mod kept_upload;
 mod left_out;
 mod network;
@@ -33,16 +34,19 @@ use wardround_trainer::Trainer;
 use self::driver::{Driver, Records};
 pub use self::evidence::ACCUSATION;
 use self::evidence::Evidence;
+use self::gate::Gate;
 use self::kept_upload::KeptUpload;
 pub use self::network::link::{Link, ModelPieces, UploadPieces};
 use self::network::nodes::Nodes;
+pub use self::receipts::FILE as RECEIPTS_FILE;
 use self::receipts::Receipts;
 pub use self::restore::accept_restore;
 use self::spending::Spending;
 pub use self::stopped::Stopped;
 use self::store::Store;
-pub use self::store::{memory_on, stored_memory};
+pub use self::store::{is_state_folder, memory_on, stored_memory};
 use crate::machine::{Identity, Site};
+use crate::policy::Policy;
 
 /// One site, ready to run.
 pub struct Agent<T, L = Node> {
@@ -52,6 +56,7 @@ pub struct Agent<T, L = Node> {
     trainer: T,
     links: Vec<L>,
     longest_hold: Duration,
+    policy: Policy,
 }
 
 impl<T: Trainer> Agent<T> {
@@ -59,15 +64,31 @@ impl<T: Trainer> Agent<T> {
     /// find again after a reboot.
     pub fn new(kit: Kit, approval: Approval, disk: Disk, trainer: T) -> Self {
         let links = Node::distinct(&kit).into_iter().map(|node| node.about(approval.study.clone())).collect();
-        Self { links, kit, approval, disk, trainer, longest_hold: timers::LONGEST_HOLD }
+        Self {
+            links,
+            kit,
+            approval,
+            disk,
+            trainer,
+            longest_hold: timers::LONGEST_HOLD,
+            policy: Policy::default(),
+        }
     }
 }
 
 impl<T: Trainer, L: Link> Agent<T, L> {
     /// Wraps or replaces the link to each node.
     pub fn map_links<M: Link>(self, wrap: impl FnMut(L) -> M) -> Agent<T, M> {
-        let Self { kit, approval, disk, trainer, links, longest_hold } = self;
-        Agent { links: links.into_iter().map(wrap).collect(), kit, approval, disk, trainer, longest_hold }
+        let Self { kit, approval, disk, trainer, links, longest_hold, policy } = self;
+        Agent {
+            links: links.into_iter().map(wrap).collect(),
+            kit,
+            approval,
+            disk,
+            trainer,
+            longest_hold,
+            policy,
+        }
     }
 
     /// Keeps long polls shorter than a proxy's limit on silent connections.
@@ -75,9 +96,14 @@ impl<T: Trainer, L: Link> Agent<T, L> {
         Self { longest_hold, ..self }
     }
 
+    /// Joins only the rounds that the hospital's policy allows. Confining the trainer is for whoever starts it.
+    pub fn with_policy(self, policy: Policy) -> Self {
+        Self { policy, ..self }
+    }
+
     /// Takes part in rounds until the study ends. Dropping the future is as safe as a power cut.
     pub async fn run(self) -> Result<(), Stopped> {
-        let Self { kit, approval, disk, mut trainer, links, longest_hold } = self;
+        let Self { kit, approval, disk, mut trainer, links, longest_hold, policy } = self;
         if kit.role() != Role::Site {
             return Err(Stopped::NotASite(kit.role()));
         }
@@ -96,7 +122,7 @@ impl<T: Trainer, L: Link> Agent<T, L> {
         let kept_upload = KeptUpload::open(&disk, |bytes| site.take_back_upload(bytes))?;
         let spending = Spending::new(&approval, disk.clone());
         let records = Records { store, kept_upload, receipts, evidence, spending, disk };
-        Driver::new(nodes, approval, records, trainer).run(site, witness).await
+        Driver::new(nodes, approval, Gate::new(policy, charter), records, trainer).run(site, witness).await
     }
 }
 

@@ -50,7 +50,7 @@ struct Book {
     to_witness: mpsc::UnboundedSender<Receipt>,
 }
 
-pub(super) const FILE: &str = "receipts.jsonl";
+pub const FILE: &str = "receipts.jsonl";
 /// How many receipts are checked again at a start, since a reboot may have cut their check short.
 const RECHECKED: usize = 8;
 /// The most receipts that are kept for one round. Each lost batch brings another receipt. A coordinator that claims

@@ -7,6 +7,7 @@ use wardround_identity::{Digest, KitError, Name, Role};
 use wardround_protocol::Refusal;
 
 use crate::budget::BudgetError;
+use crate::policy::AgainstPolicy;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Stopped {
@@ -30,6 +31,8 @@ pub enum Stopped {
     ApprovalUnreadable(KitError),
     #[error(transparent)]
     Budget(#[from] BudgetError),
+    #[error(transparent)]
+    Policy(#[from] AgainstPolicy),
     #[error("the coordinator has shut this site out: {0}")]
     ShutOut(Refusal),
     #[error("the site cannot keep its state, and may not go on without: {0}")]

@@ -40,6 +40,11 @@ pub fn stored_memory(state_folder: &Path) -> Option<Memory> {
     newest(std::fs::read(state_folder.join(FILE)).ok()?).map(|(_, memory)| memory)
 }
 
+/// Whether an agent has kept its state in this folder.
+pub fn is_state_folder(folder: &Path) -> bool {
+    folder.join(FILE).is_file()
+}
+
 /// Like [`stored_memory`], for a state folder that is open already.
 pub fn memory_on(disk: &Disk) -> Option<Memory> {
     newest(disk.read(FILE).ok()?).map(|(_, memory)| memory)

@@ -12,6 +12,7 @@ use wardround_program::files;
 use wardround_program::output::Output;
 use wardround_protocol::{Charter, Hyperparameters, Members, Series, runs_of};
 use wardround_secagg::encoding::ClipNorm;
+use wardround_site::policy::Policy;
 
 use crate::commands::budget::ChargeArgs;
 use crate::commands::privacy_words;
@@ -51,8 +52,10 @@ pub fn run(Args { charter, kit: kit_dir, show, withdraw, budget }: Args, output:
     let (study, digest) = (&charter.name, charter.digest());
     // An unreadable approval counts as none, so that approving again mends it.
     let before = approvals.get(study).ok().flatten().map(|approval| approval.charter);
+    let verdict = Policy::in_kit(&kit_dir)?.check(charter);
     let outcome = if show {
         match before {
+            _ if let Err(refusal) = &verdict => format!("Nothing was approved, and {refusal}."),
             Some(before) if before == digest => "This hospital has approved these terms.".into(),
             _ => "Nothing was approved. To approve these terms, run this again without --show.".into(),
         }
@@ -67,6 +70,7 @@ pub fn run(Args { charter, kit: kit_dir, show, withdraw, budget }: Args, output:
             "the charter does not name {} among the study's sites; ask the alliance to sign one that does",
             kit.name()
         );
+        verdict?;
         let mut charged = Vec::new();
         for run in &runs {
             charged.push(budget.charge(&kit_dir, &run.body)?);

@@ -1,5 +1,6 @@
 //! `wardround budget`: a hospital sets its limit on the privacy that studies may spend, and sees what they have spent.
 
+use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -43,8 +44,9 @@ pub struct ChargeArgs {
     uploads_made: Option<u64>,
 }
 
+/// One data set's budget, as it is shown.
 #[derive(Serialize)]
-struct Report {
+pub struct Report {
     #[serde(flatten)]
     account: Account,
     epsilon_spent: f64,
@@ -66,19 +68,30 @@ pub fn run(Args { kit, epsilon, delta, unit, data_set }: Args, output: Output) -
         ensure!((1e-10..=0.01).contains(&delta), "--delta must be from 1e-10 to 0.01");
         budget.set_limit(Limit { unit, epsilon, delta })?;
     }
-    let mut reports = Vec::new();
-    for budget in Budget::all(&kit)? {
-        reports.extend(
-            budget.account()?.map(|account| Report { epsilon_spent: account.epsilon_spent(), account }),
-        );
-    }
-    let mut text = Vec::from_iter(reports.iter().map(|report| describe(&report.account))).join("\n\n");
+    let reports = reports(&Budget::all(&kit)?)?;
+    let mut text = Vec::from_iter(reports.iter().map(Report::to_string)).join("\n\n");
     if reports.is_empty() {
         text = "This hospital has set no privacy budget. Set one with --epsilon. Otherwise the first study with \
                 differential privacy that it approves sets the limit to that study's epsilon."
             .into();
     }
     output.print(reports, text)
+}
+
+pub fn reports(budgets: &[Budget]) -> Result<Vec<Report>> {
+    let mut reports = Vec::new();
+    for budget in budgets {
+        reports.extend(
+            budget.account()?.map(|account| Report { epsilon_spent: account.epsilon_spent(), account }),
+        );
+    }
+    Ok(reports)
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&describe(&self.account))
+    }
 }
 
 impl ChargeArgs {

@@ -5,10 +5,16 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use tracing::{info, warn};
 use wardround_disk::Disk;
 use wardround_identity::{Approvals, Kit, Name, Role};
+use wardround_site::activity::Activity;
+use wardround_site::policy::Policy;
 use wardround_site::{Agent, Stopped};
 use wardround_trainer::{ChildTrainer, Timeouts};
+
+use super::confine::Plan;
+use super::state_folders::{self, StateFolder};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,11 +42,25 @@ pub async fn run(Args { kit: kit_dir, state, study, longest_poll, trainer }: Arg
     let kit = Kit::load(&kit_dir)?;
     ensure!(kit.role() == Role::Site, Stopped::NotASite(kit.role()));
     let approvals = Approvals::in_kit(&kit_dir);
-    let work_for = async |study: Option<&Name>, state: &Path| -> Result<()> {
-        let (approval, disk) = (approvals.choose(study)?, Disk::open(state)?);
-        let trainer = ChildTrainer::spawn(&trainer, Timeouts::default())?;
-        let agent = Agent::new(Kit::load(&kit_dir)?, approval, disk, trainer);
-        Ok(agent.with_longest_hold(longest_poll).run().await?)
+    let work_for = async |study: Option<&Name>, folder: &Path| -> Result<()> {
+        let (study, policy) = (approvals.choose(study)?.study, Policy::in_kit(&kit_dir)?);
+        Disk::open(folder)?;
+        // The agent follows no symbolic link from here on, since the trainer could point it elsewhere.
+        let (kit_dir, folder) = (kit_dir.canonicalize()?, folder.canonicalize()?);
+        let (approval, disk) = (Approvals::in_kit(&kit_dir).choose(Some(&study))?, Disk::open(&folder)?);
+        let activity = Activity::open(&folder)?;
+        if let Err(error) = state_folders::add(&kit_dir, &StateFolder { study, folder }) {
+            warn!(%error, "the kit's folder cannot be written, so `wardround report` will need --state");
+        }
+        let plan = Plan::new(&policy.trainer, &kit_dir, Some(&state))?;
+        match plan.confinement.method {
+            Some(_) => info!("{plan}"),
+            None => warn!("{plan}"),
+        }
+        let trainer = ChildTrainer::spawn(&plan.command(&trainer)?, Timeouts::default())?;
+        let agent =
+            Agent::new(Kit::load(&kit_dir)?, approval, disk, trainer).map_links(|link| activity.watch(link));
+        Ok(agent.with_policy(policy).with_longest_hold(longest_poll).run().await?)
     };
     let Some(name) = study else { return work_for(None, &state).await };
     for study in approvals.called(&name)? {

@@ -189,6 +189,7 @@ async fn start(
     output: Output,
 ) -> Result<Vec<Trial>> {
     alliance.enrol_sites().await?;
+    sites::confine_only_if_harmless(alliance)?;
     let (mut approved, mut trials) = (Vec::<NewStudy>::new(), Vec::new());
     for definition in studies {
         // The first study's charter, states and logs lie in the folder itself, and each further study has a subfolder.

@@ -1,7 +1,7 @@
 //! The sites of a trial. Each is a real `wardround site` process, whose log says how its trainer is doing.
 
 use std::collections::VecDeque;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
@@ -17,6 +17,10 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use wardround_local::LocalAlliance;
 use wardround_protocol::Charter;
+use wardround_site::policy::{Policy, TrainerRules};
+use wardround_trainer::Method;
+
+use crate::commands::confine::Plan;
 
 /// One agent for each of a study's sites. Dropping this kills them and their trainers.
 pub struct Sites {
@@ -85,6 +89,19 @@ impl Sites {
     pub fn log(&self, site: usize) -> PathBuf {
         log_path(&self.folder, site)
     }
+}
+
+/// A trial's kits usually lie below the working or the temporary folder, where Landlock alone would stop the trainer
+/// from making files. Their keys are worth nothing, so on a system without namespaces they are left unprotected.
+pub fn confine_only_if_harmless(alliance: &LocalAlliance) -> Result<()> {
+    let kits = Vec::from_iter(alliance.sites.iter().map(|site| alliance.kit_dir(site)));
+    let Some(first) = kits.first() else { return Ok(()) };
+    if Plan::new(&TrainerRules::default(), first, None)?.confinement.method == Some(Method::Landlock) {
+        for policy in kits.iter().map(|kit| kit.join(Policy::FILE)).filter(|policy| !policy.exists()) {
+            fs::write(policy, "[trainer]\nconfinement = \"off\"\n")?;
+        }
+    }
+    Ok(())
 }
 
 fn log_path(folder: &Path, site: usize) -> PathBuf {

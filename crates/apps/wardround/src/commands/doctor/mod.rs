@@ -6,6 +6,7 @@ mod disk;
 mod finding;
 mod kit;
 mod patients;
+mod policy;
 mod route;
 mod trainer;
 
@@ -54,6 +55,7 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
         found.iter().filter(|_| !output.json).for_each(|finding| println!("{finding}"));
         findings.extend(found);
     };
+    let mut trainer = Ok(args.trainer.clone());
     let (kit, found) = kit::check(&args.kit);
     report(found);
     if let Some(kit) = &kit {
@@ -65,20 +67,30 @@ pub async fn run(args: Args, output: Output) -> Result<()> {
                 if status.is_some() { client.studies().await.unwrap_or_default() } else { Vec::new() };
             report(vec![approval::check(&args.kit, args.study.as_ref(), &studies)]);
             report(budget::check(&args.kit));
+            let (found, plan) = policy::check(&args.kit, args.state.as_deref());
+            report(found);
+            // A trainer that the agent would not start is not started here either.
+            trainer = plan
+                .filter(|_| !args.trainer.is_empty())
+                .map_or(Ok(Vec::new()), |plan| plan.command(&args.trainer));
         }
     }
     if let Some(state) = &args.state {
         report(disk::check(state));
     }
-    if !args.trainer.is_empty() {
+    let trainer = trainer.unwrap_or_else(|error| {
+        report(vec![trainer::missing(error)]);
+        Vec::new()
+    });
+    if !trainer.is_empty() {
         let study = args.study_file.map(|path| StudyFile::load(&path)?.define(Time::now())).transpose()?;
-        let found = trainer::check(&args.trainer, args.start_within, study.as_ref()).await?;
+        let found = trainer::check(&trainer, args.start_within, study.as_ref()).await?;
         let trains = found.iter().all(|finding| finding.level != Level::Problem);
         report(found);
         if let Some(study) = study.filter(|_| trains)
             && let Some(terms) = study.charter.privacy.filter(|terms| terms.unit == Unit::Patient)
         {
-            report(vec![patients::check(&args.trainer, args.start_within, &study, &terms).await]);
+            report(vec![patients::check(&trainer, args.start_within, &study, &terms).await]);
         }
     }
     if output.json {

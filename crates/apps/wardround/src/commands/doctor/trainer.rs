@@ -1,6 +1,7 @@
 //! Starts the trainer as the agent would, and may give it one task.
 
 use std::ffi::OsString;
+use std::fmt::Display;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -18,10 +19,7 @@ pub async fn check(
 ) -> Result<Vec<Finding>> {
     let mut trainer = match ChildTrainer::spawn(command, Timeouts::default()) {
         Ok(trainer) => trainer,
-        Err(error) => {
-            let fix = "Give the program's whole path. A service has a shorter PATH than a shell.";
-            return Ok(vec![Finding::problem("trainer_missing", error, fix)]);
-        }
+        Err(error) => return Ok(vec![missing(error)]),
     };
     let mut findings = vec![start(&mut trainer, start_within).await];
     if findings[0].level == Level::Ok {
@@ -31,6 +29,11 @@ pub async fn check(
         trainer.finish().await;
     }
     Ok(findings)
+}
+
+pub fn missing(error: impl Display) -> Finding {
+    let fix = "Give the program's whole path. A service has a shorter PATH than a shell.";
+    Finding::problem("trainer_missing", error, fix)
 }
 
 async fn start(trainer: &mut ChildTrainer, limit: Duration) -> Finding {

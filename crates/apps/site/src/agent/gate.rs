@@ -1,0 +1,61 @@
+//! Keeps from the state machine the invitations that the hospital's [policy](crate::policy) forbids.
+//!
+//! The site refuses before it publishes a key, so no round ever counts on it, and it goes on answering inquests into
+//! earlier rounds. The decision rests on the signed charter and the clock, and never on the records.
+
+use std::mem;
+
+use tracing::{info, warn};
+use wardround_identity::Digest;
+use wardround_protocol::{SiteEvent, SiteEvents};
+
+use super::stopped::Stopped;
+use crate::machine::Site;
+use crate::policy::{AgainstPolicy, Policy};
+
+pub(super) struct Gate {
+    policy: Policy,
+    approved: Digest,
+    refusal: Option<AgainstPolicy>,
+    was_resting: bool,
+}
+
+impl Gate {
+    pub fn new(policy: Policy, approved: Digest) -> Self {
+        Self { policy, approved, refusal: None, was_resting: false }
+    }
+
+    /// Drops a forbidden invitation. A round that the site joined within its hours is finished, also after a reboot.
+    pub fn filter(&mut self, site: &Site, site_events: &mut SiteEvents) {
+        site_events.events.retain(|event| {
+            let SiteEvent::Invited(invitation) = event else { return true };
+            let charter = &invitation.charter.body;
+            // The state machine deals with any other charter.
+            if let Err(refusal) = self.policy.check(charter)
+                && charter.digest() == self.approved
+            {
+                if self.refusal.replace(refusal.clone()).is_none() && site.may_owe_proofs() {
+                    warn!("{refusal}. The agent stays until no inquest can ask about its earlier rounds");
+                }
+                return false;
+            }
+            self.policy.trains_now() || site.open_round() == Some(invitation.round)
+        });
+    }
+
+    /// Ends the agent if the study is refused. Leaving while it owes a proof would make the site a suspect.
+    pub fn check(&self, site: &Site) -> Result<(), Stopped> {
+        self.refusal.clone().filter(|_| !site.may_owe_proofs()).map_or(Ok(()), |refusal| Err(refusal.into()))
+    }
+
+    /// Whether the next poll should ask not to be invited.
+    pub fn is_resting(&mut self, site: &Site) -> bool {
+        let is_resting = !self.policy.trains_now() && site.open_round().is_none();
+        if mem::replace(&mut self.was_resting, is_resting) != is_resting {
+            let hours = self.policy.hours_in_words().unwrap_or_default();
+            let news = if is_resting { "joining no rounds for now" } else { "joining rounds again" };
+            info!("{news}: the hospital's policy lets it train only in {hours}, local time");
+        }
+        is_resting || self.refusal.is_some()
+    }
+}

@@ -1,0 +1,197 @@
+//! A hospital's own rules, from `policy.toml` in its kit. They hold whatever the alliance signs or the operator asks.
+
+use std::fmt;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+
+use chrono::{Local, NaiveTime};
+use serde::{Deserialize, Serialize};
+use wardround_protocol::Charter;
+use wardround_protocol::privacy::Unit;
+
+/// Every key is optional. An unknown one is an error, so that a misspelt rule is not silently dropped.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Policy {
+    /// The charter must promise at least this many hospitals in every sum.
+    pub least_quorum: u32,
+    /// The charter must withstand at least this many hospitals that side with the coordinator.
+    pub least_colluders: u32,
+    /// The study must have differential privacy.
+    pub require_privacy: bool,
+    /// The study must have differential privacy that hides this unit. One that hides the hospital hides its patients.
+    pub privacy_unit: Option<Unit>,
+    /// When the site joins rounds. With `None` it always does.
+    pub hours: Option<Vec<Hours>>,
+    pub trainer: TrainerRules,
+}
+
+/// The table `[trainer]`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct TrainerRules {
+    pub network: bool,
+    pub confinement: Demand,
+    /// Folders to keep from the trainer, beside the kit and the state folders. A relative path starts at the kit.
+    pub hide: Vec<PathBuf>,
+}
+
+/// Whether the agent's folders must be hidden from the trainer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Demand {
+    Required,
+    IfPossible,
+    Off,
+}
+
+/// A part of every day in the machine's time zone, such as `22:00-06:00`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Hours {
+    from: NaiveTime,
+    until: NaiveTime,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("cannot read the hospital's policy in {}: {why}", file.display())]
+pub struct UnreadablePolicy {
+    file: PathBuf,
+    why: String,
+}
+
+/// Every rule that a charter breaks.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error(
+    "this hospital's policy refuses the study: {}. Ask the alliance for other terms, or change {} in the kit",
+    .0.join("; "),
+    Policy::FILE
+)]
+pub struct AgainstPolicy(Vec<String>);
+
+impl Policy {
+    pub const FILE: &str = "policy.toml";
+
+    /// A kit without the file has no rules of its own.
+    pub fn in_kit(kit: &Path) -> Result<Self, UnreadablePolicy> {
+        let file = kit.join(Self::FILE);
+        let policy = match std::fs::read_to_string(&file) {
+            Ok(text) => toml::from_str(&text).map_err(|error| error.to_string()),
+            // A link to a missing file is no sign that the hospital has no rules.
+            Err(error) if error.kind() == ErrorKind::NotFound && !file.is_symlink() => Ok(Self::default()),
+            Err(error) => Err(error.to_string()),
+        };
+        policy.map_err(|why| UnreadablePolicy { file, why })
+    }
+
+    /// Judges the signed terms alone. The state machine holds every invitation to those.
+    pub fn check(&self, charter: &Charter) -> Result<(), AgainstPolicy> {
+        let mut broken = Vec::new();
+        if charter.least_quorum < self.least_quorum {
+            broken.push(format!(
+                "it allows sums over only {} hospitals, and least_quorum is {}",
+                charter.least_quorum, self.least_quorum
+            ));
+        }
+        if charter.colluders < self.least_colluders {
+            broken.push(format!(
+                "it withstands only {} colluding hospital(s), and least_colluders is {}",
+                charter.colluders, self.least_colluders
+            ));
+        }
+        match (charter.privacy.map(|terms| terms.unit), self.privacy_unit) {
+            (None, unit) if self.require_privacy || unit.is_some() => {
+                broken.push("it has no differential privacy, which the policy requires".into());
+            }
+            (Some(Unit::Patient), Some(Unit::Hospital)) => {
+                broken.push("its noise hides single patients, and privacy_unit is \"hospital\"".into());
+            }
+            _ => {}
+        }
+        if broken.is_empty() { Ok(()) } else { Err(AgainstPolicy(broken)) }
+    }
+
+    pub fn trains_now(&self) -> bool {
+        self.hours.as_ref().is_none_or(|hours| hours.iter().any(|hours| hours.contain(Local::now().time())))
+    }
+
+    /// The hours as a person would write them, if there are any.
+    pub fn hours_in_words(&self) -> Option<String> {
+        let hours = Vec::from_iter(self.hours.as_ref()?.iter().copied().map(String::from));
+        Some(if hours.is_empty() { "no hours".into() } else { hours.join(" and ") })
+    }
+}
+
+impl fmt::Display for Policy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { least_quorum, least_colluders, require_privacy, privacy_unit, hours: _, trainer } = self;
+        let rules = [
+            (*least_quorum > 0).then(|| format!("sums over at least {least_quorum} hospitals")),
+            (*least_colluders > 0).then(|| format!("safe against {least_colluders} colluder(s)")),
+            privacy_unit
+                .map(|unit| format!("differential privacy for the {unit}"))
+                .or(require_privacy.then(|| "differential privacy".into())),
+            self.hours_in_words().map(|hours| format!("rounds only in {hours}")),
+            (!trainer.network).then(|| "no network for the trainer".into()),
+            (trainer.confinement == Demand::Required).then(|| "only a confined trainer".into()),
+            (trainer.confinement == Demand::Off).then(|| "the trainer is not confined".into()),
+        ];
+        match Vec::from_iter(rules.into_iter().flatten()).join("; ") {
+            none if none.is_empty() => f.write_str("this hospital has set no rules of its own"),
+            rules => f.write_str(&rules),
+        }
+    }
+}
+
+impl Default for TrainerRules {
+    fn default() -> Self {
+        Self { network: true, confinement: Demand::IfPossible, hide: Vec::new() }
+    }
+}
+
+impl Hours {
+    fn contain(self, time: NaiveTime) -> bool {
+        let Self { from, until } = self;
+        if from < until { from <= time && time < until } else { from <= time || time < until }
+    }
+}
+
+impl TryFrom<String> for Hours {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        let time =
+            |part: &str| NaiveTime::parse_from_str(&part.trim().replace("24:00", "00:00"), "%H:%M").ok();
+        let hours = text
+            .split_once('-')
+            .and_then(|(from, until)| Some(Self { from: time(from)?, until: time(until)? }));
+        let hours = hours.filter(|hours| hours.from != hours.until);
+        hours.ok_or(format!(
+            "`{text}` is not a part of the day; write two different times, as in \"22:00-06:00\""
+        ))
+    }
+}
+
+impl From<Hours> for String {
+    fn from(Hours { from, until }: Hours) -> Self {
+        format!("{}-{}", from.format("%H:%M"), until.format("%H:%M"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hours_include_their_start_and_may_span_midnight() {
+        let times = ["00:00", "05:59", "06:00", "21:59", "22:00"].map(|time| time.parse().unwrap());
+        let inside =
+            |text: &str| times.map(|time| u8::from(Hours::try_from(text.to_owned()).unwrap().contain(time)));
+        assert_eq!(inside("22:00-06:00"), [1, 1, 0, 0, 1]);
+        assert_eq!(inside("06:00-22:00"), [0, 0, 1, 1, 0]);
+        assert_eq!(inside("22:00-24:00"), [0, 0, 0, 0, 1]);
+        for wrong in ["22-6", "nights", "06:00-06:00", "25:00-06:00"] {
+            assert!(Hours::try_from(wrong.to_owned()).is_err(), "{wrong}");
+        }
+    }
+}

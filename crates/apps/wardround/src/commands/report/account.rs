@@ -1,0 +1,162 @@
+//! One study's rounds, as the site's own records and then the audit log tell of them.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use serde::Serialize;
+use wardround_audit::Evidence;
+use wardround_identity::{Digest, Kit, Name, Time};
+use wardround_protocol::{Event, Line, Receipt, Refusal, WithdrawalCause};
+use wardround_site::activity::{Act, Activity, Entry};
+use wardround_site::{RECEIPTS_FILE, is_state_folder};
+
+#[derive(Default, Serialize)]
+pub struct Study {
+    /// `None` if the approval was withdrawn.
+    pub approved_charter: Option<Digest>,
+    pub state_folders: Vec<PathBuf>,
+    pub missing_state_folders: Vec<PathBuf>,
+    pub bytes_sent: BytesSent,
+    pub receipts_verified: u64,
+    pub receipts_false: u64,
+    pub inquests_answered: u64,
+    /// What the audit log holds against the site, or says may have exposed it.
+    pub warnings: Vec<String>,
+    pub rounds: BTreeMap<u64, Round>,
+}
+
+/// The bodies of requests, with every repeat. Polls, and the framing of HTTP and TLS, are not counted.
+#[derive(Default, Serialize)]
+pub struct BytesSent {
+    pub masked_updates: u64,
+    pub keys_shares_and_proofs: u64,
+    pub speed_tests: u64,
+}
+
+#[derive(Default, Serialize)]
+pub struct Round {
+    pub began: Time,
+    pub bytes_sent: u64,
+    #[serde(flatten)]
+    pub outcome: Outcome,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize)]
+#[serde(tag = "outcome", rename_all = "snake_case")]
+pub enum Outcome {
+    #[default]
+    NotJoined,
+    NotAccepted,
+    Withdrew {
+        cause: WithdrawalCause,
+    },
+    Refused {
+        reason: Refusal,
+    },
+    Accepted,
+    Voided,
+    Aborted,
+    Counted {
+        version: u64,
+    },
+}
+
+impl Study {
+    /// Adds what a state folder holds. Its genuine receipts go into `evidence`.
+    pub fn read(&mut self, folder: &Path, kit: &Kit, evidence: &mut Evidence) -> io::Result<()> {
+        if !is_state_folder(folder) {
+            self.missing_state_folders.push(folder.into());
+            return Ok(());
+        }
+        self.state_folders.push(folder.into());
+        unless_missing(Activity::read(folder))?.into_iter().flatten().for_each(|entry| self.note(&entry));
+        let receipts = unless_missing(fs::read(folder.join(RECEIPTS_FILE)))?.unwrap_or_default();
+        // A running agent may be in the middle of the last line.
+        for text in receipts.split_inclusive(|&byte| byte == b'\n').filter(|text| text.ends_with(b"\n")) {
+            match acceptance(text, &kit.name()).filter(|_| evidence.add(text, &kit.root).is_ok()) {
+                Some((round, at)) => {
+                    self.receipts_verified += 1;
+                    self.round(round, at).outcome = Outcome::Accepted;
+                }
+                None => self.receipts_false += 1,
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes a line about this study from an audit log that has been verified.
+    pub fn learn(&mut self, Line { at, event, .. }: &Line, me: &Name) {
+        let mut warn = |what: &str| self.warnings.push(format!("{at}: {what}"));
+        match event {
+            Event::Suspended { round, site } if site == me => {
+                warn(&format!("the site was suspended until it answered the inquest into round {round}"));
+            }
+            Event::Convicted { site, .. } if site == me => {
+                warn("the site was convicted of breaking the protocol")
+            }
+            Event::RetryDeadlinePassed { sites } if sites.contains(me) => {
+                warn(
+                    "an aborted round was repeated without this site, which may expose its update to the nodes",
+                );
+            }
+            Event::RetryAllowed { waiver, .. } if waiver.body.sites.contains(me) => {
+                warn("the root allowed a repeated round that may expose this site's update");
+            }
+            Event::Answered { site, .. } if site == me => self.inquests_answered += 1,
+            Event::Accepted { round, site, .. } if site == me => {
+                self.round(*round, *at).outcome = Outcome::Accepted
+            }
+            Event::Voided { round, sites } if sites.contains(me) => {
+                self.round(*round, *at).outcome = Outcome::Voided
+            }
+            Event::Saved { round, version, sites, .. } if sites.contains(me) => {
+                self.round(*round, *at).outcome = Outcome::Counted { version: *version };
+            }
+            Event::Aborted { round, .. } => {
+                if let Some(round) =
+                    self.rounds.get_mut(round).filter(|round| round.outcome == Outcome::Accepted)
+                {
+                    round.outcome = Outcome::Aborted;
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn note(&mut self, &Entry { at, round, act, bytes }: &Entry) {
+        *match act {
+            Act::Upload => &mut self.bytes_sent.masked_updates,
+            Act::SpeedTest => &mut self.bytes_sent.speed_tests,
+            _ => &mut self.bytes_sent.keys_shares_and_proofs,
+        } += bytes;
+        let Some(round) = round.map(|number| self.round(number, at)) else { return };
+        round.bytes_sent += bytes;
+        round.outcome = match (act, round.outcome) {
+            (Act::Keys, Outcome::NotJoined) => Outcome::NotAccepted,
+            (Act::Withdrew { cause }, _) => Outcome::Withdrew { cause },
+            (Act::Refused { reason }, _) => Outcome::Refused { reason },
+            (_, outcome) => outcome,
+        };
+    }
+
+    fn round(&mut self, number: u64, began: Time) -> &mut Round {
+        self.rounds.entry(number).or_insert(Round { began, ..Round::default() })
+    }
+}
+
+/// The round and the time at which a receipt says that this site's update was accepted.
+fn acceptance(receipt: &[u8], me: &Name) -> Option<(u64, Time)> {
+    match serde_json::from_str(&serde_json::from_slice::<Receipt>(receipt).ok()?.line).ok()? {
+        Line { at, event: Event::Accepted { round, site, .. }, .. } if site == *me => Some((round, at)),
+        _ => None,
+    }
+}
+
+fn unless_missing<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+    match read {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        read => read.map(Some),
+    }
+}

@@ -1,0 +1,67 @@
+//! Checks the audit log against the site's receipts, and learns from it what became of each update.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Seek, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use wardround_audit::{Evidence, verify};
+use wardround_identity::{Name, Time};
+use wardround_protocol::Line;
+
+use super::account::Study;
+use crate::commands::audit::each_line;
+use crate::session::Session;
+
+#[derive(Serialize)]
+#[serde(tag = "result", rename_all = "snake_case")]
+pub enum AuditCheck {
+    Verified { lines: u64, withheld: u64, until: Time },
+    Failed { why: String },
+    NotChecked { why: String },
+}
+
+pub async fn check(
+    session: &Session,
+    export: Option<&Path>,
+    mut evidence: Evidence,
+    studies: &mut BTreeMap<Name, Study>,
+) -> Result<AuditCheck> {
+    let mut file = match export {
+        Some(path) => File::open(path).with_context(|| format!("cannot read {}", path.display()))?,
+        None => match download(session).await {
+            Ok(file) => file,
+            Err(error) => return Ok(AuditCheck::NotChecked { why: format!("{error:#}") }),
+        },
+    };
+    let kit = session.kit()?;
+    evidence.allow_withheld_lines();
+    let report = match verify(BufReader::new(&file), &kit.root, &evidence) {
+        Ok(report) => report,
+        Err(error) => return Ok(AuditCheck::Failed { why: error.to_string() }),
+    };
+    file.rewind()?;
+    for text in BufReader::new(file).lines() {
+        // Only the withheld lines do not parse.
+        if let Ok(line @ Line { study: Some(name), .. }) = &serde_json::from_str(&text?)
+            && let Some(study) = studies.get_mut(name)
+        {
+            study.learn(line, &kit.name());
+        }
+    }
+    Ok(AuditCheck::Verified {
+        lines: report.checkpoint.size + 1,
+        withheld: report.withheld,
+        until: report.until,
+    })
+}
+
+async fn download(session: &Session) -> Result<File> {
+    let mut out = BufWriter::new(tempfile::tempfile()?);
+    each_line(&session.client()?, false, &mut |line| Ok(out.write_all(line)?)).await?;
+    let mut file = out.into_inner()?;
+    file.rewind()?;
+    Ok(file)
+}

@@ -1,0 +1,58 @@
+//! The trainer's Landlock rules.
+//!
+//! Whatever they allow, a process under Landlock cannot mount or unmount anything. Nor can it trace a process outside,
+//! or reach that process's memory and files through `/proc`. From Linux 6.12 it cannot send it a signal either.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use landlock::{
+    ABI, Access, AccessFs, BitFlags, CompatLevel, Compatible, Ruleset, RulesetAttr, RulesetCreatedAttr,
+    RulesetError, Scope, path_beneath_rules,
+};
+
+/// Adds Landlock's other protections to a namespace's covers, if the kernel has it.
+pub fn allow_all(denies_network: bool) -> io::Result<()> {
+    let Ok(rules) = handling(AccessFs::Refer.into()) else { return Ok(()) };
+    restrict(rules, [("/".into(), AccessFs::Refer.into())], denies_network).map_err(io::Error::other)
+}
+
+/// Allows everything that lies beside a hidden folder, or beside a folder above one. File names stay visible.
+pub fn allow_all_but(hidden: &[&Path], denies_network: bool) -> io::Result<()> {
+    let all = AccessFs::from_all(ABI::V3) & !AccessFs::ReadDir;
+    let rules =
+        handling(all).map_err(|_| io::Error::other("the kernel has no Landlock of version 2 or later"))?;
+    let on_the_way: BTreeSet<_> = hidden.iter().flat_map(|folder| folder.ancestors()).collect();
+    let parents = on_the_way.iter().filter(|folder| !hidden.contains(folder));
+    // A rule for a link would apply to its target, which may be hidden.
+    let allowed = parents
+        .flat_map(|parent| fs::read_dir(parent).into_iter().flatten().flatten())
+        .filter(|entry| entry.file_type().is_ok_and(|kind| !kind.is_symlink()))
+        .map(|entry| entry.path())
+        .filter(|path| !on_the_way.contains(path.as_path()));
+    restrict(rules, allowed.map(|path| (path, all)), denies_network).map_err(io::Error::other)
+}
+
+/// Fails before version 2 (Linux 5.19), under which no trainer could move a file from one folder to another.
+fn handling(access: BitFlags<AccessFs>) -> Result<Ruleset, RulesetError> {
+    Ruleset::default()
+        .set_compatibility(CompatLevel::HardRequirement)
+        .handle_access(AccessFs::Refer)?
+        .set_compatibility(CompatLevel::BestEffort)
+        .handle_access(access)
+}
+
+fn restrict(
+    rules: Ruleset,
+    allowed: impl IntoIterator<Item = (PathBuf, BitFlags<AccessFs>)>,
+    denies_network: bool,
+) -> Result<(), RulesetError> {
+    let scopes =
+        if denies_network { Scope::Signal | Scope::AbstractUnixSocket } else { Scope::Signal.into() };
+    let mut rules = rules.scope(scopes)?.create()?;
+    for (path, access) in allowed {
+        rules = rules.add_rules(path_beneath_rules([path], access))?;
+    }
+    rules.restrict_self().map(drop)
+}

@@ -1,0 +1,72 @@
+//! Keeps a trainer away from the agent's keys and, if the hospital wishes, from the network.
+//!
+//! The agent does not start the trainer itself. It starts a fresh copy of its own program, which calls
+//! [`Confinement::enter`] while it still has one thread, and then becomes the trainer. All that the trainer starts
+//! inherits the restrictions.
+
+mod files;
+mod namespace;
+mod network;
+
+use std::io;
+use std::path::PathBuf;
+
+use rustix::thread::{CapabilitySet, capabilities, set_capabilities, set_no_new_privs};
+
+/// What one trainer is denied.
+#[derive(Clone, Debug, Default)]
+pub struct Confinement {
+    /// How `hidden` is kept from the trainer. With `None` it is not.
+    pub method: Option<Method>,
+    /// Folders that the trainer may neither read nor change. Each is an absolute path without symbolic links.
+    pub hidden: Vec<PathBuf>,
+    pub denies_network: bool,
+}
+
+/// A way to hide folders from a process without privileges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Method {
+    /// The trainer gets a mount namespace, in which empty folders cover the hidden ones. Nothing else changes for it.
+    Namespace,
+    /// Landlock alone, for systems that forbid namespaces. It can only list what is allowed, so the trainer also
+    /// cannot make new files directly in a folder that lies above a hidden one.
+    Landlock,
+}
+
+impl Confinement {
+    /// Restricts this process for good. It must have one thread. After an error it may be half confined, and must exit.
+    pub fn enter(&self) -> io::Result<()> {
+        let is_outermost = |folder: &&PathBuf| {
+            !self.hidden.iter().any(|other| other != *folder && folder.starts_with(other))
+        };
+        let hidden: Vec<_> = self.hidden.iter().filter(is_outermost).map(PathBuf::as_path).collect();
+        match self.method {
+            Some(Method::Namespace) => {
+                namespace::cover(&hidden)?;
+                files::allow_all(self.denies_network)?;
+            }
+            Some(Method::Landlock) => files::allow_all_but(&hidden, self.denies_network)?,
+            None => {}
+        }
+        if self.method.is_some() {
+            give_up_privileges()?;
+        }
+        if self.denies_network {
+            network::deny()?;
+        }
+        Ok(())
+    }
+}
+
+/// A trainer that runs as root can still open other users' files, since the records may be among them. It can no longer
+/// remove a cover, or look into the agent's memory.
+fn give_up_privileges() -> io::Result<()> {
+    let kept = CapabilitySet::CHOWN | CapabilitySet::DAC_OVERRIDE | CapabilitySet::FOWNER;
+    let mut sets = capabilities(None)?;
+    sets.permitted &= kept;
+    sets.effective &= kept;
+    sets.inheritable &= kept;
+    // Without this, root would get everything back when it starts a program.
+    set_no_new_privs(true)?;
+    Ok(set_capabilities(None, sets)?)
+}

@@ -1,0 +1,58 @@
+//! Covers folders with empty ones, in a mount namespace that only the trainer is in.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::{fs, io};
+
+use rustix::mount::{MountFlags, MountPropagationFlags, mount, mount_bind_recursive, mount_change};
+use rustix::process::{getegid, geteuid};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
+
+pub fn cover(hidden: &[&Path]) -> io::Result<()> {
+    enter_namespace()?;
+    // Disks that the hospital mounts later still appear here, and the covers appear nowhere else.
+    mount_change("/", MountPropagationFlags::DOWNSTREAM | MountPropagationFlags::REC)?;
+    pin_parents(hidden)?;
+    hidden.iter().try_for_each(|folder| mount_empty(folder, MountFlags::RDONLY))
+}
+
+/// Root may make a mount namespace directly. Anyone else first needs a user namespace, and keeps their ids in it.
+fn enter_namespace() -> io::Result<()> {
+    if unshare(UnshareFlags::NEWNS).is_ok() {
+        return Ok(());
+    }
+    let (user, group) = (geteuid().as_raw(), getegid().as_raw());
+    unshare(UnshareFlags::NEWUSER | UnshareFlags::NEWNS)?;
+    fs::write("/proc/self/setgroups", "deny")?;
+    fs::write("/proc/self/uid_map", format!("{user} {user} 1"))?;
+    fs::write("/proc/self/gid_map", format!("{group} {group} 1"))
+}
+
+/// Stops the trainer from renaming a folder above the kit, and putting a kit with an unspent budget in its place.
+///
+/// Linux does not rename a folder on which something is mounted. A mount on the folder itself would also stop files
+/// from being renamed into and out of it. So each folder gets a second path, below a cover, and the mount goes there.
+fn pin_parents(hidden: &[&Path]) -> io::Result<()> {
+    let Some(&scratch) = hidden.first() else { return Ok(()) };
+    let parents: BTreeSet<_> = hidden.iter().flat_map(|folder| folder.ancestors().skip(1)).collect();
+    mount_empty(scratch, MountFlags::empty())?;
+    // Otherwise each second path would hold a copy of all the earlier ones.
+    mount_change(scratch, MountPropagationFlags::UNBINDABLE)?;
+    for (number, parent) in parents.into_iter().filter(|parent| *parent != Path::new("/")).enumerate() {
+        let second_path = scratch.join(number.to_string());
+        fs::create_dir(&second_path)?;
+        mount_bind_recursive(parent, &second_path)?;
+        mount_empty(&second_path, MountFlags::RDONLY)?;
+    }
+    Ok(mount_change(scratch, MountPropagationFlags::PRIVATE)?)
+}
+
+fn mount_empty(folder: &Path, flags: MountFlags) -> io::Result<()> {
+    Ok(mount("tmpfs", folder, "tmpfs", flags, c"mode=700")?)
+}
+
+#[expect(unsafe_code, reason = "rustix has no safe call that makes a namespace")]
+fn unshare(flags: UnshareFlags) -> io::Result<()> {
+    // SAFETY: only `UnshareFlags::FILES` can invalidate another thread's open files, and it is never passed.
+    Ok(unsafe { unshare_unsafe(flags) }?)
+}

@@ -1,0 +1,111 @@
+"""A real trainer cannot get at its agent's secrets, and a hospital can deny it the network."""
+
+import ctypes
+import json
+import os
+import re
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from alliance import Alliance, command
+from cluster import TIMEOUT_S
+from old_kernel import without
+
+HAS_LANDLOCK = ctypes.CDLL(None).syscall(444, None, ctypes.c_size_t(0), 1) >= 2
+HAS_NAMESPACES = subprocess.run("unshare -rm mount -t tmpfs none /tmp", shell=True).returncode == 0
+NO_NETWORK = "[trainer]\nnetwork = false\n"
+NETWORK = {"connect by TCP", "send by UDP"}
+WORK = {"work: read the records", "work: save a checkpoint", "work: use a worker"}
+# Root without its privileges is refused a mount namespace, so it takes the way that other users do.
+UNPRIVILEGED = ["setpriv", "--bounding-set=-sys_admin,-sys_ptrace"] if os.geteuid() == 0 else []
+
+
+def pry(alliance: Alliance, policy: str, under: list[str]) -> dict[str, bool]:
+    """Which of its attempts a prying trainer at site a succeeds in, during a real round."""
+    folder = alliance.folder
+    alliance.start_nodes()
+    alliance.enrol()
+    alliance.start_study(rounds=1)
+    for line in ("approve charter.json --kit a", "budget --epsilon 1 --kit a"):
+        alliance.run(line)
+    (folder / "a/policy.toml").write_text(policy)
+    (folder / "records.csv").write_text("")
+    for name in ("work", "other.state"):
+        (folder / name).mkdir()
+    (folder / "other.state/memory").write_text("")
+    (folder / "a/state-folders.jsonl").write_text(f'{{"study":"other","folder":"{folder}/other.state"}}\n')
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        script = Path(__file__).with_name("prying_trainer.py")
+        trainer = f"{sys.executable} {script} a a.state other.state {server.getsockname()[1]}"
+        words = under + command(f"site --kit a --state a.state -- {trainer}")
+        alliance.start("a", words)
+        alliance.start_sites(sites=["b", "c"])
+        alliance.finish()
+    return json.loads(re.findall("could: (.*)", alliance.log("a"))[0])
+
+
+def succeeded(attempts: dict[str, bool]) -> set[str]:
+    return {name for name, worked in attempts.items() if worked}
+
+
+def test_without_confinement_the_attempts_succeed(alliance):
+    attempts = pry(alliance, '[trainer]\nconfinement = "off"\n', [])
+    # Many systems forbid a process to trace its parent anyway.
+    assert set(attempts) - succeeded(attempts) <= {"trace the agent", "read the agent's memory"}
+    assert "CAN READ the agent's keys" in alliance.log("a")
+
+
+@pytest.mark.skipif(not HAS_NAMESPACES, reason="this system forbids namespaces")
+@pytest.mark.parametrize("under", [[], UNPRIVILEGED + without("landlock")], ids=["as it is", "no Landlock"])
+def test_by_default_the_trainer_loses_the_agents_secrets_and_nothing_else(alliance, under):
+    assert succeeded(pry(alliance, "", under)) == WORK | NETWORK | {"write beside the kit"}
+
+
+@pytest.mark.skipif(not HAS_LANDLOCK, reason="this kernel has no Landlock")
+def test_landlock_alone_keeps_the_secrets_too(alliance):
+    assert succeeded(pry(alliance, NO_NETWORK, without("namespaces"))) == WORK
+
+
+def test_a_hospital_can_deny_the_network_on_any_kernel(alliance):
+    attempts = succeeded(pry(alliance, NO_NETWORK, without("namespaces", "landlock")))
+    assert attempts >= WORK | {"read the key"} and not attempts & NETWORK
+    assert "CAN READ the agent's keys, since this kernel cannot confine it" in alliance.log("a")
+
+
+def test_doctor_and_the_agent_say_plainly_when_the_kernel_cannot_confine(alliance):
+    alliance.admit("a")
+    alliance.write_study()
+    alliance.run("study sign study.toml --root root --out charter.json")
+    alliance.run("approve charter.json --kit a")
+    old = without("namespaces", "landlock", "seccomp")
+
+    def finding() -> dict:
+        findings = json.loads(alliance.attempt("--json doctor --kit a --timeout 1s", under=old).stdout)
+        return next(finding for finding in findings if finding["code"].startswith("confine"))
+
+    assert finding()["level"] == "warning" and "this kernel cannot confine it" in finding()["found"]
+    for policy, words in [
+        ('[trainer]\nconfinement = "required"\n', "policy requires confinement"),
+        (NO_NETWORK, "denies the trainer the network, and this system cannot"),
+    ]:
+        (alliance.folder / "a/policy.toml").write_text(policy)
+        assert finding()["level"] == "problem" and words in finding()["found"]
+        agent = alliance.attempt("site --kit a --state a.state -- touch started", under=old)
+        assert agent.returncode == 1 and words in agent.stderr
+        assert not (alliance.folder / "started").exists()
+
+
+@pytest.mark.parametrize("under", [[], without("namespaces")], ids=["as it is", "no namespaces"])
+def test_a_trials_trainers_can_write_in_the_folder_above_their_kits(alliance, under):
+    alliance.write_study(rounds=1)
+    script = alliance.folder / "train.py"
+    script.write_text("import sys; open(f'checkpoint-{sys.argv[1]}', 'w')\n" + script.read_text())
+    words = under + command(
+        f"dev --dir trial --sites 3 --study study.toml -- {sys.executable} train.py {{site}}"
+    )
+    assert alliance.start("dev", words).wait(TIMEOUT_S) == 0, alliance.log("dev")
+    assert len(list(alliance.folder.glob("checkpoint-*"))) == 3
