@@ -27,6 +27,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Differential privacy that the sites enforce](privacy.md)
 - [Any metric, and counts that cannot be solved for](metrics.md)
 - [What the root signs, and what a hospital approves](charter.md)
+- [A hospital controls and sees what leaves it](hospital-control.md)
 
 ## The coordinator
 
