@@ -135,8 +135,8 @@ def test_a_hospital_sees_what_it_did_and_the_audit_log_of_its_own_studies_alone(
     for site in [*SITES, *others]:
         assert alliance.processes[site].wait(TIMEOUT_S) == 0, alliance.log(site)
 
-    export = alliance.attempt("audit export --kit a", check=True).stdout
     whole = alliance.attempt("audit export --kit operator", check=True).stdout.splitlines()
+    export = alliance.attempt("audit export --kit a", check=True).stdout
     assert not any(name in export for name in ["secret", *others])
     assert {line for line in whole if json.loads(line).get("study") == "test"} < set(export.splitlines())
     (folder / "own.jsonl").write_text(export)
@@ -160,7 +160,7 @@ def test_a_hospital_sees_what_it_did_and_the_audit_log_of_its_own_studies_alone(
     leaf = sha256(b"\0" + lines[own["seq"]].encode()).hexdigest()
     lines[own["seq"]] = f'{{"kind":"withheld","seq":{own["seq"]},"leaf":"{leaf}"}}'
     for doctored, why in [
-        (export.replace('"weight":10', '"weight":11', 1), "the log was rewritten"),
+        (export.replace('"weight":10', '"weight":11', 1), "IT DOES NOT VERIFY: line"),
         ("\n".join(lines) + "\n", "although a receipt shows"),
     ]:
         (folder / "doctored.jsonl").write_text(doctored)
