@@ -49,3 +49,5 @@ The record of bytes sent is kept by a wrapper around the agent's links, so it co
 ## The key exchange
 
 Only X25519MLKEM768 is offered or accepted. Python's `ssl` on OpenSSL 3.0 can no longer connect, so the tests that speak plain HTTPS now use pyOpenSSL.
+
+We had not foreseen that HAProxy's health check was a TLS client too. It marked every node as down, and `test_networks.py` hung. The check now sends an empty ClientHello and expects the alert, which a frozen node does not send.
