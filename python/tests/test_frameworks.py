@@ -81,7 +81,7 @@ def test_a_flower_client_with_only_fit_runs_and_a_long_list_is_refused(model, fr
     with Agent.running(script, frameworks_python) as agent:
         for extra, kind in ((0, "update"), (1, "wrong_shape")):
             agent.give(model, {"extra": extra})
-            assert agent.receive()["records"] == 0
+            # It sends no evaluation. One on no records would leave the other sites' figures uncovered.
             assert agent.receive()["kind"] == kind
         agent.finish()
 
