@@ -111,7 +111,7 @@ def test_an_evaluation_sends_scores_by_label_and_misuse_is_refused(model):
     script = """
         import pytest
         for task in wardround.connect(samples=1):
-            pytest.raises(ValueError, task.evaluate, [0, 2], [0.5, 0.5])
+            pytest.raises(ValueError, task.evaluate, [0, 2], [0.5, 0.5]).match("With more classes")
             pytest.raises(ValueError, task.evaluate, [0, 1], [0.5])
             pytest.raises(ValueError, task.evaluate, loss=1.0)
             task.evaluate([0, 1, 0], [0.25, 0.75, 0.5], 0.125)

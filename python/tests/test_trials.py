@@ -206,6 +206,19 @@ def test_a_trainer_runs_alone_and_stops_at_a_breakpoint_in_each_round():
     assert printed.stderr.count("the largest step is 0.25, in `w`") == 3
 
 
+def test_a_trainer_that_runs_alone_shows_its_metric_and_its_weights_step_and_not_a_counters():
+    during = "task.weights['num_batches_tracked'] += 10; task.report(dice=0.5)"
+    prepare(during=during, metrics={"dice": "mean"})
+    wardround.save_model({"w": np.zeros(4, "f4"), "num_batches_tracked": np.array(0)}, "first.safetensors")
+    printed = run([sys.executable, "train.py", "1"]).stderr
+    assert "the largest step is 0.25, in `w`" in printed and "`dice` is 0.5\n" in printed, printed
+
+
+def test_a_flower_app_that_runs_alone_is_told_to_fill_in_its_site():
+    words = [sys.executable, "-m", "wardround.flower", "--samples=1", "--node-config=partition-id={site}"]
+    assert "only `wardround dev` fills in {site}" in run(words, status=2).stderr
+
+
 @pytest.mark.parametrize(
     ("mistake", "shown"),
     [("task.weights['w'] = np.zeros(5)", "has shape"), ("task.weights['w'] *= np.nan", "NaN")],

@@ -43,6 +43,7 @@ def tasks_alone(samples: int) -> Iterator[Task]:
         raise ValueError(f"{path} has no `{missing[0]}`; docs/study-file.md lists the required keys")
     rounds = min(study["rounds"], ROUNDS)
     _say(f"no site agent started this script, so it trains alone on {path}, for {rounds} rounds")
+    _say("its steps are not checked against max_abs_update here, as they are by `wardround dev`")
     nothing = Model({"nothing": np.zeros(1, np.float32)}, has_order=False)
     return _tasks(study, read(path.parent / study["model"]) if "model" in study else nothing, rounds, samples)
 
@@ -104,7 +105,7 @@ class _Recipient:
         if kind == "evaluation" and fields["loss"] is not None:
             _say(f"round {self._round}: the loss before training is {fields['loss']:.4f}")
         if kind == "metric":
-            _say(f"round {self._round}: `{fields['name']}` is {fields['measurement']}")
+            _say(f"round {self._round}: `{fields['name']}` is {_figure(fields['measurement'])}")
         if kind == "update":
             self._apply(dict(zip(self._unfrozen, payload, strict=True)))
 
@@ -118,8 +119,14 @@ class _Recipient:
             old = self._tensors[name]
             self._tensors[name] = np.asarray(old + step.reshape(old.shape), old.dtype)
         moves = {name: float(np.abs(step).max(initial=0)) for name, step in update.items()}
-        furthest = max(moves, key=moves.__getitem__)
+        # An integer, such as batch normalization's count of batches, would hide how far the weights moved.
+        furthest = max(moves, key=lambda name: (self._tensors[name].dtype.kind == "f", moves[name]))
         _say(f"round {self._round}: the largest step is {moves[furthest]:.3g}, in `{furthest}`")
+
+
+def _figure(measurement: dict[str, Any]) -> str:
+    """A histogram's counts, or any other metric's sum or mean."""
+    return f"{measurement['value']:.6g}" if "value" in measurement else str(measurement["counts"])
 
 
 def _say(text: str) -> None:

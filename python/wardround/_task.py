@@ -109,7 +109,10 @@ class Task:
         truth = to_array([] if labels is None else labels).reshape(-1)
         guesses = to_array([] if scores is None else scores).reshape(-1).astype(np.float32)
         if len(truth) != len(guesses) or not np.isin(truth, (0, 1)).all():
-            raise ValueError("pass one label, 0 or 1, for each score")
+            raise ValueError(
+                "pass one label, 0 or 1, for each score. With more classes, call "
+                "task.evaluate(loss=..., records=...), and give the accuracy to task.report"
+            )
         mean = None if loss is None else float(to_array(loss).item())
         if mean is not None and not math.isfinite(mean):
             log.warning("leaving out the loss of round %d, which is not finite", self.round)

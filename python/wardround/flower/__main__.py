@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import argparse
 import pkgutil
+import re
 import sys
 from pathlib import Path
 
@@ -24,6 +25,8 @@ def main() -> None:
     )
     parser.add_argument("--no-evaluate", action="store_true", help="do not evaluate before training")
     arguments = parser.parse_args()
+    if re.search(r"=\{sites?}", " ".join(arguments.node_config or [])):
+        parser.error("only `wardround dev` fills in {site} and {sites}; write numbers in --node-config")
 
     from flwr.common.config import get_project_config, parse_config_args
 
