@@ -98,6 +98,25 @@ fn tell(Line { seq, at, study: name, event }: Line, began: &mut BTreeMap<Name, T
         Event::StudyStarted { .. } | Event::Resumed { .. } | Event::RetryAllowed { .. } => {
             tallies.restart_wait(study)
         }
-        _ => {}
+        // These are in the audit log alone. They are listed so that the compiler asks about each new kind.
+        Event::Amended { .. }
+        | Event::Restored { .. }
+        | Event::Stopped { .. }
+        | Event::Paused { .. }
+        | Event::CohortFormed { .. }
+        | Event::LeftOut { .. }
+        | Event::Voided { .. }
+        | Event::Sealed { .. }
+        | Event::Confirmed { .. }
+        | Event::Opened { .. }
+        | Event::Strict { .. }
+        | Event::SpotCheckRequested { .. }
+        | Event::Answered { .. }
+        | Event::Suspended { .. }
+        | Event::Excused { .. }
+        | Event::InquestClosed { .. }
+        | Event::Archived { .. }
+        | Event::RetryDeadlineRestarted
+        | Event::Alliance(_) => {}
     }
 }
