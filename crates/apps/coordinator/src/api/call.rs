@@ -80,7 +80,7 @@ impl Call {
     pub async fn member_at_any_time(&self) -> Reply<()> {
         let is_a_node =
             self.caller.membership().is_some_and(|member| matches!(member.role, Role::Node { .. }));
-        if is_a_node || self.standing_member().is_some() {
+        if is_a_node || self.member_in_good_standing().is_some() {
             Ok(())
         } else {
             self.member(|_| true).await.map(drop)
@@ -93,7 +93,9 @@ impl Call {
     pub async fn peer(&self) -> Reply<()> {
         let member = self.caller.membership().filter(|member| member.not_after >= self.log.clock.earliest());
         match member.map(|member| member.role) {
-            Some(Role::Node { id }) if self.access.peers.is_shut_out(id) => match self.standing_member() {
+            Some(Role::Node { id }) if self.access.peers.is_shut_out(id) => match self
+                .member_in_good_standing()
+            {
                 Some(_) => Err(Failure::unavailable(format_args!("node {id} was removed from the cluster"))),
                 None => self.member(|_| false).await.and(Err(Failure::Missing)),
             },
@@ -110,7 +112,7 @@ impl Call {
 
     /// The id of a calling node, which may be unable to renew its certificate before it has had the answer.
     pub async fn peer_even_if_expired(&self) -> Reply<u64> {
-        match self.standing_member().map(|member| member.role) {
+        match self.member_in_good_standing().map(|member| member.role) {
             Some(Role::Node { id }) => Ok(id),
             _ => self.member(|_| false).await.and(Err(Failure::Missing)),
         }
@@ -271,7 +273,7 @@ impl Call {
         }
     }
 
-    fn standing_member(&self) -> Option<&Membership> {
+    fn member_in_good_standing(&self) -> Option<&Membership> {
         let member = self.caller.membership()?;
         let is_a_node = matches!(member.role, Role::Node { .. });
         let now = if is_a_node { self.log.clock.earliest() } else { self.log.now() };

@@ -66,7 +66,7 @@ impl Batcher {
         for serial in 0.. {
             let (uploads, began) = (self.welcome_uploads(&signals, rest_until).await, Instant::now());
             let round = uploads[0].0.upload.body.round_id();
-            let parent = last_accepted.and_then(|id| Some((id, self.standing_sum(round, &id)?)));
+            let parent = last_accepted.and_then(|id| Some((id, self.counted_sum(round, &id)?)));
             let batch = Batch {
                 study: round.study,
                 round: round.number,
@@ -84,7 +84,7 @@ impl Batcher {
             };
             let pause = rest.after(began.elapsed());
             rest_until = Instant::now() + pause;
-            if self.standing_sum(round, &id).is_some() {
+            if self.counted_sum(round, &id).is_some() {
                 last_accepted = Some(id);
             }
             if is_planted(Bug::DuplicateCounted) && serial == 0 {
@@ -143,9 +143,9 @@ impl Batcher {
     }
 
     /// The batch's sum, if the log still counts that batch.
-    fn standing_sum(&self, round: RoundId, id: &Digest) -> Option<Arc<Words>> {
-        let stands = self.log.ledger().open_round(round)?.batches().any(|(standing, _)| standing == id);
-        self.intake.batches.get(id).filter(|_| stands)
+    fn counted_sum(&self, round: RoundId, id: &Digest) -> Option<Arc<Words>> {
+        let is_counted = self.log.ledger().open_round(round)?.batches().any(|(batch, _)| batch == id);
+        self.intake.batches.get(id).filter(|_| is_counted)
     }
 
     async fn commit(
