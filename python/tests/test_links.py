@@ -20,7 +20,7 @@ def leads_somewhere(document: Path, link: str) -> bool:
 
 
 def test_every_link_within_the_repository_resolves():
-    documents = [ROOT / "README.md", *(path for name in FOLDERS for path in (ROOT / name).rglob("*.md"))]
+    documents = [*ROOT.glob("*.md"), *(path for name in FOLDERS for path in (ROOT / name).rglob("*.md"))]
     links = [(path, link) for path in documents for link in re.findall(r"]\(([^):\s]+)\)", path.read_text())]
     assert links
     assert [f"{path}: {link}" for path, link in links if not leads_somewhere(path, link)] == []

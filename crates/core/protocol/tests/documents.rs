@@ -11,13 +11,24 @@ fn the_page_on_the_audit_log_has_a_row_for_each_kind_of_line() {
     for (name, heading) in [("Event", "Lines about a study"), ("AllianceEvent", "Lines about the alliance")] {
         let variants = between(&source, &format!("pub enum {name} {{"), "\n}");
         let kinds: BTreeSet<_> = variants.lines().filter_map(kind_of_variant).collect();
-        let rows = between(&page, &format!("### {heading}"), "\n#").lines();
-        let first_cells = rows.filter_map(|row| row.strip_prefix('|')?.split('|').next());
-        let listed: BTreeSet<_> = first_cells.flat_map(quoted).filter(|kind| kind != "kind").collect();
+        let table = between(&page, &format!("### {heading}"), "\n#");
+        let listed: BTreeSet<_> = in_first_column(table).filter(|kind| kind != "kind").collect();
         assert!(kinds.len() > 10, "the variants of {name} were not found");
         let differing: Vec<_> = kinds.symmetric_difference(&listed).collect();
         assert!(differing.is_empty(), "{name} and \"{heading}\" in docs/audit.md differ in {differing:?}");
     }
+}
+
+#[test]
+fn the_page_on_policy_and_the_api_list_every_standing_in_order() {
+    let source = read("crates/core/protocol/src/standing.rs");
+    let variants = between(&source, "pub enum Standing {", "\n}");
+    let standings: Vec<_> = variants.lines().filter_map(kind_of_variant).collect();
+    let (page, api) = (read("docs/policy.md"), read("docs/openapi.yaml"));
+    let rows: Vec<_> = in_first_column(between(&page, "## A site's standing", "\n#")).collect();
+    assert_eq!(rows, standings, "the table of standings in docs/policy.md");
+    let words = between(between(&api, "\n    Standing:", "]"), "enum: [", "]");
+    assert_eq!(words, standings.join(", "), "`Standing` in docs/openapi.yaml");
 }
 
 #[test]
@@ -26,8 +37,9 @@ fn the_help_and_the_guide_say_of_each_setting_whether_it_may_be_amended() {
                 expected_training_s = 60\nmax_abs_update = 1.0";
     let settings = toml::from_str::<StudyFile>(file).unwrap().operator_settings().unwrap();
     let settings = serde_json::to_value(settings).unwrap();
-    let (command, guide) =
-        (read("crates/apps/wardround/src/commands/study.rs"), read("docs/guides/data-scientist.md"));
+    const COMMAND: &str = "crates/apps/wardround/src/commands/study.rs";
+    const GUIDE: &str = "docs/guides/data-scientist.md";
+    let (command, guide) = (read(COMMAND), read(GUIDE));
     let help = between(&command, "/// Change the settings of later rounds", "Amend {");
     let table = between(&guide, "| In `study.toml` | The operator may |", "\n\n");
     for field in settings.as_object().unwrap().keys() {
@@ -35,8 +47,10 @@ fn the_help_and_the_guide_say_of_each_setting_whether_it_may_be_amended() {
         let units = ["_ms", "_hundredths", "_millionths"];
         let key = units.iter().find_map(|unit| field.strip_suffix(unit)).unwrap_or(field);
         let key = if key == "trainer_settings" { "[settings]" } else { key };
-        assert!(help.contains(key), "the help of `study amend` does not name {key}");
-        assert!(table.contains(key), "the table in docs/guides/data-scientist.md does not name {key}");
+        assert!(
+            help.contains(key) && table.contains(key),
+            "say whether {key} may be amended, in the help of `study amend` in {COMMAND} and in the table in {GUIDE}"
+        );
     }
 }
 
@@ -63,6 +77,11 @@ fn kind_of_variant(line: &str) -> Option<String> {
         kind.push(letter.to_ascii_lowercase());
     }
     Some(kind)
+}
+
+/// The words in backticks in the first column of a Markdown table.
+fn in_first_column(table: &str) -> impl Iterator<Item = String> {
+    table.lines().filter_map(|row| row.strip_prefix('|')?.split('|').next()).flat_map(quoted)
 }
 
 /// The words of `text` that are in backticks.

@@ -1,6 +1,6 @@
 //! Pins the bytes of every signed statement. A change here breaks every deployed agent.
 //!
-//! After a deliberate change, write the file anew with `WRITE_VECTORS=1 cargo test -p wardround-protocol`.
+//! After a deliberate change, write the file anew with `WRITE_VECTORS=1 cargo test --workspace --test vectors`.
 
 use std::collections::BTreeMap;
 use std::{env, fs};
@@ -28,7 +28,8 @@ fn the_committed_vectors_are_what_the_code_makes() {
     if env::var_os("WRITE_VECTORS").is_some() {
         fs::write(FILE, &made).unwrap();
     }
-    assert_eq!(made, fs::read_to_string(FILE).unwrap());
+    let advice = "if that is meant, run: WRITE_VECTORS=1 cargo test --workspace --test vectors";
+    assert_eq!(made, fs::read_to_string(FILE).unwrap(), "a signed statement has changed; {advice}");
 }
 
 /// The root's key has the seed `[100; 32]`. Site `i` has `[i; 32]`, and `[10 + i; 32]` for its round's secrets.

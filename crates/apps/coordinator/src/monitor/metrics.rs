@@ -2,6 +2,9 @@
 //!
 //! The only label whose values come from outside is `study`, and the root signs each study. So the number of series does
 //! not grow with sites or rounds.
+//!
+//! A new gauge is one row in `of_node`, or in `of_study` if each study has its own. A counter goes into [`Tallies`],
+//! and `chronicle` adds to it for each audit line. `python/tests/test_monitoring.py` reads them from a running cluster.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;

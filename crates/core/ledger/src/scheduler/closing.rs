@@ -16,6 +16,8 @@ use std::time::Duration;
 
 use wardround_protocol::{Timing, Work};
 
+/// The grace after the time box, in percent of the box. `docs/closing.md` quotes it in rule 2, and its table follows from it.
+const GRACE_PERCENT: u32 = 2;
 /// The share of a round's records from which a version without the site would be a different model.
 const DOMINANT_SHARE: f64 = 0.3;
 /// The most by which a hung or hostile site can multiply the length of a round.
@@ -69,7 +71,7 @@ impl ClosingRule {
 
     /// Time for an upload whose last byte came as the time box ended to be copied to other nodes and accepted.
     pub fn grace(&self) -> Duration {
-        (self.time_box / 50).max(self.timing.round_trips(3))
+        (self.time_box * GRACE_PERCENT / 100).max(self.timing.round_trips(3))
     }
 }
 

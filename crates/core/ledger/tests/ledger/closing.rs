@@ -8,7 +8,7 @@ use wardround_protocol::{Settings, Stage, Steering};
 
 use crate::rig::*;
 
-/// A time box of ten minutes, and its grace.
+/// A time box of ten minutes, and its grace. This is only the least wait: a test in `scheduler/closing.rs` has the exact one.
 const PROMISED_MS: u128 = 612_000;
 
 #[test]
