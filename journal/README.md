@@ -99,6 +99,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Checking that each test of an attack can fail](removing-fixes.md)
 - [Where `make test` spends its time](test-time.md)
 - [Following the guides](following-the-guides.md)
+- [Two trials by a newcomer](newcomers.md)
 - [The final check](final-check.md)
 - [The second review](second-review.md)
 - [Fault tests that were changed](changed-tests.md)

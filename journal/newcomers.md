@@ -1,0 +1,71 @@
+# Two trials by a newcomer
+
+An independent reader who had not seen the project tried it twice, with the repository alone: first as a data scientist, and then as a new maintainer.
+The trials ran on a crowded 32-core machine, with `cargo build --workspace --bins` in place of `pip install .`, so installing was not tried.
+The times are by the clock, and the two trials overlapped. Reading and typing took this reader almost no time, so the times are a lower bound. The stumbles say more.
+
+## As a data scientist
+
+The model was a small convolutional network with batch normalization, for three classes. The Flower app trained the same network through the Message API.
+The reader used the README, the guides, and the two pages that they link to for metrics and for the study file.
+
+| Goal | Time | Of which compiling | Tries |
+|---|---|---|---|
+| The PyTorch trainer runs alone | 27 s | none needed | 1 |
+| Its learning curve, with a named metric, from the start | 2 min 54 s | 1 min 56 s of a build of 2 min 26 s | 2 |
+| The Flower app's learning curve, with a named metric | 17 s more; the app was written during the build | none | 1, with the limits learnt from PyTorch |
+| A confusion matrix, `wardround.simulate`, and export to CSV | under a minute | none | 1 each |
+| `local` tensors | under 16 s | a rebuild of 73 s came first | 1 |
+| `frozen` tensors | under 16 s to the error; the second try came later | the same rebuild | 2 |
+
+Accuracy rose from 0.46 to 0.998 in 8 versions with PyTorch, and from 0.33 to 0.94 in 10 with Flower. Both failed tries printed their cause, and the first printed a line to paste.
+
+| Stumble | Mend |
+|---|---|
+| Every site withdrew, because batch normalization's variance moved by 10 under the guide's limit of 1. The PyTorch section said so only in its last bullet. | The section now begins with the first model and with that limit, and the guide's top links to it. |
+| Run alone, the same trainer printed "the largest step is 10" and seemed to pass. | It now says that it does not check `max_abs_update`. We still [do not copy that check](trying-a-trainer.md#alone-under-a-debugger) into Python. |
+| In later rounds that largest step was always the count of batches, which hid the weights' own. | Floating-point tensors come first. |
+| Run alone, a metric was printed as a Python dictionary. | It is a number, or a list of counts. |
+| `task.evaluate(labels, probabilities)` takes only two classes. The guide did not say so, and the error gave no way on. | Both now do. |
+| 1,200 records were reported as 1,211, and the guide's "blurred by about their sampling error" did not explain it. | The guide gives that example, and names `exact_metrics`. |
+| The guide sent the reader to `wardround doctor --study-file` for the limits, which needs a kit. | It says that `wardround dev` prints them. |
+| `frozen` in the study file does not stop PyTorch's optimizer, so every site withdrew. | The guide has the two lines that do. |
+| The Flower guide said that its command also runs by itself. It then died in a traceback from Flower, since nothing had filled in `{site}`. | The guide explains the placeholders, and the command says what to do. |
+| The Flower guide's command gives all sites the same weight, and did not say where `study.toml` goes. | It says both. |
+
+These passages had to be read twice, and are rewritten:
+
+- The paragraph on what a sum does not hide. It had five warnings in a row, and its "Nor does it" referred to a subject three sentences back. It is now a list.
+- "If a round fails after its sum was opened, a site that is missing from the retries can hold a small study for `answer_deadline_s`."
+- "A site whose update exceeds it withdraws from that round, and nothing is cut."
+- "The agent starts the script", where nothing had yet said what the agent is.
+
+Step 2 also put the table of amendments, spot checks and that deadline between the reader and the first run. They matter only in a real study, so they moved to step 4.
+
+## As a new maintainer
+
+The reader made three changes on a branch that was thrown away. Together they touched 10 files and 20 lines, without documents or new tests.
+From the first edit to the last test result took 5 min 10 s, of which about 4.5 min were spent waiting for Cargo to compile and run tests.
+
+| Change | What led to the code | What noticed the change |
+|---|---|---|
+| A key `pause_after_aborts`, with an audit line | A search for another key, `spot_check_rate`. No document said where a key goes. | The compiler named the audit verifier and three literals of `Settings`. Three tests named the documents to mend. The behaviour itself would need a new test in `--test ledger`. |
+| A gauge of the sites whose poll is open at a node | The table at the top of the coordinator's `lib.rs`. The count existed, so it was one line. | Nothing. `test_monitoring.py` is where its test would go. |
+| A grace of 3% after the time box | The link in `docs/closing.md` | One unit test beside the code. Nothing noticed the 2% in that page, or its table. |
+
+| Stumble | Mend |
+|---|---|
+| No page said which files a new key, audit line or metric touches, or which tests to run. | [CONTRIBUTING.md](../CONTRIBUTING.md#where-common-changes-go) does, and its links are now tested. |
+| The node's log and metrics passed over the new audit line, through a wildcard arm. A study that paused itself would have logged nothing. | That match lists every kind. |
+| The grace was written as `time_box / 50`. The page on policy sent the reader to `waits.rs` for "anything" that the leader waits for. | It is `GRACE_PERCENT`, its comment names the page that quotes it, and the page on policy names its file. |
+| The ledger's tests have the grace in a constant, and passed at 3%. | They check only the least wait, which is the promise. The comment now says so. |
+| A test said that "the help of `study amend`" lacked the key, without a path, and would have named the guide only on the next run. | It names both files at once. |
+| A search for a site's *standing* found `standing_sum`, which is about batches, and `standing_member`. | They are `counted_sum` and `member_in_good_standing`. |
+| The standings are listed by hand in `docs/policy.md` and `docs/openapi.yaml`. | A test compares both lists with the code. |
+| Cargo, a comment and the page on model checking all advised `-p`, which builds everything again. The way to renew the test vectors was only in that comment. | They use `--workspace`, and CONTRIBUTING.md warns of Cargo's advice and has the command. |
+
+## Left as it is
+
+- The dashboard's `standing.js` lists standings by hand, and the compiler cannot check it.
+- The figures in `docs/closing.md` are not tested against the code.
+- Under `wardround dev`, a trainer's failure is followed by "too few uploads" or "too few deals". The second uses a word that the guide never explains, but the real cause is printed above it.
