@@ -51,4 +51,5 @@ so a small study loses a metric that any one site leaves out. That is a real cos
 - A site that reports no records sends zeros. Otherwise a test that half the hospitals never run could not be pooled at all. The lone hospital that runs some test is therefore protected only by the forgeable count.
 - Studies with differential privacy refuse metrics. They could be noised with the update, but each would need a signed bound and a share of the clip.
 - Scoring a model uploads a masked update of zeros, as long as a real one.
-- The sepsis example's published figures still use its clinical scale. Pooled statistics are an option.
+- The sepsis example's published figures still use its clinical scale. Pooled statistics are an option, and gained nothing: `demo.py --data FOLDER --sites 12` reached 0.836 with and without them, in one run of each.
+  They also gave FiO2, a fraction, a variance of 152, so some records must be far out of range. A study of real records should clip its features before it reports them.

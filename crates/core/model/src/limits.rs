@@ -147,6 +147,9 @@ impl UpdateLimits {
 impl BeyondLimits {
     /// What to set in `study.toml`, in full sentences.
     pub fn advice(&self) -> String {
+        if self.wider.max_abs_update == UpdateLimits::no_training().max_abs_update {
+            return "The study has train = false, so call task.submit() without weights.".into();
+        }
         let entry = |(pattern, limit): (&String, &f32)| format!(", {pattern:?} = {limit:?}");
         let entries: String = self.wider.by_name.iter().map(entry).collect();
         format!(
