@@ -15,7 +15,7 @@ use crate::threads::{BETWEEN_NODES, run_on};
 use crate::tls::{self, Target};
 
 /// The version of all that goes over the wire. Raise it with any change that the release before would misread.
-pub const PROTOCOL: &str = "4";
+pub const PROTOCOL: &str = "5";
 /// Sent with every request.
 pub const PROTOCOL_HEADER: HeaderName = HeaderName::from_static("wardround-protocol");
 

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use wardround_disk::Disk;
 
 /// Raise it with any change to those that the release before could not read.
-pub const FORMAT: u32 = 4;
+pub const FORMAT: u32 = 5;
 
 const PREFIX: &str = "format-";
 
