@@ -1,7 +1,7 @@
 # The journal
 
 A file for each key decision: the problem, the options with their numbers, why one won, and the wrong guesses.
-Each tells how things stood when it was written. [The documents](../docs/architecture.md) describe the system as it is.
+Each tells how things stood when it was written. [The documents](../docs/README.md) describe the system as it is.
 Older entries use words that we have since replaced. [One word for one thing](words.md) has the table.
 
 ## The protocol

@@ -30,3 +30,9 @@ def test_the_journals_index_names_every_entry():
     index = ROOT / "journal/README.md"
     entries = [entry.name for entry in index.parent.glob("*.md") if entry != index]
     assert [name for name in entries if f"]({name})" not in index.read_text()] == []
+
+
+def test_the_documentations_index_names_every_page():
+    index = ROOT / "docs/README.md"
+    pages = [page.relative_to(index.parent) for page in index.parent.rglob("*.md") if page != index]
+    assert [page for page in pages if f"]({page})" not in index.read_text()] == []
