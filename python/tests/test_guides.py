@@ -1,4 +1,4 @@
-"""Follows the three guides together, as they are written, with a folder for each machine."""
+"""Follows the README, and the three guides together, as they are written, with a folder for each machine."""
 
 import contextlib
 import json
@@ -35,8 +35,8 @@ class Reader(contextlib.ExitStack):
         for theirs, ours in self.addresses.items():
             block = block.replace(theirs, ours)
         if kind == "hospital":
-            return [self._type(name, block.replace("mercy", name)) for name in HOSPITALS]
-        return [self._type(kind + n, block.replace("mercy", name)) for n in machines for name in hospitals]
+            return [self.type(name, block.replace("mercy", name)) for name in HOSPITALS]
+        return [self.type(kind + n, block.replace("mercy", name)) for n in machines for name in hospitals]
 
     def run(self, guide: str, **where) -> None:
         self.finish(self.start(guide, **where))
@@ -54,7 +54,7 @@ class Reader(contextlib.ExitStack):
         words = [os.environ["WARDROUND"], "status", "--json", "--kit", self.folder / "operator/olga"]
         return json.loads(subprocess.check_output(words))["version"]
 
-    def _type(self, machine: str, commands: str) -> subprocess.Popen:
+    def type(self, machine: str, commands: str) -> subprocess.Popen:
         (self.folder / machine).mkdir(exist_ok=True)
         programs = [Path(program).parent for program in (os.environ["WARDROUND"], sys.executable)]
         environment = os.environ | {"PATH": ":".join(map(str, [*programs, os.environ["PATH"]]))}
@@ -82,6 +82,17 @@ def hang_up(shell: subprocess.Popen) -> None:
     with contextlib.suppress(ProcessLookupError):
         os.killpg(shell.pid, signal.SIGKILL)
     shell.wait()
+
+
+def test_the_readmes_trainer_learns_with_the_readmes_commands(tmp_path):
+    readme = (ROOT / "README.md").read_text()
+    [trainer] = re.findall(r"^```python\n(.*?)^```", readme, re.M | re.S)
+    [commands] = re.findall(r"^```sh\n(wardround .*?)^```", readme, re.M | re.S)
+    (tmp_path / "trainer.py").write_text(trainer)
+    with Reader(tmp_path) as reader:
+        reader.finish([reader.type("", commands)])
+    first, second, *others = wardround.load_model(tmp_path / "trial/example.safetensors")["weight"]
+    assert min(first, -second) > 1 > max(map(abs, others))
 
 
 def test_the_guides_lead_from_an_empty_folder_to_a_finished_study(tmp_path):
