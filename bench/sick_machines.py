@@ -54,8 +54,9 @@ def fetch(host: str, path: str) -> str:
 
 
 def gauge(host: str, name: str) -> int:
-    lines = fetch(host, "metrics").splitlines()
-    return next((int(float(line.split()[1])) for line in lines if line.startswith(f"wardround_{name} ")), 0)
+    """The sum of a metric over its labels, or 0 if the node does not answer."""
+    lines, starts = fetch(host, "metrics").splitlines(), (f"wardround_{name} ", f"wardround_{name}{{")
+    return sum(int(float(line.split()[-1])) for line in lines if line.startswith(starts))
 
 
 def pick(hosts: list[str], target: str) -> tuple[str, list[str]]:
