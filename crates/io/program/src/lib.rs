@@ -3,6 +3,7 @@
 #[cfg(target_os = "linux")]
 pub mod allocator;
 pub mod files;
+pub mod log_queue;
 pub mod output;
 
 use std::io::{self, IsTerminal};
@@ -19,9 +20,12 @@ pub fn main(body: impl FnOnce() -> Result<()>) -> ExitCode {
     #[cfg(target_os = "linux")]
     allocator::limit_hoarding();
     start_logging();
-    let Err(error) = body() else { return ExitCode::SUCCESS };
+    let outcome = body();
+    log_queue::drain();
+    let Err(error) = outcome else { return ExitCode::SUCCESS };
     if logs_json() {
         tracing::error!("{error:#}");
+        log_queue::drain();
     } else {
         eprintln!("error: {error:#}");
     }
@@ -32,7 +36,7 @@ fn start_logging() {
     let filter = EnvFilter::try_from_env("WARDROUND_LOG")
         .unwrap_or_else(|_| "warn,openraft=off,wardround=info".into());
     let logs = tracing_subscriber::fmt().with_env_filter(filter).with_target(false);
-    let logs = logs.with_writer(io::stderr).log_internal_errors(false);
+    let logs = logs.with_writer(|| log_queue::Writer).log_internal_errors(false);
     if logs_json() {
         logs.json().flatten_event(true).init();
     } else {

@@ -57,6 +57,7 @@ pub async fn run(args: Args) -> Result<()> {
         archive,
         warn_below_versions,
     } = args;
+    wardround_program::log_queue::start();
     let kit = Kit::load(kit)?;
     let url = own_url(&kit)?;
     let listen =
