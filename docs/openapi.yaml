@@ -712,7 +712,7 @@ components:
       type: object
       properties:
         node: {$ref: "#/components/schemas/Count"}
-        cause: {enum: [disk, network, log, threads]}
+        cause: {enum: [disk, network, log, threads, validation]}
         detail: {type: string}
     PrivacySpent:
       description: The charter's terms of differential privacy, and what the site with the most accepted uploads has spent.

@@ -54,6 +54,7 @@ pub struct Node {
     throttle: Arc<Throttle>,
     space: Arc<Gauge>,
     archive: Arc<OptionalArchive>,
+    validator: Arc<Validator>,
 }
 
 impl Node {
@@ -82,6 +83,7 @@ impl Node {
             gossip,
             lifecycle: Arc::default(),
             files,
+            validator: Arc::new(Validator::new(config.validate.clone(), intake.scratch.clone(), timing)),
             intake: Arc::new(intake),
             presence: Arc::new(Presence::new(timing)),
             throttle,
@@ -146,6 +148,7 @@ impl Node {
             }
             error = log.replica.failed() => error.into(),
             error = files.failed() => anyhow!(error),
+            error = self.shares.store.failed() => anyhow!(error),
             error = store::run(log, &intake.store, &intake.batches) => error.into(),
             Some(ended) = serving.join_next() => anyhow!("the server stopped, which is a bug: {ended:?}"),
             Some(ended) = tasks.join_next() => anyhow!("a part of the node stopped, which is a bug: {ended:?}"),
@@ -181,6 +184,7 @@ impl Node {
             log: log.clone(),
             gossip: gossip.clone(),
             lifecycle: lifecycle.clone(),
+            validator: self.validator.clone(),
         };
         let mut tasks = JoinSet::new();
         tasks.spawn(watchdog.run());
@@ -221,7 +225,7 @@ impl Node {
                 files: files.clone(),
                 range_unmasker: self.range_unmasker(),
             },
-            validator: Validator { command: config.validate.clone(), scratch: intake.scratch.clone() },
+            validator: self.validator.clone(),
         };
         let reconfiguration = Reconfiguration {
             kit: config.kit.clone(),

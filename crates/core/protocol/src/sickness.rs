@@ -26,10 +26,12 @@ pub enum SicknessCause {
     Log,
     /// Threads to do the work on.
     Threads,
+    /// The operator's `--validate` command.
+    Validation,
 }
 
 impl SicknessCause {
-    pub const ALL: [Self; 4] = [Self::Disk, Self::Network, Self::Log, Self::Threads];
+    pub const ALL: [Self; 5] = [Self::Disk, Self::Network, Self::Log, Self::Threads, Self::Validation];
 }
 
 impl fmt::Display for Sickness {

@@ -26,7 +26,7 @@ pub struct Finisher {
     pub files: Files,
     pub shares: Arc<Shares>,
     pub unmasker: Unmasker,
-    pub validator: Validator,
+    pub validator: Arc<Validator>,
 }
 
 impl Finisher {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tracing::warn;
 use wardround_disk::Disk;
 use wardround_identity::Digest;
@@ -14,7 +15,7 @@ use wardround_net::blocking;
 use wardround_planted::{Bug, is_planted};
 use wardround_protocol::RoundId;
 
-use crate::files::checked;
+use crate::files::{checked, is_shortage};
 use crate::peers::FileLabel;
 
 pub struct Store {
@@ -23,6 +24,7 @@ pub struct Store {
     files: Mutex<BTreeMap<Digest, Entry>>,
     /// A lock for each study, which callers take in order to fetch its files.
     turns_to_load: Mutex<BTreeMap<Digest, Arc<tokio::sync::Mutex<()>>>>,
+    failure: watch::Sender<Option<String>>,
 }
 
 struct Entry {
@@ -39,7 +41,19 @@ impl Store {
             labels.map(|label| (label.hash, Entry { label, in_memory: None, is_on_disk: true })).collect();
         // The earlier boot may have been killed before it made a file's name durable.
         disk.sync_dir()?;
-        Ok(Self { disk, files: Mutex::new(files), turns_to_load: Mutex::default() })
+        Ok(Self {
+            disk,
+            files: Mutex::new(files),
+            turns_to_load: Mutex::default(),
+            failure: Default::default(),
+        })
+    }
+
+    /// Resolves when a write fails, unless for a passing shortage. The node must then stop, or it would seem well and store nothing.
+    pub async fn failed(&self) -> String {
+        let mut failure = self.failure.subscribe();
+        let failure = failure.wait_for(Option::is_some).await.map(|failure| failure.clone());
+        failure.ok().flatten().expect("the store holds the sender")
     }
 
     /// Keeps a file that a peer has made, and returns once it is durable.
@@ -125,7 +139,11 @@ impl Store {
     async fn write(&self, label: FileLabel, bytes: Bytes) -> io::Result<()> {
         let disk = self.disk.clone();
         if !is_planted(Bug::SharesNotWritten) {
-            blocking(move || disk.write_atomically(&name(label), &bytes)).await?;
+            let written = blocking(move || disk.write_atomically(&name(label), &bytes)).await;
+            if let Some(error) = written.as_ref().err().filter(|error| !is_shortage(error)) {
+                self.failure.send_replace(Some(error.to_string()));
+            }
+            written?;
         }
         // If the round ended during the write, the file is listed again, so that the next removal finds it.
         let unlisted = Entry { label, in_memory: None, is_on_disk: true };

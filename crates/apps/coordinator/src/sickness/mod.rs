@@ -17,11 +17,12 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use tracing::{debug, info, warn};
 use wardround_disk::Disk;
-use wardround_protocol::Sickness;
+use wardround_protocol::{Sickness, SicknessCause};
 
 use self::lags::{Backlog, Symptom};
 use self::rule::{Comparison, Judge};
 use self::threads::ThreadProbe;
+use crate::lead::validate::Validator;
 use crate::lifecycle::Lifecycle;
 use crate::log::Log;
 use crate::peers::gossip::Gossip;
@@ -34,6 +35,7 @@ pub struct Watchdog {
     pub log: Arc<Log>,
     pub gossip: Arc<Gossip>,
     pub lifecycle: Arc<Lifecycle>,
+    pub validator: Arc<Validator>,
 }
 
 impl Watchdog {
@@ -49,8 +51,16 @@ impl Watchdog {
         loop {
             let (peers, replicas) =
                 (self.gossip.vitals.of_peers(), self.log.ledger().cluster_config().replicas.clone());
-            let others =
-                [lags::of_disk(&self.disk, timing), backlog.lag(&self.log, &peers), threads.lag(timing)];
+            let others = [
+                lags::of_disk(&self.disk, timing),
+                backlog.lag(&self.log, &peers),
+                threads.lag(timing),
+                Symptom::new(
+                    self.validator.lag(),
+                    SicknessCause::Validation,
+                    "a model for its --validate command",
+                ),
+            ];
             let worst = others
                 .into_iter()
                 .fold(lags::of_links(&self.log, &self.gossip, &replicas, &peers), Symptom::max);

@@ -1,11 +1,12 @@
 //! Three nodes, set up by the commands in `docs/guides/operator.md`.
 
 use std::collections::BTreeMap;
+use std::process::ExitStatus;
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use tokio::process::Child;
+use tokio::process::{Child, Command};
 use wardround_identity::Time;
 use wardround_local::free_ports;
 use wardround_protocol::Status;
@@ -48,12 +49,16 @@ impl Cluster {
     }
 
     pub fn start_node(&mut self, id: u64) {
+        self.start_node_with(id, |node| node);
+    }
+
+    pub fn start_node_with(&mut self, id: u64, adjust: impl FnOnce(&mut Command) -> &mut Command) {
         let mut node = self.office.command(&format!(
             "node --kit node-{id} --data data-{id} {} {}",
             self.lifetime, self.node_options
         ));
         node.envs(self.node_environment.clone());
-        self.nodes.insert(id, node.env("WARDROUND_LOG", "error,openraft=off").spawn().unwrap());
+        self.nodes.insert(id, adjust(node.env("WARDROUND_LOG", "error,openraft=off")).spawn().unwrap());
     }
 
     pub fn running(&self) -> Vec<u64> {
@@ -62,6 +67,11 @@ impl Cluster {
 
     pub async fn kill(&mut self, id: u64) {
         self.nodes.remove(&id).unwrap().kill().await.unwrap();
+    }
+
+    /// The exit status of a node that has stopped by itself.
+    pub fn has_stopped(&mut self, id: u64) -> Option<ExitStatus> {
+        self.nodes.get_mut(&id).unwrap().try_wait().unwrap()
     }
 
     pub fn signal(&self, id: u64, signal: Signal) {
