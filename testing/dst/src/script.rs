@@ -107,7 +107,7 @@ impl Env {
             self.crash(Party::Node(id), aftermath);
             let node = self.node(id);
             node.disk.lose_file(file);
-            node.losses += 1;
+            (node.is_damaged, node.losses) = (true, node.losses + 1);
         }
     }
 

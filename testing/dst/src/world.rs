@@ -78,6 +78,7 @@ impl World {
                 && !env.intruder_is_at_work
                 && env.sites_have_finished()
                 && env.nodes_are_up_to_date()
+                && check::leftovers(env).is_empty()
         });
         self.machines[&Party::Operator].enter(|| tokio::spawn(operator::export_audit_logs()));
         self.run_until(|env| env.history.exports.len() == env.members().len());

@@ -54,6 +54,17 @@ impl Inspector {
         self.0.intake.batches.ids()
     }
 
+    /// How many things of each kind the node has in memory that it needs only during a round.
+    pub fn kept_for_rounds(&self) -> [(&'static str, usize); 4] {
+        let Services { intake, presence, .. } = &*self.0;
+        [
+            ("staged uploads", intake.staging.all().len()),
+            ("standby copies", intake.staging.copies.lengths().len()),
+            ("batches", intake.batches.ids().len()),
+            ("open polls", presence.sites_polling_here() as usize),
+        ]
+    }
+
     /// Whether the node serves and votes, and has made good what its absence cost.
     pub fn is_ready(&self) -> bool {
         self.0.access.lifecycle.is_ready(&self.0.log)

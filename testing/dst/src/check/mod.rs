@@ -10,6 +10,7 @@ mod chain;
 mod counting;
 mod files;
 mod honesty;
+mod leftovers;
 mod mean;
 mod pool;
 mod privacy;
@@ -23,6 +24,7 @@ mod write_ahead;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::boots::Boots;
+pub(crate) use self::leftovers::leftovers;
 pub(crate) use self::retry::exposure;
 pub(crate) use self::verdicts::judge_entry;
 use crate::env::Env;
@@ -50,6 +52,8 @@ pub enum Promise {
     /// The log accepts, seals and saves only what enough nodes have promised to keep, and it counts no promise from a
     /// node that it knows to have restarted since.
     EnoughCopies,
+    /// After the last round, no node keeps an upload, a batch or a share, or counts a poll as open.
+    NoLeftovers,
     /// Every node exports the same audit log, and the offline verifier accepts it.
     Audit,
     /// All nodes together with any `c` sites learn no sum of fewer than `Q - c` other sites, and no sum of updates
@@ -77,6 +81,7 @@ pub struct Violation {
 #[derive(Default)]
 pub(crate) struct Watch {
     batches: batches::Watch,
+    leftovers: leftovers::Watch,
     progress: progress::Watch,
     seal: seal::Watch,
     shares: shares::Watch,
@@ -109,6 +114,7 @@ impl Watch {
             (Promise::SealKept, self.seal.look(env)),
             (Promise::SharesKept, self.shares.look(env)),
             (Promise::FilesKept, files::look(env)),
+            (Promise::NoLeftovers, self.leftovers.look(env)),
             (Promise::Progress, self.progress.look(env)),
         ])
     }

@@ -1,6 +1,6 @@
 //! A dealer that has vanished cannot deal again, so a cohort's encrypted shares must be on a majority's disks.
 
-use wardround_protocol::Event;
+use wardround_protocol::{Event, Stage};
 
 use super::{Finding, ensure};
 use crate::env::Env;
@@ -13,16 +13,17 @@ pub struct Watch {
 }
 
 impl Watch {
-    /// Looks at the disks themselves whenever a cohort has been formed.
+    /// Looks at the disks themselves for as long as a round has its cohort. A lost disk is excused only until its node is ready.
     pub fn look(&mut self, env: &Env) -> Finding {
         let new_lines = env.history.new_lines(&mut self.lines_seen);
         let is_a_new_round = new_lines.iter().any(|line| matches!(line.event, Event::Invited { .. }));
         self.minority = if is_a_new_round { env.minority() } else { env.minority().min(self.minority) };
-        let has_new_cohort = new_lines.iter().any(|line| matches!(line.event, Event::CohortFormed { .. }));
-        let Some(round) = env.log.round().filter(|_| has_new_cohort) else { return Ok(()) };
+        let Some(round) = env.log.round().filter(|round| round.stage() >= Stage::Upload) else {
+            return Ok(());
+        };
         for (hash, _) in round.share_files() {
             let has_it_or_is_excused =
-                env.nodes.values().filter(|node| node.losses > 0 || node.disk.durable_file(hash).is_some());
+                env.nodes.values().filter(|node| node.is_damaged || node.disk.durable_file(hash).is_some());
             let copies = has_it_or_is_excused.count();
             ensure!(copies > self.minority, "the file of shares {hash:.8} is on {copies} disk(s)");
         }

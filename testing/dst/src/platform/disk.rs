@@ -106,6 +106,19 @@ impl MemoryDisk {
         Some(contents.files[index].durable.to_vec()).filter(|bytes| !bytes.is_empty())
     }
 
+    /// Unfinished writes are left out, because the code for the real file system removes those at each start.
+    pub fn count_files_in(&self, folder: &str) -> usize {
+        let folder = Path::new(ROOT).join(folder);
+        let is_finished = |name: &Path| !name.to_string_lossy().starts_with('.');
+        self.0
+            .lock()
+            .names
+            .current
+            .keys()
+            .filter(|path| path.strip_prefix(&folder).is_ok_and(is_finished))
+            .count()
+    }
+
     /// The model file with this hash, if it would outlast a power cut whole.
     pub fn durable_model(&self, hash: &Digest) -> Option<Vec<u8>> {
         self.durable_file(hash).filter(|bytes| Digest::of(bytes) == *hash)

@@ -111,6 +111,10 @@ impl Monitor {
             leads: replica.is_leader && replica.in_touch,
             in_touch: replica.in_touch,
             term: replica.term,
+            #[expect(
+                clippy::disallowed_methods,
+                reason = "this tells others what this machine's own clock says"
+            )]
             clock: Time::now(),
             audit_lines,
             disk_free_bytes: self.space.measure().map(|space| space.free_bytes),

@@ -41,6 +41,10 @@ impl Reporter {
             may_vote: self.log.replica.status().borrow().may_vote,
             condition: self.gossip.vitals.own(),
             round_trip: self.kit.round_trip,
+            #[expect(
+                clippy::disallowed_methods,
+                reason = "this tells others what this machine's own clock says"
+            )]
             clock: Time::now(),
         }
     }

@@ -10,7 +10,7 @@ use wardround_disk::Disk;
 use wardround_fixtures::Steady;
 use wardround_identity::{Approvals, Digest, Name, Signed};
 use wardround_model::{DType, Model, Tensor};
-use wardround_protocol::{ModelQuery, Offer, Poll, Refusal, Stage, Status, Upload};
+use wardround_protocol::{Charter, ModelQuery, Offer, Poll, Refusal, Stage, Status, Upload};
 use wardround_site::{Agent, Stopped};
 use wardround_trainer::{Failure, Task, Trained, Trainer};
 
@@ -101,6 +101,59 @@ async fn sites_and_readers_get_nothing_of_a_study_that_does_not_name_them() {
     );
     let refused = cluster.audit("--kind refused").await;
     assert!(refused.iter().all(|line| line["study"] == "closed"), "{refused:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_poll_that_is_held_while_a_study_starts_without_its_site_is_refused() {
+    let cluster = cluster_of(["a", "b", "c", "d", "e"]).await;
+    sign(&cluster, "open", "", &[]).await;
+    start(&cluster, "open").await;
+    sign(&cluster, "closed", "sites = ['a', 'b', 'c', 'd']", &[]).await;
+    let charter: Signed<Charter> = serde_json::from_str(&cluster.office.read("closed.json")).unwrap();
+    let poll = Poll { study: charter.body.digest(), hold_ms: 2000, ..Poll::default() };
+    let outsider = Client::new(&cluster.office.kit("e"));
+    cluster.status("--replica 1").await;
+    let polling = async {
+        loop {
+            match outsider.nodes()[0].poll(&poll).await {
+                // Only an answer about a study that has not been started lists the others.
+                Ok(heard) => assert!(!heard.other_studies.is_empty(), "it was told of the study"),
+                Err(Error::Refused { reason, .. }) => return assert_eq!(reason, Refusal::NotInStudy),
+                Err(_) => {}
+            }
+        }
+    };
+    tokio::join!(timeout(GIVE_UP, polling), start(&cluster, "closed")).0.unwrap();
+}
+
+/// The age is not in the log, and a new leader's closing rule rests on it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_restarts_learns_the_age_of_each_studys_round_from_its_peers() {
+    const HEAD_START_MS: u64 = 1000;
+    let mut cluster = cluster_of(["a", "b", "c", "d"]).await;
+    let (mut agents, mut polls) = (Vec::new(), Vec::new());
+    for study in ["first", "second"] {
+        sign(&cluster, study, "", &["a", "b", "c", "d"]).await;
+        start(&cluster, study).await;
+        agents.extend(["a", "b", "c", "d"].map(|site| run_agent_with(&cluster, site, study, Endless)));
+        let study = cluster.status(&format!("--study {study}")).await.charter.unwrap();
+        polls.push(Poll { study, ..Poll::default() });
+    }
+    let site = Client::new(&cluster.office.kit("a"));
+    let age_ms = async |node: usize, poll| site.nodes()[node].poll(poll).await.ok()?.round_age_ms;
+    for poll in &polls {
+        eventually("the round has aged", async || age_ms(0, poll).await.filter(|&age| age > HEAD_START_MS))
+            .await;
+    }
+    cluster.kill(3).await;
+    cluster.start_node(3);
+    for poll in &polls {
+        eventually("the restarted node agrees", async || {
+            let (told, learned) = (age_ms(0, poll).await?, age_ms(2, poll).await?);
+            (learned + HEAD_START_MS / 2 > told).then_some(())
+        })
+        .await;
+    }
 }
 
 /// The two studies have the same sites, first model and round number, so only the study tells their uploads apart.
@@ -243,9 +296,18 @@ async fn start_and_stall(cluster: &Cluster, name: &str) -> [JoinHandle<()>; 4] {
 }
 
 fn run_agent(cluster: &Cluster, site: &str, study: &str, step: f32) -> JoinHandle<Result<(), Stopped>> {
+    run_agent_with(cluster, site, study, Steady { samples: 100, step })
+}
+
+fn run_agent_with(
+    cluster: &Cluster,
+    site: &str,
+    study: &str,
+    trainer: impl Trainer,
+) -> JoinHandle<Result<(), Stopped>> {
     let approval = Approvals::in_kit(cluster.office.path(site)).choose(Some(&called(study))).unwrap();
     let disk = Disk::open(cluster.office.path(&format!("{site}.{study}"))).unwrap();
-    tokio::spawn(Agent::new(cluster.office.kit(site), approval, disk, Steady { samples: 100, step }).run())
+    tokio::spawn(Agent::new(cluster.office.kit(site), approval, disk, trainer).run())
 }
 
 /// One weight of the study's newest version.
