@@ -72,6 +72,14 @@ fn the_first_seeds_keep_every_promise_and_reach_the_rare_paths() {
     }
 }
 
+/// Four in ten of the first seeds have a special storm in place of the random one. These make it 300 random storms.
+#[test]
+fn further_seeds_with_random_storms_keep_every_promise() {
+    let seeds = (300..500).filter(|seed| ![3, 5, 7, 9].contains(&(seed % 10)));
+    let summary = runner(None).sweep(seeds, threads());
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
 #[test]
 fn a_seed_replays_exactly_and_no_two_seeds_are_alike() {
     let run = |seed, narrate| runner(None).run(seed, narrate);

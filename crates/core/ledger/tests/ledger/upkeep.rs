@@ -61,6 +61,9 @@ fn a_revoked_replica_is_voted_out_and_shut_out_ahead_of_a_change_that_waits() {
     assert_eq!(rig.operate(Operation::RevokeNode(1)), Outcome::Done);
     assert_eq!(rig.apply(commit), Outcome::NoOp);
     assert_eq!(rig.ledger.cluster_config().electorates(), [[0, 1, 2].into(), [0, 2].into()]);
+    let before = rig.ledger.cluster_config().clone();
+    rig.operate(Operation::CancelChange(NodeChange { add: None, remove: Some(1) }));
+    assert_eq!(*rig.ledger.cluster_config(), before, "a revocation was cancelled");
     // Until it is voted out, a replica that restarts may have to hear from it.
     assert!(rig.ledger.roster().revoked_nodes().is_empty());
 
