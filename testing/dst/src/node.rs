@@ -138,6 +138,9 @@ impl Env {
             let status = self.process(Party::Node(id)).map(|process| process.inspector.raft_status());
             self.tell(|| format!("node {id} ends with {status:?}"));
         }
+        for leftover in crate::check::leftovers(self) {
+            self.tell(|| format!("at the end, {leftover}"));
+        }
     }
 
     pub fn raft_statuses(&self) -> impl Iterator<Item = RaftStatus> {

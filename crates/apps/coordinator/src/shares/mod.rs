@@ -47,7 +47,8 @@ impl Shares {
 
     /// Keeps this node's files in step with the ledger, with a task for each study.
     pub async fn run(self: Arc<Self>) {
-        self.log.machine.signals.for_each_study(|signals| self.clone().follow(signals)).await;
+        let following = self.log.machine.signals.for_each_study(|signals| self.clone().follow(signals));
+        tokio::join!(following, self.remove_latecomers());
     }
 
     /// Does what a site's message needs before it is proposed: it stores a deal's shares and takes them out of the
@@ -119,6 +120,15 @@ impl Shares {
             self.store.remove(|round| round.study == signals.study && cursors.has_ended(round)).await;
             self.load_and_store(signals.study).await;
             _ = changes.changed().await;
+        }
+    }
+
+    /// A file can arrive after its round has ended. If that round was its study's last, nothing else would remove it.
+    async fn remove_latecomers(&self) {
+        let mut additions = self.store.additions();
+        while additions.changed().await.is_ok() {
+            let cursors = self.log.ledger().studies().cursors();
+            self.store.remove(|round| cursors.has_ended(round)).await;
         }
     }
 

@@ -21,7 +21,9 @@ use crate::peers::FileLabel;
 pub struct Store {
     disk: Disk,
     /// The files of shares, by hash.
-    files: Mutex<BTreeMap<Digest, Entry>>,
+    files: Arc<Mutex<BTreeMap<Digest, Entry>>>,
+    /// Changes whenever a file has been put among `files`.
+    additions: watch::Sender<()>,
     /// A lock for each study, which callers take in order to fetch its files.
     turns_to_load: Mutex<BTreeMap<Digest, Arc<tokio::sync::Mutex<()>>>>,
     failure: watch::Sender<Option<String>>,
@@ -41,12 +43,8 @@ impl Store {
             labels.map(|label| (label.hash, Entry { label, in_memory: None, is_on_disk: true })).collect();
         // The earlier boot may have been killed before it made a file's name durable.
         disk.sync_dir()?;
-        Ok(Self {
-            disk,
-            files: Mutex::new(files),
-            turns_to_load: Mutex::default(),
-            failure: Default::default(),
-        })
+        let (additions, turns_to_load, failure) = Default::default();
+        Ok(Self { disk, files: Arc::new(Mutex::new(files)), additions, turns_to_load, failure })
     }
 
     /// Resolves when a write fails, unless for a passing shortage. The node must then stop, or it would seem well and store nothing.
@@ -77,6 +75,10 @@ impl Store {
     pub(super) async fn keep(&self, label: FileLabel, file: ShareFile, bytes: Bytes) -> io::Result<()> {
         self.remember(label, file, false);
         self.write(label, bytes).await
+    }
+
+    pub(super) fn additions(&self) -> watch::Receiver<()> {
+        self.additions.subscribe()
     }
 
     pub(super) fn has(&self, hash: Digest) -> bool {
@@ -134,21 +136,27 @@ impl Store {
 
     fn remember(&self, label: FileLabel, file: ShareFile, is_on_disk: bool) {
         self.files.lock().insert(label.hash, Entry { label, in_memory: Some(Arc::new(file)), is_on_disk });
+        self.additions.send_replace(());
     }
 
     async fn write(&self, label: FileLabel, bytes: Bytes) -> io::Result<()> {
-        let disk = self.disk.clone();
-        if !is_planted(Bug::SharesNotWritten) {
-            let written = blocking(move || disk.write_atomically(&name(label), &bytes)).await;
-            if let Some(error) = written.as_ref().err().filter(|error| !is_shortage(error)) {
-                self.failure.send_replace(Some(error.to_string()));
+        let (disk, files, additions) = (self.disk.clone(), self.files.clone(), self.additions.clone());
+        let write = move || {
+            if !is_planted(Bug::SharesNotWritten) {
+                disk.write_atomically(&name(label), &bytes)?;
             }
-            written?;
+            // The round may have ended during the write, and the caller gone away. The file is then listed again, so
+            // that it is removed.
+            let unlisted = Entry { label, in_memory: None, is_on_disk: true };
+            files.lock().entry(label.hash).or_insert(unlisted).is_on_disk = true;
+            additions.send_replace(());
+            io::Result::Ok(())
+        };
+        let written = blocking(write).await;
+        if let Some(error) = written.as_ref().err().filter(|error| !is_shortage(error)) {
+            self.failure.send_replace(Some(error.to_string()));
         }
-        // If the round ended during the write, the file is listed again, so that the next removal finds it.
-        let unlisted = Entry { label, in_memory: None, is_on_disk: true };
-        self.files.lock().entry(label.hash).or_insert(unlisted).is_on_disk = true;
-        Ok(())
+        written
     }
 }
 
