@@ -133,7 +133,10 @@ impl<'a> Facts<'a> {
             self.rounds.get(&round).and_then(|it| it.accepted.get(site)).is_some_and(|seq| seq < lines_known);
         let throughout = |from, to| against(from).intersection(&against(to)).copied().collect::<Vec<_>>();
         let (is_right, owed) = match *answer {
-            Answer::Receipt => (was_accepted && is_its_own(subject, site, round, env), Vec::new()),
+            Answer::Receipt => {
+                let is_stale = context.is_some() && rests_on_a_voided_batch(answered, site, round, env);
+                (was_accepted && !is_stale && is_its_own(subject, site, round, env), Vec::new())
+            }
             Answer::Welcome => {
                 let owed = throughout(*lines_before, *lines_known);
                 (owed.is_empty(), owed)
@@ -164,6 +167,20 @@ impl<'a> Facts<'a> {
         );
         Ok(())
     }
+}
+
+/// Whether the last acceptance that the node knew of had been voided before the request came. A site that is given its
+/// receipt does not send again.
+fn rests_on_a_voided_batch(answered: &Answered, site: &Name, round: u64, env: &Env) -> bool {
+    env.history.lines_from(0).fold(false, |is_voided, line| match &line.event {
+        Event::Accepted { round: r, site: s, .. } if (*r, s) == (round, site) => {
+            is_voided && line.seq >= answered.lines_known
+        }
+        Event::Voided { round: r, sites } if *r == round && sites.contains(site) => {
+            is_voided || line.seq < answered.lines_before
+        }
+        _ => is_voided,
+    })
 }
 
 /// Whether the log has accepted the very bytes that were offered.
