@@ -42,6 +42,7 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 - [Taking out each of the leader's heuristics](heuristics.md)
 - [What a frozen node costs](frozen-nodes.md)
 - [A node that half works steps aside](sick-nodes.md)
+- [A review of sick nodes, and ten planted bugs](sick-nodes-review.md)
 - [Keeping the cohort open](open-cohort.md)
 - [When a round closes](closing-rule.md)
 - [The audit log: whole through compaction, and checkable offline](audit-log.md)

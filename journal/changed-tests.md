@@ -395,7 +395,7 @@ The ledger's tests in `waits.rs` pin each wait of the set-up to the millisecond,
 
 ## Revocation, two uploads, and the recovery gate
 
-No limit, timing or seed was changed. These have not had an independent check yet.
+No limit, timing or seed was changed.
 
 | Test | Change |
 |---|---|
@@ -410,7 +410,7 @@ then the rest of version 11, applied the step and trained on version 12. The age
 The rule took the rest of the older file for a step backwards, although nobody acted on that version.
 
 The rule now lets a party go on with a file that it had begun. Beginning an older file is still a violation, at any offset. To be as strict about what a site acts on, the rule also checks
-that the versions given to its trainer never go back, which it did not before. No scenario, limit or seed was changed. This has not had an independent check yet.
+that the versions given to its trainer never go back, which it did not before. No scenario, limit or seed was changed.
 
 ## One bound on the whole update
 
@@ -476,3 +476,38 @@ The list above leaves out the ledger's `recalibrate_when_updates_are_too_fine_an
 |---|---|
 | `python/tests/watched.py`, and the tests of a target and of Flower and FLARE clients | They compare pooled figures with exact values, so their studies now set `exact_metrics`. The watched study also has one named metric. Their faults and checks are unchanged. |
 | `site-machine/tests/specification` | Its site now evaluates on no records. A site that does not evaluate [sends random words](metrics.md#silent-sites-cover-the-words), which the reference cannot predict. |
+
+## The sixth check
+
+This independent check covers the entries from [A masked upload survives a reboot](#a-masked-upload-survives-a-reboot) to [Metrics are blurred by default](#metrics-are-blurred-by-default), except the encoding's.
+It read each changed assertion, and the changes since `7d6f251` to the promise checker, to the seeds' checkers and plans, and to the simulator's verdicts. Of the rigs and the simulated network it read only the constants and assertions.
+No scenario that existed at `7d6f251` has changed, apart from one name, and no test has been skipped.
+
+Two changes were **not** as strict. Both are mended.
+
+| Change | What was wrong | The mend |
+|---|---|---|
+| The seeds' special storms, which no entry recorded as a loss | Seeds that end in 3, 5, 7 or 9 were given ambushes, an intruder or one sick node, mostly in place of their random faults. So only 180 of the 300 seeds in `make test` were sure to have the random storm that all had before. | `make test` also plays the next 120 seeds that have one. |
+| The ledger's test of a revoked replica | The old test tried to cancel the revocation while it was the change under way. Its replacements tried that only while it waited behind another change. | The first replacement now tries it too. The system was right. |
+
+These are the other verdicts.
+
+| Change | As strict? |
+|---|---|
+| The agent's power cut in mid-upload, and its state folder | Yes, and stricter. The bytes that arrive must add up to exactly one upload, and the one file that is no longer searched must equal what the node received. |
+| The simulator's smaller buffers | Yes. They hide less of a slow link than before. |
+| The ledger's waits, in three entries | Yes, for behaviour that changed on purpose. Each wait is still pinned to the millisecond, and the test of a frozen node still tells 1 s from 2 s. |
+| The two updates of one site | Yes, and stricter. It no longer makes refusals queue for their lines, but it allows no refusal that could queue. |
+| The model checker | Yes, and stricter. Every minority is still lost after every run. A request from a replica that has since restarted gets no reply, as before. |
+| Finishing an older file | Yes. The old rule was wrong for a site that resumes a download, and the new check of trainers covers what it protected. The exception also applies to readers, but the simulator's readers never resume. |
+| The attack with an old key | Yes, and stricter, because its control fails if the junk misses the holders. |
+| The checks that moved to `boots.rs` and `verdicts.rs` | Yes, and stricter. They see every entry and every answer. |
+| Copies are counted by the replicas in the log | Yes for a cluster that does not change. Once a storing node is removed, the check excuses it whatever became of its copies. That is a gap in the new fault's check, and no loss. |
+| The intruder's offer, the moment at which a node is excused, and a newcomer's kit | Yes. All three tests were wrong, and all belong to faults that are new. A node that knows of a withdrawal must still refuse. |
+| The revoked replica that is not voted out | Yes, and stricter. |
+| The broken upload behind a balancer | Yes. The waste allowed is still a quarter of the upload. |
+| The tests that set `exact_metrics`, and the reference's site | Yes. They compare the same figures. The reference no longer covers a site that does not evaluate. |
+| Not recorded: a failure of the simulator's own moves the run's violations to `unconfirmed` | Yes. Such a run still fails, through `not_run`. |
+| Not recorded: a seed may blame a site for a refusal that the intruder provoked in its name | Yes without an intruder. With one, that site is excused for that reason during the whole run. |
+
+The same review [planted ten bugs](sick-nodes-review.md#ten-planted-bugs), and made three of the seeds' checks stricter. Those changes have not had an independent check.
