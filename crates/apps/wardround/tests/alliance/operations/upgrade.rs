@@ -35,7 +35,7 @@ async fn another_releases_wire_and_disk_formats_are_turned_away_by_name() {
     );
 
     cluster.stop(1).await;
-    fs::rename(cluster.office.path("data-1/format-4"), cluster.office.path("data-1/format-999")).unwrap();
+    fs::rename(cluster.office.path("data-1/format-5"), cluster.office.path("data-1/format-999")).unwrap();
     cluster.office.fails("node --kit node-1 --data data-1", "is in format 999").await;
 }
 
