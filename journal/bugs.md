@@ -425,3 +425,8 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 - **Fix.** It always asks what the newest set adds, as the promise checker does. Test: `a_site_that_was_isolated_while_exempt_excuses_no_other`. The seed was not replayed with the new check.
 - An independent check [accepted the change](changed-tests.md#an-exemption-that-has-ended).
 - **Seen in the same run.** A clock that jumped by 34 hours ended the deadline of 60 s only 12.5 s after its last restart. [The threat model](../docs/threat-model.md) already lists that limit.
+
+## A replica that had missed two replacements never started
+
+Seed 1002831 at `bd2f33c`, one of 32,000, replaced both peers that a replica's kit listed while that replica was down with an old disk. The replica heard of the new nodes, but its recovery gate asked only
+the voters in its kit and in the logs that it had seen, and waited for ever. The study went on without it. The gate now also asks the replicas that the node has heard of. It still goes by their logs.

@@ -330,4 +330,8 @@ impl wardround_replica::Network for RaftNetwork {
         let answer = peer.send(&peer.raft_http, peer.raft_http.post(url).body(body)).await?;
         Ok(answer.response.bytes().await.map_err(io::Error::other)?.into())
     }
+
+    fn reported_voters(&self) -> BTreeSet<NodeId> {
+        self.0.known_cluster_config().borrow().replicas.clone()
+    }
 }

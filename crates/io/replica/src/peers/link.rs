@@ -1,5 +1,6 @@
 //! Calls to peers: timeouts, the gossip of incarnations, and the tally of what replies promise.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
@@ -21,6 +22,10 @@ use crate::{Members, NodeId};
 /// are polled on the replica's own runtime, and may be dropped at any point.
 pub trait Network: Send + Sync + 'static {
     fn call(&self, to: NodeId, body: Vec<u8>) -> impl Future<Output = io::Result<Vec<u8>>> + Send;
+
+    /// The nodes that the owner has heard are the voters now. A starting replica asks these too, since all the voters
+    /// that it knew may have been replaced while it was away. It goes by their logs, so a wrong list does no harm.
+    fn reported_voters(&self) -> BTreeSet<NodeId>;
 }
 
 /// Timeouts grow with a request's size, at the pace of a poor link.
@@ -53,6 +58,10 @@ impl Link {
 
     pub fn incarnations(&self) -> Incarnations {
         lock(&self.known).incarnations.clone()
+    }
+
+    pub fn reported_voters(&self) -> BTreeSet<NodeId> {
+        self.network.reported_voters()
     }
 
     pub fn learn(&self, heard: &Incarnations) {
@@ -161,10 +170,16 @@ fn count(tally: &mut Tally, peer: NodeId, reply: &Reply) {
 
 trait BoxedNetwork: Send + Sync {
     fn call(&self, to: NodeId, body: Vec<u8>) -> BoxFuture<'_, io::Result<Vec<u8>>>;
+
+    fn reported_voters(&self) -> BTreeSet<NodeId>;
 }
 
 impl<N: Network> BoxedNetwork for N {
     fn call(&self, to: NodeId, body: Vec<u8>) -> BoxFuture<'_, io::Result<Vec<u8>>> {
         Box::pin(Network::call(self, to, body))
+    }
+
+    fn reported_voters(&self) -> BTreeSet<NodeId> {
+        Network::reported_voters(self)
     }
 }

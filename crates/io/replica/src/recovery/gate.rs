@@ -181,8 +181,9 @@ impl Gate {
         }
         let (mut calls, mut asked, mut silent) =
             (FuturesUnordered::new(), BTreeSet::from([me]), BTreeMap::new());
+        let likely_voters = &self.config.voter_set() | &link.reported_voters();
         while !survey.is_complete() {
-            let worth_asking = &survey.members().voters() | &self.config.voter_set();
+            let worth_asking = &survey.members().voters() | &likely_voters;
             calls.extend(worth_asking.into_iter().filter(|&peer| asked.insert(peer)).map(ask));
             let Some((peer, reply)) = calls.next().await else { break };
             let noted = match reply {

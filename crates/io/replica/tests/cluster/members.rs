@@ -51,6 +51,22 @@ async fn a_dead_voter_is_replaced_and_the_next_death_is_survived() {
     assert!(cluster.agree().await.contains(&1));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_empty_voter_whose_known_peers_have_all_been_replaced_starts_once_it_hears_of_the_new_ones() {
+    let mut cluster = Cluster::running(3).await;
+    let [a, b, away] = cluster.roles().await;
+    change_voters(&mut cluster, [away, b, 4]).await;
+    change_voters(&mut cluster, [away, 4, 5]).await;
+    for id in [a, b, away] {
+        cluster.kill(id).await;
+    }
+    cluster.wipe(away);
+    cluster.start(away);
+    cluster.until_status(away, |status| status.waiting_for.len() == 2).await;
+    *cluster.network.reported_voters.lock().unwrap() = [away, 4, 5].into();
+    cluster.commit(away, 1).await;
+}
+
 /// By B's old disk, A and C are the voters to hear. Both answer, and neither has the command that B stored with 4.
 #[tokio::test(flavor = "multi_thread")]
 async fn an_old_disk_with_old_voters_does_not_help_to_forget_a_command() {

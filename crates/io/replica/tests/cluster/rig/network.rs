@@ -16,6 +16,7 @@ use super::List;
 #[derive(Default)]
 pub struct Switch {
     pub replicas: Mutex<BTreeMap<NodeId, Replica<List>>>,
+    pub reported_voters: Mutex<BTreeSet<NodeId>>,
     pub one_way_delay: Mutex<Duration>,
     cuts: watch::Sender<BTreeSet<(NodeId, NodeId)>>,
 }
@@ -65,5 +66,9 @@ pub struct Port {
 impl Network for Port {
     async fn call(&self, to: NodeId, body: Vec<u8>) -> io::Result<Vec<u8>> {
         self.runtime.spawn(self.switch.clone().carry(self.id, to, body)).await?
+    }
+
+    fn reported_voters(&self) -> BTreeSet<NodeId> {
+        self.switch.reported_voters.lock().unwrap().clone()
     }
 }
