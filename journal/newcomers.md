@@ -69,3 +69,38 @@ From the first edit to the last test result took 5 min 10 s, of which about 4.5 
 - The dashboard's `standing.js` lists standings by hand, and the compiler cannot check it.
 - The figures in `docs/closing.md` are not tested against the code.
 - Under `wardround dev`, a trainer's failure is followed by "too few uploads" or "too few deals". The second uses a word that the guide never explains, but the real cause is printed above it.
+
+## A later reading of the documents
+
+Another independent reader, who knew some machine learning and no cryptography, then read the pages below in order, and rewrote 256 passages. Most are one sentence.
+Each is counted once, under its main fault. This is one reader's judgement, and nobody has yet read the new text afresh.
+
+| Page | Had to be read twice | Used a word before explaining it | Disagreed with another page or the code |
+|---|--:|--:|--:|
+| `README.md` | 5 | 2 | 1 |
+| `docs/README.md` | 1 | 3 | 0 |
+| `docs/how-a-round-works.md` | 2 | 2 | 1 |
+| `docs/glossary.md` | 13 | 10 | 0 |
+| `docs/comparison.md` | 4 | 1 | 0 |
+| `docs/guides/data-scientist.md` | 28 | 9 | 2 |
+| `docs/guides/flower-and-flare.md` | 7 | 2 | 0 |
+| `docs/guides/hospital.md` | 12 | 11 | 1 |
+| `docs/guides/operator.md` | 12 | 9 | 2 |
+| `docs/closing.md` | 13 | 5 | 0 |
+| `docs/studies.md` | 6 | 6 | 0 |
+| `docs/privacy.md` | 23 | 11 | 0 |
+| `docs/metrics.md` | 11 | 5 | 1 |
+| `docs/encoding.md`, first screen | 5 | 2 | 0 |
+| `docs/architecture.md` | 20 | 6 | 1 |
+| `docs/study-file.md`, only where it disagreed | 0 | 0 | 1 |
+| All | 162 | 84 | 10 |
+
+These faults were the commonest:
+
+- **A guide assumed the glossary.** The guides are starting pages, yet they used *alliance*, *kit*, *root key*, *quorum*, *digest* and *inquest* without a word of explanation.
+- **A small word stood for something too far back**, as in "Once", "plus the same" and "whenever it does so".
+- **A step of the reasoning was left out.** One example was "counts a study for the hospital four times over, because one patient can reverse an update".
+- **A word had two meanings.** A *share* was a piece of a secret and also a fraction, and a *step* was a change of the model and also a unit of rounding. A *root* was a key and also a square root. Some of these remain.
+
+The disagreements were small. The hospital's guide said that the alliance sees the number of records, which is untrue with differential privacy. The operator's guide let every member see the status, although a study can list its members.
+Two pages said that any study of one round sends exact counts, but the code blurs them in a series. The introduction said that "a little over half" of the shares rebuild a key, above a diagram that needs four of five.
