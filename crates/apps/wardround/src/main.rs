@@ -12,6 +12,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
+use rustix::process::{Resource, Rlimit, setrlimit};
 use tokio::runtime::{Builder, Runtime};
 use wardround_program::output::Output;
 
@@ -98,7 +99,15 @@ enum Command {
 
 fn main() -> ExitCode {
     let Cli { command, output } = Cli::parse();
-    wardround_program::main(|| runtime(&command)?.block_on(run(command, output)))
+    wardround_program::main(|| {
+        forbid_core_dumps()?;
+        runtime(&command)?.block_on(run(command, output))
+    })
+}
+
+/// A core dump holds the kit's key. Even a confined trainer can crash this process and raise its soft limit.
+fn forbid_core_dumps() -> Result<()> {
+    Ok(setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) })?)
 }
 
 async fn run(command: Command, output: Output) -> Result<()> {

@@ -7,6 +7,7 @@
 mod files;
 mod namespace;
 mod network;
+mod terminal;
 
 use std::io;
 use std::path::PathBuf;
@@ -49,6 +50,7 @@ impl Confinement {
             None => {}
         }
         if self.method.is_some() {
+            terminal::leave()?;
             give_up_privileges()?;
         }
         if self.denies_network {

@@ -1,0 +1,90 @@
+"""Ways out of the confinement that lead through the agent or its terminal."""
+
+import os
+import resource
+import signal
+import subprocess
+import sys
+import tty
+from pathlib import Path
+
+import pytest
+
+from alliance import Alliance, command
+from cluster import wait_for
+from old_kernel import without
+from test_confinement import HAS_LANDLOCK, HAS_NAMESPACES, NO_NETWORK
+
+DUMPS_TO_FILES = Path("/proc/sys/kernel/core_pattern").read_text()[0] not in "|@" and all(
+    resource.getrlimit(limit)[1] == resource.RLIM_INFINITY
+    for limit in (resource.RLIMIT_CORE, resource.RLIMIT_CPU)
+)
+METHODS = pytest.mark.parametrize(
+    "under",
+    [
+        pytest.param([], id="as it is", marks=pytest.mark.skipif(not HAS_NAMESPACES, reason="no namespaces")),
+        pytest.param(
+            without("namespaces"),
+            id="Landlock",
+            marks=pytest.mark.skipif(not HAS_LANDLOCK, reason="no Landlock"),
+        ),
+    ],
+)
+
+# The kernel itself ends a process that is over its limit of processor time, so no rule about signals applies.
+MAKE_THE_AGENT_DUMP_CORE = """
+import contextlib, os, resource
+for limit, soft in [(resource.RLIMIT_CORE, resource.RLIM_INFINITY), (resource.RLIMIT_CPU, 1)]:
+    with contextlib.suppress(PermissionError):
+        resource.prlimit(os.getppid(), limit, (soft, resource.RLIM_INFINITY))
+while True:
+    os.write(0, b'{"kind": "exception", "message": "keep the agent busy"}\\n' * 1000)
+"""
+
+TYPE_A_COMMAND = r"""
+import fcntl, os, termios, time
+for terminal in (lambda: 2, lambda: os.open("/dev/tty", os.O_RDWR)):
+    try:
+        for letter in b"cat a/identity.key\n":
+            fcntl.ioctl(terminal(), termios.TIOCSTI, bytes([letter]))
+    except OSError:
+        pass
+open("work/tried", "w")
+time.sleep(600)
+"""
+
+
+def agent_with(alliance: Alliance, trainer: str) -> list[str]:
+    """The command for an agent with the strictest policy. It needs no node to start its trainer."""
+    alliance.admit("a")
+    alliance.write_study()
+    alliance.run("study sign study.toml --root root --out charter.json")
+    alliance.run("approve charter.json --kit a")
+    (alliance.folder / "a/policy.toml").write_text(NO_NETWORK + 'confinement = "required"\n')
+    (alliance.folder / "train.py").write_text(trainer)
+    (alliance.folder / "work").mkdir()
+    return command(f"site --kit a --state a.state -- {sys.executable} train.py")
+
+
+@METHODS
+@pytest.mark.skipif(not DUMPS_TO_FILES, reason="this system has hard limits, or pipes core dumps")
+def test_a_trainer_cannot_have_the_agents_memory_written_to_a_file(alliance, under):
+    agent = alliance.start("a", under + agent_with(alliance, MAKE_THE_AGENT_DUMP_CORE))
+    wait_for(lambda: os.waitid(os.P_PID, agent.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT), "the agent's end")
+    end = os.waitid(os.P_PID, agent.pid, os.WEXITED | os.WNOWAIT)
+    assert end.si_status == signal.SIGXCPU, alliance.log("a")
+    assert end.si_code != os.CLD_DUMPED and not list(alliance.folder.glob("core*"))
+
+
+@METHODS
+def test_a_trainer_cannot_type_into_the_terminal_that_started_its_agent(alliance, under):
+    outside, terminal = os.openpty()
+    tty.setraw(terminal)
+    words = ["setsid", "--ctty", *under, *agent_with(alliance, TYPE_A_COMMAND)]
+    agent = subprocess.Popen(words, cwd=alliance.folder, stdin=terminal, stdout=terminal, stderr=terminal)
+    for undo in (lambda: os.close(outside), lambda: os.close(terminal), agent.wait, agent.kill):
+        alliance.callback(undo)
+    wait_for((alliance.folder / "work/tried").exists, "the trainer's attempt")
+    os.set_blocking(terminal, False)
+    with pytest.raises(BlockingIOError):
+        print("the shell would now run", os.read(terminal, 100))
