@@ -117,3 +117,19 @@ async fn training_that_goes_beyond_the_limits_leaves_the_local_tensors_alone() {
     rig.until(|state| withdrew(state, WithdrawalCause::OutOfRange)).await;
     assert_eq!(stored(&rig, 4), None);
 }
+
+/// A known limit, which the threat model lists under crafted models. The charter has no digest of the frozen tensors.
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_that_lies_can_change_a_frozen_tensor() {
+    let mut rig = rig();
+    rig.upload().await;
+    let mut crafted = rig.play.model.bytes().to_vec();
+    crafted[BASE] ^= 1;
+    rig.play.model = Model::parse(crafted).unwrap();
+    save(&mut rig, 1);
+    rig.upload().await;
+    let own = Model::parse(std::fs::read(rig.path("local-4.safetensors")).unwrap()).unwrap();
+    let given = rig.play.model.clone().with_tensors_of(&own).unwrap();
+    assert!(given.tensor("base").unwrap().1.contains(&1));
+    assert_eq!(rig.script.borrow().model, Digest::of(given.bytes()));
+}
