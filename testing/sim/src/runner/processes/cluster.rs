@@ -131,7 +131,11 @@ impl Cluster {
     pub async fn check_alive(&self) -> anyhow::Result<()> {
         for (id, node) in self.nodes.lock().await.iter_mut() {
             if let Some(status) = node.process.as_mut().and_then(Process::exit_status) {
-                note_if_the_machine_ended(&format!("node {id}"), status, &self.stage.folder.root);
+                note_if_the_machine_ended(
+                    &format!("node {id}"),
+                    status,
+                    &self.stage.folder.log(&format!("node-{id}")),
+                );
                 anyhow::bail!("node {id} ended by itself ({status}); see logs/node-{id}.log");
             }
         }

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{ExitStatus, Stdio};
 
 use anyhow::Context;
+use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
@@ -99,16 +100,25 @@ impl AddAssign for Usage {
     }
 }
 
-/// Notes a failure of the simulator's own if a process that ended unasked was killed from outside, or its disk is full.
-pub fn note_if_the_machine_ended(process: &str, status: ExitStatus, folder: &Path) {
+/// Notes a failure of the simulator's own if a process that ended unasked was killed from outside, has a full disk,
+/// or has logged that it met the limit on open files, which it inherits from the simulator.
+pub fn note_if_the_machine_ended(process: &str, status: ExitStatus, log: &Path) {
     const NEARLY_FULL_BYTES: u64 = 256 << 20;
+    let no_files = std::io::Error::from(Errno::MFILE);
     if status.signal() == Some(Signal::KILL.as_raw()) {
         own_failures::note(format!(
             "{process} was killed from outside, most likely because the machine ran out of memory"
         ));
-    } else if rustix::fs::statvfs(folder).is_ok_and(|disk| disk.f_bavail * disk.f_frsize < NEARLY_FULL_BYTES)
-    {
+    } else if rustix::fs::statvfs(log).is_ok_and(|disk| disk.f_bavail * disk.f_frsize < NEARLY_FULL_BYTES) {
         own_failures::note(format!("the run's disk was full when {process} ended"));
+    } else {
+        match fs::read_to_string(log) {
+            Ok(text) if text.contains(&no_files.to_string()) => {
+                _ = own_failures::note_if_shortage(process, &no_files)
+            }
+            Ok(_) => {}
+            Err(error) => _ = own_failures::note_if_shortage("the runner", &error),
+        }
     }
 }
 

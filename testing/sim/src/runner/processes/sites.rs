@@ -181,7 +181,11 @@ impl Sites {
         match &mut host.process {
             Some(process) => {
                 let status = timeout(WINDING_UP, process.wait()).await??;
-                note_if_the_machine_ended(&format!("the process of {name}"), status, &self.stage.folder.root);
+                note_if_the_machine_ended(
+                    &format!("the process of {name}"),
+                    status,
+                    &self.stage.folder.log(name.as_str()),
+                );
             }
             None => anyhow::bail!("the host of {name} hung up; see its output"),
         }
