@@ -27,6 +27,12 @@ The profile then showed that standby copies were dear because each piece went th
 |---|---|---|---|---|
 | `flat_out.toml`: the nodes' CPU-seconds | 356, 330, 306 | 337, 329, 332 | 1.01 | 0.7 |
 | A site's CPU-seconds a round | 0.98, 0.69, 0.64 | 0.82, 0.79, 0.79 | 1.15 | 1 |
+| One round of `real_rush.toml` with the leader's death, one run each: the nodes' CPU-seconds | 319 | 287 | 0.90 | 0.4 |
+| The nodes' disk writes, GB | 14.5 | 20.1 | | |
+| A site's CPU-seconds, with the simulator's link | 2.1 | 2.7 | 1.27 | 1 |
+
+The two real-speed rounds did not do the same work. The old one closed after 335 s with 200 sites, and the new one ran for 619 s and counted 273. For each counted update, the nodes' CPU time is 0.66 of what it was.
+The `flat_out` runs took 49 to 50 s against 31 to 44 s. They were made before `363f769` mended a slowdown of downloads. One later run, on a busy host, took 47 s and 339 CPU-seconds.
 
 At full speed the profile is flat and the same as before: decrypting, copying, hashing, projecting and adding each upload, and fresh pages. The sites' rise is mostly the [noise that hides their digits](one-bound.md), which reads the base model twice.
 

@@ -60,9 +60,11 @@ The first is the scenario as it is. The others have other seeds and links. None 
 | The worst region's counted share over the best's | 0.9 | 0.95 | 0.93 | 0.97 |
 | Sites counted, of 273 that did not drop | all | 273, 273, **272** | all | all |
 
-**The leader's death still costs something.** It made the round 12 to 20 s longer than a round without a fault usually is, because uploads that have no standby copy start over at the two other nodes.
+**The leader's death still costs something.** It made the round 10 to 20 s longer than a round without a fault usually is, because uploads that have no standby copy start over at the two other nodes.
 In the first run it also cost one site, whose upload of 21 s was too short for a copy and came 2 s too late. That run had a second election 6 s after the first, which we have not explained.
 In the third run a node stepped aside once during the downloads, because its calls to a peer waited 3 s on the full link. That cost no site.
+
+These runs were made before the mend to standby copies above. With it, one round of `real_rush.toml` on one 32-core machine, with the leader killed in that round, counted all 273 sites, kept 0.837 and took 619 s.
 
 `crowded_links.toml` kept 0.82 at 28.6 s a version, against targets of 0.8 and 30 s, and its worst region was counted at 0.97 of the best. Another seed gave 0.82, 29.0 s and 0.93. Both ran on one 8-core VM.
 
