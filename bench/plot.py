@@ -1,4 +1,4 @@
-"""Draws the plots of docs/performance.md from the figures that are kept beside them. It needs matplotlib."""
+"""Draws the plots in docs/performance from the figures that are kept beside them. It needs matplotlib."""
 
 import csv
 from itertools import groupby

@@ -79,6 +79,8 @@ Older entries use words that we have since replaced. [One word for one thing](wo
 ## Speed
 
 - [The first version's figures](first-version.md)
+- [The benchmark, run by run](benchmark-runs.md)
+- [Runs on separate machines, one by one](fleet-runs.md)
 - [Bottlenecks on one machine](bottlenecks.md)
 - [What a round costs the nodes at real speed](real-speed-cost.md)
 - [More nodes, more bytes a second](scale-out.md)

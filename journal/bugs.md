@@ -31,7 +31,7 @@ Each that a fault test, a simulation or a review found: what found it, its cause
 - **Fix.** A node waits for a read barrier before it answers the offer of a site that has lately polled another node. Other offers pay nothing.
   `scenarios/leader_deaths.toml` resent 8 uploads in 3 of its 40 deaths before, and none after (one run each, on a busy machine).
 - **Since then** a site may upload at a node that it does not poll, so a node now waits for the barrier whenever it is about to ask for bytes. Before either fix, 14 of
-  1,400 random faults on idle machines resent 22 uploads; [the runs](../docs/machines.md) have the count after.
+  1,400 random faults on idle machines resent 22 uploads; [the runs](fleet-runs.md#random-faults-each-run-on-one-machine) have the count after.
 
 ## The simulator's frozen nodes died when the shell that started it exited
 

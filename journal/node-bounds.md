@@ -53,7 +53,7 @@ The trial had 900 sites and 1M parameters for two rounds, in a network namespace
 | and undoing a fall that was chance (as shipped) | 0.29, 0.47, 0.76 | 0 | 54.7 |
 
 Three floors of 32 MB/s nearly fill that link, so its queue drains slowly. In `flat_out` a busy machine made the rate fall once in each of two runs, so a fall is now undone if the very next answer is prompt.
-With 3,000 sites [on separate machines](../docs/machines.md) the leader now changed twice. Uploads are bounded by staging's places, and not by a rate.
+With 3,000 sites [on separate machines](fleet-runs.md#headroom-and-real-speed) the leader now changed twice. Uploads are bounded by staging's places, and not by a rate.
 
 ## Handshakes
 

@@ -66,7 +66,7 @@ Memory cannot be shared by turns, since an upload holds it for minutes. Each stu
 
 Lifting the limit showed one real collision: all studies wrote their candidate for `--validate` to one file.
 
-With twenty studies beside a full-size one, [none took more than 1.06 times its ideal](../docs/machines.md#twenty-studies). The nodes' cores were about a quarter busy, so that run does not show what happens when they are full.
+With twenty studies beside a full-size one, [none took more than 1.06 times its ideal](fleet-runs.md#twenty-studies). The nodes' cores were about a quarter busy, so that run does not show what happens when they are full.
 
 ## Testing them
 
