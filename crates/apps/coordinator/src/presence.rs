@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use wardround_identity::Digest;
+use wardround_ledger::BootId;
 use wardround_protocol::Timing;
 
 use crate::open_rounds::OpenRounds;
@@ -41,6 +42,8 @@ struct Seen {
     open_polls: u32,
     here: Option<Instant>,
     elsewhere: Option<Instant>,
+    /// The peer that named this site last, until one of its later reports does not name it.
+    named_by: Option<BootId>,
 }
 
 impl Presence {
@@ -50,7 +53,7 @@ impl Presence {
     }
 
     pub fn polling(&self, study: PolledFor, site: u32) -> Polling<'_> {
-        let seen = &mut self.covering(study, site)[site as usize];
+        let mut seen = self.seen(study, site);
         seen.open_polls += 1;
         self.polling_here.fetch_add(u32::from(seen.open_polls == 1), Relaxed);
         Polling { presence: self, study, site }
@@ -72,34 +75,72 @@ impl Presence {
         all.filter(|(_, sites)| !sites.is_empty()).collect()
     }
 
-    pub fn seen_elsewhere(&self, studies: &[(PolledFor, Vec<u32>)]) {
+    /// Notes a peer's report of the sites that poll it.
+    pub fn seen_elsewhere(&self, peer: BootId, studies: &[(PolledFor, Vec<u32>)]) {
+        let (mut all, now) = (self.studies.lock(), Instant::now());
+        all.values_mut().flatten().for_each(|seen| _ = seen.named_by.take_if(|by| *by == peer));
         for (study, sites) in studies {
-            let Some(&last) = sites.iter().max() else { continue };
-            let (mut all, now) = (self.covering(*study, last), Instant::now());
-            sites.iter().for_each(|&site| all[site as usize].elsewhere = Some(now));
+            let known = all.entry(*study).or_default();
+            for &site in sites {
+                let seen = entry_of(known, site);
+                (seen.elsewhere, seen.named_by) = (Some(now), Some(peer));
+            }
         }
     }
 
     /// Whether each site is online at any node, by enrolment number.
     pub fn online(&self, study: PolledFor) -> Vec<bool> {
+        self.online_or_moving(study, self.linger)
+    }
+
+    /// The same, but a site that was polling a peer when that fell silent gets `time_to_move` to reach another node.
+    /// The silence is the peer's, and says nothing about the site.
+    pub fn online_or_moving(&self, study: PolledFor, time_to_move: Duration) -> Vec<bool> {
         let (studies, now) = (self.studies.lock(), Instant::now());
-        let lately = |seen: &Seen| seen.here.max(seen.elsewhere).is_some_and(|at| now - at < self.linger);
+        let lately = |seen: &Seen| {
+            let was_left_there = seen.named_by.is_some() && seen.elsewhere > seen.here;
+            let linger = if was_left_there { time_to_move } else { self.linger };
+            seen.here.max(seen.elsewhere).is_some_and(|at| now - at < linger)
+        };
         studies.get(&study).into_iter().flatten().map(|seen| seen.open_polls > 0 || lately(seen)).collect()
     }
 
-    fn covering(&self, study: PolledFor, site: u32) -> MappedMutexGuard<'_, Vec<Seen>> {
-        let mut sites = MutexGuard::map(self.studies.lock(), |studies| studies.entry(study).or_default());
-        let len = sites.len().max(site as usize + 1);
-        sites.resize(len, Seen::default());
-        sites
+    fn seen(&self, study: PolledFor, site: u32) -> MappedMutexGuard<'_, Seen> {
+        MutexGuard::map(self.studies.lock(), |studies| entry_of(studies.entry(study).or_default(), site))
     }
+}
+
+/// Returns the site's entry, and first lengthens the list if that is too short.
+fn entry_of(sites: &mut Vec<Seen>, site: u32) -> &mut Seen {
+    sites.resize(sites.len().max(site as usize + 1), Seen::default());
+    &mut sites[site as usize]
 }
 
 impl Drop for Polling<'_> {
     fn drop(&mut self) {
-        let seen = &mut self.presence.covering(self.study, self.site)[self.site as usize];
+        let mut seen = self.presence.seen(self.study, self.site);
         seen.open_polls -= 1;
         self.presence.polling_here.fetch_sub(u32::from(seen.open_polls == 0), Relaxed);
         seen.here = Some(Instant::now());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_sites_in_a_peers_last_report_get_time_to_move() {
+        let presence = Presence { linger: Duration::ZERO, ..Presence::new(Timing::default()) };
+        let [peer, restarted, other] = [(1, 0), (1, 1), (2, 0)].map(|(node, nonce)| BootId { node, nonce });
+        presence.seen_elsewhere(peer, &[(None, vec![0, 1, 2, 3])]);
+        // Site 1 leaves that peer. Then the peer falls silent, and sites 2 and 3 move to other nodes and leave those.
+        presence.seen_elsewhere(peer, &[(None, vec![0, 2, 3])]);
+        presence.seen_elsewhere(other, &[(None, vec![2])]);
+        presence.seen_elsewhere(other, &[]);
+        drop(presence.polling(None, 3));
+        presence.seen_elsewhere(restarted, &[]);
+        assert_eq!(presence.online_or_moving(None, Duration::MAX), [true, false, false, false]);
+        assert_eq!(presence.online_or_moving(None, Duration::ZERO), [false; 4]);
     }
 }

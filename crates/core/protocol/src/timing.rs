@@ -13,6 +13,9 @@ use wardround_identity::{Kit, RoundTrip};
 pub struct Timing(RoundTrip);
 
 impl Timing {
+    /// The default for the longest hold of a long poll. Proxies commonly cut a connection after 30 s of silence.
+    pub const LONGEST_HOLD: Duration = Duration::from_secs(20);
+
     pub const fn new(round_trip: RoundTrip) -> Self {
         Self(round_trip)
     }
@@ -99,6 +102,12 @@ impl Timing {
         self.round_trips(4)
     }
 
+    /// How long a site asks a node to hold its long poll in a study with this time box, unless its longest hold is
+    /// less. A frozen node goes unnoticed for up to one hold, so that should be short beside a round.
+    pub fn hold(self, time_box: Duration) -> Duration {
+        (time_box / 20).max(self.shortest_hold())
+    }
+
     /// How late a node's answer may be, at first, before a site goes to another node.
     pub fn answer_allowance(self) -> Duration {
         self.round_trips(10)
@@ -123,6 +132,12 @@ impl Timing {
     /// How long a site counts as online after its last poll.
     pub fn online_after_poll(self) -> Duration {
         self.round_trips(40)
+    }
+
+    /// How long a site counts as online after its node has fallen silent. The site notices that only when its hold
+    /// ends, and of five replicas the next one that it tries may be frozen too.
+    pub fn online_after_its_node(self, time_box: Duration) -> Duration {
+        self.online_after_poll() + 2 * self.hold(time_box).min(Self::LONGEST_HOLD)
     }
 }
 

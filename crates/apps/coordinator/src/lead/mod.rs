@@ -108,10 +108,12 @@ impl Leader {
     fn look(&self, study: Digest, scheduler: &mut Scheduler, now: Duration) -> Option<Command> {
         let mut inventories = self.gossip.inventories();
         inventories.insert(self.log.boot_id, self.batches.ids());
-        let (online, sites_have_reconnected) =
-            (self.presence.online(Some(study)), self.sites_have_reconnected());
+        let sites_have_reconnected = self.sites_have_reconnected();
         let ledger = self.log.ledger();
         let study = ledger.studies().get(study)?;
+        let time_box = Duration::from_millis(study.settings.expected_training_ms);
+        let time_to_move = self.log.timing.online_after_its_node(time_box);
+        let online = self.presence.online_or_moving(Some(study.digest), time_to_move);
         let notes = study.round().map(|round| self.presence.rounds.notes(round.id())).unwrap_or_default();
         let liveness = Liveness {
             now,

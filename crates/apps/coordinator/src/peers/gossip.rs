@@ -161,7 +161,7 @@ impl Gossip {
                     self.peers.hear_clock(peer.id, is_prompt.then_some(report.clock));
                     self.vitals.hear(report.condition.clone());
                     throttle.note_answer(peer.id, began.elapsed());
-                    presence.seen_elsewhere(&report.sites);
+                    presence.seen_elsewhere(report.boot_id, &report.sites);
                     presence.rounds.hear(&report.rounds);
                     self.reports.send_modify(|reports| _ = reports.insert(peer.id, report));
                 }

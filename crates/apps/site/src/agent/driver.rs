@@ -274,7 +274,7 @@ impl<T: Trainer, L: Link> Driver<T, L> {
         self.left_out.note_invitation(invitation, self.nodes.work(), last_accepted);
         info!(round = invitation.round, version = invitation.base.number, "invited; training");
         self.nodes.note_work(invitation.round, Work::Fetching);
-        self.hold = self.nodes.timers.hold(Duration::from_millis(invitation.expected_training_ms));
+        self.hold = self.nodes.timers.0.hold(Duration::from_millis(invitation.expected_training_ms));
         let (nodes, bench, began) = (self.nodes.clone(), self.bench.clone(), self.round_began);
         self.spawn_until(self.round.work_stopped.clone(), async move {
             let mut bench = bench.lock().await;

@@ -29,6 +29,7 @@ use wardround_client::Node;
 use wardround_client::failover::Backoff;
 use wardround_disk::Disk;
 use wardround_identity::{Approval, Kit, Role};
+use wardround_protocol::Timing;
 use wardround_trainer::Trainer;
 
 use self::driver::{Driver, Records};
@@ -70,7 +71,7 @@ impl<T: Trainer> Agent<T> {
             approval,
             disk,
             trainer,
-            longest_hold: timers::LONGEST_HOLD,
+            longest_hold: Timing::LONGEST_HOLD,
             policy: Policy::default(),
         }
     }

@@ -4,9 +4,6 @@ use std::time::Duration;
 
 use wardround_protocol::Timing;
 
-/// The default for the longest hold of a long poll. Proxies commonly cut a connection after 30 s of silence.
-pub const LONGEST_HOLD: Duration = Duration::from_secs(20);
-
 /// The comments give each timer's length at the default round trip of 100 ms.
 #[derive(Clone, Copy)]
 pub struct Timers(pub Timing);
@@ -15,12 +12,6 @@ impl Timers {
     /// How long a node is asked to hold a long poll, until an invitation has told how long rounds take (2 s).
     pub fn first_hold(self) -> Duration {
         self.0.round_trips(20)
-    }
-
-    /// How long a node is asked to hold a long poll during a study (at least 0.4 s). A frozen node goes unnoticed for up
-    /// to one hold, so that should be short beside a round.
-    pub fn hold(self, expected_training: Duration) -> Duration {
-        (expected_training / 20).max(self.0.shortest_hold())
     }
 
     /// The shortest time box for which a site tests the speed of its uplink (1 s). A shorter one is all latency.

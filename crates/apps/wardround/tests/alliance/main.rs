@@ -5,6 +5,7 @@ mod credentials;
 mod dev;
 mod disks;
 mod fleet;
+mod frozen_node;
 mod heartbeats;
 mod life;
 mod mistakes;
