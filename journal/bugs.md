@@ -428,5 +428,10 @@ Found by the same tests. `--longest-poll` limited polls, but not the time that a
 
 ## A replica that had missed two replacements never started
 
-Seed 1002831 at `bd2f33c`, one of 32,000, replaced both peers that a replica's kit listed while that replica was down with an old disk. The replica heard of the new nodes, but its recovery gate asked only
+Seed 1002831 at `bd2f33c`, like 2013421 and 2040302, replaced both peers that a replica's kit listed while that replica was down with an old disk. The replica heard of the new nodes, but its recovery gate asked only
 the voters in its kit and in the logs that it had seen, and waited for ever. The study went on without it. The gate now also asks the replicas that the node has heard of. It still goes by their logs.
+
+## An offer that was held across the seal was told to wait
+
+In seed 1012975 at `bd2f33c`, a node held an offer for a moment, and the round was sealed meanwhile. The node answered "wait" where it owed the refusal `late`. The site's next offer would have got that refusal,
+so nothing was miscounted. A node now judges an offer again before it tells the site to wait, and the seed passes with that change. We first blamed the wait for memory alone, and mending only that changed nothing.

@@ -43,6 +43,10 @@ pub async fn offer(
         }
         Admission::Welcome => make_room(&call, &intake, &gossip, &upload).await?,
     };
+    if matches!(offer, Offer::Wait) {
+        // The round may have closed while the offer was held, and the site is then owed a refusal.
+        admit(&call, &upload).await?;
+    }
     Ok(codec::encode(&offer))
 }
 
