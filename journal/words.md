@@ -44,3 +44,20 @@ The review proposed deleting `study restore`, which would have taken the retry r
 
 We renamed with a script that worked on whole words and their plurals, and the compiler checked the code. It could not check prose. *Place* and *guard* are also ordinary words, so the script produced
 sentences such as "strict mode against", and once renamed the uses of a variable and not its definition. Those had to be found by reading.
+
+## Comments
+
+The review also found that many comments gave a reason without saying what the thing is. We listed the 507 comments on items that began with a word such as *for*, *by* or *so*, read them all, and rewrote 326.
+That search misses a riddle that begins with a noun. A holder index and a ring index now have different names, but both are still a bare `u32`.
+
+## The counts afterwards
+
+`scripts/count.py 875819e 64d1c12 7a57b40` gives these. The middle commit is just after the renames. The script finds policy fields by today's names, so it undercounts them in earlier commits, and the first column has the figures that it gave at the time.
+
+| | `875819e` | `64d1c12` | `7a57b40` |
+|---|--:|--:|--:|
+| Lines of product code | 33,750 | 42,702 | 55,068 |
+| Named time constants, literal durations, and timers derived from the round trip | 120, 23, 0 | 63, 21, 32 | 74, 25, 37 |
+| Policy fields in the ledger, and in the leader's memory | 18, 16 | 15, 17 | 16, 13 |
+
+The last column includes several studies at once, differential privacy, metrics, the hospital's controls and the rule for sick nodes. So the product has grown by a third again, where we had hoped that it would shrink.
