@@ -42,7 +42,8 @@ struct Seen {
     open_polls: u32,
     here: Option<Instant>,
     elsewhere: Option<Instant>,
-    /// The peer that named this site last, until one of its later reports does not name it.
+    /// The peer that named this site last, until its next report does not name it. A report that follows a silence
+    /// does not count.
     named_by: Option<BootId>,
 }
 
@@ -78,7 +79,11 @@ impl Presence {
     /// Notes a peer's report of the sites that poll it.
     pub fn seen_elsewhere(&self, peer: BootId, studies: &[(PolledFor, Vec<u32>)]) {
         let (mut all, now) = (self.studies.lock(), Instant::now());
-        all.values_mut().flatten().for_each(|seen| _ = seen.named_by.take_if(|by| *by == peer));
+        for seen in all.values_mut().flatten().filter(|seen| seen.named_by == Some(peer)) {
+            // A peer that was cut off has ended its polls meanwhile, but its sites may not have heard that.
+            let was_silent = seen.elsewhere.is_some_and(|at| now - at > self.linger / 2);
+            seen.named_by = was_silent.then_some(peer);
+        }
         for (study, sites) in studies {
             let known = all.entry(*study).or_default();
             for &site in sites {
@@ -129,18 +134,31 @@ impl Drop for Polling<'_> {
 mod tests {
     use super::*;
 
+    const PEER: BootId = BootId { node: 1, nonce: 0 };
+
     #[test]
     fn only_the_sites_in_a_peers_last_report_get_time_to_move() {
-        let presence = Presence { linger: Duration::ZERO, ..Presence::new(Timing::default()) };
-        let [peer, restarted, other] = [(1, 0), (1, 1), (2, 0)].map(|(node, nonce)| BootId { node, nonce });
-        presence.seen_elsewhere(peer, &[(None, vec![0, 1, 2, 3])]);
+        let mut presence = Presence { linger: Duration::MAX, ..Presence::new(Timing::default()) };
+        let [restarted, other] = [(1, 1), (2, 0)].map(|(node, nonce)| BootId { node, nonce });
+        presence.seen_elsewhere(PEER, &[(None, vec![0, 1, 2, 3])]);
         // Site 1 leaves that peer. Then the peer falls silent, and sites 2 and 3 move to other nodes and leave those.
-        presence.seen_elsewhere(peer, &[(None, vec![0, 2, 3])]);
+        presence.seen_elsewhere(PEER, &[(None, vec![0, 2, 3])]);
         presence.seen_elsewhere(other, &[(None, vec![2])]);
         presence.seen_elsewhere(other, &[]);
         drop(presence.polling(None, 3));
         presence.seen_elsewhere(restarted, &[]);
+        presence.linger = Duration::ZERO;
         assert_eq!(presence.online_or_moving(None, Duration::MAX), [true, false, false, false]);
         assert_eq!(presence.online_or_moving(None, Duration::ZERO), [false; 4]);
+    }
+
+    #[test]
+    fn a_peer_that_returns_from_a_silence_without_a_site_does_not_end_its_time_to_move() {
+        let presence = Presence { linger: Duration::from_millis(1), ..Presence::new(Timing::default()) };
+        presence.seen_elsewhere(PEER, &[(None, vec![0])]);
+        std::thread::sleep(presence.linger);
+        presence.seen_elsewhere(PEER, &[]);
+        presence.seen_elsewhere(PEER, &[]);
+        assert_eq!(presence.online_or_moving(None, Duration::MAX), [true]);
     }
 }
