@@ -5,7 +5,7 @@ This is the last run of the whole of `make bench`, at commit `c2bc5b1`, which "n
 Quorum, colluders, accuracy and fsync are the same in every figure here.
 They are of commit `c2bc5b1`, on 32 virtual AMD EPYC cores that ran nothing else: three runs, alternated with [the first version](first-version.md).
 **The host was busy during the first two pairs,** and kept the cores waiting for 6 to 25 times as long as in the third. All three are given, in order.
-The next change of the encoding made full-size runs [4 to 8% slower](votes-first.md#on-an-idle-machine), and [later runs](#later-runs) were slower still.
+The next change of the encoding made full-size runs [4 to 8% slower](votes-first.md#on-an-idle-machine), and [later runs](#later-runs) have the newest figures.
 
 ## Targets
 
@@ -66,6 +66,32 @@ These are single scenarios on the 32-core machine, after the encoding and the cl
 |---|---|---|
 | An older commit, alternating with the next row | 31 to 44 s at `875819e` | 1.28 to 1.31 at `7d6f251` |
 | Before that mend | [49 to 50 s](real-speed-cost.md#the-results) | [1.63 to 1.72](closing-rule.md#the-targets) |
-| After it, at `9112b16` | 47 s | 1.66 and 1.38 |
+| After it, at `9112b16`, on a busy host | 47 s | 1.66 and 1.38 |
+| After it, at `3916070` | not run | 1.37, 1.32 and 1.32 |
 
-**The last row does not confirm the mend.** The host was busy, and kept the cores waiting for 151 and 353 s in two of these runs, where 5 s is usual. `7d6f251` did not run beside them.
+The runs of `9112b16` could not confirm the mend. The host kept the cores waiting for 151 and 353 s in two of them, where 5 s is usual, and `7d6f251` did not run beside them.
+
+We therefore alternated `7d6f251` and `3916070` on an otherwise idle 32-core machine, with no warm-up. These are all six runs of `wardround sim scenarios/larkspur.toml --report r.json`, in their order.
+None broke a promise or aborted a round.
+
+| | 1: `7d6f251` | 2: `3916070` | 3: `7d6f251` | 4: `3916070` | 5: `7d6f251` | 6: `3916070` |
+|---|---|---|---|---|---|---|
+| Time taken, s | 76.0 | 75.1 | 66.1 | 69.4 | 67.7 | 69.6 |
+| Ideal, s | 56.0 | 54.9 | 51.9 | 52.5 | 52.9 | 52.7 |
+| **Time over ideal** | **1.357** | **1.370** | **1.274** | **1.321** | **1.281** | **1.320** |
+| Each version, s | 21.4, 19.0, 17.7, 17.8 | 20.3, 19.6, 17.2, 18.1 | 16.2, 17.5, 15.8, 16.6 | 17.5, 18.8, 16.4, 16.6 | 16.1, 19.2, 15.9, 16.6 | 17.4, 18.8, 16.2, 17.1 |
+| Last upload to saved, s | 1.9, 2.2, 2.1, 2.3 | 2.3, 2.3, 2.1, 2.7 | 1.6, 1.7, 1.6, 1.6 | 2.1, 1.8, 2.0, 2.1 | 1.7, 1.7, 1.7, 1.8 | 2.1, 2.0, 2.0, 2.1 |
+| Sites counted | 200, 200, 200, 201 | 204, 201, 201, 205 | 200, 200, 200, 200 | 207, 201, 200, 200 | 200, 200, 200, 200 | 201, 201, 201, 201 |
+| Share of the records counted | not reported | 0.48, 0.49, 0.72, 0.49 | not reported | 0.49, 0.67, 0.75, 0.47 | not reported | 0.63, 0.52, 0.74, 0.49 |
+| The nodes' CPU time, s | 514 | 510 | 465 | 463 | 480 | 465 |
+| A node's peak memory, MB | 1,378 | 1,414 | 1,380 | 1,403 | 1,363 | 1,424 |
+| A site's CPU time a round, s | 0.89 | 0.85 | 0.66 | 0.77 | 0.68 | 0.76 |
+| A site's upload a round, MB | 80.21 | 80.93 | 80.20 | 81.12 | 80.18 | 81.29 |
+| Time that the host kept the cores waiting, s | 31 | 39 | 5 | 6 | 50 | 9 |
+
+**Most of the slowdown is gone, but all three runs still miss the target of 1.3.** The median is 1.32 against 1.28. That lies within the range of `7d6f251`, but the newer commit's ratio is 1 to 4% higher in each pair.
+Much of the difference comes after the last upload, where it takes about 0.3 s longer a round. Other commits lie between `73e8a37` and `3916070`, so these runs do not isolate the mend.
+
+They do not show that more records are counted, either. The means of the four versions are 0.54, 0.59 and 0.59, and `7d6f251` counted [0.56 to 0.58](closing-rule.md#the-targets) in earlier runs.
+A site's upload is above the 80.8 MB that we allow in `flat_out`. The figure is all the bytes sent for each time a site was counted, and we have not looked into why it grew.
+We did not time `flat_out` again, nor `larkspur` with rounds that close at the quorum.

@@ -136,7 +136,8 @@ Three runs of `73e8a37` and of `7d6f251`, whose simulator was given `records_cou
   In `long_tail`, closing at the quorum saves 420 versions an hour on the machine where `7d6f251` saved 457, so rule K costs only about 4%.
 - **`larkspur`** had found a fault that is not in the closing rule. Its downloads took 4.4 to 7.8 s in place of 1.5 to 1.9 s, with idle cores, because every piece of every download had begun to pass through one lock for its study.
   Pieces now skip that lock while the link has room. With a quarter of the sites and one node on 8 cores, that took a download from 1.8 or 1.9 s to 0.9 or 1.0 s, in one run each.
-  **The full size has not been timed since.** One run before the lock and the new encoding, with rule F, took 1.33 times the ideal, and 1.31 at the quorum. So we expect 1.3 to be close, and 1.2 to be missed.
+  **At full size, `3916070` then took [1.37, 1.32 and 1.32 times the ideal](benchmark-runs.md#later-runs)**, which still misses 1.3.
+  Closing at the quorum has not been timed since. One such run before the lock and the new encoding took 1.31 times the ideal, so we expect 1.2 to be missed.
   It would need a round's downloads, last upload and save to take 2.6 s together, and they take about 4 s when 300 sites share the machine.
 
 **What serving real outages costs.** The dropouts of `small_consortium.toml` stay away until their attempt ends, which rewards an early abort. It now takes 376 s in place of 178 s, because two of its rounds wait out an outage that never ends.
